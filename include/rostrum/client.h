@@ -1,0 +1,178 @@
+// The Rostrum client. All classes are thread-safe and stay usable after any error and after fork.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rostrum/object.h"
+#include "rostrum/status.h"
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+inline constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
+inline constexpr Duration kNoTimeout = Duration::max();
+
+// Bounds one blocking call.
+struct CallOptions {
+  Duration timeout = kDefaultTimeout;
+  // If set, the calling thread evaluates it about every 100 ms while it blocks. The call returns
+  // kCancelled once it is true.
+  std::function<bool()> is_interrupted;
+};
+
+struct ConnectOptions {
+  std::string space;  // The space directory. Defaults to $ROSTRUM_SPACE.
+  std::string node;   // A node name. Defaults to a node on this host, otherwise any node.
+};
+
+struct PutOptions {
+  std::optional<int64_t> step;
+  std::string attributes;            // A JSON object, or empty.
+  std::optional<uint64_t> sequence;  // Makes the put safe to repeat; see kAlreadyExists.
+};
+
+struct GetOptions {
+  VersionSelector selector;
+  bool wait = false;  // Waits for a version that has not been published yet.
+  bool copy = true;   // If false, the object is a read-only view of shared memory.
+  // If set, receives the bytes or the elements. It must be writable and match the object's layout.
+  std::optional<Payload> out;
+};
+
+struct SubscribeOptions {
+  std::string group;  // Empty for a subscriber that receives every matching name.
+  StartPosition start = StartPosition::kEarliest;
+  bool copy = true;
+};
+
+struct Event {
+  EventKind kind = EventKind::kData;
+  std::string name;
+  Version version = 0;  // The event covers version..last_version.
+  Version last_version = 0;
+  std::optional<Object> object;  // Set for kData.
+};
+
+// The pending acknowledgement of Client::PutAsync. Destroying it does not cancel the put.
+class ROSTRUM_EXPORT PutFuture {
+ public:
+  class Impl;
+  explicit PutFuture(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  bool IsDone() const;
+  // Returns kOutcomeUnknown if the put is still running at the timeout. May be called again.
+  Result<VersionInfo> Wait(const CallOptions& call = {kNoTimeout, {}}) const;
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+// A C-contiguous array that the caller fills in shared memory. Destroying the last copy of an
+// uncommitted Writer aborts the put.
+class ROSTRUM_EXPORT Writer {
+ public:
+  class Impl;
+  explicit Writer(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  // Stays mapped while the Writer exists. Stores after Commit or Abort do not change the object.
+  std::span<std::byte> GetData() const;
+  Result<VersionInfo> Commit(const CallOptions& call = {});
+  void Abort();
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+class ROSTRUM_EXPORT Subscription {
+ public:
+  class Impl;
+  explicit Subscription(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  // Returns the next event, or no event at the timeout or once HasEnded is true.
+  Result<std::optional<Event>> Poll(const CallOptions& call = {});
+  // True after Close, or once every subscribed stream is closed and fully delivered.
+  bool HasEnded() const;
+  // Commits the group's acknowledgement of the event's range. Does nothing without a group.
+  Status Ack(const Event& event, const CallOptions& call = {});
+  void Close();
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+// Iterates lazily, in name order, over the latest version of each matching name.
+class ROSTRUM_EXPORT NameIterator {
+ public:
+  class Impl;
+  explicit NameIterator(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  // Returns no value after the last name.
+  Result<std::optional<VersionInfo>> GetNext(const CallOptions& call = {});
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+// A connection to a space. Copies of a Client share the connection.
+class ROSTRUM_EXPORT Client {
+ public:
+  class Impl;
+  explicit Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  // Waits for a space or node that is still starting.
+  static Result<Client> Connect(const ConnectOptions& options = {}, const CallOptions& call = {});
+  void Close();
+
+  // Stream calls return once every directory shard has applied them. CreateStream is idempotent,
+  // and returns kAlreadyExists if the stream has other options.
+  Status CreateStream(std::string_view stream, const StreamOptions& options = {},
+                      const CallOptions& call = {});
+  Status UpdateStream(std::string_view stream, const StreamUpdate& update,
+                      const CallOptions& call = {});
+  Status CloseStream(std::string_view stream, const CallOptions& call = {});
+  Status DeleteStream(std::string_view stream, const CallOptions& call = {});
+
+  // Returns once the version is protected and committed.
+  Result<VersionInfo> Put(std::string_view name, const Payload& payload,
+                          const PutOptions& options = {}, const CallOptions& call = {});
+  // Returns once the memory of `payload` is reusable. `call.timeout` bounds the whole put.
+  Result<PutFuture> PutAsync(std::string_view name, const Payload& payload,
+                             const PutOptions& options = {}, const CallOptions& call = {});
+  // Uses the dtype, item_size and shape of `layout`.
+  Result<Writer> Allocate(std::string_view name, const ArrayView& layout,
+                          const PutOptions& options = {}, const CallOptions& call = {});
+
+  Result<Object> Get(std::string_view name, const GetOptions& options = {},
+                     const CallOptions& call = {});
+  Result<VersionInfo> Stat(std::string_view name, const VersionSelector& selector = {},
+                           const CallOptions& call = {});
+  // The pattern "*" lists every stream.
+  Result<NameIterator> List(std::string_view pattern);
+
+  Result<Subscription> Subscribe(const std::vector<std::string>& patterns,
+                                 const SubscribeOptions& options = {},
+                                 const CallOptions& call = {});
+  Status Ack(std::string_view name, Version version, std::string_view group,
+             const CallOptions& call = {});
+
+  Status Retire(std::string_view name, Version version, const CallOptions& call = {});
+  // Returns the newest step that is readable for at least `name_count` matching names.
+  Result<std::optional<int64_t>> FindCompleteStep(std::string_view pattern, uint64_t name_count,
+                                                  const CallOptions& call = {});
+  // Retires every matching version whose step is higher than `step`.
+  Status RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call = {});
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,44 @@
+// The payloads that a client puts and gets: bytes, one array, or several named arrays.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+enum class PayloadKind : uint8_t { kBytes, kArray, kNamedArrays };
+
+// A non-owning view of an n-dimensional array.
+struct ArrayView {
+  std::string name;   // Empty unless the array is one of several named arrays.
+  std::string dtype;  // NumPy type string, such as "<f8", or the JSON `descr` of a structured type.
+  uint64_t item_size = 0;
+  std::vector<uint64_t> shape;
+  std::vector<int64_t> strides;  // In bytes. Empty means C-contiguous.
+  const void* data = nullptr;    // Address of the element at index (0, ..., 0).
+};
+
+// The non-owning argument of a put.
+using Payload = std::variant<std::span<const std::byte>, ArrayView, std::vector<ArrayView>>;
+
+// One whole, verified version. Copies of an Object share its memory.
+struct Object {
+  VersionInfo info;
+  PayloadKind kind = PayloadKind::kBytes;
+  std::span<const std::byte> bytes;  // Set for kBytes.
+  std::vector<ArrayView> arrays;     // One element for kArray, any number for kNamedArrays.
+
+  // Keeps `bytes` and `arrays` valid, even after retirement, Client::Close or the node's death.
+  // Null if they refer to GetOptions::out.
+  std::shared_ptr<const void> owner;
+  bool writable = false;  // True if the memory is private to the caller.
+};
+
+}  // namespace rostrum

@@ -1,0 +1,22 @@
+# Defines the static library rostrum_<module> from the sources in src/<module>.
+function(rostrum_add_module module)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${module}/*.cc ${module}/*.h)
+  add_library(rostrum_${module} STATIC ${sources})
+  set_target_properties(rostrum_${module} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(rostrum_${module} PUBLIC ${PROJECT_SOURCE_DIR}/include
+                                                      ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(rostrum_${module} PUBLIC ${ARGN})
+endfunction()
+
+# A module depends only on the modules above it.
+rostrum_add_module(base Boost::headers fmt::fmt PkgConfig::isal Threads::Threads)
+rostrum_add_module(protocol rostrum_base PkgConfig::sodium tomlplusplus::tomlplusplus
+                   nlohmann_json::nlohmann_json)
+rostrum_add_module(net rostrum_protocol)
+rostrum_add_module(client rostrum_net)
+rostrum_add_module(raft rostrum_net)
+rostrum_add_module(store rostrum_protocol)
+rostrum_add_module(transfer rostrum_net rostrum_store)
+rostrum_add_module(cluster rostrum_raft)
+rostrum_add_module(directory rostrum_cluster)
+rostrum_add_module(node rostrum_directory rostrum_transfer spdlog::spdlog)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "base/errors.h"
+#include "protocol/codec.h"
+#include "protocol/message.h"
+#include "rostrum/client.h"
+
+namespace rostrum {
+
+// Sends the requests of protocol/admin_messages.h to one node, without failover.
+class AdminClient {
+ public:
+  // Waits for a node that answers, whether or not the space is initialized.
+  static Result<std::unique_ptr<AdminClient>> Connect(const ConnectOptions& options,
+                                                      const CallOptions& call);
+  virtual ~AdminClient() = default;
+
+  // Waits for `request.timeout` plus a margin. Fails with kUnavailable if the node stops answering.
+  template <RequestMessage Request>
+  Result<typename Request::Reply> Call(const Request& request) {
+    const Result<Bytes> reply = CallEncoded(Request::kType, Encode(request), request.timeout);
+    ROSTRUM_RETURN_IF_ERROR(reply);
+    return DecodeResult<typename Request::Reply>(*reply);
+  }
+
+ private:
+  virtual Result<Bytes> CallEncoded(MessageType type, Bytes payload, Duration timeout) = 0;
+};
+
+}  // namespace rostrum

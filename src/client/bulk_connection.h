@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "protocol/contact.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+// A client's blocking connection to a node's bulk plane. It carries the objects that the client
+// cannot reach in shared memory. Not thread-safe, and unusable after an error.
+class BulkConnection {
+ public:
+  // Evaluated about every 50 ms while the socket makes no progress, with the time since it last
+  // did. An error ends the transfer.
+  using StallCheck = std::function<Status(Duration stall_time)>;
+
+  struct ChunkReceiver {
+    // Returns the memory that receives chunk `index`, of exactly that chunk's length.
+    std::function<MutableByteView(uint32_t index)> get_buffer;
+    // Called in index order, after the chunk has matched `checksum`.
+    std::function<void(uint32_t index, uint64_t checksum)> on_verified;
+  };
+
+  static Result<std::unique_ptr<BulkConnection>> Connect(const NodeContact& node,
+                                                         const SpaceToken& token,
+                                                         TimePoint deadline);
+  virtual ~BulkConnection() = default;
+
+  // Sends one chunk of a copy that the node has reserved, without waiting for a confirmation.
+  virtual Status UploadChunk(const ObjectDescriptor& object, uint32_t index, ByteView data,
+                             uint64_t checksum, const StallCheck& check_stall) = 0;
+  // Returns once the node has verified and stored every uploaded chunk.
+  virtual Status FinishUpload(const StallCheck& check_stall) = 0;
+
+  // Fails with kNotFound if the node has no copy, and with kCorruption on a checksum mismatch.
+  virtual Status DownloadChunks(const ObjectDescriptor& object, uint32_t first_index,
+                                uint32_t chunk_count, const ChunkReceiver& receiver,
+                                const StallCheck& check_stall) = 0;
+};
+
+}  // namespace rostrum

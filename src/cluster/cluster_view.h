@@ -1,0 +1,68 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/notifier.h"
+#include "protocol/cluster_map.h"
+
+namespace rostrum {
+
+// What a node believes about the cluster at one moment. Only `map` is authoritative.
+struct ClusterSnapshot {
+  std::shared_ptr<const ClusterMap> map = std::make_shared<ClusterMap>();
+  Incarnation local_incarnation{};  // If it is not 0, it is live in `map`.
+  boost::container::flat_set<NodeId> suspects;
+  boost::container::flat_map<GroupId, NodeId> leaders;
+  bool is_isolated = false;  // This node cannot reach most of the nodes that it probes.
+};
+
+// One event loop's copy of the latest ClusterSnapshot. References into it are invalid after a
+// suspension.
+class ClusterView {
+ public:
+  ClusterView(EventLoop& loop, NodeId local_node, const SpaceSettings& settings)
+      : local_node_(local_node), settings_(settings), changed_(loop) {}
+
+  NodeId local_node() const { return local_node_; }
+  Incarnation local_incarnation() const { return snapshot_.local_incarnation; }
+  const SpaceSettings& settings() const { return settings_; }
+  const ClusterSnapshot& snapshot() const { return snapshot_; }
+  const ClusterMap& map() const { return *snapshot_.map; }
+
+  // True while the space is initialized and this process is a live member of it.
+  bool IsReady() const { return map().is_ready && local_incarnation() != Incarnation{}; }
+
+  // True if `node` is neither unknown, dead nor suspect.
+  bool IsResponsive(NodeId node) const {
+    const NodeEntry* entry = map().FindNode(node);
+    return entry != nullptr && entry->state != NodeState::kDead &&
+           !snapshot_.suspects.contains(node);
+  }
+
+  // Returns the most recently announced leader.
+  std::optional<NodeId> FindLeader(GroupId group) const {
+    const auto entry = snapshot_.leaders.find(group);
+    return entry == snapshot_.leaders.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  Notifier::Waiter WaitForChange(TimePoint deadline = kNoDeadline) {
+    return changed_.Wait(deadline);
+  }
+
+  void Update(ClusterSnapshot snapshot) {
+    snapshot_ = std::move(snapshot);
+    changed_.NotifyAll();
+  }
+
+ private:
+  NodeId local_node_;
+  SpaceSettings settings_;
+  ClusterSnapshot snapshot_;
+  Notifier changed_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/future.h"
+#include "cluster/cluster_view.h"
+#include "net/rpc.h"
+
+namespace rostrum {
+
+// Sends idempotent requests to the leader of the controller or of a shard. It resends a request as
+// soon as another leader is announced, so a call never waits for a timeout on a silent leader.
+class LeaderClient {
+ public:
+  LeaderClient(Rpc& rpc, ClusterView& view);
+
+  // Returns the leader's reply. Without one by `deadline`, fails with kOutcomeUnknown if an attempt
+  // may have taken effect, and with kUnavailable otherwise. Fails with kLost while a majority of
+  // the group's voters is dead. Sets `*had_unknown_outcome` once an attempt ends without an answer.
+  template <RequestMessage Request>
+  Task<Result<typename Request::Reply>> Call(GroupId group, const Request& request,
+                                             TimePoint deadline,
+                                             bool* had_unknown_outcome = nullptr) {
+    return DecodeReply<typename Request::Reply>(
+        CallEncoded(group, Request::kType, Encode(request), deadline, had_unknown_outcome));
+  }
+
+  // Sets `request.shard` to the shard of `request.name`, and calls it.
+  template <RequestMessage Request>
+  Task<Result<typename Request::Reply>> CallShard(Request& request, TimePoint deadline) {
+    request.shard = view_.map().GetShard(request.name);
+    return Call(request.shard, request, deadline);
+  }
+
+  // Calls every shard concurrently. The results are indexed by GroupId.
+  template <RequestMessage Request>
+  Task<std::vector<Result<typename Request::Reply>>> CallAllShards(Request& request,
+                                                                   TimePoint deadline) {
+    std::vector<Task<Result<typename Request::Reply>>> calls;
+    for (uint32_t index = 0; index < view_.map().shards.size(); ++index) {
+      request.shard = GroupId{index};
+      calls.push_back(Call(request.shard, request, deadline));
+    }
+    return RunAll(rpc_.loop(), std::move(calls));
+  }
+
+ private:
+  Task<Result<Bytes>> CallEncoded(GroupId group, MessageType type, Bytes payload,
+                                  TimePoint deadline, bool* had_unknown_outcome);
+
+  Rpc& rpc_;
+  ClusterView& view_;
+};
+
+}  // namespace rostrum

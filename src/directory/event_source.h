@@ -1,0 +1,36 @@
+// The interface between a shard's replicated state and the subscriptions on its leader.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "protocol/cluster_map.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+struct VersionEvent {
+  EventKind kind = EventKind::kData;
+  Version version = 0;
+  Version last_version = 0;
+  std::optional<VersionRecord> record;  // Set for kData.
+};
+
+// Derives events from the applied records.
+class EventSource {
+ public:
+  virtual ~EventSource() = default;
+
+  virtual const ClusterMap& GetAppliedMap() const = 0;
+  virtual void VisitNames(std::string_view pattern,
+                          const std::function<void(std::string_view name)>& visit) const = 0;
+  // Returns 0 for an unknown name.
+  virtual Version GetLatestVersion(std::string_view name) const = 0;
+  // Returns the first event above version `position` that `group`, unless it is empty, has not
+  // acknowledged. Consecutive retired versions form one event, and so do lost ones.
+  virtual std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
+                                                    Version position) const = 0;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,68 @@
+// The real sockets and event loop threads of a node process.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "net/rpc.h"
+#include "protocol/contact.h"
+
+namespace rostrum {
+
+// The node's end of an authenticated client connection, on the data plane's loop. Destroying it
+// closes the connection.
+class SessionChannel {
+ public:
+  virtual ~SessionChannel() = default;
+
+  // Starts to deliver messages. `on_close` runs once, in its own callback, and may destroy `this`.
+  virtual void Start(Dispatcher& dispatcher, std::function<void()> on_close) = 0;
+  // True if the client is on the Unix socket, and so has the arena's descriptor.
+  virtual bool IsLocal() const = 0;
+  // Keeps `resource` alive, also beyond this channel, until the write end of the pipe that came
+  // with the current message is closed.
+  virtual void RetainUntilPipeCloses(std::shared_ptr<void> resource) = 0;
+};
+
+struct NetworkOptions {
+  NodeId local_node{};
+  SpaceToken token{};
+  std::string
+      listen;         // An interface, a CIDR subnet or an address. Empty selects the default route.
+  uint16_t port = 0;  // 0 selects a free port.
+};
+
+// Receivers of the authenticated connections that do not belong to an Rpc.
+struct ConnectionHandlers {
+  int arena_descriptor = -1;  // Passed to each client on the Unix socket.
+  std::function<void(std::unique_ptr<SessionChannel>)>
+      on_session;                                          // Runs on the data plane's loop.
+  std::function<void(FileDescriptor)> on_bulk_connection;  // Runs on any thread.
+};
+
+// Life cycle: Listen; construct the services on the calling thread; Start; Stop; destroy the
+// services on the calling thread; destroy the network.
+class NodeNetwork {
+ public:
+  static Result<std::unique_ptr<NodeNetwork>> Listen(const NetworkOptions& options);
+  virtual ~NodeNetwork() = default;
+
+  virtual Endpoint GetEndpoint() const = 0;
+  virtual std::string GetSocketName() const = 0;
+  // `plane` is kControl, kConsensus or kData.
+  virtual Rpc& GetRpc(Plane plane) = 0;
+
+  // Opens an authenticated, non-blocking connection to the bulk plane of `node`. Thread-safe;
+  // `on_done` runs on any thread.
+  virtual void ConnectBulk(NodeId node, std::function<void(Result<FileDescriptor>)> on_done) = 0;
+
+  // Starts one thread per loop, and accepts connections.
+  virtual void Start(ConnectionHandlers handlers) = 0;
+  // Joins the threads. Callbacks that are posted later never run.
+  virtual void Stop() = 0;
+};
+
+}  // namespace rostrum

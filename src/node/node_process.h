@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "protocol/space_directory.h"
+
+namespace rostrum {
+
+struct NodeOptions {
+  std::string name;
+  std::string rack;
+  uint64_t ram_bytes = 0;
+  uint64_t disk_bytes = 0;
+  std::filesystem::path data_directory;
+  std::string listen;  // See NetworkOptions.
+  uint16_t port = 0;
+  std::vector<Endpoint> join_endpoints;
+  uint32_t thread_count = 0;  // The limit on transfer threads. 0 derives it from the core count.
+};
+
+// Runs a node on real sockets and disks until the space is shut down, or SIGINT or SIGTERM arrives.
+Status RunNode(const SpaceDirectory& space, const NodeOptions& options);
+
+}  // namespace rostrum

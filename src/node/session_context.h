@@ -1,0 +1,24 @@
+#pragma once
+
+#include "cluster/leader_client.h"
+#include "node/object_reader.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+// What the request handlers of one client session share.
+struct SessionContext {
+  EventLoop& loop;
+  Rpc& rpc;
+  ClusterView& view;  // Its map is initialized.
+  LeaderClient& leaders;
+  Store& store;
+  ObjectReader& reader;
+  Dispatcher& dispatcher;  // The session's own.
+  bool is_local = false;   // The client maps the arena.
+
+  // Pins the object's memory for the client, and describes the object.
+  session::ObjectReply ExportObject(OpenedObject object) const;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,87 @@
+// Session messages with which the command line manages a space through any of its nodes.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+#include "protocol/directory_messages.h"
+#include "protocol/message.h"
+
+namespace rostrum {
+
+struct NodeUsage {
+  uint64_t ram_capacity_bytes = 0;
+  uint64_t ram_used_bytes = 0;
+  uint64_t disk_capacity_bytes = 0;
+  uint64_t disk_used_bytes = 0;
+  // Object bytes since the process started.
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t disk_written_bytes = 0;
+  uint64_t disk_read_bytes = 0;
+  Duration cpu_time{};
+  std::string disk_error;  // Empty while the disk tier is healthy.
+};
+
+struct NodeStatus {
+  NodeEntry entry;
+  bool is_suspect = false;
+  NodeUsage usage;  // Zero if the node did not answer.
+};
+
+struct GroupSummary {
+  std::string leader;  // A node name. Empty if the group did not answer.
+  std::vector<std::string> voters;
+};
+
+struct SpaceStatus {
+  uint32_t tolerated_failures = 0;
+  FailureDomain failure_domain = FailureDomain::kHost;
+  std::vector<NodeStatus> nodes;
+  GroupSummary controller;
+  std::vector<GroupSummary> shards;
+  std::map<std::string, StreamStatus> streams;  // Summed over the shards that answered.
+};
+
+namespace session {
+
+// Waits for `expected_node_count` nodes, forms the controller and the shards unless they exist, and
+// returns once every group serves requests with all of its voters.
+struct InitRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Init"};
+  using Reply = SpaceStatus;
+
+  uint32_t expected_node_count = 0;
+  Duration timeout{};
+};
+
+struct StatusRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Status"};
+  using Reply = SpaceStatus;
+
+  Duration timeout{};
+};
+
+// Stops every node, after it has flushed its replicas to disk or, with `discard`, deleted its data.
+struct ShutdownRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Shutdown"};
+  using Reply = EmptyReply;
+
+  bool discard = false;
+  Duration timeout{};
+};
+
+// Moves the replicas and voters of `node_name` to other nodes, then stops it.
+struct DrainRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Drain"};
+  using Reply = EmptyReply;
+
+  std::string node_name;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

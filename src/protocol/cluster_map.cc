@@ -1,0 +1,36 @@
+#include "protocol/cluster_map.h"
+
+#include "protocol/names.h"
+
+namespace rostrum {
+
+const NodeEntry* ClusterMap::FindNode(NodeId node) const {
+  const auto entry = nodes.find(node);
+  return entry == nodes.end() ? nullptr : &entry->second;
+}
+
+bool ClusterMap::IsLive(NodeId node, Incarnation incarnation) const {
+  const NodeEntry* entry = FindNode(node);
+  return entry != nullptr && entry->incarnation == incarnation && entry->state != NodeState::kDead;
+}
+
+GroupId ClusterMap::GetShard(std::string_view name) const {
+  return static_cast<GroupId>(HashText(name) % shards.size());
+}
+
+const GroupPlacement& ClusterMap::GetPlacement(GroupId group) const {
+  return group == kControllerGroup ? controller : shards.at(ToInteger(group));
+}
+
+const StreamEntry& ClusterMap::GetStream(std::string_view name) const {
+  static const StreamEntry kUndeclaredStream;
+  const auto entry = streams.find(GetStreamName(name));
+  return entry == streams.end() ? kUndeclaredStream : entry->second;
+}
+
+Protection ClusterMap::GetProtection(std::string_view name) const {
+  const StreamOptions& options = GetStream(name).options;
+  return {options.tolerated_failures.value_or(tolerated_failures) + 1, options.durability};
+}
+
+}  // namespace rostrum

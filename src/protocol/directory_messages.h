@@ -1,0 +1,181 @@
+// Requests to the leader of a directory shard. All are idempotent. A node that does not lead
+// `shard` answers kNotLeader.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/message.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+enum class CommitOutcome : uint8_t {
+  kCommitted,    // By this request, or by an earlier one with the same PutId.
+  kUnprotected,  // The valid claims do not meet the stream's protection.
+  kExpired,      // The PutId is too old to check, or a later put of its client has committed.
+};
+
+struct CommitReply {
+  CommitOutcome outcome = CommitOutcome::kCommitted;
+  Version version = 0;
+  // kCommitted: the record's replicas, which belong to another object if another attempt of the put
+  // committed first. kUnprotected: the claims that remain valid.
+  std::vector<ReplicaId> replicas;
+  uint64_t min_timestamp = 0;  // kExpired: the lowest PutId timestamp that the name accepts.
+  std::vector<NodeId> consumer_nodes;  // Nodes whose subscribers will read the name's next version.
+};
+
+// Assigns the next version of `object.name`. Fails with kAlreadyExists or kStaleSequence for
+// `sequence`, kBackpressure at the shard's memory budget, and kInvalidArgument on a closed stream.
+struct CommitRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "Commit"};
+  using Reply = CommitReply;
+
+  GroupId shard{};
+  Epoch epoch{};  // The sender's map. The shard applies a map at least as new first.
+  PutId put;
+  NodeId coordinator{};
+  ObjectDescriptor object;
+  uint64_t checksum = 0;
+  VersionMetadata metadata;
+  std::optional<uint64_t> sequence;
+  std::vector<ReplicaClaim> claims;
+};
+
+// A linearizable read. Fails with kNotFound, kRetired or kLost.
+struct LookupRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "Lookup"};
+  using Reply = VersionRecord;
+
+  GroupId shard{};
+  std::string name;
+  VersionSelector selector;
+  Duration wait_time{};  // How long to wait for a version that has not been published.
+};
+
+struct AckRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "Ack"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string name;
+  std::string group;
+  Version first_version = 0;
+  Version last_version = 0;
+};
+
+struct RetireRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "Retire"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string name;
+  Version version = 0;
+};
+
+struct RetireAfterStepRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RetireAfterStep"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string pattern;
+  int64_t step = 0;
+};
+
+// Returns, in name order, the latest record of up to `limit` matching names after `start_after`.
+// Skips names whose latest version is retired.
+struct ListRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "List"};
+  using Reply = std::vector<VersionRecord>;
+
+  GroupId shard{};
+  std::string pattern;
+  std::string start_after;
+  uint32_t limit = 0;
+};
+
+// For each of the `limit` highest steps up to `max_step`, counts the matching names for which a get
+// of that step would succeed.
+struct CountStepsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "CountSteps"};
+  using Reply = std::map<int64_t, uint64_t>;
+
+  GroupId shard{};
+  std::string pattern;
+  int64_t max_step = 0;
+  uint32_t limit = 0;
+};
+
+// Returns once the shard has applied a cluster map with at least `epoch`.
+struct AwaitEpochRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "AwaitEpoch"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  Epoch epoch{};
+};
+
+struct ReplicaOffer {
+  ObjectId object;
+  uint64_t checksum = 0;
+  ReplicaClaim claim;
+  std::optional<ReplicaId> replaces;  // For a move: the replica to drop in the same log entry.
+};
+
+// Has the shard commit a decision on each of one incarnation's claims. The reply has one element
+// per offer: the version whose record now lists the replica, or no value if the holder must delete
+// the copy. The latter fences the claim against a late commit or offer.
+struct OfferReplicasRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "OfferReplicas"};
+  using Reply = std::vector<std::optional<Version>>;
+
+  GroupId shard{};
+  Epoch epoch{};
+  std::vector<ReplicaOffer> offers;
+  // The holder knows the decision on each of its claims below this generation. The shard fences
+  // them all, which bounds its set of individually fenced claims.
+  Generation decided_below{};
+};
+
+// The holder's report that a replica is corrupt or unreadable. The shard removes and repairs it.
+struct ReportBadReplicaRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReportBadReplica"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  ObjectId object;
+  ReplicaId replica;
+};
+
+struct StreamUsage {
+  uint64_t version_count = 0;
+  uint64_t byte_count = 0;
+};
+
+struct StreamStatus {
+  StreamUsage live;
+  std::map<std::string, StreamUsage> unacknowledged;  // By group.
+  uint64_t under_protected_count = 0;
+  uint64_t lost_count = 0;
+};
+
+struct ShardStatus {
+  NodeId leader{};
+  std::vector<NodeId> voters;
+  Epoch applied_epoch{};
+  std::map<std::string, StreamStatus> streams;
+};
+
+struct ShardStatusRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ShardStatus"};
+  using Reply = ShardStatus;
+
+  GroupId shard{};
+  Epoch epoch{};  // The counts reflect a map at least as new.
+};
+
+}  // namespace rostrum

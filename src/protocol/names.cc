@@ -1,0 +1,71 @@
+#include "protocol/names.h"
+
+#include <boost/locale/utf.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+bool IsUtf8WithoutNul(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const auto* position = text.begin(); position != text.end();) {
+    const utf::code_point code_point = utf::utf_traits<char>::decode(position, text.end());
+    if (code_point == 0 || !utf::is_valid_codepoint(code_point)) return false;
+  }
+  return true;
+}
+
+Status ValidateText(std::string_view parameter, std::string_view text,
+                    std::string_view forbidden_characters) {
+  if (text.empty() || text.size() > kMaxNameBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} has {} bytes; it must have 1 to {}",
+                     parameter, text.size(), kMaxNameBytes);
+  }
+  if (!IsUtf8WithoutNul(text)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} must be UTF-8 text without NUL", parameter);
+  }
+  if (const size_t index = text.find_first_of(forbidden_characters); index < text.size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} {:?} must not contain '{}' at index {}",
+                     parameter, text, text[index], index);
+  }
+  if (text.starts_with('/')) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} {:?} must not start with '/'", parameter,
+                     text);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status ValidateName(std::string_view name) { return ValidateText("name", name, "*"); }
+
+Status ValidateStreamName(std::string_view stream) { return ValidateText("stream", stream, "*/"); }
+
+Status ValidateGroupName(std::string_view group) { return ValidateText("group", group, ""); }
+
+Status ValidatePattern(std::string_view pattern) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateText("pattern", pattern, ""));
+  const size_t wildcard_index = pattern.find('*');
+  if (wildcard_index == std::string_view::npos) return {};
+  if (wildcard_index + 1 == pattern.size() && pattern.find('/') < wildcard_index) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "pattern {:?} must be a name, or a prefix within one stream that ends in '*', "
+                   "such as \"snapshot/*\"",
+                   pattern);
+}
+
+Status ValidateAttributes(std::string_view attributes) {
+  if (attributes.size() > kMaxAttributeBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "attrs has {} bytes as JSON; the limit is {}",
+                     attributes.size(), kMaxAttributeBytes);
+  }
+  if (attributes.empty()) return {};
+  const bool is_object = nlohmann::json::accept(attributes) &&
+                         attributes[attributes.find_first_not_of(" \t\r\n")] == '{';
+  if (is_object) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "attrs {:?} is not a JSON object", attributes);
+}
+
+}  // namespace rostrum

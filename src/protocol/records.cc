@@ -1,0 +1,30 @@
+#include "protocol/records.h"
+
+#include <bit>
+
+#include "base/errors.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+
+uint32_t ChooseChunkSize(uint64_t object_size) {
+  // Enough chunks to overlap the pipeline's stages, each large enough to amortize its system calls.
+  constexpr uint64_t kTargetChunkCount = 64;
+  return std::clamp(std::bit_floor(object_size / kTargetChunkCount), 256 * kKiB, kMaxChunkBytes);
+}
+
+Status ValidateDescriptor(const ObjectDescriptor& object) {
+  if (object.size > kMaxObjectBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "object size {} exceeds the limit of {} bytes",
+                     object.size, kMaxObjectBytes);
+  }
+  if (!std::has_single_bit(object.chunk_size) || object.chunk_size < kMinChunkBytes ||
+      object.chunk_size > kMaxChunkBytes) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "chunk_size {} is not a power of two from {} to {}", object.chunk_size,
+                     kMinChunkBytes, kMaxChunkBytes);
+  }
+  return ValidateName(object.name);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,73 @@
+// Descriptions of objects and versions that the client, the nodes and the directory share.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "rostrum/object.h"
+#include "rostrum/status.h"
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+// An object up to this size has at most one chunk, and travels inside messages.
+inline constexpr uint64_t kMaxInlineBytes = 64 * kKiB;
+inline constexpr uint64_t kMinChunkBytes = kMaxInlineBytes;
+inline constexpr uint64_t kMaxChunkBytes = kMiB;
+inline constexpr uint64_t kMaxObjectBytes = 1024 * kGiB;
+
+// What is known about an object before its bytes are written.
+struct ObjectDescriptor {
+  ObjectId id;
+  std::string name;
+  uint64_t size = 0;
+  uint32_t chunk_size = kMinChunkBytes;  // A power of two; the unit of checksums and transfers.
+
+  bool IsInline() const { return size <= kMaxInlineBytes; }
+  uint32_t GetChunkCount() const { return DivideRoundingUp(size, chunk_size); }
+  uint64_t GetChunkOffset(uint32_t index) const { return uint64_t{index} * chunk_size; }
+  uint32_t GetChunkLength(uint32_t index) const {
+    return std::min<uint64_t>(chunk_size, size - GetChunkOffset(index));
+  }
+};
+
+uint32_t ChooseChunkSize(uint64_t object_size);
+
+// Checks a descriptor from the network or the disk against the limits above.
+Status ValidateDescriptor(const ObjectDescriptor& object);
+
+// What the producer attaches to a version.
+struct VersionMetadata {
+  PayloadKind kind = PayloadKind::kBytes;
+  std::optional<int64_t> step;
+  std::string attributes;
+};
+
+// A committed version, as its directory shard reports it.
+struct VersionRecord {
+  ObjectDescriptor object;
+  Version version = 0;
+  uint64_t checksum = 0;
+  VersionMetadata metadata;
+  std::vector<ReplicaId> replicas;  // Includes dead holders until repair has replaced them.
+};
+
+// A node's statement that it holds a complete, verified copy, which it will delete only on a
+// committed decision of the object's shard.
+struct ReplicaClaim {
+  ReplicaId id;
+  Durability durability = Durability::kMemory;  // kDisk once the copy is synced.
+};
+
+// A page-aligned range of a node's arena.
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+}  // namespace rostrum

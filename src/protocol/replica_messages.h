@@ -1,0 +1,94 @@
+// Requests to the data plane of a node that holds, or is to hold, a copy of an object.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/message.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+// Replies carry it, so that placement needs no periodic reports.
+struct LoadReport {
+  uint64_t available_ram_bytes = 0;  // Free, or reclaimable without a disk write.
+  uint64_t available_disk_bytes = 0;
+  uint64_t incoming_bytes = 0;  // Reserved and not received yet.
+};
+
+struct StoreReplicaReply {
+  uint64_t received_bytes = 0;
+  std::optional<ReplicaClaim> claim;  // Set once the copy is complete and as durable as requested.
+  uint64_t checksum = 0;              // Of the complete copy.
+  LoadReport load;
+};
+
+// Reserves capacity for an uncommitted object and fills it. The reply comes on completion, or after
+// `wait_time` with the progress so far; the coordinator then repeats the request, which also renews
+// the copy's lease. Fails with kBackpressure if the node declines.
+struct StoreReplicaRequest {
+  static constexpr MessageType kType{Plane::kData, "StoreReplica"};
+  using Reply = StoreReplicaReply;
+
+  ObjectDescriptor object;
+  Durability durability = Durability::kMemory;
+  NodeId coordinator{};
+  Incarnation coordinator_incarnation{};
+  Bytes inline_data;            // The object, if it is inline.
+  std::vector<NodeId> sources;  // Otherwise the nodes to fetch from. If empty, a client uploads it.
+  bool is_for_consumer =
+      false;  // The node was chosen because a subscriber on it will read the copy.
+  Duration wait_time{};
+};
+
+// The coordinator's notice that a put has ended. The holder deletes an unclaimed copy, and asks the
+// shard to decide on a claim that is not `committed_replica`.
+struct PutEndedNotice {
+  static constexpr MessageType kType{Plane::kData, "PutEnded"};
+
+  ObjectId object;
+  std::optional<ReplicaId> committed_replica;
+  Version version = 0;
+};
+
+struct DroppedReplica {
+  ObjectId object;
+  ReplicaId replica;
+};
+
+// A shard's committed decision to delete replicas. The shard repeats it until it gets the reply.
+struct DropReplicasRequest {
+  static constexpr MessageType kType{Plane::kData, "DropReplicas"};
+  using Reply = EmptyReply;
+
+  std::vector<DroppedReplica> replicas;
+};
+
+// Has the node copy a committed version in the background and offer the copy to its shard. The
+// reply follows the shard's decision. Used for repair, drain and overflow.
+struct ReplicateVersionRequest {
+  static constexpr MessageType kType{Plane::kData, "ReplicateVersion"};
+  using Reply = LoadReport;
+
+  VersionRecord record;
+  Durability durability = Durability::kMemory;
+  std::optional<ReplicaId> replaces;
+};
+
+// Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.
+struct ReadInlineRequest {
+  static constexpr MessageType kType{Plane::kData, "ReadInline"};
+  using Reply = Bytes;
+
+  ObjectId object;
+};
+
+// A reader's notice that bytes from this node failed their checksum. The node verifies its copy.
+struct VerifyCopyNotice {
+  static constexpr MessageType kType{Plane::kData, "VerifyCopy"};
+
+  ObjectId object;
+};
+
+}  // namespace rostrum

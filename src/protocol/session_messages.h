@@ -1,0 +1,276 @@
+// Messages from a client to its node. The node starts to handle them in order, and replies in any
+// order. It answers a request that has a `timeout` within about that time.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/contact.h"
+#include "protocol/message.h"
+#include "protocol/records.h"
+
+namespace rostrum::session {
+
+// The object is the concatenation of `extents`, and no chunk spans two of them. The memory is not
+// reused until the client releases `pin` or the connection closes.
+struct SharedLocation {
+  PinId pin{};
+  std::vector<Extent> extents;
+};
+
+// The client transfers the object on the bulk plane, with any of `nodes` in order of preference.
+struct RemoteLocation {
+  std::vector<NodeContact> nodes;
+};
+
+// Where an object's bytes are: in the message, in the arena, or on the bulk plane.
+using DataLocation = std::variant<Bytes, SharedLocation, RemoteLocation>;
+
+struct ObjectReply {
+  VersionInfo info;
+  PayloadKind kind = PayloadKind::kBytes;
+  ObjectDescriptor object;
+  DataLocation location;
+};
+
+struct HelloReply {
+  NodeContact node;
+  bool is_ready = false;                    // The space is initialized and this node has joined it.
+  std::vector<NodeContact> failover_nodes;  // A few live nodes, other failure domains first.
+};
+
+struct HelloRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Hello"};
+  using Reply = HelloReply;
+};
+
+// Fails with kUnavailable while the node is disconnected from the rest of the space.
+struct PingRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Ping"};
+  using Reply = EmptyReply;
+};
+
+// Ends the session's puts, gets and subscriptions. Its pins stay until they are released.
+struct CloseNotice {
+  static constexpr MessageType kType{Plane::kSession, "session.Close"};
+};
+
+struct ReleasePinsNotice {
+  static constexpr MessageType kType{Plane::kSession, "session.ReleasePins"};
+
+  std::vector<PinId> pins;
+};
+
+// Sent before a fork, with the read end of a pipe. The memory of the session's current pins is not
+// reused until the pipe's write end, which the child inherits, is closed.
+struct ForkNotice {
+  static constexpr MessageType kType{Plane::kSession, "session.Fork"};
+};
+
+// A session's puts to one name commit in the order of their PutInline and BeginPut requests.
+struct PutHeader {
+  PutId id;
+  std::string name;
+  uint64_t size = 0;
+  VersionMetadata metadata;
+  std::optional<uint64_t> sequence;
+};
+
+struct PutReply {
+  // If empty, this attempt committed nothing because its PutId has expired. The client repeats the
+  // put with a timestamp of at least `min_timestamp`, unless an earlier attempt may have committed.
+  std::optional<VersionInfo> info;
+  uint64_t min_timestamp = 0;
+};
+
+struct PutInlineRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.PutInline"};
+  using Reply = PutReply;
+
+  PutHeader header;
+  Bytes data;
+  uint64_t checksum = 0;
+  Duration timeout{};
+};
+
+struct BeginPutReply {
+  ObjectDescriptor object;
+  DataLocation location;  // Shared or remote.
+};
+
+// Reserves the first copy of an object. CommitPut or AbortPut must follow a successful reply.
+struct BeginPutRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.BeginPut"};
+  using Reply = BeginPutReply;
+
+  PutHeader header;  // `header.size` exceeds kMaxInlineBytes.
+  Duration timeout{};
+};
+
+// Consecutive chunks in a SharedLocation are final. The first notice starts replication.
+struct ChunksWrittenNotice {
+  static constexpr MessageType kType{Plane::kSession, "session.ChunksWritten"};
+
+  PutId put;
+  uint32_t first_index = 0;
+  std::vector<uint64_t> checksums;
+};
+
+struct CommitPutRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.CommitPut"};
+  using Reply = PutReply;
+
+  PutId put;
+  uint64_t checksum = 0;
+  Duration timeout{};
+};
+
+struct AbortPutNotice {
+  static constexpr MessageType kType{Plane::kSession, "session.AbortPut"};
+
+  PutId put;
+};
+
+struct GetRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Get"};
+  using Reply = ObjectReply;
+
+  std::string name;
+  VersionSelector selector;
+  Duration wait_time{};  // How long to wait for a version that has not been published.
+  Duration timeout{};
+};
+
+// Bytes of `object` from `source` failed their checksum in the client. After the reply, a new Get
+// does not return a corrupt copy on this node.
+struct ReportCorruptionRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ReportCorruption"};
+  using Reply = EmptyReply;
+
+  ObjectId object;
+  NodeId source{};
+};
+
+struct StatRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Stat"};
+  using Reply = VersionInfo;
+
+  std::string name;
+  VersionSelector selector;
+  Duration timeout{};
+};
+
+// Returns the next names after `start_after`, in order. An empty reply ends the listing.
+struct ListRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.List"};
+  using Reply = std::vector<VersionInfo>;
+
+  std::string pattern;
+  std::string start_after;
+  Duration timeout{};
+};
+
+struct AckRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Ack"};
+  using Reply = EmptyReply;
+
+  std::string name;
+  std::string group;
+  Version first_version = 0;
+  Version last_version = 0;
+  Duration timeout{};
+};
+
+struct RetireRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Retire"};
+  using Reply = EmptyReply;
+
+  std::string name;
+  Version version = 0;
+  Duration timeout{};
+};
+
+struct FindCompleteStepRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.FindCompleteStep"};
+  using Reply = std::optional<int64_t>;
+
+  std::string pattern;
+  uint64_t name_count = 0;
+  Duration timeout{};
+};
+
+struct RetireAfterStepRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.RetireAfterStep"};
+  using Reply = EmptyReply;
+
+  std::string pattern;
+  int64_t step = 0;
+  Duration timeout{};
+};
+
+struct StreamClosure {};
+struct StreamDeletion {};
+// StreamOptions creates the stream.
+using StreamChange = std::variant<StreamOptions, StreamUpdate, StreamClosure, StreamDeletion>;
+
+struct ChangeStreamRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ChangeStream"};
+  using Reply = EmptyReply;
+
+  PutId id;  // Identifies the call, so that a delayed duplicate does not apply twice.
+  std::string stream;
+  StreamChange change;
+  Duration timeout{};
+};
+
+// For each name, the highest version that a subscription has delivered or skipped.
+using SubscriptionPositions = std::map<std::string, Version>;
+
+// Opens a subscription, or resumes it after failover. The reply has the positions that `start`
+// resolved to. To resume, a client passes kEarliest with its current positions.
+struct SubscribeRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Subscribe"};
+  using Reply = SubscriptionPositions;
+
+  SubscriptionId subscription{};
+  std::vector<std::string> patterns;
+  std::string group;
+  StartPosition start = StartPosition::kEarliest;
+  SubscriptionPositions positions;
+  uint32_t attempt = 0;  // Increases with each resumption, which supersedes the earlier ones.
+  Duration timeout{};
+};
+
+struct EventReply {
+  EventKind kind = EventKind::kData;
+  std::string name;
+  Version version = 0;
+  Version last_version = 0;
+  std::optional<ObjectReply> object;
+};
+
+struct PollReply {
+  std::vector<EventReply> events;  // Empty at the timeout. The node sends each event once.
+  bool has_ended = false;          // No event follows these.
+};
+
+// A subscription has at most one outstanding poll.
+struct PollRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Poll"};
+  using Reply = PollReply;
+
+  SubscriptionId subscription{};
+  Duration timeout{};
+};
+
+struct UnsubscribeNotice {
+  static constexpr MessageType kType{Plane::kSession, "session.Unsubscribe"};
+
+  SubscriptionId subscription{};
+};
+
+}  // namespace rostrum::session

@@ -1,0 +1,92 @@
+// The interface between a replicated service and its Raft group. Everything here runs on the
+// consensus plane's loop.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/task.h"
+#include "rostrum/status.h"
+
+namespace rostrum::raft {
+
+// Increases with every new leader of a group, also across a recovery.
+enum class Term : uint64_t {};
+enum class LogIndex : uint64_t {};
+
+// The state of a StateMachine at the time of BeginSnapshot. Commands continue to apply between
+// calls. It is destroyed before the StateMachine is reset.
+class SnapshotSource {
+ public:
+  virtual ~SnapshotSource() = default;
+
+  // Returns the next part, of about 256 KiB, or no value after the last.
+  virtual std::optional<Bytes> ReadNextPart() = 0;
+};
+
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies a committed command deterministically. The proposer receives the returned bytes.
+  virtual Bytes Apply(ByteView command) = 0;
+
+  // At most one snapshot is in progress at a time.
+  virtual std::unique_ptr<SnapshotSource> BeginSnapshot() = 0;
+  // A restore is Reset, then RestorePart for each part in order. It never happens on a leader.
+  virtual void Reset() = 0;
+  virtual Status RestorePart(ByteView part) = 0;
+
+  // This member leads `term`, and has applied every entry of the earlier terms.
+  virtual void OnLeadershipStarted(Term term) = 0;
+  virtual void OnLeadershipEnded() = 0;
+};
+
+struct Placement {
+  std::vector<NodeId> voters;  // The first is the preferred leader.
+  // These also answer for current members that are not in `voters`.
+  std::function<DomainId(NodeId)> get_domain;
+  std::function<bool(NodeId)> is_dead;
+};
+
+struct GroupStatus {
+  bool is_member =
+      false;  // False while this node has neither a role nor a log that is still needed.
+  std::optional<NodeId> leader;
+  Term term{};
+  LogIndex applied_index{};
+  // The committed configuration, without members whose process is known to have restarted.
+  std::vector<NodeId> voters;
+};
+
+// This node's member of one group. StateMachine methods never run inside a call to this class.
+class Group {
+ public:
+  virtual ~Group() = default;
+
+  // Creates the group with this node as its only voter. Exactly one process may ever call it.
+  virtual void Bootstrap() = 0;
+
+  // While it leads, this member adds, promotes and removes members one at a time until the voters
+  // are the running processes of `placement.voters`, then transfers leadership if necessary.
+  virtual void SetPlacement(Placement placement) = 0;
+
+  // Appends `command` when the task starts, and returns the result of StateMachine::Apply. Fails
+  // with kNotLeader if nothing was appended, and with kOutcomeUnknown if leadership ended later.
+  virtual Task<Result<Bytes>> Propose(Bytes command) = 0;
+
+  // Read-index. On success, the state machine reflects every command that committed before the task
+  // started. Fails with kNotLeader.
+  virtual Task<Status> AwaitReadBarrier() = 0;
+
+  // True between OnLeadershipStarted and OnLeadershipEnded.
+  virtual bool IsLeader() const = 0;
+  virtual GroupStatus GetStatus() const = 0;
+};
+
+}  // namespace rostrum::raft

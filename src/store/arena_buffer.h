@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/records.h"
+
+namespace rostrum {
+
+// The arena memory of one copy. A reference is a pin: the memory is reused only after the last
+// reference, on any thread, is gone.
+class ArenaBuffer {
+ public:
+  virtual ~ArenaBuffer() = default;
+
+  // The object is the concatenation of the extents, and no chunk spans two of them.
+  virtual const std::vector<Extent>& GetExtents() const = 0;
+  virtual MutableByteView GetChunk(uint32_t index) const = 0;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/task.h"
+#include "store/copy.h"
+
+namespace rostrum {
+
+enum class TrafficClass : uint8_t {
+  kForeground,  // A put or get waits for it.
+  kBackground,  // Repair and overflow: below foreground traffic, with a guaranteed minimum.
+};
+
+struct FetchOptions {
+  std::vector<NodeId> sources;  // In order of preference. Their copies may still be incomplete.
+  TrafficClass traffic_class = TrafficClass::kForeground;
+};
+
+struct TransferCounters {
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+};
+
+// Moves chunks between nodes. The receiver drives every transfer, whether for a put, a get or a
+// repair, and every node serves the ready chunks of each copy in its Store. TCP and the simulator
+// implement it. Call it on the data plane's loop.
+class BulkTransfer {
+ public:
+  virtual ~BulkTransfer() = default;
+
+  // Fetches and verifies the chunks that `copy` lacks, and returns once it is complete. A source
+  // that fails or is silent is replaced by the next; one that is waiting for its own chunks is not.
+  // Fails after every source has failed. A failed or cancelled fetch may be followed by another.
+  virtual Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) = 0;
+
+  virtual TransferCounters GetCounters() const = 0;
+};
+
+}  // namespace rostrum

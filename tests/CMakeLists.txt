@@ -1,0 +1,21 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# The simulated clock, network and disks, and other code that several test programs share.
+file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc support/*.h)
+add_library(rostrum_test_support STATIC ${support_sources})
+target_include_directories(rostrum_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(rostrum_test_support PUBLIC rostrum_node GTest::gmock)
+
+# Defines the GoogleTest program <name>_test from the sources in <directory>.
+function(rostrum_add_test name directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE rostrum_test_support GTest::gtest_main ${ARGN})
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
+endfunction()
+
+file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(module IN LISTS modules)
+  rostrum_add_test(${module} unit/${module} rostrum_${module})
+endforeach()
