@@ -1,0 +1,234 @@
+#include "support/simulated_network.h"
+
+#include <algorithm>
+#include <string>
+#include <unordered_map>
+
+namespace rostrum {
+
+class SimulatedNetwork::SimulatedRpc : public Rpc {
+ public:
+  SimulatedRpc(SimulatedNetwork& network, EventLoop& loop, NodeId node, Plane plane)
+      : Rpc(loop, node), network_(network), plane_(plane) {}
+
+  void SetEndpoint(NodeId /*node*/, const Endpoint& /*endpoint*/) override {}
+  Task<Result<NodeId>> IdentifyNode(Endpoint endpoint, TimePoint deadline) override;
+
+  void Stop() { is_stopped_ = true; }
+  // Fails the calls that this Rpc has received and not answered.
+  void ResetIncomingCalls();
+
+ private:
+  // A null `rpc` marks a notification.
+  struct Caller {
+    SimulatedRpc* rpc = nullptr;
+    CallId call{};
+  };
+
+  void SendEncoded(NodeId node, MessageType type, Bytes payload) override {
+    SendMessage(node, type, std::move(payload), {});
+  }
+  CallId StartCall(NodeId node, MessageType type, Bytes payload, ReplyCallback on_reply) override;
+  bool CancelCall(CallId call) override {
+    outgoing_calls_.erase(call);
+    return true;
+  }
+
+  void SendMessage(NodeId node, MessageType type, Bytes payload, Caller caller);
+  void ReceiveMessage(uint32_t type_id, const Bytes& payload, Caller caller);
+  void SendReply(Caller caller, Result<Bytes> reply);
+  void FinishCall(CallId call, Result<Bytes> reply);
+
+  SimulatedNetwork& network_;
+  Plane plane_;
+  bool is_stopped_ = false;
+  uint64_t call_count_ = 0;
+  std::unordered_map<CallId, ReplyCallback> outgoing_calls_;
+  std::map<uint64_t, Caller> incoming_calls_;
+};
+
+struct SimulatedNetwork::Process {
+  Process(SimulatedNetwork& network, NodeId node) : loop(network.loop_) {
+    for (const Plane plane : {Plane::kControl, Plane::kConsensus, Plane::kData}) {
+      rpcs.try_emplace(plane, network, loop, node, plane);
+    }
+  }
+
+  SimulatedProcessLoop loop;
+  std::map<Plane, SimulatedRpc> rpcs;
+};
+
+Task<Result<NodeId>> SimulatedNetwork::SimulatedRpc::IdentifyNode(Endpoint endpoint,
+                                                                  TimePoint deadline) {
+  co_await Sleep(loop(), 2 * network_.conditions_.max_delay);
+  for (const auto& [node, process] : network_.running_) {
+    if (GetEndpoint(node) != endpoint) continue;
+    if (!network_.IsPaused(node) && !network_.IsLinkBlocked(local_node(), node) &&
+        !network_.IsLinkBlocked(node, local_node())) {
+      co_return node;
+    }
+    co_await Sleep(loop(), loop().GetTimeUntil(deadline));
+    break;
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "no node answers at {}", endpoint.address);
+}
+
+Rpc::CallId SimulatedNetwork::SimulatedRpc::StartCall(NodeId node, MessageType type, Bytes payload,
+                                                      ReplyCallback on_reply) {
+  const CallId call{++call_count_};
+  outgoing_calls_.emplace(call, std::move(on_reply));
+  SendMessage(node, type, std::move(payload), {this, call});
+  return call;
+}
+
+void SimulatedNetwork::SimulatedRpc::SendMessage(NodeId node, MessageType type, Bytes payload,
+                                                 Caller caller) {
+  if (is_stopped_) return;
+  auto deliver = [this, node, type, caller, payload = std::move(payload)] {
+    if (Process* process = network_.FindProcess(node)) {
+      process->rpcs.at(type.plane).ReceiveMessage(type.id, payload, caller);
+    } else if (caller.rpc != nullptr && network_.IsRefusingConnections(node)) {
+      // With duplication, another copy of the request may have been delivered.
+      const ErrorCode code =
+          network_.has_duplicated_ ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable;
+      network_.TransmitMessage({node, type.plane, local_node(), plane_}, [this, caller, code] {
+        FinishCall(caller.call, Status(code, "connection refused"));
+      });
+    }
+  };
+  network_.TransmitMessage({local_node(), plane_, node, type.plane}, std::move(deliver));
+}
+
+void SimulatedNetwork::SimulatedRpc::ReceiveMessage(uint32_t type_id, const Bytes& payload,
+                                                    Caller caller) {
+  Responder responder;
+  if (caller.rpc != nullptr) {
+    const uint64_t key = ++call_count_;
+    incoming_calls_.emplace(key, caller);
+    responder = [this, key, caller](Bytes reply) {
+      if (incoming_calls_.erase(key) > 0 && !is_stopped_) SendReply(caller, std::move(reply));
+    };
+  }
+  loop().Post([=, this] { dispatcher().Dispatch(type_id, payload, responder); });
+}
+
+void SimulatedNetwork::SimulatedRpc::SendReply(Caller caller, Result<Bytes> reply) {
+  network_.TransmitMessage(
+      {local_node(), plane_, caller.rpc->local_node(), caller.rpc->plane_},
+      [caller, reply = std::move(reply)] { caller.rpc->FinishCall(caller.call, reply); });
+}
+
+void SimulatedNetwork::SimulatedRpc::FinishCall(CallId call, Result<Bytes> reply) {
+  loop().Post([this, call, reply = std::move(reply)]() mutable {
+    if (const auto entry = outgoing_calls_.extract(call)) entry.mapped()(std::move(reply));
+  });
+}
+
+void SimulatedNetwork::SimulatedRpc::ResetIncomingCalls() {
+  for (const auto& [key, caller] : std::exchange(incoming_calls_, {})) {
+    SendReply(caller, Status(ErrorCode::kOutcomeUnknown, "connection reset"));
+  }
+}
+
+SimulatedNetwork::SimulatedNetwork(SimulatedLoop& loop, const NetworkConditions& conditions)
+    : loop_(loop), conditions_(conditions), transit_loop_(loop) {}
+
+SimulatedNetwork::~SimulatedNetwork() = default;
+
+Rpc& SimulatedNetwork::GetRpc(NodeId node, Plane plane) {
+  Process*& process = running_[node];
+  if (process == nullptr) {
+    process = processes_.emplace_back(std::make_unique<Process>(*this, node)).get();
+    silent_nodes_.erase(node);
+  }
+  return process->rpcs.at(plane);
+}
+
+Endpoint SimulatedNetwork::GetEndpoint(NodeId node) {
+  return {.address = std::to_string(ToInteger(node)), .port = 1};
+}
+
+void SimulatedNetwork::RemoveNode(NodeId node, FailureMode mode) {
+  Process* process = FindProcess(node);
+  if (process == nullptr) return;
+  running_.erase(node);
+  process->loop.Stop();
+  if (mode == FailureMode::kSilent) silent_nodes_.insert(node);
+  for (auto& [plane, rpc] : process->rpcs) {
+    rpc.Stop();
+    if (mode == FailureMode::kReset) rpc.ResetIncomingCalls();
+  }
+}
+
+void SimulatedNetwork::PauseNode(NodeId node) {
+  if (Process* process = FindProcess(node)) process->loop.Pause();
+}
+
+void SimulatedNetwork::ResumeNode(NodeId node) {
+  if (Process* process = FindProcess(node)) process->loop.Resume();
+}
+
+void SimulatedNetwork::PartitionNodes(const std::vector<NodeId>& first_side,
+                                      const std::vector<NodeId>& second_side) {
+  for (const NodeId first : first_side) {
+    for (const NodeId second : second_side) {
+      blocked_links_.emplace(first, second);
+      blocked_links_.emplace(second, first);
+    }
+  }
+}
+
+void SimulatedNetwork::HealPartitions() {
+  blocked_links_.clear();
+  isolated_nodes_.clear();
+}
+
+bool SimulatedNetwork::IsPaused(NodeId node) const {
+  const Process* process = FindProcess(node);
+  return process != nullptr && process->loop.IsPaused();
+}
+
+bool SimulatedNetwork::IsLinkBlocked(NodeId source, NodeId destination) const {
+  return source != destination &&
+         (isolated_nodes_.contains(source) || isolated_nodes_.contains(destination) ||
+          blocked_links_.contains({source, destination}));
+}
+
+SimulatedNetwork::Process* SimulatedNetwork::FindProcess(NodeId node) const {
+  const auto entry = running_.find(node);
+  return entry == running_.end() ? nullptr : entry->second;
+}
+
+void SimulatedNetwork::TransmitMessage(const Channel& channel, EventLoop::Callback deliver) {
+  const auto [source, source_plane, destination, destination_plane] = channel;
+  if (source == destination) {
+    deliver();  // It only posts to the process's loop.
+    return;
+  }
+  ++message_count_;
+  if (IsLinkBlocked(source, destination) || DrawBernoulli(conditions_.loss_probability)) return;
+  TimePoint arrival_time =
+      loop_.MakeDeadline(DrawDuration(conditions_.min_delay, conditions_.max_delay));
+  if (DrawBernoulli(conditions_.duplication_probability)) {
+    has_duplicated_ = true;
+    transit_loop_.StartTimer(arrival_time + DrawDuration({}, conditions_.max_reordering_delay),
+                             deliver);
+  }
+  if (DrawBernoulli(conditions_.reordering_probability)) {
+    arrival_time += DrawDuration({}, conditions_.max_reordering_delay);
+  } else {
+    TimePoint& last_arrival_time = last_arrival_times_[channel];
+    arrival_time = last_arrival_time = std::max(arrival_time, last_arrival_time);
+  }
+  transit_loop_.StartTimer(arrival_time, std::move(deliver));
+}
+
+bool SimulatedNetwork::DrawBernoulli(double probability) {
+  return probability > 0 && static_cast<double>(loop_.GenerateRandom()) * 0x1p-64 < probability;
+}
+
+Duration SimulatedNetwork::DrawDuration(Duration min, Duration max) {
+  return min + Duration(loop_.GenerateRandom() % static_cast<uint64_t>((max - min).count() + 1));
+}
+
+}  // namespace rostrum

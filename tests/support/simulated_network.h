@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "net/rpc.h"
+#include "support/simulated_loop.h"
+#include "support/simulated_process_loop.h"
+
+namespace rostrum {
+
+struct NetworkConditions {
+  // The one-way delay is uniform in this range. Messages within one node have no delay or faults.
+  Duration min_delay = std::chrono::microseconds(50);
+  Duration max_delay = std::chrono::microseconds(250);
+  double loss_probability = 0;
+  // TCP never duplicates a message, but a retry has the same effect.
+  double duplication_probability = 0;
+  // A duplicate or reordered message takes up to `max_reordering_delay` longer, and later messages
+  // pass it, as they can across a reconnection.
+  double reordering_probability = 0;
+  Duration max_reordering_delay = std::chrono::milliseconds(500);
+};
+
+// The Rpc objects of many node processes on one SimulatedLoop, whose seed decides every fault.
+//
+// To crash a node: RemoveNode and destroy its services, in either order. To restart it: construct
+// new services on GetRpc. Every Rpc stays valid for the lifetime of the network.
+class SimulatedNetwork {
+ public:
+  enum class FailureMode {
+    kReset,   // The process was killed: its peers' calls fail promptly.
+    kSilent,  // The host lost power: its peers' calls time out.
+  };
+
+  explicit SimulatedNetwork(SimulatedLoop& loop, const NetworkConditions& conditions = {});
+  ~SimulatedNetwork();
+
+  // Starts a process for `node` unless one is running. `plane` is kControl, kConsensus or kData.
+  // Give services the Rpc's loop(), which obeys PauseNode and RemoveNode.
+  Rpc& GetRpc(NodeId node, Plane plane);
+  // The address for Rpc::IdentifyNode. Messages are routed by NodeId, without Rpc::SetEndpoint.
+  static Endpoint GetEndpoint(NodeId node);
+
+  // Ends the process. Its pending callbacks never run; messages that it has sent still arrive.
+  void RemoveNode(NodeId node, FailureMode mode = FailureMode::kReset);
+  // Defers the process's timers and incoming messages, as SIGSTOP does.
+  void PauseNode(NodeId node);
+  void ResumeNode(NodeId node);
+
+  void SetConditions(const NetworkConditions& conditions) { conditions_ = conditions; }
+  // Silently drops what `source` sends to `destination`, replies included.
+  void BlockLink(NodeId source, NodeId destination) { blocked_links_.emplace(source, destination); }
+  void UnblockLink(NodeId source, NodeId destination) {
+    blocked_links_.erase({source, destination});
+  }
+  // Blocks both directions between the two sides.
+  void PartitionNodes(const std::vector<NodeId>& first_side,
+                      const std::vector<NodeId>& second_side);
+  // Blocks both directions between `node` and every other node.
+  void IsolateNode(NodeId node) { isolated_nodes_.insert(node); }
+  void ReconnectNode(NodeId node) { isolated_nodes_.erase(node); }
+  // Undoes BlockLink, PartitionNodes and IsolateNode.
+  void HealPartitions();
+
+  bool IsRunning(NodeId node) const { return running_.contains(node); }
+  bool IsPaused(NodeId node) const;
+  bool IsLinkBlocked(NodeId source, NodeId destination) const;
+  // True if `node` is not running and its host answers with connection resets.
+  bool IsRefusingConnections(NodeId node) const {
+    return !IsRunning(node) && !silent_nodes_.contains(node);
+  }
+  // Requests, replies and notifications that were sent between different nodes.
+  uint64_t GetMessageCount() const { return message_count_; }
+
+ private:
+  class SimulatedRpc;
+  struct Process;
+  // The sending node and plane, then the receiving node and plane.
+  using Channel = std::tuple<NodeId, Plane, NodeId, Plane>;
+
+  Process* FindProcess(NodeId node) const;
+  // Runs `deliver` on the shared loop zero, one or two times.
+  void TransmitMessage(const Channel& channel, EventLoop::Callback deliver);
+  bool DrawBernoulli(double probability);
+  Duration DrawDuration(Duration min, Duration max);
+
+  SimulatedLoop& loop_;
+  NetworkConditions conditions_;
+  std::vector<std::unique_ptr<Process>> processes_;  // Includes the removed ones.
+  std::map<NodeId, Process*> running_;
+  std::set<NodeId> silent_nodes_;
+  std::set<NodeId> isolated_nodes_;
+  std::set<std::pair<NodeId, NodeId>> blocked_links_;
+  std::map<Channel, TimePoint> last_arrival_times_;
+  uint64_t message_count_ = 0;
+  bool has_duplicated_ = false;
+  SimulatedProcessLoop transit_loop_;  // Holds the messages in flight.
+};
+
+}  // namespace rostrum
