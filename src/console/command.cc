@@ -1,0 +1,75 @@
+#include "console/command.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "base/units.h"
+#include "console/text.h"
+
+namespace rostrum {
+
+int GetExitCode(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kOk:
+      return 0;
+    case ErrorCode::kInvalidArgument:
+      return 2;
+    case ErrorCode::kNotFound:
+      return 3;
+    case ErrorCode::kRetired:
+      return 4;
+    case ErrorCode::kLost:
+      return 5;
+    case ErrorCode::kBackpressure:
+      return 6;
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kNotLeader:
+      return 7;
+    case ErrorCode::kOutcomeUnknown:
+      return 8;
+    case ErrorCode::kAlreadyExists:
+      return 9;
+    case ErrorCode::kStaleSequence:
+      return 10;
+    case ErrorCode::kPermissionDenied:
+      return 11;
+    case ErrorCode::kIoError:
+      return 12;
+    case ErrorCode::kCorruption:
+      return 13;
+    case ErrorCode::kCancelled:
+      return 130;  // What a shell reports after SIGINT.
+  }
+  return 1;
+}
+
+void SetAction(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    const Status status = action();
+    if (status.ok()) return;
+    PrintError(fmt::format("{}: {}", GetErrorName(status.code()), status.message()));
+    throw CLI::RuntimeError(GetExitCode(status.code()));
+  });
+}
+
+CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& value,
+                           const std::string& description) {
+  return AddParsedOption(command, name, value, ParseSize, description)
+      ->type_name("SIZE")
+      ->default_str(value == 0 ? "" : FormatSize(value));
+}
+
+CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Duration& value,
+                               const std::string& description) {
+  const bool has_default = value != Duration::zero() && value != Duration::max();
+  return AddParsedOption(command, name, value, ParseDuration, description)
+      ->type_name("DURATION")
+      ->default_str(has_default ? FormatDuration(value) : "");
+}
+
+CLI::Option* AddSpaceOption(CLI::App& command, std::string& path) {
+  return command.add_option("--space", path, "Space directory (default: $ROSTRUM_SPACE)")
+      ->type_name("DIR");
+}
+
+}  // namespace rostrum

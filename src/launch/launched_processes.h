@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "launch/process.h"
+#include "protocol/admin_messages.h"
+#include "rostrum/client.h"
+
+namespace rostrum {
+
+// Returns the log file of the node or launcher called `name`.
+std::filesystem::path GetLogPath(const std::filesystem::path& space_path, std::string_view name);
+
+// Waits for `expected_node_count` nodes, forms the directory unless it exists, and returns when the
+// space is ready.
+Result<SpaceStatus> InitializeSpace(const std::filesystem::path& space_path,
+                                    uint32_t expected_node_count, const CallOptions& call);
+
+// The named child processes that start a space: nodes, or launchers such as srun and ssh. Each
+// writes to its own log file in the space directory.
+class LaunchedProcesses {
+ public:
+  LaunchedProcesses(std::filesystem::path space_path, bool is_daemon)
+      : space_path_(std::move(space_path)), is_daemon_(is_daemon) {}
+
+  // Kills the previous process called `name`, if there is one.
+  Status Spawn(const std::string& name, std::vector<std::string> arguments);
+  Process* FindProcess(const std::string& name);
+
+  // Runs InitializeSpace. If that fails or a process exits first, ends all the processes.
+  Result<SpaceStatus> WaitUntilReady(uint32_t expected_node_count, const CallOptions& call);
+
+  void DetachAll();
+
+ private:
+  struct Entry {
+    Process process;
+    uint64_t log_offset = 0;  // Where the output of this process starts.
+  };
+
+  // Returns an error that names the processes that have exited, with the end of their logs.
+  Status CheckAllRunning();
+  void TerminateAll();
+
+  std::filesystem::path space_path_;
+  bool is_daemon_;
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace rostrum
