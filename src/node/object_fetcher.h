@@ -1,20 +1,54 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <vector>
 
-#include "base/clock.h"
+#include "base/future.h"
+#include "cluster/cluster_view.h"
+#include "net/rpc.h"
+#include "node/hedge_timeout.h"
 #include "store/store.h"
+#include "transfer/bulk_transfer.h"
 
 namespace rostrum {
 
-// Brings committed versions into the local Store. Concurrent callers share one transfer.
+// Brings committed versions into the local Store. Concurrent callers share one transfer, which ends
+// when the last of them is cancelled.
 class ObjectFetcher {
  public:
+  ObjectFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
+                TransferCounters& inline_counters);
+
   // Returns the complete local copy, whose checksum matches `record`. An existing copy keeps its
   // purpose. Fails with kBackpressure if the store has no capacity by `admission_deadline`, and
   // with kUnavailable once every holder in `record` has failed.
   Task<Result<std::shared_ptr<Copy>>> Fetch(VersionRecord record, CopyPurpose purpose,
                                             TimePoint admission_deadline);
+
+  // Returns the verified bytes of an inline object from another holder, without storing them.
+  Task<Result<Bytes>> ReadRemoteInline(const VersionRecord& record);
+
+  // Returns the other holders of `record`, in random order but with the responsive ones first.
+  std::vector<NodeId> ListSources(const VersionRecord& record) const;
+
+ private:
+  using CopyResult = Result<std::shared_ptr<Copy>>;
+  struct SharedFetch;
+  struct InlineRead;
+
+  Task<CopyResult> FetchCopy(VersionRecord record, CopyPurpose purpose,
+                             TimePoint admission_deadline);
+  Task<> ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read);
+
+  EventLoop& loop_;
+  Rpc& rpc_;
+  ClusterView& view_;
+  Store& store_;
+  BulkTransfer& transfer_;
+  TransferCounters& inline_counters_;
+  HedgeTimeout hedge_;
+  std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
 };
 
 }  // namespace rostrum

@@ -2,6 +2,7 @@
 
 #include "cluster/leader_client.h"
 #include "node/object_reader.h"
+#include "node/pin_table.h"
 #include "store/store.h"
 
 namespace rostrum {
@@ -16,9 +17,10 @@ struct SessionContext {
   ObjectReader& reader;
   Dispatcher& dispatcher;  // The session's own.
   bool is_local = false;   // The client maps the arena.
+  PinTable pins;
 
   // Pins the object's memory for the client, and describes the object.
-  session::ObjectReply ExportObject(OpenedObject object) const;
+  session::ObjectReply ExportObject(OpenedObject object);
 };
 
 }  // namespace rostrum

@@ -111,7 +111,7 @@ struct BeginPutRequest {
   Duration timeout{};
 };
 
-// Consecutive chunks in a SharedLocation are final. The first notice starts replication.
+// Consecutive chunks in a SharedLocation are final, and can be replicated.
 struct ChunksWrittenNotice {
   static constexpr MessageType kType{Plane::kSession, "session.ChunksWritten"};
 

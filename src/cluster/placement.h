@@ -1,0 +1,58 @@
+// Chooses the nodes that receive replicas.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "protocol/replica_messages.h"
+
+namespace rostrum {
+
+// Bounds a node's connections, and still gives the repair of that node this many sources.
+inline constexpr size_t kPeerSetSize = 32;
+
+// Returns up to kPeerSetSize nodes that are up and outside the failure domain of `node`, over as
+// many domains as possible. A change of the map changes few of them.
+std::vector<NodeId> ChoosePeerSet(const ClusterMap& map, NodeId node);
+
+// Picks replica targets for the local node: the less loaded of two random members of its peer set.
+class ReplicaPlacer {
+ public:
+  using NodeFilter = std::function<bool(NodeId node, DomainId domain)>;
+
+  ReplicaPlacer(EventLoop& loop, const ClusterView& view) : loop_(loop), view_(view) {}
+
+  // True if `node` is another node, takes new replicas, is responsive and passes `is_allowed`.
+  bool IsEligible(NodeId node, const NodeFilter& is_allowed) const;
+
+  // Looks beyond the peer set if no peer is eligible.
+  std::optional<NodeId> ChooseTarget(uint64_t object_size, const NodeFilter& is_allowed);
+
+  void RecordLoad(NodeId node, const LoadReport& load);
+  // `node` declined a replica or did not answer in time.
+  void RecordFailure(NodeId node) { RecordLoad(node, LoadReport{}); }
+
+ private:
+  struct TimedLoad {
+    LoadReport load;
+    TimePoint expiry;
+  };
+
+  // Returns the first eligible element of `nodes`, starting at a random index.
+  std::optional<NodeId> SampleNode(const std::vector<NodeId>& nodes, const NodeFilter& is_allowed);
+  double EstimateCost(NodeId node, uint64_t object_size) const;
+  void RefreshCandidates();
+
+  EventLoop& loop_;
+  const ClusterView& view_;
+  Epoch candidates_epoch_{};
+  std::vector<NodeId> peers_;
+  std::vector<NodeId> all_nodes_;
+  boost::unordered_flat_map<NodeId, TimedLoad> loads_;  // At most one entry per node of the map.
+};
+
+}  // namespace rostrum

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "cluster/leader_client.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+// Remembers which nodes will read each name, so that a put's replica is also its delivery. A wrong
+// hint costs one more transfer.
+class ConsumerHints {
+ public:
+  ConsumerHints(EventLoop& loop, const ClusterView& view, LeaderClient& leaders)
+      : loop_(loop), view_(view), leaders_(leaders) {}
+
+  // Asks the shard when a round trip is cheap beside a misplaced transfer of `object`.
+  Task<std::vector<NodeId>> FindConsumers(const ObjectDescriptor& object);
+  void RecordConsumers(std::string_view name, std::vector<NodeId> nodes);
+
+ private:
+  EventLoop& loop_;
+  const ClusterView& view_;
+  LeaderClient& leaders_;
+  boost::unordered_flat_map<uint64_t, std::vector<NodeId>> nodes_by_name_hash_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "net/dispatcher.h"
+#include "node/commit_order.h"
+#include "node/put_operation.h"
+#include "node/session_context.h"
+
+namespace rostrum {
+
+// Serves the put messages of one client session.
+class PutHandlers {
+ public:
+  PutHandlers(SessionContext& context, PutServices& services);
+
+ private:
+  struct OpenPut {
+    OpenPut(PutHandlers& handlers, session::PutHeader header, Bytes inline_data)
+        : ticket(handlers.order_, header.name),
+          operation(handlers.services_, std::move(header), std::move(inline_data)) {}
+
+    CommitOrder::Ticket ticket;
+    PutOperation operation;
+    bool is_in_shared_memory = false;
+  };
+
+  Task<Result<session::PutReply>> PutInline(session::PutInlineRequest request);
+  Task<Result<session::BeginPutReply>> BeginPut(session::BeginPutRequest request);
+  void MarkChunksWritten(const session::ChunksWrittenNotice& notice);
+  Task<Result<session::PutReply>> CommitPut(session::CommitPutRequest request);
+  void AbortPut(const session::AbortPutNotice& notice);
+
+  static Task<Result<session::PutReply>> CommitInOrder(OpenPut& put, uint64_t checksum,
+                                                       TimePoint deadline);
+
+  SessionContext& context_;
+  PutServices& services_;
+  CommitOrder order_;
+  std::map<PutId, std::unique_ptr<OpenPut>> open_puts_;  // Between BeginPut and CommitPut.
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum
