@@ -12,6 +12,8 @@
 
 namespace rostrum {
 
+class Connector;
+
 // The node's end of an authenticated client connection, on the data plane's loop. Destroying it
 // closes the connection.
 class SessionChannel {
@@ -30,9 +32,12 @@ class SessionChannel {
 struct NetworkOptions {
   NodeId local_node{};
   SpaceToken token{};
-  std::string
-      listen;         // An interface, a CIDR subnet or an address. Empty selects the default route.
+  // An interface, a CIDR subnet or an address. Empty selects the default route.
+  std::string listen;
   uint16_t port = 0;  // 0 selects a free port.
+  // An RPC connection is replaced when the peer's kernel acknowledges nothing for this long. That
+  // bounds TCP's retransmission backoff, and so the silence after a partition has healed.
+  Duration acknowledgement_timeout = std::chrono::seconds(2);
 };
 
 // Receivers of the authenticated connections that do not belong to an Rpc.
@@ -54,10 +59,7 @@ class NodeNetwork {
   virtual std::string GetSocketName() const = 0;
   // `plane` is kControl, kConsensus or kData.
   virtual Rpc& GetRpc(Plane plane) = 0;
-
-  // Opens an authenticated, non-blocking connection to the bulk plane of `node`. Thread-safe;
-  // `on_done` runs on any thread.
-  virtual void ConnectBulk(NodeId node, std::function<void(Result<FileDescriptor>)> on_done) = 0;
+  virtual const Connector& GetConnector() const = 0;
 
   // Starts one thread per loop, and accepts connections.
   virtual void Start(ConnectionHandlers handlers) = 0;

@@ -1,0 +1,22 @@
+// Blocking transfers on non-blocking sockets, for the client library.
+#pragma once
+
+#include <functional>
+
+#include "net/socket.h"
+
+namespace rostrum {
+
+// Evaluated about every 50 ms while the socket makes no progress, with the time since it last did.
+// An error ends the transfer.
+using StallCheck = std::function<Status(Duration stall_time)>;
+
+// `events` is POLLIN or POLLOUT.
+Status WaitForSocket(const FileDescriptor& socket, int16_t events, const StallCheck& check_stall);
+
+Status SendBlocking(const FileDescriptor& socket, SendBuffers buffers,
+                    const StallCheck& check_stall);
+Status ReceiveBlocking(const FileDescriptor& socket, MutableByteView buffer,
+                       const StallCheck& check_stall);
+
+}  // namespace rostrum

@@ -1,0 +1,205 @@
+#include "net/epoll_loop.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <array>
+#include <csignal>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+constexpr int kMaxEventsPerIteration = 256;
+// Callbacks that keep posting others must not starve the sockets and timers.
+constexpr int kMaxCallbackRoundsPerIteration = 16;
+
+thread_local const EpollLoop* current_loop = nullptr;
+
+uint64_t GenerateSeed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+// sendfile has no MSG_NOSIGNAL.
+void BlockSigpipe() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+}  // namespace
+
+EpollLoop::EpollLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      wakeup_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
+      random_(GenerateSeed()) {}
+
+Result<std::shared_ptr<EpollLoop>> EpollLoop::Create() {
+  std::shared_ptr<EpollLoop> loop(new EpollLoop());
+  for (const int descriptor : {loop->wakeup_event_.get(), loop->wakeup_timer_.get()}) {
+    // Edge-triggered, so neither has to be read. No watch has the id 0.
+    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
+    if (epoll_ctl(loop->epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+      return MakeSystemError("create the descriptors of an event loop");
+    }
+  }
+  return loop;
+}
+
+Duration EpollLoop::GetWallTime() const {
+  return std::chrono::system_clock::now().time_since_epoch();
+}
+
+void EpollLoop::Post(Callback callback) {
+  if (IsCurrentThread()) {
+    posted_callbacks_.push_back(std::move(callback));
+    return;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopped_) return;
+    remote_callbacks_.push_back(std::move(callback));
+    if (!std::exchange(is_sleeping_, false)) return;
+  }
+  eventfd_write(wakeup_event_.get(), 1);
+}
+
+TimerId EpollLoop::StartTimer(TimePoint deadline, Callback callback) {
+  const TimerId timer{++id_count_};
+  timer_positions_.emplace(timer,
+                           timers_.emplace(std::pair(deadline, timer), std::move(callback)).first);
+  return timer;
+}
+
+void EpollLoop::CancelTimer(TimerId timer) {
+  const auto position = timer_positions_.find(timer);
+  if (position == timer_positions_.end()) return;
+  // The callback's destructor may cancel other timers, so it runs last.
+  const auto entry = timers_.extract(position->second);
+  timer_positions_.erase(position);
+}
+
+void EpollLoop::Start(std::string thread_name) {
+  thread_ = std::thread([this, thread_name = std::move(thread_name)] {
+    pthread_setname_np(pthread_self(), thread_name.c_str());
+    BlockSigpipe();
+    current_loop = this;
+    Run();
+  });
+}
+
+void EpollLoop::Stop() {
+  std::vector<Callback> discarded_callbacks;
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+    discarded_callbacks.swap(remote_callbacks_);
+  }
+  if (thread_.joinable()) {
+    eventfd_write(wakeup_event_.get(), 1);
+    thread_.join();
+  }
+  posted_callbacks_.clear();
+}
+
+bool EpollLoop::IsCurrentThread() const { return current_loop == this; }
+
+void EpollLoop::Run() {
+  std::array<epoll_event, kMaxEventsPerIteration> events{};
+  while (true) {
+    const int event_count =
+        epoll_wait(epoll_.get(), events.data(), events.size(), PrepareToSleep() ? -1 : 0);
+    if (!TakeRemoteCallbacks()) return;
+    for (int i = 0; i < event_count; ++i) {
+      const auto entry = watches_.find(uint64_t{events[i].data.u64});
+      if (entry == watches_.end()) continue;
+      const DescriptorWatch::EventCallback on_events = entry->second->on_events_;
+      on_events(events[i].events);
+    }
+    RunExpiredTimers();
+    for (int i = 0; i < kMaxCallbackRoundsPerIteration && !posted_callbacks_.empty(); ++i) {
+      RunCallbacks(posted_callbacks_);
+    }
+    RunCallbacks(flush_callbacks_);
+  }
+}
+
+bool EpollLoop::PrepareToSleep() {
+  if (!posted_callbacks_.empty() || !flush_callbacks_.empty()) return false;
+  if (!timers_.empty()) {
+    const TimePoint now = GetTime();
+    const TimePoint deadline = timers_.begin()->first.first;
+    if (deadline <= now) return false;
+    // Most timers are cancelled. An early wakeup is cheaper than a system call for each of them.
+    if (wakeup_time_ <= now || deadline < wakeup_time_) {
+      const auto [seconds, nanoseconds] =
+          std::div(Duration(deadline.time_since_epoch()).count(), std::nano::den);
+      const itimerspec expiry{.it_value = {.tv_sec = seconds, .tv_nsec = nanoseconds}};
+      timerfd_settime(wakeup_timer_.get(), TFD_TIMER_ABSTIME, &expiry, nullptr);
+      wakeup_time_ = deadline;
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  is_sleeping_ = remote_callbacks_.empty();
+  return is_sleeping_;
+}
+
+bool EpollLoop::TakeRemoteCallbacks() {
+  const std::lock_guard lock(mutex_);
+  is_sleeping_ = false;
+  std::move(remote_callbacks_.begin(), remote_callbacks_.end(),
+            std::back_inserter(posted_callbacks_));
+  remote_callbacks_.clear();
+  return !is_stopped_;
+}
+
+void EpollLoop::RunExpiredTimers() {
+  const TimePoint now = GetTime();
+  // A timer that these callbacks start waits for the next iteration, even if it has expired.
+  const TimerId newest_timer{id_count_};
+  while (!timers_.empty()) {
+    const auto [deadline, timer] = timers_.begin()->first;
+    if (deadline > now || timer > newest_timer) return;
+    timer_positions_.erase(timer);
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+void EpollLoop::RunCallbacks(std::vector<Callback>& callbacks) {
+  running_callbacks_.swap(callbacks);
+  for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
+  running_callbacks_.clear();
+}
+
+DescriptorWatch::DescriptorWatch(EpollLoop& loop, int descriptor, uint32_t events,
+                                 EventCallback on_events)
+    : loop_(loop),
+      descriptor_(descriptor),
+      events_(events),
+      id_(++loop.id_count_),
+      on_events_(std::move(on_events)) {
+  loop_.watches_.emplace(id_, this);
+  UpdateRegistration(EPOLL_CTL_ADD);
+}
+
+DescriptorWatch::~DescriptorWatch() {
+  UpdateRegistration(EPOLL_CTL_DEL);
+  loop_.watches_.erase(id_);
+}
+
+void DescriptorWatch::SetEvents(uint32_t events) {
+  if (std::exchange(events_, events) != events) UpdateRegistration(EPOLL_CTL_MOD);
+}
+
+void DescriptorWatch::UpdateRegistration(int operation) {
+  epoll_event event{.events = events_, .data = {.u64 = id_}};
+  ROSTRUM_CHECK(epoll_ctl(loop_.epoll_.get(), operation, descriptor_, &event) == 0);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/file_descriptor.h"
+#include "rostrum/status.h"
+
+namespace rostrum {
+
+class DescriptorWatch;
+
+// An EventLoop on its own thread and the real clock. One iteration handles the ready descriptors,
+// the expired timers, the posted callbacks and then the flush callbacks. Before Start and after
+// Stop, the thread that owns the loop may call every method.
+class EpollLoop : public EventLoop {
+ public:
+  static Result<std::shared_ptr<EpollLoop>> Create();
+  ~EpollLoop() override { Stop(); }
+
+  TimePoint GetTime() const override { return Clock::now(); }
+  Duration GetWallTime() const override;
+  uint64_t GenerateRandom() override { return random_(); }
+  void Post(Callback callback) override;
+  TimerId StartTimer(TimePoint deadline, Callback callback) override;
+  void CancelTimer(TimerId timer) override;
+
+  // Runs `callback` at the end of this iteration, so that one write carries all of its output.
+  void ScheduleFlush(Callback callback) { flush_callbacks_.push_back(std::move(callback)); }
+
+  void Start(std::string thread_name);
+  // Joins the thread. Discards the callbacks that were posted, or will be.
+  void Stop();
+  bool IsCurrentThread() const;
+
+ private:
+  friend class DescriptorWatch;
+  using TimerQueue = std::map<std::pair<TimePoint, TimerId>, Callback>;
+
+  EpollLoop();
+
+  void Run();
+  // Returns whether the loop has nothing to do until a descriptor is ready.
+  bool PrepareToSleep();
+  // Returns false once Stop has been called.
+  bool TakeRemoteCallbacks();
+  void RunExpiredTimers();
+  void RunCallbacks(std::vector<Callback>& callbacks);
+
+  FileDescriptor epoll_;
+  FileDescriptor wakeup_event_;
+  FileDescriptor wakeup_timer_;
+  TimePoint wakeup_time_ = kNoDeadline;
+  std::mt19937_64 random_;
+
+  uint64_t id_count_ = 0;
+  boost::unordered_flat_map<uint64_t, DescriptorWatch*> watches_;
+  boost::unordered_flat_map<TimerId, TimerQueue::iterator> timer_positions_;
+  TimerQueue timers_;
+  std::vector<Callback> posted_callbacks_;
+  std::vector<Callback> flush_callbacks_;
+  std::vector<Callback> running_callbacks_;
+
+  std::mutex mutex_;  // Guards the next three members.
+  std::vector<Callback> remote_callbacks_;
+  bool is_sleeping_ = false;
+  bool is_stopped_ = false;
+
+  std::thread thread_;
+};
+
+// Reports a descriptor's epoll events to a callback. Destroy it before the descriptor is closed.
+class DescriptorWatch {
+ public:
+  // It may destroy the watch.
+  using EventCallback = std::function<void(uint32_t events)>;
+
+  DescriptorWatch(EpollLoop& loop, int descriptor, uint32_t events, EventCallback on_events);
+  DescriptorWatch(const DescriptorWatch&) = delete;
+  DescriptorWatch& operator=(const DescriptorWatch&) = delete;
+  ~DescriptorWatch();
+
+  void SetEvents(uint32_t events);
+
+ private:
+  friend class EpollLoop;
+
+  void UpdateRegistration(int operation);
+
+  EpollLoop& loop_;
+  int descriptor_;
+  uint32_t events_;
+  uint64_t id_;
+  EventCallback on_events_;
+};
+
+}  // namespace rostrum

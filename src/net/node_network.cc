@@ -1,0 +1,147 @@
+#include "net/node_network.h"
+
+#include <sys/resource.h>
+
+#include <array>
+#include <optional>
+
+#include "base/errors.h"
+#include "net/acceptor.h"
+#include "net/listen_address.h"
+#include "net/socket_session_channel.h"
+#include "net/tcp_rpc.h"
+
+namespace rostrum {
+namespace {
+
+// Indexed by Plane.
+constexpr std::array kThreadNames = {"control", "consensus", "data"};
+
+// The usual soft limit of 1,024 exists for select, and is too low for a node's clients and peers.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class SocketNetwork : public NodeNetwork {
+ public:
+  SocketNetwork(const NetworkOptions& options, const std::string& address)
+      : options_(options),
+        endpoint_{address, options.port},
+        connector_(options.token, address, options.acknowledgement_timeout) {}
+  ~SocketNetwork() override { SocketNetwork::Stop(); }
+
+  Status Open();
+
+  Endpoint GetEndpoint() const override { return endpoint_; }
+  std::string GetSocketName() const override { return socket_name_; }
+  Rpc& GetRpc(Plane plane) override { return *rpcs_.at(ToInteger(plane)); }
+  const Connector& GetConnector() const override { return connector_; }
+  void Start(ConnectionHandlers handlers) override;
+  void Stop() override;
+
+ private:
+  EpollLoop& GetLoop(Plane plane) { return *loops_.at(ToInteger(plane)); }
+  void RouteTcpConnection(Plane plane, FileDescriptor socket);
+  void StartSession(FileDescriptor socket, bool is_local);
+
+  NetworkOptions options_;
+  Endpoint endpoint_;
+  std::string socket_name_;
+  Connector connector_;
+  ConnectionHandlers handlers_;
+  std::array<std::shared_ptr<EpollLoop>, kThreadNames.size()> loops_;
+  TcpRpc::PlaneArray rpcs_;
+  FileDescriptor tcp_listener_;
+  FileDescriptor unix_listener_;
+  std::optional<PipeRetainer> pipe_retainer_;
+  std::optional<Acceptor> tcp_acceptor_;
+  std::optional<Acceptor> unix_acceptor_;
+};
+
+Status SocketNetwork::Open() {
+  for (size_t i = 0; i < loops_.size(); ++i) {
+    Result<std::shared_ptr<EpollLoop>> loop = EpollLoop::Create();
+    ROSTRUM_RETURN_IF_ERROR(loop);
+    loops_[i] = std::move(*loop);
+    rpcs_[i] = std::make_unique<TcpRpc>(*loops_[i], options_.local_node, connector_, rpcs_,
+                                        options_.acknowledgement_timeout);
+  }
+  pipe_retainer_.emplace(GetLoop(Plane::kData));
+
+  Result<FileDescriptor> tcp_listener = ListenOnTcp(endpoint_);
+  ROSTRUM_RETURN_IF_ERROR(tcp_listener);
+  tcp_listener_ = std::move(*tcp_listener);
+
+  socket_name_ = fmt::format("rostrum-{:016x}", GetLoop(Plane::kData).GenerateRandom());
+  Result<FileDescriptor> unix_listener = ListenOnAbstractSocket(socket_name_);
+  ROSTRUM_RETURN_IF_ERROR(unix_listener);
+  unix_listener_ = std::move(*unix_listener);
+  return {};
+}
+
+void SocketNetwork::Start(ConnectionHandlers handlers) {
+  handlers_ = std::move(handlers);
+  // On the control plane's loop, so that a busy data plane cannot delay a failure detector's link.
+  tcp_acceptor_.emplace(
+      GetLoop(Plane::kControl), std::move(tcp_listener_), Acceptor::Transport::kTcp,
+      options_.local_node, options_.token,
+      [this](Plane plane, FileDescriptor socket) { RouteTcpConnection(plane, std::move(socket)); });
+  unix_acceptor_.emplace(
+      GetLoop(Plane::kData), std::move(unix_listener_), Acceptor::Transport::kUnix,
+      options_.local_node, options_.token, [this](Plane plane, FileDescriptor socket) {
+        if (plane == Plane::kSession && SendDescriptor(socket, handlers_.arena_descriptor).ok()) {
+          StartSession(std::move(socket), /*is_local=*/true);
+        }
+      });
+  for (size_t i = 0; i < loops_.size(); ++i) loops_[i]->Start(kThreadNames[i]);
+}
+
+void SocketNetwork::Stop() {
+  for (const std::shared_ptr<EpollLoop>& loop : loops_) {
+    if (loop) loop->Stop();
+  }
+  tcp_acceptor_.reset();
+  unix_acceptor_.reset();
+  pipe_retainer_.reset();  // Its resources belong to services that are destroyed next.
+}
+
+void SocketNetwork::RouteTcpConnection(Plane plane, FileDescriptor socket) {
+  if (plane == Plane::kBulk) {
+    if (handlers_.on_bulk_connection) handlers_.on_bulk_connection(std::move(socket));
+    return;
+  }
+  const auto shared_socket = std::make_shared<FileDescriptor>(std::move(socket));
+  if (plane == Plane::kSession) {
+    GetLoop(Plane::kData).Post([this, shared_socket] {
+      StartSession(std::move(*shared_socket), /*is_local=*/false);
+    });
+  } else {
+    GetLoop(plane).Post([this, plane, shared_socket] {
+      rpcs_.at(ToInteger(plane))->ServeConnection(std::move(*shared_socket));
+    });
+  }
+}
+
+void SocketNetwork::StartSession(FileDescriptor socket, bool is_local) {
+  if (!handlers_.on_session) return;
+  handlers_.on_session(std::make_unique<SocketSessionChannel>(
+      GetLoop(Plane::kData), std::move(socket), is_local, pipe_retainer_.value()));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Listen(const NetworkOptions& options) {
+  RaiseDescriptorLimit();
+  const Result<std::vector<InterfaceAddress>> choices = ListInterfaceAddresses();
+  ROSTRUM_RETURN_IF_ERROR(choices);
+  const Result<std::string> address = SelectListenAddress(options.listen, *choices);
+  ROSTRUM_RETURN_IF_ERROR(address);
+  auto network = std::make_unique<SocketNetwork>(options, *address);
+  ROSTRUM_RETURN_IF_ERROR(network->Open());
+  return std::unique_ptr<NodeNetwork>(std::move(network));
+}
+
+}  // namespace rostrum

@@ -1,0 +1,30 @@
+#include "net/socket_session_channel.h"
+
+#include <sys/epoll.h>
+#include <sys/stat.h>
+
+namespace rostrum {
+
+void PipeRetainer::Retain(FileDescriptor pipe, std::shared_ptr<void> resource) {
+  struct stat file_status {};
+  if (fstat(pipe.get(), &file_status) == 0 && !S_ISFIFO(file_status.st_mode)) return;
+  const auto entry = entries_.emplace(entries_.end());
+  entry->pipe = std::move(pipe);
+  entry->resource = std::move(resource);
+  if (!entry->pipe.IsOpen()) return;
+  entry->watch.emplace(loop_, entry->pipe.get(), EPOLLHUP,
+                       [this, entry](uint32_t /*events*/) { entries_.erase(entry); });
+}
+
+void SocketSessionChannel::Start(Dispatcher& dispatcher, std::function<void()> on_close) {
+  connection_->StartServer(
+      dispatcher, [on_close = std::move(on_close)](const Status& /*reason*/) { on_close(); });
+}
+
+void SocketSessionChannel::RetainUntilPipeCloses(std::shared_ptr<void> resource) {
+  if (std::optional<FileDescriptor> pipe = connection_->TakeDescriptor()) {
+    retainer_.Retain(std::move(*pipe), std::move(resource));
+  }
+}
+
+}  // namespace rostrum

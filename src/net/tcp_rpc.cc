@@ -1,0 +1,215 @@
+#include "net/tcp_rpc.h"
+
+#include <vector>
+
+#include "base/errors.h"
+#include "net/acceptor.h"
+
+namespace rostrum {
+namespace {
+
+// A link is closed after one to two of these intervals without a message or a pending call.
+constexpr Duration kIdleCheckInterval = std::chrono::seconds(30);
+
+Status MakeQueueFullError() {
+  return MakeError(ErrorCode::kUnavailable, "the send queue has reached its limit of {} bytes",
+                   kMaxQueuedBytes);
+}
+
+}  // namespace
+
+// The path to one plane of one node. It ends with its connection; the next message creates another.
+struct TcpRpc::Link : std::enable_shared_from_this<Link> {
+  std::shared_ptr<FrameConnection> connection;  // Null until the handshake has finished.
+  std::vector<OutgoingMessage> waiting_messages;
+  uint64_t waiting_bytes = 0;
+  size_t pending_call_count = 0;
+  bool was_used = true;  // Since the last idle check.
+  TaskGroup connect_task;
+};
+
+TcpRpc::TcpRpc(EpollLoop& loop, NodeId local_node, Connector& connector,
+               const PlaneArray& local_planes, Duration acknowledgement_timeout)
+    : Rpc(loop, local_node),
+      epoll_loop_(loop),
+      connector_(connector),
+      local_planes_(local_planes),
+      acknowledgement_timeout_(acknowledgement_timeout) {}
+
+TcpRpc::~TcpRpc() = default;
+
+void TcpRpc::SetEndpoint(NodeId node, const Endpoint& endpoint) {
+  if (!connector_.SetEndpoint(node, endpoint)) return;
+  for (const std::unique_ptr<TcpRpc>& rpc : local_planes_) {
+    const auto close_links = [rpc = rpc.get(), node] {
+      for (const Plane plane : {Plane::kControl, Plane::kConsensus, Plane::kData}) {
+        rpc->CloseLink({node, plane}, {ErrorCode::kUnavailable, "the node's address has changed"});
+      }
+    };
+    if (rpc.get() == this) {
+      close_links();  // The caller's next message goes to the new address.
+    } else {
+      rpc->loop().Post(close_links);
+    }
+  }
+}
+
+Task<Result<NodeId>> TcpRpc::IdentifyNode(Endpoint endpoint, TimePoint deadline) {
+  auto connect = connector_.ConnectToEndpoint(epoll_loop_, std::move(endpoint), Plane::kControl,
+                                              std::nullopt, deadline);
+  const Result<Connector::Connection> connection = co_await connect;
+  ROSTRUM_CO_RETURN_IF_ERROR(connection);
+  co_return connection->node;
+}
+
+void TcpRpc::ServeConnection(FileDescriptor socket) {
+  SetAcknowledgementTimeout(socket, acknowledgement_timeout_);
+  const auto position = incoming_connections_.insert(
+      incoming_connections_.end(),
+      std::make_shared<FrameConnection>(epoll_loop_, std::move(socket)));
+  (*position)->StartServer(dispatcher(), [this, position](const Status& /*reason*/) {
+    incoming_connections_.erase(position);
+  });
+}
+
+void TcpRpc::SendEncoded(NodeId node, MessageType type, Bytes payload) {
+  PendingCall unused_call;
+  std::ignore = RouteMessage({node, type.plane}, {type.id, {}, std::move(payload)}, unused_call);
+}
+
+Rpc::CallId TcpRpc::StartCall(NodeId node, MessageType type, Bytes payload,
+                              ReplyCallback on_reply) {
+  const CallId id{++call_count_};
+  PendingCall call{.on_reply = std::move(on_reply)};
+  Status status = RouteMessage({node, type.plane}, {type.id, id, std::move(payload)}, call);
+  if (call.link != nullptr) ++call.link->pending_call_count;
+  calls_.emplace(id, std::move(call));
+  if (!status.ok()) PostReply(id, std::move(status));
+  return id;
+}
+
+bool TcpRpc::CancelCall(CallId call) {
+  const std::optional<PendingCall> pending = TakeCall(call);
+  return !pending || pending->was_sent;
+}
+
+Status TcpRpc::RouteMessage(LinkKey destination, OutgoingMessage message, PendingCall& call) {
+  if (message.payload.size() > kMaxFramePayloadBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "message size {} exceeds the limit of {} bytes",
+                     message.payload.size(), kMaxFramePayloadBytes);
+  }
+  return destination.first == local_node()
+             ? SendLocally(destination.second, std::move(message), call)
+             : SendRemotely(destination, std::move(message), call);
+}
+
+Status TcpRpc::SendLocally(Plane plane, OutgoingMessage message, PendingCall& call) {
+  TcpRpc& receiver = *local_planes_.at(ToInteger(plane));
+  if (receiver.queued_local_bytes_ >= kMaxQueuedBytes) return MakeQueueFullError();
+  const uint64_t size = sizeof(message) + message.payload.size();
+  receiver.queued_local_bytes_ += size;
+  call.was_sent = true;
+  receiver.loop().Post([this, &receiver, size, message = std::move(message)] {
+    receiver.queued_local_bytes_ -= size;
+    Responder responder;
+    if (message.call != CallId{}) {
+      responder = [this, id = message.call](Bytes reply) { PostReply(id, std::move(reply)); };
+    }
+    receiver.dispatcher().Dispatch(message.type_id, message.payload, std::move(responder));
+  });
+  return {};
+}
+
+Status TcpRpc::SendRemotely(LinkKey destination, OutgoingMessage message, PendingCall& call) {
+  std::shared_ptr<Link>& link = links_[destination];
+  if (!link) {
+    link = std::make_shared<Link>();
+    link->connect_task.Spawn(ConnectLink(destination, *link));
+    if (idle_link_task_.GetTaskCount() == 0) idle_link_task_.Spawn(CloseIdleLinks());
+  }
+  link->was_used = true;
+  if (link->connection) {
+    if (link->connection->GetQueuedBytes() >= kMaxQueuedBytes) return MakeQueueFullError();
+    link->connection->SendFrame(message.type_id, ToInteger(message.call), message.payload);
+    call.was_sent = true;
+  } else {
+    if (link->waiting_bytes >= kMaxQueuedBytes) return MakeQueueFullError();
+    link->waiting_bytes += sizeof(message) + message.payload.size();
+    link->waiting_messages.push_back(std::move(message));
+  }
+  call.link = link.get();
+  return {};
+}
+
+std::optional<TcpRpc::PendingCall> TcpRpc::TakeCall(CallId call) {
+  const auto entry = calls_.find(call);
+  if (entry == calls_.end()) return std::nullopt;
+  PendingCall pending = std::move(entry->second);
+  calls_.erase(entry);
+  if (pending.link != nullptr) --pending.link->pending_call_count;
+  return pending;
+}
+
+void TcpRpc::FinishCall(CallId call, Result<Bytes> reply) {
+  if (const auto pending = TakeCall(call)) pending->on_reply(std::move(reply));
+}
+
+void TcpRpc::PostReply(CallId call, Result<Bytes> reply) {
+  loop().Post(
+      [this, call, reply = std::move(reply)]() mutable { FinishCall(call, std::move(reply)); });
+}
+
+Task<> TcpRpc::ConnectLink(LinkKey key, Link& link) {
+  Result<FileDescriptor> socket = co_await connector_.ConnectToNode(
+      epoll_loop_, key.first, key.second, loop().MakeDeadline(kHandshakeTimeout));
+  if (!socket.ok()) {
+    // Posted, because the link owns this task.
+    loop().Post([this, key, weak_link = link.weak_from_this(), reason = socket.status()] {
+      if (!weak_link.expired()) CloseLink(key, reason);
+    });
+    co_return;
+  }
+  SetAcknowledgementTimeout(*socket, acknowledgement_timeout_);
+  link.connection = std::make_shared<FrameConnection>(epoll_loop_, std::move(*socket));
+  link.connection->StartClient(
+      [this](const FrameHeader& header, ByteView payload) {
+        FinishCall(CallId{header.call_id}, CopyBytes(payload));
+      },
+      [this, key](const Status& reason) { CloseLink(key, reason); });
+  for (const OutgoingMessage& message : std::exchange(link.waiting_messages, {})) {
+    if (message.call != CallId{}) {
+      const auto entry = calls_.find(message.call);
+      if (entry == calls_.end()) continue;  // CancelCall has reported it as never sent.
+      entry->second.was_sent = true;
+    }
+    link.connection->SendFrame(message.type_id, ToInteger(message.call), message.payload);
+  }
+}
+
+void TcpRpc::CloseLink(LinkKey key, const Status& reason) {
+  const auto entry = links_.find(key);
+  if (entry == links_.end()) return;
+  const std::shared_ptr<Link> link = std::move(entry->second);
+  links_.erase(entry);
+  if (link->connection) link->connection->Close();
+  if (link->pending_call_count == 0) return;
+  for (auto& [id, call] : calls_) {
+    if (call.link != link.get()) continue;
+    call.link = nullptr;
+    PostReply(id, Status(call.was_sent ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+                         reason.message()));
+  }
+}
+
+Task<> TcpRpc::CloseIdleLinks() {
+  while (!links_.empty()) {
+    co_await Sleep(loop(), kIdleCheckInterval);
+    erase_if(links_, [](const auto& entry) {
+      Link& link = *entry.second;
+      const bool has_output = link.connection && link.connection->GetQueuedBytes() > 0;
+      return !std::exchange(link.was_used, false) && link.pending_call_count == 0 && !has_output;
+    });
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+#include <memory>
+#include <utility>
+
+#include "net/connector.h"
+#include "net/frame_connection.h"
+#include "net/rpc.h"
+
+namespace rostrum {
+
+// The Rpc of one plane of a node process. It opens one connection to each plane of each node that
+// it sends to, and the replies return on that connection. Messages to its own node use no socket.
+class TcpRpc : public Rpc {
+ public:
+  // Indexed by Plane.
+  using PlaneArray = std::array<std::unique_ptr<TcpRpc>, 3>;
+
+  TcpRpc(EpollLoop& loop, NodeId local_node, Connector& connector, const PlaneArray& local_planes,
+         Duration acknowledgement_timeout);
+  ~TcpRpc() override;
+
+  void SetEndpoint(NodeId node, const Endpoint& endpoint) override;
+  Task<Result<NodeId>> IdentifyNode(Endpoint endpoint, TimePoint deadline) override;
+
+  // Answers the requests that arrive on an authenticated connection.
+  void ServeConnection(FileDescriptor socket);
+
+ private:
+  using LinkKey = std::pair<NodeId, Plane>;
+  struct Link;
+
+  struct OutgoingMessage {
+    uint32_t type_id = 0;
+    CallId call{};  // 0 for a notification.
+    Bytes payload;
+  };
+
+  struct PendingCall {
+    ReplyCallback on_reply;
+    Link* link = nullptr;  // Null for a local call, and for one that is about to fail.
+    bool was_sent = false;
+  };
+
+  void SendEncoded(NodeId node, MessageType type, Bytes payload) override;
+  CallId StartCall(NodeId node, MessageType type, Bytes payload, ReplyCallback on_reply) override;
+  bool CancelCall(CallId call) override;
+
+  // These record in `call` where the message went.
+  Status RouteMessage(LinkKey destination, OutgoingMessage message, PendingCall& call);
+  Status SendLocally(Plane plane, OutgoingMessage message, PendingCall& call);
+  Status SendRemotely(LinkKey destination, OutgoingMessage message, PendingCall& call);
+
+  std::optional<PendingCall> TakeCall(CallId call);
+  void FinishCall(CallId call, Result<Bytes> reply);
+  // Thread-safe.
+  void PostReply(CallId call, Result<Bytes> reply);
+
+  Task<> ConnectLink(LinkKey key, Link& link);
+  void CloseLink(LinkKey key, const Status& reason);
+  Task<> CloseIdleLinks();
+
+  EpollLoop& epoll_loop_;
+  Connector& connector_;
+  const PlaneArray& local_planes_;
+  Duration acknowledgement_timeout_;
+  std::atomic<uint64_t> queued_local_bytes_ = 0;  // Posted to this loop and not yet dispatched.
+  uint64_t call_count_ = 0;
+  boost::unordered_flat_map<CallId, PendingCall> calls_;
+  boost::unordered_flat_map<LinkKey, std::shared_ptr<Link>> links_;
+  std::list<std::shared_ptr<FrameConnection>> incoming_connections_;
+  TaskGroup idle_link_task_;
+};
+
+}  // namespace rostrum
