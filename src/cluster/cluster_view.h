@@ -18,6 +18,8 @@ struct ClusterSnapshot {
   boost::container::flat_set<NodeId> suspects;
   boost::container::flat_map<GroupId, NodeId> leaders;
   bool is_isolated = false;  // This node cannot reach most of the nodes that it probes.
+  // The suspects that have been silent for failure_timeout. The controller declares them dead.
+  boost::container::flat_set<NodeId> expired_suspects;
 };
 
 // One event loop's copy of the latest ClusterSnapshot. References into it are invalid after a

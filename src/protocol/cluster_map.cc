@@ -14,8 +14,31 @@ bool ClusterMap::IsLive(NodeId node, Incarnation incarnation) const {
   return entry != nullptr && entry->incarnation == incarnation && entry->state != NodeState::kDead;
 }
 
+bool ClusterMap::IsDead(NodeId node) const {
+  const NodeEntry* entry = FindNode(node);
+  return entry == nullptr || entry->state == NodeState::kDead;
+}
+
+std::vector<NodeId> ClusterMap::ListLiveNodes() const {
+  std::vector<NodeId> live_nodes;
+  for (const auto& [node, entry] : nodes) {
+    if (entry.state != NodeState::kDead) live_nodes.push_back(node);
+  }
+  return live_nodes;
+}
+
 GroupId ClusterMap::GetShard(std::string_view name) const {
   return static_cast<GroupId>(HashText(name) % shards.size());
+}
+
+std::vector<GroupId> ClusterMap::ListGroups() const {
+  std::vector<GroupId> groups = {kControllerGroup};
+  for (uint32_t index = 0; index < shards.size(); ++index) groups.push_back(GroupId{index});
+  return groups;
+}
+
+GroupPlacement& ClusterMap::GetPlacement(GroupId group) {
+  return group == kControllerGroup ? controller : shards.at(ToInteger(group));
 }
 
 const GroupPlacement& ClusterMap::GetPlacement(GroupId group) const {
@@ -31,6 +54,11 @@ const StreamEntry& ClusterMap::GetStream(std::string_view name) const {
 Protection ClusterMap::GetProtection(std::string_view name) const {
   const StreamOptions& options = GetStream(name).options;
   return {options.tolerated_failures.value_or(tolerated_failures) + 1, options.durability};
+}
+
+std::string DescribeGroup(GroupId group) {
+  return group == kControllerGroup ? "the controller"
+                                   : "directory shard " + std::to_string(ToInteger(group));
 }
 
 }  // namespace rostrum

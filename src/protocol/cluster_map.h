@@ -22,16 +22,36 @@ enum class NodeState : uint8_t {
   kDead,      // Final for this incarnation.
 };
 
+// Random, and new in every node process.
+enum class ProcessId : uint64_t {};
+
 struct NodeEntry {
   NodeContact contact;
   DomainId domain{};
   Incarnation incarnation{};
   NodeState state = NodeState::kUp;
+  ProcessId process{};  // The process that joined as `incarnation`.
+
+  bool operator==(const NodeEntry&) const = default;
 };
 
 // The nodes that should vote in a consensus group. The group's leader converges on them.
 struct GroupPlacement {
   std::vector<NodeId> voters;  // The first is the preferred leader.
+  // The voters that the group last reported. They lag during a replacement.
+  boost::container::flat_map<NodeId, Incarnation> active_voters;
+  // Most active voters have restarted or died, and the remaining logs have not recovered the group.
+  bool has_failed_recovery = false;
+
+  bool operator==(const GroupPlacement&) const = default;
+};
+
+// Outside kRunning, absent nodes are expected back: no node is declared dead, no voter is replaced,
+// and shards neither repair a version nor report it as lost.
+enum class SpacePhase : uint8_t {
+  kRunning,
+  kStopping,    // `rostrum down` is flushing the replicas. Shards refuse commits and moves.
+  kRestarting,  // After a cold start, until every node has rejoined or a grace period has passed.
 };
 
 enum class StreamState : uint8_t {
@@ -45,6 +65,8 @@ struct StreamEntry {
   StreamState state = StreamState::kOpen;
   // The epoch of the latest deletion. A shard forgets the stream's names when this increases.
   Epoch deletion_epoch{};
+
+  bool operator==(const StreamEntry&) const = default;
 };
 
 // What a version needs in order to count as protected.
@@ -62,18 +84,32 @@ struct ClusterMap {
   GroupPlacement controller;
   std::vector<GroupPlacement> shards;  // Indexed by GroupId. The count never changes.
   std::map<std::string, StreamEntry, std::less<>> streams;
+  SpacePhase phase = SpacePhase::kRunning;
+  Epoch phase_epoch{};  // The epoch at which `phase` last changed; 0 if it never has.
+
+  bool operator==(const ClusterMap&) const = default;
 
   // Returns null for an unknown node.
   const NodeEntry* FindNode(NodeId node) const;
   bool IsLive(NodeId node, Incarnation incarnation) const;
+  // True if `node` is dead or unknown.
+  bool IsDead(NodeId node) const;
+  // Returns the nodes that are not dead, in id order.
+  std::vector<NodeId> ListLiveNodes() const;
 
   // Requires at least one shard.
   GroupId GetShard(std::string_view name) const;
+  // Returns the controller, then the shards.
+  std::vector<GroupId> ListGroups() const;
   const GroupPlacement& GetPlacement(GroupId group) const;
+  GroupPlacement& GetPlacement(GroupId group);
 
   // `name` is an object name, a pattern or a stream. An undeclared stream has the default entry.
   const StreamEntry& GetStream(std::string_view name) const;
   Protection GetProtection(std::string_view name) const;
 };
+
+// Returns "the controller" or "directory shard 3", for messages.
+std::string DescribeGroup(GroupId group);
 
 }  // namespace rostrum

@@ -18,10 +18,10 @@ bool IsUtf8WithoutNul(std::string_view text) {
 }
 
 Status ValidateText(std::string_view parameter, std::string_view text,
-                    std::string_view forbidden_characters) {
-  if (text.empty() || text.size() > kMaxNameBytes) {
+                    std::string_view forbidden_characters, size_t max_size = kMaxNameBytes) {
+  if (text.empty() || text.size() > max_size) {
     return MakeError(ErrorCode::kInvalidArgument, "{} has {} bytes; it must have 1 to {}",
-                     parameter, text.size(), kMaxNameBytes);
+                     parameter, text.size(), max_size);
   }
   if (!IsUtf8WithoutNul(text)) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must be UTF-8 text without NUL", parameter);
@@ -44,6 +44,10 @@ Status ValidateName(std::string_view name) { return ValidateText("name", name, "
 Status ValidateStreamName(std::string_view stream) { return ValidateText("stream", stream, "*/"); }
 
 Status ValidateGroupName(std::string_view group) { return ValidateText("group", group, ""); }
+
+Status ValidateLabel(std::string_view parameter, std::string_view label) {
+  return ValidateText(parameter, label, "", kMaxLabelBytes);
+}
 
 Status ValidatePattern(std::string_view pattern) {
   ROSTRUM_RETURN_IF_ERROR(ValidateText("pattern", pattern, ""));

@@ -9,12 +9,16 @@
 namespace rostrum {
 
 inline constexpr size_t kMaxNameBytes = 1024;
+// HOST_NAME_MAX. A percent-encoded label of this size fits in a file name.
+inline constexpr size_t kMaxLabelBytes = 64;
 inline constexpr size_t kMaxAttributeBytes = 65536;
 
 // These return kInvalidArgument with the parameter, its value and the violated rule.
 Status ValidateName(std::string_view name);
 Status ValidateStreamName(std::string_view stream);
 Status ValidateGroupName(std::string_view group);
+// A label is the name of a node, a host or a rack.
+Status ValidateLabel(std::string_view parameter, std::string_view label);
 // A pattern is a name, or a prefix within one stream that ends in '*'.
 Status ValidatePattern(std::string_view pattern);
 // Attributes are empty or a JSON object.

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "protocol/contact.h"
 #include "protocol/space_settings.h"
 #include "rostrum/status.h"
@@ -14,8 +15,14 @@ namespace rostrum {
 // Returns `path`, or $ROSTRUM_SPACE if `path` is empty, as an absolute path.
 Result<std::filesystem::path> ResolveSpacePath(std::string_view path);
 
+// Checks that the name, host and rack are UTF-8 text of at most 64 bytes. The rack may be empty.
+Status ValidateContact(const NodeContact& contact);
+
+// Percent-encodes the name of a node or host, for use as a file name. The result has no '.' or '/'.
+std::string EscapeLabel(std::string_view label);
+
 // The directory that holds a space's settings, token and contact files. Methods block on the
-// filesystem and are thread-safe.
+// filesystem and are thread-safe. docs/formats/space-directory.md describes the files.
 class SpaceDirectory {
  public:
   // Returns kAlreadyExists if `path` holds a space.
@@ -27,6 +34,19 @@ class SpaceDirectory {
   const std::filesystem::path& path() const { return path_; }
   const SpaceSettings& settings() const { return settings_; }
   const SpaceToken& token() const { return token_; }
+  // Returns 16 hexadecimal digits that identify the space and do not reveal its token.
+  std::string GetId() const;
+
+  // Records that the space has a controller, so that nodes with empty disks never form a second
+  // one. Returns kAlreadyExists if that was recorded before.
+  Status MarkInitialized() const;
+  // Deletes the files of the space and no others, so that Create succeeds again.
+  Status Remove() const;
+
+  // A shutdown record has the final log positions of a node that stopped cleanly. It is valid for
+  // one start, so TakeShutdownRecord deletes it durably. That returns no bytes if there is none.
+  Status WriteShutdownRecord(std::string_view node_name, ByteView record) const;
+  Result<Bytes> TakeShutdownRecord(std::string_view node_name) const;
 
   // A contact file can outlive its process, so a contact is a hint until a handshake confirms it.
   Status WriteContact(const NodeContact& contact) const;

@@ -3,7 +3,10 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <string_view>
 
+#include "rostrum/status.h"
 #include "rostrum/types.h"
 
 namespace rostrum {
@@ -19,6 +22,19 @@ struct SpaceSettings {
 
   // The silence that triggers what is cheap to undo: elections, failover and reassignment.
   Duration GetSuspicionTimeout() const { return failure_timeout / 10; }
+
+  bool operator==(const SpaceSettings&) const = default;
 };
+
+// The names are "rack", "host" and "node". Parsing ignores letter case.
+std::string_view GetFailureDomainName(FailureDomain domain);
+Result<FailureDomain> ParseFailureDomain(std::string_view text);
+
+// Returns kInvalidArgument with the setting, its value and its range.
+Status ValidateSettings(const SpaceSettings& settings);
+
+// Convert to and from the text of settings.toml.
+std::string FormatSettings(const SpaceSettings& settings);
+Result<SpaceSettings> ParseSettings(std::string_view text);
 
 }  // namespace rostrum

@@ -1,0 +1,179 @@
+#include "cluster/leader_client.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// P5. A node that is cut off cannot tell a dead voter from one that it does not reach.
+bool IsGroupLost(const ClusterSnapshot& snapshot, GroupId group) {
+  if (snapshot.is_isolated || snapshot.map->phase != SpacePhase::kRunning) return false;
+  const GroupPlacement& placement = snapshot.map->GetPlacement(group);
+  const size_t dead_count = std::ranges::count_if(placement.active_voters, [&](const auto& voter) {
+    return snapshot.map->IsDead(voter.first) || snapshot.expired_suspects.contains(voter.first);
+  });
+  return placement.has_failed_recovery ||
+         (dead_count > 0 && 2 * dead_count >= placement.active_voters.size());
+}
+
+// One request's attempts. An attempt stays outstanding while later ones are sent, because a request
+// may be a long poll and a suspect may still answer. The first answer of a leader ends the call.
+class LeaderCall {
+ public:
+  LeaderCall(Rpc& rpc, ClusterView& view, GroupId group, MessageType type, Bytes payload)
+      : rpc_(rpc),
+        view_(view),
+        group_(group),
+        type_(type),
+        payload_(std::move(payload)),
+        suspicion_timeout_(view.settings().GetSuspicionTimeout()),
+        start_time_(rpc.loop().GetTime()),
+        changed_(rpc.loop()) {
+    tasks_.Spawn(WatchView());
+  }
+
+  // Sends an attempt if one is due, and returns the time at which the next one may be.
+  TimePoint SendNextAttempt();
+  Notifier::Waiter WaitForChange(TimePoint deadline) { return changed_.Wait(deadline); }
+
+  std::optional<Result<Bytes>>& result() { return result_; }
+  bool HasUnknownOutcome() const { return unanswered_count_ > 0; }
+
+ private:
+  struct Target {
+    NodeId node{};
+    TimePoint retry_time;  // No attempt goes to `node` before this time.
+    bool is_pending = false;
+    uint32_t resend_count = 0;
+    uint32_t refusal_count = 0;
+  };
+
+  Target& GetTarget(NodeId node) {
+    const auto target = std::ranges::find(targets_, node, &Target::node);
+    return target == targets_.end() ? targets_.emplace_back(Target{node, start_time_}) : *target;
+  }
+
+  TimePoint SendIfDue(Target& target);
+  TimePoint SendToVoters();
+  Task<> RunAttempt(NodeId node);
+  Task<> WatchView();
+
+  Rpc& rpc_;
+  ClusterView& view_;
+  GroupId group_;
+  MessageType type_;
+  Bytes payload_;
+  Duration suspicion_timeout_;
+  TimePoint start_time_;
+  std::optional<NodeId> announced_leader_;
+  boost::container::small_vector<Target, 2> targets_;
+  uint32_t unanswered_count_ = 0;  // Attempts that may have taken effect without a reply.
+  std::optional<Result<Bytes>> result_;
+  Notifier changed_;
+  TaskGroup tasks_;
+};
+
+TimePoint LeaderCall::SendNextAttempt() {
+  const std::optional<NodeId> leader = view_.FindLeader(group_);
+  const bool is_new_leader = std::exchange(announced_leader_, leader) != leader;
+  if (leader && view_.IsResponsive(*leader)) {
+    Target& target = GetTarget(*leader);
+    if (is_new_leader) target = {*leader, start_time_};
+    const TimePoint retry_time = SendIfDue(target);
+    // After a resend, the other voters are tried too, in case an announcement was missed.
+    if (target.is_pending && target.resend_count == 0) return retry_time;
+  }
+  if (group_ != kControllerGroup && ToInteger(group_) >= view_.map().shards.size()) {
+    return kNoDeadline;
+  }
+  const bool is_leader_pending =
+      leader && view_.IsResponsive(*leader) && GetTarget(*leader).is_pending;
+  if (!is_leader_pending && IsGroupLost(view_.snapshot(), group_)) {
+    result_ =
+        MakeError(ErrorCode::kLost, "{} has lost a majority of its voters", DescribeGroup(group_));
+    return start_time_;
+  }
+  return SendToVoters();
+}
+
+TimePoint LeaderCall::SendToVoters() {
+  const GroupPlacement& placement = view_.map().GetPlacement(group_);
+  for (const NodeId voter : placement.voters) GetTarget(voter);
+  for (const auto& [voter, incarnation] : placement.active_voters) GetTarget(voter);
+  if (announced_leader_) GetTarget(*announced_leader_);
+
+  // A responsive node that holds the request without refusing it is probably the leader, so each
+  // other voter gets only one attempt per resend.
+  uint32_t max_refusal_count = UINT32_MAX;
+  for (const Target& target : targets_) {
+    if (target.is_pending && view_.IsResponsive(target.node))
+      max_refusal_count = target.resend_count;
+  }
+  TimePoint next_time = kNoDeadline;
+  for (Target& target : targets_) {
+    if (!target.is_pending && target.refusal_count > max_refusal_count) continue;
+    // An attempt on a silent node makes the outcome unknown, so suspects are the last resort.
+    const TimePoint suspect_time = start_time_ + 2 * suspicion_timeout_;
+    const bool is_eligible = view_.IsResponsive(target.node) || target.node == rpc_.local_node() ||
+                             rpc_.loop().HasPassed(suspect_time);
+    next_time = std::min(next_time, is_eligible ? SendIfDue(target) : suspect_time);
+  }
+  return next_time;
+}
+
+TimePoint LeaderCall::SendIfDue(Target& target) {
+  const TimePoint now = rpc_.loop().GetTime();
+  if (now < target.retry_time) return target.retry_time;
+  if (std::exchange(target.is_pending, true)) ++target.resend_count;
+  // Doubling bounds the duplicates of a long poll by the logarithm of its duration.
+  target.retry_time = now + suspicion_timeout_ * (2 << std::min(target.resend_count, 10U));
+  tasks_.Spawn(RunAttempt(target.node));
+  return target.retry_time;
+}
+
+Task<> LeaderCall::RunAttempt(NodeId node) {
+  ++unanswered_count_;
+  Result<Bytes> reply = co_await rpc_.CallEncoded(node, type_, payload_, kNoDeadline);
+  const ErrorCode code = reply.ok() ? Decoder(*reply).ReadValue<ErrorCode>() : reply.code();
+  if (code != ErrorCode::kOutcomeUnknown && !result_) --unanswered_count_;
+  if (reply.ok() && code != ErrorCode::kNotLeader && code != ErrorCode::kOutcomeUnknown) {
+    if (!result_) result_ = std::move(reply);
+  } else {
+    Target& target = GetTarget(node);
+    target.is_pending = false;
+    const Duration backoff = suspicion_timeout_ * (1 << std::min(target.refusal_count++, 5U)) / 64;
+    target.retry_time = rpc_.loop().MakeDeadline(backoff);
+  }
+  changed_.NotifyAll();
+}
+
+Task<> LeaderCall::WatchView() {
+  while (true) {
+    co_await view_.WaitForChange();
+    changed_.NotifyAll();
+  }
+}
+
+}  // namespace
+
+LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view) : rpc_(rpc), view_(view) {}
+
+Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, Bytes payload,
+                                              TimePoint deadline, bool* had_unknown_outcome) {
+  LeaderCall call(rpc_, view_, group, type, std::move(payload));
+  while (!call.result() && !rpc_.loop().HasPassed(deadline)) {
+    const TimePoint wake_time = std::min(call.SendNextAttempt(), deadline);
+    co_await call.WaitForChange(wake_time);
+  }
+  if (had_unknown_outcome != nullptr && call.HasUnknownOutcome()) *had_unknown_outcome = true;
+  if (call.result()) co_return std::move(*call.result());
+  co_return MakeError(
+      call.HasUnknownOutcome() ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+      "no leader of {} answered the {} request before the timeout", DescribeGroup(group),
+      type.name);
+}
+
+}  // namespace rostrum

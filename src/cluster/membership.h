@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "cluster/seed_source.h"
+#include "net/rpc.h"
+#include "raft/group.h"
+
+namespace rostrum {
+
+struct MembershipOptions {
+  NodeContact contact;
+  SpaceSettings settings;
+  std::vector<GroupId> stored_groups;  // From raft::Host::ListStoredGroups.
+  // Receives every new snapshot, in order, after Rpc::SetEndpoint for the nodes of its map.
+  std::function<void(const ClusterSnapshot&)> publish_snapshot;
+  // The controller refuses this process for good, for example because a running process has its
+  // name. The process should exit with the error.
+  std::function<void(Status)> on_join_refused;
+};
+
+// Keeps this node a member of its space, and its ClusterSnapshot current: it discovers other nodes,
+// joins, detects failures and disseminates changes. It and its callbacks run on the control plane's
+// loop.
+class Membership {
+ public:
+  static std::unique_ptr<Membership> Create(Rpc& rpc, SeedSource& seeds, MembershipOptions options);
+  virtual ~Membership() = default;
+
+  // Tells every node that this node leads `group` in `term`.
+  virtual void AnnounceLeader(GroupId group, raft::Term term) = 0;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/task.h"
+#include "protocol/space_directory.h"
+
+namespace rostrum {
+
+// What a node can learn about its space before it reaches another node. The space directory and
+// the simulator implement it. It runs on the control plane's loop, and must not block that loop.
+class SeedSource {
+ public:
+  virtual ~SeedSource() = default;
+
+  // Returns the --join endpoints, and a random sample of up to `max_count` other endpoints at which
+  // nodes have listened. Any of them may be stale.
+  virtual Task<std::vector<Endpoint>> LoadEndpoints(size_t max_count) = 0;
+
+  // Records, outside every node's data directory, that the space has a controller. Fails with
+  // kAlreadyExists if that was recorded before.
+  virtual Task<Status> MarkInitialized() = 0;
+};
+
+// `loop` must outlive the result.
+std::unique_ptr<SeedSource> CreateSeedSource(EventLoop& loop, SpaceDirectory space,
+                                             std::vector<Endpoint> join_endpoints);
+
+}  // namespace rostrum

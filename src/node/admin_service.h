@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/leader_client.h"
+#include "protocol/admin_messages.h"
+
+namespace rostrum {
+
+// What AdminService needs from the process that it runs in. Called on the data plane's loop.
+struct AdminCallbacks {
+  std::function<NodeUsage()> get_usage;
+  // Syncs every replica to disk.
+  std::function<Task<Status>()> flush_replicas;
+  // Makes the process exit, and with `discard` delete its data. Must not destroy the service before
+  // it returns.
+  std::function<void(bool discard)> stop_process;
+};
+
+// Coordinates the operations on a whole space (init, status, down, drain and stream changes), and
+// does this node's part of those that other nodes coordinate. It runs on the data plane's loop.
+class AdminService {
+ public:
+  static std::unique_ptr<AdminService> Create(Rpc& rpc, ClusterView& view, LeaderClient& leaders,
+                                              AdminCallbacks callbacks);
+  virtual ~AdminService() = default;
+
+  // Serves protocol/admin_messages.h and session::ChangeStreamRequest on one session, also before
+  // the space is initialized, until the result is destroyed.
+  [[nodiscard]] virtual std::unique_ptr<RpcHandlers> RegisterSession(Dispatcher& dispatcher) = 0;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,253 @@
+#include "protocol/space_directory.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <charconv>
+#include <cstdlib>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeContact, name, host, rack, endpoint, socket_name, pid)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kSettingsFile = "settings.toml";
+constexpr std::string_view kTokenFile = "token";
+constexpr std::string_view kInitializedFile = "initialized";
+constexpr std::string_view kContactsDirectory = "contacts";
+// Indexes the contacts by host, so that a client finds its local node without a scan of all nodes.
+constexpr std::string_view kHostsDirectory = "contacts-by-host";
+constexpr std::string_view kShutdownDirectory = "shutdown-records";
+constexpr uint64_t kMaxFileBytes = 64 * kKiB;
+
+// Returns no value if `file_name` is not a result of EscapeLabel, such as a temporary file.
+std::optional<std::string> UnescapeLabel(std::string_view file_name) {
+  std::string label;
+  for (size_t index = 0; index < file_name.size(); ++index) {
+    auto byte = static_cast<uint8_t>(file_name[index]);
+    if (byte == '%') {
+      const std::string_view digits = file_name.substr(index + 1, 2);
+      std::from_chars(digits.begin(), digits.end(), byte, 16);
+      index += digits.size();
+    }
+    label += static_cast<char>(byte);
+  }
+  return EscapeLabel(label) == file_name ? std::optional(label) : std::nullopt;
+}
+
+std::string FormatHex(ByteView bytes) {
+  return boost::algorithm::hex_lower(std::string(AsText(bytes)));
+}
+
+std::string GenerateRandomHex(size_t byte_count) {
+  Bytes bytes(byte_count);
+  randombytes_buf(bytes.data(), bytes.size());
+  return FormatHex(bytes);
+}
+
+// Creates `path` with all of `text`, or returns kAlreadyExists. link(2) is atomic on NFS too.
+Status CreateFileExclusively(const fs::path& path, std::string_view text) {
+  Status exists = MakeError(ErrorCode::kAlreadyExists, "{:?} exists", path.string());
+  if (access(path.c_str(), F_OK) == 0) return exists;
+  const fs::path temporary_path = path.string() + ".tmp-" + GenerateRandomHex(8);
+  ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(temporary_path, AsBytes(text)));
+  Status status;
+  if (link(temporary_path.c_str(), path.c_str()) != 0) {
+    status = errno == EEXIST ? exists : MakeSystemError("link " + path.string());
+  }
+  unlink(temporary_path.c_str());
+  return status.ok() ? SyncDirectory(path.parent_path()) : status;
+}
+
+Result<SpaceToken> ReadToken(const fs::path& path) {
+  const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
+  ROSTRUM_RETURN_IF_ERROR(text);
+  SpaceToken token{};
+  size_t byte_count = 0;
+  const int result =
+      sodium_hex2bin(reinterpret_cast<unsigned char*>(token.data()), token.size(),
+                     AsText(*text).data(), text->size(), " \r\n", &byte_count, nullptr);
+  if (result == 0 && byte_count == token.size()) return token;
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} must hold {} hexadecimal digits",
+                   path.string(), 2 * token.size());
+}
+
+}  // namespace
+
+Result<fs::path> ResolveSpacePath(std::string_view path) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): Rostrum never modifies the environment.
+  const char* variable = std::getenv("ROSTRUM_SPACE");
+  if (path.empty() && variable != nullptr) path = variable;
+  if (path.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "no space directory was given; pass --space or set ROSTRUM_SPACE");
+  }
+  std::error_code error;
+  fs::path absolute_path = fs::absolute(path, error);
+  if (!error) return absolute_path;
+  return MakeError(ErrorCode::kInvalidArgument, "space {:?}: {}", path, error.message());
+}
+
+std::string EscapeLabel(std::string_view label) {
+  std::string file_name;
+  for (const char character : label) {
+    const bool is_safe =
+        std::isalnum(character, std::locale::classic()) || character == '-' || character == '_';
+    file_name += is_safe ? std::string(1, character)
+                         : fmt::format("%{:02X}", static_cast<uint8_t>(character));
+  }
+  return file_name;
+}
+
+Status ValidateContact(const NodeContact& contact) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateLabel("node name", contact.name));
+  ROSTRUM_RETURN_IF_ERROR(ValidateLabel("host", contact.host));
+  return contact.rack.empty() ? Status() : ValidateLabel("rack", contact.rack);
+}
+
+Result<SpaceDirectory> SpaceDirectory::Create(const fs::path& path, const SpaceSettings& settings) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateSettings(settings));
+  ROSTRUM_CHECK(sodium_init() >= 0);
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path));
+  // The settings file is the commit point, so the token of an interrupted Create is reused.
+  Status status =
+      CreateFileExclusively(path / kTokenFile, GenerateRandomHex(sizeof(SpaceToken)) + "\n");
+  if (!status.ok() && status.code() != ErrorCode::kAlreadyExists) return status;
+  status = CreateFileExclusively(path / kSettingsFile, FormatSettings(settings));
+  if (status.code() == ErrorCode::kAlreadyExists) {
+    return MakeError(status.code(), "{:?} already holds a space", path.string());
+  }
+  ROSTRUM_RETURN_IF_ERROR(status);
+  return Open(path);
+}
+
+Result<SpaceDirectory> SpaceDirectory::Open(const fs::path& path) {
+  ROSTRUM_CHECK(sodium_init() >= 0);
+  if (access((path / kTokenFile).c_str(), R_OK) != 0 && errno == EACCES) {
+    return MakeError(ErrorCode::kPermissionDenied, "this user may not read the token of space {:?}",
+                     path.string());
+  }
+  const fs::path settings_path = path / kSettingsFile;
+  const Result<Bytes> text = ReadFile(settings_path, kMaxFileBytes);
+  if (text.code() == ErrorCode::kNotFound) {
+    return MakeError(text.code(), "{:?} holds no space; run `rostrum up` or `rostrum create`",
+                     path.string());
+  }
+  ROSTRUM_RETURN_IF_ERROR(text);
+  const Result<SpaceSettings> settings = ParseSettings(AsText(*text));
+  if (!settings.ok()) {
+    return MakeError(settings.code(), "{:?}: {}", settings_path.string(),
+                     settings.status().message());
+  }
+  const Result<SpaceToken> token = ReadToken(path / kTokenFile);
+  ROSTRUM_RETURN_IF_ERROR(token);
+  SpaceDirectory space;
+  space.path_ = path;
+  space.settings_ = *settings;
+  space.token_ = *token;
+  return space;
+}
+
+std::string SpaceDirectory::GetId() const {
+  std::array<unsigned char, crypto_generichash_BYTES> digest{};
+  crypto_generichash(digest.data(), digest.size(),
+                     reinterpret_cast<const unsigned char*>(token_.data()), token_.size(), nullptr,
+                     0);
+  return FormatHex(std::as_bytes(std::span(digest).first(8)));
+}
+
+Status SpaceDirectory::MarkInitialized() const {
+  return CreateFileExclusively(path_ / kInitializedFile, "");
+}
+
+Status SpaceDirectory::Remove() const {
+  // An interrupted removal must not leave a usable token without the `initialized` file.
+  for (const std::string_view name : {kHostsDirectory, kContactsDirectory, kShutdownDirectory,
+                                      kSettingsFile, kTokenFile, kInitializedFile}) {
+    std::error_code error;
+    fs::remove_all(path_ / name, error);
+    if (error) {
+      return MakeError(ErrorCode::kIoError, "remove {:?}: {}", (path_ / name).string(),
+                       error.message());
+    }
+  }
+  return {};
+}
+
+Status SpaceDirectory::WriteShutdownRecord(std::string_view node_name, ByteView record) const {
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kShutdownDirectory));
+  return WriteFileAtomically(path_ / kShutdownDirectory / EscapeLabel(node_name), record);
+}
+
+Result<Bytes> SpaceDirectory::TakeShutdownRecord(std::string_view node_name) const {
+  const fs::path path = path_ / kShutdownDirectory / EscapeLabel(node_name);
+  Result<Bytes> record = ReadFile(path, kMaxFileBytes);
+  if (record.code() == ErrorCode::kNotFound) return Bytes();
+  ROSTRUM_RETURN_IF_ERROR(record);
+  if (unlink(path.c_str()) != 0) return MakeSystemError("unlink " + path.string());
+  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(path.parent_path()));
+  return record;
+}
+
+Status SpaceDirectory::WriteContact(const NodeContact& contact) const {
+  ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
+  const std::string file_name = EscapeLabel(contact.name);
+  const Result<NodeContact> previous = ReadContact(contact.name);
+  if (previous.ok() && previous->host != contact.host) {
+    unlink((path_ / kHostsDirectory / EscapeLabel(previous->host) / file_name).c_str());
+  }
+  const std::string text =
+      nlohmann::json(contact).dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kContactsDirectory));
+  ROSTRUM_RETURN_IF_ERROR(
+      WriteFileAtomically(path_ / kContactsDirectory / file_name, AsBytes(text)));
+  const fs::path host_directory = path_ / kHostsDirectory / EscapeLabel(contact.host);
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(host_directory));
+  return OpenFile(host_directory / file_name, O_WRONLY | O_CREAT).status();
+}
+
+Result<NodeContact> SpaceDirectory::ReadContact(std::string_view node_name) const {
+  ROSTRUM_RETURN_IF_ERROR(ValidateLabel("node name", node_name));
+  const fs::path path = path_ / kContactsDirectory / EscapeLabel(node_name);
+  const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
+  if (text.code() == ErrorCode::kNotFound) {
+    return MakeError(text.code(), "node {:?} has no contact file in {:?}", node_name,
+                     path_.string());
+  }
+  ROSTRUM_RETURN_IF_ERROR(text);
+  try {
+    return nlohmann::json::parse(AsText(*text)).get<NodeContact>();
+  } catch (const nlohmann::json::exception& error) {
+    return MakeError(ErrorCode::kCorruption, "{:?}: {:?}", path.string(),
+                     std::string_view(error.what()));
+  }
+}
+
+Result<std::vector<std::string>> SpaceDirectory::ListNodeNames(std::string_view host) const {
+  const fs::path directory =
+      host.empty() ? path_ / kContactsDirectory : path_ / kHostsDirectory / EscapeLabel(host);
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (auto name = UnescapeLabel(entry->path().filename().native()))
+      names.push_back(std::move(*name));
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return MakeError(ErrorCode::kIoError, "list {:?}: {}", directory.string(), error.message());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace rostrum

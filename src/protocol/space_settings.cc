@@ -1,0 +1,175 @@
+#include "protocol/space_settings.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <charconv>
+#include <cmath>
+#include <set>
+#include <sstream>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "base/units.h"
+
+namespace rostrum {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kMaxToleratedFailures = 7;
+constexpr uint32_t kMaxShardCount = 256;
+constexpr Duration kMinFailureTimeout = std::chrono::milliseconds(100);
+constexpr Duration kMaxFailureTimeout = std::chrono::hours(1);
+constexpr std::array<std::string_view, 3> kFailureDomainNames = {"rack", "host", "node"};
+
+std::string NormalizeText(std::string_view text) {
+  return boost::to_lower_copy(boost::trim_copy(std::string(text)));
+}
+
+// Quoted and unquoted values mean the same.
+std::string GetValueText(const toml::node& value) {
+  if (const auto* text = value.as_string()) return NormalizeText(text->get());
+  if (value.is_number()) return fmt::format("{}", value.value_or(HUGE_VAL));
+  std::ostringstream stream;
+  stream << toml::node_view(value);
+  return stream.str();
+}
+
+Result<uint32_t> ParseCount(std::string_view key, std::string_view text) {
+  uint32_t count = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  if (error == std::errc() && end == text.end()) return count;
+  return MakeError(ErrorCode::kInvalidArgument, "{} is {:?}; it must be a non-negative integer",
+                   key, text);
+}
+
+Result<Duration> ParseTimeout(std::string_view key, std::string_view text) {
+  Result<Duration> timeout = ParseDuration(text);
+  if (timeout.ok()) return timeout;
+  return MakeError(timeout.code(), "{}: {}", key, timeout.status().message());
+}
+
+Status CheckFormatVersion(std::string_view text) {
+  if (text == std::to_string(kFormatVersion)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "format_version is {:?}; this build reads {}", text,
+                   kFormatVersion);
+}
+
+template <typename Field, typename Value>
+Status AssignField(Field& field, const Result<Value>& value) {
+  if (value.ok()) field = *value;
+  return value.status();
+}
+
+Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_view text) {
+  if (key == "format_version") return CheckFormatVersion(text);
+  if (key == "tolerated_failures") {
+    return AssignField(settings.tolerated_failures, ParseCount(key, text));
+  }
+  if (key == "failure_timeout") {
+    return AssignField(settings.failure_timeout, ParseTimeout(key, text));
+  }
+  if (key == "failure_domain") {
+    return text == "auto" ? Status()
+                          : AssignField(settings.failure_domain, ParseFailureDomain(text));
+  }
+  if (key == "shard_count") {
+    return text == "auto" ? Status() : AssignField(settings.shard_count, ParseCount(key, text));
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "unknown setting {:?}; the settings are tolerated_failures, failure_domain, "
+                   "shard_count and failure_timeout",
+                   key);
+}
+
+Result<toml::table> ParseToml(std::string_view text) {
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"(line {}: {:?}; write each setting as key = "value")",
+                     error.source().begin.line, error.description());
+  }
+}
+
+}  // namespace
+
+std::string_view GetFailureDomainName(FailureDomain domain) {
+  const auto index = static_cast<size_t>(domain);
+  return index < kFailureDomainNames.size() ? kFailureDomainNames[index] : "unknown";
+}
+
+Result<FailureDomain> ParseFailureDomain(std::string_view text) {
+  const auto* name = std::ranges::find(kFailureDomainNames, NormalizeText(text));
+  if (name != kFailureDomainNames.end()) {
+    return static_cast<FailureDomain>(name - kFailureDomainNames.begin());
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "failure_domain is {:?}; it must be rack, host or node", text);
+}
+
+Status ValidateSettings(const SpaceSettings& settings) {
+  if (settings.tolerated_failures > kMaxToleratedFailures) {
+    return MakeError(ErrorCode::kInvalidArgument, "tolerated_failures is {}; it must be 0 to {}",
+                     settings.tolerated_failures, kMaxToleratedFailures);
+  }
+  if (const uint32_t count = settings.shard_count.value_or(1);
+      count < 1 || count > kMaxShardCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "shard_count is {}; it must be 1 to {}", count,
+                     kMaxShardCount);
+  }
+  if (settings.failure_timeout < kMinFailureTimeout ||
+      settings.failure_timeout > kMaxFailureTimeout) {
+    return MakeError(ErrorCode::kInvalidArgument, "failure_timeout is {} s; it must be {} to {} s",
+                     ToSeconds(settings.failure_timeout), ToSeconds(kMinFailureTimeout),
+                     ToSeconds(kMaxFailureTimeout));
+  }
+  return {};
+}
+
+std::string FormatSettings(const SpaceSettings& settings) {
+  return fmt::format(
+      R"(format_version = {}
+
+# `rostrum init` reads these three once. Later edits have no effect.
+tolerated_failures = {}
+failure_domain = "{}"  # "rack", "host", "node" or "auto"
+shard_count = {}
+
+# A node that is silent for this long is declared dead. Each node reads it when it starts.
+failure_timeout = "{}s"
+)",
+      kFormatVersion, settings.tolerated_failures,
+      settings.failure_domain ? GetFailureDomainName(*settings.failure_domain) : "auto",
+      settings.shard_count ? std::to_string(*settings.shard_count) : R"("auto")",
+      ToSeconds(settings.failure_timeout));
+}
+
+Result<SpaceSettings> ParseSettings(std::string_view text) {
+  const Result<toml::table> table = ParseToml(text);
+  ROSTRUM_RETURN_IF_ERROR(table);
+  SpaceSettings settings;
+  std::set<std::string> keys;
+  for (const auto& [typed_key, value] : *table) {
+    std::string key = NormalizeText(typed_key.str());
+    std::ranges::replace(key, '-', '_');
+    const Status status = keys.insert(key).second
+                              ? ApplySetting(settings, key, GetValueText(value))
+                              : MakeError(ErrorCode::kInvalidArgument, "{} is set twice", key);
+    if (!status.ok()) {
+      return MakeError(status.code(), "line {}: {}", value.source().begin.line, status.message());
+    }
+  }
+  // A truncated file must not yield the default protection level.
+  if (!keys.contains("format_version")) {
+    return MakeError(ErrorCode::kInvalidArgument, "the line \"format_version = {}\" is missing",
+                     kFormatVersion);
+  }
+  ROSTRUM_RETURN_IF_ERROR(ValidateSettings(settings));
+  return settings;
+}
+
+}  // namespace rostrum
