@@ -21,7 +21,7 @@ class DescriptorWatch;
 // An EventLoop on its own thread and the real clock. One iteration handles the ready descriptors,
 // the expired timers, the posted callbacks and then the flush callbacks. Before Start and after
 // Stop, the thread that owns the loop may call every method.
-class EpollLoop : public EventLoop {
+class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoop> {
  public:
   static Result<std::shared_ptr<EpollLoop>> Create();
   ~EpollLoop() override { Stop(); }

@@ -17,7 +17,12 @@ enum class TrafficClass : uint8_t {
 struct FetchOptions {
   std::vector<NodeId> sources;  // In order of preference. Their copies may still be incomplete.
   TrafficClass traffic_class = TrafficClass::kForeground;
+  // If not empty, only these chunks are fetched, in this order, and the copy may stay incomplete.
+  std::vector<uint32_t> chunk_indexes;
 };
+
+// Returns the chunks that a fetch with `options` still has to bring.
+std::vector<uint32_t> ListMissingChunks(const Copy& copy, const FetchOptions& options);
 
 struct TransferCounters {
   uint64_t sent_bytes = 0;

@@ -11,7 +11,8 @@ namespace rostrum {
 
 struct TcpTransferOptions {
   uint32_t max_thread_count = 1;
-  Duration silence_timeout{};  // After this long without a frame, a source is replaced.
+  Duration silence_timeout{};     // After this long without a frame, a source is replaced.
+  uint32_t max_stream_count = 4;  // Per fetch.
 };
 
 // BulkTransfer over the bulk plane. Destroy it after NodeNetwork::Stop and before the Store.

@@ -1,0 +1,45 @@
+// The framing of the bulk plane (docs/formats/wire.md): a BulkHeader, then the payload. The side
+// that connected sends requests, which the other side answers in order.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/records.h"
+
+namespace rostrum {
+
+inline constexpr uint32_t kMaxBulkErrorBytes = 2048;
+
+enum class BulkFrameType : uint16_t {
+  // Requests.
+  kReadChunks = 1,  // Answered with `chunk_count` kChunk frames, or fewer and then kStatus.
+  kEndReads = 2,  // Not answered. Until then the node keeps the copy readable, even if it retires.
+  kWriteChunk = 3,    // Not answered.
+  kFinishWrites = 4,  // Answered with kStatus: the first error of the writes since the last one.
+  // Replies.
+  kChunk = 5,
+  kStatus = 6,     // The payload is an encoded Status.
+  kKeepalive = 7,  // The node is alive, and waits for a chunk or for its disk.
+};
+
+struct BulkHeader {
+  BulkFrameType type{};
+  uint16_t is_background = 0;
+  uint32_t payload_size = 0;
+  ObjectId object;
+  uint32_t chunk_index = 0;
+  uint32_t chunk_count = 0;
+  uint64_t checksum = 0;  // Of a chunk's payload.
+};
+
+// Checks the type, and the limit that the type sets on `payload_size`.
+Status ValidateBulkHeader(const BulkHeader& header);
+// Checks that the payload of `header` is exactly chunk `index` of `object`.
+Status ValidateChunkHeader(const BulkHeader& header, const ObjectDescriptor& object,
+                           uint32_t index);
+Status VerifyChunkChecksum(const BulkHeader& header, uint64_t payload_checksum);
+
+Bytes EncodeBulkStatus(const Status& status);
+Status DecodeBulkStatus(ByteView payload);
+
+}  // namespace rostrum

@@ -1,0 +1,128 @@
+#include "transfer/bulk_server.h"
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// A connection without a request for this long no longer counts as load on its thread.
+constexpr Duration kIdleDelay = std::chrono::milliseconds(10);
+constexpr int kKeepalivesPerSilenceTimeout = 4;
+
+Status MakeNoCopyError() { return {ErrorCode::kNotFound, "the node has no copy of the object"}; }
+
+}  // namespace
+
+void BulkServer::AcceptConnection(FileDescriptor socket) {
+  const auto lease = threads_.AcquireLease();
+  if (lease.ok()) (*lease)->Spawn(ServeConnection(*lease, std::move(socket), {}));
+}
+
+Task<> BulkServer::ServeConnection(std::shared_ptr<TransferThreads::Lease> lease,
+                                   FileDescriptor socket, ConnectionState state) {
+  BulkStream stream(lease->loop(), std::move(socket), silence_timeout_);
+  while (lease->loop().IsCurrentThread()) {
+    const Status status = co_await ServeUntilIdle(stream, state);
+    if (!status.ok()) co_return;
+    // Pooled connections become active in any combination, so each period of activity chooses its
+    // thread again. Otherwise the streams of one object could share a thread while others are idle.
+    lease.reset();
+    if (state.read_copy) {
+      const bool has_request = co_await stream.WaitForInput(
+          stream.loop().MakeDeadline(kStallTimeoutFactor * silence_timeout_));
+      if (!has_request) state.read_copy.reset();
+    }
+    co_await stream.WaitForInput(kNoDeadline);
+    auto next_lease = threads_.AcquireLease();
+    if (!next_lease.ok()) co_return;
+    lease = std::move(*next_lease);
+  }
+  lease->Spawn(ServeConnection(lease, stream.ReleaseSocket(), std::move(state)));
+}
+
+Task<Status> BulkServer::ServeUntilIdle(BulkStream& stream, ConnectionState& state) {
+  while (true) {
+    const bool has_request = co_await stream.WaitForInput(stream.loop().MakeDeadline(kIdleDelay));
+    if (!has_request) co_return Status();
+    const Result<BulkHeader> request = co_await stream.ReceiveHeader();
+    ROSTRUM_CO_RETURN_IF_ERROR(request);
+    if (request->type == BulkFrameType::kReadChunks) {
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await SendChunks(stream, *request, state.read_copy));
+    } else if (request->type == BulkFrameType::kEndReads) {
+      state.read_copy.reset();
+    } else if (request->type == BulkFrameType::kWriteChunk) {
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceiveChunk(stream, *request, state.upload));
+    } else if (request->type == BulkFrameType::kFinishWrites) {
+      auto finish = FinishUpload(stream, std::exchange(state.upload, {}));
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await finish);
+    } else {
+      co_return Status(ErrorCode::kCorruption, "the bulk frame is not a request");
+    }
+  }
+}
+
+template <typename T>
+Task<Status> BulkServer::WaitWithKeepalive(BulkStream& stream, const Future<T>& future) const {
+  const Duration interval = silence_timeout_ / kKeepalivesPerSilenceTimeout;
+  const BulkHeader keepalive{.type = BulkFrameType::kKeepalive};
+  while (true) {
+    const bool is_ready = co_await future.Wait(stream.loop().MakeDeadline(interval));
+    if (is_ready) co_return Status();
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await stream.SendFrame(keepalive));
+  }
+}
+
+Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& request,
+                                    std::shared_ptr<Copy>& copy) {
+  if (!copy || copy->GetDescriptor().id != request.object) copy = store_.FindCopy(request.object);
+  if (copy == nullptr) co_return co_await stream.SendStatus(MakeNoCopyError());
+  const uint64_t end_index = uint64_t{request.chunk_index} + request.chunk_count;
+  if (const uint32_t count = copy->GetDescriptor().GetChunkCount(); end_index > count) {
+    const Status error =
+        MakeError(ErrorCode::kInvalidArgument, "chunk {} is beyond the object's {} chunks",
+                  end_index - 1, count);
+    co_return co_await stream.SendStatus(error);
+  }
+  for (uint32_t index = request.chunk_index; index < end_index; ++index) {
+    const Future<Result<ChunkBuffer>> future(stream.loop());
+    copy->ReadChunk(index, MakeThreadSafeSetter(stream.loop(), future));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitWithKeepalive(stream, future));
+    Result<ChunkBuffer>& chunk = future.GetValue();
+    if (!chunk.ok()) co_return co_await stream.SendStatus(chunk.status());
+    sent_bytes_ += chunk->data.size();
+    auto send = stream.SendChunk(request.object, index, std::move(*chunk));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await send);
+    co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.
+  }
+  co_return Status();
+}
+
+Task<Status> BulkServer::ReceiveChunk(BulkStream& stream, const BulkHeader& request,
+                                      Upload& upload) {
+  co_await Sleep(stream.loop(), Duration::zero());
+  const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
+  if (upload.error.ok()) {
+    upload.error = copy == nullptr
+                       ? MakeNoCopyError()
+                       : ValidateChunkHeader(request, copy->GetDescriptor(), request.chunk_index);
+  }
+  if (copy == nullptr || !upload.error.ok()) {
+    co_return co_await stream.DiscardPayload(request.payload_size);
+  }
+  if (std::exchange(upload.object, request.object) != request.object) upload.chunk_count = 0;
+  if (!copy->IsChunkReady(request.chunk_index)) ++upload.chunk_count;
+  co_return co_await writer_.ReceiveChunk(stream, request, *copy, upload.error);
+}
+
+Task<Status> BulkServer::FinishUpload(BulkStream& stream, Upload upload) {
+  const std::shared_ptr<Copy> copy = store_.FindCopy(upload.object);
+  if (upload.error.ok() && copy && upload.chunk_count == copy->GetDescriptor().GetChunkCount()) {
+    const Future<Status> completion(stream.loop());  // A copy on disk still has writes in flight.
+    copy->NotifyOnCompletion(MakeThreadSafeSetter(stream.loop(), completion));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitWithKeepalive(stream, completion));
+    upload.error = completion.GetValue();
+  }
+  co_return co_await stream.SendStatus(upload.error);
+}
+
+}  // namespace rostrum

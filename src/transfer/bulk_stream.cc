@@ -1,0 +1,131 @@
+#include "transfer/bulk_stream.h"
+
+#include <poll.h>
+
+#include "base/checksum.h"
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// Small enough to be in the core's L2 cache when it is checksummed.
+constexpr size_t kReceiveSegmentBytes = 256 * kKiB;
+
+}  // namespace
+
+Task<bool> BulkStream::WaitForInput(TimePoint deadline) {
+  pollfd request{.fd = socket_.descriptor().get(), .events = POLLIN};
+  while (poll(&request, 1, 0) <= 0) {
+    const bool is_readable = co_await socket_.WaitUntilReadable(deadline);
+    if (!is_readable) co_return false;
+  }
+  co_return true;
+}
+
+Task<Result<BulkHeader>> BulkStream::ReceiveHeader() {
+  BulkHeader header;
+  do {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceivePayload(ViewMutableBytes(header)));
+    ROSTRUM_CO_RETURN_IF_ERROR(ValidateBulkHeader(header));
+  } while (header.type == BulkFrameType::kKeepalive);
+  if (header.type == BulkFrameType::kStatus) {
+    Bytes payload(header.payload_size);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceivePayload(payload));
+    ROSTRUM_CO_RETURN_IF_ERROR(DecodeBulkStatus(payload));
+  }
+  co_return header;
+}
+
+Task<Result<uint64_t>> BulkStream::ReceivePayload(MutableByteView buffer) {
+  uint64_t checksum = 0;
+  while (!buffer.empty()) {
+    const MutableByteView segment = buffer.first(std::min(buffer.size(), kReceiveSegmentBytes));
+    const Result<size_t> size = co_await ReceiveSegment(segment);
+    ROSTRUM_CO_RETURN_IF_ERROR(size);
+    checksum = ComputeChecksum(buffer.first(*size), checksum);
+    buffer = buffer.subspan(*size);
+  }
+  co_return checksum;
+}
+
+Task<Status> BulkStream::DiscardPayload(uint32_t size) {
+  Bytes payload(size);
+  const Result<uint64_t> checksum = co_await ReceivePayload(payload);
+  co_return checksum.status();
+}
+
+TimePoint BulkStream::GetReceiveDeadline(TimePoint start_time) const {
+  const TimePoint stall_deadline = start_time + kStallTimeoutFactor * silence_timeout_;
+  if (last_receive_time_ == nullptr) return stall_deadline;
+  return std::min(stall_deadline,
+                  std::max(start_time, last_receive_time_->load()) + silence_timeout_);
+}
+
+Task<Result<size_t>> BulkStream::ReceiveSegment(MutableByteView buffer) {
+  const TimePoint start_time = loop().GetTime();
+  TimePoint deadline;
+  do {
+    deadline = GetReceiveDeadline(start_time);
+    Result<size_t> size = co_await socket_.Receive(buffer, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(size);
+    if (*size > 0) {
+      has_received_ = true;
+      if (last_receive_time_ != nullptr) *last_receive_time_ = loop().GetTime();
+      co_return size;
+    }
+  } while (GetReceiveDeadline(start_time) > deadline);
+  has_timed_out_ = true;
+  co_return MakeError(ErrorCode::kUnavailable, "the peer has sent nothing for {:.3f} s",
+                      ToSeconds(deadline - start_time));
+}
+
+Task<Status> BulkStream::SendFrame(const BulkHeader& header, ByteView payload) {
+  return SendBytes({ViewBytes(header), payload}, nullptr);
+}
+
+Task<Status> BulkStream::SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk) {
+  const BulkHeader header{.type = BulkFrameType::kChunk,
+                          .payload_size = static_cast<uint32_t>(chunk.data.size()),
+                          .object = object,
+                          .chunk_index = index,
+                          .checksum = chunk.checksum};
+  // The kernel copies the bytes, so the pin can end with the last system call (I7).
+  auto send = SendBytes({ViewBytes(header), chunk.data},
+                        chunk.arena_offset ? nullptr : std::move(chunk.pin));
+  co_return co_await send;
+}
+
+Task<Status> BulkStream::SendStatus(Status status) {
+  const Bytes payload = EncodeBulkStatus(status);
+  const BulkHeader header{.type = BulkFrameType::kStatus,
+                          .payload_size = static_cast<uint32_t>(payload.size())};
+  co_return co_await SendFrame(header, payload);
+}
+
+Task<Status> BulkStream::SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin) {
+  Bytes private_payload;
+  int timeout_count = 0;
+  while (true) {
+    const Result<size_t> size = SendSome(socket_.descriptor(), buffers);
+    ROSTRUM_CO_RETURN_IF_ERROR(size);
+    if (buffers.IsEmpty()) co_return Status();
+    if (*size > 0) {
+      timeout_count = 0;
+      continue;
+    }
+    if (timeout_count == kStallTimeoutFactor) {
+      co_return Status(ErrorCode::kUnavailable, "the peer has stopped receiving");
+    }
+    const bool is_writable =
+        co_await socket_.WaitUntilWritable(loop().MakeDeadline(silence_timeout_));
+    if (is_writable) continue;
+    ++timeout_count;
+    if (staging_pin) {  // A frozen receiver must not block this node's disk reads.
+      private_payload = CopyBytes(buffers.payload);
+      buffers.payload = private_payload;
+      staging_pin.reset();
+    }
+  }
+}
+
+}  // namespace rostrum

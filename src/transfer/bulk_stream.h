@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "net/async_socket.h"
+#include "net/bulk_frame.h"
+#include "store/copy.h"
+
+namespace rostrum {
+
+// A stream fails when it has made no progress for this many silence timeouts, even if the peer is
+// alive. TCP's retransmission backoff on a congested link stays well below that.
+inline constexpr int kStallTimeoutFactor = 25;
+
+// Sends and receives the frames of one bulk connection. Every timeout counts from the last
+// progress, so a slow link is not mistaken for a silent peer.
+class BulkStream {
+ public:
+  // `last_receive_time` is shared by the streams that expect frames from one peer: the peer is
+  // silent only if all of them are. If it is null, only the stall timeout applies.
+  BulkStream(EpollLoop& loop, FileDescriptor socket, Duration silence_timeout,
+             std::atomic<TimePoint>* last_receive_time = nullptr)
+      : socket_(loop, std::move(socket)),
+        silence_timeout_(silence_timeout),
+        last_receive_time_(last_receive_time) {}
+
+  EpollLoop& loop() const { return socket_.loop(); }
+  FileDescriptor ReleaseSocket() { return socket_.Release(); }
+  // True if the connection failed before its first byte, as one to an exited process does.
+  bool IsStale() const { return !has_received_ && !has_timed_out_; }
+
+  // Returns false if neither a byte nor an error has arrived by `deadline`.
+  Task<bool> WaitForInput(TimePoint deadline);
+  // Skips keepalive frames, and returns the error that a kStatus frame carries.
+  Task<Result<BulkHeader>> ReceiveHeader();
+  // Fills `buffer` and returns its checksum.
+  Task<Result<uint64_t>> ReceivePayload(MutableByteView buffer);
+  Task<Status> DiscardPayload(uint32_t size);
+
+  Task<Status> SendFrame(const BulkHeader& header, ByteView payload = {});
+  Task<Status> SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk);
+  Task<Status> SendStatus(Status status);
+
+ private:
+  TimePoint GetReceiveDeadline(TimePoint start_time) const;
+  Task<Result<size_t>> ReceiveSegment(MutableByteView buffer);
+  // `staging_pin` is set if the payload is in one of the store's few disk buffers.
+  Task<Status> SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin);
+
+  AsyncSocket socket_;
+  Duration silence_timeout_;
+  std::atomic<TimePoint>* last_receive_time_;
+  bool has_received_ = false;
+  bool has_timed_out_ = false;
+};
+
+}  // namespace rostrum

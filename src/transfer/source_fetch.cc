@@ -1,0 +1,75 @@
+#include "transfer/source_fetch.h"
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// What a stream requests ahead: 3 GB/s over a round trip of 0.3 ms, besides the chunk in transit.
+constexpr uint64_t kRequestWindowBytes = 2 * kMiB;
+
+}  // namespace
+
+Task<Result<FileDescriptor>> SourceFetch::RunStream(EpollLoop& loop, FileDescriptor socket) {
+  std::deque<uint32_t> requested_chunks;
+  while (true) {
+    const bool is_pooled = socket.IsOpen();
+    if (!is_pooled) {
+      Result<FileDescriptor> new_socket = co_await connector_.ConnectToNode(
+          loop, source_, Plane::kBulk, loop.MakeDeadline(silence_timeout_));
+      ROSTRUM_CO_RETURN_IF_ERROR(new_socket);
+      socket = std::move(*new_socket);
+    }
+    BulkStream stream(loop, std::exchange(socket, {}), silence_timeout_, &last_receive_time_);
+    Status status = co_await ReceiveChunks(stream, requested_chunks);
+    if (status.ok()) co_return stream.ReleaseSocket();
+    if (!is_pooled || !stream.IsStale()) co_return status;
+  }
+}
+
+Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
+                                        std::deque<uint32_t>& requested_chunks) {
+  for (size_t sent_count = 0;; sent_count = requested_chunks.size()) {
+    TakeChunks(requested_chunks);
+    if (requested_chunks.empty()) break;
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await SendRequests(stream, requested_chunks, sent_count));
+    co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.
+
+    const Result<BulkHeader> header = co_await stream.ReceiveHeader();
+    ROSTRUM_CO_RETURN_IF_ERROR(header);
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        ValidateChunkHeader(*header, copy_->GetDescriptor(), requested_chunks.front()));
+    Status chunk_error;
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await writer_.ReceiveChunk(stream, *header, *copy_, chunk_error));
+    ROSTRUM_CO_RETURN_IF_ERROR(chunk_error);
+    requested_chunks.pop_front();
+  }
+  const BulkHeader end{.type = BulkFrameType::kEndReads};
+  co_return co_await stream.SendFrame(end);
+}
+
+void SourceFetch::TakeChunks(std::deque<uint32_t>& requested_chunks) {
+  while (requested_chunks.size() * copy_->GetDescriptor().chunk_size < kRequestWindowBytes) {
+    const size_t position = next_position_++;
+    if (position >= chunk_indexes_.size()) return;
+    requested_chunks.push_back(chunk_indexes_[position]);
+  }
+}
+
+Task<Status> SourceFetch::SendRequests(BulkStream& stream, const std::deque<uint32_t>& chunks,
+                                       size_t first_position) {
+  for (size_t position = first_position; position < chunks.size();) {
+    BulkHeader request{.type = BulkFrameType::kReadChunks,
+                       .object = copy_->GetDescriptor().id,
+                       .chunk_index = chunks[position]};
+    while (position < chunks.size() &&
+           chunks[position] == request.chunk_index + request.chunk_count) {
+      ++request.chunk_count;
+      ++position;
+    }
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await stream.SendFrame(request));
+  }
+  co_return Status();
+}
+
+}  // namespace rostrum

@@ -1,0 +1,133 @@
+#include "transfer/tcp_transfer.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/scope_exit.h"
+#include "protocol/replica_messages.h"
+#include "transfer/bulk_server.h"
+#include "transfer/connection_pool.h"
+#include "transfer/source_fetch.h"
+
+namespace rostrum {
+namespace {
+
+// A further stream costs two thread wakeups, which less than this does not repay.
+constexpr uint64_t kMinBytesPerStream = 2 * kMiB;
+
+// The outcome of the streams of one SourceFetch, on the data plane's loop.
+struct StreamResults {
+  uint32_t running_count = 0;
+  Future<Status> outcome;  // The first error, or success once every stream has finished.
+};
+
+class ThreadedTcpTransfer : public TcpTransfer {
+ public:
+  ThreadedTcpTransfer(NodeNetwork& network, Store& store, const TcpTransferOptions& options)
+      : options_(options),
+        rpc_(network.GetRpc(Plane::kData)),
+        connector_(network.GetConnector()),
+        pool_(rpc_.loop()),
+        threads_(options.max_thread_count),
+        server_(store, threads_, writer_, options.silence_timeout) {}
+  ~ThreadedTcpTransfer() override { threads_.Stop(); }
+
+  Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) override;
+  TransferCounters GetCounters() const override {
+    return {.sent_bytes = server_.GetSentBytes(), .received_bytes = writer_.GetReceivedBytes()};
+  }
+  void AcceptConnection(FileDescriptor socket) override {
+    server_.AcceptConnection(std::move(socket));
+  }
+
+ private:
+  Task<Status> RunStreams(std::shared_ptr<SourceFetch> fetch);
+  // Runs on the thread of `lease`.
+  Task<> RunStream(std::shared_ptr<TransferThreads::Lease> lease,
+                   std::shared_ptr<SourceFetch> fetch, FileDescriptor socket,
+                   std::shared_ptr<StreamResults> results);
+  Task<Status> WaitForCompletion(Copy& copy);
+
+  const TcpTransferOptions options_;
+  Rpc& rpc_;
+  const Connector& connector_;
+  ConnectionPool pool_;
+  ChunkWriter writer_;
+  TransferThreads threads_;
+  BulkServer server_;
+};
+
+Task<Status> ThreadedTcpTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions options) {
+  std::vector<uint32_t> missing_chunks = ListMissingChunks(*copy, options);
+  Status status;
+  if (!missing_chunks.empty()) status = Status(ErrorCode::kUnavailable, "the fetch has no source");
+  for (size_t i = 0; i < options.sources.size() && !status.ok(); ++i) {
+    const NodeId source = options.sources[i];
+    if (i > 0) missing_chunks = ListMissingChunks(*copy, options);
+    const auto fetch = std::make_shared<SourceFetch>(connector_, writer_, source, copy,
+                                                     missing_chunks, options_.silence_timeout);
+    status = co_await RunStreams(fetch);
+    if (status.code() == ErrorCode::kCorruption) {
+      rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
+    }
+  }
+  if (!status.ok() || !options.chunk_indexes.empty()) co_return status;
+  co_return co_await WaitForCompletion(*copy);
+}
+
+Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch) {
+  const uint32_t stream_count = std::max<uint64_t>(
+      1, std::min<uint64_t>({fetch->GetByteCount() / kMinBytesPerStream, options_.max_stream_count,
+                             options_.max_thread_count}));
+  const auto results =
+      std::make_shared<StreamResults>(StreamResults{stream_count, Future<Status>(rpc_.loop())});
+  std::vector<std::function<void()>> cancel_functions;
+  const ScopeExit cancel_streams([&] {
+    if (results->running_count == 0) return;
+    for (const auto& cancel_stream : cancel_functions) cancel_stream();
+  });
+  for (uint32_t i = 0; i < stream_count; ++i) {
+    const auto lease = threads_.AcquireLease();
+    ROSTRUM_CO_RETURN_IF_ERROR(lease);
+    cancel_functions.push_back(
+        (*lease)->Spawn(RunStream(*lease, fetch, pool_.TakeConnection(fetch->source()), results)));
+  }
+  co_await results->outcome.Wait();
+  co_return results->outcome.GetValue();
+}
+
+Task<> ThreadedTcpTransfer::RunStream(std::shared_ptr<TransferThreads::Lease> lease,
+                                      std::shared_ptr<SourceFetch> fetch, FileDescriptor socket,
+                                      std::shared_ptr<StreamResults> results) {
+  auto stream = fetch->RunStream(lease->loop(), std::move(socket));
+  Result<FileDescriptor> outcome = co_await stream;
+  const NodeId source = fetch->source();
+  // Released first, so that the caller finds the thread idle and the copy unreferenced.
+  lease.reset();
+  fetch.reset();
+  const auto connection = std::make_shared<Result<FileDescriptor>>(std::move(outcome));
+  rpc_.loop().Post([this, source, results, connection] {
+    if (connection->ok()) pool_.AddConnection(source, std::move(**connection));
+    if (--results->running_count == 0 || !connection->ok()) {
+      results->outcome.SetValue(connection->status());
+    }
+  });
+}
+
+Task<Status> ThreadedTcpTransfer::WaitForCompletion(Copy& copy) {
+  const Future<Status> completion(rpc_.loop());
+  copy.NotifyOnCompletion([&loop = rpc_.loop(), completion](const Status& status) {
+    loop.Post([completion, status] { completion.SetValue(status); });
+  });
+  co_await completion.Wait();
+  co_return completion.GetValue();
+}
+
+}  // namespace
+
+std::unique_ptr<TcpTransfer> TcpTransfer::Create(NodeNetwork& network, Store& store,
+                                                 const TcpTransferOptions& options) {
+  return std::make_unique<ThreadedTcpTransfer>(network, store, options);
+}
+
+}  // namespace rostrum
