@@ -17,7 +17,7 @@ class SubscriptionHandlers {
   explicit SubscriptionHandlers(SessionContext& context);
 
  private:
-  Task<Result<session::SubscriptionPositions>> Subscribe(session::SubscribeRequest request);
+  Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
   Task<Result<session::PollReply>> Poll(session::PollRequest request);
   void Unsubscribe(const session::UnsubscribeNotice& notice);
 

@@ -230,11 +230,18 @@ struct ChangeStreamRequest {
 // For each name, the highest version that a subscription has delivered or skipped.
 using SubscriptionPositions = std::map<std::string, Version>;
 
-// Opens a subscription, or resumes it after failover. The reply has the positions that `start`
-// resolved to. To resume, a client passes kEarliest with its current positions.
+struct SubscribeReply {
+  SubscriptionPositions positions;  // What `start` resolved to.
+  // The deletion of a stream after this epoch ends the subscription to that stream, because its
+  // version numbers restart.
+  Epoch start_epoch{};
+};
+
+// Opens a subscription, or resumes it after failover. To resume, a client passes kEarliest, its
+// current positions and the `start_epoch` of the first reply.
 struct SubscribeRequest {
   static constexpr MessageType kType{Plane::kSession, "session.Subscribe"};
-  using Reply = SubscriptionPositions;
+  using Reply = SubscribeReply;
 
   SubscriptionId subscription{};
   std::vector<std::string> patterns;
@@ -242,6 +249,7 @@ struct SubscribeRequest {
   StartPosition start = StartPosition::kEarliest;
   SubscriptionPositions positions;
   uint32_t attempt = 0;  // Increases with each resumption, which supersedes the earlier ones.
+  Epoch start_epoch{};
   Duration timeout{};
 };
 
