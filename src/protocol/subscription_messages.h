@@ -1,14 +1,140 @@
 // Messages between a subscriber's node and the leaders of the directory shards.
+//
+// The node registers with each leader once per term, and then keeps one FetchEventsRequest
+// outstanding. Only the registration grows with the number of names.
 #pragma once
 
 #include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "protocol/message.h"
+#include "protocol/records.h"
 
 namespace rostrum {
+
+// Identifies one registration. The leader draws it at random.
+enum class SubscriberToken : uint64_t {};
+
+// Bytes per second: the rate at which a name is published, or the sum over a member's names.
+using ByteRate = uint64_t;
+
+// True if a part of `total` has changed by enough to be reported.
+constexpr bool IsSignificantChange(ByteRate reported, ByteRate current, ByteRate total) {
+  return (reported > current ? reported - current : current - reported) > total / 32;
+}
+
+struct ResolveStartReply {
+  Epoch applied_epoch{};
+  std::map<std::string, Version> positions;
+};
+
+// A linearizable read of where a new subscription starts.
+struct ResolveStartRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ResolveStart"};
+  using Reply = ResolveStartReply;
+
+  GroupId shard{};
+  std::vector<std::string> patterns;
+  StartPosition start = StartPosition::kEarliest;
+};
+
+// What stays constant while one node serves a subscription.
+struct SubscriptionSpec {
+  SubscriptionId id{};
+  uint32_t attempt = 0;
+  std::vector<std::string> patterns;
+  std::string group;
+  Epoch start_epoch{};  // Streams deleted after this epoch deliver nothing more.
+};
+
+// Replaces the subscription's registration with a lower (`spec.attempt`, `sequence`). Fails with
+// kCancelled if the leader has a higher one, and with kBackpressure at its subscriber limit.
+struct RegisterSubscriberRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RegisterSubscriber"};
+  using Reply = SubscriberToken;
+
+  GroupId shard{};
+  SubscriptionSpec spec;
+  uint64_t sequence = 0;
+  NodeId node{};
+  Incarnation incarnation{};
+  std::map<std::string, Version> positions;  // The highest version that the node has received.
+  // The names that the previous leader had assigned to this group member.
+  std::map<std::string, ByteRate> claims;
+  ByteRate other_shards_load = 0;
+};
+
+struct UnregisterSubscriberNotice {
+  static constexpr MessageType kType{Plane::kConsensus, "UnregisterSubscriber"};
+
+  GroupId shard{};
+  SubscriptionId subscription{};
+  uint32_t attempt = 0;
+};
+
+struct ShardEvent {
+  EventKind kind = EventKind::kData;
+  std::string name;
+  Version version = 0;
+  Version last_version = 0;
+  std::optional<VersionRecord> record;  // Set for kData.
+  ByteRate rate = 0;                    // Not 0 for a group member, which now claims the name.
+
+  // The approximate memory of a queued event in bytes, which is the unit of flow control.
+  uint64_t GetCost() const {
+    return 256 + 2 * name.size() + (record ? record->metadata.attributes.size() : 0);
+  }
+};
+
+// A batch stops adding a name's events at this cost, and a node that has queued as much reports the
+// name as saturated.
+inline constexpr uint64_t kNameWindowBytes = 64 * kKiB;
+
+inline constexpr Version kUnconditionalRelease = std::numeric_limits<Version>::max();
+
+enum class ShardProgress : uint8_t {
+  kOpen,     // More events can follow.
+  kDrained,  // The streams are closed, and only other members' unacknowledged versions can follow.
+  kEnded,
+};
+
+struct EventBatch {
+  uint64_t number = 0;  // Counts from 1 in each registration.
+  std::vector<ShardEvent> events;
+  // The node discards the queued events and the claim of each of these names, unless its client has
+  // received a version above the given one.
+  std::map<std::string, Version> releases;
+  ByteRate shard_load = 0;  // The member's load from this shard.
+  ShardProgress progress = ShardProgress::kOpen;
+  bool holds_unacknowledged = false;  // One of the member's names has an unacknowledged version.
+};
+
+// A long poll for the batch after `received_batch`. The leader retains a batch until a request
+// confirms it, so a lost reply is repeated. Fails with kNotFound if `token` is not registered.
+struct FetchEventsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "FetchEvents"};
+  using Reply = EventBatch;
+
+  GroupId shard{};
+  SubscriptionId subscription{};
+  SubscriberToken token{};
+  uint64_t sequence = 0;  // A request supersedes those with a lower sequence.
+  uint64_t received_batch = 0;
+  // The names released on `received_batch`, with the highest version that the client has received.
+  std::map<std::string, Version> released_positions;
+  uint64_t credit_bytes = 0;
+  std::vector<std::string> saturated_names;  // Sorted. The batch has no event for these.
+  ByteRate other_shards_load = 0;
+  // The client waits for the end while it holds unacknowledged versions. Two such members do not
+  // wait for each other's versions, which would be a deadlock.
+  bool is_awaiting_end = false;
+  Duration wait_time{};
+};
 
 // Returns the nodes whose subscribers will read the next version of `name`. It is a hint for
 // replica placement, answered from the leader's soft state.
