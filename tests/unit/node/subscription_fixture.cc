@@ -1,0 +1,244 @@
+#include "subscription_fixture.h"
+
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+class AlwaysLeaderGroup : public raft::Group {
+ public:
+  void Bootstrap() override {}
+  void SetPlacement(raft::Placement /*placement*/) override {}
+  Task<Result<Bytes>> Propose(Bytes command) override { co_return command; }
+  Task<Status> AwaitReadBarrier() override { co_return Status(); }
+  bool IsLeader() const override { return true; }
+  raft::GroupStatus GetStatus() const override { return {}; }
+};
+
+}  // namespace
+
+void FakeEventSource::VisitNames(std::string_view pattern,
+                                 const std::function<void(std::string_view)>& visit) const {
+  for (const auto& [name, versions] : names_) {
+    if (MatchesPattern(pattern, name)) visit(name);
+  }
+  lookup_count_ += names_.size();
+}
+
+Version FakeEventSource::GetLatestVersion(std::string_view name) const {
+  const auto entry = names_.find(name);
+  return entry == names_.end() ? 0 : entry->second.size();
+}
+
+std::optional<VersionEvent> FakeEventSource::FindNextEvent(std::string_view name,
+                                                           std::string_view group,
+                                                           Version position) const {
+  ++lookup_count_;
+  for (Version version = position + 1; version <= GetLatestVersion(name); ++version) {
+    const StoredVersion& stored = names_.find(name)->second[version - 1];
+    if (!group.empty() && stored.is_acknowledged) continue;
+    VersionEvent event{stored.kind, version, version};
+    if (stored.kind == EventKind::kData) {
+      event.record = {.object = {.name = std::string(name), .size = stored.size},
+                      .version = version};
+    }
+    return event;
+  }
+  return std::nullopt;
+}
+
+SubscriptionFixture::Node::Node(SimulatedNetwork& network, NodeId id)
+    : rpc(network.GetRpc(id, Plane::kData)),
+      view(rpc.loop(), id, {}),
+      leaders(rpc, view),
+      service(SubscriptionService::Create(network.GetRpc(id, Plane::kConsensus), view)) {}
+
+void SubscriptionFixture::StartCluster(size_t node_count, size_t shard_count, size_t domain_count) {
+  map_.is_ready = true;
+  snapshot_.local_incarnation = Incarnation{1};
+  for (size_t index = 0; index < node_count; ++index) {
+    map_.nodes[GetNodeId(index)] = {.domain = DomainId{index % domain_count},
+                                    .incarnation = Incarnation{1}};
+    nodes_.emplace_back(network_, GetNodeId(index));
+  }
+  map_.shards.resize(shard_count);
+  for (size_t index = 0; index < shard_count; ++index) {
+    shards_.push_back({FakeEventSource(map_), std::make_unique<AlwaysLeaderGroup>()});
+    ChangeLeader(index, index);
+  }
+  PublishMap();
+  loop_.RunFor(1s);
+}
+
+void SubscriptionFixture::PublishSnapshot() {
+  snapshot_.map = std::make_shared<ClusterMap>(map_);
+  for (Node& node : nodes_) node.view.Update(snapshot_);
+}
+
+void SubscriptionFixture::PublishMap() {
+  map_.epoch = GetSuccessor(map_.epoch);
+  PublishSnapshot();
+  for (Shard& shard : shards_) shard.subscriptions->OnMapApplied();
+}
+
+void SubscriptionFixture::ChangeLeader(size_t shard_index, size_t node_index) {
+  const auto id = static_cast<GroupId>(shard_index);
+  Shard& shard = shards_[shard_index];
+  shard.subscriptions.reset();
+  shard.subscriptions = nodes_[node_index].service->ServeShard(id, shard.source, *shard.group);
+  map_.shards[shard_index].voters = {GetNodeId(node_index)};
+  snapshot_.leaders[id] = GetNodeId(node_index);
+  PublishSnapshot();
+}
+
+void SubscriptionFixture::SetSuspect(size_t node_index, bool is_suspect) {
+  snapshot_.suspects.erase(GetNodeId(node_index));
+  if (is_suspect) snapshot_.suspects.insert(GetNodeId(node_index));
+  PublishSnapshot();
+}
+
+void SubscriptionFixture::CloseStream(const std::string& stream) {
+  map_.streams[stream].state = StreamState::kClosed;
+  PublishMap();
+}
+
+void SubscriptionFixture::DeleteStream(const std::string& stream) {
+  map_.streams[stream] = {.state = StreamState::kDeleted,
+                          .deletion_epoch = GetSuccessor(map_.epoch)};
+  for (Shard& shard : shards_) {
+    std::erase_if(shard.source.names(),
+                  [&](const auto& entry) { return GetStreamName(entry.first) == stream; });
+  }
+  PublishMap();
+}
+
+void SubscriptionFixture::CommitVersion(const std::string& name, uint64_t size,
+                                        size_t producer_index) {
+  Shard& shard = GetShard(name);
+  shard.source.names()[name].push_back({size});
+  shard.subscriptions->OnVersionCommitted(name, size, GetNodeId(producer_index));
+}
+
+void SubscriptionFixture::CommitBurst(const std::string& stream, size_t name_count, uint64_t size) {
+  for (size_t index = 0; index < name_count; ++index) {
+    CommitVersion(fmt::format("{}/{}", stream, index), size, index % nodes_.size());
+  }
+}
+
+FakeEventSource::StoredVersion& SubscriptionFixture::GetVersion(const std::string& name,
+                                                                Version version) {
+  return GetShard(name).source.names().at(name).at(version - 1);
+}
+
+void SubscriptionFixture::Acknowledge(const ReceivedEvent& event) {
+  for (Version version = event.version; version <= event.last_version; ++version) {
+    GetVersion(event.name, version).is_acknowledged = true;
+  }
+  GetShard(event.name).subscriptions->OnAcknowledged(event.name, "g");
+}
+
+std::vector<NodeId> SubscriptionFixture::FindConsumers(const std::string& name) {
+  return GetShard(name).subscriptions->FindConsumers(name, 100, GetNodeId(0));
+}
+
+uint64_t SubscriptionFixture::GetLookupCount() const {
+  uint64_t lookup_count = 0;
+  for (const Shard& shard : shards_) lookup_count += shard.source.lookup_count();
+  return lookup_count;
+}
+
+Task<> SubscriptionFixture::PrefetchObject(VersionRecord record) {
+  prefetched_bytes_ += record.object.size;
+  std::ignore = co_await OpenObject(record);
+}
+
+Task<Result<OpenedObject>> SubscriptionFixture::OpenObject(VersionRecord record) {
+  co_await Sleep(loop_, 100us);
+  while (stalled_names_.contains(record.object.name)) co_await Sleep(loop_, 100ms);
+  const auto error = open_errors_.find(record.object.name);
+  if (error != open_errors_.end()) co_return Status(error->second, "injected error");
+  co_return OpenedObject{std::move(record)};
+}
+
+TestConsumer& SubscriptionFixture::Subscribe(size_t node_index, std::vector<std::string> patterns,
+                                             std::string group, StartPosition start) {
+  TestConsumer& consumer = consumers_.emplace_back();
+  consumer.request = {.subscription = SubscriptionId{loop_.GenerateRandom()},
+                      .patterns = std::move(patterns),
+                      .group = std::move(group),
+                      .start = start,
+                      .timeout = 60s};
+  ResumeOnNode(consumer, node_index);
+  return consumer;
+}
+
+void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index) {
+  Unsubscribe(consumer);
+  Node& node = nodes_[node_index];
+  ObjectAccess access{std::bind_front(&SubscriptionFixture::OpenObject, this),
+                      std::bind_front(&SubscriptionFixture::PrefetchObject, this), kGiB};
+  consumer.node_index = node_index;
+  consumer.feed =
+      std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders, std::move(access));
+  const auto reply = loop_.RunTask(consumer.feed->Subscribe(consumer.request));
+  ASSERT_TRUE(reply.ok()) << reply.status().message();
+  consumer.request.start = StartPosition::kEarliest;
+  consumer.request.positions = reply->positions;
+  consumer.request.start_epoch = reply->start_epoch;
+  ++consumer.request.attempt;
+}
+
+Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
+  const auto result = co_await consumer.feed->Poll(loop_.MakeDeadline(1s));
+  EXPECT_TRUE(result.ok()) << result.status().message();
+  std::vector<ReceivedEvent> events;
+  for (const auto& [event, object] : result->events) {
+    EXPECT_EQ(object.has_value(), event.kind == EventKind::kData);
+    Version& position = consumer.request.positions[event.name];
+    EXPECT_GT(event.version, position) << event.name;
+    for (Version skipped = position + 1; skipped < event.version; ++skipped) {
+      EXPECT_TRUE(!consumer.request.group.empty() &&
+                  GetVersion(event.name, skipped).is_acknowledged)
+          << event.name << " skipped version " << skipped;
+    }
+    position = event.last_version;
+    events.push_back({event.name, event.version, event.last_version, event.kind});
+  }
+  consumer.events.insert(consumer.events.end(), events.begin(), events.end());
+  if (!events.empty()) consumer.batch_sizes.push_back(events.size());
+  for (const ReceivedEvent& event : events) {
+    if (consumer.processing_time > 0s) co_await Sleep(loop_, consumer.processing_time);
+    if (consumer.acknowledges && !consumer.request.group.empty()) Acknowledge(event);
+  }
+  co_return result->has_ended;
+}
+
+Task<> SubscriptionFixture::ConsumeEvents(TestConsumer& consumer) {
+  while (!consumer.has_ended) consumer.has_ended = co_await ConsumeBatch(consumer);
+}
+
+void SubscriptionFixture::StartPolling(TestConsumer& consumer) {
+  consumer.tasks.Spawn(ConsumeEvents(consumer));
+}
+
+void SubscriptionFixture::PollOnce(TestConsumer& consumer) {
+  consumer.has_ended = loop_.RunTask(ConsumeBatch(consumer));
+}
+
+void SubscriptionFixture::Unsubscribe(TestConsumer& consumer) {
+  consumer.tasks.CancelAll();
+  consumer.feed.reset();
+}
+
+void SubscriptionFixture::StartMembers(size_t member_count, const std::string& pattern) {
+  for (size_t index = 0; index < member_count; ++index)
+    StartPolling(Subscribe(index, {pattern}, "g"));
+}
+
+void SubscriptionFixture::ClearEvents() {
+  for (TestConsumer& consumer : consumers_) consumer.events.clear();
+}
+
+}  // namespace rostrum

@@ -1,0 +1,136 @@
+// Runs the real subscription code of shards and nodes on a simulated network, over fake records.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "directory/subscription_service.h"
+#include "node/subscription_feed.h"
+#include "support/simulated_network.h"
+
+namespace rostrum {
+
+// One shard's applied state.
+class FakeEventSource : public EventSource {
+ public:
+  struct StoredVersion {
+    uint64_t size = 0;
+    EventKind kind = EventKind::kData;
+    bool is_acknowledged = false;  // By every group.
+  };
+
+  explicit FakeEventSource(const ClusterMap& map) : map_(map) {}
+
+  const ClusterMap& GetAppliedMap() const override { return map_; }
+  void VisitNames(std::string_view pattern,
+                  const std::function<void(std::string_view)>& visit) const override;
+  Version GetLatestVersion(std::string_view name) const override;
+  std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
+                                            Version position) const override;
+
+  std::map<std::string, std::vector<StoredVersion>, std::less<>>& names() { return names_; }
+  uint64_t lookup_count() const { return lookup_count_; }
+
+ private:
+  const ClusterMap& map_;
+  std::map<std::string, std::vector<StoredVersion>, std::less<>> names_;
+  mutable uint64_t lookup_count_ = 0;
+};
+
+struct ReceivedEvent {
+  std::string name;
+  Version version = 0;
+  Version last_version = version;
+  EventKind kind = EventKind::kData;
+
+  bool operator==(const ReceivedEvent&) const = default;
+};
+
+// A client with one subscription.
+struct TestConsumer {
+  size_t node_index = 0;
+  session::SubscribeRequest request;  // Has the current positions.
+  bool acknowledges = true;
+  Duration processing_time{};
+  std::vector<ReceivedEvent> events;
+  std::vector<size_t> batch_sizes;
+  bool has_ended = false;
+  std::unique_ptr<SubscriptionFeed> feed;
+  TaskGroup tasks;
+};
+
+class SubscriptionFixture : public testing::Test {
+ protected:
+  // Node i is in domain i % domain_count, and node i leads shard i.
+  void StartCluster(size_t node_count, size_t shard_count = 4, size_t domain_count = 4);
+  void ChangeLeader(size_t shard_index, size_t node_index);
+  void SetSuspect(size_t node_index, bool is_suspect);
+  void CloseStream(const std::string& stream);
+  void DeleteStream(const std::string& stream);
+
+  void CommitVersion(const std::string& name, uint64_t size = 100, size_t producer_index = 0);
+  // Commits one version of "<stream>/0" to "<stream>/<name_count - 1>". Node i produces name i.
+  void CommitBurst(const std::string& stream, size_t name_count, uint64_t size = 100);
+  void Acknowledge(const ReceivedEvent& event);
+  FakeEventSource::StoredVersion& GetVersion(const std::string& name, Version version);
+  std::vector<NodeId> FindConsumers(const std::string& name);
+  uint64_t GetLookupCount() const;
+
+  TestConsumer& Subscribe(size_t node_index, std::vector<std::string> patterns,
+                          std::string group = "", StartPosition start = StartPosition::kEarliest);
+  void ResumeOnNode(TestConsumer& consumer, size_t node_index);
+  // Polls until the subscription ends, and checks P3 for every event.
+  void StartPolling(TestConsumer& consumer);
+  void PollOnce(TestConsumer& consumer);
+  static void Unsubscribe(TestConsumer& consumer);
+  // Starts one polling member of the group "g" on each of the first `member_count` nodes.
+  void StartMembers(size_t member_count, const std::string& pattern);
+  void ClearEvents();
+
+  static NodeId GetNodeId(size_t node_index) { return NodeId{node_index + 1}; }
+
+  SimulatedLoop loop_;
+  SimulatedNetwork network_{loop_};
+  std::map<std::string, ErrorCode> open_errors_;  // By name.
+  std::set<std::string> stalled_names_;           // Their objects do not arrive.
+  uint64_t prefetched_bytes_ = 0;
+
+ private:
+  struct Node {
+    Node(SimulatedNetwork& network, NodeId id);
+
+    Rpc& rpc;
+    ClusterView view;
+    LeaderClient leaders;
+    std::unique_ptr<SubscriptionService> service;
+  };
+  struct Shard {
+    FakeEventSource source;
+    std::unique_ptr<raft::Group> group;
+    std::unique_ptr<ShardSubscriptions> subscriptions;
+  };
+
+  Shard& GetShard(std::string_view name) { return shards_[ToInteger(map_.GetShard(name))]; }
+  void PublishSnapshot();
+  void PublishMap();
+  Task<> PrefetchObject(VersionRecord record);
+  Task<Result<OpenedObject>> OpenObject(VersionRecord record);
+  Task<bool> ConsumeBatch(TestConsumer& consumer);
+  Task<> ConsumeEvents(TestConsumer& consumer);
+
+  ClusterMap map_;
+  ClusterSnapshot snapshot_;
+  std::deque<Node> nodes_;
+  std::deque<Shard> shards_;
+
+ protected:
+  std::deque<TestConsumer> consumers_;  // Destroyed before the nodes.
+};
+
+}  // namespace rostrum

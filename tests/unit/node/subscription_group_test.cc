@@ -1,0 +1,260 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "subscription_fixture.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Le;
+using testing::SizeIs;
+
+constexpr uint64_t kSnapshotBytes = 300'000'000;
+
+class SubscriptionGroupTest : public SubscriptionFixture {
+ protected:
+  std::vector<size_t> GetEventCounts() const {
+    std::vector<size_t> counts;
+    for (const TestConsumer& consumer : consumers_) counts.push_back(consumer.events.size());
+    return counts;
+  }
+
+  size_t GetTotalEventCount() const {
+    const std::vector<size_t> counts = GetEventCounts();
+    return std::reduce(counts.begin(), counts.end());
+  }
+
+  // Returns the index of the node that received each name of one burst.
+  std::map<std::string, size_t> RunPeriod(size_t name_count) {
+    ClearEvents();
+    CommitBurst("a", name_count, kSnapshotBytes);
+    loop_.RunFor(5s);
+    EXPECT_EQ(GetTotalEventCount(), name_count);
+    std::map<std::string, size_t> receivers;
+    for (const TestConsumer& consumer : consumers_) {
+      for (const ReceivedEvent& event : consumer.events)
+        receivers[event.name] = consumer.node_index;
+    }
+    return receivers;
+  }
+};
+
+struct GroupShape {
+  size_t name_count;
+  size_t member_count;
+  size_t shard_count;
+  size_t domain_count;
+};
+
+class GroupBalanceTest : public SubscriptionGroupTest,
+                         public testing::WithParamInterface<GroupShape> {};
+
+TEST_P(GroupBalanceTest, AssignmentIsEvenFromTheSecondBurstAndSticky) {
+  const GroupShape shape = GetParam();
+  const size_t even_count = shape.name_count / shape.member_count;
+  StartCluster(shape.member_count, shape.shard_count, shape.domain_count);
+  StartMembers(shape.member_count, "a/*");
+  RunPeriod(shape.name_count);
+  RecordProperty("first_burst_max", std::to_string(std::ranges::max(GetEventCounts())));
+  EXPECT_THAT(GetEventCounts(), Each(Le(even_count + 2)));
+
+  const auto receivers = RunPeriod(shape.name_count);
+  EXPECT_THAT(GetEventCounts(), Each(even_count));
+  const auto same_domain_count = std::ranges::count_if(receivers, [&](const auto& entry) {
+    return std::stoul(entry.first.substr(2)) % shape.domain_count ==
+           entry.second % shape.domain_count;
+  });
+  RecordProperty("same_domain_count", std::to_string(same_domain_count));
+  EXPECT_LE(same_domain_count, shape.name_count / shape.domain_count / 2);
+
+  for (size_t shard = 0; shard < shape.shard_count; ++shard) ChangeLeader(shard, shard + 1);
+  EXPECT_EQ(RunPeriod(shape.name_count), receivers);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, GroupBalanceTest,
+                         testing::Values(GroupShape{8, 8, 4, 4}, GroupShape{600, 200, 4, 25},
+                                         GroupShape{600, 200, 16, 25}),
+                         [](const auto& info) {
+                           return fmt::format("{}Names{}Shards", info.param.name_count,
+                                              info.param.shard_count);
+                         });
+
+TEST_F(SubscriptionGroupTest, BalancesBytesAndNotNames) {
+  StartCluster(8);
+  StartMembers(2, "a/*");
+  for (int period = 0; period < 2; ++period) {
+    ClearEvents();
+    CommitBurst("a", 10, 10 * kMiB);
+    CommitVersion("a/large", 100 * kMiB);
+    loop_.RunFor(5s);
+  }
+  EXPECT_THAT(GetEventCounts(), testing::UnorderedElementsAre(1, 10));
+}
+
+TEST_F(SubscriptionGroupTest, GivesAFrequentNameItsOwnMember) {
+  StartCluster(8);
+  StartMembers(2, "a/*");
+  for (int period = 0; period < 20; ++period) {
+    ClearEvents();
+    CommitBurst("a", 8, kMiB);
+    for (int count = 0; count < 10; ++count) {
+      CommitVersion("a/frequent", kMiB);
+      loop_.RunFor(500ms);
+    }
+  }
+  EXPECT_THAT(GetEventCounts(), testing::UnorderedElementsAre(8, 10));
+}
+
+TEST_F(SubscriptionGroupTest, AssignsANameOnlyToAMatchingMember) {
+  StartCluster(8);
+  StartPolling(Subscribe(4, {"a/0"}, "g"));
+  CommitBurst("a", 2);
+  loop_.RunFor(1s);
+  StartPolling(Subscribe(5, {"a/1"}, "g"));
+  loop_.RunFor(1s);
+  EXPECT_THAT(consumers_[0].events, ElementsAre(ReceivedEvent{"a/0", 1}));
+  EXPECT_THAT(consumers_[1].events, ElementsAre(ReceivedEvent{"a/1", 1}));
+}
+
+TEST_F(SubscriptionGroupTest, HintsTheReceiverBeforeTheFirstCommit) {
+  StartCluster(8);
+  StartMembers(2, "a/*");
+  EXPECT_THAT(FindConsumers("a/0"), ElementsAre(GetNodeId(1)));
+  EXPECT_THAT(FindConsumers("b/0"), IsEmpty());
+  EXPECT_EQ(RunPeriod(1).at("a/0"), 1);
+}
+
+TEST_F(SubscriptionGroupTest, RedeliversTheUnacknowledgedVersionsOfAClosedMemberAtOnce) {
+  StartCluster(8);
+  StartMembers(2, "a/*");
+  consumers_[1].acknowledges = false;
+  for (int count = 0; count < 3; ++count) CommitVersion("a/0");
+  loop_.RunFor(1s);
+  ASSERT_THAT(consumers_[1].events, SizeIs(3));
+  Acknowledge({"a/0", 2});
+  Unsubscribe(consumers_[1]);
+  loop_.RunFor(5ms);
+  EXPECT_THAT(consumers_[0].events, ElementsAre(ReceivedEvent{"a/0", 1}, ReceivedEvent{"a/0", 3}));
+}
+
+TEST_F(SubscriptionGroupTest, ExpiresAMemberWhoseUnregistrationIsLost) {
+  StartCluster(8);
+  TestConsumer& closed = Subscribe(5, {"a/*"}, "g");
+  CommitVersion("a/0");
+  PollOnce(closed);
+  CommitVersion("a/0");
+  network_.IsolateNode(GetNodeId(5));
+  Unsubscribe(closed);
+  StartMembers(1, "a/*");
+  loop_.RunFor(7s);
+  EXPECT_THAT(consumers_[1].events, ElementsAre(ReceivedEvent{"a/0", 2}));
+}
+
+TEST_F(SubscriptionGroupTest, SilentFailureOfALeaderRedeliversOnlyItsMembersVersions) {
+  StartCluster(8);
+  StartMembers(8, "a/*");
+  RunPeriod(24);
+  for (TestConsumer& consumer : consumers_) consumer.acknowledges = false;
+  RunPeriod(24);
+  const std::vector<ReceivedEvent> expected = consumers_[0].events;
+  ClearEvents();
+
+  network_.IsolateNode(GetNodeId(0));
+  Unsubscribe(consumers_[0]);
+  SetSuspect(0, true);
+  ChangeLeader(0, 5);
+  loop_.RunFor(100ms);
+  std::vector<ReceivedEvent> redelivered;
+  for (const TestConsumer& consumer : consumers_) {
+    redelivered.insert(redelivered.end(), consumer.events.begin(), consumer.events.end());
+  }
+  EXPECT_THAT(expected, SizeIs(3));
+  EXPECT_THAT(redelivered, testing::UnorderedElementsAreArray(expected));
+}
+
+TEST_F(SubscriptionGroupTest, VoluntaryHandoverWaitsForAcknowledgementsWithoutPausingTheName) {
+  StartCluster(8);
+  StartMembers(1, "a/*");
+  consumers_[0].acknowledges = false;
+  RunPeriod(4);
+  StartPolling(Subscribe(5, {"a/*"}, "g"));
+  loop_.RunFor(5s);
+  RunPeriod(4);
+  EXPECT_THAT(GetEventCounts(), ElementsAre(4, 0));
+
+  for (const ReceivedEvent& event : consumers_[0].events) Acknowledge({event.name, 1, 2});
+  RunPeriod(4);
+  EXPECT_THAT(GetEventCounts(), ElementsAre(2, 2));
+}
+
+TEST_F(SubscriptionGroupTest, LateMembersShareABacklogWithoutDuplicates) {
+  StartCluster(8);
+  for (int count = 0; count < 25; ++count) CommitBurst("a", 16);
+  for (size_t index = 0; index < 4; ++index) {
+    TestConsumer& consumer = Subscribe(index, {"a/*"}, "g");
+    consumer.processing_time = 100ms;
+    StartPolling(consumer);
+    loop_.RunFor(200ms);
+  }
+  loop_.RunFor(60s);
+  EXPECT_EQ(GetTotalEventCount(), 400);
+  EXPECT_THAT(GetEventCounts(), Each(Le(110)));
+}
+
+TEST_F(SubscriptionGroupTest, IdleNamesStopCountingAsLoad) {
+  StartCluster(8);
+  StartMembers(2, "a/*");
+  CommitVersion("a/finished", 100 * kGiB);
+  loop_.RunFor(130s);
+  RunPeriod(4);
+  RunPeriod(4);
+  EXPECT_THAT(GetEventCounts(), ElementsAre(2, 2));
+}
+
+TEST_F(SubscriptionGroupTest, MemberDoesNotEndWhileItCouldInheritVersions) {
+  StartCluster(8);
+  StartMembers(2, "a/*");
+  consumers_[1].acknowledges = false;
+  RunPeriod(1);
+  CloseStream("a");
+  loop_.RunFor(20s);
+  EXPECT_TRUE(consumers_[1].has_ended);
+  EXPECT_FALSE(consumers_[0].has_ended);
+
+  Unsubscribe(consumers_[1]);
+  loop_.RunFor(10ms);
+  EXPECT_THAT(consumers_[0].events, ElementsAre(ReceivedEvent{"a/0", 1}));
+  EXPECT_TRUE(consumers_[0].has_ended);
+}
+
+TEST_F(SubscriptionGroupTest, MemberEndsWhenTheOtherAcknowledges) {
+  StartCluster(8);
+  StartMembers(2, "a/*");
+  consumers_[1].acknowledges = false;
+  RunPeriod(1);
+  CloseStream("a");
+  loop_.RunFor(1s);
+  Acknowledge({"a/0", 1});
+  loop_.RunFor(10ms);
+  EXPECT_TRUE(consumers_[0].has_ended);
+  EXPECT_THAT(consumers_[0].events, IsEmpty());
+}
+
+TEST_F(SubscriptionGroupTest, MembersThatAllHoldUnacknowledgedVersionsDoNotDeadlock) {
+  StartCluster(8);
+  StartMembers(3, "a/*");
+  RunPeriod(3);
+  for (TestConsumer& consumer : consumers_) consumer.acknowledges = false;
+  RunPeriod(3);
+  CloseStream("a");
+  loop_.RunFor(100ms);
+  for (const TestConsumer& consumer : consumers_) EXPECT_TRUE(consumer.has_ended);
+}
+
+}  // namespace
+}  // namespace rostrum
