@@ -19,3 +19,4 @@ file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit un
 foreach(module IN LISTS modules)
   rostrum_add_test(${module} unit/${module} rostrum_${module})
 endforeach()
+rostrum_add_test(raft_simulation simulation/raft)

@@ -2,7 +2,7 @@
 // consensus plane's loop.
 #pragma once
 
-#include <cstdint>
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -11,13 +11,10 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/task.h"
+#include "raft/types.h"
 #include "rostrum/status.h"
 
 namespace rostrum::raft {
-
-// Increases with every new leader of a group, also across a recovery.
-enum class Term : uint64_t {};
-enum class LogIndex : uint64_t {};
 
 // The state of a StateMachine at the time of BeginSnapshot. Commands continue to apply between
 // calls. It is destroyed before the StateMachine is reset.
@@ -52,6 +49,8 @@ struct Placement {
   // These also answer for current members that are not in `voters`.
   std::function<DomainId(NodeId)> get_domain;
   std::function<bool(NodeId)> is_dead;
+
+  bool Contains(NodeId node) const { return std::ranges::find(voters, node) != voters.end(); }
 };
 
 struct GroupStatus {
@@ -65,19 +64,22 @@ struct GroupStatus {
 };
 
 // This node's member of one group. StateMachine methods never run inside a call to this class.
+// Destroy it before its StateMachine, and not from one of that StateMachine's methods.
 class Group {
  public:
   virtual ~Group() = default;
 
-  // Creates the group with this node as its only voter. Exactly one process may ever call it.
+  // Creates the group with this node as its only voter. Exactly one process may ever call it,
+  // after SetPlacement.
   virtual void Bootstrap() = 0;
 
   // While it leads, this member adds, promotes and removes members one at a time until the voters
   // are the running processes of `placement.voters`, then transfers leadership if necessary.
   virtual void SetPlacement(Placement placement) = 0;
 
-  // Appends `command` when the task starts, and returns the result of StateMachine::Apply. Fails
-  // with kNotLeader if nothing was appended, and with kOutcomeUnknown if leadership ended later.
+  // Appends commands in the order in which their tasks start, and returns the result of
+  // StateMachine::Apply. Fails with kNotLeader, or kUnavailable if the queue is full, when nothing
+  // was appended, and with kOutcomeUnknown if leadership ended later.
   virtual Task<Result<Bytes>> Propose(Bytes command) = 0;
 
   // Read-index. On success, the state machine reflects every command that committed before the task

@@ -1,20 +1,43 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 
 #include "base/event_loop.h"
+#include "base/task.h"
+#include "raft/types.h"
 #include "rostrum/status.h"
 
 namespace rostrum::raft {
 
-// The logs and snapshots of one node's groups. Files and the simulator implement it.
+// The logs and snapshots of one node's groups. Files and the simulator implement it. A group's
+// snapshot operations take effect in the order in which they start, even if they are cancelled.
 class Storage {
  public:
   virtual ~Storage() = default;
+
+  // Returns what earlier processes left. Call it once.
+  virtual std::map<GroupId, StoredGroup> TakeStoredGroups() = 0;
+
+  // Returns once `write` is synced. At most one per group may be in progress. After kBackpressure,
+  // which means a full disk, the same write may be repeated. Other errors are final.
+  virtual Task<Status> WriteLog(GroupId group, std::shared_ptr<const LogWrite> write) = 0;
+  // Permits the deletion of the entries up to `index`, which the current snapshot includes.
+  virtual void ReleaseLog(GroupId group, LogIndex index) = 0;
+
+  // Adds a part to the group's pending snapshot. Part 0 replaces an earlier pending snapshot.
+  virtual Task<Status> WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) = 0;
+  // Atomically and durably makes the pending snapshot current. Default `metadata` deletes the
+  // current snapshot instead. After kBackpressure, the current snapshot is unchanged.
+  virtual Task<Status> CommitSnapshot(GroupId group, SnapshotMetadata metadata) = 0;
+  // Returns kNotFound if the current snapshot does not end at `snapshot_index`.
+  virtual Task<Result<Bytes>> ReadSnapshotPart(GroupId group, LogIndex snapshot_index,
+                                               uint32_t part_index) = 0;
 };
 
-// Completions run on `loop`.
+// Completions run on `loop`, which must outlive the storage.
 Result<std::unique_ptr<Storage>> OpenFileStorage(EventLoop& loop,
                                                  const std::filesystem::path& directory);
 

@@ -1,0 +1,376 @@
+#include "raft/core.h"
+
+#include <algorithm>
+#include <boost/container/flat_set.hpp>
+
+#include "base/hash.h"
+
+namespace rostrum::raft {
+namespace {
+
+// Candidates start in slots of this fraction of the election timeout, 25 ms by default. An election
+// takes two round trips and two syncs, so it normally ends before the next slot.
+constexpr uint32_t kSlotsPerElectionTimeout = 16;
+// The interval between attempts doubles from one heartbeat interval up to this power of 2.
+constexpr uint32_t kMaxBackoffExponent = 3;
+// Bounds the messages that wait for a sync. Raft tolerates the loss of the others.
+constexpr size_t kMaxHeldMessageCount = 256;
+
+CoreState MakeState(const HostOptions& options, MemberId self, StoredGroup stored) {
+  stored.TrimToSnapshot();
+  return {options, self, stored.hard_state, EntryLog(stored.snapshot, std::move(stored.entries))};
+}
+
+}  // namespace
+
+Core::Core(const HostOptions& options, MemberId self, StoredGroup stored, TimePoint now)
+    : state_(MakeState(options, self, std::move(stored))), random_state_(self.nonce), now_(now) {}
+
+void Core::Bootstrap(TimePoint now) {
+  now_ = now;
+  if (term() != Term{}) return;
+  EnterTerm(Term{1});
+  state_.log.Append(
+      {term(), Configuration{.voters = {self()}, .witnesses = state_.placement.voters}});
+  StartElection();
+}
+
+void Core::SetCanLead(bool can_lead, TimePoint now) {
+  now_ = now;
+  if (std::exchange(can_lead_, can_lead) == can_lead || leader_) return;
+  if (leader_node_) {
+    SendAppendReply();
+  } else if (can_lead && HasLog()) {
+    // A pre-vote cannot disturb a leader, so a restarted member need not wait to hear from one.
+    deadline_ = std::min(deadline_, now + GetCandidacyDelay());
+  }
+}
+
+void Core::StepDown(TimePoint now) {
+  now_ = now;
+  if (leader_ || votes_ || pre_votes_) BecomeFollower();
+}
+
+void Core::Receive(Message message, TimePoint now) {
+  now_ = now;
+  if (message.recipient != self() && message.recipient != MemberId{self().node}) return;
+  if (const auto* request = std::get_if<VoteRequest>(&message.body);
+      request != nullptr && request->is_pre_vote) {
+    HandlePreVoteRequest(message, *request);
+    return;
+  }
+  if (message.term > term()) EnterTerm(message.term);
+  // A RemovalNotice states a committed fact, which holds in every term.
+  if (message.term == term() || std::holds_alternative<RemovalNotice>(message.body)) {
+    std::visit([&](auto& body) { HandleMessage(message.sender, body); }, message.body);
+  } else if (std::holds_alternative<AppendRequest>(message.body)) {
+    state_.Send(message.sender, AppendRejection{});  // Its term deposes the sender.
+  }
+}
+
+void Core::Tick(TimePoint now) {
+  now_ = now;
+  if (now < deadline_) return;
+  if (leader_) {
+    deadline_ = now + GetHeartbeatInterval();
+    if (!leader_->Tick()) BecomeFollower();
+  } else if (now - deadline_ > GetHeartbeatInterval() / 2 && !has_postponed_attempt_) {
+    // This member's own loop was stalled, so the leader's heartbeats may be waiting to be read.
+    has_postponed_attempt_ = true;
+    deadline_ = now + GetHeartbeatInterval() + GetCandidacyDelay();
+  } else if (can_lead_ && HasLog()) {
+    StartPreVote();
+  } else {
+    leader_node_.reset();
+    deadline_ = kNoDeadline;
+  }
+}
+
+void Core::InstallSnapshot(const SnapshotMetadata& snapshot, TimePoint now) {
+  now_ = now;
+  EntryLog& log = state_.log;
+  const LogIndex index = snapshot.position.index;
+  if (index <= log.GetBaseIndex()) return;
+  if (snapshot.position.term > term()) EnterTerm(snapshot.position.term);
+  if (!log.Contains(snapshot.position)) {
+    StepDown(now);
+    log = EntryLog(snapshot, {});
+    if (deadline_ == kNoDeadline) ResetElectionTimer();
+    return;
+  }
+  log.CommitThrough(index);
+  // Entries are cheaper to send than a snapshot until they exceed its size. A follower retains a
+  // few too, because it may be the next leader.
+  const LogIndex replicated_index = leader_ ? leader_->GetReplicatedIndex() : index;
+  const uint64_t min_bytes = state_.options.min_compaction_bytes / 8;
+  const uint64_t max_bytes = state_.options.min_compaction_bytes + snapshot.byte_count;
+  const uint64_t retained_bytes =
+      std::clamp(log.CountBytes(replicated_index, index), min_bytes, max_bytes);
+  LogIndex base = log.GetBaseIndex();
+  while (log.CountBytes(base, index) > retained_bytes) base = base + 1;
+  log.CompactThrough(base);
+}
+
+void Core::EraseLog(LogPosition vote_floor, TimePoint now) {
+  now_ = now;
+  BecomeFollower();
+  state_.self.nonce = GenerateRandom() | 1;
+  state_.hard_state.vote_floor = std::max(state_.hard_state.vote_floor, vote_floor);
+  is_hard_state_dirty_ = true;
+  state_.log = EntryLog({}, {});
+}
+
+std::vector<Message> Core::TakeMessages() {
+  if (leader_) leader_->Flush();
+  if (IsHardStateDurable()) return std::exchange(state_.outbox, {});
+  if (state_.outbox.size() > kMaxHeldMessageCount) state_.outbox.resize(kMaxHeldMessageCount);
+  return {};
+}
+
+std::optional<LogWrite> Core::BeginWrite() {
+  if (is_writing_ || IsSynced()) return std::nullopt;
+  is_writing_ = true;
+  is_writing_hard_state_ = std::exchange(is_hard_state_dirty_, false);
+  return state_.log.BeginWrite(state_.hard_state);
+}
+
+void Core::FinishWrite(TimePoint now) {
+  now_ = now;
+  is_writing_ = is_writing_hard_state_ = false;
+  state_.log.FinishWrite();
+  if (std::min(matched_index_, log().durable_index()) > acknowledged_index_) SendAppendReply();
+  CountVotes();
+}
+
+bool Core::IsSynced() const {
+  return !is_writing_ && !is_hard_state_dirty_ && !log().HasUnwrittenEntries();
+}
+
+void Core::HandlePreVoteRequest(const Message& message, const VoteRequest& request) {
+  // A replaced member that missed its RemovalNotice keeps asking for pre-votes.
+  if (leader_) leader_->NotifyIfRemoved(message.sender.node);
+  // Followers receive the last heartbeat at different times, hence the margin of one interval.
+  const Duration contact_timeout = state_.options.election_timeout - GetHeartbeatInterval();
+  const bool has_leader =
+      leader_ || (leader_node_ && now_ - leader_contact_time_ < contact_timeout);
+  const LogPosition position = GetVotingPosition();
+  const bool is_granted = !has_leader && message.term >= term() && request.last >= position;
+  state_.outbox.push_back({self(), message.sender, is_granted ? message.term : term(),
+                           VoteReply{true, is_granted, position == LogPosition{}}});
+  if (has_leader || !HasLog()) return;
+  if (!is_granted) {
+    // The sender may be the member that this one's backed-off attempts were waiting for.
+    if (!votes_ && pre_votes_) deadline_ = std::min(deadline_, now_ + GetCandidacyDelay());
+    return;
+  }
+  // Of two simultaneous candidates one withdraws, which avoids a split vote. It does so once per
+  // attempt, so a candidate that cannot win does not suppress the others.
+  const bool has_priority =
+      !pre_votes_ || request.last > position || message.sender.node < self().node;
+  if (has_priority && !std::exchange(has_postponed_attempt_, true)) {
+    pre_votes_.reset();
+    deadline_ = now_ + GetHeartbeatInterval() + GetCandidacyDelay();
+  }
+}
+
+void Core::HandleMessage(MemberId sender, const VoteRequest& request) {
+  // Every member answers, because it may not know of its promotion. The candidate decides whether
+  // the vote counts.
+  MemberId& vote = state_.hard_state.vote;
+  const LogPosition position = GetVotingPosition();
+  const bool is_granted = (vote.nonce == 0 || vote == sender) && request.last >= position;
+  if (is_granted && vote != sender) {
+    vote = sender;
+    is_hard_state_dirty_ = true;
+    pre_votes_.reset();
+    ResetElectionTimer();
+  }
+  state_.Send(sender, VoteReply{false, is_granted, position == LogPosition{}});
+}
+
+void Core::HandleMessage(MemberId sender, const VoteReply& reply) {
+  std::optional<VoteTally>& tally = reply.is_pre_vote ? pre_votes_ : votes_;
+  if (!tally || !reply.is_granted) return;
+  tally->AddVote(sender, reply.has_empty_disk);
+  CountVotes();
+}
+
+void Core::HandleMessage(MemberId sender, AppendRequest& request) {
+  if (leader_) {
+    has_diverged_ = true;
+    return;
+  }
+  votes_.reset();
+  pre_votes_.reset();
+  leader_node_ = sender.node;
+  leader_contact_time_ = now_;
+  attempt_count_ = 0;
+  has_postponed_attempt_ = false;
+  ResetElectionTimer();
+
+  // Compacted entries are committed, so they equal the leader's.
+  if (request.previous.index >= log().GetBaseIndex() && !log().Contains(request.previous)) {
+    has_diverged_ |= request.previous.index <= log().commit_index();
+    const LogIndex hint =
+        std::max(log().FindLastPossibleMatch(request.previous), log().GetBaseIndex());
+    state_.Send(sender, AppendRejection{request.previous.index, log().GetPosition(hint)});
+    return;
+  }
+  const LogIndex last_index = request.previous.index + request.entries.size();
+  AppendEntries(request);
+  if (has_diverged_) return;
+  // Entries after `matched_index_` may be left over from another leader.
+  matched_index_ = std::max(matched_index_, last_index);
+  state_.log.CommitThrough(std::min(request.commit_index, matched_index_));
+
+  // FinishWrite acknowledges new entries. Heartbeats and reads do not wait for the disk.
+  const bool needs_reply = request.entries.empty() || request.read_round > read_round_ ||
+                           last_index <= log().durable_index();
+  read_round_ = std::max(read_round_, request.read_round);
+  if (needs_reply) SendAppendReply();
+}
+
+void Core::HandleMessage(MemberId sender, const AppendReply& reply) {
+  if (leader_) leader_->HandleReply(sender, reply);
+}
+
+void Core::HandleMessage(MemberId sender, const AppendRejection& rejection) {
+  if (leader_) leader_->HandleRejection(sender, rejection);
+}
+
+void Core::HandleMessage(MemberId /*sender*/, const TimeoutNow& /*request*/) {
+  if (can_lead_ && HasLog()) StartElection();
+}
+
+void Core::HandleMessage(MemberId /*sender*/, const RemovalNotice& notice) {
+  // A longer log may hold a later promotion. With a floor that is not below the log's end, this
+  // node refuses every candidate that it refused before.
+  if (HasLog() && log().GetLastPosition() <= notice.committed &&
+      !state_.placement.Contains(self().node)) {
+    EraseLog(notice.committed, now_);
+  }
+}
+
+void Core::AppendEntries(AppendRequest& request) {
+  EntryLog& log = state_.log;
+  LogIndex index = request.previous.index;
+  for (Entry& entry : request.entries) {
+    index = index + 1;
+    if (index < log.GetBaseIndex() || log.Contains({entry.term, index})) continue;
+    if (index <= log.commit_index()) {
+      has_diverged_ = true;
+      return;
+    }
+    if (index <= log.GetLastIndex()) log.TruncateAfter(index - 1);
+    log.Append(std::move(entry));
+  }
+}
+
+void Core::SendAppendReply() {
+  if (!leader_node_) return;
+  acknowledged_index_ = std::min(matched_index_, log().durable_index());
+  state_.Send({*leader_node_}, AppendReply{acknowledged_index_, read_round_, can_lead_});
+}
+
+void Core::EnterTerm(Term term) {
+  state_.hard_state.term = term;
+  state_.hard_state.vote = {};
+  is_hard_state_dirty_ = true;
+  BecomeFollower();
+}
+
+void Core::BecomeFollower() {
+  if (leader_) ResetElectionTimer();
+  leader_.reset();
+  votes_.reset();
+  pre_votes_.reset();
+  leader_node_.reset();
+  matched_index_ = acknowledged_index_ = LogIndex{};
+  read_round_ = 0;
+}
+
+void Core::StartPreVote() {
+  leader_node_.reset();
+  has_postponed_attempt_ = false;
+  const uint32_t exponent = std::min(attempt_count_++, kMaxBackoffExponent);
+  deadline_ = now_ + GetHeartbeatInterval() * (1 << exponent) + GetCandidacyDelay();
+  if (!IsHardStateDurable()) return;
+  RequestVotes(true);
+  // A member that has not rebuilt its erased log cannot stand. It asks only for a RemovalNotice.
+  if (log().GetLastPosition() < GetVotingPosition()) return;
+  pre_votes_.emplace().AddVote(self(), false);
+  CountVotes();
+}
+
+void Core::StartElection() {
+  EnterTerm(GetSuccessor(term()));
+  state_.hard_state.vote = self();
+  deadline_ = now_ + GetHeartbeatInterval() + GetCandidacyDelay();
+  votes_.emplace().AddVote(self(), false);
+  RequestVotes(false);
+}
+
+void Core::RequestVotes(bool is_pre_vote) {
+  const Configuration& configuration = log().GetConfiguration();
+  boost::container::flat_set<NodeId> nodes(configuration.witnesses.begin(),
+                                           configuration.witnesses.end());
+  for (const MemberId& voter : configuration.voters) nodes.insert(voter.node);
+  for (const MemberId& voter : configuration.previous_voters) nodes.insert(voter.node);
+  // The placement leads a replaced member to the current leader, and so to its RemovalNotice.
+  if (is_pre_vote) nodes.insert(state_.placement.voters.begin(), state_.placement.voters.end());
+  nodes.erase(self().node);
+  for (const NodeId node : nodes) {
+    state_.Send({node}, VoteRequest{is_pre_vote, log().GetLastPosition()});
+  }
+}
+
+void Core::CountVotes() {
+  // The sync of the candidate's own vote includes its whole log.
+  if (!IsHardStateDurable()) return;
+  const Configuration& configuration = log().GetConfiguration();
+  const uint32_t failures = state_.options.tolerated_failures;
+  if (votes_ && votes_->HasQuorum(configuration, failures)) {
+    BecomeLeader(NoOperation{});
+  } else if (auto recovery = votes_ ? votes_->FindRecoveryConfiguration(configuration, failures)
+                                    : std::nullopt) {
+    BecomeLeader(std::move(*recovery));
+  } else if (pre_votes_ && (pre_votes_->HasQuorum(configuration, failures) ||
+                            pre_votes_->FindRecoveryConfiguration(configuration, failures))) {
+    StartElection();
+  }
+}
+
+void Core::BecomeLeader(Entry::Payload first_payload) {
+  votes_.reset();
+  pre_votes_.reset();
+  attempt_count_ = 0;
+  leader_node_ = self().node;
+  deadline_ = now_ + GetHeartbeatInterval();
+  leader_.emplace(state_, std::move(first_payload));
+}
+
+LogPosition Core::GetVotingPosition() const {
+  return std::max(log().GetLastPosition(), state_.hard_state.vote_floor);
+}
+
+Duration Core::GetHeartbeatInterval() const {
+  return state_.options.election_timeout / kHeartbeatsPerElectionTimeout;
+}
+
+// Voters other than the last leader take consecutive slots, and other members the slot after them.
+// The random part separates members whose configurations differ.
+Duration Core::GetCandidacyDelay() {
+  const std::vector<MemberId>& voters = log().GetConfiguration().voters;
+  const auto rank = std::count_if(voters.begin(), std::ranges::find(voters, self()),
+                                  [this](MemberId voter) { return voter.node != leader_node_; });
+  const Duration slot = state_.options.election_timeout / kSlotsPerElectionTimeout;
+  return slot * rank + Duration(GenerateRandom() % (slot.count() / 2 + 1));
+}
+
+void Core::ResetElectionTimer() {
+  deadline_ = now_ + state_.options.election_timeout + GetCandidacyDelay();
+}
+
+uint64_t Core::GenerateRandom() { return random_state_ = MixBits(random_state_ + 1); }
+
+}  // namespace rostrum::raft

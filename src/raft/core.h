@@ -1,0 +1,116 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "raft/core_state.h"
+#include "raft/leader.h"
+#include "raft/quorum.h"
+
+namespace rostrum::raft {
+
+// One member of a Raft group, as a deterministic state machine without clock, thread or I/O.
+// Messages, time and write completions go in; log writes, messages and the commit index come out.
+// This class holds elections and follows; Leader is the remaining role.
+class Core {
+ public:
+  // `options` must outlive the core. `self.nonce` also seeds its random numbers.
+  Core(const HostOptions& options, MemberId self, StoredGroup stored, TimePoint now);
+  Core(const Core&) = delete;
+  Core& operator=(const Core&) = delete;
+
+  MemberId self() const { return state_.self; }
+  const HardState& hard_state() const { return state_.hard_state; }
+  Term term() const { return state_.hard_state.term; }
+  const EntryLog& log() const { return state_.log; }
+  // Null unless this member leads. Any other non-const method may invalidate it.
+  Leader* leader() { return leader_ ? &*leader_ : nullptr; }
+  const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
+  std::optional<NodeId> leader_node() const { return leader_node_; }
+  // When Tick is due.
+  TimePoint deadline() const { return deadline_; }
+  // A leader contradicted a committed entry, which takes more stale disks than are tolerated.
+  bool has_diverged() const { return has_diverged_; }
+  bool HasLog() const { return log().GetLastIndex() != LogIndex{}; }
+
+  // Creates the group with this member as its only voter, unless the member knows of the group.
+  void Bootstrap(TimePoint now);
+  void SetPlacement(Placement placement) { state_.placement = std::move(placement); }
+  // Only a member that can lead stands for election or is promoted. It is false initially.
+  void SetCanLead(bool can_lead, TimePoint now);
+  void StepDown(TimePoint now);
+
+  void Receive(Message message, TimePoint now);
+  void Tick(TimePoint now);
+
+  // Adopts a durable snapshot, local or received, and compacts the log.
+  void InstallSnapshot(const SnapshotMetadata& snapshot, TimePoint now);
+  // Discards the log and continues as a new member. `vote_floor` must be a committed position.
+  void EraseLog(LogPosition vote_floor, TimePoint now);
+
+  // Call both after each batch of inputs, in this order.
+  std::vector<Message> TakeMessages();
+  // Returns no value if there is nothing to write, or until FinishWrite reports the previous sync.
+  std::optional<LogWrite> BeginWrite();
+  void FinishWrite(TimePoint now);
+  bool IsSynced() const;
+
+ private:
+  void HandlePreVoteRequest(const Message& message, const VoteRequest& request);
+  void HandleMessage(MemberId sender, const VoteRequest& request);
+  void HandleMessage(MemberId sender, const VoteReply& reply);
+  void HandleMessage(MemberId sender, AppendRequest& request);
+  void HandleMessage(MemberId sender, const AppendReply& reply);
+  void HandleMessage(MemberId sender, const AppendRejection& rejection);
+  void HandleMessage(MemberId sender, const TimeoutNow& request);
+  void HandleMessage(MemberId sender, const RemovalNotice& notice);
+
+  void AppendEntries(AppendRequest& request);
+  void SendAppendReply();
+
+  void EnterTerm(Term term);
+  void BecomeFollower();
+  void StartPreVote();
+  void StartElection();
+  void RequestVotes(bool is_pre_vote);
+  void CountVotes();
+  void BecomeLeader(Entry::Payload first_payload);
+
+  // A candidate's log must reach this position.
+  LogPosition GetVotingPosition() const;
+  bool IsHardStateDurable() const { return !is_hard_state_dirty_ && !is_writing_hard_state_; }
+  Duration GetHeartbeatInterval() const;
+  Duration GetCandidacyDelay();
+  void ResetElectionTimer();
+  uint64_t GenerateRandom();
+
+  CoreState state_;
+  uint64_t random_state_;
+  TimePoint now_;  // The time of the current input.
+  TimePoint deadline_ = kNoDeadline;
+  bool can_lead_ = false;
+  bool has_diverged_ = false;
+
+  bool is_hard_state_dirty_ = false;
+  bool is_writing_ = false;
+  bool is_writing_hard_state_ = false;
+
+  // What a follower knows about the leader of the current term.
+  std::optional<NodeId> leader_node_;
+  TimePoint leader_contact_time_;
+  LogIndex matched_index_{};
+  LogIndex acknowledged_index_{};
+  uint64_t read_round_ = 0;
+
+  // A candidate keeps counting votes during its next pre-vote, so slow disks cause no livelock.
+  std::optional<VoteTally> pre_votes_;
+  std::optional<VoteTally> votes_;
+  uint32_t attempt_count_ = 0;
+  bool has_postponed_attempt_ = false;
+
+  std::optional<Leader> leader_;
+};
+
+}  // namespace rostrum::raft

@@ -1,0 +1,132 @@
+#include <unistd.h>
+
+#include <string_view>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "base/worker_thread.h"
+#include "raft/log_file.h"
+#include "raft/record_file.h"
+#include "raft/snapshot_file.h"
+#include "raft/storage.h"
+
+namespace rostrum::raft {
+namespace {
+
+constexpr std::string_view kGroupPrefix = "group-";
+
+// Each group has its own log thread, so its syncs wait neither for other groups nor for snapshots.
+struct GroupFiles {
+  explicit GroupFiles(const std::filesystem::path& directory)
+      : log(directory), snapshot(directory) {}
+
+  // Runs on `log_thread`. An unlink can take milliseconds, which commits must not wait for.
+  void DeleteSegments(LogIndex index) {
+    for (const std::filesystem::path& path : log.ReleaseSegments(index)) {
+      snapshot_thread.Post([path] { unlink(path.c_str()); });
+    }
+  }
+
+  LogFile log;
+  SnapshotFile snapshot;
+  WorkerThread snapshot_thread{"raft-snapshot"};
+  WorkerThread log_thread{"raft-log"};
+};
+
+class FileStorage : public Storage {
+ public:
+  FileStorage(EventLoop& loop, std::filesystem::path directory)
+      : loop_(loop), directory_(std::move(directory)) {}
+
+  Status LoadGroups() {
+    ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory_));
+    const Result<std::vector<uint64_t>> numbers = ListNumberedFiles(directory_, kGroupPrefix);
+    ROSTRUM_RETURN_IF_ERROR(numbers);
+    for (const uint64_t number : *numbers) {
+      const auto group = static_cast<GroupId>(number);
+      if (const Status status = LoadGroup(group); !status.ok()) {
+        return MakeError(status.code(), "cannot load {}: {}", GetDirectory(group).string(),
+                         status.message());
+      }
+    }
+    return {};
+  }
+
+  std::map<GroupId, StoredGroup> TakeStoredGroups() override {
+    return std::exchange(stored_groups_, {});
+  }
+
+  Task<Status> WriteLog(GroupId group, std::shared_ptr<const LogWrite> write) override {
+    GroupFiles& files = GetFiles(group);
+    return files.log_thread.Run(loop_, [&files, write = std::move(write)] {
+      Status status = files.log.Write(*write);
+      if (status.ok()) files.DeleteSegments(LogIndex{});  // Those of an erased log.
+      return status;
+    });
+  }
+
+  void ReleaseLog(GroupId group, LogIndex index) override {
+    GroupFiles& files = GetFiles(group);
+    files.log_thread.Post([&files, index] { files.DeleteSegments(index); });
+  }
+
+  Task<Status> WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) override {
+    GroupFiles& files = GetFiles(group);
+    return files.snapshot_thread.Run(loop_, [&files, part_index, part = std::move(part)] {
+      return files.snapshot.WritePart(part_index, part);
+    });
+  }
+
+  Task<Status> CommitSnapshot(GroupId group, SnapshotMetadata metadata) override {
+    GroupFiles& files = GetFiles(group);
+    return files.snapshot_thread.Run(
+        loop_, [&files, metadata] { return files.snapshot.Commit(metadata); });
+  }
+
+  Task<Result<Bytes>> ReadSnapshotPart(GroupId group, LogIndex snapshot_index,
+                                       uint32_t part_index) override {
+    GroupFiles& files = GetFiles(group);
+    return files.snapshot_thread.Run(loop_, [&files, snapshot_index, part_index] {
+      return files.snapshot.ReadPart(snapshot_index, part_index);
+    });
+  }
+
+ private:
+  Status LoadGroup(GroupId group) {
+    GroupFiles& files = GetFiles(group);
+    Result<SnapshotMetadata> snapshot = files.snapshot.Load();
+    ROSTRUM_RETURN_IF_ERROR(snapshot);
+    StoredGroup& stored = stored_groups_[group];
+    stored.snapshot = std::move(*snapshot);
+    ROSTRUM_RETURN_IF_ERROR(files.log.Load(stored));
+    // A killed process may have renamed or created a file without syncing the directory.
+    return SyncDirectory(GetDirectory(group));
+  }
+
+  std::filesystem::path GetDirectory(GroupId group) const {
+    return directory_ / fmt::format("{}{}", kGroupPrefix, ToInteger(group));
+  }
+
+  GroupFiles& GetFiles(GroupId group) {
+    const auto entry = groups_.find(group);
+    if (entry != groups_.end()) return entry->second;
+    return groups_.try_emplace(group, GetDirectory(group)).first->second;
+  }
+
+  EventLoop& loop_;
+  std::filesystem::path directory_;
+  std::map<GroupId, StoredGroup> stored_groups_;
+  std::map<GroupId, GroupFiles> groups_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Storage>> OpenFileStorage(EventLoop& loop,
+                                                 const std::filesystem::path& directory) {
+  auto storage = std::make_unique<FileStorage>(loop, directory);
+  ROSTRUM_RETURN_IF_ERROR(storage->LoadGroups());
+  return std::unique_ptr<Storage>(std::move(storage));
+}
+
+}  // namespace rostrum::raft

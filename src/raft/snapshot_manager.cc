@@ -1,0 +1,238 @@
+#include "raft/snapshot_manager.h"
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/errors.h"
+#include "base/log.h"
+#include "base/scope_exit.h"
+
+namespace rostrum::raft {
+namespace {
+
+// In election timeouts. The last request includes the sync of the whole snapshot.
+constexpr int kPartTimeoutFactor = 5;
+constexpr int kCommitTimeoutFactor = 25;
+constexpr Duration kWriteRetryDelay = std::chrono::seconds(5);
+
+}  // namespace
+
+SnapshotManager::SnapshotManager(MemberContext& context, SnapshotMetadata stored_snapshot)
+    : context_(context),
+      core_(context.core),
+      snapshot_(std::move(stored_snapshot)),
+      snapshot_owner_(core_.self()),
+      state_owner_(core_.self()) {}
+
+void SnapshotManager::Advance() {
+  if (std::exchange(state_owner_, core_.self()) != core_.self()) {
+    DetachStateMachine();
+    if (context_.state_machine != nullptr) context_.state_machine->Reset();
+  }
+  if (writer_ == Writer::kRemote && context_.GetTime() >= incoming_.expiry) writer_ = Writer::kNone;
+
+  Leader* leader = core_.leader();
+  if (leader == nullptr || sending_term_ != core_.term()) send_tasks_.CancelAll();
+  if (leader != nullptr) {
+    sending_term_ = core_.term();
+    for (const MemberId member : leader->TakeSnapshotRequests()) {
+      send_tasks_.Spawn(SendSnapshot(member));
+    }
+  }
+
+  // An erased log's snapshot is deleted only after the vote floor that replaces it is durable.
+  if (snapshot_owner_ != core_.self() && writer_ == Writer::kNone && core_.IsSynced()) {
+    StartCommit({});
+  }
+  if (context_.state_machine == nullptr || restore_task_.GetTaskCount() > 0) return;
+  if (NeedsRestore()) {
+    DetachStateMachine();
+    restore_task_.Spawn(RestoreSnapshot());
+  } else if (writer_ == Writer::kNone && IsSnapshotDue()) {
+    take_task_.Spawn(TakeSnapshot());
+  }
+}
+
+bool SnapshotManager::NeedsRestore() const {
+  return context_.applied_index < core_.log().GetBaseIndex();
+}
+
+Task<Result<EmptyReply>> SnapshotManager::ReceivePart(SnapshotPartRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(AcceptPart(request));
+  if (request.part_index < request.metadata.part_count) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.storage.WriteSnapshotPart(
+        context_.group, request.part_index, std::move(request.data)));
+  } else {
+    const Future<Status> commit = StartCommit(std::move(request.metadata));
+    co_await commit.Wait();
+    ROSTRUM_CO_RETURN_IF_ERROR(commit.GetValue());
+  }
+  co_return EmptyReply{};
+}
+
+void SnapshotManager::DetachStateMachine() {
+  take_task_.CancelAll();
+  restore_task_.CancelAll();
+  context_.applied_index = LogIndex{};
+}
+
+void SnapshotManager::Stop() {
+  for (TaskGroup* tasks : {&commit_task_, &take_task_, &restore_task_, &send_tasks_}) {
+    tasks->CancelAll();
+  }
+}
+
+bool SnapshotManager::IsSnapshotDue() const {
+  if (snapshot_owner_ != core_.self()) return false;
+  // Proportional to the snapshot's size, which bounds both write amplification and log memory.
+  uint64_t threshold = std::max(context_.options.min_compaction_bytes, snapshot_.byte_count / 2);
+  // A new snapshot restarts the transfers of the current one.
+  if (send_tasks_.GetTaskCount() > 0) threshold *= 4;
+  return core_.log().CountBytes(snapshot_.position.index, context_.applied_index) >= threshold &&
+         context_.GetTime() >= retry_time_;
+}
+
+Task<> SnapshotManager::TakeSnapshot() {
+  writer_ = Writer::kLocal;
+  const ScopeExit release_writer([this] {
+    if (writer_ == Writer::kLocal) writer_ = Writer::kNone;
+  });
+  SnapshotMetadata snapshot{core_.log().GetPosition(context_.applied_index),
+                            core_.log().GetConfigurationAt(context_.applied_index)};
+  const std::unique_ptr<SnapshotSource> source = context_.state_machine->BeginSnapshot();
+  while (std::optional<Bytes> part = source->ReadNextPart()) {
+    snapshot.byte_count += part->size();
+    const Status status = co_await context_.storage.WriteSnapshotPart(
+        context_.group, snapshot.part_count, std::move(*part));
+    if (!status.ok()) {
+      Log(LogLevel::kWarning, "group {} cannot write a snapshot: {}", ToInteger(context_.group),
+          status.message());
+      retry_time_ = context_.GetTime() + kWriteRetryDelay;
+      co_return;
+    }
+    ++snapshot.part_count;
+  }
+  StartCommit(std::move(snapshot));
+}
+
+Task<> SnapshotManager::RestoreSnapshot() {
+  const LogIndex index = snapshot_.position.index;
+  context_.state_machine->Reset();
+  const Status status = co_await RestoreParts(snapshot_);
+  if (status.ok()) context_.applied_index = index;
+  context_.NotifyChange();
+}
+
+Task<Status> SnapshotManager::RestoreParts(SnapshotMetadata snapshot) {
+  for (uint32_t index = 0; index < snapshot.part_count; ++index) {
+    const Result<Bytes> part = co_await ReadPart(snapshot.position, index);
+    ROSTRUM_CO_RETURN_IF_ERROR(part);
+    // The checksum was valid, so another copy of the part would be refused too.
+    if (Status status = context_.state_machine->RestorePart(*part); !status.ok()) {
+      context_.ReportFailure(status);
+      co_return status;
+    }
+  }
+  co_return Status();
+}
+
+Task<> SnapshotManager::SendSnapshot(MemberId recipient) {
+  const LogIndex index = snapshot_.position.index;
+  const Status status = co_await SendParts(recipient, snapshot_);
+  if (core_.leader() == nullptr || core_.term() != sending_term_) co_return;
+  core_.leader()->FinishSnapshot(recipient, status.ok() ? std::optional(index) : std::nullopt);
+  context_.NotifyChange();
+}
+
+Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata snapshot) {
+  EventLoop& loop = context_.rpc.loop();
+  SnapshotPartRequest request{context_.group, recipient, loop.GenerateRandom(), snapshot};
+  for (; request.part_index <= snapshot.part_count; ++request.part_index) {
+    const bool is_commit = request.part_index == snapshot.part_count;
+    request.data.clear();
+    if (!is_commit) {
+      Result<Bytes> part = co_await ReadPart(snapshot.position, request.part_index);
+      ROSTRUM_CO_RETURN_IF_ERROR(part);
+      request.data = std::move(*part);
+    }
+    request.checksum = ComputeChecksum(request.data);
+    const TimePoint deadline =
+        loop.MakeDeadline(context_.options.election_timeout *
+                          (is_commit ? kCommitTimeoutFactor : kPartTimeoutFactor));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(recipient.node, request, deadline));
+  }
+  co_return Status();
+}
+
+Future<Status> SnapshotManager::StartCommit(SnapshotMetadata snapshot) {
+  Future<Status> result(context_.rpc.loop());
+  commit_task_.Spawn(ResolveFuture(CommitSnapshot(std::move(snapshot)), result));
+  return result;
+}
+
+Task<Status> SnapshotManager::CommitSnapshot(SnapshotMetadata snapshot) {
+  writer_ = Writer::kCommit;
+  const MemberId owner = core_.self();
+  const Status status = co_await context_.storage.CommitSnapshot(context_.group, snapshot);
+  writer_ = Writer::kNone;
+  if (status.ok()) {
+    snapshot_ = std::move(snapshot);
+    snapshot_owner_ = owner;
+    if (owner == core_.self()) {
+      core_.InstallSnapshot(snapshot_, context_.GetTime());
+      context_.storage.ReleaseLog(context_.group, snapshot_.position.index);
+    }
+    context_.NotifyChange();
+  } else if (status.code() == ErrorCode::kBackpressure) {
+    retry_time_ = context_.GetTime() + kWriteRetryDelay;
+  } else {
+    context_.ReportFailure(status);
+  }
+  co_return status;
+}
+
+Task<Result<Bytes>> SnapshotManager::ReadPart(LogPosition position, uint32_t part_index) {
+  Result<Bytes> part =
+      co_await context_.storage.ReadSnapshotPart(context_.group, position.index, part_index);
+  if (part.code() == ErrorCode::kCorruption) {
+    // The log is useless without its snapshot. The node rejoins like one with a stale disk.
+    Log(LogLevel::kError, "group {} discards its corrupt snapshot and rejoins: {}",
+        ToInteger(context_.group), part.status().message());
+    core_.EraseLog(position, context_.GetTime());
+    context_.NotifyChange();
+  } else if (!part.ok() && part.code() != ErrorCode::kNotFound) {
+    context_.ReportFailure(part.status());
+  }
+  co_return part;
+}
+
+Status SnapshotManager::AcceptPart(const SnapshotPartRequest& request) {
+  if (ComputeChecksum(request.data) != request.checksum) {
+    return MakeError(ErrorCode::kCorruption, "snapshot part {} fails its checksum",
+                     request.part_index);
+  }
+  if (request.recipient != core_.self() || writer_ == Writer::kCommit ||
+      request.metadata.position.index <= core_.log().commit_index()) {
+    return MakeError(ErrorCode::kUnavailable, "the member does not need the snapshot at index {}",
+                     ToInteger(request.metadata.position.index));
+  }
+  if (request.part_index == 0) {
+    take_task_.CancelAll();
+    writer_ = Writer::kRemote;
+    incoming_ = {request.transfer_id};
+  }
+  if (writer_ != Writer::kRemote || incoming_.id != request.transfer_id ||
+      incoming_.next_part_index != request.part_index) {
+    return MakeError(ErrorCode::kUnavailable, "snapshot part {} is out of sequence",
+                     request.part_index);
+  }
+  ++incoming_.next_part_index;
+  incoming_.expiry =
+      context_.GetTime() + 2 * kPartTimeoutFactor * context_.options.election_timeout;
+  return {};
+}
+
+}  // namespace rostrum::raft

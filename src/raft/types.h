@@ -1,0 +1,113 @@
+// The values that Raft stores and exchanges. Their fields are part of the stored and wire formats.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace rostrum::raft {
+
+// Increases with every new leader of a group, also across a recovery.
+enum class Term : uint64_t {};
+// Numbers a log's entries from 1.
+enum class LogIndex : uint64_t {};
+
+constexpr LogIndex operator+(LogIndex index, uint64_t count) {
+  return LogIndex{ToInteger(index) + count};
+}
+constexpr LogIndex operator-(LogIndex index, uint64_t count) {
+  return LogIndex{ToInteger(index) - count};
+}
+constexpr uint64_t operator-(LogIndex last, LogIndex first) {
+  return ToInteger(last) - ToInteger(first);
+}
+
+// Identifies an entry. Of two logs, the one with the greater last position is more up to date.
+struct LogPosition {
+  Term term{};
+  LogIndex index{};
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// A node cannot detect that its disk was rolled back, so it draws a new `nonce` whenever it may
+// have lost state. A MemberId therefore never forgets a vote or an acknowledged entry (I8).
+struct MemberId {
+  NodeId node{};
+  uint64_t nonce = 0;  // In a message's recipient, 0 means any member on `node`.
+
+  auto operator<=>(const MemberId&) const = default;
+};
+
+// Takes effect when it is appended. Each set of voters has at most one member per node.
+struct Configuration {
+  std::vector<MemberId> voters;
+  // Not empty during a membership change, when a quorum of each set is required.
+  std::vector<MemberId> previous_voters;
+  // The first configuration after a recovery election. It requires recovery quorums.
+  bool is_recovering = false;
+  // Only in a group's first configuration: the nodes to which it will grow. A recovery needs their
+  // consent, or a disk that was rolled back this far could revive the group on its own.
+  std::vector<NodeId> witnesses;
+
+  bool IsStable() const { return previous_voters.empty() && !is_recovering; }
+  bool operator==(const Configuration&) const = default;
+};
+
+struct NoOperation {
+  bool operator==(const NoOperation&) const = default;
+};
+
+struct Entry {
+  using Payload = std::variant<NoOperation, Bytes, Configuration>;
+
+  Term term{};
+  Payload payload;
+
+  bool operator==(const Entry&) const = default;
+};
+
+struct HardState {
+  Term term{};
+  MemberId vote;  // `nonce` is 0 if there was no vote in `term`.
+  // A committed position that stands in for an erased log in elections, so that replaced members
+  // cannot revive an old configuration.
+  LogPosition vote_floor;
+
+  bool operator==(const HardState&) const = default;
+};
+
+struct SnapshotMetadata {
+  LogPosition position;  // The last entry that the snapshot includes. Index 0 means no snapshot.
+  Configuration configuration;
+  uint32_t part_count = 0;
+  uint64_t byte_count = 0;
+};
+
+// Replaces the hard state, and the entries after `previous`. A log that does not contain `previous`
+// is discarded and continues from that position.
+struct LogWrite {
+  HardState hard_state;
+  LogPosition previous;
+  std::vector<Entry> entries;
+};
+
+// The durable state of one member.
+struct StoredGroup {
+  HardState hard_state;
+  SnapshotMetadata snapshot;
+  LogPosition base;  // Precedes `entries`.
+  std::vector<Entry> entries;
+
+  void ApplyWrite(LogWrite write);
+  // Sets `base` to the snapshot's position, and retains the entries that follow from it.
+  void TrimToSnapshot();
+  bool Contains(LogPosition position) const;
+  LogPosition GetLastPosition() const;
+};
+
+}  // namespace rostrum::raft

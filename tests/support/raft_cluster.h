@@ -1,0 +1,84 @@
+// Real Raft hosts with a trivial state machine, on the simulated network and disks.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "raft/host.h"
+#include "support/simulated_network.h"
+#include "support/simulated_storage.h"
+
+namespace rostrum {
+
+// Appends each command, an encoded integer, to `values`, and returns the new encoded size.
+class ListStateMachine : public raft::StateMachine {
+ public:
+  const std::vector<uint64_t>& values() const { return values_; }
+  uint64_t restored_part_count() const { return restored_part_count_; }
+
+  Bytes Apply(ByteView command) override;
+  std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override;
+  void Reset() override;
+  Status RestorePart(ByteView part) override;
+  void OnLeadershipStarted(raft::Term term) override;
+  void OnLeadershipEnded() override;
+
+ private:
+  std::vector<uint64_t> values_;
+  uint64_t restored_part_count_ = 0;
+  bool is_leader_ = false;
+};
+
+// Runs one group. Node N is in failure domain N % 3.
+class RaftCluster {
+ public:
+  static constexpr GroupId kGroup{7};
+
+  struct Process {
+    Process(Rpc& rpc, SimulatedDisk& disk, const raft::HostOptions& options);
+
+    SimulatedStorage storage;
+    std::unique_ptr<raft::Host> host;
+    ListStateMachine state_machine;
+    std::unique_ptr<raft::Group> group;
+    TaskGroup tasks;
+  };
+
+  RaftCluster(uint64_t seed, raft::HostOptions options);
+
+  SimulatedLoop& loop() { return loop_; }
+  SimulatedNetwork& network() { return network_; }
+  const std::vector<NodeId>& placement() const { return placement_; }
+  Process& GetProcess(NodeId node) { return processes_.at(node); }
+  SimulatedDisk& GetDisk(NodeId node) { return disks_[node]; }
+
+  // Starts `voters`, and bootstraps the group on the first.
+  void Bootstrap(const std::vector<NodeId>& voters);
+  void StartNode(NodeId node);
+  void CrashNode(NodeId node);
+  // The node's next start uses its shutdown record.
+  void StopNode(NodeId node);
+  void SetPlacement(const std::vector<NodeId>& voters);
+
+  // Returns the leader with the highest term.
+  std::optional<NodeId> FindLeader() const;
+  // True if the preferred leader leads, and the voters are the running processes of the placement.
+  bool HasConverged() const;
+  bool WaitForConvergence(Duration timeout);
+
+ private:
+  void ApplyPlacement(Process& process);
+
+  SimulatedLoop loop_;
+  SimulatedNetwork network_;
+  raft::HostOptions options_;
+  std::vector<NodeId> placement_;
+  std::map<NodeId, SimulatedDisk> disks_;
+  std::map<NodeId, Bytes> shutdown_records_;
+  std::map<NodeId, Process> processes_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,72 @@
+#include "support/simulated_storage.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "base/notifier.h"
+
+namespace rostrum {
+
+std::map<GroupId, raft::StoredGroup> SimulatedStorage::TakeStoredGroups() {
+  std::map<GroupId, raft::StoredGroup> groups;
+  for (const auto& [id, group] : disk_.groups) groups.emplace(id, group.stored);
+  return groups;
+}
+
+Task<Status> SimulatedStorage::WriteLog(GroupId group,
+                                        std::shared_ptr<const raft::LogWrite> write) {
+  return PerformWrite([this, group, write] { disk_.groups[group].stored.ApplyWrite(*write); });
+}
+
+void SimulatedStorage::ReleaseLog(GroupId group, raft::LogIndex index) {
+  if (index != raft::LogIndex{}) disk_.groups[group].stored.TrimToSnapshot();
+}
+
+Task<Status> SimulatedStorage::WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) {
+  std::vector<Bytes>& parts = pending_parts_[group];
+  if (part_index == 0) parts.clear();
+  ROSTRUM_CHECK(parts.size() == part_index);
+  parts.push_back(std::move(part));
+  auto write = PerformWrite([] {});
+  co_return co_await write;
+}
+
+Task<Status> SimulatedStorage::CommitSnapshot(GroupId group, raft::SnapshotMetadata metadata) {
+  return PerformWrite([this, group, metadata] {
+    std::vector<Bytes> parts = std::exchange(pending_parts_[group], {});
+    if (metadata.part_count == 0) parts.clear();
+    ROSTRUM_CHECK(parts.size() == metadata.part_count);
+    SimulatedDisk::Group& files = disk_.groups[group];
+    files.stored.snapshot = metadata;
+    files.snapshot_parts = std::move(parts);
+    files.is_snapshot_corrupt = false;
+  });
+}
+
+Task<Result<Bytes>> SimulatedStorage::ReadSnapshotPart(GroupId group, raft::LogIndex snapshot_index,
+                                                       uint32_t part_index) {
+  co_await Sleep(loop_, DrawLatency());
+  const SimulatedDisk::Group& files = disk_.groups[group];
+  if (files.stored.snapshot.position.index != snapshot_index) {
+    co_return MakeError(ErrorCode::kNotFound, "the snapshot has been replaced");
+  }
+  if (files.is_snapshot_corrupt) co_return MakeError(ErrorCode::kCorruption, "injected corruption");
+  co_return files.snapshot_parts.at(part_index);
+}
+
+Task<Status> SimulatedStorage::PerformWrite(std::function<void()> update_disk) {
+  const ErrorCode error = conditions_.write_error;
+  const bool is_early = error != ErrorCode::kBackpressure && loop_.GenerateRandom() % 4 == 0;
+  if (is_early) update_disk();
+  co_await Sleep(loop_, DrawLatency());
+  if (error != ErrorCode::kOk) co_return MakeError(error, "injected write error");
+  if (!is_early) update_disk();
+  co_return Status();
+}
+
+Duration SimulatedStorage::DrawLatency() {
+  const Duration range = conditions_.max_latency - conditions_.min_latency;
+  return conditions_.min_latency + Duration(loop_.GenerateRandom() % (range.count() + 1));
+}
+
+}  // namespace rostrum

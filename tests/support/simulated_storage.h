@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <vector>
+
+#include "raft/storage.h"
+
+namespace rostrum {
+
+// The synced Raft state of one node. Assign an earlier copy to roll it back, or `{}` to wipe it.
+struct SimulatedDisk {
+  struct Group {
+    raft::StoredGroup stored;
+    std::vector<Bytes> snapshot_parts;
+    bool is_snapshot_corrupt = false;
+  };
+
+  std::map<GroupId, Group> groups;
+};
+
+struct StorageConditions {
+  // The latency of each operation is uniform in this range.
+  Duration min_latency = std::chrono::microseconds(300);
+  Duration max_latency = std::chrono::microseconds(600);
+  // The result of every write: kBackpressure for a full disk, or kIoError for a failed sync.
+  ErrorCode write_error = ErrorCode::kOk;
+};
+
+// One process's access to a SimulatedDisk. A write that a crash interrupts either reaches the disk
+// or is torn, which its checksum turns into no write.
+class SimulatedStorage : public raft::Storage {
+ public:
+  // Uses an empty disk of its own.
+  explicit SimulatedStorage(EventLoop& loop) : loop_(loop), disk_(own_disk_) {}
+  SimulatedStorage(EventLoop& loop, SimulatedDisk& disk) : loop_(loop), disk_(disk) {}
+
+  void SetConditions(const StorageConditions& conditions) { conditions_ = conditions; }
+
+  std::map<GroupId, raft::StoredGroup> TakeStoredGroups() override;
+  Task<Status> WriteLog(GroupId group, std::shared_ptr<const raft::LogWrite> write) override;
+  void ReleaseLog(GroupId group, raft::LogIndex index) override;
+  Task<Status> WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) override;
+  Task<Status> CommitSnapshot(GroupId group, raft::SnapshotMetadata metadata) override;
+  Task<Result<Bytes>> ReadSnapshotPart(GroupId group, raft::LogIndex snapshot_index,
+                                       uint32_t part_index) override;
+
+ private:
+  // Runs `update_disk` at the start or at the end of the operation's latency.
+  Task<Status> PerformWrite(std::function<void()> update_disk);
+  Duration DrawLatency();
+
+  EventLoop& loop_;
+  SimulatedDisk own_disk_;
+  SimulatedDisk& disk_;
+  StorageConditions conditions_;
+  std::map<GroupId, std::vector<Bytes>> pending_parts_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,253 @@
+#include "raft/host.h"
+
+#include <gmock/gmock.h>
+
+#include "support/raft_cluster.h"
+
+namespace rostrum::raft {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+std::vector<NodeId> MakeNodes(uint64_t first, uint64_t last) {
+  std::vector<NodeId> nodes;
+  for (uint64_t number = first; number <= last; ++number) nodes.push_back(NodeId{number});
+  return nodes;
+}
+
+// Five voters, 1 to 5, have committed some values. Node 1 leads.
+class HostTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.Bootstrap(MakeNodes(1, 5));
+    ASSERT_TRUE(cluster_.WaitForConvergence(milliseconds(50)));
+    CommitValues(3);
+  }
+
+  Group& GetGroup(uint64_t node) { return *cluster_.GetProcess(NodeId{node}).group; }
+  Group& GetLeader() { return *cluster_.GetProcess(cluster_.FindLeader().value()).group; }
+
+  void CommitValues(size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      values_.push_back(loop_.GenerateRandom());
+      ASSERT_TRUE(loop_.RunTask(GetLeader().Propose(Encode(values_.back()))).ok());
+    }
+  }
+
+  bool WaitForLeader(Duration timeout) {
+    return loop_.RunUntil([&] { return cluster_.FindLeader().has_value(); }, timeout);
+  }
+
+  void ExpectValuesOnEveryVoter() {
+    ASSERT_TRUE(cluster_.WaitForConvergence(seconds(2)));
+    CommitValues(1);
+    loop_.RunFor(milliseconds(300));
+    for (const NodeId node : cluster_.placement()) {
+      EXPECT_EQ(cluster_.GetProcess(node).state_machine.values(), values_) << ToInteger(node);
+    }
+  }
+
+  void StartNodes(uint64_t first, uint64_t last) {
+    for (const NodeId node : MakeNodes(first, last)) cluster_.StartNode(node);
+  }
+  void CrashNodes(uint64_t first, uint64_t last) {
+    for (const NodeId node : MakeNodes(first, last)) cluster_.CrashNode(node);
+  }
+  void SetWriteError(uint64_t first, uint64_t last, ErrorCode error) {
+    for (const NodeId node : MakeNodes(first, last)) {
+      cluster_.GetProcess(node).storage.SetConditions({.write_error = error});
+    }
+  }
+
+  int failure_count_ = 0;
+  RaftCluster cluster_{
+      1, {.on_failure = [this](const Status&) { ++failure_count_; }, .min_compaction_bytes = 8192}};
+  SimulatedLoop& loop_ = cluster_.loop();
+  std::vector<uint64_t> values_;
+};
+
+TEST_F(HostTest, FollowerRefusesProposalsAndReads) {
+  EXPECT_EQ(loop_.RunTask(GetGroup(2).Propose(Encode(1U))).code(), ErrorCode::kNotLeader);
+  EXPECT_EQ(loop_.RunTask(GetGroup(2).AwaitReadBarrier()).code(), ErrorCode::kNotLeader);
+  EXPECT_TRUE(loop_.RunTask(GetGroup(1).AwaitReadBarrier()).ok());
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, IsolatedLeaderConfirmsNoRead) {
+  cluster_.network().IsolateNode(NodeId{1});
+  EXPECT_EQ(loop_.RunTask(GetGroup(1).AwaitReadBarrier()).code(), ErrorCode::kNotLeader);
+}
+
+TEST_F(HostTest, IsolatedLeaderReportsAnUnknownOutcome) {
+  cluster_.network().IsolateNode(NodeId{1});
+  EXPECT_EQ(loop_.RunTask(GetGroup(1).Propose(Encode(1U))).code(), ErrorCode::kOutcomeUnknown);
+  cluster_.network().HealPartitions();
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, ConcurrentProposalsShareMessagesAndKeepTheirOrder) {
+  loop_.RunFor(milliseconds(5));
+  std::vector<Task<Result<Bytes>>> proposals;
+  for (uint64_t value = 0; value < 1000; ++value) {
+    proposals.push_back(GetGroup(1).Propose(Encode(values_.emplace_back(value))));
+  }
+  const uint64_t message_count = cluster_.network().GetMessageCount();
+  loop_.RunTask(RunAll(loop_, std::move(proposals)));
+  EXPECT_LE(cluster_.network().GetMessageCount() - message_count, 8);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, LaggingFollowerReceivesASnapshot) {
+  cluster_.network().IsolateNode(NodeId{5});
+  loop_.RunFor(seconds(1));
+  CommitValues(300);
+  cluster_.network().HealPartitions();
+  ExpectValuesOnEveryVoter();
+  EXPECT_GT(cluster_.GetProcess(NodeId{5}).state_machine.restored_part_count(), 1);
+  EXPECT_LT(cluster_.GetDisk(NodeId{1}).groups[RaftCluster::kGroup].stored.entries.size(), 100);
+}
+
+TEST_F(HostTest, PausesAndPartitionsOfFollowersCauseNoElection) {
+  const Term term = GetGroup(1).GetStatus().term;
+  cluster_.network().IsolateNode(NodeId{5});
+  loop_.RunFor(seconds(3));
+  cluster_.network().HealPartitions();
+  loop_.RunFor(seconds(1));
+  for (const NodeId node : MakeNodes(1, 5)) cluster_.network().PauseNode(node);
+  loop_.RunFor(seconds(3));
+  for (const NodeId node : MakeNodes(2, 5)) cluster_.network().ResumeNode(node);
+  loop_.RunFor(milliseconds(50));
+  cluster_.network().ResumeNode(NodeId{1});
+  ExpectValuesOnEveryVoter();
+  EXPECT_EQ(GetGroup(1).GetStatus().term, term);
+}
+
+TEST_F(HostTest, ReplacedMembersEraseTheirLogs) {
+  CommitValues(100);
+  StartNodes(6, 10);
+  cluster_.SetPlacement(MakeNodes(6, 10));
+  ASSERT_TRUE(cluster_.WaitForConvergence(milliseconds(200)));
+  loop_.RunFor(seconds(2));
+  ExpectValuesOnEveryVoter();
+  for (const NodeId node : MakeNodes(1, 5)) {
+    EXPECT_FALSE(cluster_.GetProcess(node).group->GetStatus().is_member);
+    EXPECT_THAT(cluster_.GetProcess(node).host->ListStoredGroups(), testing::IsEmpty());
+    const SimulatedDisk::Group& files = cluster_.GetDisk(node).groups[RaftCluster::kGroup];
+    EXPECT_TRUE(files.stored.entries.empty() && files.snapshot_parts.empty());
+  }
+}
+
+TEST_F(HostTest, ReplacedMembersCannotReviveTheirConfiguration) {
+  CrashNodes(4, 5);
+  StartNodes(6, 10);
+  cluster_.SetPlacement(MakeNodes(6, 10));
+  loop_.RunFor(seconds(3));
+  ExpectValuesOnEveryVoter();
+  CrashNodes(1, 3);
+  CrashNodes(6, 10);
+  StartNodes(1, 5);
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+}
+
+TEST_F(HostTest, RecoveryNeedsFourOfFiveDisks) {
+  CrashNodes(1, 5);
+  StartNodes(1, 3);
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+  StartNodes(4, 4);
+  EXPECT_TRUE(WaitForLeader(milliseconds(400)));
+  StartNodes(5, 5);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, RolledBackDiskHidesNoCommittedEntry) {
+  const SimulatedDisk old_disk = cluster_.GetDisk(NodeId{3});
+  CrashNodes(4, 5);
+  CommitValues(5);
+  CrashNodes(1, 3);
+  cluster_.GetDisk(NodeId{3}) = old_disk;
+  StartNodes(3, 5);
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+  StartNodes(2, 2);
+  ASSERT_TRUE(WaitForLeader(seconds(1)));
+  StartNodes(1, 1);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, RecoveryCountsOnlyTheToleratedNumberOfEmptyDisks) {
+  CrashNodes(1, 5);
+  cluster_.GetDisk(NodeId{1}) = cluster_.GetDisk(NodeId{2}) = {};
+  StartNodes(1, 4);
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+  StartNodes(5, 5);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, MajorityResumesAfterACleanStop) {
+  for (const NodeId node : MakeNodes(1, 5)) cluster_.StopNode(node);
+  StartNodes(3, 5);
+  ASSERT_TRUE(WaitForLeader(milliseconds(200)));
+  StartNodes(1, 2);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, ShutdownRecordDoesNotCoverARolledBackDisk) {
+  const SimulatedDisk old_disk = cluster_.GetDisk(NodeId{3});
+  CommitValues(5);
+  for (const NodeId node : MakeNodes(1, 5)) cluster_.StopNode(node);
+  cluster_.GetDisk(NodeId{3}) = old_disk;
+  StartNodes(3, 5);
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+}
+
+TEST_F(HostTest, SingleVoterRecoversFromItsOwnDisk) {
+  cluster_.SetPlacement({NodeId{2}});
+  ExpectValuesOnEveryVoter();
+  CrashNodes(1, 5);
+  StartNodes(2, 2);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, MemberWithACorruptSnapshotRejoins) {
+  CommitValues(200);
+  CrashNodes(2, 2);
+  cluster_.GetDisk(NodeId{2}).groups[RaftCluster::kGroup].is_snapshot_corrupt = true;
+  StartNodes(2, 2);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, FailedSyncStopsTheMember) {
+  SetWriteError(1, 3, ErrorCode::kIoError);
+  EXPECT_EQ(loop_.RunTask(GetGroup(1).Propose(Encode(1U))).code(), ErrorCode::kOutcomeUnknown);
+  loop_.RunFor(milliseconds(10));
+  SetWriteError(1, 3, ErrorCode::kOk);
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+  EXPECT_EQ(failure_count_, 3);
+}
+
+TEST_F(HostTest, CommitWaitsWhileTheDisksAreFull) {
+  SetWriteError(1, 5, ErrorCode::kBackpressure);
+  auto proposal = GetGroup(1).Propose(Encode(values_.emplace_back(1)));
+  const TimePoint deadline = loop_.MakeDeadline(seconds(5));
+  EXPECT_FALSE(loop_.RunTask(RunWithDeadline(loop_, std::move(proposal), deadline)));
+  SetWriteError(1, 5, ErrorCode::kOk);
+  ExpectValuesOnEveryVoter();
+  EXPECT_EQ(failure_count_, 0);
+}
+
+TEST(FailoverTest, FirstElectionSucceedsWithin600SimulatedMilliseconds) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    RaftCluster cluster(seed, {});
+    cluster.Bootstrap(MakeNodes(1, 5));
+    cluster.loop().RunFor(milliseconds(200 + seed));
+    const Term term = cluster.GetProcess(NodeId{5}).group->GetStatus().term;
+    cluster.CrashNode(NodeId{1});
+    if (seed % 2 == 0) cluster.CrashNode(NodeId{2});
+    ASSERT_TRUE(cluster.loop().RunUntil([&] { return cluster.FindLeader().has_value(); },
+                                        milliseconds(600)));
+    EXPECT_EQ(cluster.GetProcess(NodeId{5}).group->GetStatus().term, GetSuccessor(term));
+  }
+}
+
+}  // namespace
+}  // namespace rostrum::raft
