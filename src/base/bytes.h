@@ -32,4 +32,12 @@ constexpr uint64_t AlignUp(uint64_t value, uint64_t alignment) {
   return DivideRoundingUp(value, alignment) * alignment;
 }
 
+constexpr uint64_t AlignDown(uint64_t value, uint64_t alignment) {
+  return value / alignment * alignment;
+}
+
+constexpr uint64_t SubtractSaturating(uint64_t minuend, uint64_t subtrahend) {
+  return minuend > subtrahend ? minuend - subtrahend : 0;
+}
+
 }  // namespace rostrum

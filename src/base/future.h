@@ -47,6 +47,13 @@ class Future {
   std::shared_ptr<State> state_;
 };
 
+// Returns a copy of the value of `future` once it is set.
+template <typename T>
+Task<T> AwaitValue(Future<T> future) {
+  co_await future.Wait();
+  co_return future.GetValue();
+}
+
 // Runs `task` and stores its result in `future`.
 template <typename T>
 Task<> ResolveFuture(Task<T> task, Future<T> future) {

@@ -64,10 +64,12 @@ struct ReplicaClaim {
   Durability durability = Durability::kMemory;  // kDisk once the copy is synced.
 };
 
-// A page-aligned range of a node's arena.
+// A range of a node's arena or of a file. Those that clients get are page-aligned.
 struct Extent {
   uint64_t offset = 0;
   uint64_t length = 0;
+
+  uint64_t GetEnd() const { return offset + length; }
 };
 
 }  // namespace rostrum

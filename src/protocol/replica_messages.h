@@ -57,10 +57,15 @@ struct DroppedReplica {
   ReplicaId replica;
 };
 
+struct DropReplicasReply {
+  Incarnation incarnation{};
+  Generation decided_below{};  // As in OfferReplicasRequest.
+};
+
 // A shard's committed decision to delete replicas. The shard repeats it until it gets the reply.
 struct DropReplicasRequest {
   static constexpr MessageType kType{Plane::kData, "DropReplicas"};
-  using Reply = EmptyReply;
+  using Reply = DropReplicasReply;
 
   std::vector<DroppedReplica> replicas;
 };
@@ -82,6 +87,15 @@ struct ReadInlineRequest {
   using Reply = Bytes;
 
   ObjectId object;
+};
+
+// A shard's last attempt before it declares versions lost. The reply has the objects of which the
+// node has a complete copy, or all of them while it is still scanning its disk.
+struct ProbeCopiesRequest {
+  static constexpr MessageType kType{Plane::kData, "ProbeCopies"};
+  using Reply = std::vector<ObjectId>;
+
+  std::vector<ObjectId> objects;
 };
 
 // A reader's notice that bytes from this node failed their checksum. The node verifies its copy.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/records.h"
@@ -15,6 +16,8 @@ class ArenaBuffer {
   // The object is the concatenation of the extents, and no chunk spans two of them.
   virtual const std::vector<Extent>& GetExtents() const = 0;
   virtual MutableByteView GetChunk(uint32_t index) const = 0;
+  // The offset of the chunk in the memfd. Empty if the arena is private memory.
+  virtual std::optional<uint64_t> GetChunkFileOffset(uint32_t index) const = 0;
 };
 
 }  // namespace rostrum

@@ -2,13 +2,16 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "base/task.h"
 #include "protocol/admin_messages.h"
 #include "protocol/replica_messages.h"
 #include "store/copy.h"
+#include "store/disk.h"
 
 namespace rostrum {
 
@@ -16,7 +19,11 @@ namespace rostrum {
 enum class CopyPurpose : uint8_t {
   kPut,       // The first copy of a put, or a standby replica of it.
   kDelivery,  // A replica of a put that a subscriber on this node will read.
+  // kPut for a name whose consumers have acknowledged every version. They may need this one before
+  // they can release any other.
+  kLaggingPut,
   kRepair,
+  kOverflow,  // A replica that another node has no RAM for.
   kRead,      // Cache for a waiting reader.
   kPrefetch,  // Cache for a reader that has not asked yet.
 };
@@ -24,7 +31,14 @@ enum class CopyPurpose : uint8_t {
 struct StoreOptions {
   uint64_t ram_bytes = 0;
   uint64_t disk_bytes = 0;
-  std::filesystem::path directory;
+  std::filesystem::path directory;  // For the spill files alone.
+  // With 2 MiB pages, a client's first access to the arena is as fast as later ones. Turn it off if
+  // compacting the host's memory makes the start slow. See journal/arena-pages.md.
+  bool use_huge_pages = true;
+  // Evicts by recency, and not by next use. It is off because it evicts first what a stalled
+  // consumer reads first. It suits consumers that skip to the newest versions of a stream with
+  // `until_consumed`. See journal/spill-victims.md.
+  bool use_lru_eviction = false;
 };
 
 // A node's copies, keyed by ObjectId, in the RAM arena and on the local disk. It runs on the data
@@ -32,6 +46,10 @@ struct StoreOptions {
 class Store {
  public:
   static Result<std::unique_ptr<Store>> Open(EventLoop& loop, const StoreOptions& options);
+  // For the simulator: the arena is private memory, and `disk` replaces `options.directory`.
+  static Result<std::unique_ptr<Store>> Open(EventLoop& loop, const StoreOptions& options,
+                                             std::unique_ptr<Disk> disk);
+  // Call it on the loop's thread or after the loop has stopped. It keeps the spill files.
   virtual ~Store() = default;
 
   // Reserves capacity for the whole object, in RAM if possible and otherwise on disk; cache copies
@@ -56,6 +74,24 @@ class Store {
   virtual Task<Result<std::shared_ptr<ArenaBuffer>>> LoadCopy(std::shared_ptr<Copy> copy,
                                                               CopyPurpose purpose,
                                                               TimePoint deadline) = 0;
+
+  // Makes a complete copy a replica, if it is a cache copy. Fails with kBackpressure if `purpose`
+  // is not admitted, and with kNotFound if the copy has been removed.
+  virtual Status RetainCopy(Copy& copy, CopyPurpose purpose) = 0;
+  // Records that a consumer will read this replica after the earlier ones of its name.
+  virtual void MarkUnconsumed(Copy& copy) = 0;
+  // Returns once a complete replica would survive a power loss.
+  virtual Task<Status> SyncCopy(std::shared_ptr<Copy> copy) = 0;
+  // The flush before a shutdown may exceed `disk_bytes`, by at most what is in RAM.
+  virtual void SetDiskLimitEnforced(bool is_enforced) = 0;
+  // Checks a complete copy in both tiers, and restores one from the other if necessary. Fails with
+  // kUnavailable if the check could not run. After any other error the copy is unusable.
+  virtual Task<Status> VerifyCopy(std::shared_ptr<Copy> copy) = 0;
+  // `handler`, which may be null, runs when a read from disk fails or returns wrong bytes.
+  virtual void SetReadErrorHandler(std::function<void(ObjectId)> handler) = 0;
+  // Returns the replicas that an earlier process left on disk, once. They are in the store, but
+  // their bytes have not been verified.
+  virtual Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() = 0;
 
   virtual int GetArenaDescriptor() const = 0;
   virtual LoadReport GetLoad() const = 0;

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+struct HeldReplica {
+  std::shared_ptr<Copy> copy;
+  ReplicaClaim claim;   // Its incarnation is 0 for a copy that was recovered from disk.
+  Version version = 0;  // Set once the shard is known to list the claim.
+};
+
+// The copies that this node deletes only on the verdict of their shards (I3).
+class ReplicaClaims {
+ public:
+  ReplicaClaims(ClusterView& view, Store& store) : view_(view), store_(store) {}
+
+  // These return null if there is no such replica. A pointer is invalid after the next Add or
+  // Claim.
+  HeldReplica* Find(ObjectId object);
+  HeldReplica* Find(ObjectId object, ReplicaId id);
+  std::vector<ObjectId> ListObjects() const;
+
+  // True if the claim is of this node's present incarnation. Any other does not count (I8).
+  bool IsCurrent(const HeldReplica& replica) const;
+
+  // Returns the entry of the complete `copy`, which has no claim if it is new.
+  HeldReplica& Add(const std::shared_ptr<Copy>& copy);
+  // Gives the verified `copy` a new generation, unless it has a current claim.
+  HeldReplica& Claim(const std::shared_ptr<Copy>& copy);
+  void MarkListed(HeldReplica& replica, Version version);
+  // Deletes the copy and its claim, if it has one.
+  void Delete(ObjectId object);
+
+  // The claim of an active put is not offered, because that would fence it against the commit.
+  bool IsPutActive(ObjectId object) const { return active_puts_.contains(object); }
+  void SetPutActive(ObjectId object, bool is_active);
+
+  // Fails with kUnavailable unless this node is a live member that is not draining.
+  Status CheckAcceptsReplicas() const;
+
+  // Every current claim below this generation is listed or deleted.
+  Generation GetDecidedBound() const;
+
+ private:
+  void MarkDecided(const HeldReplica& replica);
+
+  ClusterView& view_;
+  Store& store_;
+  boost::unordered_flat_map<ObjectId, HeldReplica> replicas_;
+  boost::unordered_flat_set<ObjectId> active_puts_;
+  Incarnation incarnation_{};  // Of the following generations.
+  Generation last_generation_{};
+  std::set<Generation> undecided_generations_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+
+#include "store/arena.h"
+#include "store/spiller.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+constexpr bool IsCachePurpose(CopyPurpose purpose) {
+  return purpose == CopyPurpose::kRead || purpose == CopyPurpose::kPrefetch;
+}
+
+// The capacity of one new copy, in exactly one of the tiers.
+struct Reservation {
+  std::shared_ptr<ArenaBuffer> memory;
+  DiskLocation location;
+};
+
+// Admits copies, chooses their tier and evicts other copies for them. No call waits.
+class CapacityManager {
+ public:
+  CapacityManager(EventLoop& loop, Arena& arena, CopyTable& table, DiskSpace& space, DiskTier& disk,
+                  const Spiller& spiller)
+      : loop_(loop), arena_(arena), table_(table), space_(space), disk_(disk), spiller_(spiller) {}
+
+  // These fail with kBackpressure.
+  Result<Reservation> Reserve(const ObjectDescriptor& object, CopyPurpose purpose);
+  Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose);
+
+  // Evicts clean and cache copies as necessary. Returns null if that does not free enough.
+  std::shared_ptr<ArenaBuffer> AllocateMemory(const ObjectDescriptor& object, CopyPurpose purpose);
+
+  LoadReport GetLoad() const;
+
+ private:
+  // The capacity of both tiers that is left for replicas.
+  uint64_t GetFreeCapacity() const;
+  uint64_t GetAvailableMemory() const;
+  Status LimitCopyCount();
+  void Evict(StoredCopy& copy);
+
+  EventLoop& loop_;
+  Arena& arena_;
+  CopyTable& table_;
+  DiskSpace& space_;
+  DiskTier& disk_;
+  const Spiller& spiller_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <optional>
+
+#include "base/future.h"
+#include "rostrum/status.h"
+
+namespace rostrum {
+
+// What it takes to free a copy's RAM.
+enum class Residency : uint8_t {
+  kNone,     // It has none, or is not in the store.
+  kFilling,  // An incomplete replica.
+  kDirty,    // A replica that has to be written to disk first.
+  kWriting,  // A replica with reserved disk space, which is being written.
+  kMoving,   // A dirty replica that is being moved to another node.
+  kClean,    // A replica that is also on disk.
+  kCache,
+};
+inline constexpr size_t kResidencyCount = 7;
+
+struct Backlog;
+
+// The store's bookkeeping for one copy. Only the store's loop uses it. The list hook links a
+// replica into its backlog, and a cache copy into the expiry order.
+struct CopyState : boost::intrusive::list_base_hook<> {
+  TimePoint arrival_time;
+  TimePoint access_time;
+  Backlog* backlog = nullptr;  // Set until the consumer that the replica waits for has read it.
+  std::optional<Future<Status>> disk_operation;  // The write or load in progress.
+  uint32_t set_index = 0;                        // Its index among the copies of its residency.
+  uint32_t read_count = 0;                       // By this node's clients, since the last prefetch.
+  Residency residency = Residency::kNone;
+  bool is_in_store = false;
+  bool is_cache = false;
+  bool is_standby = false;  // No reader on this node is expected.
+  bool is_moving = false;
+  bool is_durable = false;  // It has to stay synced to disk.
+  bool is_incoming = false;
+};
+
+// This node's unconsumed replicas of one name, in order of their commits.
+struct Backlog {
+  boost::intrusive::list<CopyState> copies;
+  TimePoint progress_time;  // When the first copy became the first.
+};
+
+}  // namespace rostrum

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "store/eviction_policy.h"
+#include "store/stored_copy.h"
+
+namespace rostrum {
+
+using CopyList = std::vector<std::shared_ptr<StoredCopy>>;
+
+// Indexes a store's copies by object, residency and name, accounts for their bytes, and removes
+// idle cache copies. Only Find is thread-safe.
+class CopyTable {
+ public:
+  using CopyFilter = std::function<bool(const StoredCopy&)>;
+
+  // No message tells the holder of a cache copy that the version has retired.
+  static constexpr Duration kCacheLifetime = std::chrono::seconds(10);
+
+  CopyTable(EventLoop& loop, EvictionPolicy policy) : loop_(loop), policy_(policy) {}
+  ~CopyTable();
+
+  std::shared_ptr<StoredCopy> Find(ObjectId object) const;
+  void Insert(const std::shared_ptr<StoredCopy>& copy);
+  void Remove(ObjectId object);
+
+  // Call after the tiers, the completeness or the disk operation of `copy` have changed.
+  void UpdateResidency(StoredCopy& copy);
+  // Resolves and clears `copy.disk_operation`.
+  void FinishDiskOperation(StoredCopy& copy, const Status& status);
+  void PromoteToReplica(StoredCopy& copy);
+  void AppendToBacklog(StoredCopy& copy);
+  void RecordRead(StoredCopy& copy);
+  void RecordPrefetch(StoredCopy& copy);
+
+  // Returns the best quarter, in order, of a sample of the copies with `residencies` that pass
+  // `filter`. Sampling needs no priority queue, whose keys would change with every step of a
+  // consumer.
+  std::vector<StoredCopy*> SampleVictims(std::initializer_list<Residency> residencies,
+                                         const CopyFilter& filter);
+
+  // True if evicting `copy` would not free its RAM.
+  static bool IsInUse(const StoredCopy& copy);
+
+  size_t GetCopyCount() const { return copies_.size(); }
+  uint64_t GetResidentBytes(Residency residency) const;
+  // The size of the stream's replicas in both tiers.
+  uint64_t GetStreamBytes(std::string_view stream) const;
+  size_t GetBacklogLength(std::string_view name) const;
+  uint64_t incoming_bytes() const { return incoming_bytes_; }
+
+ private:
+  struct ResidentSet {
+    uint64_t byte_count = 0;
+    // Indexed by IsInline, so that a million small copies cannot crowd the large ones out of a
+    // sample.
+    std::array<std::vector<StoredCopy*>, 2> copies;
+  };
+
+  void AddStreamBytes(const ObjectDescriptor& object);
+  void SubtractStreamBytes(const ObjectDescriptor& object);
+  void RemoveFromBacklog(StoredCopy& copy);
+  void UpdateAccessTime(StoredCopy& copy);
+  Task<> ExpireCacheCopies();
+
+  EventLoop& loop_;
+  EvictionPolicy policy_;
+  mutable std::mutex mutex_;  // Held to change `copies_`, and by other threads to read it.
+  boost::unordered_flat_map<ObjectId, std::shared_ptr<StoredCopy>> copies_;
+  std::array<ResidentSet, kResidencyCount> resident_sets_;
+  std::map<std::string, uint64_t, std::less<>> stream_bytes_;
+  // By the hash of the name. A collision only disturbs the eviction order.
+  std::unordered_map<uint64_t, Backlog> backlogs_;
+  boost::intrusive::list<CopyState> cache_copies_;  // By access time.
+  uint64_t incoming_bytes_ = 0;
+  std::minstd_rand random_;
+  TaskGroup cache_expiry_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "protocol/records.h"
+#include "rostrum/status.h"
+
+namespace rostrum {
+
+struct SpillFileId {
+  uint64_t number = 0;
+  bool is_pack = false;  // A pack file holds many small objects, and any other file one object.
+
+  auto operator<=>(const SpillFileId&) const = default;
+};
+
+struct SpillFileInfo {
+  SpillFileId id;
+  uint64_t size = 0;
+};
+
+// The spill files of one node. A directory and the simulator implement it. The file operations
+// block and are thread-safe. Their offsets, lengths and memory are aligned to kSectorBytes. They
+// fail with kUnavailable if the process is short of descriptors or memory, which says nothing about
+// the file.
+class Disk {
+ public:
+  // Waits for the running jobs and discards the others.
+  virtual ~Disk() = default;
+
+  // Runs `job` outside this call, where it may block. The caller limits the number of jobs.
+  virtual void RunInBackground(std::function<void()> job) = 0;
+
+  virtual Result<std::vector<SpillFileInfo>> ListFiles() = 0;
+  // The bytes that new files may take from the filesystem.
+  virtual Result<uint64_t> GetFreeBytes() = 0;
+
+  // Allocates all `size` bytes, which read as zeros.
+  virtual Status CreateFile(SpillFileId file, uint64_t size) = 0;
+  // Succeeds if the file does not exist.
+  virtual Status RemoveFile(SpillFileId file) = 0;
+  virtual Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) = 0;
+  virtual Status Write(SpillFileId file, uint64_t offset, ByteView data) = 0;
+  // Returns the space of `range` to the filesystem. It reads as zeros afterwards.
+  virtual Status PunchHole(SpillFileId file, Extent range) = 0;
+
+  // A file survives a power loss once both it and the directory are synced.
+  virtual Status SyncFile(SpillFileId file) = 0;
+  virtual Status SyncDirectory() = 0;
+};
+
+}  // namespace rostrum

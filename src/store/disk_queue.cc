@@ -1,0 +1,91 @@
+#include "store/disk_queue.h"
+
+#include "base/errors.h"
+#include "base/future.h"
+#include "base/units.h"
+
+namespace rostrum {
+
+DiskQueue::DiskQueue(std::shared_ptr<LoopHandle> handle, std::unique_ptr<Disk> disk)
+    : handle_(std::move(handle)),
+      loop_(handle_->loop()),
+      lanes_{{{.max_running_count = 8, .max_running_bytes = 4 * kMiB},
+              // A sync of the consensus log waits for the writes that the device has accepted.
+              {.max_running_count = 4, .max_running_bytes = 2 * kMiB},
+              {.max_running_count = 4, .max_running_bytes = kGiB},
+              {.max_running_count = 2, .max_running_bytes = kGiB}}},
+      disk_(std::move(disk)) {}
+
+void DiskQueue::Submit(DiskJob job, Callback on_done) {
+  if (stalled_job_count_ > 0) return FailWithStall(std::move(on_done));
+  Lane& lane = lanes_[static_cast<size_t>(job.io_class)];
+  lane.waiting.push_back({std::move(job), std::move(on_done)});
+  StartJobs(lane);
+}
+
+Task<Status> DiskQueue::Run(DiskJob job) {
+  const Future<Status> result(loop_);
+  Submit(std::move(job), [result](Status status) { result.SetValue(std::move(status)); });
+  return AwaitValue(result);
+}
+
+void DiskQueue::StartJobs(Lane& lane) {
+  while (!lane.waiting.empty() && lane.running.size() < lane.max_running_count &&
+         lane.running_bytes < lane.max_running_bytes) {
+    const auto request = lane.waiting.begin();
+    lane.running.splice(lane.running.end(), lane.waiting, request);
+    lane.running_bytes += request->job.byte_count;
+    request->start_time = loop_.GetTime();
+    disk_->RunInBackground([this, &lane, request, &disk = *disk_, handle = handle_,
+                            run = std::move(request->job.run)]() mutable {
+      Status status = run(disk);
+      run = nullptr;  // Releases the job's pins before the loop acts on its completion.
+      handle->Post(
+          [this, &lane, request, status = std::move(status)] { FinishJob(lane, request, status); });
+    });
+    if (watchdog_.GetTaskCount() == 0) watchdog_.Spawn(DetectStalls());
+  }
+}
+
+void DiskQueue::FinishJob(Lane& lane, std::list<Request>::iterator request, const Status& status) {
+  const Callback on_done = std::move(request->on_done);
+  lane.running_bytes -= request->job.byte_count;
+  lane.running.erase(request);
+  StartJobs(lane);
+  if (on_done) {
+    on_done(status);
+  } else {
+    --stalled_job_count_;
+  }
+}
+
+Task<> DiskQueue::DetectStalls() {
+  while (!loop_.HasPassed(GetStallTime())) {
+    if (GetStallTime() == kNoDeadline) co_return;
+    co_await Sleep(loop_, loop_.GetTimeUntil(GetStallTime()));
+  }
+  for (Lane& lane : lanes_) {
+    stalled_job_count_ += lane.running.size();
+    for (Request& request : lane.running) FailWithStall(std::exchange(request.on_done, nullptr));
+    for (Request& request : lane.waiting) FailWithStall(std::move(request.on_done));
+    lane.waiting.clear();
+  }
+}
+
+TimePoint DiskQueue::GetStallTime() const {
+  TimePoint stall_time = kNoDeadline;
+  for (const Lane& lane : lanes_) {
+    if (lane.running.empty()) continue;
+    stall_time = std::min(stall_time, lane.running.front().start_time + kStallTimeout);
+  }
+  return stall_time;
+}
+
+void DiskQueue::FailWithStall(Callback on_done) {
+  handle_->Post([on_done = std::move(on_done)] {
+    on_done(MakeError(ErrorCode::kUnavailable, "a disk operation has not finished after {}",
+                      FormatDuration(kStallTimeout)));
+  });
+}
+
+}  // namespace rostrum

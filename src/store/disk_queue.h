@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "base/task.h"
+#include "store/disk.h"
+#include "store/loop_handle.h"
+
+namespace rostrum {
+
+// Each class has its own FIFO queue and limit on concurrent jobs, so none waits behind another.
+enum class IoClass : uint8_t { kRead, kWrite, kMetadata, kReclaim };
+
+struct DiskJob {
+  IoClass io_class{};
+  uint64_t byte_count = 0;
+  // Runs on a disk thread. It must own what it uses, because it can outlast its caller (I7).
+  std::function<Status(Disk&)> run;
+};
+
+// Schedules jobs on a Disk. While one job has been running for longer than kStallTimeout, every job
+// fails with kUnavailable, so that a hung disk sends readers and writers to other nodes. Each
+// caller has a bounded number of jobs outstanding, which bounds the queues.
+class DiskQueue {
+ public:
+  using Callback = std::function<void(Status)>;
+
+  static constexpr Duration kStallTimeout = std::chrono::seconds(10);
+
+  DiskQueue(std::shared_ptr<LoopHandle> handle, std::unique_ptr<Disk> disk);
+
+  // `on_done` runs on the loop, never inside this call.
+  void Submit(DiskJob job, Callback on_done);
+  // Submits `job` at once, and not when the task starts.
+  Task<Status> Run(DiskJob job);
+
+ private:
+  struct Request {
+    DiskJob job;
+    Callback on_done;  // Null once the request has failed because of a stall.
+    TimePoint start_time;
+  };
+
+  struct Lane {
+    size_t max_running_count = 0;
+    uint64_t max_running_bytes = 0;
+    uint64_t running_bytes = 0;
+    std::list<Request> waiting;
+    std::list<Request> running;
+  };
+
+  void StartJobs(Lane& lane);
+  void FinishJob(Lane& lane, std::list<Request>::iterator request, const Status& status);
+  Task<> DetectStalls();
+  TimePoint GetStallTime() const;
+  void FailWithStall(Callback on_done);
+
+  std::shared_ptr<LoopHandle> handle_;
+  EventLoop& loop_;
+  std::array<Lane, 4> lanes_;  // Indexed by IoClass.
+  size_t stalled_job_count_ = 0;
+  std::unique_ptr<Disk> disk_;
+  TaskGroup watchdog_;
+};
+
+}  // namespace rostrum

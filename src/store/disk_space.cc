@@ -1,0 +1,264 @@
+#include "store/disk_space.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/errors.h"
+#include "base/log.h"
+#include "store/spill_format.h"
+
+namespace rostrum {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
+constexpr Duration kMinLogInterval = std::chrono::minutes(1);
+
+Status WriteProbeFile(Disk& disk) {
+  constexpr SpillFileId kProbeFile{.number = 0};
+  const AlignedMemory sector(kSectorBytes);
+  Status status = disk.CreateFile(kProbeFile, kSectorBytes);
+  if (status.ok()) status = disk.Write(kProbeFile, 0, sector.bytes());
+  const Status removal = disk.RemoveFile(kProbeFile);
+  return status.ok() ? removal : status;
+}
+
+}  // namespace
+
+DiskSpace::DiskSpace(std::shared_ptr<LoopHandle> handle, DiskQueue& queue, uint64_t capacity,
+                     std::function<void()> on_space_freed)
+    : handle_(std::move(handle)),
+      loop_(handle_->loop()),
+      queue_(queue),
+      capacity_(capacity),
+      on_space_freed_(std::move(on_space_freed)) {}
+
+void DiskSpace::AddExistingFiles(std::span<const SpillFileInfo> files,
+                                 uint64_t filesystem_free_bytes) {
+  filesystem_free_bytes_ = filesystem_free_bytes;
+  const Future<Status> creation(loop_);
+  creation.SetValue({});
+  for (const SpillFileInfo& file : files) {
+    files_.emplace(file.id, File{creation, file.size});
+    used_bytes_ += file.size;
+    next_file_number_ = std::max(next_file_number_, file.id.number + 1);
+  }
+}
+
+DiskSpace::BlockList DiskSpace::AdoptBlocks(SpillFileId id, std::span<const Extent> ranges) {
+  BlockList blocks;
+  uint64_t offset = 0;
+  for (const Extent& range : ranges) {
+    MarkWritten(*blocks.emplace_back(MakeBlock(id, range)));
+    AddDeadRange(id, {offset, range.offset - offset});
+    offset = range.GetEnd();
+  }
+  AddDeadRange(id, {offset, AlignDown(files_.at(id).allocated_bytes, kSectorBytes) - offset});
+  if (blocks.empty()) tasks_.Spawn(RemoveFile(id));
+  StartPunchingHoles();
+  return blocks;
+}
+
+std::shared_ptr<DiskBlock> DiskSpace::AllocateObjectBlock(uint64_t length) {
+  if (length > GetAvailableBytes()) return nullptr;
+  return MakeBlock(CreateFile(/*is_pack=*/false, length), {0, length});
+}
+
+DiskSpace::BlockList DiskSpace::AllocatePackBlocks(std::span<const uint64_t> lengths) {
+  const uint64_t total_length = std::reduce(lengths.begin(), lengths.end());
+  if (total_length > GetAvailablePackBytes()) return {};
+  if (total_length > open_pack_tail_.length) {
+    ClosePack();
+    // The unused tail of a pack file must not keep a large object from a nearly full disk.
+    const uint64_t size = std::clamp(AlignDown(GetAvailableBytes() / 32, kSectorBytes),
+                                     total_length, kMaxPackFileBytes);
+    open_pack_ = CreateFile(/*is_pack=*/true, size);
+    open_pack_tail_ = {0, size};
+  }
+  BlockList blocks;
+  for (const uint64_t length : lengths) {
+    blocks.push_back(MakeBlock(open_pack_, {open_pack_tail_.offset, length}));
+    open_pack_tail_ = {open_pack_tail_.offset + length, open_pack_tail_.length - length};
+  }
+  return blocks;
+}
+
+Task<Status> DiskSpace::AwaitFileCreation(const DiskBlock& block) {
+  return AwaitValue(files_.at(block.file).creation);
+}
+
+void DiskSpace::MarkWritten(DiskBlock& block) {
+  block.write_number = ++files_.at(block.file).write_count;
+}
+
+Task<Status> DiskSpace::SyncBlock(const DiskBlock& block) {
+  ROSTRUM_CHECK(block.write_number != 0);
+  File& file = files_.at(block.file);
+  while (file.synced_write_count < block.write_number) {
+    if (!file.sync) tasks_.Spawn(SyncFile(block.file, file.sync.emplace(loop_)));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(*file.sync));
+  }
+  co_return Status();
+}
+
+Task<> DiskSpace::SyncFile(SpillFileId id, Future<Status> result) {
+  const std::shared_ptr<DiskBlock> file_reference = MakeBlock(id, {});
+  File& file = files_.at(id);
+  const uint64_t write_count = file.write_count;
+  auto sync = queue_.Run({.io_class = IoClass::kMetadata,
+                          .run = [id, is_first = file.synced_write_count == 0](Disk& disk) {
+                            ROSTRUM_RETURN_IF_ERROR(disk.SyncFile(id));
+                            return is_first ? disk.SyncDirectory() : Status();
+                          }});
+  const Status status = co_await sync;
+  if (status.ok()) file.synced_write_count = write_count;
+  if (!status.ok()) RecordWriteError(status);
+  // Linux reports a lost write only once, so a second sync would succeed without the data.
+  if (status.code() != ErrorCode::kIoError) file.sync.reset();
+  result.SetValue(status);
+}
+
+SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
+  const SpillFileId id{next_file_number_++, is_pack};
+  const Future<Status> creation(loop_);
+  files_.emplace(id, File{creation, size});
+  used_bytes_ += size;
+  filesystem_free_bytes_ -= size;
+  queue_.Submit({.io_class = IoClass::kMetadata,
+                 .run = [id, size](Disk& disk) { return disk.CreateFile(id, size); }},
+                [this, creation](const Status& status) {
+                  if (!status.ok()) RecordWriteError(status);
+                  creation.SetValue(status);
+                });
+  StartPunchingHoles();
+  return id;
+}
+
+std::shared_ptr<DiskBlock> DiskSpace::MakeBlock(SpillFileId id, Extent range) {
+  ++files_.at(id).block_count;
+  return {
+      new DiskBlock{id, range}, [this, handle = handle_](const DiskBlock* block) {
+        handle->Post([this, id = block->file, range = block->range] { ReleaseBlock(id, range); });
+        delete block;
+      }};
+}
+
+void DiskSpace::ReleaseBlock(SpillFileId id, Extent range) {
+  if (--files_.at(id).block_count == 0) return tasks_.Spawn(RemoveFile(id));
+  AddDeadRange(id, range);
+  StartPunchingHoles();
+}
+
+void DiskSpace::ClosePack() { AddDeadRange(open_pack_, std::exchange(open_pack_tail_, {})); }
+
+void DiskSpace::AddDeadRange(SpillFileId id, Extent range) {
+  if (range.length == 0) return;
+  files_.at(id).dead_ranges.Free(range);
+  files_with_dead_ranges_.insert(id);
+  dead_bytes_ += range.length;
+}
+
+Task<> DiskSpace::RemoveFile(SpillFileId id) {
+  if (id == open_pack_) ClosePack();
+  const File file = std::move(files_.extract(id).mapped());
+  files_with_dead_ranges_.erase(id);
+  dead_bytes_ -= file.dead_ranges.free_bytes();
+  co_await file.creation.Wait();
+  const DiskJob removal{.io_class = IoClass::kReclaim,
+                        .run = [id](Disk& disk) { return disk.RemoveFile(id); }};
+  for (Duration delay = kRetryInterval;; delay = std::min(2 * delay, kMinLogInterval)) {
+    const Status status = co_await queue_.Run(removal);
+    if (status.ok()) break;
+    RecordWriteError(status);
+    co_await Sleep(loop_, delay);
+  }
+  RecordFreedBytes(file.allocated_bytes);
+}
+
+void DiskSpace::StartPunchingHoles() {
+  if (dead_bytes_ > 0 && hole_punching_.GetTaskCount() == 0) hole_punching_.Spawn(PunchHoles());
+}
+
+// Most pack files die as a whole, so holes are punched only when the space is needed.
+Task<> DiskSpace::PunchHoles() {
+  while (dead_bytes_ > GetAvailableBytes() / 16) {
+    const SpillFileId id = *files_with_dead_ranges_.begin();
+    const std::shared_ptr<DiskBlock> file_reference = MakeBlock(id, {});
+    File& file = files_.at(id);
+    const Extent range = file.dead_ranges.GetLargestRange();
+    file.dead_ranges.AllocateExtent(range);
+    dead_bytes_ -= range.length;
+    if (file.dead_ranges.free_bytes() == 0) files_with_dead_ranges_.erase(id);
+    auto punch = queue_.Run({.io_class = IoClass::kReclaim,
+                             .run = [id, range](Disk& disk) { return disk.PunchHole(id, range); }});
+    const Status status = co_await punch;
+    if (!status.ok()) continue;  // The range is reclaimed with its file.
+    file.allocated_bytes -= range.length;
+    RecordFreedBytes(range.length);
+  }
+}
+
+void DiskSpace::RecordFreedBytes(uint64_t byte_count) {
+  used_bytes_ -= byte_count;
+  filesystem_free_bytes_ += byte_count;
+  on_space_freed_();
+}
+
+void DiskSpace::RecordWriteError(const Status& error) {
+  if (!write_error_.ok()) return;
+  write_error_ = error;
+  ClosePack();
+  if (loop_.HasPassed(next_log_time_)) {
+    next_log_time_ = loop_.MakeDeadline(kMinLogInterval);
+    Log(LogLevel::kWarning, "spill is suspended until the disk accepts writes: {}",
+        error.message());
+  }
+  tasks_.Spawn(ProbeUntilWritable());
+}
+
+Task<> DiskSpace::ProbeUntilWritable() {
+  const DiskJob probe{.io_class = IoClass::kMetadata, .run = WriteProbeFile};
+  while (!write_error_.ok()) {
+    co_await Sleep(loop_, kRetryInterval);
+    RefreshFreeSpace();
+    write_error_ = co_await queue_.Run(probe);
+  }
+  on_space_freed_();
+}
+
+void DiskSpace::RefreshFreeSpace() {
+  if (capacity_ == 0 || !loop_.HasPassed(next_refresh_time_)) return;
+  next_refresh_time_ = kNoDeadline;
+  const auto free_bytes = std::make_shared<Result<uint64_t>>(0);
+  queue_.Submit({.io_class = IoClass::kMetadata,
+                 .run =
+                     [free_bytes](Disk& disk) {
+                       *free_bytes = disk.GetFreeBytes();
+                       return free_bytes->status();
+                     }},
+                [this, free_bytes](const Status& status) {
+                  next_refresh_time_ = loop_.MakeDeadline(kRetryInterval);
+                  if (!status.ok()) return RecordWriteError(status);
+                  filesystem_free_bytes_ = **free_bytes;
+                  StartPunchingHoles();
+                  on_space_freed_();
+                });
+}
+
+uint64_t DiskSpace::GetAvailableBytes() const {
+  if (!write_error_.ok()) return 0;
+  if (!is_capacity_enforced_) return filesystem_free_bytes_;
+  return std::min(SubtractSaturating(capacity_, used_bytes_), filesystem_free_bytes_);
+}
+
+uint64_t DiskSpace::GetAvailablePackBytes() const {
+  return std::max(GetAvailableBytes(), open_pack_tail_.length);
+}
+
+std::string DiskSpace::DescribeError() const {
+  if (write_error_.ok() && filesystem_free_bytes_ == 0 && used_bytes_ < capacity_) {
+    return "the filesystem of the data directory is full";
+  }
+  return write_error_.message();
+}
+
+}  // namespace rostrum

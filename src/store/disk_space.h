@@ -1,0 +1,111 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/future.h"
+#include "store/disk_queue.h"
+#include "store/range_allocator.h"
+
+namespace rostrum {
+
+// A range of a spill file. Its space is reclaimed after the last reference, on any thread, is gone.
+struct DiskBlock {
+  SpillFileId file;
+  Extent range;
+  // The block's position in the order of its file's finished writes, or 0 before MarkWritten.
+  uint64_t write_number = 0;
+};
+
+// Allocates, syncs and reclaims the blocks of the spill files, within the disk tier's capacity and
+// the filesystem's free space. After a write error it allocates nothing until a probe succeeds.
+class DiskSpace {
+ public:
+  using BlockList = std::vector<std::shared_ptr<DiskBlock>>;
+
+  // `on_space_freed` runs whenever GetAvailableBytes may have increased.
+  DiskSpace(std::shared_ptr<LoopHandle> handle, DiskQueue& queue, uint64_t capacity,
+            std::function<void()> on_space_freed);
+
+  // Accounts for the files of an earlier process. Call it before any allocation.
+  void AddExistingFiles(std::span<const SpillFileInfo> files, uint64_t filesystem_free_bytes);
+  // Returns a block for each of the `ranges` of an existing file, and reclaims the rest of it.
+  BlockList AdoptBlocks(SpillFileId id, std::span<const Extent> ranges);
+
+  // Returns the only block of a new file, or null without space.
+  std::shared_ptr<DiskBlock> AllocateObjectBlock(uint64_t length);
+  // Returns adjacent blocks of a pack file, or none without space.
+  BlockList AllocatePackBlocks(std::span<const uint64_t> lengths);
+
+  // The caller keeps `block` alive during these calls. It writes only after AwaitFileCreation.
+  Task<Status> AwaitFileCreation(const DiskBlock& block);
+  void MarkWritten(DiskBlock& block);
+  // Makes a written block durable. Concurrent calls for one file share a sync.
+  Task<Status> SyncBlock(const DiskBlock& block);
+
+  void SetCapacityEnforced(bool is_enforced) { is_capacity_enforced_ = is_enforced; }
+  void RecordWriteError(const Status& error);
+  // Reads the filesystem's free space in the background, unless the known value is recent.
+  void RefreshFreeSpace();
+
+  uint64_t GetAvailableBytes() const;
+  // The largest total length for which AllocatePackBlocks succeeds.
+  uint64_t GetAvailablePackBytes() const;
+  uint64_t capacity() const { return capacity_; }
+  uint64_t used_bytes() const { return used_bytes_; }
+  // Returns why part of the capacity is unusable, or an empty string.
+  std::string DescribeError() const;
+
+ private:
+  struct File {
+    Future<Status> creation;
+    uint64_t allocated_bytes = 0;
+    size_t block_count = 0;
+    RangeAllocator dead_ranges;  // Allocated in the filesystem, but part of no block.
+    uint64_t write_count = 0;
+    uint64_t synced_write_count = 0;
+    std::optional<Future<Status>> sync;  // The running sync, or one that failed.
+  };
+
+  SpillFileId CreateFile(bool is_pack, uint64_t size);
+  std::shared_ptr<DiskBlock> MakeBlock(SpillFileId id, Extent range);
+  void ReleaseBlock(SpillFileId id, Extent range);
+  void ClosePack();
+  void AddDeadRange(SpillFileId id, Extent range);
+  Task<> RemoveFile(SpillFileId id);
+  void StartPunchingHoles();
+  Task<> PunchHoles();
+  void RecordFreedBytes(uint64_t byte_count);
+  Task<> SyncFile(SpillFileId id, Future<Status> result);
+  Task<> ProbeUntilWritable();
+
+  std::shared_ptr<LoopHandle> handle_;
+  EventLoop& loop_;
+  DiskQueue& queue_;
+  const uint64_t capacity_;
+  bool is_capacity_enforced_ = true;
+  std::function<void()> on_space_freed_;
+
+  std::map<SpillFileId, File> files_;
+  uint64_t next_file_number_ = 1;
+  uint64_t used_bytes_ = 0;
+  SpillFileId open_pack_;
+  Extent open_pack_tail_;  // Empty if no pack file takes further blocks.
+  std::set<SpillFileId> files_with_dead_ranges_;
+  uint64_t dead_bytes_ = 0;
+
+  uint64_t filesystem_free_bytes_ = 0;
+  TimePoint next_refresh_time_;
+  Status write_error_;
+  TimePoint next_log_time_;
+  TaskGroup hole_punching_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,260 @@
+#include "store/disk_tier.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/errors.h"
+#include "base/for_each_index.h"
+#include "base/log.h"
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kChunkWindowSize = 4;
+
+Status MakeDiskFullError() { return {ErrorCode::kBackpressure, "the disk tier has no space"}; }
+
+}  // namespace
+
+// Forwards the calls of transfer threads to the loop.
+class DiskTier::Stager final : public ChunkStager {
+ public:
+  Stager(std::shared_ptr<LoopHandle> handle, DiskTier& tier)
+      : handle_(std::move(handle)), tier_(&tier) {}
+
+  void ReadChunk(std::shared_ptr<StoredCopy> copy, DiskLocation location, uint32_t index,
+                 Copy::ChunkCallback on_chunk) override {
+    Spawn(&DiskTier::ServeChunkRead, std::move(copy), std::move(location), index,
+          std::move(on_chunk));
+  }
+
+  void AcquireWriteBuffer(uint32_t length, Copy::ChunkCallback on_buffer) override {
+    Spawn(&DiskTier::ServeWriteBuffer, length, std::move(on_buffer));
+  }
+
+  void WriteChunk(std::shared_ptr<StoredCopy> copy, uint32_t index, ChunkBuffer buffer) override {
+    Spawn(&DiskTier::ServeChunkWrite, std::move(copy), index, std::move(buffer));
+  }
+
+ private:
+  template <typename... Args>
+  void Spawn(Task<> (DiskTier::*method)(Args...), Args... args) {
+    handle_->Post([tier = tier_, method, ... args = std::move(args)]() mutable {
+      tier->tasks_.Spawn((tier->*method)(std::move(args)...));
+    });
+  }
+
+  std::shared_ptr<LoopHandle> handle_;
+  DiskTier* tier_;
+};
+
+DiskTier::DiskTier(const std::shared_ptr<LoopHandle>& handle, DiskQueue& queue, DiskSpace& space)
+    : loop_(handle->loop()),
+      queue_(queue),
+      space_(space),
+      stager_(std::make_shared<Stager>(handle, *this)),
+      send_buffers_(handle, /*max_buffer_count=*/32),
+      receive_buffers_(handle, /*max_buffer_count=*/16),
+      internal_buffers_(handle, /*max_buffer_count=*/12) {}
+
+DiskLocation DiskTier::AllocateFile(const ObjectDescriptor& object) {
+  const BlockLayout layout(object);
+  return {space_.AllocateObjectBlock(layout.GetLength()), layout.GetDataOffset()};
+}
+
+Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
+  const ObjectDescriptor& object = copy->GetDescriptor();
+  DiskLocation location = copy->GetDiskLocation();
+  if (!location.block) {
+    location = AllocateFile(object);
+    if (!location.block) co_return MakeDiskFullError();
+    const IndexedOperation write_chunk = [&](uint32_t index) {
+      return SpillChunk(*copy, location, index);
+    };
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        co_await RunForEachIndex(loop_, object.GetChunkCount(), kChunkWindowSize, write_chunk));
+  }
+  // The header goes last, so a file that a crash interrupts is discarded without being read.
+  const auto header = std::make_shared<AlignedMemory>(location.offset);
+  EncodeBlockHeader({location.block->file, 0, {{object, copy->GetChunkChecksums()}}},
+                    header->bytes());
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(location.block, 0, header->bytes(), header));
+  space_.MarkWritten(*location.block);
+  copy->SetDiskLocation(std::move(location));
+  co_return Status();
+}
+
+Task<Status> DiskTier::SpillChunk(StoredCopy& copy, const DiskLocation& location, uint32_t index) {
+  if (!copy.is_in_store) co_return Status(ErrorCode::kNotFound, "the copy was removed");
+  const std::shared_ptr<ArenaBuffer> memory = copy.PinMemory();
+  const uint64_t offset = location.offset + copy.GetDescriptor().GetChunkOffset(index);
+  co_return co_await WriteSectors(location.block, offset, memory->GetChunk(index), memory);
+}
+
+Task<Status> DiskTier::WriteBatch(PackBatch batch) {
+  const DiskSpace::BlockList blocks = space_.AllocatePackBlocks(batch.block_lengths());
+  if (blocks.empty()) co_return MakeDiskFullError();
+  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const uint64_t start = blocks.front()->range.offset;
+  const MutableByteView data = buffer->bytes().first(blocks.back()->range.GetEnd() - start);
+  const std::vector<DiskLocation> locations = batch.EncodeBlocks(blocks, data);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(blocks.front(), start, data, buffer));
+  for (const std::shared_ptr<DiskBlock>& block : blocks) space_.MarkWritten(*block);
+  for (size_t index = 0; index < locations.size(); ++index) {
+    batch.copies()[index]->SetDiskLocation(locations[index]);
+  }
+  co_return Status();
+}
+
+Task<Status> DiskTier::WriteSectors(std::shared_ptr<DiskBlock> block, uint64_t offset,
+                                    ByteView data, std::shared_ptr<void> pin) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.AwaitFileCreation(*block));
+  const ByteView sectors(data.data(), AlignUp(data.size(), kSectorBytes));
+  auto write =
+      queue_.Run({IoClass::kWrite, sectors.size(), [block, offset, sectors, pin](Disk& disk) {
+                    return disk.Write(block->file, offset, sectors);
+                  }});
+  const Status status = co_await write;
+  if (status.ok()) {
+    written_bytes_ += sectors.size();
+  } else {
+    space_.RecordWriteError(status);
+  }
+  co_return status;
+}
+
+Task<Status> DiskTier::ReadCopy(std::shared_ptr<StoredCopy> copy,
+                                std::shared_ptr<ArenaBuffer> destination) {
+  const DiskLocation location = copy->GetDiskLocation();
+  const IndexedOperation load_chunk = [&](uint32_t index) {
+    return LoadChunk(*copy, location, index, destination);
+  };
+  co_return co_await RunForEachIndex(loop_, copy->GetDescriptor().GetChunkCount(), kChunkWindowSize,
+                                     load_chunk);
+}
+
+Task<Status> DiskTier::WriteInlineData(const StoredCopy& copy, ByteView data) {
+  const DiskLocation location = copy.GetDiskLocation();
+  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const MutableByteView staged_data = buffer->bytes().first(data.size());
+  std::copy(data.begin(), data.end(), staged_data.begin());
+  co_return co_await WriteSectors(location.block, location.offset, staged_data, buffer);
+}
+
+Task<Result<Bytes>> DiskTier::ReadInlineData(const StoredCopy& copy) {
+  if (copy.GetDescriptor().size == 0) co_return Bytes();
+  const DiskLocation location = copy.GetDiskLocation();
+  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const auto chunk = co_await ReadChunk(copy, location, 0, buffer->bytes().data(), buffer);
+  ROSTRUM_CO_RETURN_IF_ERROR(chunk);
+  co_return CopyBytes(chunk->data);
+}
+
+Task<Status> DiskTier::LoadChunk(const StoredCopy& copy, const DiskLocation& location,
+                                 uint32_t index, std::shared_ptr<ArenaBuffer> destination) {
+  const bool is_aligned = !location.block->file.is_pack && !copy.GetDescriptor().IsInline();
+  if (destination && is_aligned) {
+    std::byte* sectors = destination->GetChunk(index).data();
+    const auto chunk = co_await ReadChunk(copy, location, index, sectors, destination);
+    co_return chunk.status();
+  }
+  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const auto chunk = co_await ReadChunk(copy, location, index, buffer->bytes().data(), buffer);
+  if (chunk.ok() && destination) {
+    std::copy(chunk->data.begin(), chunk->data.end(), destination->GetChunk(index).begin());
+  }
+  co_return chunk.status();
+}
+
+Task<Result<ChunkBuffer>> DiskTier::ReadChunk(const StoredCopy& copy, const DiskLocation& location,
+                                              uint32_t index, std::byte* sectors,
+                                              std::shared_ptr<void> pin) {
+  const ObjectDescriptor& object = copy.GetDescriptor();
+  const uint64_t offset = location.offset + object.GetChunkOffset(index);
+  const uint64_t padding = offset % kSectorBytes;
+  const MutableByteView buffer(sectors,
+                               AlignUp(padding + object.GetChunkLength(index), kSectorBytes));
+  const ChunkBuffer chunk{.data = buffer.subspan(padding, object.GetChunkLength(index)),
+                          .checksum = copy.GetChunkChecksum(index),
+                          .pin = std::move(pin)};
+  const auto read_and_verify = [block = location.block, start = offset - padding, buffer, chunk,
+                                index](Disk& disk) {
+    ROSTRUM_RETURN_IF_ERROR(disk.Read(block->file, start, buffer));
+    if (ComputeChecksum(chunk.data) == chunk.checksum) return Status();
+    return MakeError(ErrorCode::kCorruption, "chunk {} in spill file {:x} fails its checksum",
+                     index, block->file.number);
+  };
+  auto read = queue_.Run({IoClass::kRead, buffer.size(), read_and_verify});
+  const Status status = co_await read;
+  if (!status.ok()) {
+    if (status.code() != ErrorCode::kUnavailable && on_read_error_) on_read_error_(object.id);
+    co_return status;
+  }
+  read_bytes_ += buffer.size();
+  co_return chunk;
+}
+
+Task<> DiskTier::ServeChunkRead(std::shared_ptr<StoredCopy> copy, DiskLocation location,
+                                uint32_t index, Copy::ChunkCallback on_chunk) {
+  const StagingPool::Buffer buffer = co_await send_buffers_.Acquire();
+  auto chunk = co_await ReadChunk(*copy, location, index, buffer->bytes().data(), buffer);
+  on_chunk(std::move(chunk));
+}
+
+Task<> DiskTier::ServeWriteBuffer(uint32_t length, Copy::ChunkCallback on_buffer) {
+  const StagingPool::Buffer buffer = co_await receive_buffers_.Acquire();
+  on_buffer(ChunkBuffer{.data = buffer->bytes().first(length), .pin = buffer});
+}
+
+Task<> DiskTier::ServeChunkWrite(std::shared_ptr<StoredCopy> copy, uint32_t index,
+                                 ChunkBuffer buffer) {
+  if (copy->IsChunkReady(index)) co_return;
+  const DiskLocation location = copy->GetDiskLocation();
+  const uint64_t offset = location.offset + copy->GetDescriptor().GetChunkOffset(index);
+  const Status status = co_await WriteSectors(location.block, offset, buffer.data, buffer.pin);
+  if (status.ok()) {
+    copy->MarkChunkReady(index, buffer.checksum);
+  } else {
+    copy->Fail(status);
+  }
+}
+
+Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
+  const auto headers = std::make_shared<Result<std::vector<BlockHeader>>>(Status());
+  const DiskJob scan{IoClass::kRead, file.id.is_pack ? file.size : kSectorBytes,
+                     [file, headers](Disk& disk) {
+                       *headers = ReadBlockHeaders(disk, file);
+                       return headers->status();
+                     }};
+  Status status = co_await queue_.Run(scan);
+  while (status.code() == ErrorCode::kUnavailable) {
+    co_await Sleep(loop_, std::chrono::seconds(1));
+    status = co_await queue_.Run(scan);
+  }
+  CopyList copies;
+  if (!status.ok()) {
+    Log(LogLevel::kError, "spill file {:x} is kept but not used: {}", file.id.number,
+        status.message());
+    co_return copies;
+  }
+
+  std::vector<Extent> ranges;
+  for (const BlockHeader& header : **headers) {
+    ranges.push_back({header.offset, BlockLayout(header).GetLength()});
+  }
+  const DiskSpace::BlockList blocks = space_.AdoptBlocks(file.id, ranges);
+  auto block = blocks.begin();
+  for (const BlockHeader& header : **headers) {
+    DiskLocation location{*block++, header.offset + BlockLayout(header).GetDataOffset()};
+    for (const BlockEntry& entry : header.entries) {
+      copies.push_back(std::make_shared<StoredCopy>(entry.object, nullptr, location, stager_));
+      for (uint32_t index = 0; index < entry.chunk_checksums.size(); ++index) {
+        copies.back()->MarkChunkReady(index, entry.chunk_checksums[index]);
+      }
+      location.offset += entry.object.size;
+    }
+  }
+  co_return copies;
+}
+
+}  // namespace rostrum

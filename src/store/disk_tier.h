@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "store/copy_table.h"
+#include "store/disk_space.h"
+#include "store/pack_batch.h"
+#include "store/staging_pool.h"
+
+namespace rostrum {
+
+// Moves the bytes of copies between RAM and the spill files. Every read is verified (I6).
+class DiskTier {
+ public:
+  using ReadErrorHandler = std::function<void(ObjectId)>;
+
+  DiskTier(const std::shared_ptr<LoopHandle>& handle, DiskQueue& queue, DiskSpace& space);
+
+  const std::shared_ptr<ChunkStager>& stager() const { return stager_; }
+  uint64_t written_bytes() const { return written_bytes_; }
+  uint64_t read_bytes() const { return read_bytes_; }
+  void SetReadErrorHandler(ReadErrorHandler handler) { on_read_error_ = std::move(handler); }
+
+  // Reserves an object file. The location has no block if there is no space.
+  DiskLocation AllocateFile(const ObjectDescriptor& object);
+
+  // These write complete copies and then set their disk locations. They reserve the space before
+  // they first suspend, or fail with kBackpressure. For a copy that was filled on disk, WriteCopy
+  // adds the header.
+  Task<Status> WriteCopy(std::shared_ptr<StoredCopy> copy);
+  Task<Status> WriteBatch(PackBatch batch);
+
+  // Reads a complete copy into `destination` or, if that is null, only verifies it.
+  Task<Status> ReadCopy(std::shared_ptr<StoredCopy> copy, std::shared_ptr<ArenaBuffer> destination);
+
+  // These transfer the bytes of an inline copy that is only on disk.
+  Task<Status> WriteInlineData(const StoredCopy& copy, ByteView data);
+  Task<Result<Bytes>> ReadInlineData(const StoredCopy& copy);
+
+  // Returns the copies whose headers in `file` are intact.
+  Task<CopyList> RecoverFile(SpillFileInfo file);
+
+ private:
+  class Stager;
+
+  Task<Status> SpillChunk(StoredCopy& copy, const DiskLocation& location, uint32_t index);
+  // Writes `data` and the rest of its last sector. `pin` keeps that memory valid.
+  Task<Status> WriteSectors(std::shared_ptr<DiskBlock> block, uint64_t offset, ByteView data,
+                            std::shared_ptr<void> pin);
+  // Reads the sectors that cover a chunk to `sectors`, which `pin` keeps valid.
+  Task<Result<ChunkBuffer>> ReadChunk(const StoredCopy& copy, const DiskLocation& location,
+                                      uint32_t index, std::byte* sectors,
+                                      std::shared_ptr<void> pin);
+  Task<Status> LoadChunk(const StoredCopy& copy, const DiskLocation& location, uint32_t index,
+                         std::shared_ptr<ArenaBuffer> destination);
+
+  Task<> ServeChunkRead(std::shared_ptr<StoredCopy> copy, DiskLocation location, uint32_t index,
+                        Copy::ChunkCallback on_chunk);
+  Task<> ServeWriteBuffer(uint32_t length, Copy::ChunkCallback on_buffer);
+  Task<> ServeChunkWrite(std::shared_ptr<StoredCopy> copy, uint32_t index, ChunkBuffer buffer);
+
+  EventLoop& loop_;
+  DiskQueue& queue_;
+  DiskSpace& space_;
+  std::shared_ptr<ChunkStager> stager_;
+  // Peers hold the first two kinds of buffer for as long as their sockets take. With a shared pool,
+  // two nodes that copy to each other's disks could deadlock.
+  StagingPool send_buffers_;
+  StagingPool receive_buffers_;
+  StagingPool internal_buffers_;
+  ReadErrorHandler on_read_error_;
+  uint64_t written_bytes_ = 0;
+  uint64_t read_bytes_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

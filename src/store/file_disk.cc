@@ -1,0 +1,138 @@
+#include "store/file_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <charconv>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "store/worker_pool.h"
+
+namespace rostrum {
+namespace {
+
+std::string FormatFileName(SpillFileId file) {
+  return fmt::format("{:016x}.{}", file.number, file.is_pack ? "pack" : "object");
+}
+
+std::optional<SpillFileId> ParseFileName(const std::string& name) {
+  SpillFileId file{.is_pack = name.ends_with(".pack")};
+  std::from_chars(name.data(), name.data() + name.size(), file.number, 16);
+  return FormatFileName(file) == name ? std::optional(file) : std::nullopt;
+}
+
+bool SupportsDirectIo(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / "direct-io-probe";
+  const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, S_IRWXU));
+  const bool is_supported = file.IsOpen() || errno != EINVAL;
+  unlink(path.c_str());
+  return is_supported;
+}
+
+// Each operation opens its file, which costs microseconds and keeps the descriptor count bounded.
+class FileDisk final : public Disk {
+ public:
+  explicit FileDisk(const std::filesystem::path& directory)
+      : directory_(directory), open_flags_(SupportsDirectIo(directory) ? O_DIRECT : 0) {}
+
+  void RunInBackground(std::function<void()> job) override { workers_.Submit(std::move(job)); }
+
+  Result<std::vector<SpillFileInfo>> ListFiles() override {
+    std::vector<SpillFileInfo> files;
+    try {
+      for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+        const std::optional<SpillFileId> file = ParseFileName(entry.path().filename());
+        if (file) files.push_back({*file, entry.file_size()});
+      }
+    } catch (const std::filesystem::filesystem_error& error) {
+      return Status(ErrorCode::kIoError, error.what());
+    }
+    return files;
+  }
+
+  Result<uint64_t> GetFreeBytes() override {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(directory_, error);
+    if (error) {
+      return MakeError(ErrorCode::kIoError, "statvfs {}: {}", directory_.string(), error.message());
+    }
+    // The consensus logs share the filesystem, and must be able to record the retirements that
+    // free it.
+    const uint64_t log_reserve = std::min<uint64_t>(kGiB, space.capacity / 8);
+    return SubtractSaturating(space.available, log_reserve);
+  }
+
+  Status CreateFile(SpillFileId file, uint64_t size) override {
+    return CallOnFile("allocate", file, O_WRONLY | O_CREAT | O_EXCL, [&](int descriptor) {
+      const int result = fallocate(descriptor, 0, 0, static_cast<off_t>(size));
+      if (result == 0 || errno != EOPNOTSUPP) return result;
+      return ftruncate(descriptor, static_cast<off_t>(size));
+    });
+  }
+
+  Status RemoveFile(SpillFileId file) override {
+    const std::string path = GetPath(file);
+    if (unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+    return MakeSystemError("unlink " + path);
+  }
+
+  Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) override {
+    const Result<FileDescriptor> descriptor = Open(file, O_RDONLY);
+    return descriptor.ok() ? ReadAt(*descriptor, offset, buffer) : descriptor.status();
+  }
+
+  Status Write(SpillFileId file, uint64_t offset, ByteView data) override {
+    const Result<FileDescriptor> descriptor = Open(file, O_WRONLY);
+    return descriptor.ok() ? WriteAt(*descriptor, offset, data) : descriptor.status();
+  }
+
+  Status PunchHole(SpillFileId file, Extent range) override {
+    return CallOnFile("punch a hole in", file, O_WRONLY, [&](int descriptor) {
+      return fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                       static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
+    });
+  }
+
+  Status SyncFile(SpillFileId file) override {
+    return CallOnFile("fdatasync", file, O_WRONLY, fdatasync);
+  }
+
+  Status SyncDirectory() override { return rostrum::SyncDirectory(directory_); }
+
+ private:
+  std::string GetPath(SpillFileId file) const { return directory_ / FormatFileName(file); }
+
+  Result<FileDescriptor> Open(SpillFileId file, int flags) const {
+    const std::string path = GetPath(file);
+    FileDescriptor descriptor(
+        open(path.c_str(), flags | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (descriptor.IsOpen()) return descriptor;
+    const bool is_transient = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+    return Status(is_transient ? ErrorCode::kUnavailable : ErrorCode::kIoError,
+                  MakeSystemError("open " + path).message());
+  }
+
+  Status CallOnFile(std::string_view operation, SpillFileId file, int flags,
+                    const std::function<int(int descriptor)>& system_call) const {
+    const Result<FileDescriptor> descriptor = Open(file, flags);
+    ROSTRUM_RETURN_IF_ERROR(descriptor);
+    if (TEMP_FAILURE_RETRY(system_call(descriptor->get())) == 0) return {};
+    return MakeSystemError(fmt::format("{} {}", operation, GetPath(file)));
+  }
+
+  const std::filesystem::path directory_;
+  const int open_flags_;
+  WorkerPool workers_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> OpenFileDisk(const std::filesystem::path& directory) {
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory / ".."));
+  return std::unique_ptr<Disk>(std::make_unique<FileDisk>(directory));
+}
+
+}  // namespace rostrum

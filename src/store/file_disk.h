@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "store/disk.h"
+
+namespace rostrum {
+
+// Returns a Disk on `directory`, which it creates if necessary. It uses direct I/O where the
+// filesystem has it, and starts its threads when they are first needed.
+Result<std::unique_ptr<Disk>> OpenFileDisk(const std::filesystem::path& directory);
+
+}  // namespace rostrum

@@ -1,0 +1,120 @@
+#include "store/spiller.h"
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+bool IsPackable(const StoredCopy& copy) { return PackBatch::IsPackable(copy.GetDescriptor()); }
+
+bool IsWritten(const StoredCopy& copy) {
+  const DiskLocation location = copy.GetDiskLocation();
+  return location.block && location.block->write_number != 0;
+}
+
+}  // namespace
+
+Spiller::Spiller(EventLoop& loop, CopyTable& table, DiskSpace& space, DiskTier& disk,
+                 uint64_t watermark, std::function<void()> on_written)
+    : loop_(loop),
+      table_(table),
+      space_(space),
+      disk_(disk),
+      watermark_(watermark),
+      on_written_(std::move(on_written)) {}
+
+bool Spiller::ExceedsWatermark(uint64_t added_bytes) const {
+  const uint64_t unwritten_bytes =
+      table_.GetResidentBytes(Residency::kFilling) + table_.GetResidentBytes(Residency::kDirty);
+  return unwritten_bytes + added_bytes > watermark_;
+}
+
+void Spiller::StartSpills() {
+  // Enough to keep the disk busy while files are created. More would only delay the first to
+  // finish, and commit to victims earlier than necessary.
+  constexpr size_t kMinWriteCount = 2;
+  constexpr size_t kMaxWriteCount = 8;
+  constexpr uint64_t kTargetWritingBytes = 6 * kMiB;
+  while (ExceedsWatermark(0) && write_count_ < kMaxWriteCount &&
+         (write_count_ < kMinWriteCount ||
+          table_.GetResidentBytes(Residency::kWriting) < kTargetWritingBytes)) {
+    space_.RefreshFreeSpace();
+    const std::vector<StoredCopy*> victims = SampleVictims();
+    if (victims.empty()) return;
+    if (IsPackable(*victims.front())) {
+      StartPackWrite(victims);
+    } else {
+      StartFileWrite(victims.front()->shared_from_this());
+    }
+  }
+}
+
+std::vector<StoredCopy*> Spiller::SampleVictims() {
+  if (space_.GetAvailablePackBytes() < kSectorBytes) return {};
+  return table_.SampleVictims({Residency::kDirty}, [this](const StoredCopy& copy) {
+    return BlockLayout(copy.GetDescriptor()).GetLength() <=
+           (IsPackable(copy) ? space_.GetAvailablePackBytes() : space_.GetAvailableBytes());
+  });
+}
+
+// Takes victims until the batch is full or a large copy is the better victim.
+void Spiller::StartPackWrite(std::vector<StoredCopy*> victims) {
+  PackBatch batch(space_.GetAvailablePackBytes());
+  const auto add_victim = [&](StoredCopy* copy) {
+    if (!IsPackable(*copy) || !batch.Add(copy->shared_from_this())) return false;
+    MarkWriting(*copy);
+    return true;
+  };
+  while (!victims.empty() && std::ranges::all_of(victims, add_victim)) victims = SampleVictims();
+  CopyList copies = batch.copies();
+  tasks_.Spawn(RunWrite(std::move(copies), disk_.WriteBatch(std::move(batch))));
+}
+
+void Spiller::StartFileWrite(const std::shared_ptr<StoredCopy>& copy) {
+  MarkWriting(*copy);
+  tasks_.Spawn(RunWrite({copy}, disk_.WriteCopy(copy)));
+}
+
+void Spiller::MarkWriting(StoredCopy& copy) {
+  copy.disk_operation.emplace(loop_);
+  table_.UpdateResidency(copy);
+}
+
+Task<> Spiller::RunWrite(CopyList copies, Task<Status> write) {
+  ++write_count_;
+  const Status status = co_await write;
+  // A write that finds no space fails without suspending, while its caller is still starting it.
+  if (!status.ok()) co_await Sleep(loop_, Duration::zero());
+  --write_count_;
+  for (const std::shared_ptr<StoredCopy>& copy : copies) table_.FinishDiskOperation(*copy, status);
+  on_written_();
+}
+
+Task<Status> Spiller::WriteCopy(std::shared_ptr<StoredCopy> copy) {
+  while (!IsWritten(*copy)) {
+    if (!copy->disk_operation) RequestWrite(copy);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(copy->disk_operation.value()));
+  }
+  co_return Status();
+}
+
+void Spiller::RequestWrite(const std::shared_ptr<StoredCopy>& copy) {
+  if (!IsPackable(*copy) || copy->IsOnDisk()) return StartFileWrite(copy);
+  MarkWriting(*copy);
+  requested_copies_.push_back(copy);
+  if (requested_writes_.GetTaskCount() == 0) requested_writes_.Spawn(WriteRequestedCopies());
+}
+
+Task<> Spiller::WriteRequestedCopies() {
+  while (!requested_copies_.empty()) {
+    PackBatch batch(kMaxPackFileBytes);
+    while (!requested_copies_.empty() && batch.Add(requested_copies_.front())) {
+      requested_copies_.pop_front();
+    }
+    CopyList copies = batch.copies();
+    auto write = RunWrite(std::move(copies), disk_.WriteBatch(std::move(batch)));
+    co_await write;
+  }
+}
+
+}  // namespace rostrum

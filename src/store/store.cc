@@ -1,0 +1,354 @@
+#include "store/store.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/errors.h"
+#include "base/log.h"
+#include "base/scope_exit.h"
+#include "base/units.h"
+#include "store/capacity_manager.h"
+#include "store/file_disk.h"
+
+namespace rostrum {
+namespace {
+
+// Pins are released on other threads without a notification, so a waiter also polls.
+constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(10);
+
+std::shared_ptr<StoredCopy> AsStoredCopy(std::shared_ptr<Copy> copy) {
+  return std::static_pointer_cast<StoredCopy>(std::move(copy));
+}
+
+constexpr bool IsPutPurpose(CopyPurpose purpose) {
+  return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
+         purpose == CopyPurpose::kLaggingPut;
+}
+
+Status VerifyChunk(const ArenaBuffer& memory, uint32_t index, uint64_t checksum) {
+  if (ComputeChecksum(memory.GetChunk(index)) == checksum) return {};
+  return MakeError(ErrorCode::kCorruption, "chunk {} in RAM fails its checksum", index);
+}
+
+class TieredStore final : public Store {
+ public:
+  TieredStore(EventLoop& loop, const StoreOptions& options, std::shared_ptr<Arena> arena,
+              std::unique_ptr<Disk> disk)
+      : loop_(loop),
+        handle_(std::make_shared<LoopHandle>(loop)),
+        arena_(std::move(arena)),
+        queue_(handle_, std::move(disk)),
+        space_(handle_, queue_, options.disk_bytes, [this] { OnCapacityChanged(); }),
+        table_(loop, options.use_lru_eviction ? EstimateByRecency : EstimateByNextUse),
+        disk_(handle_, queue_, space_),
+        spiller_(loop, table_, space_, disk_, arena_->GetCapacity() / 2,
+                 [this] { OnCapacityChanged(); }),
+        capacity_(loop, *arena_, table_, space_, disk_, spiller_),
+        capacity_changed_(loop),
+        recovered_copies_(loop) {}
+
+  // With the handle closed, releasing a block does not remove its file.
+  ~TieredStore() override { handle_->Close(); }
+
+  void StartRecovery(std::vector<SpillFileInfo> files, uint64_t filesystem_free_bytes) {
+    space_.AddExistingFiles(files, filesystem_free_bytes);
+    tasks_.Spawn(RecoverFiles(std::move(files)));
+  }
+
+  Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, CopyPurpose purpose,
+                                                 TimePoint deadline) override {
+    const auto copy = co_await AddCopy(std::move(object), purpose, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(copy);
+    WatchCompletion(*copy);
+    co_return std::shared_ptr<Copy>(*copy);
+  }
+
+  Task<Result<std::shared_ptr<Copy>>> CreateInlineCopy(ObjectDescriptor object, Bytes data,
+                                                       CopyPurpose purpose,
+                                                       TimePoint deadline) override {
+    if (!object.IsInline() || data.size() != object.size) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "{} bytes of inline data for an object of size {}", data.size(),
+                          object.size);
+    }
+    const auto added_copy = co_await AddCopy(std::move(object), purpose, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(added_copy);
+    const std::shared_ptr<StoredCopy>& copy = *added_copy;
+    if (const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory()) {
+      std::copy(data.begin(), data.end(), memory->GetChunk(0).begin());
+    } else {
+      bool is_written = false;
+      const ScopeExit remove_unwritten_copy([&] {
+        if (!is_written && copy->is_in_store) RemoveCopy(copy->GetDescriptor().id);
+      });
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await disk_.WriteInlineData(*copy, data));
+      if (!copy->is_in_store) co_return Status(ErrorCode::kNotFound, "the copy was removed");
+      is_written = true;
+    }
+    if (!data.empty()) copy->MarkChunkReady(0, ComputeChecksum(data));
+    OnCopyCompleted(copy);
+    co_return std::shared_ptr<Copy>(copy);
+  }
+
+  std::shared_ptr<Copy> FindCopy(ObjectId object) const override { return table_.Find(object); }
+
+  void RemoveCopy(ObjectId object) override {
+    table_.Remove(object);
+    capacity_changed_.NotifyAll();
+  }
+
+  Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> base_copy) override {
+    const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
+    table_.RecordRead(*copy);
+    if (const auto memory = copy->PinMemory()) co_return CopyBytes(memory->GetChunk(0));
+    co_return co_await disk_.ReadInlineData(*copy);
+  }
+
+  Task<Result<std::shared_ptr<ArenaBuffer>>> LoadCopy(std::shared_ptr<Copy> base_copy,
+                                                      CopyPurpose purpose,
+                                                      TimePoint deadline) override {
+    const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
+    const ObjectDescriptor& object = copy->GetDescriptor();
+    if (purpose == CopyPurpose::kPrefetch) {
+      table_.RecordPrefetch(*copy);
+    } else {
+      table_.RecordRead(*copy);
+    }
+    std::shared_ptr<ArenaBuffer> memory;  // Keeps the loaded copy from being evicted at once.
+    while (!copy->IsInMemory()) {
+      if (!copy->disk_operation) {
+        memory = capacity_.AllocateMemory(object, purpose);
+        if (memory) tasks_.Spawn(RunLoad(copy, memory));
+      }
+      if (copy->disk_operation) {
+        ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(*copy->disk_operation));
+      } else if (!memory) {
+        if (object.size > arena_->GetCapacity() || loop_.HasPassed(deadline)) {
+          co_return MakeError(ErrorCode::kBackpressure, "the node has no RAM for {}",
+                              FormatSize(object.size));
+        }
+        co_await WaitForCapacity(deadline);
+      }
+    }
+    co_return copy->PinMemory();
+  }
+
+  Status RetainCopy(Copy& base_copy, CopyPurpose purpose) override {
+    auto& copy = static_cast<StoredCopy&>(base_copy);
+    if (!copy.is_in_store) return {ErrorCode::kNotFound, "the copy was removed"};
+    if (!copy.is_cache) return {};
+    ROSTRUM_RETURN_IF_ERROR(capacity_.AdmitReplica(copy.GetDescriptor(), purpose));
+    table_.PromoteToReplica(copy);
+    spiller_.StartSpills();
+    return {};
+  }
+
+  void MarkUnconsumed(Copy& copy) override {
+    table_.AppendToBacklog(static_cast<StoredCopy&>(copy));
+  }
+
+  Task<Status> SyncCopy(std::shared_ptr<Copy> base_copy) override {
+    const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
+    copy->is_durable = true;
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));
+    const DiskLocation location = copy->GetDiskLocation();
+    co_return co_await space_.SyncBlock(*location.block);
+  }
+
+  Task<Status> VerifyCopy(std::shared_ptr<Copy> base_copy) override {
+    const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
+    const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
+    if (!memory) co_return co_await disk_.ReadCopy(copy, nullptr);
+    const Status memory_status = co_await VerifyMemory(*copy, memory);
+    const std::shared_ptr<DiskBlock> block = copy->GetDiskLocation().block;
+    if (!block) co_return memory_status;
+    const Status disk_status = co_await disk_.ReadCopy(copy, nullptr);
+    if (disk_status.code() == ErrorCode::kUnavailable || memory_status.ok() == disk_status.ok()) {
+      co_return disk_status;
+    }
+    if (copy->GetDiskLocation().block != block || copy->PinMemory() != memory) {
+      co_return Status(ErrorCode::kUnavailable, "a concurrent check has changed the copy");
+    }
+
+    Log(LogLevel::kWarning, "restoring a copy of {:?} from its other tier: {}{}",
+        copy->GetDescriptor().name, memory_status.message(), disk_status.message());
+    if (disk_status.ok()) {
+      copy->SetMemory(nullptr);
+    } else {
+      copy->SetDiskLocation({});
+    }
+    table_.UpdateResidency(*copy);
+    if (disk_status.ok() || !copy->is_durable) co_return Status();
+    // The copy in RAM is intact, so a failure to rewrite it is no reason to discard it.
+    const Status sync_status = co_await SyncCopy(copy);
+    co_return sync_status.ok() ? Status() : Status(ErrorCode::kUnavailable, sync_status.message());
+  }
+
+  void SetDiskLimitEnforced(bool is_enforced) override { space_.SetCapacityEnforced(is_enforced); }
+
+  void SetReadErrorHandler(std::function<void(ObjectId)> handler) override {
+    disk_.SetReadErrorHandler(std::move(handler));
+  }
+
+  Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() override {
+    co_await recovered_copies_.Wait();
+    co_return std::move(recovered_copies_.GetValue());
+  }
+
+  int GetArenaDescriptor() const override { return arena_->GetDescriptor(); }
+  LoadReport GetLoad() const override { return capacity_.GetLoad(); }
+
+  NodeUsage GetUsage() const override {
+    return {.ram_capacity_bytes = arena_->GetCapacity(),
+            .ram_used_bytes = arena_->GetCapacity() - arena_->GetFreeBytes(),
+            .disk_capacity_bytes = space_.capacity(),
+            .disk_used_bytes = space_.used_bytes(),
+            .disk_written_bytes = disk_.written_bytes(),
+            .disk_read_bytes = disk_.read_bytes(),
+            .disk_error = space_.DescribeError()};
+  }
+
+ private:
+  Task<Result<std::shared_ptr<StoredCopy>>> AddCopy(ObjectDescriptor object, CopyPurpose purpose,
+                                                    TimePoint deadline) {
+    // A new copy of a committed object would hide one that recovery has not reached yet.
+    if (!IsPutPurpose(purpose)) {
+      const bool has_recovered = co_await recovered_copies_.Wait(deadline);
+      if (!has_recovered) {
+        co_return Status(ErrorCode::kBackpressure, "the node is scanning its spill files");
+      }
+    }
+    const bool can_ever_fit = !IsCachePurpose(purpose) || object.size <= arena_->GetCapacity();
+    while (!table_.Find(object.id)) {
+      Result<Reservation> reservation = capacity_.Reserve(object, purpose);
+      if (reservation.ok())
+        co_return InsertCopy(std::move(object), purpose, std::move(*reservation));
+      if (!can_ever_fit || loop_.HasPassed(deadline)) co_return reservation.status();
+      co_await WaitForCapacity(deadline);
+    }
+    co_return MakeError(ErrorCode::kAlreadyExists, "the node has a copy of this version of {:?}",
+                        object.name);
+  }
+
+  std::shared_ptr<StoredCopy> InsertCopy(ObjectDescriptor object, CopyPurpose purpose,
+                                         Reservation reservation) {
+    auto copy = std::make_shared<StoredCopy>(std::move(object), std::move(reservation.memory),
+                                             std::move(reservation.location), disk_.stager());
+    copy->is_cache = IsCachePurpose(purpose);
+    copy->is_standby = !copy->is_cache && purpose != CopyPurpose::kDelivery;
+    table_.Insert(copy);
+    spiller_.StartSpills();
+    return copy;
+  }
+
+  void WatchCompletion(const std::shared_ptr<StoredCopy>& copy) {
+    const auto on_completed = [this, weak_copy = std::weak_ptr(copy)] {
+      if (const auto completed_copy = weak_copy.lock()) OnCopyCompleted(completed_copy);
+    };
+    copy->NotifyOnCompletion([handle = handle_, on_completed](const Status& status) {
+      if (status.ok()) handle->Post(on_completed);
+    });
+  }
+
+  void OnCopyCompleted(const std::shared_ptr<StoredCopy>& copy) {
+    table_.UpdateResidency(*copy);
+    if (copy->is_in_store && copy->residency == Residency::kNone) tasks_.Spawn(WriteHeader(copy));
+    spiller_.StartSpills();
+  }
+
+  // Without its header the copy is still readable, and SyncCopy tries again.
+  Task<> WriteHeader(std::shared_ptr<StoredCopy> copy) {
+    std::ignore = co_await spiller_.WriteCopy(copy);
+  }
+
+  Task<> RunLoad(std::shared_ptr<StoredCopy> copy, std::shared_ptr<ArenaBuffer> memory) {
+    copy->disk_operation.emplace(loop_);
+    const Status status = co_await disk_.ReadCopy(copy, memory);
+    if (status.ok()) copy->SetMemory(std::move(memory));
+    table_.FinishDiskOperation(*copy, status);
+  }
+
+  // One chunk takes about 50 us, after which the loop runs its other callbacks.
+  Task<Status> VerifyMemory(const StoredCopy& copy, std::shared_ptr<ArenaBuffer> memory) {
+    for (uint32_t index = 0; index < copy.GetDescriptor().GetChunkCount(); ++index) {
+      if (index > 0) co_await Sleep(loop_, Duration::zero());
+      ROSTRUM_CO_RETURN_IF_ERROR(VerifyChunk(*memory, index, copy.GetChunkChecksum(index)));
+    }
+    co_return Status();
+  }
+
+  Task<> RecoverFiles(std::vector<SpillFileInfo> files) {
+    constexpr size_t kConcurrentFileCount = 8;
+    // An object is written again only after its earlier block was given up, so the newest wins.
+    std::ranges::sort(files, {}, &SpillFileInfo::id);
+    std::vector<std::shared_ptr<Copy>> recovered_copies;
+    while (!files.empty()) {
+      std::vector<Task<CopyList>> scans;
+      for (; !files.empty() && scans.size() < kConcurrentFileCount; files.pop_back()) {
+        scans.push_back(disk_.RecoverFile(files.back()));
+      }
+      std::vector<CopyList> results = co_await RunAll(loop_, std::move(scans));
+      for (CopyList& copies : results) {
+        for (; !copies.empty(); copies.pop_back()) {
+          if (table_.Find(copies.back()->GetDescriptor().id)) continue;
+          copies.back()->is_standby = true;
+          table_.Insert(copies.back());
+          recovered_copies.push_back(copies.back());
+        }
+      }
+    }
+    recovered_copies_.SetValue(std::move(recovered_copies));
+  }
+
+  Notifier::Waiter WaitForCapacity(TimePoint deadline) {
+    return capacity_changed_.Wait(std::min(deadline, loop_.MakeDeadline(kAdmissionPollInterval)));
+  }
+
+  void OnCapacityChanged() {
+    spiller_.StartSpills();
+    capacity_changed_.NotifyAll();
+  }
+
+  EventLoop& loop_;
+  std::shared_ptr<LoopHandle> handle_;
+  std::shared_ptr<Arena> arena_;
+  DiskQueue queue_;
+  DiskSpace space_;
+  CopyTable table_;
+  DiskTier disk_;
+  Spiller spiller_;
+  CapacityManager capacity_;
+  Notifier capacity_changed_;
+  Future<std::vector<std::shared_ptr<Copy>>> recovered_copies_;
+  TaskGroup tasks_;
+};
+
+Result<std::unique_ptr<Store>> OpenTieredStore(EventLoop& loop, const StoreOptions& options,
+                                               std::shared_ptr<Arena> arena,
+                                               std::unique_ptr<Disk> disk) {
+  Result<std::vector<SpillFileInfo>> files = disk->ListFiles();
+  ROSTRUM_RETURN_IF_ERROR(files);
+  const Result<uint64_t> free_bytes = disk->GetFreeBytes();
+  ROSTRUM_RETURN_IF_ERROR(free_bytes);
+  auto store = std::make_unique<TieredStore>(loop, options, std::move(arena), std::move(disk));
+  store->StartRecovery(std::move(*files), *free_bytes);
+  return std::unique_ptr<Store>(std::move(store));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> Store::Open(EventLoop& loop, const StoreOptions& options) {
+  Result<std::unique_ptr<Disk>> disk = OpenFileDisk(options.directory);
+  ROSTRUM_RETURN_IF_ERROR(disk);
+  auto arena = Arena::CreateShared(options.ram_bytes, options.use_huge_pages);
+  ROSTRUM_RETURN_IF_ERROR(arena);
+  return OpenTieredStore(loop, options, std::move(*arena), std::move(*disk));
+}
+
+Result<std::unique_ptr<Store>> Store::Open(EventLoop& loop, const StoreOptions& options,
+                                           std::unique_ptr<Disk> disk) {
+  return OpenTieredStore(loop, options, std::make_shared<Arena>(options.ram_bytes),
+                         std::move(disk));
+}
+
+}  // namespace rostrum

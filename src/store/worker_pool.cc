@@ -1,0 +1,46 @@
+#include "store/worker_pool.h"
+
+#include <pthread.h>
+
+namespace rostrum {
+
+WorkerPool::~WorkerPool() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  changed_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void WorkerPool::Submit(std::function<void()> job) {
+  constexpr size_t kMaxThreadCount = 24;
+  {
+    const std::scoped_lock lock(mutex_);
+    jobs_.push_back(std::move(job));
+    if (jobs_.size() > idle_thread_count_ && threads_.size() < kMaxThreadCount) {
+      ++idle_thread_count_;
+      threads_.emplace_back(&WorkerPool::RunJobs, this);
+    }
+  }
+  changed_.notify_one();
+}
+
+void WorkerPool::RunJobs() {
+  pthread_setname_np(pthread_self(), "disk");
+  std::unique_lock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    if (is_stopping_) return;
+    std::function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    --idle_thread_count_;
+    lock.unlock();
+    job();
+    job = nullptr;
+    lock.lock();
+    ++idle_thread_count_;
+  }
+}
+
+}  // namespace rostrum

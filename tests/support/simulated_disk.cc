@@ -1,0 +1,140 @@
+#include "support/simulated_disk.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/notifier.h"
+#include "store/aligned_memory.h"
+
+namespace rostrum {
+
+class SimulatedDisk::Handle final : public Disk {
+ public:
+  Handle(SimulatedDisk& disk, EventLoop& loop) : disk_(disk), loop_(loop) {}
+
+  void RunInBackground(std::function<void()> job) override { jobs_.Spawn(RunJob(std::move(job))); }
+
+  Result<std::vector<SpillFileInfo>> ListFiles() override {
+    std::vector<SpillFileInfo> infos;
+    for (const auto& [id, file] : disk_.files) infos.push_back({id, file.contents.size()});
+    return infos;
+  }
+
+  Result<uint64_t> GetFreeBytes() override {
+    return SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes());
+  }
+
+  Status CreateFile(SpillFileId file, uint64_t size) override {
+    if (disk_.conditions.fails_writes) return MakeIoError();
+    if (size > *GetFreeBytes()) return {ErrorCode::kIoError, "No space left on device"};
+    ROSTRUM_CHECK(disk_.files.emplace(file, File{Bytes(size), size}).second);
+    return {};
+  }
+
+  Status RemoveFile(SpillFileId file) override {
+    constexpr size_t kMaxUnsyncedRemovalCount = 4;
+    FileMap& removals = disk_.unsynced_removals_;
+    removals.insert(disk_.files.extract(file));
+    if (removals.size() > kMaxUnsyncedRemovalCount) removals.erase(removals.begin());
+    return {};
+  }
+
+  Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) override {
+    if (disk_.conditions.fails_reads) return MakeIoError();
+    const Result<MutableByteView> sectors = FindSectors(file, {offset, buffer.size()});
+    if (sectors.ok()) std::copy(sectors->begin(), sectors->end(), buffer.begin());
+    return sectors.status();
+  }
+
+  Status Write(SpillFileId file, uint64_t offset, ByteView data) override {
+    if (disk_.conditions.fails_writes) return MakeIoError();
+    const Result<MutableByteView> sectors = FindSectors(file, {offset, data.size()});
+    ROSTRUM_RETURN_IF_ERROR(sectors);
+    std::copy(data.begin(), data.end(), sectors->begin());
+    std::vector<uint64_t>& unsynced_offsets = disk_.files.at(file).unsynced_sector_offsets;
+    for (uint64_t i = 0; i < data.size(); i += kSectorBytes) unsynced_offsets.push_back(offset + i);
+    ++disk_.write_count;
+    return {};
+  }
+
+  Status PunchHole(SpillFileId file, Extent range) override {
+    const Result<MutableByteView> sectors = FindSectors(file, range);
+    ROSTRUM_RETURN_IF_ERROR(sectors);
+    std::ranges::fill(*sectors, std::byte{});
+    uint64_t& allocated_bytes = disk_.files.at(file).allocated_bytes;
+    allocated_bytes = SubtractSaturating(allocated_bytes, range.length);
+    return {};
+  }
+
+  Status SyncFile(SpillFileId file) override {
+    if (disk_.conditions.fails_writes || !disk_.files.contains(file)) return MakeIoError();
+    disk_.files.at(file).unsynced_sector_offsets.clear();
+    ++disk_.sync_count;
+    return {};
+  }
+
+  Status SyncDirectory() override {
+    for (auto& [id, file] : disk_.files) file.is_name_synced = true;
+    disk_.unsynced_removals_.clear();
+    return {};
+  }
+
+ private:
+  static Status MakeIoError() { return {ErrorCode::kIoError, "Input/output error"}; }
+
+  Task<> RunJob(std::function<void()> job) {
+    const Conditions& conditions = disk_.conditions;
+    const uint64_t range = (conditions.max_delay - conditions.min_delay).count() + 1;
+    co_await Sleep(loop_, conditions.min_delay + Duration(loop_.GenerateRandom() % range));
+    job();
+  }
+
+  Result<MutableByteView> FindSectors(SpillFileId id, Extent range) {
+    ROSTRUM_CHECK(range.offset % kSectorBytes == 0 && range.length % kSectorBytes == 0);
+    const auto file = disk_.files.find(id);
+    if (file == disk_.files.end()) return Status(ErrorCode::kIoError, "No such file or directory");
+    if (range.GetEnd() > file->second.contents.size()) {
+      return Status(ErrorCode::kCorruption, "the file is truncated");
+    }
+    return MutableByteView(file->second.contents).subspan(range.offset, range.length);
+  }
+
+  SimulatedDisk& disk_;
+  EventLoop& loop_;
+  TaskGroup jobs_;
+};
+
+std::unique_ptr<Disk> SimulatedDisk::Open(EventLoop& loop) {
+  return std::make_unique<Handle>(*this, loop);
+}
+
+void SimulatedDisk::LosePower(EventLoop& loop) {
+  const auto is_lost = [&] { return loop.GenerateRandom() % 2 == 0; };
+  std::erase_if(unsynced_removals_, [&](const auto& /*entry*/) { return !is_lost(); });
+  files.merge(std::exchange(unsynced_removals_, {}));
+  std::erase_if(files,
+                [&](const auto& entry) { return !entry.second.is_name_synced && is_lost(); });
+  for (auto& [id, file] : files) {
+    for (const uint64_t offset : std::exchange(file.unsynced_sector_offsets, {})) {
+      if (is_lost()) std::fill_n(&file.contents[offset], kSectorBytes, std::byte{});
+    }
+    file.is_name_synced = true;
+  }
+}
+
+bool SimulatedDisk::FlipRandomBit(EventLoop& loop) {
+  if (files.empty()) return false;
+  const auto file_index = static_cast<ptrdiff_t>(loop.GenerateRandom() % files.size());
+  Bytes& contents = std::next(files.begin(), file_index)->second.contents;
+  const uint64_t bit_index = loop.GenerateRandom() % (8 * contents.size());
+  contents[bit_index / 8] ^= std::byte{1} << (bit_index % 8);
+  return true;
+}
+
+uint64_t SimulatedDisk::GetAllocatedBytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [id, file] : files) byte_count += file.allocated_bytes;
+  return byte_count;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "store/disk.h"
+
+namespace rostrum {
+
+// The spill files of one simulated node, in memory. It outlives the node's processes:
+//
+//   Store::Open(loop, options, disk.Open(loop));
+class SimulatedDisk {
+ public:
+  struct Conditions {
+    // Each job runs after a random delay in this range.
+    Duration min_delay = std::chrono::microseconds(100);
+    Duration max_delay = std::chrono::milliseconds(1);
+    uint64_t filesystem_bytes = 1024 * kGiB;
+    bool fails_reads = false;
+    bool fails_writes = false;  // Also creations and syncs.
+  };
+
+  struct File {
+    Bytes contents;
+    uint64_t allocated_bytes = 0;
+    std::vector<uint64_t> unsynced_sector_offsets;
+    bool is_name_synced = false;
+  };
+  using FileMap = std::map<SpillFileId, File>;
+
+  // Returns one process's access to the files. Destroying it discards the jobs that have not run.
+  std::unique_ptr<Disk> Open(EventLoop& loop);
+
+  // Loses a random part of the unsynced sectors and files, and restores a random part of the files
+  // whose removal was not synced. No process may have the disk open.
+  void LosePower(EventLoop& loop);
+
+  // Flips one random bit. Returns false if there is no file.
+  bool FlipRandomBit(EventLoop& loop);
+
+  uint64_t GetAllocatedBytes() const;
+
+  Conditions conditions;
+  FileMap files;  // Clear it to wipe the disk, or assign an earlier value to roll it back.
+  uint64_t write_count = 0;
+  uint64_t sync_count = 0;
+
+ private:
+  class Handle;
+
+  FileMap unsynced_removals_;
+};
+
+}  // namespace rostrum

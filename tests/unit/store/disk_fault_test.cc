@@ -1,0 +1,145 @@
+#include "store_fixture.h"
+
+namespace rostrum {
+namespace {
+
+using std::chrono::seconds;
+using testing::HasSubstr;
+
+class DiskFaultTest : public StoreFixture {
+ protected:
+  Bytes& GetNewestFile() { return disk_.files.rbegin()->second.contents; }
+
+  size_t RestartAndRecover() {
+    RestartStore();
+    return loop_.RunTask(store_->TakeRecoveredCopies()).size();
+  }
+};
+
+TEST_F(DiskFaultTest, FailedWritesLoseNothingAndSpillResumes) {
+  disk_.conditions.fails_writes = true;
+  const ObjectList objects = PutObjects(kMiB);
+  EXPECT_LT(objects.size(), 8);
+  EXPECT_THAT(store_->GetUsage().disk_error, HasSubstr("Input/output error"));
+  EXPECT_EQ(store_->GetLoad().available_disk_bytes, 0);
+
+  disk_.conditions.fails_writes = false;
+  loop_.RunFor(seconds(2));
+  EXPECT_EQ(store_->GetUsage().disk_error, "");
+  EXPECT_EQ(PutObjects(kMiB, 20).size(), 20);
+  ExpectIntact(objects);
+}
+
+TEST_F(DiskFaultTest, FullFilesystemGivesBackpressureUntilThereIsSpace) {
+  disk_.conditions.filesystem_bytes = 0;
+  const ObjectList objects = PutObjects(kMiB);
+  loop_.RunFor(seconds(2));
+  EXPECT_THAT(PutObject(kMiB).status().message(), HasSubstr("its disk failed"));
+
+  disk_.conditions.filesystem_bytes = kGiB;
+  const TimePoint deadline = loop_.MakeDeadline(seconds(5));
+  EXPECT_TRUE(
+      loop_.RunTask(store_->CreateCopy(MakeTestObject(99, kMiB), CopyPurpose::kPut, deadline))
+          .ok());
+  ExpectIntact(objects);
+}
+
+TEST_F(DiskFaultTest, HungDiskFailsReadsWithoutCondemningTheCopy) {
+  const ObjectDescriptor object = *PutObject(10 * kMiB);
+  store_->SetReadErrorHandler([](ObjectId /*object*/) { ADD_FAILURE(); });
+  disk_.conditions.min_delay = disk_.conditions.max_delay = seconds(100);
+  EXPECT_EQ(ReadObject(object).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(VerifyObject(object).code(), ErrorCode::kUnavailable);
+  disk_.conditions = {};
+  loop_.RunFor(seconds(100));
+  ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, CorruptOrTruncatedFileIsReportedAndNeverRead) {
+  std::vector<ObjectId> reported_objects;
+  store_->SetReadErrorHandler([&](ObjectId object) { reported_objects.push_back(object); });
+  const ObjectDescriptor corrupt = *PutObject(9 * kMiB);
+  GetNewestFile()[kMiB] ^= std::byte{1};
+  const ObjectDescriptor truncated = *PutObject(9 * kMiB);
+  GetNewestFile().resize(kMiB);
+  for (const ObjectDescriptor& object : {corrupt, truncated}) {
+    EXPECT_EQ(ReadObject(object).code(), ErrorCode::kCorruption);
+    EXPECT_EQ(reported_objects.back(), object.id);
+    EXPECT_EQ(VerifyObject(object).code(), ErrorCode::kCorruption);
+  }
+}
+
+TEST_F(DiskFaultTest, VerificationRestoresEitherTierFromTheOther) {
+  const ObjectDescriptor object = *PutObject(kMiB);
+  ASSERT_TRUE(SyncObject(object).ok());
+  GetNewestFile()[kMiB / 2] ^= std::byte{1};
+  EXPECT_TRUE(VerifyObject(object).ok());
+  FindCopy(object)->PinMemory()->GetChunk(1)[0] ^= std::byte{1};
+  EXPECT_TRUE(VerifyObject(object).ok());
+  ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, VerificationDetectsCorruptMemory) {
+  const ObjectDescriptor object = *PutObject(100);
+  FindCopy(object)->PinMemory()->GetChunk(0)[99] ^= std::byte{1};
+  EXPECT_EQ(VerifyObject(object).code(), ErrorCode::kCorruption);
+}
+
+TEST_F(DiskFaultTest, ConcurrentSyncsOfSmallCopiesAreGrouped) {
+  std::vector<Task<Status>> syncs;
+  for (const auto& object : PutObjects(kKiB, 500))
+    syncs.push_back(store_->SyncCopy(FindCopy(object)));
+  for (const Status& status : loop_.RunTask(RunAll(loop_, std::move(syncs)))) {
+    EXPECT_TRUE(status.ok());
+  }
+  EXPECT_LE(disk_.sync_count, 2);
+}
+
+TEST_F(DiskFaultTest, SyncedCopiesSurvivePowerLossAndTheOthersAreIntactOrRejected) {
+  ObjectList synced;
+  for (int round = 0; round < 4; ++round) {
+    for (const uint64_t size : {0UL, 100UL, 100 * kKiB, kMiB + 1}) {
+      ASSERT_TRUE(SyncObject(synced.emplace_back(*PutObject(size))).ok());
+    }
+    const ObjectList unsynced = PutObjects(round % 2 == 0 ? 6 * kKiB : kMiB, 1000);
+    store_.reset();
+    disk_.LosePower(loop_);
+    EXPECT_GE(RestartAndRecover(), synced.size());
+    ExpectIntact(synced);
+    for (const ObjectDescriptor& object : unsynced) {
+      if (FindCopy(object) && VerifyObject(object).ok()) ExpectIntact({object});
+    }
+    RemoveObjects(unsynced);
+  }
+}
+
+TEST_F(DiskFaultTest, RecoveryRemovesFilesWithoutAnIntactHeader) {
+  const ObjectDescriptor intact = *PutObject(9 * kMiB);
+  ASSERT_TRUE(PutObject(9 * kMiB).ok());
+  GetNewestFile()[30] ^= std::byte{1};
+  EXPECT_EQ(RestartAndRecover(), 1);
+  ExpectIntact({intact});
+  RemoveObjects({intact});
+  EXPECT_TRUE(disk_.files.empty());
+}
+
+TEST_F(DiskFaultTest, RecoveryKeepsFilesThatItCannotRead) {
+  const ObjectDescriptor object = *PutObject(9 * kMiB);
+  disk_.conditions.fails_reads = true;
+  EXPECT_EQ(RestartAndRecover(), 0);
+  loop_.RunFor(seconds(10));
+  disk_.conditions.fails_reads = false;
+  EXPECT_EQ(RestartAndRecover(), 1);
+  ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, FlushOfAFullNodeMayExceedTheDiskLimit) {
+  const ObjectList objects = PutObjects(kMiB);
+  store_->SetDiskLimitEnforced(false);
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+  EXPECT_GT(disk_.GetAllocatedBytes(), options_.disk_bytes);
+  EXPECT_EQ(RestartAndRecover(), objects.size());
+}
+
+}  // namespace
+}  // namespace rostrum

@@ -1,0 +1,96 @@
+#include "store_fixture.h"
+
+namespace rostrum {
+namespace {
+
+using SpillTest = StoreFixture;
+
+class SpillSizeTest : public StoreFixture, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(SpillSizeTest, FillsBothTiersWritesEachCopyOnceAndFreesEverything) {
+  const ObjectList objects = PutObjects(GetParam());
+  const NodeUsage usage = store_->GetUsage();
+  EXPECT_GT(objects.size() * GetParam(), (options_.ram_bytes + options_.disk_bytes) * 2 / 3);
+  EXPECT_LE(disk_.GetAllocatedBytes(), options_.disk_bytes);
+  EXPECT_EQ(usage.disk_used_bytes, disk_.GetAllocatedBytes());
+  EXPECT_LE(usage.disk_written_bytes, usage.disk_used_bytes);
+  ExpectIntact(objects);
+
+  RemoveObjects(objects);
+  EXPECT_TRUE(disk_.files.empty());
+  EXPECT_EQ(store_->GetUsage().disk_used_bytes, 0);
+  EXPECT_EQ(store_->GetUsage().ram_used_bytes, 0);
+}
+
+TEST_P(SpillSizeTest, LoadsSpilledCopiesIntoMemory) {
+  for (const ObjectDescriptor& object : PutObjects(GetParam(), 16 * kMiB / GetParam())) {
+    const auto memory = LoadObject(object);
+    ASSERT_TRUE(memory.ok());
+    ExpectIntact({object});
+  }
+  EXPECT_GT(store_->GetUsage().disk_read_bytes, 4 * kMiB);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, SpillSizeTest,
+                         testing::Values(4 * kKiB, 64 * kKiB, 100'001, 300'001, 2'000'001));
+
+TEST_F(SpillTest, PromptlyRemovedCopiesNeverTouchTheDisk) {
+  for (int round = 0; round < 10; ++round) RemoveObjects(PutObjects(kMiB, 4));
+  EXPECT_EQ(disk_.write_count, 0);
+}
+
+TEST_F(SpillTest, SmallCopiesShareWrites) {
+  const ObjectList objects = PutObjects(4 * kKiB, 4000);
+  EXPECT_LT(disk_.write_count, objects.size() / 200);
+}
+
+TEST_F(SpillTest, KeepsTheOldestUnconsumedVersionsInMemory) {
+  const ObjectList objects = PutObjects(kMiB, 24);
+  EXPECT_TRUE(IsInMemory(objects[0]));
+  EXPECT_TRUE(IsInMemory(objects[4]));
+  EXPECT_FALSE(IsInMemory(objects[20]));
+}
+
+TEST_F(SpillTest, LruKeepsTheNewestVersionsInMemory) {
+  options_.use_lru_eviction = true;
+  RestartStore();
+  const ObjectList objects = PutObjects(kMiB, 24);
+  EXPECT_FALSE(IsInMemory(objects[0]));
+  EXPECT_TRUE(IsInMemory(objects[20]));
+  ExpectIntact(objects);
+}
+
+TEST_F(SpillTest, StalledStreamDoesNotPushAPromptOneToDisk) {
+  PutObjects(kMiB, 16, "stalled/0");
+  RemoveObjects(PutObjects(kMiB, 2, "prompt/0"));
+  const uint64_t write_count = disk_.write_count;
+  for (int round = 0; round < 10; ++round) RemoveObjects(PutObjects(kMiB, 2, "prompt/0"));
+  EXPECT_EQ(disk_.write_count, write_count);
+}
+
+TEST_F(SpillTest, ReclaimsPackFilesThatFewCopiesKeepAlive) {
+  const ObjectList objects = PutObjects(64 * kKiB);
+  ObjectList kept;
+  ObjectList removed;
+  for (const ObjectDescriptor& object : objects) {
+    (object.id.counter % 4 == 0 ? kept : removed).push_back(object);
+  }
+  RemoveObjects(removed);
+  EXPECT_GT(PutObjects(64 * kKiB).size(), removed.size() * 9 / 10);
+  EXPECT_LE(disk_.GetAllocatedBytes(), options_.disk_bytes);
+  ExpectIntact(kept);
+}
+
+TEST_F(SpillTest, StoresOnDiskWhileViewsPinAllMemory) {
+  const auto pin = LoadObject(*PutObject(options_.ram_bytes, "view", CopyPurpose::kRead));
+  for (const uint64_t size : {0UL, 100UL, kMiB}) {
+    const ObjectDescriptor object = *PutObject(size);
+    EXPECT_EQ(LoadObject(object).code(), ErrorCode::kBackpressure);
+    ExpectIntact({object});
+    if (!object.IsInline()) continue;
+    EXPECT_EQ(*loop_.RunTask(store_->ReadInlineCopy(FindCopy(object))), MakeTestContents(object));
+  }
+}
+
+}  // namespace
+}  // namespace rostrum
