@@ -32,6 +32,7 @@ struct CallOptions {
 struct ConnectOptions {
   std::string space;  // The space directory. Defaults to $ROSTRUM_SPACE.
   std::string node;   // A node name. Defaults to a node on this host, otherwise any node.
+  bool use_shared_memory = true;  // If false, the client uses TCP, as if no node were on this host.
 };
 
 struct PutOptions {
@@ -130,7 +131,9 @@ class ROSTRUM_EXPORT Client {
 
   // Waits for a space or node that is still starting.
   static Result<Client> Connect(const ConnectOptions& options = {}, const CallOptions& call = {});
-  void Close();
+  // Waits for asynchronous puts, within the bounds of `call`, then cancels every running call.
+  // Later calls return kCancelled. Destroying a client's last handle closes it too.
+  void Close(const CallOptions& call = {kNoTimeout, {}});
 
   // Stream calls return once every directory shard has applied them. CreateStream is idempotent,
   // and returns kAlreadyExists if the stream has other options.

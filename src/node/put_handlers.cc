@@ -32,7 +32,8 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
   }
   const PutId id = request.header.id;
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
-  auto put = std::make_unique<OpenPut>(*this, std::move(request.header), Bytes());
+  auto put =
+      std::make_unique<OpenPut>(*this, std::move(request.header), Bytes(), request.is_allocation);
   ROSTRUM_CO_RETURN_IF_ERROR(co_await put->operation.Reserve(deadline));
 
   const PutCopies& copies = put->operation.copies();
@@ -65,6 +66,7 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   const auto entry = open_puts_.extract(request.put);
   if (!entry) co_return Status(ErrorCode::kInvalidArgument, "CommitPut names no open put");
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+  entry.mapped()->operation.SetId(request.final_id);
   co_return co_await CommitInOrder(*entry.mapped(), request.checksum, deadline);
 }
 
@@ -72,8 +74,9 @@ void PutHandlers::AbortPut(const session::AbortPutNotice& notice) { open_puts_.e
 
 Task<Result<session::PutReply>> PutHandlers::CommitInOrder(OpenPut& put, uint64_t checksum,
                                                            TimePoint deadline) {
-  if (!put.ticket.IsFirst()) co_await put.ticket.WaitUntilFirst(deadline);
-  if (!put.ticket.IsFirst()) {
+  if (!put.ticket) put.ticket.emplace(order_, put.operation.name());
+  if (!put.ticket->IsFirst()) co_await put.ticket->WaitUntilFirst(deadline);
+  if (!put.ticket->IsFirst()) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "an earlier put of {:?} by this client had not finished at the timeout",
                         put.operation.copies().object().name);

@@ -17,11 +17,13 @@ class PutHandlers {
 
  private:
   struct OpenPut {
-    OpenPut(PutHandlers& handlers, session::PutHeader header, Bytes inline_data)
-        : ticket(handlers.order_, header.name),
-          operation(handlers.services_, std::move(header), std::move(inline_data)) {}
+    OpenPut(PutHandlers& handlers, session::PutHeader header, Bytes inline_data,
+            bool is_allocation = false)
+        : operation(handlers.services_, std::move(header), std::move(inline_data)) {
+      if (!is_allocation) ticket.emplace(handlers.order_, operation.name());
+    }
 
-    CommitOrder::Ticket ticket;
+    std::optional<CommitOrder::Ticket> ticket;  // An allocation has none until its commit.
     PutOperation operation;
     bool is_in_shared_memory = false;
   };
@@ -32,8 +34,8 @@ class PutHandlers {
   Task<Result<session::PutReply>> CommitPut(session::CommitPutRequest request);
   void AbortPut(const session::AbortPutNotice& notice);
 
-  static Task<Result<session::PutReply>> CommitInOrder(OpenPut& put, uint64_t checksum,
-                                                       TimePoint deadline);
+  Task<Result<session::PutReply>> CommitInOrder(OpenPut& put, uint64_t checksum,
+                                                TimePoint deadline);
 
   SessionContext& context_;
   PutServices& services_;

@@ -16,7 +16,10 @@ class PutOperation {
   PutOperation(PutServices& services, session::PutHeader header, Bytes inline_data)
       : services_(services), header_(std::move(header)), inline_data_(std::move(inline_data)) {}
 
-  // Reserves the copies and starts their replication. Must succeed before any other call.
+  const std::string& name() const { return header_.name; }
+  void SetId(PutId id) { header_.id = id; }
+
+  // Reserves the copies and starts their replication. Must succeed before the calls below.
   Task<Status> Reserve(TimePoint deadline);
 
   const PutCopies& copies() const { return copies_.value(); }
@@ -29,7 +32,7 @@ class PutOperation {
   Status TranslateCommitError(const Status& error) const;
 
   PutServices& services_;
-  const session::PutHeader header_;
+  session::PutHeader header_;
   const Bytes inline_data_;
   std::optional<PutCopies> copies_;
   bool has_unanswered_commit_ = false;

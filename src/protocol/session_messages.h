@@ -109,6 +109,9 @@ struct BeginPutRequest {
 
   PutHeader header;  // `header.size` exceeds kMaxInlineBytes.
   Duration timeout{};
+  // The application fills the copy at its own pace, so the put takes its position in the order of
+  // its name, and its final PutId, at CommitPut.
+  bool is_allocation = false;
 };
 
 // Consecutive chunks in a SharedLocation are final, and can be replicated.
@@ -124,9 +127,10 @@ struct CommitPutRequest {
   static constexpr MessageType kType{Plane::kSession, "session.CommitPut"};
   using Reply = PutReply;
 
-  PutId put;
+  PutId put;  // As in BeginPut.
   uint64_t checksum = 0;
   Duration timeout{};
+  PutId final_id;  // Differs from `put` for an allocation.
 };
 
 struct AbortPutNotice {

@@ -1,0 +1,56 @@
+#include "client/admin_client.h"
+
+#include <atomic>
+
+#include "client/connection_manager.h"
+
+namespace rostrum {
+namespace {
+
+class NodeAdminClient final : public AdminClient {
+ public:
+  explicit NodeAdminClient(std::shared_ptr<client::Connection> connection)
+      : connection_(std::move(connection)) {}
+
+ private:
+  struct Reply {
+    Bytes payload;
+    std::atomic<bool> has_arrived = false;
+  };
+
+  Result<Bytes> CallEncoded(MessageType type, Bytes payload, Duration timeout) override {
+    const TimePoint deadline = AddTimeout(AddTimeout(Clock::now(), timeout), client::kReplyMargin);
+    const auto reply = std::make_shared<Reply>();
+    ROSTRUM_RETURN_IF_ERROR(connection_->StartCall(
+        type, payload, [reply](client::Connection& /*connection*/, ByteView reply_payload) {
+          reply->payload = CopyBytes(reply_payload);
+          reply->has_arrived = true;
+        }));
+    const auto has_arrived = [&] { return reply->has_arrived.load(); };
+    connection_->ProcessReplies(has_arrived, GetRemainingTime(Clock::now(), deadline));
+    if (has_arrived()) return std::move(reply->payload);
+    ROSTRUM_RETURN_IF_ERROR(connection_->GetFailure());
+    return MakeError(ErrorCode::kUnavailable, "node {:?} did not answer {} before the timeout",
+                     connection_->node().name, type.name);
+  }
+
+  const std::shared_ptr<client::Connection> connection_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<AdminClient>> AdminClient::Connect(const ConnectOptions& options,
+                                                          const CallOptions& call) {
+  const Result<std::filesystem::path> space = ResolveSpacePath(options.space);
+  ROSTRUM_RETURN_IF_ERROR(space);
+  const client::ConnectorOptions connector_options{
+      .space = *space, .node = options.node, .use_shared_memory = false, .is_admin = true};
+  const auto connections =
+      std::make_shared<client::ConnectionManager>(connector_options, /*waits_for_named_node=*/true);
+  client::CallContext context(call);
+  Result<std::shared_ptr<client::Connection>> connection = connections->GetConnection(context);
+  ROSTRUM_RETURN_IF_ERROR(connection);
+  return std::unique_ptr<AdminClient>(std::make_unique<NodeAdminClient>(std::move(*connection)));
+}
+
+}  // namespace rostrum

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "rostrum/client.h"
+
+namespace rostrum::client {
+
+// The longest time for which a thread blocks without checking for interruption and node failure.
+inline constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
+
+// The deadline and the interruption check of one call. Only the calling thread uses it.
+class CallContext {
+ public:
+  explicit CallContext(const CallOptions& options)
+      : CallContext(AddTimeout(Clock::now(), options.timeout), options.is_interrupted) {}
+  CallContext(TimePoint deadline, std::function<bool()> is_interrupted)
+      : deadline_(deadline), is_interrupted_(std::move(is_interrupted)) {}
+
+  CallContext WithDeadline(TimePoint deadline) const { return {deadline, is_interrupted_}; }
+
+  TimePoint deadline() const { return deadline_; }
+  Duration GetRemainingTime() const { return rostrum::GetRemainingTime(Clock::now(), deadline_); }
+  bool HasExpired() const { return Clock::now() >= deadline_; }
+
+  // Returns kCancelled if the caller has interrupted the call. It runs the caller's code, so no
+  // mutex may be held.
+  Status CheckInterruption() {
+    if (!is_interrupted_) return {};
+    const TimePoint now = Clock::now();
+    if (now < next_check_time_) return {};
+    next_check_time_ = now + kCheckInterval;
+    return is_interrupted_() ? Status(ErrorCode::kCancelled, "the call was interrupted") : Status();
+  }
+
+  // Sleeps for a time that grows with the number of attempts that have failed.
+  Status SleepBeforeRetry(uint32_t failure_count) {
+    constexpr Duration kDelayIncrement = std::chrono::milliseconds(5);
+    std::this_thread::sleep_for(std::min(kDelayIncrement * (failure_count - 1), kCheckInterval));
+    return CheckInterruption();
+  }
+
+  // Returns the final value of `predicate`, which is false only at the deadline.
+  template <typename Predicate>
+  Result<bool> WaitUntil(std::unique_lock<std::mutex>& lock, std::condition_variable& condition,
+                         Predicate predicate) {
+    while (!condition.wait_for(lock, std::min(kCheckInterval, GetRemainingTime()), predicate)) {
+      if (HasExpired()) return false;
+      lock.unlock();
+      const Status interruption = CheckInterruption();
+      lock.lock();
+      ROSTRUM_RETURN_IF_ERROR(interruption);
+    }
+    return true;
+  }
+
+ private:
+  TimePoint deadline_;
+  std::function<bool()> is_interrupted_;
+  TimePoint next_check_time_ = Clock::now() + kCheckInterval;
+};
+
+}  // namespace rostrum::client

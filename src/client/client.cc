@@ -1,0 +1,137 @@
+// The methods of Client that return no handle of their own: argument validation and dispatch.
+#include "rostrum/client.h"
+
+#include "client/client_impl.h"
+#include "client/object_loader.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+Status ValidateVersion(Version version) {
+  if (version > 0) return {};
+  return {ErrorCode::kInvalidArgument, "version is 0; versions are numbered from 1"};
+}
+
+Status ValidateSelector(const VersionSelector& selector) {
+  const std::array is_set = {selector.version.has_value(), selector.step.has_value(),
+                             selector.newer_than.has_value()};
+  if (std::ranges::count(is_set, true) > 1) {
+    return {ErrorCode::kInvalidArgument, "at most one of version, step and newer_than may be set"};
+  }
+  return selector.version ? ValidateVersion(*selector.version) : Status();
+}
+
+Status ChangeStream(Client::Impl& impl, std::string_view stream, session::StreamChange change,
+                    const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
+  session::ChangeStreamRequest request{.id = impl.GetSession()->put_sequencer.CreateId(),
+                                       .stream = std::string(stream),
+                                       .change = std::move(change)};
+  return impl.Call(std::move(request), call).status();
+}
+
+Result<std::unique_ptr<client::PutOperation>> CreatePut(Client::Impl& impl, std::string_view name,
+                                                        const Payload& payload,
+                                                        const PutOptions& options) {
+  const Result<client::EncodedPayload> encoded = client::EncodePayload(payload);
+  ROSTRUM_RETURN_IF_ERROR(encoded);
+  auto put = client::PutOperation::Create(impl.GetSession(), name, *encoded, options);
+  if (put.ok()) (*put)->EnterOrder();
+  return put;
+}
+
+}  // namespace
+
+Result<Client> Client::Connect(const ConnectOptions& options, const CallOptions& call) {
+  const Result<std::filesystem::path> space = ResolveSpacePath(options.space);
+  ROSTRUM_RETURN_IF_ERROR(space);
+  auto impl = std::make_shared<Impl>(
+      client::ConnectorOptions{*space, options.node, options.use_shared_memory});
+  client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(impl->GetSession()->connections->GetConnection(context));
+  return Client(std::move(impl));
+}
+
+void Client::Close(const CallOptions& call) { impl_->Close(call); }
+
+Status Client::CreateStream(std::string_view stream, const StreamOptions& options,
+                            const CallOptions& call) {
+  return ChangeStream(*impl_, stream, options, call);
+}
+
+Status Client::UpdateStream(std::string_view stream, const StreamUpdate& update,
+                            const CallOptions& call) {
+  return ChangeStream(*impl_, stream, update, call);
+}
+
+Status Client::CloseStream(std::string_view stream, const CallOptions& call) {
+  return ChangeStream(*impl_, stream, session::StreamClosure{}, call);
+}
+
+Status Client::DeleteStream(std::string_view stream, const CallOptions& call) {
+  return ChangeStream(*impl_, stream, session::StreamDeletion{}, call);
+}
+
+Result<VersionInfo> Client::Put(std::string_view name, const Payload& payload,
+                                const PutOptions& options, const CallOptions& call) {
+  client::CallContext context(call);
+  const auto put = CreatePut(*impl_, name, payload, options);
+  ROSTRUM_RETURN_IF_ERROR(put);
+  return (*put)->Finish(context);
+}
+
+Result<PutFuture> Client::PutAsync(std::string_view name, const Payload& payload,
+                                   const PutOptions& options, const CallOptions& call) {
+  client::CallContext context(call);
+  auto put = CreatePut(*impl_, name, payload, options);
+  ROSTRUM_RETURN_IF_ERROR(put);
+  return impl_->GetAsyncPuts().Submit(std::move(*put), context);
+}
+
+Result<Object> Client::Get(std::string_view name, const GetOptions& options,
+                           const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
+  ROSTRUM_RETURN_IF_ERROR(ValidateSelector(options.selector));
+  client::CallContext context(call);
+  return client::GetObject(*impl_->GetSession(), name, options, context);
+}
+
+Result<VersionInfo> Client::Stat(std::string_view name, const VersionSelector& selector,
+                                 const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
+  ROSTRUM_RETURN_IF_ERROR(ValidateSelector(selector));
+  return impl_->Call(session::StatRequest{std::string(name), selector}, call);
+}
+
+Status Client::Ack(std::string_view name, Version version, std::string_view group,
+                   const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
+  ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
+  ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(group));
+  const session::AckRequest request{std::string(name), std::string(group), version, version};
+  return impl_->Call(request, call).status();
+}
+
+Status Client::Retire(std::string_view name, Version version, const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
+  ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
+  return impl_->Call(session::RetireRequest{std::string(name), version}, call).status();
+}
+
+Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern,
+                                                        uint64_t name_count,
+                                                        const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
+  if (name_count == 0) {
+    return Status(ErrorCode::kInvalidArgument, "name_count is 0; it must be at least 1");
+  }
+  return impl_->Call(session::FindCompleteStepRequest{std::string(pattern), name_count}, call);
+}
+
+Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
+  return impl_->Call(session::RetireAfterStepRequest{std::string(pattern), step}, call).status();
+}
+
+}  // namespace rostrum

@@ -1,0 +1,33 @@
+#include "client/client_impl.h"
+
+namespace rostrum {
+
+Client::Impl::Impl(client::ConnectorOptions options)
+    : options_(std::move(options)), fork_guard_(mutex_, {.in_child = [this] {
+                                                  client::AbandonInherited(state_);
+                                                  is_inherited_ = true;
+                                                }}) {}
+
+Client::Impl::ProcessState& Client::Impl::GetState() {
+  const std::lock_guard lock(mutex_);
+  if (!state_) {
+    state_ = std::make_unique<ProcessState>();
+    // The named node may have died since the parent connected to it.
+    state_->session =
+        std::make_shared<client::Session>(options_, /*waits_for_named_node=*/!is_inherited_);
+    if (is_closed_) state_->session->connections->Close();
+  }
+  return *state_;
+}
+
+void Client::Impl::Close(const CallOptions& call) {
+  client::CallContext context(call);
+  // A put that is still running reports its cancellation through its future.
+  std::ignore = GetAsyncPuts().WaitUntilEmpty(context);
+  GetSession()->connections->Close();
+  GetSession()->bulk_client.CloseIdleConnections();
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "client/async_put_queue.h"
+#include "client/fork_guard.h"
+#include "client/session.h"
+#include "rostrum/client.h"
+
+namespace rostrum {
+
+// Owns a client's state for the current process. A forked child creates its own on first use, with
+// a new connection and a new ClientId.
+class Client::Impl {
+ public:
+  explicit Impl(client::ConnectorOptions options);
+  ~Impl() { Close({kNoTimeout, {}}); }
+
+  const std::shared_ptr<client::Session>& GetSession() { return GetState().session; }
+  client::AsyncPutQueue& GetAsyncPuts() { return *GetState().async_puts; }
+  void Close(const CallOptions& call);
+
+  // Sends an idempotent request whose reply has no pins.
+  template <RequestMessage Request>
+  Result<typename Request::Reply> Call(Request request, const CallOptions& call) {
+    client::CallContext context(call);
+    auto reply = GetSession()->connections->Call(std::move(request), context);
+    ROSTRUM_RETURN_IF_ERROR(reply);
+    return std::move(reply->message);
+  }
+
+ private:
+  struct ProcessState {
+    std::shared_ptr<client::Session> session;
+    std::shared_ptr<client::AsyncPutQueue> async_puts = std::make_shared<client::AsyncPutQueue>();
+  };
+
+  ProcessState& GetState();
+
+  const client::ConnectorOptions options_;
+  std::mutex mutex_;
+  std::unique_ptr<ProcessState> state_;
+  bool is_inherited_ = false;
+  bool is_closed_ = false;
+  client::ForkGuard fork_guard_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "client/object_source.h"
+#include "client/session.h"
+#include "rostrum/client.h"
+
+namespace rostrum::client {
+
+// The events of one subscription, through failovers. An event leaves the stream only when Poll
+// returns it, so a call that times out, fails or is interrupted loses none (P3). Not thread-safe.
+class EventStream {
+ public:
+  // `request` has the patterns, the group and the start.
+  EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request, bool copy);
+  EventStream(const EventStream&) = delete;
+  EventStream& operator=(const EventStream&) = delete;
+  ~EventStream() { Unsubscribe(); }
+
+  // Opens or resumes the subscription on the client's current connection, unless it is open there.
+  Status Subscribe(CallContext& call);
+  Result<std::optional<Event>> Poll(CallContext& call);
+
+  bool HasEnded() const { return has_received_all_ && events_.empty(); }
+  // Resumes the subscription after every event received, whether or not Poll has returned it.
+  const session::SubscribeRequest& request() const { return request_; }
+
+ private:
+  struct BufferedEvent {
+    Event event;
+    std::optional<ReceivedObject> location;  // Empty after a failed attempt to load the object.
+    uint32_t attempt_count = 0;
+  };
+
+  void Unsubscribe();
+  Status ReceiveEvents(CallContext& call);
+  void BufferEvents(Received<session::PollReply> reply);
+  Status LoadEventObject(BufferedEvent& buffered, CallContext& call);
+
+  const std::shared_ptr<Session> session_;
+  const bool copy_;
+  session::SubscribeRequest request_;
+  std::shared_ptr<Connection> connection_;  // Where the latest SubscribeRequest was sent.
+  bool is_subscribed_ = false;
+  std::optional<PendingReply<session::PollReply>> poll_;
+  TimePoint poll_deadline_;
+  std::deque<BufferedEvent> events_;  // At most those of one PollReply.
+  bool has_received_all_ = false;
+};
+
+}  // namespace rostrum::client

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/bytes.h"
+#include "rostrum/status.h"
+
+namespace rostrum::client {
+
+inline constexpr uint64_t kHugePageBytes = 2 * kMiB;
+
+// Memory that stays valid as long as any copy of `owner`.
+struct MemoryRegion {
+  MutableByteView bytes;
+  std::shared_ptr<const void> owner;
+};
+
+// Returns inaccessible address space that starts at a huge page boundary.
+Result<MemoryRegion> ReserveAddressSpace(uint64_t size);
+
+// Replaces the pages of `range` with private, writable pages of zeros.
+Status MapAnonymousPages(MutableByteView range);
+
+// Returns uninitialized private memory that is aligned for any array.
+Result<MemoryRegion> AllocatePrivateMemory(uint64_t size);
+
+}  // namespace rostrum::client

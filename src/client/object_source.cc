@@ -1,0 +1,111 @@
+#include "client/object_source.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace rostrum::client {
+
+Result<ObjectSource> ObjectSource::Open(Session& session, const ReceivedObject& reply,
+                                        uint32_t attempt_number, CallContext& call) {
+  const session::ObjectReply& message = reply.message;
+  ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(message.object));
+  ObjectSource source(session, reply, attempt_number, call);
+  if (const auto* bytes = std::get_if<Bytes>(&message.location)) {
+    source.memory_ = ObjectMemory(*bytes);
+  } else if (std::holds_alternative<session::SharedLocation>(message.location)) {
+    Result<ObjectMemory> memory = GetSharedMemory(reply, ArenaAccess::kReadOnly);
+    ROSTRUM_RETURN_IF_ERROR(memory);
+    source.memory_ = std::move(*memory);
+  }
+  if (source.memory_) source.source_nodes_.push_back(reply.connection->node().GetId());
+  return source;
+}
+
+Result<Bytes> ObjectSource::ReadPrefix(uint64_t size) {
+  const ObjectDescriptor& object = reply_.message.object;
+  Bytes prefix(std::min(size, object.size));
+  if (memory_) {
+    memory_->ReadWithChecksum(0, prefix);
+  } else {
+    const uint32_t chunk_count = DivideRoundingUp(prefix.size(), object.chunk_size);
+    ROSTRUM_RETURN_IF_ERROR(DownloadChunks(chunk_count, ObjectMemory(prefix)));
+  }
+  return prefix;
+}
+
+Status ObjectSource::ReadAndVerify(const ObjectMemory& destination) {
+  const ObjectDescriptor& object = reply_.message.object;
+  const Result<std::vector<uint64_t>> checksums =
+      memory_ ? CopyChunks(*memory_, destination)
+              : DownloadChunks(object.GetChunkCount(), destination);
+  ROSTRUM_RETURN_IF_ERROR(checksums);
+  const uint64_t checksum = CombineChecksums(*checksums, object.chunk_size, object.size);
+  const VersionInfo& info = reply_.message.info;
+  if (checksum == info.checksum) return {};
+  for (const NodeId node : source_nodes_) ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node));
+  return MakeError(ErrorCode::kUnavailable,
+                   "a copy of version {} of {:?} has checksum {:016x}; expected {:016x}",
+                   info.version, info.name, checksum, info.checksum);
+}
+
+Result<std::vector<uint64_t>> ObjectSource::CopyChunks(const ObjectMemory& source,
+                                                       const ObjectMemory& destination) {
+  const ObjectDescriptor& object = reply_.message.object;
+  std::vector<uint64_t> checksums(object.GetChunkCount());
+  for (uint32_t index = 0; index < checksums.size(); ++index) {
+    ROSTRUM_RETURN_IF_ERROR(call_.CheckInterruption());
+    const uint64_t offset = object.GetChunkOffset(index);
+    const ByteView chunk = source.FindContiguousRange(offset, object.GetChunkLength(index));
+    checksums[index] = ComputeChecksum(chunk);
+    destination.Write(offset, chunk);
+  }
+  return checksums;
+}
+
+Result<std::vector<uint64_t>> ObjectSource::DownloadChunks(uint32_t chunk_count,
+                                                           const ObjectMemory& destination) {
+  const ObjectDescriptor& object = reply_.message.object;
+  std::vector<uint64_t> checksums;
+  Status status(ErrorCode::kUnavailable, "the reply names no node");
+  for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
+    const size_t previous_chunk_count = checksums.size();
+    status = session_.bulk_client.Download({object, node, *reply_.connection, attempt_number_},
+                                           chunk_count, destination, checksums, call_);
+    if (checksums.size() > previous_chunk_count) source_nodes_.push_back(node.GetId());
+    if (status.ok()) return checksums;
+    if (status.code() == ErrorCode::kCancelled) return status;
+    if (status.code() == ErrorCode::kCorruption) {
+      ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node.GetId()));
+    }
+  }
+  return MakeError(ErrorCode::kUnavailable, "cannot download {:?}: {}", object.name,
+                   status.message());
+}
+
+Status ObjectSource::ReportCorruption(NodeId source) {
+  const session::ReportCorruptionRequest request{reply_.message.object.id, source};
+  const auto reply = CallNode(reply_.connection, request, call_);
+  // If the report is lost, the next attempt reads the same copy and reports it again.
+  return reply.code() == ErrorCode::kCancelled ? reply.status() : Status();
+}
+
+std::optional<MemoryRegion> ObjectSource::MapView() const {
+  const auto* location = std::get_if<session::SharedLocation>(&reply_.message.location);
+  if (location == nullptr || !memory_) return std::nullopt;
+  const uint64_t size = reply_.message.object.size;
+  const Pin& pin = reply_.pins.at(location->pin);
+  if (const MutableByteView bytes = memory_->FindContiguousRange(0, size); !bytes.empty()) {
+    return MemoryRegion{bytes, pin};
+  }
+  // At the process's limit of mappings, the caller gets a copy.
+  const Result<MemoryRegion> region = ReserveAddressSpace(size);
+  if (!region.ok()) return std::nullopt;
+  const ArenaMapping& arena = *reply_.connection->arena();
+  if (!arena.MapExtents(location->extents, ArenaAccess::kReadOnly, region->bytes).ok()) {
+    return std::nullopt;
+  }
+  return MemoryRegion{region->bytes, std::make_shared<std::pair<Pin, MemoryRegion>>(pin, *region)};
+}
+
+}  // namespace rostrum::client

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <vector>
+
+#include "client/object_encoding.h"
+#include "client/object_memory.h"
+#include "rostrum/object.h"
+#include "rostrum/status.h"
+
+namespace rostrum::client {
+
+// Matches GetOptions::out against `object`, whose header describes `arrays`. Makes the object's
+// `bytes` or `arrays` refer to `out`, and returns the memory that receives the stored bytes.
+// Fails with kInvalidArgument if the layouts differ.
+Result<ObjectMemory> BindOutput(const Payload& out, const std::vector<StoredArray>& arrays,
+                                Object& object);
+
+}  // namespace rostrum::client

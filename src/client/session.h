@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "client/bulk_client.h"
+#include "client/connection_manager.h"
+#include "client/put_sequencer.h"
+
+namespace rostrum::client {
+
+// The services that a client's operations share within one process.
+struct Session {
+  Session(const ConnectorOptions& options, bool waits_for_named_node)
+      : connections(std::make_shared<ConnectionManager>(options, waits_for_named_node)),
+        bulk_client(*connections) {}
+
+  const std::shared_ptr<ConnectionManager> connections;
+  BulkClient bulk_client;
+  PutSequencer put_sequencer;
+};
+
+}  // namespace rostrum::client

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "rostrum/object.h"
+
+namespace rostrum::client {
+
+// The memory of an array with any strides, addressed by byte offset in C order.
+class StridedArray {
+ public:
+  explicit StridedArray(ByteView bytes);
+  // Requires an array that EncodePayload accepts.
+  explicit StridedArray(const ArrayView& array);
+
+  uint64_t size() const { return size_; }
+  // Returns the first byte, or null if the array is not C-contiguous.
+  std::byte* GetContiguousData() const { return dimensions_.empty() ? data_ : nullptr; }
+
+  void Read(uint64_t offset, MutableByteView destination) const;
+  // Requires that the array's memory is writable.
+  void Write(uint64_t offset, ByteView source) const;
+
+ private:
+  struct Dimension {
+    uint64_t length = 0;
+    int64_t stride = 0;
+  };
+
+  std::byte* GetRunAddress(uint64_t run_index) const;
+  // Calls `copy_runs(address, stride, position, run_size, run_count)` for each part of the range
+  // that lies within one row of the innermost dimension.
+  template <typename Function>
+  void ForEachRow(uint64_t offset, uint64_t size, Function copy_runs) const;
+
+  std::byte* data_;
+  uint64_t size_;
+  uint64_t run_size_;                  // The array consists of contiguous runs of this size.
+  std::vector<Dimension> dimensions_;  // They index the runs, innermost first.
+};
+
+}  // namespace rostrum::client

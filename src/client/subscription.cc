@@ -1,0 +1,134 @@
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+
+#include "client/client_impl.h"
+#include "client/event_stream.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+
+// Makes an EventStream safe across threads and forks. Threads poll one at a time. A forked child
+// becomes a new subscriber, which starts after the events that the parent had returned.
+class Subscription::Impl {
+ public:
+  Impl(std::shared_ptr<Client::Impl> client, std::vector<std::string> patterns,
+       SubscribeOptions options)
+      : client_(std::move(client)),
+        options_(std::move(options)),
+        request_{
+            .patterns = std::move(patterns), .group = options_.group, .start = options_.start} {}
+
+  Status Open(client::CallContext& call) {
+    std::unique_ptr<client::EventStream> stream = CreateStream();
+    ROSTRUM_RETURN_IF_ERROR(stream->Subscribe(call));
+    const std::lock_guard lock(mutex_);
+    request_ = stream->request();
+    state_->stream = std::move(stream);
+    return {};
+  }
+
+  Result<std::optional<Event>> Poll(const CallOptions& options) {
+    client::CallContext call({options.timeout, [&] {
+                                return is_closed_ ||
+                                       (options.is_interrupted && options.is_interrupted());
+                              }});
+    Result<std::optional<Event>> event = PollExclusively(call);
+    if (event.code() == ErrorCode::kCancelled && is_closed_) return std::optional<Event>();
+    return event;
+  }
+
+  bool HasEnded() const { return has_ended_; }
+
+  Status Ack(const Event& event, const CallOptions& call) {
+    if (options_.group.empty()) return {};
+    const session::AckRequest request{event.name, options_.group, event.version,
+                                      event.last_version};
+    return client_->Call(request, call).status();
+  }
+
+  void Close() {
+    std::unique_ptr<client::EventStream> stream;  // Destroyed after the lock is released.
+    const std::lock_guard lock(mutex_);
+    has_ended_ = true;
+    is_closed_ = true;
+    stream = std::move(state_->stream);
+  }
+
+ private:
+  struct ProcessState {
+    std::unique_ptr<client::EventStream> stream;  // The polling thread takes it for the call.
+    bool is_polling = false;
+    std::condition_variable poll_finished;
+  };
+
+  std::unique_ptr<client::EventStream> CreateStream() const {
+    return std::make_unique<client::EventStream>(client_->GetSession(), request_, options_.copy);
+  }
+
+  Result<std::optional<Event>> PollExclusively(client::CallContext& call) {
+    std::unique_ptr<client::EventStream> stream;  // Destroyed after the lock is released.
+    std::unique_lock lock(mutex_);
+    const Result<bool> is_available =
+        call.WaitUntil(lock, state_->poll_finished, [this] { return !state_->is_polling; });
+    ROSTRUM_RETURN_IF_ERROR(is_available);
+    if (!*is_available || has_ended_) return std::optional<Event>();
+    state_->is_polling = true;
+    stream = std::move(state_->stream);
+    lock.unlock();
+
+    if (!stream) stream = CreateStream();
+    Result<std::optional<Event>> result = stream->Poll(call);
+
+    lock.lock();
+    if (result.ok()) {
+      if (const auto& event = *result) request_.positions[event->name] = event->last_version;
+    }
+    if (stream->HasEnded()) has_ended_ = true;
+    if (!is_closed_) state_->stream = std::move(stream);
+    state_->is_polling = false;
+    state_->poll_finished.notify_one();
+    return result;
+  }
+
+  void DetachFromParent() {
+    client::AbandonInherited(state_);
+    state_ = std::make_unique<ProcessState>();
+  }
+
+  const std::shared_ptr<Client::Impl> client_;
+  const SubscribeOptions options_;
+  std::atomic<bool> has_ended_ = false;
+  std::atomic<bool> is_closed_ = false;
+
+  std::mutex mutex_;
+  // Starts after the events that Poll has returned. Only the polling thread modifies it.
+  session::SubscribeRequest request_;
+  std::unique_ptr<ProcessState> state_ = std::make_unique<ProcessState>();
+  client::ForkGuard fork_guard_{mutex_, {.in_child = [this] { DetachFromParent(); }}};
+};
+
+Result<std::optional<Event>> Subscription::Poll(const CallOptions& call) {
+  return impl_->Poll(call);
+}
+
+bool Subscription::HasEnded() const { return impl_->HasEnded(); }
+
+Status Subscription::Ack(const Event& event, const CallOptions& call) {
+  return impl_->Ack(event, call);
+}
+
+void Subscription::Close() { impl_->Close(); }
+
+Result<Subscription> Client::Subscribe(const std::vector<std::string>& patterns,
+                                       const SubscribeOptions& options, const CallOptions& call) {
+  if (patterns.empty()) return Status(ErrorCode::kInvalidArgument, "patterns is empty");
+  for (const std::string& pattern : patterns) ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
+  if (!options.group.empty()) ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(options.group));
+  client::CallContext context(call);
+  auto subscription = std::make_shared<Subscription::Impl>(impl_, patterns, options);
+  ROSTRUM_RETURN_IF_ERROR(subscription->Open(context));
+  return Subscription(std::move(subscription));
+}
+
+}  // namespace rostrum
