@@ -38,7 +38,7 @@ struct ObjectReply {
 };
 
 struct HelloReply {
-  NodeContact node;
+  NodeContact node;                         // Set if `is_ready`.
   bool is_ready = false;                    // The space is initialized and this node has joined it.
   std::vector<NodeContact> failover_nodes;  // A few live nodes, other failure domains first.
 };

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "net/node_network.h"
+#include "node/admin_service.h"
+#include "node/get_handlers.h"
+#include "node/metadata_handlers.h"
+#include "node/put_handlers.h"
+#include "node/subscription_handlers.h"
+
+namespace rostrum {
+
+// One client's connection. Destroying it cancels the client's operations and releases its pins.
+class ClientSession {
+ public:
+  ClientSession(std::unique_ptr<SessionChannel> channel, PutServices& services,
+                ObjectReader& reader, AdminService& admin);
+
+  // `on_close` must destroy the session.
+  void Start(std::function<void()> on_close) { channel_->Start(dispatcher_, std::move(on_close)); }
+
+ private:
+  // The handlers that need an initialized cluster map.
+  struct Operations {
+    Operations(SessionContext& context, PutServices& services)
+        : puts(context, services),
+          gets(context, services.holder),
+          metadata(context),
+          subscriptions(context) {}
+
+    PutHandlers puts;
+    GetHandlers gets;
+    MetadataHandlers metadata;
+    SubscriptionHandlers subscriptions;
+  };
+
+  Result<session::HelloReply> AnswerHello(const session::HelloRequest& request);
+  Result<EmptyReply> AnswerPing(const session::PingRequest& request);
+  void EndOperations(const session::CloseNotice& notice);
+  void ReleasePins(const session::ReleasePinsNotice& notice);
+  void SharePinsWithChild(const session::ForkNotice& notice);
+
+  PutServices& services_;
+  Dispatcher dispatcher_;
+  std::unique_ptr<SessionChannel> channel_;
+  SessionContext context_;
+  std::optional<Operations> operations_;
+  std::unique_ptr<RpcHandlers> admin_handlers_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "cluster/controller_service.h"
+#include "cluster/membership.h"
+#include "directory/directory_service.h"
+#include "node/client_session.h"
+#include "raft/host.h"
+
+namespace rostrum {
+
+// Everything through which a Node reaches the outside. A process supplies real sockets and disks,
+// and the simulator its own. All of it must outlive the Node.
+struct NodeEnvironment {
+  NodeContact contact;
+  SpaceSettings settings;
+  Rpc& control_rpc;
+  Rpc& consensus_rpc;
+  Rpc& data_rpc;
+  SeedSource& seeds;
+  raft::Host& raft_host;
+  Store& store;
+  BulkTransfer& transfer;
+  std::function<Duration()> get_cpu_time;
+  // These run on any of the loops, and must not destroy the Node before they return.
+  std::function<void(bool discard)> on_shutdown;
+  std::function<void(Status)> on_failure;
+};
+
+// The services of one node, connected to one another. Construct and destroy it while no loop runs.
+class Node {
+ public:
+  explicit Node(NodeEnvironment environment);
+
+  // These run on the data plane's loop.
+  void AcceptSession(std::unique_ptr<SessionChannel> channel);
+  Task<Status> SyncAllReplicas() { return holder_->SyncAllReplicas(); }
+  NodeUsage GetUsage() const;
+  const ClusterView& view() const { return data_view_; }
+
+ private:
+  void PublishSnapshot(const ClusterSnapshot& snapshot);
+  LeaderAnnouncer MakeLeaderAnnouncer();
+
+  const NodeEnvironment environment_;
+
+  // The data plane.
+  ClusterView data_view_;
+  LeaderClient leaders_;
+  TransferCounters inline_counters_;
+  ObjectFetcher fetcher_;
+  ObjectReader reader_;
+  std::unique_ptr<ReplicaHolder> holder_;
+  PutServices put_services_;
+  std::unique_ptr<AdminService> admin_;
+  std::list<ClientSession> sessions_;
+
+  // The consensus plane.
+  ClusterView consensus_view_;
+  std::unique_ptr<ControllerService> controller_;
+  std::unique_ptr<DirectoryService> directory_;
+
+  // The control plane.
+  std::unique_ptr<Membership> membership_;
+};
+
+}  // namespace rostrum
