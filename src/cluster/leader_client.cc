@@ -86,9 +86,7 @@ TimePoint LeaderCall::SendNextAttempt() {
     // After a resend, the other voters are tried too, in case an announcement was missed.
     if (target.is_pending && target.resend_count == 0) return retry_time;
   }
-  if (group_ != kControllerGroup && ToInteger(group_) >= view_.map().shards.size()) {
-    return kNoDeadline;
-  }
+  if (!view_.map().HasGroup(group_)) return kNoDeadline;
   const bool is_leader_pending =
       leader && view_.IsResponsive(*leader) && GetTarget(*leader).is_pending;
   if (!is_leader_pending && IsGroupLost(view_.snapshot(), group_)) {

@@ -44,6 +44,9 @@ struct SpaceStatus {
   GroupSummary controller;
   std::vector<GroupSummary> shards;
   std::map<std::string, StreamStatus> streams;  // Summed over the shards that answered.
+  SpacePhase phase = SpacePhase::kRunning;
+  // One line for each fault, with the node, the cause and the affected streams.
+  std::vector<std::string> problems;
 };
 
 namespace session {

@@ -101,6 +101,9 @@ struct ClusterMap {
   GroupId GetShard(std::string_view name) const;
   // Returns the controller, then the shards.
   std::vector<GroupId> ListGroups() const;
+  bool HasGroup(GroupId group) const {
+    return group == kControllerGroup || ToInteger(group) < shards.size();
+  }
   const GroupPlacement& GetPlacement(GroupId group) const;
   GroupPlacement& GetPlacement(GroupId group);
 
