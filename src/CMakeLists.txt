@@ -1,6 +1,7 @@
 # Defines the static library rostrum_<module> from the sources in src/<module>.
 function(rostrum_add_module module)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${module}/*.cc ${module}/*.h)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(rostrum_${module} STATIC ${sources})
   set_target_properties(rostrum_${module} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(rostrum_${module} PUBLIC ${PROJECT_SOURCE_DIR}/include
@@ -21,4 +22,10 @@ rostrum_add_module(cluster rostrum_raft)
 rostrum_add_module(directory rostrum_cluster)
 rostrum_add_module(node rostrum_directory rostrum_transfer spdlog::spdlog)
 rostrum_add_module(console rostrum_base CLI11::CLI11)
-rostrum_add_module(launch rostrum_client rostrum_console)
+rostrum_add_module(launch rostrum_client rostrum_console rostrum_store)
+rostrum_add_module(cli rostrum_launch rostrum_node)
+
+add_executable(rostrum_executable EXCLUDE_FROM_ALL cli/main.cc)
+set_target_properties(rostrum_executable PROPERTIES OUTPUT_NAME rostrum)
+target_compile_definitions(rostrum_executable PRIVATE ROSTRUM_VERSION="${PROJECT_VERSION}")
+target_link_libraries(rostrum_executable PRIVATE rostrum_cli)

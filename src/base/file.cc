@@ -82,6 +82,13 @@ Status CreatePrivateDirectory(const std::filesystem::path& path) {
   return {};
 }
 
+Status RemoveRecursively(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (!error) return {};
+  return MakeError(ErrorCode::kIoError, "remove {:?}: {}", path.string(), error.message());
+}
+
 Status SyncDirectory(const std::filesystem::path& path) {
   const Result<FileDescriptor> directory = OpenFile(path, O_RDONLY | O_DIRECTORY);
   ROSTRUM_RETURN_IF_ERROR(directory);

@@ -25,6 +25,8 @@ Status WriteFileAtomically(const std::filesystem::path& path, ByteView data);
 
 // Creates `path` and its missing parents.
 Status CreatePrivateDirectory(const std::filesystem::path& path);
+// Removes a file or a directory tree. Succeeds if `path` does not exist.
+Status RemoveRecursively(const std::filesystem::path& path);
 Status SyncDirectory(const std::filesystem::path& path);
 
 }  // namespace rostrum

@@ -14,6 +14,9 @@
 
 namespace rostrum {
 
+inline constexpr Duration kStartTimeout = std::chrono::minutes(2);
+inline constexpr uint32_t kMaxLaunchedNodes = 20000;
+
 // Returns the log file of the node or launcher called `name`.
 std::filesystem::path GetLogPath(const std::filesystem::path& space_path, std::string_view name);
 

@@ -19,7 +19,7 @@ struct LocalSpaceOptions {
   // Per node. 0 selects an equal share of the host's default.
   uint64_t ram_bytes = 0;
   uint64_t disk_bytes = 0;
-  std::filesystem::path data_root;          // See GetDataDirectory in launch/host_resources.h.
+  std::filesystem::path data_root;          // See PrepareDataDirectory in launch/host_resources.h.
   std::vector<std::string> node_arguments;  // Further options of `rostrum node`.
   // If set, edits the complete command line of a node, for example to enter a network namespace.
   std::function<void(uint32_t node_index, std::vector<std::string>& arguments)> edit_command;

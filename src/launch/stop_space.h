@@ -14,8 +14,11 @@ struct StopOptions {
   Duration timeout = kDefaultTimeout;
 };
 
-// Stops every node of `space`, and waits until those on this host have exited. Kills the nodes on
-// this host that do not answer, and returns their names.
+// Stops every node of `space`, and waits until the processes have exited. Returns the names of the
+// nodes on other hosts that did not confirm their exit.
 Result<std::vector<std::string>> StopSpace(const SpaceDirectory& space, const StopOptions& options);
+
+// Deletes the files of a stopped space, except its logs, and its nodes' data on this host.
+Status DeleteSpace(const SpaceDirectory& space);
 
 }  // namespace rostrum

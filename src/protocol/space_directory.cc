@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "protocol/json_file.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -166,6 +167,11 @@ std::string SpaceDirectory::GetId() const {
   return FormatHex(std::as_bytes(std::span(digest).first(8)));
 }
 
+fs::path SpaceDirectory::GetNodeDirectory(const fs::path& data_directory,
+                                          std::string_view node_name) const {
+  return data_directory / (EscapeLabel(node_name) + "." + GetId());
+}
+
 Status SpaceDirectory::MarkInitialized() const {
   return CreateFileExclusively(path_ / kInitializedFile, "");
 }
@@ -174,12 +180,7 @@ Status SpaceDirectory::Remove() const {
   // An interrupted removal must not leave a usable token without the `initialized` file.
   for (const std::string_view name : {kHostsDirectory, kContactsDirectory, kShutdownDirectory,
                                       kSettingsFile, kTokenFile, kInitializedFile}) {
-    std::error_code error;
-    fs::remove_all(path_ / name, error);
-    if (error) {
-      return MakeError(ErrorCode::kIoError, "remove {:?}: {}", (path_ / name).string(),
-                       error.message());
-    }
+    ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(path_ / name));
   }
   return {};
 }
@@ -206,11 +207,8 @@ Status SpaceDirectory::WriteContact(const NodeContact& contact) const {
   if (previous.ok() && previous->host != contact.host) {
     unlink((path_ / kHostsDirectory / EscapeLabel(previous->host) / file_name).c_str());
   }
-  const std::string text =
-      nlohmann::json(contact).dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kContactsDirectory));
-  ROSTRUM_RETURN_IF_ERROR(
-      WriteFileAtomically(path_ / kContactsDirectory / file_name, AsBytes(text)));
+  ROSTRUM_RETURN_IF_ERROR(WriteJsonFile(path_ / kContactsDirectory / file_name, contact));
   const fs::path host_directory = path_ / kHostsDirectory / EscapeLabel(contact.host);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(host_directory));
   return OpenFile(host_directory / file_name, O_WRONLY | O_CREAT).status();
@@ -218,19 +216,10 @@ Status SpaceDirectory::WriteContact(const NodeContact& contact) const {
 
 Result<NodeContact> SpaceDirectory::ReadContact(std::string_view node_name) const {
   ROSTRUM_RETURN_IF_ERROR(ValidateLabel("node name", node_name));
-  const fs::path path = path_ / kContactsDirectory / EscapeLabel(node_name);
-  const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
-  if (text.code() == ErrorCode::kNotFound) {
-    return MakeError(text.code(), "node {:?} has no contact file in {:?}", node_name,
-                     path_.string());
-  }
-  ROSTRUM_RETURN_IF_ERROR(text);
-  try {
-    return nlohmann::json::parse(AsText(*text)).get<NodeContact>();
-  } catch (const nlohmann::json::exception& error) {
-    return MakeError(ErrorCode::kCorruption, "{:?}: {:?}", path.string(),
-                     std::string_view(error.what()));
-  }
+  auto contact = ReadJsonFile<NodeContact>(path_ / kContactsDirectory / EscapeLabel(node_name));
+  if (contact.code() != ErrorCode::kNotFound) return contact;
+  return MakeError(contact.code(), "node {:?} has no contact file in {:?}", node_name,
+                   path_.string());
 }
 
 Result<std::vector<std::string>> SpaceDirectory::ListNodeNames(std::string_view host) const {

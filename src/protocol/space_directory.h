@@ -36,6 +36,10 @@ class SpaceDirectory {
   const SpaceToken& token() const { return token_; }
   // Returns 16 hexadecimal digits that identify the space and do not reveal its token.
   std::string GetId() const;
+  // Returns the subdirectory of `data_directory` for one node's files. Nodes and spaces that share
+  // a data directory therefore never see one another's files.
+  std::filesystem::path GetNodeDirectory(const std::filesystem::path& data_directory,
+                                         std::string_view node_name) const;
 
   // Records that the space has a controller, so that nodes with empty disks never form a second
   // one. Returns kAlreadyExists if that was recorded before.

@@ -1,0 +1,19 @@
+// The subcommands of the `rostrum` executable.
+#pragma once
+
+#include "console/command.h"
+
+namespace rostrum {
+
+void AddUpCommand(CLI::App& app);
+void AddDownCommand(CLI::App& app);
+// create, node, init and drain.
+void AddClusterCommands(CLI::App& app);
+// put and get.
+void AddFileCommands(CLI::App& app);
+// ls, stat, subscribe, ack, retire and complete-step.
+void AddVersionCommands(CLI::App& app);
+void AddStreamCommands(CLI::App& app);
+void AddStatusCommands(CLI::App& app);
+
+}  // namespace rostrum

@@ -1,0 +1,134 @@
+#include "cli/object_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <functional>
+#include <numeric>
+#include <random>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "console/progress_bar.h"
+#include "console/text.h"
+
+namespace rostrum {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kBlockBytes = 8 * kMiB;
+
+Result<FileContents> ReadToEnd(const FileDescriptor& file, const std::string& path) {
+  const auto contents = std::make_shared<Bytes>();
+  Bytes block(kMiB);
+  while (const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), block.data(), block.size()))) {
+    if (count < 0) return MakeSystemError("read " + path);
+    contents->insert(contents->end(), block.begin(), block.begin() + count);
+  }
+  return FileContents{*contents, contents};
+}
+
+// A header, which may be empty, and the data.
+using FileParts = std::array<ByteView, 2>;
+
+Status WriteParts(int descriptor, const FileParts& parts, const std::string& path) {
+  ProgressBar progress("Writing " + path);
+  uint64_t written_bytes = 0;
+  for (ByteView part : parts) {
+    while (!part.empty()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(write(descriptor, part.data(), std::min(part.size(), kBlockBytes)));
+      if (count < 0) return MakeSystemError("write " + path);
+      part = part.subspan(count);
+      written_bytes += count;
+      progress.SetProgress(written_bytes, parts[0].size() + parts[1].size());
+    }
+  }
+  return {};
+}
+
+Status WriteFile(const FileParts& parts, const std::string& path) {
+  if (path == "-") return WriteParts(STDOUT_FILENO, parts, "standard output");
+  std::error_code error;
+  if (const fs::file_status type = fs::symlink_status(path, error);
+      fs::exists(type) && !fs::is_regular_file(type)) {
+    const Result<FileDescriptor> file = OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC);
+    return file.ok() ? WriteParts(file->get(), parts, path) : file.status();
+  }
+  // Unlike the files of a space, this one has the permissions that the user's umask gives.
+  const std::string temporary_path = fmt::format("{}.tmp-{:08x}", path, std::random_device()());
+  FileDescriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
+  if (!file.IsOpen()) return MakeSystemError("create " + path);
+  Status status = WriteParts(file.get(), parts, path);
+  if (status.ok() &&
+      (close(file.Release()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0)) {
+    status = MakeSystemError("write " + path);
+  }
+  if (!status.ok()) unlink(temporary_path.c_str());
+  return status;
+}
+
+// Version 1.0 of the format that numpy.lib.format documents.
+std::string MakeNpyHeader(const ArrayView& array) {
+  constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
+  constexpr size_t kPrefixBytes = kMagic.size() + sizeof(uint16_t);
+  const std::string fields =
+      fmt::format("{{'descr': {:?}, 'fortran_order': False, 'shape': ({}{})}}", array.dtype,
+                  fmt::join(array.shape, ", "), array.shape.size() == 1 ? "," : "");
+  const size_t length = AlignUp(kPrefixBytes + fields.size() + 1, 64) - kPrefixBytes;
+  return fmt::format("{}{}{}{:<{}}\n", kMagic, static_cast<char>(length),
+                     static_cast<char>(length >> 8), fields, length - 1);
+}
+
+Status WriteArrayFile(const ArrayView& array, const std::string& path) {
+  if (array.dtype.starts_with('[')) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the array has the structured dtype {}; read it with a client library",
+                     array.dtype);
+  }
+  const uint64_t size =
+      std::reduce(array.shape.begin(), array.shape.end(), array.item_size, std::multiplies());
+  const std::string header = MakeNpyHeader(array);
+  return WriteFile({AsBytes(header), ByteView(static_cast<const std::byte*>(array.data), size)},
+                   path);
+}
+
+}  // namespace
+
+Result<FileContents> LoadFile(const std::string& path) {
+  const Result<FileDescriptor> file =
+      path == "-" ? FileDescriptor(dup(STDIN_FILENO)) : OpenFile(path, O_RDONLY);
+  // kNotFound is reserved for objects.
+  if (!file.ok()) return Status(ErrorCode::kIoError, file.status().message());
+  struct stat attributes {};
+  if (fstat(file->get(), &attributes) != 0) return MakeSystemError("fstat " + path);
+  const auto size = static_cast<size_t>(attributes.st_size);
+  if (path == "-" || !S_ISREG(attributes.st_mode) || size < kMiB) return ReadToEnd(*file, path);
+
+  void* const address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file->get(), 0);
+  if (address == MAP_FAILED) return MakeSystemError("mmap " + path);
+  madvise(address, size, MADV_SEQUENTIAL);
+  return FileContents{ByteView(static_cast<const std::byte*>(address), size),
+                      std::shared_ptr<void>(address, [size](void* start) { munmap(start, size); })};
+}
+
+Status WriteObjectFile(const Object& object, const std::string& array_name,
+                       const std::string& path) {
+  if (object.kind == PayloadKind::kBytes && array_name.empty()) {
+    return WriteFile({ByteView(), object.bytes}, path);
+  }
+  std::vector<std::string> names;
+  for (const ArrayView& array : object.arrays) {
+    if (array.name == array_name) return WriteArrayFile(array, path);
+    names.push_back(fmt::format("{:?}", array.name));
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "--array is {:?}, but {:?} has the arrays [{}]",
+                   array_name, object.info.name, SummarizeList(names));
+}
+
+}  // namespace rostrum

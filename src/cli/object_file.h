@@ -1,0 +1,26 @@
+// Moves objects from and to files. The path "-" is standard input or output.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "rostrum/object.h"
+#include "rostrum/status.h"
+
+namespace rostrum {
+
+struct FileContents {
+  ByteView bytes;
+  std::shared_ptr<const void> owner;
+};
+
+// Maps a regular file, or reads a pipe to its end.
+Result<FileContents> LoadFile(const std::string& path);
+
+// Writes bytes unchanged, and an array in NumPy's .npy format. `array_name` selects one of several
+// named arrays. A regular file is replaced atomically.
+Status WriteObjectFile(const Object& object, const std::string& array_name,
+                       const std::string& path);
+
+}  // namespace rostrum

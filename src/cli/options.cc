@@ -1,0 +1,64 @@
+#include "cli/options.h"
+
+#include <memory>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace rostrum {
+
+void AddSettingsOptions(CLI::App& command, SpaceSettings& settings) {
+  command
+      .add_option("--tolerated-failures", settings.tolerated_failures,
+                  "Failure domains that may fail at once without loss")
+      ->capture_default_str();
+  AddParsedOption(command, "--failure-domain", settings.failure_domain, ParseFailureDomain,
+                  "Unit of failure (default: rack if there are enough racks)")
+      ->type_name("rack|host|node");
+  AddDurationOption(command, "--failure-timeout", settings.failure_timeout,
+                    "Silence after which a node is declared dead");
+  command.add_option("--shards", settings.shard_count,
+                     "Directory shard count (default: derived from the node count)");
+}
+
+void AddSharedNodeOptions(CLI::App& command, NodeOptions& options) {
+  AddSizeOption(command, "--ram", options.ram_bytes,
+                "RAM tier per node (default: a quarter of the memory limit)");
+  AddSizeOption(command, "--disk", options.disk_bytes,
+                "Disk tier per node (default: half of the free space)");
+  command
+      .add_option("--data-dir", options.data_directory,
+                  "Directory on a local disk (default: /var/tmp/rostrum-UID)")
+      ->type_name("DIR");
+  command.add_option("--listen", options.listen, "Network for all traffic")
+      ->type_name("INTERFACE|CIDR|ADDRESS");
+  command.add_option("--port", options.port, "TCP port (default: a free port)");
+  command.add_option("--threads", options.thread_count,
+                     "Transfer threads per node (default: derived from the core count)");
+}
+
+void AddConnectionOptions(CLI::App& command, ConnectionArguments& arguments) {
+  AddSpaceOption(command, arguments.connect.space);
+  command
+      .add_option("--node", arguments.connect.node,
+                  "Node to connect to (default: one on this host)")
+      ->type_name("NAME");
+  AddDurationOption(command, "--timeout", arguments.call.timeout, "Time limit of each request");
+}
+
+void SetClientAction(CLI::App& command, std::function<Status(Client&, const CallOptions&)> action) {
+  const auto arguments = std::make_shared<ConnectionArguments>();
+  AddConnectionOptions(command, *arguments);
+  SetAction(command, [arguments, action = std::move(action)] {
+    Result<Client> client = Client::Connect(arguments->connect, arguments->call);
+    return client.ok() ? action(*client, arguments->call) : client.status();
+  });
+}
+
+Result<SpaceDirectory> OpenSpace(const std::string& path) {
+  const Result<std::filesystem::path> resolved_path = ResolveSpacePath(path);
+  ROSTRUM_RETURN_IF_ERROR(resolved_path);
+  return SpaceDirectory::Open(*resolved_path);
+}
+
+}  // namespace rostrum

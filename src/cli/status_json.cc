@@ -1,0 +1,74 @@
+#include "base/clock.h"
+#include "cli/status_report.h"
+
+namespace rostrum {
+namespace {
+
+Json ConvertNode(const NodeStatus& node) {
+  const NodeContact& contact = node.entry.contact;
+  const NodeUsage& usage = node.usage;
+  const std::string_view state = GetStateName(node);
+  return {{"name", contact.name},
+          {"rack", contact.rack},
+          {"host", contact.host},
+          {"address", contact.endpoint.address},
+          {"port", contact.endpoint.port},
+          {"pid", contact.pid},
+          {"state", state == "draining" ? "up" : state},
+          {"draining", node.entry.state == NodeState::kDraining},
+          {"incarnation", ToInteger(node.entry.incarnation)},
+          {"ram_used_bytes", usage.ram_used_bytes},
+          {"ram_capacity_bytes", usage.ram_capacity_bytes},
+          {"disk_used_bytes", usage.disk_used_bytes},
+          {"disk_capacity_bytes", usage.disk_capacity_bytes},
+          {"sent_bytes", usage.sent_bytes},
+          {"received_bytes", usage.received_bytes},
+          {"disk_written_bytes", usage.disk_written_bytes},
+          {"disk_read_bytes", usage.disk_read_bytes},
+          {"cpu_seconds", ToSeconds(usage.cpu_time)},
+          {"disk_error", usage.disk_error}};
+}
+
+Json ConvertGroup(const GroupSummary& group) {
+  return {{"leader", group.leader.empty() ? Json() : Json(group.leader)}, {"voters", group.voters}};
+}
+
+Json ConvertCounts(const StreamStatus& stream) {
+  return {{"live", stream.live.version_count},
+          {"live_bytes", stream.live.byte_count},
+          {"under_protected", stream.under_protected_count},
+          {"lost", stream.lost_count}};
+}
+
+Json ConvertStream(const StreamStatus& stream) {
+  Json value = ConvertCounts(stream);
+  Json& groups = value["groups"] = Json::object();
+  for (const auto& [group, lag] : stream.unacknowledged) {
+    groups[group] = {{"unacknowledged", lag.version_count},
+                     {"unacknowledged_bytes", lag.byte_count}};
+  }
+  return value;
+}
+
+}  // namespace
+
+Json ConvertToJson(const SpaceStatus& status) {
+  Json nodes = Json::array();
+  for (const NodeStatus& node : status.nodes) nodes.push_back(ConvertNode(node));
+  Json shards = Json::array();
+  for (const GroupSummary& shard : status.shards) {
+    shards.push_back({{"id", shards.size()}});
+    shards.back().update(ConvertGroup(shard));
+  }
+  Json streams = Json::object();
+  for (const auto& [name, stream] : status.streams) streams[name] = ConvertStream(stream);
+  return {{"tolerated_failures", status.tolerated_failures},
+          {"failure_domain", GetFailureDomainName(status.failure_domain)},
+          {"versions", ConvertCounts(SumStreams(status))},
+          {"streams", streams},
+          {"controller", ConvertGroup(status.controller)},
+          {"shards", shards},
+          {"nodes", nodes}};
+}
+
+}  // namespace rostrum

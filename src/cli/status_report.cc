@@ -1,0 +1,167 @@
+#include "cli/status_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "base/units.h"
+
+namespace rostrum {
+namespace {
+
+// Table rows by a byte count, the highest first.
+using RankedRows = std::multimap<uint64_t, TableRow, std::greater<>>;
+
+std::vector<TableRow> ListRows(const RankedRows& ranked_rows) {
+  std::vector<TableRow> rows;
+  for (const auto& [rank, row] : ranked_rows) rows.push_back(row);
+  return rows;
+}
+
+std::string FormatCount(size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string FormatUse(uint64_t used_bytes, uint64_t capacity_bytes) {
+  if (capacity_bytes == 0) return "-";
+  return fmt::format("{} of {} ({}%)", FormatSize(used_bytes), FormatSize(capacity_bytes),
+                     100 * used_bytes / capacity_bytes);
+}
+
+uint64_t SumUsage(const SpaceStatus& status, uint64_t NodeUsage::*field) {
+  uint64_t sum = 0;
+  for (const NodeStatus& node : status.nodes) sum += node.usage.*field;
+  return sum;
+}
+
+std::string DescribeNodeStates(const SpaceStatus& status) {
+  std::map<std::string_view, std::vector<std::string>, std::greater<>> names_by_state;
+  for (const NodeStatus& node : status.nodes) {
+    names_by_state[GetStateName(node)].push_back(node.entry.contact.name);
+  }
+  std::vector<std::string> parts;
+  for (const auto& [state, names] : names_by_state) {
+    parts.push_back(fmt::format("{} {}", names.size(), state));
+    if (state != "up") parts.back() += fmt::format(" ({})", SummarizeList(names));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string DescribeDirectory(const SpaceStatus& status) {
+  const auto has_leader = [](const GroupSummary& group) { return !group.leader.empty(); };
+  return fmt::format(
+      "{} of {} shards available; controller {}", std::ranges::count_if(status.shards, has_leader),
+      status.shards.size(),
+      has_leader(status.controller) ? "on " + status.controller.leader : "unavailable");
+}
+
+}  // namespace
+
+std::string_view GetStateName(const NodeStatus& node) {
+  if (node.entry.state == NodeState::kDead) return "dead";
+  if (node.is_suspect) return "suspect";
+  return node.entry.state == NodeState::kDraining ? "draining" : "up";
+}
+
+StreamStatus SumStreams(const SpaceStatus& status) {
+  StreamStatus sum;
+  for (const auto& [name, stream] : status.streams) {
+    sum.live.version_count += stream.live.version_count;
+    sum.live.byte_count += stream.live.byte_count;
+    sum.under_protected_count += stream.under_protected_count;
+    sum.lost_count += stream.lost_count;
+  }
+  return sum;
+}
+
+std::string DescribeProtection(const SpaceStatus& status) {
+  const std::string_view domain_name = GetFailureDomainName(status.failure_domain);
+  std::string text = FormatCount(status.nodes.size(), "node");
+  if (status.failure_domain != FailureDomain::kNode) {
+    std::set<DomainId> domains;
+    for (const NodeStatus& node : status.nodes) domains.insert(node.entry.domain);
+    text += " in " + FormatCount(domains.size(), domain_name);
+  }
+  if (status.tolerated_failures == 0) return text + "; survives no failure";
+  return text + "; survives the failure of any " +
+         FormatCount(status.tolerated_failures, domain_name);
+}
+
+std::string FormatSection(TableRow header, std::vector<TableRow> rows, size_t row_limit) {
+  if (rows.empty()) return "";
+  const size_t omitted_count = rows.size() - std::min(rows.size(), row_limit);
+  rows.resize(rows.size() - omitted_count);
+  rows.insert(rows.begin(), std::move(header));
+  return "\n" + FormatTable(std::move(rows)) +
+         (omitted_count > 0 ? fmt::format("... and {} more\n", omitted_count) : "");
+}
+
+std::string FormatSummary(const SpaceStatus& status) {
+  const StreamStatus versions = SumStreams(status);
+  return FormatTable({
+      {"Space", DescribeProtection(status)},
+      {"Nodes", DescribeNodeStates(status)},
+      {"Directory", DescribeDirectory(status)},
+      {"RAM", FormatUse(SumUsage(status, &NodeUsage::ram_used_bytes),
+                        SumUsage(status, &NodeUsage::ram_capacity_bytes))},
+      {"Disk", FormatUse(SumUsage(status, &NodeUsage::disk_used_bytes),
+                         SumUsage(status, &NodeUsage::disk_capacity_bytes))},
+      {"Versions", fmt::format("{} live ({}), {} awaiting repair, {} lost",
+                               versions.live.version_count, FormatSize(versions.live.byte_count),
+                               versions.under_protected_count, versions.lost_count)},
+  });
+}
+
+std::string FormatStreams(const SpaceStatus& status, size_t row_limit) {
+  RankedRows rows;
+  for (const auto& [name, stream] : status.streams) {
+    rows.emplace(stream.live.byte_count, TableRow{name, std::to_string(stream.live.version_count),
+                                                  FormatSize(stream.live.byte_count),
+                                                  std::to_string(stream.under_protected_count),
+                                                  std::to_string(stream.lost_count)});
+  }
+  return FormatSection({"STREAM", "VERSIONS", "SIZE", "AWAITING REPAIR", "LOST"}, ListRows(rows),
+                       row_limit);
+}
+
+std::string FormatGroups(const SpaceStatus& status, size_t row_limit) {
+  RankedRows rows;
+  for (const auto& [stream_name, stream] : status.streams) {
+    for (const auto& [group, lag] : stream.unacknowledged) {
+      rows.emplace(lag.byte_count, TableRow{group, stream_name, std::to_string(lag.version_count),
+                                            FormatSize(lag.byte_count)});
+    }
+  }
+  return FormatSection({"GROUP", "STREAM", "UNACKNOWLEDGED", "SIZE"}, ListRows(rows), row_limit);
+}
+
+std::string FormatNodes(const SpaceStatus& status, size_t row_limit) {
+  std::vector<NodeStatus> nodes = status.nodes;
+  // Ordering by length first puts n2 before n10.
+  std::ranges::sort(nodes, {}, [](const NodeStatus& node) {
+    return std::pair(node.entry.contact.name.size(), std::string_view(node.entry.contact.name));
+  });
+  if (nodes.size() > row_limit) {
+    std::ranges::stable_sort(nodes, std::greater(), [](const NodeStatus& node) {
+      return std::pair(GetStateName(node) != "up",
+                       node.usage.ram_used_bytes + node.usage.disk_used_bytes);
+    });
+  }
+  std::vector<TableRow> rows;
+  for (const NodeStatus& node : nodes) {
+    const NodeContact& contact = node.entry.contact;
+    const NodeUsage& usage = node.usage;
+    rows.push_back({contact.name, contact.rack.empty() ? "-" : contact.rack,
+                    std::string(GetStateName(node)),
+                    FormatUse(usage.ram_used_bytes, usage.ram_capacity_bytes),
+                    FormatUse(usage.disk_used_bytes, usage.disk_capacity_bytes),
+                    FormatSize(usage.sent_bytes), FormatSize(usage.received_bytes)});
+  }
+  return FormatSection({"NODE", "RACK", "STATE", "RAM", "DISK", "SENT", "RECEIVED"},
+                       std::move(rows), row_limit);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,205 @@
+#include <cstdio>
+#include <memory>
+
+#include "base/errors.h"
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/version_report.h"
+#include "console/text.h"
+
+namespace rostrum {
+namespace {
+
+void AddListCommand(CLI::App& app) {
+  struct Arguments {
+    std::string pattern = "*";
+    bool json = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("ls", "List the latest version of each matching name");
+  command.add_option("PATTERN", arguments->pattern, "A name or 'stream/prefix*' (default: all)");
+  command.add_flag("--json", arguments->json, "Print one JSON object per line");
+  SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
+    Result<NameIterator> names = client.List(arguments->pattern);
+    ROSTRUM_RETURN_IF_ERROR(names);
+    while (true) {
+      const Result<std::optional<VersionInfo>> info = names->GetNext(call);
+      if (!info.ok() || !*info) return info.status();
+      if (arguments->json) {
+        PrintJson(ConvertToJson(**info));
+      } else {
+        fmt::print("{}\n", DescribeVersion(**info));
+      }
+    }
+  });
+}
+
+std::string FormatDetails(const VersionInfo& info) {
+  std::vector<TableRow> rows = {{"name", info.name}, {"version", std::to_string(info.version)}};
+  if (info.step) rows.push_back({"step", std::to_string(*info.step)});
+  rows.push_back({"size", fmt::format("{} ({})", info.size, FormatSize(info.size))});
+  rows.push_back({"checksum", fmt::format("{:#018x}", info.checksum)});
+  if (!info.attributes.empty()) rows.push_back({"attrs", info.attributes});
+  for (const ReplicaInfo& replica : info.replicas) {
+    rows.push_back({"replica", replica.node + (replica.rack.empty() ? "" : " in " + replica.rack)});
+  }
+  return FormatTable(std::move(rows));
+}
+
+void AddStatCommand(CLI::App& app) {
+  struct Arguments {
+    std::string name;
+    VersionSelector selector;
+    bool json = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("stat", "Show a version's size, checksum and replicas");
+  command.add_option("NAME", arguments->name, "Object name")->required();
+  AddSelectorOptions(command, arguments->selector);
+  command.add_flag("--json", arguments->json, "Print JSON");
+  SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
+    const Result<VersionInfo> info = client.Stat(arguments->name, arguments->selector, call);
+    ROSTRUM_RETURN_IF_ERROR(info);
+    if (arguments->json) {
+      PrintJson(ConvertToJson(*info), 2);
+    } else {
+      fmt::print("{}", FormatDetails(*info));
+    }
+    return {};
+  });
+}
+
+struct SubscribeArguments {
+  std::vector<std::string> patterns;
+  std::string group;
+  std::string start = "earliest";
+  std::optional<uint64_t> event_count;
+  bool ack = false;
+  bool json = false;
+};
+
+void PrintEvent(const Event& event, bool json) {
+  constexpr std::array kKindNames = {"data", "retired", "lost"};
+  const char* kind = kKindNames.at(static_cast<size_t>(event.kind));
+  if (json) {
+    Json value = {{"kind", kind},
+                  {"name", event.name},
+                  {"version", event.version},
+                  {"last_version", event.last_version}};
+    if (event.object) value.update(ConvertToJson(event.object->info));
+    PrintJson(value);
+  } else if (event.object) {
+    fmt::print("{} {}\n", kind, DescribeVersion(event.object->info));
+  } else {
+    fmt::print("{} {} versions {} to {}\n", kind, EscapeText(event.name), event.version,
+               event.last_version);
+  }
+}
+
+Status RunSubscribe(const SubscribeArguments& arguments, Client& client, const CallOptions& call) {
+  const SubscribeOptions options{
+      .group = arguments.group,
+      .start = arguments.start == "latest" ? StartPosition::kLatest : StartPosition::kEarliest,
+      .copy = false};
+  Result<Subscription> subscription = client.Subscribe(arguments.patterns, options, call);
+  ROSTRUM_RETURN_IF_ERROR(subscription);
+  for (uint64_t count = 0; count != arguments.event_count && !subscription->HasEnded();) {
+    const Result<std::optional<Event>> event = subscription->Poll({kNoTimeout});
+    ROSTRUM_RETURN_IF_ERROR(event);
+    if (!*event) continue;
+    PrintEvent(**event, arguments.json);
+    if (std::fflush(stdout) != 0) return MakeSystemError("write standard output");
+    if (arguments.ack) ROSTRUM_RETURN_IF_ERROR(subscription->Ack(**event, call));
+    ++count;
+  }
+  return {};
+}
+
+void AddSubscribeCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<SubscribeArguments>();
+  CLI::App& command = *app.add_subcommand("subscribe", "Print the events of matching names");
+  command.add_option("PATTERN", arguments->patterns, "Names or 'stream/prefix*'")->required();
+  CLI::Option* group = command.add_option("--group", arguments->group, "Join this group");
+  command.add_flag("--ack", arguments->ack, "Acknowledge each event after printing it")
+      ->needs(group);
+  command.add_option("--start", arguments->start, "First version of each name")
+      ->transform(CLI::IsMember({"earliest", "latest"}, CLI::ignore_case))
+      ->capture_default_str();
+  command.add_option("--count", arguments->event_count, "Exit after this many events");
+  command.add_flag("--json", arguments->json, "Print one JSON object per line");
+  SetClientAction(command, [arguments](Client& client, const CallOptions& call) {
+    return RunSubscribe(*arguments, client, call);
+  });
+}
+
+void AddAckCommand(CLI::App& app) {
+  struct Arguments {
+    std::string name;
+    Version version = 0;
+    std::string group;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("ack", "Acknowledge a version for a group");
+  command.add_option("NAME", arguments->name, "Object name")->required();
+  command.add_option("VERSION,--version", arguments->version, "Version")->required();
+  command.add_option("--group", arguments->group, "Group name")->required();
+  SetClientAction(command, [arguments](Client& client, const CallOptions& call) {
+    return client.Ack(arguments->name, arguments->version, arguments->group, call);
+  });
+}
+
+void AddRetireCommand(CLI::App& app) {
+  struct Arguments {
+    std::string name;
+    std::optional<Version> version;
+    std::optional<int64_t> step;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("retire", "Retire one version, or all after a step");
+  command.add_option("NAME", arguments->name, "Object name, or a pattern with --after-step")
+      ->required();
+  CLI::Option* version = command.add_option("VERSION,--version", arguments->version, "Version");
+  command.add_option("--after-step", arguments->step, "Retire every version with a higher step")
+      ->excludes(version);
+  SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
+    if (arguments->version) return client.Retire(arguments->name, *arguments->version, call);
+    if (arguments->step) return client.RetireAfterStep(arguments->name, *arguments->step, call);
+    return {ErrorCode::kInvalidArgument, "pass VERSION or --after-step"};
+  });
+}
+
+void AddCompleteStepCommand(CLI::App& app) {
+  struct Arguments {
+    std::string pattern;
+    uint64_t name_count = 0;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("find-complete-step",
+                                          "Print the newest step that enough names have published");
+  command.add_option("PATTERN", arguments->pattern, "A name or 'stream/prefix*'")->required();
+  command.add_option("--name-count", arguments->name_count, "Number of names")->required();
+  SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
+    const auto step = client.FindCompleteStep(arguments->pattern, arguments->name_count, call);
+    ROSTRUM_RETURN_IF_ERROR(step);
+    if (!*step) {
+      return MakeError(ErrorCode::kNotFound, "no step is readable for {} names that match {:?}",
+                       arguments->name_count, arguments->pattern);
+    }
+    fmt::print("{}\n", **step);
+    return {};
+  });
+}
+
+}  // namespace
+
+void AddVersionCommands(CLI::App& app) {
+  AddListCommand(app);
+  AddStatCommand(app);
+  AddSubscribeCommand(app);
+  AddAckCommand(app);
+  AddRetireCommand(app);
+  AddCompleteStepCommand(app);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,44 @@
+#include "launch/host_resources.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/errors.h"
+#include "base/file.h"
+
+namespace rostrum {
+
+namespace fs = std::filesystem;
+
+Result<fs::path> PrepareDataDirectory(const fs::path& path) {
+  const fs::path directory =
+      path.empty() ? fs::path(fmt::format("/var/tmp/rostrum-{}", geteuid())) : fs::absolute(path);
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  struct stat attributes {};
+  if (path.empty() &&
+      (lstat(directory.c_str(), &attributes) != 0 || attributes.st_uid != geteuid())) {
+    return MakeError(ErrorCode::kPermissionDenied, "{} belongs to another user; pass --data-dir",
+                     directory.string());
+  }
+  return directory;
+}
+
+uint64_t GetDefaultRamBytes() {
+  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 4;
+}
+
+uint64_t GetDefaultDiskBytes(const fs::path& directory) {
+  std::error_code error;
+  uint64_t byte_count =
+      fs::space(fs::exists(directory, error) ? directory : directory.parent_path(), error)
+          .available;
+  for (fs::recursive_directory_iterator entry(directory, error);
+       entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+    struct stat attributes {};
+    if (lstat(entry->path().c_str(), &attributes) == 0)
+      byte_count += attributes.st_blocks * S_BLKSIZE;
+  }
+  return byte_count / 2;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,77 @@
+#include "launch/local_space.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "launch/host_resources.h"
+#include "launch/process_record.h"
+
+namespace rostrum {
+namespace {
+
+// The arena is allocated at start, so a trial space takes little unless it is asked to.
+constexpr uint64_t kMinDefaultRamBytes = 16 * kMiB;
+constexpr uint64_t kMaxDefaultRamBytes = kGiB;
+
+std::string MakeNodeName(uint32_t node_index) { return fmt::format("n{}", node_index); }
+
+}  // namespace
+
+FailureDomain ChooseLocalFailureDomain(const LocalSpaceOptions& options,
+                                       uint32_t tolerated_failures) {
+  const uint32_t used_rack_count = std::min(options.rack_count, options.node_count);
+  return used_rack_count > 2 * tolerated_failures ? FailureDomain::kRack : FailureDomain::kNode;
+}
+
+LocalSpace::LocalSpace(SpaceDirectory space, LocalSpaceOptions options)
+    : space_(std::move(space)),
+      options_(std::move(options)),
+      processes_(space_.path(), options_.is_daemon) {}
+
+Result<SpaceStatus> LocalSpace::Start(const CallOptions& call) {
+  for (uint32_t index = 0; index < options_.node_count; ++index) {
+    const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), MakeNodeName(index));
+    if (!record.ok() || !record->IsRunningLocally()) ROSTRUM_RETURN_IF_ERROR(StartNode(index));
+  }
+  return processes_.WaitUntilReady(options_.node_count, call);
+}
+
+Status LocalSpace::StartNode(uint32_t node_index) {
+  const std::string name = MakeNodeName(node_index);
+  const Result<std::filesystem::path> data_directory = PrepareDataDirectory(options_.data_root);
+  ROSTRUM_RETURN_IF_ERROR(data_directory);
+  const uint64_t ram_bytes = options_.ram_bytes > 0
+                                 ? options_.ram_bytes
+                                 : std::clamp(GetDefaultRamBytes() / options_.node_count,
+                                              kMinDefaultRamBytes, kMaxDefaultRamBytes);
+  const uint64_t disk_bytes =
+      options_.disk_bytes > 0
+          ? options_.disk_bytes
+          : GetDefaultDiskBytes(space_.GetNodeDirectory(*data_directory, name)) /
+                options_.node_count;
+
+  std::vector<std::string> arguments = {GetExecutablePath(),
+                                        "node",
+                                        "--space=" + space_.path().string(),
+                                        "--name=" + name,
+                                        "--data-dir=" + data_directory->string(),
+                                        "--listen=127.0.0.1",
+                                        fmt::format("--ram={}", ram_bytes),
+                                        fmt::format("--disk={}", disk_bytes)};
+  if (options_.rack_count > 0) {
+    arguments.push_back(fmt::format("--rack=r{}", node_index % options_.rack_count));
+  }
+  // The last value of a repeated option applies.
+  arguments.insert(arguments.end(), options_.node_arguments.begin(), options_.node_arguments.end());
+  if (options_.edit_command) options_.edit_command(node_index, arguments);
+  return processes_.Spawn(name, std::move(arguments));
+}
+
+Process* LocalSpace::FindProcess(const std::string& node_name) {
+  return processes_.FindProcess(node_name);
+}
+
+void LocalSpace::Detach() { processes_.DetachAll(); }
+
+}  // namespace rostrum

@@ -1,0 +1,31 @@
+// Reads and writes the small JSON files of a space directory.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string_view>
+
+#include "base/errors.h"
+#include "base/file.h"
+
+namespace rostrum {
+
+// Returns kCorruption if the file does not convert to T.
+template <typename T>
+Result<T> ReadJsonFile(const std::filesystem::path& path, uint64_t max_size = 64 * kKiB) {
+  const Result<Bytes> text = ReadFile(path, max_size);
+  ROSTRUM_RETURN_IF_ERROR(text);
+  try {
+    return nlohmann::json::parse(AsText(*text)).get<T>();
+  } catch (const nlohmann::json::exception& error) {
+    return MakeError(ErrorCode::kCorruption, "{:?}: {:?}", path.string(),
+                     std::string_view(error.what()));
+  }
+}
+
+inline Status WriteJsonFile(const std::filesystem::path& path, const nlohmann::json& value) {
+  return WriteFileAtomically(
+      path, AsBytes(value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"));
+}
+
+}  // namespace rostrum
