@@ -167,7 +167,9 @@ struct ShardStatus {
   NodeId leader{};
   std::vector<NodeId> voters;
   Epoch applied_epoch{};
+  // Has the streams with live versions. Undeclared streams beyond 1,024 share the key "*".
   std::map<std::string, StreamStatus> streams;
+  std::map<NodeId, uint64_t> draining_replica_counts;  // Omits the nodes that have none left.
 };
 
 struct ShardStatusRequest {

@@ -23,6 +23,8 @@ constexpr uint32_t kMaxToleratedFailures = 7;
 constexpr uint32_t kMaxShardCount = 256;
 constexpr Duration kMinFailureTimeout = std::chrono::milliseconds(100);
 constexpr Duration kMaxFailureTimeout = std::chrono::hours(1);
+constexpr uint64_t kMinShardMemoryBytes = 64 * kKiB;
+constexpr uint64_t kMaxShardMemoryBytes = 32 * kGiB;
 constexpr std::array<std::string_view, 3> kFailureDomainNames = {"rack", "host", "node"};
 
 std::string NormalizeText(std::string_view text) {
@@ -72,6 +74,7 @@ Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_v
   if (key == "failure_timeout") {
     return AssignField(settings.failure_timeout, ParseTimeout(key, text));
   }
+  if (key == "shard_memory") return AssignField(settings.shard_memory_bytes, ParseSize(text));
   if (key == "failure_domain") {
     return text == "auto" ? Status()
                           : AssignField(settings.failure_domain, ParseFailureDomain(text));
@@ -81,7 +84,7 @@ Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_v
   }
   return MakeError(ErrorCode::kInvalidArgument,
                    "unknown setting {:?}; the settings are tolerated_failures, failure_domain, "
-                   "shard_count and failure_timeout",
+                   "shard_count, failure_timeout and shard_memory",
                    key);
 }
 
@@ -127,6 +130,11 @@ Status ValidateSettings(const SpaceSettings& settings) {
                      ToSeconds(settings.failure_timeout), ToSeconds(kMinFailureTimeout),
                      ToSeconds(kMaxFailureTimeout));
   }
+  if (settings.shard_memory_bytes < kMinShardMemoryBytes ||
+      settings.shard_memory_bytes > kMaxShardMemoryBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "shard_memory is {} bytes; it must be {} to {}",
+                     settings.shard_memory_bytes, kMinShardMemoryBytes, kMaxShardMemoryBytes);
+  }
   return {};
 }
 
@@ -141,11 +149,14 @@ shard_count = {}
 
 # A node that is silent for this long is declared dead. Each node reads it when it starts.
 failure_timeout = "{}s"
+
+# The memory budget of each directory shard, in bytes. Each node reads it when it starts.
+shard_memory = "{}"
 )",
       kFormatVersion, settings.tolerated_failures,
       settings.failure_domain ? GetFailureDomainName(*settings.failure_domain) : "auto",
       settings.shard_count ? std::to_string(*settings.shard_count) : R"("auto")",
-      ToSeconds(settings.failure_timeout));
+      ToSeconds(settings.failure_timeout), settings.shard_memory_bytes);
 }
 
 Result<SpaceSettings> ParseSettings(std::string_view text) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "rostrum/status.h"
 #include "rostrum/types.h"
 
@@ -19,6 +20,8 @@ struct SpaceSettings {
   std::optional<uint32_t> shard_count;          // If empty, `rostrum init` chooses it.
   // A node that is silent for this long is declared dead. Every other failure timer scales with it.
   Duration failure_timeout = std::chrono::seconds(4);
+  // A directory shard answers puts with backpressure at this size, about 4 million live versions.
+  uint64_t shard_memory_bytes = kGiB;
 
   // The silence that triggers what is cheap to undo: elections, failover and reassignment.
   Duration GetSuspicionTimeout() const { return failure_timeout / 10; }

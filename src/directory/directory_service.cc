@@ -1,0 +1,123 @@
+#include "directory/directory_service.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "cluster/raft_placement.h"
+#include "directory/request_validation.h"
+#include "directory/shard.h"
+
+namespace rostrum {
+namespace {
+
+class DirectoryServiceImpl : public DirectoryService {
+ public:
+  DirectoryServiceImpl(Rpc& rpc, ClusterView& view, raft::Host& host,
+                       LeaderAnnouncer announce_leader)
+      : rpc_(rpc),
+        view_(view),
+        host_(host),
+        announce_leader_(std::move(announce_leader)),
+        subscription_service_(SubscriptionService::Create(rpc, view)),
+        handlers_(rpc.dispatcher()) {
+    AddRoute(&Shard::CommitVersion);
+    AddRoute(&Shard::LookUpVersion);
+    AddRoute(&Shard::GetStatus);
+    AddRoute(&Shard::AwaitEpoch);
+    AddRoute(&Shard::ReadState<ListRequest>);
+    AddRoute(&Shard::ReadState<CountStepsRequest>);
+    AddRoute(&Shard::ProposeRequest<AckRequest>);
+    AddRoute(&Shard::ProposeRequest<RetireRequest>);
+    AddRoute(&Shard::ProposeRequest<RetireAfterStepRequest>);
+    AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);
+    AddRoute(&Shard::ProposeRequest<ReportBadReplicaRequest>);
+    tasks_.Spawn(FollowClusterMap());
+  }
+
+ private:
+  template <typename Reply, typename Parameter>
+  using ShardMethod = Task<Result<Reply>> (Shard::*)(Parameter);
+
+  template <typename Reply, typename Parameter>
+  void AddRoute(ShardMethod<Reply, Parameter> method) {
+    using Request = std::remove_cvref_t<Parameter>;
+    handlers_.Register<Request>(
+        [this, method](Request&& request) { return RouteRequest(method, std::move(request)); });
+  }
+
+  template <typename Reply, typename Parameter, typename Request>
+  Task<Result<Reply>> RouteRequest(ShardMethod<Reply, Parameter> method, Request request) {
+    if constexpr (requires { ValidateRequest(request); }) {
+      ROSTRUM_CO_RETURN_IF_ERROR(ValidateRequest(request));
+    }
+    const auto entry = shards_.find(request.shard);
+    if (entry == shards_.end()) co_return MakeNotLeaderError(request.shard);
+    const std::shared_ptr<Shard> shard = entry->second;  // Keeps the shard open.
+    auto handler = ((*shard).*method)(std::forward<Parameter>(request));
+    co_return co_await handler;
+  }
+
+  Task<> FollowClusterMap() {
+    std::pair<Epoch, Incarnation> handled_state;
+    while (true) {
+      const std::pair current_state(view_.map().epoch, view_.local_incarnation());
+      if (shards_.empty() || current_state != handled_state) UpdateShards();
+      handled_state = current_state;
+      co_await view_.WaitForChange();
+    }
+  }
+
+  void UpdateShards() {
+    const std::vector<GroupId> stored_groups = host_.ListStoredGroups();
+    for (const GroupId id : stored_groups) {
+      if (id != kControllerGroup) OpenShard(id);
+    }
+    const ClusterMap& map = view_.map();
+    for (uint32_t index = 0; index < map.shards.size(); ++index) {
+      const GroupId id{index};
+      const std::vector<NodeId>& voters = map.shards[index].voters;
+      const bool is_placed_here = std::ranges::count(voters, view_.local_node()) > 0;
+      if (!is_placed_here && !shards_.contains(id)) continue;
+
+      raft::Group& group = OpenShard(id).group();
+      group.SetPlacement(MakeRaftPlacement(view_.snapshot().map, id));
+      // A later incarnation cannot know whether an earlier one has created the group.
+      const bool is_founder = is_placed_here && voters.front() == view_.local_node() &&
+                              !map.is_ready && view_.local_incarnation() == Incarnation{1};
+      const bool has_log = group.GetStatus().is_member || std::ranges::count(stored_groups, id) > 0;
+      if (is_founder && !has_log && bootstrapped_shards_.insert(id).second) group.Bootstrap();
+      if (!is_placed_here && !has_log && shards_.at(id).use_count() == 1) shards_.erase(id);
+    }
+  }
+
+  Shard& OpenShard(GroupId id) {
+    std::shared_ptr<Shard>& shard = shards_[id];
+    if (!shard) {
+      shard =
+          std::make_shared<Shard>(id, rpc_, view_, host_, *subscription_service_, announce_leader_);
+    }
+    return *shard;
+  }
+
+  Rpc& rpc_;
+  ClusterView& view_;
+  raft::Host& host_;
+  LeaderAnnouncer announce_leader_;
+  std::unique_ptr<SubscriptionService> subscription_service_;
+  std::map<GroupId, std::shared_ptr<Shard>> shards_;
+  std::set<GroupId> bootstrapped_shards_;
+  TaskGroup tasks_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace
+
+std::unique_ptr<DirectoryService> DirectoryService::Create(Rpc& rpc, ClusterView& view,
+                                                           raft::Host& host,
+                                                           LeaderAnnouncer announce_leader) {
+  return std::make_unique<DirectoryServiceImpl>(rpc, view, host, std::move(announce_leader));
+}
+
+}  // namespace rostrum

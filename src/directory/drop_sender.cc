@@ -1,0 +1,79 @@
+#include "directory/drop_sender.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace rostrum {
+namespace {
+
+constexpr ptrdiff_t kMaxDropsPerRequest = 1024;
+constexpr size_t kMaxConfirmedDropsPerCommand = 1024;
+constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
+
+}  // namespace
+
+DropSender::DropSender(const LeaderContext& context) : context_(context) {
+  EnqueueDrops(context.state().claims().ListDrops());
+}
+
+void DropSender::EnqueueDrops(const std::vector<DroppedReplica>& drops) {
+  for (const DroppedReplica& drop : drops) {
+    const auto [entry, is_new] = queues_.try_emplace({drop.replica.node, drop.replica.incarnation});
+    entry->second.push_back(drop);
+    if (is_new) tasks_.Spawn(SendDrops(entry->first));
+  }
+}
+
+Task<> DropSender::SendDrops(Holder holder) {
+  EventLoop& loop = context_.loop();
+  co_await Sleep(loop, Duration::zero());  // Collects the drops of the entries that apply together.
+  std::deque<DroppedReplica>& queue = queues_.at(holder);
+  while (!queue.empty() && context_.state().map().IsLive(holder.first, holder.second)) {
+    const ptrdiff_t drop_count = std::min(std::ssize(queue), kMaxDropsPerRequest);
+    DropReplicasRequest request;
+    request.replicas.assign(queue.begin(), queue.begin() + drop_count);
+    const Result<DropReplicasReply> reply = co_await context_.rpc().Call(
+        holder.first, request, loop.MakeDeadline(context_.GetFailureTimeout() / 4));
+    if (reply.ok()) {
+      queue.erase(queue.begin(), queue.begin() + drop_count);
+      AddConfirmation(holder, request, *reply);
+    } else {
+      co_await Sleep(loop, context_.GetRetryDelay());
+    }
+  }
+  queues_.erase(holder);
+}
+
+void DropSender::AddConfirmation(Holder holder, const DropReplicasRequest& request,
+                                 const DropReplicasReply& reply) {
+  ConfirmDropsCommand::Confirmation confirmation{holder.first, holder.second};
+  if (reply.incarnation == holder.second) confirmation.decided_below = reply.decided_below;
+  for (const DroppedReplica& drop : request.replicas) {
+    confirmation.generations.push_back(drop.replica.generation);
+  }
+  confirmations_.push_back(std::move(confirmation));
+  if (confirmations_.size() == 1) tasks_.Spawn(CommitConfirmations());
+}
+
+Task<> DropSender::CommitConfirmations() {
+  bool has_backlog = false;
+  while (!confirmations_.empty()) {
+    if (!has_backlog) co_await Sleep(context_.loop(), kConfirmationDelay);
+    ConfirmDropsCommand command;
+    size_t drop_count = 0;
+    for (const ConfirmDropsCommand::Confirmation& confirmation : confirmations_) {
+      if (drop_count >= kMaxConfirmedDropsPerCommand) break;
+      command.confirmations.push_back(confirmation);
+      drop_count += confirmation.generations.size();
+    }
+    auto proposal = context_.Propose(command);
+    const Result<EmptyReply> result = co_await proposal;
+    has_backlog = result.ok() && drop_count >= kMaxConfirmedDropsPerCommand;
+    if (result.ok()) {
+      confirmations_.erase(confirmations_.begin(),
+                           confirmations_.begin() + std::ssize(command.confirmations));
+    }
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "directory/leader_context.h"
+
+namespace rostrum {
+
+// Delivers committed drops to their holders at once, because they free memory, and commits the
+// holders' confirmations in infrequent batches.
+class DropSender {
+ public:
+  explicit DropSender(const LeaderContext& context);
+
+  void EnqueueDrops(const std::vector<DroppedReplica>& drops);
+
+ private:
+  using Holder = std::pair<NodeId, Incarnation>;
+
+  // Runs while `holder` has an entry in `queues_`.
+  Task<> SendDrops(Holder holder);
+  // Runs while `confirmations_` is not empty.
+  Task<> CommitConfirmations();
+  void AddConfirmation(Holder holder, const DropReplicasRequest& request,
+                       const DropReplicasReply& reply);
+
+  const LeaderContext& context_;
+  // Both are subsets of the state's unconfirmed drops.
+  std::map<Holder, std::deque<DroppedReplica>> queues_;
+  std::deque<ConfirmDropsCommand::Confirmation> confirmations_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "directory/leader_context.h"
+
+namespace rostrum {
+
+// Restores the protection of a shard's versions, and moves replicas off draining nodes. Each
+// surviving holder has its own queue and window, so all of them send at once, each to many targets.
+// The state is soft: a new leader rebuilds it from the health of the versions.
+class RepairScheduler {
+ public:
+  explicit RepairScheduler(const LeaderContext& context);
+
+  // Repairs the version until it is protected, retired or without a live replica.
+  void EnqueueVersion(VersionId id);
+
+ private:
+  struct Source {
+    // By the number of domains that have a replica, so the most endangered versions come first.
+    std::map<size_t, std::deque<VersionId>> queues;
+    size_t queued_count = 0;
+    size_t active_count = 0;
+    uint64_t active_cost = 0;
+  };
+
+  struct Target {
+    uint64_t active_cost = 0;
+    TimePoint excluded_until;  // Set when a request fails.
+    TaskGroup transfers;
+  };
+
+  struct Transfer {
+    VersionId version{};
+    NodeId source{};
+    NodeId target{};
+    uint64_t cost = 0;
+  };
+
+  bool NeedsRepair(VersionId id) const;
+  bool IsUsableSource(const Replica& replica) const;
+  bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
+  std::optional<NodeId> ChooseTarget(VersionId id);
+  std::optional<NodeId> SampleTarget(const DomainList& covered_domains);
+
+  Task<> DispatchRepairs();
+  void AssignSource(VersionId id);
+  // Returns false if the source has an empty queue or a full window.
+  bool StartNextTransfer(NodeId source_node);
+  Task<> RunTransfer(Transfer transfer);
+  void FinishTransfer(const Transfer& transfer);
+
+  void DeferVersion(VersionId id);
+  Task<> RetryDeferredVersions();
+  Task<> CancelTransfersToFailedTargets();
+
+  const LeaderContext& context_;
+  const ShardState& state_;
+  // Queues may contain an id more than once, or after its version has retired. Each id is checked
+  // when it is taken, and `deferred_versions_` merges the duplicates that remain.
+  std::deque<VersionId> unassigned_versions_;
+  boost::unordered_flat_set<VersionId> deferred_versions_;
+  boost::unordered_flat_map<VersionId, Transfer> active_transfers_;
+  std::map<NodeId, Source> sources_;
+  std::set<NodeId> ready_sources_;  // These may be able to start a transfer.
+  Notifier work_added_;
+  std::map<NodeId, Target> targets_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

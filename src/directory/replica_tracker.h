@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <optional>
+#include <vector>
+
+#include "directory/claim_ledger.h"
+#include "directory/shard_effects.h"
+#include "directory/stream_counters.h"
+
+namespace rostrum {
+
+// Decides which replicas each live version lists (I3, I4, I11), indexes them by node, and keeps
+// the health of every version current.
+class ReplicaTracker {
+ public:
+  ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimLedger& claims,
+                 StreamCounters& counters, ShardEffects& effects)
+      : map_(map), catalog_(catalog), claims_(claims), counters_(counters), effects_(effects) {}
+
+  // An id that is not in use needs no repair, so it is kProtected.
+  Health GetHealth(VersionId id) const { return health_[ToInteger(id)]; }
+  Protection GetRequiredProtection(VersionId id) const;
+  std::vector<VersionId> ListDegradedVersions() const;
+  size_t CountReplicas(NodeId node) const;
+
+  // Returns the claims that are live and not fenced, at most one per node.
+  ReplicaList FilterClaims(const std::vector<ReplicaClaim>& claims) const;
+
+  void AddVersion(VersionId id);
+  // Drops the version's replicas.
+  void RemoveVersion(VersionId id);
+
+  // Returns the version that lists the offered replica, or fences the claim, which must be live.
+  std::optional<Version> DecideOffer(const ReplicaOffer& offer);
+  void RemoveBadReplica(ObjectId object, const ReplicaId& replica);
+  void MarkLost(ObjectId object);
+
+  // Removes the replicas that the version does not need, and updates its health.
+  void ReassessVersion(VersionId id, std::optional<ReplicaId> replaced = std::nullopt);
+  void ReassessVersionsOnNode(NodeId node);
+
+ private:
+  std::optional<size_t> FindReplicaIndex(VersionId id, NodeId node) const;
+  bool IsListed(VersionId id, const ReplicaId& replica) const;
+  void AcceptClaim(VersionId id, const ReplicaClaim& claim);
+  void RemoveReplica(VersionId id, size_t index);
+  void DropReplica(VersionId id, const Replica& replica);
+  void UpdateHealth(VersionId id);
+
+  const ClusterMap& map_;
+  Catalog& catalog_;
+  ClaimLedger& claims_;
+  StreamCounters& counters_;
+  ShardEffects& effects_;
+  std::vector<Health> health_;  // Indexed by VersionId.
+  boost::unordered_flat_map<NodeId, boost::unordered_flat_set<VersionId>> versions_by_node_;
+};
+
+}  // namespace rostrum

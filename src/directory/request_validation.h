@@ -1,0 +1,23 @@
+// Checks the directory requests that need no state, before they reach a shard's log. Each function
+// fails with kInvalidArgument.
+#pragma once
+
+#include <cstddef>
+
+#include "protocol/directory_messages.h"
+
+namespace rostrum {
+
+inline constexpr size_t kMaxOffersPerRequest = 4096;
+inline constexpr uint32_t kMaxQueryLimit = 65536;
+
+Status ValidateRequest(const CommitRequest& request);
+Status ValidateRequest(const LookupRequest& request);
+Status ValidateRequest(const AckRequest& request);
+Status ValidateRequest(const RetireRequest& request);
+Status ValidateRequest(const RetireAfterStepRequest& request);
+Status ValidateRequest(const ListRequest& request);
+Status ValidateRequest(const CountStepsRequest& request);
+Status ValidateRequest(const OfferReplicasRequest& request);
+
+}  // namespace rostrum

@@ -1,0 +1,134 @@
+#include "directory/shard.h"
+
+#include "base/scope_exit.h"
+#include "directory/shard_snapshot.h"
+
+namespace rostrum {
+
+Status MakeNotLeaderError(GroupId shard) {
+  return MakeError(ErrorCode::kNotLeader, "this node does not lead shard {}", ToInteger(shard));
+}
+
+Shard::Shard(GroupId id, Rpc& rpc, ClusterView& view, raft::Host& host,
+             SubscriptionService& subscription_service, LeaderAnnouncer announce_leader)
+    : id_(id),
+      rpc_(rpc),
+      view_(view),
+      subscription_service_(subscription_service),
+      announce_leader_(std::move(announce_leader)),
+      map_applied_(rpc.loop()),
+      group_(host.OpenGroup(id, *this)) {}
+
+Task<Result<CommitReply>> Shard::CommitVersion(CommitRequest request) {
+  const ObjectDescriptor object = request.object;
+  const NodeId coordinator = request.coordinator;
+  auto proposal = ProposeRequest(std::move(request));
+  Result<CommitReply> reply = co_await proposal;
+  if (reply.ok() && leader_) {
+    reply->consumer_nodes =
+        leader_->subscriptions().FindConsumers(object.name, object.size, coordinator);
+  }
+  co_return reply;
+}
+
+Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
+  const TimePoint deadline = rpc_.loop().MakeDeadline(request.wait_time);
+  Result<VersionRecord> record = co_await ReadState(request);
+  while (record.code() == ErrorCode::kNotFound && !rpc_.loop().HasPassed(deadline)) {
+    if (waiting_lookup_count_ >= kMaxWaitingLookupCount) {
+      co_return MakeError(ErrorCode::kUnavailable, "shard {} is at its limit of {} waiting lookups",
+                          ToInteger(id_), kMaxWaitingLookupCount);
+    }
+    co_await AwaitNextVersion(request.name, deadline);
+    if (!leader_) co_return MakeNotLeaderError(id_);
+    // The state is at least as new as at the read barrier, so it needs no second one.
+    record = ShardReader(*state_).Read(request);
+  }
+  co_return record;
+}
+
+Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
+  Result<ShardStatus> status = co_await ReadState(request);
+  if (status.ok()) {
+    status->leader = rpc_.local_node();
+    status->voters = group_->GetStatus().voters;
+  }
+  co_return status;
+}
+
+Task<Result<EmptyReply>> Shard::AwaitEpoch(const AwaitEpochRequest& request) {
+  const Status status = co_await AwaitAppliedEpoch(request.epoch);
+  ROSTRUM_CO_RETURN_IF_ERROR(status);
+  co_return EmptyReply{};
+}
+
+Task<Status> Shard::AwaitAppliedEpoch(Epoch epoch) {
+  while (leader_ && state_->map().epoch < epoch) {
+    const bool is_notified =
+        co_await map_applied_.Wait(rpc_.loop().MakeDeadline(view_.settings().failure_timeout));
+    if (!is_notified) {
+      // This code makes the caller retry, possibly with a leader that has a newer map.
+      co_return MakeError(ErrorCode::kNotLeader, "the leader of shard {} has not received epoch {}",
+                          ToInteger(id_), ToInteger(epoch));
+    }
+  }
+  if (!leader_) co_return MakeNotLeaderError(id_);
+  co_return Status();
+}
+
+Task<> Shard::AwaitNextVersion(const std::string& name, TimePoint deadline) {
+  ++waiting_lookup_count_;
+  const ScopeExit unregister([&] {
+    --waiting_lookup_count_;
+    const auto entry = version_notifiers_.find(name);
+    if (entry != version_notifiers_.end() && !entry->second.HasWaiters()) {
+      version_notifiers_.erase(entry);
+    }
+  });
+  Notifier& notifier = version_notifiers_.try_emplace(name, rpc_.loop()).first->second;
+  co_await notifier.Wait(deadline);
+}
+
+Bytes Shard::Apply(ByteView command) {
+  const Result<ShardLogEntry> entry = Decode<ShardLogEntry>(command);
+  // The log is checksummed, so only a newer build can have written such an entry. Skipping it would
+  // make this replica diverge.
+  ROSTRUM_CHECK(entry.ok());
+  Bytes reply = state_->ApplyEntry(*entry);
+  if (!leader_) return reply;
+
+  leader_->OnCommandApplied(entry->command);
+  if (state_->effects().has_new_version) {
+    const auto notifier =
+        version_notifiers_.find(std::get<CommitRequest>(entry->command).object.name);
+    if (notifier != version_notifiers_.end()) notifier->second.NotifyAll();
+  } else if (std::holds_alternative<UpdateMapCommand>(entry->command)) {
+    map_applied_.NotifyAll();
+  }
+  return reply;
+}
+
+std::unique_ptr<raft::SnapshotSource> Shard::BeginSnapshot() {
+  return std::make_unique<ShardSnapshotSource>(*state_);
+}
+
+void Shard::Reset() {
+  ROSTRUM_CHECK(!leader_);
+  state_ = std::make_unique<ShardState>();
+}
+
+Status Shard::RestorePart(ByteView part) { return ShardRestorer::RestorePart(part, *state_); }
+
+void Shard::OnLeadershipStarted(raft::Term term) {
+  leader_ = std::make_unique<ShardLeader>(LeaderContext(id_, rpc_, view_, *group_, *state_),
+                                          subscription_service_);
+  announce_leader_(id_, term);
+}
+
+void Shard::OnLeadershipEnded() {
+  leader_.reset();
+  map_applied_.NotifyAll();
+  for (auto& [name, notifier] : version_notifiers_) notifier.NotifyAll();
+}
+
+}  // namespace rostrum

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "base/errors.h"
+#include "cluster/leader_announcer.h"
+#include "directory/shard_leader.h"
+#include "raft/host.h"
+
+namespace rostrum {
+
+Status MakeNotLeaderError(GroupId shard);
+
+// This node's member of one directory shard. It connects the ShardState to its Raft group, and
+// serves validated requests while it leads. It must outlive the tasks that it returns.
+class Shard : public raft::StateMachine {
+ public:
+  Shard(GroupId id, Rpc& rpc, ClusterView& view, raft::Host& host,
+        SubscriptionService& subscription_service, LeaderAnnouncer announce_leader);
+
+  raft::Group& group() { return *group_; }
+
+  // Appends `request` to the log, and returns the state's reply.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> ProposeRequest(Request request) {
+    const Status status = co_await AwaitAppliedEpoch(GetRequiredEpoch(request));
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
+    auto proposal = leader_->context().Propose(std::move(request));
+    co_return co_await proposal;
+  }
+
+  // A linearizable read (I5).
+  template <typename Request>
+  Task<Result<typename Request::Reply>> ReadState(const Request& request) {
+    Status status = co_await AwaitAppliedEpoch(GetRequiredEpoch(request));
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
+    status = co_await group_->AwaitReadBarrier();
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
+    if (!leader_) co_return MakeNotLeaderError(id_);  // A restore may have begun.
+    co_return ShardReader(*state_).Read(request);
+  }
+
+  Task<Result<CommitReply>> CommitVersion(CommitRequest request);
+  Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
+  Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);
+  Task<Result<EmptyReply>> AwaitEpoch(const AwaitEpochRequest& request);
+
+  Bytes Apply(ByteView command) override;
+  std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override;
+  void Reset() override;
+  Status RestorePart(ByteView part) override;
+  void OnLeadershipStarted(raft::Term term) override;
+  void OnLeadershipEnded() override;
+
+ private:
+  static constexpr size_t kMaxWaitingLookupCount = 100'000;
+
+  template <typename Request>
+  static Epoch GetRequiredEpoch(const Request& request) {
+    if constexpr (requires { request.epoch; }) return std::max(request.epoch, Epoch{1});
+    return Epoch{1};
+  }
+
+  // On success, this node leads the shard until the caller's next suspension.
+  Task<Status> AwaitAppliedEpoch(Epoch epoch);
+  // Also returns at `deadline`, and when the leadership ends.
+  Task<> AwaitNextVersion(const std::string& name, TimePoint deadline);
+
+  GroupId id_;
+  Rpc& rpc_;
+  ClusterView& view_;
+  SubscriptionService& subscription_service_;
+  LeaderAnnouncer announce_leader_;
+  std::unique_ptr<ShardState> state_ = std::make_unique<ShardState>();
+  Notifier map_applied_;
+  std::map<std::string, Notifier> version_notifiers_;  // By name, while a lookup waits.
+  size_t waiting_lookup_count_ = 0;
+  std::unique_ptr<raft::Group> group_;
+  std::unique_ptr<ShardLeader> leader_;  // Null unless this node leads the shard.
+};
+
+}  // namespace rostrum

@@ -1,0 +1,77 @@
+// The entries of a directory shard's log. This is a stored format: only append to it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+#include "protocol/directory_messages.h"
+
+namespace rostrum {
+
+// The changes between two cluster maps that a shard's decisions depend on.
+struct UpdateMapCommand {
+  using Reply = EmptyReply;
+
+  struct Node {
+    DomainId domain{};
+    Incarnation incarnation{};
+    NodeState state = NodeState::kUp;
+
+    bool operator==(const Node&) const = default;
+  };
+
+  Epoch base_epoch{};  // The command has no effect on a map with another epoch.
+  Epoch epoch{};
+  SpacePhase phase = SpacePhase::kRunning;
+  Epoch phase_epoch{};
+  uint32_t tolerated_failures = 0;
+  uint16_t shard_count = 0;
+  uint64_t memory_budget_bytes = 0;
+  // An empty value removes the entry.
+  std::map<NodeId, std::optional<Node>> nodes;
+  std::map<std::string, std::optional<StreamEntry>> streams;
+};
+
+// Records that holders have deleted dropped replicas.
+struct ConfirmDropsCommand {
+  using Reply = EmptyReply;
+
+  struct Confirmation {
+    NodeId node{};
+    Incarnation incarnation{};
+    Generation decided_below{};
+    std::vector<Generation> generations;
+  };
+
+  std::vector<Confirmation> confirmations;
+};
+
+// Marks those of `objects` as lost that have no live replica.
+struct MarkLostCommand {
+  using Reply = EmptyReply;
+
+  std::vector<ObjectId> objects;
+};
+
+// Has no effect beyond that of ShardLogEntry::time.
+struct AdvanceTimeCommand {
+  using Reply = EmptyReply;
+};
+
+using ShardCommand = std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
+                                  OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
+                                  ConfirmDropsCommand, MarkLostCommand, AdvanceTimeCommand>;
+
+struct ShardLogEntry {
+  // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic
+  // clocks. It never runs ahead of real time, so clock skew cannot retire a version early.
+  Duration time{};
+  ShardCommand command;
+};
+
+}  // namespace rostrum

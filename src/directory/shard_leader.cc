@@ -1,0 +1,91 @@
+#include "directory/shard_leader.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "directory/map_update.h"
+
+namespace rostrum {
+namespace {
+
+constexpr Duration kMinTimeAdvance = std::chrono::milliseconds(50);
+// A change of leader loses the time since the last entry, which delays min_age by at most this.
+constexpr Duration kMaxTimeAdvance = std::chrono::seconds(5);
+
+// Returns the log time at which an otherwise idle shard needs an entry, or Duration::max().
+Duration GetNextAdvanceTime(const ShardState& state) {
+  const std::optional<Duration> deadline = state.GetNextDeadline();
+  if (!deadline) return Duration::max();
+  return std::clamp(*deadline, state.time() + kMinTimeAdvance, state.time() + kMaxTimeAdvance);
+}
+
+}  // namespace
+
+ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subscription_service)
+    : context_(context),
+      reader_(context.state()),
+      subscriptions_(subscription_service.ServeShard(context.shard(), reader_, context.group())),
+      deadline_changed_(context.loop()) {
+  HandleDegradedVersions(context.state().replicas().ListDegradedVersions());
+  tasks_.Spawn(ProposeMapUpdates());
+  tasks_.Spawn(ProposeTimeAdvances());
+}
+
+void ShardLeader::OnCommandApplied(const ShardCommand& command) {
+  const ShardEffects& effects = context_.state().effects();
+  if (const auto* commit = std::get_if<CommitRequest>(&command)) {
+    if (effects.has_new_version) {
+      subscriptions_->OnVersionCommitted(commit->object.name, commit->object.size,
+                                         commit->coordinator);
+    }
+  } else if (const auto* ack = std::get_if<AckRequest>(&command)) {
+    subscriptions_->OnAcknowledged(ack->name, ack->group);
+  } else if (std::holds_alternative<UpdateMapCommand>(command)) {
+    subscriptions_->OnMapApplied();
+  }
+  drop_sender_.EnqueueDrops(effects.drops);
+  HandleDegradedVersions(effects.degraded_versions);
+  if (GetNextAdvanceTime(context_.state()) < next_advance_time_) deadline_changed_.NotifyAll();
+}
+
+void ShardLeader::HandleDegradedVersions(const std::vector<VersionId>& ids) {
+  for (const VersionId id : ids) {
+    if (context_.state().replicas().GetHealth(id) == Health::kUnavailable) {
+      loss_detector_.WatchVersion(id);
+    } else {
+      repair_scheduler_.EnqueueVersion(id);
+    }
+  }
+}
+
+Task<> ShardLeader::ProposeMapUpdates() {
+  ClusterView& view = context_.view();
+  const ClusterMap& applied_map = context_.state().map();
+  co_await Sleep(context_.loop(), Duration::zero());  // Returns to the group, which is the caller.
+  while (true) {
+    while (view.map().epoch <= applied_map.epoch) co_await view.WaitForChange();
+    auto proposal = context_.Propose(
+        MakeMapUpdate(applied_map, view.map(), view.settings().shard_memory_bytes));
+    const Result<EmptyReply> result = co_await proposal;
+    if (!result.ok()) co_await Sleep(context_.loop(), context_.GetRetryDelay());
+  }
+}
+
+Task<> ShardLeader::ProposeTimeAdvances() {
+  EventLoop& loop = context_.loop();
+  while (true) {
+    next_advance_time_ = GetNextAdvanceTime(context_.state());
+    const Duration remaining_time = next_advance_time_ - context_.GetLogTime();
+    if (next_advance_time_ == Duration::max()) {
+      co_await deadline_changed_.Wait();
+    } else if (remaining_time > Duration::zero()) {
+      co_await deadline_changed_.Wait(loop.MakeDeadline(remaining_time));
+    } else {
+      auto proposal = context_.Propose(AdvanceTimeCommand{});
+      const Result<EmptyReply> result = co_await proposal;
+      if (!result.ok()) co_await Sleep(loop, context_.GetRetryDelay());
+    }
+  }
+}
+
+}  // namespace rostrum

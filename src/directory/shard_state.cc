@@ -1,0 +1,310 @@
+#include "directory/shard_state.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/errors.h"
+#include "directory/map_update.h"
+#include "protocol/codec.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+CommitReply MakeCommitReply(CommitOutcome outcome, Version version, const ReplicaList& replicas) {
+  CommitReply reply{.outcome = outcome, .version = version};
+  reply.replicas.reserve(replicas.size());
+  for (const Replica& replica : replicas) reply.replicas.push_back(replica.GetId());
+  return reply;
+}
+
+Status CheckSequence(const NameRow& name, uint64_t sequence) {
+  if (name.sequences.runs.empty()) return {};
+  const uint64_t highest_sequence = name.sequences.runs.back().last;
+  if (sequence > highest_sequence) return {};
+  if (name.sequences.Contains(sequence)) {
+    return MakeError(ErrorCode::kAlreadyExists, "sequence {} of name {:?} has already committed",
+                     sequence, name.name);
+  }
+  return MakeError(ErrorCode::kStaleSequence,
+                   "sequence {} of name {:?} is below the highest committed sequence, {}, and "
+                   "either never committed or is too old to check",
+                   sequence, name.name, highest_sequence);
+}
+
+}  // namespace
+
+Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
+  effects_.Clear();
+  time_ = std::max(time_, entry.time);
+  while (const std::optional<VersionId> id = retention_.TakeAgedVersion(time_)) {
+    if (retention_.AllowsRetirement(*id, time_)) RetireVersion(*id);
+  }
+  puts_.EvictPuts(time_);
+  return std::visit([this](const auto& command) { return Encode(this->Apply(command)); },
+                    entry.command);
+}
+
+std::optional<Duration> ShardState::GetNextDeadline() const {
+  const std::optional<Duration> age_check_time = retention_.GetNextAgeCheckTime();
+  const std::optional<Duration> eviction_time = puts_.GetNextEvictionTime();
+  if (age_check_time && eviction_time) return std::min(age_check_time, eviction_time);
+  return age_check_time ? age_check_time : eviction_time;
+}
+
+Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
+  const std::string& name = request.object.name;
+  const std::optional<NameId> name_id = catalog_.FindName(name);
+  // The PutId comes before the sequence, so that a retry is not taken for a repeated put (I2).
+  if (const std::optional<Version> version = puts_.FindCommittedVersion(name, request.put)) {
+    const auto id = name_id ? catalog_.FindVersion(*name_id, *version) : std::nullopt;
+    return MakeCommitReply(CommitOutcome::kCommitted, *version,
+                           id ? catalog_.GetVersion(*id).replicas : ReplicaList());
+  }
+  const uint64_t min_timestamp = puts_.GetMinTimestamp(name, name_id, request.put.client);
+  if (request.put.timestamp < min_timestamp) {
+    return CommitReply{.outcome = CommitOutcome::kExpired, .min_timestamp = min_timestamp};
+  }
+  ROSTRUM_RETURN_IF_ERROR(CheckAdmission(request, name_id));
+
+  const ReplicaList replicas = replicas_.FilterClaims(request.claims);
+  if (AssessHealth(replicas, map_, map_.GetProtection(name)) >= Health::kUnderProtected) {
+    return MakeCommitReply(CommitOutcome::kUnprotected, 0, replicas);  // I4, I11.
+  }
+  const Version version =
+      PublishVersion(request, name_id ? *name_id : catalog_.AddName(name), replicas);
+  return MakeCommitReply(CommitOutcome::kCommitted, version, replicas);
+}
+
+Status ShardState::CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const {
+  if (request.sequence && name) {
+    ROSTRUM_RETURN_IF_ERROR(CheckSequence(catalog_.GetName(*name), *request.sequence));
+  }
+  if (map_.GetStream(request.object.name).state == StreamState::kClosed) {
+    return MakeError(ErrorCode::kInvalidArgument, "name {:?} is in the closed stream {:?}",
+                     request.object.name, GetStreamName(request.object.name));
+  }
+  if (map_.phase == SpacePhase::kStopping) {
+    return {ErrorCode::kUnavailable, "the space is shutting down"};
+  }
+  if (catalog_.FindObject(request.object.id)) {
+    return MakeError(ErrorCode::kInvalidArgument, "object {:x}-{} was committed by another put",
+                     request.object.id.origin, request.object.id.counter);
+  }
+  if (!HasMemoryFor(request.object.name)) {
+    return MakeError(ErrorCode::kBackpressure,
+                     "the directory shard of name {:?} has {} names and {} live versions, which "
+                     "fill its memory budget of {} bytes",
+                     request.object.name, catalog_.names().GetRowCount(),
+                     catalog_.versions().GetRowCount(), memory_budget_bytes_);
+  }
+  return {};
+}
+
+// A consumer puts its output before it acknowledges its input, so a full shard can drain only if no
+// stream takes the last of the budget. Within the reserve, a stream may grow until it has as large
+// a share of the live versions as the reserve has free.
+bool ShardState::HasMemoryFor(std::string_view name) const {
+  if (catalog_.memory_bytes() >= memory_budget_bytes_) return false;
+  const uint64_t free_bytes = memory_budget_bytes_ - catalog_.memory_bytes();
+  const uint64_t reserve_bytes = memory_budget_bytes_ / 16;
+  return free_bytes >= reserve_bytes || counters_.CountLiveVersions(name) * reserve_bytes <=
+                                            catalog_.versions().GetRowCount() * free_bytes;
+}
+
+Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
+                                   const ReplicaList& replicas) {
+  const VersionMetadata& metadata = request.metadata;
+  const VersionId id = catalog_.AppendVersion(
+      {.object = request.object.id,
+       .size = request.object.size,
+       .checksum = request.checksum,
+       .commit_time = time_,
+       .step = metadata.step.value_or(0),
+       .name = name,
+       .step_state = metadata.step ? StepState::kCurrent : StepState::kAbsent,
+       .kind = metadata.kind,
+       .chunk_size_log2 = static_cast<uint8_t>(std::countr_zero(request.object.chunk_size)),
+       .attributes = metadata.attributes,
+       .replicas = replicas});
+  const Version version = catalog_.GetVersion(id).version;
+  if (request.sequence) catalog_.GetMutableName(name).sequences.Append(*request.sequence);
+  puts_.AddPut(request.put, catalog_.GetVersion(id));
+  replicas_.AddVersion(id);
+  retention_.ScheduleAgeCheck(id, time_);
+  effects_.has_new_version = true;
+
+  const std::optional<uint64_t> keep_last = map_.GetStream(request.object.name).options.keep_last;
+  if (keep_last && version > *keep_last) {
+    EnforceRetention(name, {version - *keep_last, version - *keep_last});
+  }
+  return version;
+}
+
+Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version) const {
+  const std::optional<NameId> id = catalog_.FindName(name);
+  if (id && version <= catalog_.GetName(*id).latest_version) return *id;
+  return MakeError(ErrorCode::kNotFound, "version {} of name {:?} has not been published", version,
+                   name);
+}
+
+Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
+  const Result<NameId> name = FindPublishedName(request.name, request.last_version);
+  ROSTRUM_RETURN_IF_ERROR(name);
+  auto& acknowledgements = catalog_.GetMutableName(*name).acknowledgements;
+  if (acknowledgements.size() >= kMaxGroupsPerName && !acknowledgements.contains(request.group) &&
+      std::ranges::count(map_.GetStream(request.name).options.until_consumed, request.group) == 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "group {:?} exceeds the limit of {} groups that acknowledge name {:?}",
+                     request.group, kMaxGroupsPerName, request.name);
+  }
+  const VersionRange range{request.first_version, request.last_version};
+  counters_.CountAcknowledgement(*name, request.group, range);
+  VersionSet& acknowledged = acknowledgements[request.group];
+  acknowledged.InsertRange(range);
+  EnforceRetention(*name, range);
+  CompactAcknowledgements(*name, acknowledged);
+  return EmptyReply{};
+}
+
+// A group that samples a stream leaves a gap for each version that retires unacknowledged. Closing
+// the oldest of those gaps bounds memory, and omits only their `retired` events for that group.
+void ShardState::CompactAcknowledgements(NameId name, VersionSet& acknowledged) const {
+  const size_t range_count = acknowledged.ranges.size();
+  if (range_count <= kMaxRetiredAckRangeCount + 2 * catalog_.GetVersions(name).size()) return;
+  VersionSet compacted{.floor = acknowledged.floor};
+  Version gap_start = acknowledged.floor + 1;
+  for (size_t index = 0; index < range_count; ++index) {
+    VersionRange range = acknowledged.ranges[index];
+    const bool is_old = index < range_count - kMaxRetiredAckRangeCount / 2;
+    if (is_old && catalog_.GetVersions(name, {gap_start, range.first - 1}).empty()) {
+      range.first = gap_start;
+    }
+    compacted.InsertRange(range);
+    gap_start = range.last + 1;
+  }
+  acknowledged = std::move(compacted);
+}
+
+Result<EmptyReply> ShardState::Apply(const RetireRequest& request) {
+  const Result<NameId> name = FindPublishedName(request.name, request.version);
+  ROSTRUM_RETURN_IF_ERROR(name);
+  if (const auto id = catalog_.FindVersion(*name, request.version)) RetireVersion(*id);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const RetireAfterStepRequest& request) {
+  std::vector<VersionId> ids;
+  for (const NameId name : catalog_.ListNames(request.pattern)) {
+    for (const VersionId id : catalog_.GetVersions(name)) {
+      const VersionRow& row = catalog_.GetVersion(id);
+      if (row.step_state != StepState::kAbsent && row.step > request.step) ids.push_back(id);
+    }
+  }
+  // Newest first, so that each removal is at the end of its name's indexes.
+  std::for_each(ids.rbegin(), ids.rend(), [this](VersionId id) { RetireVersion(id); });
+  return EmptyReply{};
+}
+
+Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest& request) {
+  OfferReplicasRequest::Reply decisions;
+  if (request.offers.empty()) return decisions;
+  const ReplicaId& holder = request.offers.front().claim.id;
+  // A node that was wrongly declared dead must keep its copies (I4, I9).
+  if (!map_.IsLive(holder.node, holder.incarnation)) {
+    return MakeError(ErrorCode::kUnavailable, "incarnation {} of node {:x} is not live in epoch {}",
+                     ToInteger(holder.incarnation), ToInteger(holder.node), ToInteger(map_.epoch));
+  }
+  for (const ReplicaOffer& offer : request.offers) {
+    decisions.push_back(replicas_.DecideOffer(offer));
+  }
+  claims_.FenceClaimsBelow(holder.node, request.decided_below);
+  return decisions;
+}
+
+Result<EmptyReply> ShardState::Apply(const ReportBadReplicaRequest& request) {
+  replicas_.RemoveBadReplica(request.object, request.replica);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const ConfirmDropsCommand& command) {
+  for (const auto& [node, incarnation, decided_below, generations] : command.confirmations) {
+    if (!map_.IsLive(node, incarnation)) continue;
+    for (const Generation generation : generations) claims_.ConfirmDrop(node, generation);
+    claims_.FenceClaimsBelow(node, decided_below);
+  }
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const MarkLostCommand& command) {
+  for (const ObjectId object : command.objects) replicas_.MarkLost(object);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
+  if (command.base_epoch != map_.epoch) return EmptyReply{};
+  const std::vector<VersionId> changed_ids = PrepareStreamChanges(command);
+  EndIncarnations(command);
+  if (command.phase_epoch != map_.phase_epoch) phase_change_time_ = time_;
+
+  for (const VersionId id : changed_ids) counters_.SubtractVersion(id, replicas_.GetHealth(id));
+  ApplyMapUpdate(command, map_);
+  memory_budget_bytes_ = command.memory_budget_bytes;
+  for (const VersionId id : changed_ids) counters_.AddVersion(id, replicas_.GetHealth(id));
+
+  for (const VersionId id : changed_ids) {
+    if (retention_.AllowsRetirement(id, time_)) {
+      RetireVersion(id);
+    } else {
+      retention_.ScheduleAgeCheck(id, time_);
+      replicas_.ReassessVersion(id);
+    }
+  }
+  for (const auto& [node, entry] : command.nodes) replicas_.ReassessVersionsOnNode(node);
+  return EmptyReply{};
+}
+
+std::vector<VersionId> ShardState::PrepareStreamChanges(const UpdateMapCommand& command) {
+  std::vector<VersionId> changed_ids;
+  for (const auto& [stream, entry] : command.streams) {
+    const StreamEntry& old_entry = map_.GetStream(stream);
+    if (entry && entry->deletion_epoch > map_.epoch) {
+      DeleteStream(stream);
+    } else if (!entry || !map_.streams.contains(stream) || entry->options != old_entry.options) {
+      for (const NameId name : catalog_.ListStreamNames(stream)) {
+        std::ranges::copy(catalog_.GetVersions(name), std::back_inserter(changed_ids));
+      }
+    }
+  }
+  return changed_ids;
+}
+
+void ShardState::EndIncarnations(const UpdateMapCommand& command) {
+  for (const auto& [node, entry] : command.nodes) {
+    const bool is_still_live =
+        entry && entry->state != NodeState::kDead && map_.IsLive(node, entry->incarnation);
+    if (!is_still_live) claims_.ForgetNode(node);
+  }
+}
+
+void ShardState::RetireVersion(VersionId id) {
+  replicas_.RemoveVersion(id);
+  catalog_.RemoveVersion(id);
+}
+
+void ShardState::EnforceRetention(NameId name, VersionRange range) {
+  boost::container::small_vector<VersionId, 8> ids;
+  std::ranges::copy_if(catalog_.GetVersions(name, range), std::back_inserter(ids),
+                       [this](VersionId id) { return retention_.AllowsRetirement(id, time_); });
+  for (const VersionId id : ids) RetireVersion(id);
+}
+
+void ShardState::DeleteStream(const std::string& stream) {
+  for (const NameId name : catalog_.ListStreamNames(stream)) {
+    while (!catalog_.GetVersions(name).empty()) RetireVersion(catalog_.GetVersions(name).back());
+    puts_.InheritHorizon(catalog_.GetName(name));
+    catalog_.RemoveName(name);
+  }
+}
+
+}  // namespace rostrum

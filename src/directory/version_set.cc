@@ -1,0 +1,28 @@
+#include "directory/version_set.h"
+
+#include <algorithm>
+
+namespace rostrum {
+
+VersionRange VersionSet::FindNextGap(Version start) const {
+  start = std::max(start, floor + 1);
+  auto next = std::ranges::lower_bound(ranges, start, {}, &VersionRange::last);
+  if (next != ranges.end() && next->first <= start) start = (next++)->last + 1;
+  return {start, next == ranges.end() ? kMaxVersion : next->first - 1};
+}
+
+void VersionSet::InsertRange(VersionRange range) {
+  const auto begin = std::ranges::lower_bound(ranges, range.first - 1, {}, &VersionRange::last);
+  const auto end = std::ranges::upper_bound(ranges, range.last + 1, {}, &VersionRange::first);
+  if (begin != end) {
+    range = {std::min(range.first, begin->first), std::max(range.last, std::prev(end)->last)};
+  }
+  const auto position = ranges.erase(begin, end);
+  if (range.first <= floor + 1) {
+    floor = std::max(floor, range.last);
+  } else {
+    ranges.insert(position, range);
+  }
+}
+
+}  // namespace rostrum

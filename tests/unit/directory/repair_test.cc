@@ -1,0 +1,156 @@
+// Repair scheduling and loss detection on the leader of a shard.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <set>
+
+#include "unit/directory/directory_cluster.h"
+
+namespace rostrum {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::IsEmpty;
+
+class RepairTest : public DirectoryClusterTest {
+ protected:
+  void PutVersions(int count, const std::vector<uint64_t>& nodes) {
+    for (int index = 0; index < count; ++index) PutVersion("s/a", nodes, 300 * kMiB);
+  }
+
+  uint64_t CountUnderProtected() { return GetShardStatus().streams["s"].under_protected_count; }
+
+  // Returns the versions that the running nodes were asked to replicate, oldest request first.
+  std::vector<Version> ListRepairedVersions() const {
+    std::multimap<TimePoint, Version> requests;
+    for (const auto& [node, process] : processes_) {
+      for (const auto& [time, record] : process->holder.replication_requests) {
+        requests.emplace(time, record.version);
+      }
+    }
+    std::vector<Version> versions;
+    versions.reserve(requests.size());
+    for (const auto& [time, version] : requests) versions.push_back(version);
+    return versions;
+  }
+};
+
+TEST_F(RepairTest, EverySurvivingHolderSendsAtOnceToManyTargets) {
+  for (const uint64_t node : {6, 7, 8, 10, 11}) PutVersions(20, {5, node});
+  KillNode(5);
+  // Each holder has 20 transfers of 10 ms, two at a time.
+  loop_.RunFor(milliseconds(150));
+  EXPECT_EQ(CountUnderProtected(), 0);
+  EXPECT_EQ(ListRepairedVersions().size(), 100);
+  for (const auto& [node, process] : processes_) {
+    EXPECT_THAT(process->holder.replication_requests.size(),
+                testing::AllOf(testing::Gt(0), testing::Lt(20)));
+  }
+}
+
+TEST_F(RepairTest, VersionWithFewestReplicasComesFirst) {
+  map_.streams["s"].options.tolerated_failures = 2;
+  PublishMap();
+  PutVersions(20, {5, 6, 7});
+  PutVersions(1, {5, 6, 8});
+  KillNode(5);
+  KillNode(8);
+  loop_.RunFor(milliseconds(8));
+  EXPECT_THAT(ListRepairedVersions(), testing::AllOf(testing::SizeIs(4), testing::Contains(21)));
+  loop_.RunFor(seconds(1));
+  EXPECT_EQ(CountUnderProtected(), 0);
+}
+
+TEST_F(RepairTest, SkipsVersionsThatRetireInTheQueue) {
+  map_.streams["s"].options.until_consumed = {"g"};
+  PutVersions(20, {5, 6});
+  KillNode(5);
+  loop_.RunFor(milliseconds(3));
+  ASSERT_TRUE(CallShard(AckRequest{{}, "s/a", "g", 1, 20}).ok());
+  loop_.RunFor(seconds(1));
+  EXPECT_EQ(ListRepairedVersions().size(), 2);
+  for (const auto& [node, process] : processes_) EXPECT_THAT(process->holder.copies, IsEmpty());
+}
+
+TEST_F(RepairTest, ContinuesThroughFailuresOfTargetsAndOfTheLeader) {
+  PutVersions(50, {5, 6});
+  GetHolder(7).transfer_time = std::chrono::hours(1);
+  GetHolder(8).is_full = true;
+  KillNode(5);
+  ASSERT_TRUE(
+      loop_.RunUntil([&] { return !GetHolder(7).replication_requests.empty(); }, seconds(1)));
+  KillNode(7);
+  loop_.RunFor(seconds(2));
+  EXPECT_EQ(CountUnderProtected(), 0);
+  KillNode(6);
+  loop_.RunFor(milliseconds(5));
+  network_.IsolateNode(NodeId{1});
+  loop_.RunFor(seconds(2));
+  network_.ReconnectNode(NodeId{1});
+  loop_.RunFor(seconds(30));
+  EXPECT_EQ(CountUnderProtected(), 0);
+}
+
+TEST_F(RepairTest, ResumesWhenATargetHasCapacityAgain) {
+  PutVersions(3, {5, 6});
+  for (const auto& [node, process] : processes_) process->holder.is_full = true;
+  KillNode(5);
+  loop_.RunFor(seconds(10));
+  EXPECT_EQ(CountUnderProtected(), 3);
+  GetHolder(7).is_full = false;
+  loop_.RunFor(seconds(3));
+  EXPECT_EQ(GetHolder(7).copies.size(), 3);
+}
+
+TEST_F(RepairTest, MovesEveryReplicaOffADrainingNode) {
+  PutVersions(10, {5, 6});
+  SetNodeState(5, NodeState::kDraining);
+  loop_.RunFor(seconds(1));
+  EXPECT_THAT(GetShardStatus().draining_replica_counts, IsEmpty());
+  EXPECT_THAT(GetHolder(5).copies, IsEmpty());
+  EXPECT_EQ(CountUnderProtected(), 0);
+}
+
+TEST_F(RepairTest, VersionIsLostAfterTheGracePeriod) {
+  PutVersion("s/a", {5, 6});
+  KillNode(5);
+  KillNode(6);
+  StartNode(6);
+  loop_.RunFor(seconds(3));
+  EXPECT_TRUE(LookUp("s/a").ok());
+  loop_.RunFor(seconds(3));
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kLost);
+}
+
+TEST_F(RepairTest, VersionIsNotLostWhileADeadHolderAnswersThatItHasACopy) {
+  const ObjectId object = PutVersion("s/a", {5, 6});
+  KillNode(5);
+  SetNodeState(6, NodeState::kDead);
+  loop_.RunFor(seconds(30));
+  EXPECT_TRUE(LookUp("s/a").ok());
+  RejoinNode(6);
+  ASSERT_TRUE(loop_.RunTask(GetHolder(6).OfferCopy(object)).ok());
+  loop_.RunFor(seconds(10));
+  EXPECT_EQ(LookUp("s/a")->replicas.size(), 2);
+  EXPECT_EQ(CountUnderProtected(), 0);
+}
+
+TEST_F(RepairTest, ColdStartWaitsLongerOnlyForHoldersThatHaveNotRejoined) {
+  PutVersion("s/absent", {5, 6});
+  PutVersion("s/rejoined", {6, 7});
+  SetPhase(SpacePhase::kRestarting);
+  for (const uint64_t node : {5, 6, 7}) KillNode(node);
+  for (const uint64_t node : {6, 7}) StartNode(node);
+  loop_.RunFor(seconds(30));
+  EXPECT_TRUE(LookUp("s/rejoined").ok());
+  SetPhase(SpacePhase::kRunning);
+  loop_.RunFor(seconds(10));
+  EXPECT_EQ(LookUp("s/rejoined").code(), ErrorCode::kLost);
+  EXPECT_TRUE(LookUp("s/absent").ok());
+  loop_.RunFor(seconds(120));
+  EXPECT_EQ(LookUp("s/absent").code(), ErrorCode::kLost);
+}
+
+}  // namespace
+}  // namespace rostrum

@@ -1,0 +1,266 @@
+// Commits, lookups, acknowledgements and retention in the shard state machine.
+#include <gmock/gmock.h>
+
+#include <tuple>
+
+#include "support/shard_state_driver.h"
+
+namespace rostrum {
+namespace {
+
+using std::chrono::seconds;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class ShardVersionsTest : public testing::Test, public ShardStateDriver {
+ protected:
+  using EventSummary = std::tuple<EventKind, Version, Version>;
+
+  ErrorCode PutSequence(uint64_t sequence) {
+    CommitRequest request = MakeCommit("s/a");
+    request.sequence = sequence;
+    return Apply(request).code();
+  }
+
+  void PutVersions(const std::string& name, size_t count) {
+    for (size_t index = 0; index < count; ++index) PutVersion(name);
+  }
+
+  std::vector<EventSummary> ListEvents(std::string_view group) const {
+    std::vector<EventSummary> events;
+    Version position = 0;
+    while (const auto event = reader.FindNextEvent("s/a", group, position)) {
+      events.emplace_back(event->kind, event->version, event->last_version);
+      position = event->last_version;
+    }
+    return events;
+  }
+
+  void EvictPutHistory() {
+    PutVersions("other", PutHistory::kMinPutCount);
+    AdvanceTime(PutHistory::kMinAge);
+  }
+};
+
+TEST_F(ShardVersionsTest, LookupReturnsTheCommittedRecord) {
+  CommitRequest request = MakeCommit("s/a");
+  request.object.chunk_size = kMaxChunkBytes;
+  request.metadata = {PayloadKind::kArray, -7, R"({"unit":"eV"})"};
+  ASSERT_EQ(Apply(request)->version, 1);
+  const VersionRecord expected{request.object,
+                               1,
+                               request.checksum,
+                               request.metadata,
+                               {request.claims[0].id, request.claims[1].id}};
+  EXPECT_EQ(Encode(*LookUp("s/a")), Encode(expected));
+}
+
+TEST_F(ShardVersionsTest, SelectorsDistinguishUnpublishedFromRetired) {
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kNotFound);
+  PutVersions("s/a", 3);
+  EXPECT_EQ(LookUp("s/a", {.newer_than = 1})->version, 3);
+  EXPECT_EQ(LookUp("s/a", {.newer_than = 3}).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(LookUp("s/a", {.version = kMaxVersion}).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(RetireVersion("s/a", 4), ErrorCode::kNotFound);
+  EXPECT_EQ(RetireVersion("s/a", 3), ErrorCode::kOk);
+  EXPECT_EQ(RetireVersion("s/a", 3), ErrorCode::kOk);
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kRetired);
+  EXPECT_EQ(Apply(MakeCommit("s/a"))->version, 4);
+}
+
+TEST_F(ShardVersionsTest, StepSelectsItsHighestVersionWithoutFallback) {
+  for (const int64_t step : {10, 30, 20, 30}) PutVersion("s/a", step);
+  EXPECT_EQ(LookUp("s/a", {.step = 20})->version, 3);
+  EXPECT_EQ(LookUp("s/a", {.step = 30})->version, 4);
+  EXPECT_EQ(LookUp("s/a", {.step = 25}).code(), ErrorCode::kNotFound);
+  RetireVersion("s/a", 4);
+  EXPECT_EQ(LookUp("s/a", {.step = 30}).code(), ErrorCode::kRetired);
+}
+
+TEST_F(ShardVersionsTest, CountsStepsAndRollsBack) {
+  for (const int64_t step : {1, 2, 3, 3}) PutVersion("s/a", step);
+  for (const int64_t step : {1, 2, 4}) PutVersion("s/b", step);
+  PutVersion("s/b");
+  PutVersion("t/a", 9);
+  EXPECT_THAT(reader.Read(CountStepsRequest{{}, "s/*", 3, 2}), ElementsAre(Pair(2, 2), Pair(3, 1)));
+  ASSERT_TRUE(Apply(RetireAfterStepRequest{{}, "s/*", 1}).ok());
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
+  EXPECT_THAT(ListLiveVersions("s/b"), ElementsAre(1, 4));
+  EXPECT_THAT(ListLiveVersions("t/a"), ElementsAre(1));
+}
+
+TEST_F(ShardVersionsTest, ListPagesInNameOrderAndSkipsRetiredNames) {
+  for (const char* name : {"s/c", "s/a", "s/b", "s/d", "s0", "s"}) PutVersion(name);
+  RetireVersion("s/b", 1);
+  const auto list_names = [&](const char* pattern, const char* start_after) {
+    std::vector<std::string> names;
+    for (const VersionRecord& record : reader.Read(ListRequest{{}, pattern, start_after, 2})) {
+      names.push_back(record.object.name);
+    }
+    return names;
+  };
+  EXPECT_THAT(list_names("s/*", ""), ElementsAre("s/a", "s/c"));
+  EXPECT_THAT(list_names("s/*", "s/c"), ElementsAre("s/d"));
+  EXPECT_THAT(list_names("s", ""), ElementsAre("s"));
+  EXPECT_THAT(list_names("s", "s"), IsEmpty());
+  EXPECT_THAT(list_names("*", "s/c"), ElementsAre("s/d", "s0"));
+}
+
+TEST_F(ShardVersionsTest, SecondAttemptOfAPutGetsTheFirstAttemptsVersionAndReplicas) {
+  CommitRequest first = MakeCommit("s/a");
+  first.sequence = 5;
+  CommitRequest second = MakeCommit("s/a", {2, 3});
+  second.put = first.put;
+  second.sequence = 5;
+  ASSERT_EQ(Apply(first)->version, 1);
+  const CommitReply reply = *Apply(second);
+  EXPECT_EQ(reply.version, 1);
+  EXPECT_THAT(reply.replicas, ElementsAre(first.claims[0].id, first.claims[1].id));
+  EXPECT_EQ(OfferReplica(second, second.claims[0]), std::nullopt);
+  RetireVersion("s/a", 1);
+  EXPECT_EQ(Apply(first)->version, 1);
+  EXPECT_EQ(reader.GetLatestVersion("s/a"), 1);
+}
+
+TEST_F(ShardVersionsTest, PutsOfOneClientCommitInCallOrder) {
+  CommitRequest earlier = MakeCommit("s/a");
+  const CommitRequest other_name = MakeCommit("s/b");
+  PutVersion("s/a");
+  EXPECT_EQ(Apply(earlier)->outcome, CommitOutcome::kExpired);
+  EXPECT_EQ(Apply(other_name)->outcome, CommitOutcome::kCommitted);
+  earlier.put.client = ClientId{2};
+  EXPECT_EQ(Apply(earlier)->outcome, CommitOutcome::kCommitted);
+}
+
+TEST_F(ShardVersionsTest, EvictedPutExpiresOnlyOnItsOwnName) {
+  const CommitRequest slow_put = MakeCommit("s/b");
+  const CommitRequest evicted_put = PutVersion("s/a");
+  EvictPutHistory();
+  const CommitReply reply = *Apply(evicted_put);
+  EXPECT_EQ(reply.outcome, CommitOutcome::kExpired);
+  EXPECT_EQ(reply.min_timestamp, evicted_put.put.timestamp + 1);
+  EXPECT_EQ(Apply(slow_put)->outcome, CommitOutcome::kCommitted);
+}
+
+TEST_F(ShardVersionsTest, PutDoesNotCommitAgainAfterItsStreamIsDeleted) {
+  const CommitRequest put = PutVersion("s/a");
+  DeleteStream("s");
+  EXPECT_EQ(Apply(put)->version, 1);
+  EvictPutHistory();
+  EXPECT_EQ(Apply(put)->outcome, CommitOutcome::kExpired);
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kNotFound);
+}
+
+TEST_F(ShardVersionsTest, SequenceOutlivesRetirement) {
+  DeclareStream("s", {.keep_last = 1});
+  for (const uint64_t sequence : {0, 10, 20, 21}) EXPECT_EQ(PutSequence(sequence), ErrorCode::kOk);
+  for (const uint64_t sequence : {0, 10, 21}) {
+    EXPECT_EQ(PutSequence(sequence), ErrorCode::kAlreadyExists);
+  }
+  EXPECT_EQ(PutSequence(15), ErrorCode::kStaleSequence);
+  for (uint64_t index = 10; index < 500; ++index) PutSequence(index * index);
+  EXPECT_EQ(PutSequence(10), ErrorCode::kStaleSequence);
+}
+
+TEST_F(ShardVersionsTest, RetentionNeedsEveryDeclaredCondition) {
+  DeclareStream("s", {.until_consumed = {"g", "h"}, .keep_last = 1, .min_age = seconds(10)});
+  PutVersions("s/a", 2);
+  AdvanceTime(seconds(5));
+  PutVersions("s/a", 2);
+  AckVersions("s/a", "g", 1, 4);
+  AckVersions("s/a", "h", 2, 4);
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(state.GetNextDeadline(), seconds(10));
+  AdvanceTime(seconds(5));
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1, 3, 4));
+  AdvanceTime(seconds(5));
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1, 4));
+  EXPECT_EQ(state.GetNextDeadline(), std::nullopt);
+  AckVersions("s/a", "h", 1, 1);
+  PutVersion("s/a");
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(5));
+}
+
+TEST_F(ShardVersionsTest, StreamUpdateAppliesToExistingVersions) {
+  PutVersions("s/a", 3);
+  PutVersions("s", 3);
+  PutVersions("s2", 3);
+  AckVersions("s/a", "g", 1, 1);
+  DeclareStream("s", {.until_consumed = {"g"}});
+  EXPECT_EQ(GetTotals("s").unacknowledged["g"].version_count, 5);
+  DeclareStream("s", {.keep_last = 1});
+  EXPECT_EQ(GetTotals("s").live.byte_count, 200);
+  EXPECT_THAT(GetTotals("s").unacknowledged, IsEmpty());
+  EXPECT_THAT(ListLiveVersions("s2"), ElementsAre(1, 2, 3));
+}
+
+TEST_F(ShardVersionsTest, ClosedStreamRefusesPutsAndDeletedStreamStartsAgain) {
+  const CommitRequest put = PutVersion("s/a");
+  map.streams["s"].state = StreamState::kClosed;
+  PublishMap();
+  EXPECT_EQ(Apply(put)->version, 1);
+  EXPECT_EQ(Apply(MakeCommit("s/a")).code(), ErrorCode::kInvalidArgument);
+  DeleteStream("s");
+  EXPECT_EQ(ListPendingDrops().size(), 2);
+  EXPECT_EQ(Apply(MakeCommit("s/a"))->version, 1);
+  DeclareStream("s", {.keep_last = 5});
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
+}
+
+TEST_F(ShardVersionsTest, EventsCoverEveryUnacknowledgedVersion) {
+  MarkLostCommand mark_lost;
+  for (int index = 0; index < 6; ++index) mark_lost.objects.push_back(PutVersion("s/a").object.id);
+  ASSERT_TRUE(Apply(MakeCommit("s/a", {2, 3})).ok());
+  for (const Version version : {1, 2, 3, 6}) RetireVersion("s/a", version);
+  SetNodeState(0, NodeState::kDead);
+  SetNodeState(1, NodeState::kDead);
+  ASSERT_TRUE(Apply(mark_lost).ok());
+  EXPECT_THAT(
+      ListEvents(""),
+      ElementsAre(EventSummary(EventKind::kRetired, 1, 3), EventSummary(EventKind::kLost, 4, 5),
+                  EventSummary(EventKind::kRetired, 6, 6), EventSummary(EventKind::kData, 7, 7)));
+  AckVersions("s/a", "g", 2, 2);
+  AckVersions("s/a", "g", 5, 7);
+  EXPECT_EQ(AckVersions("s/a", "g", 1, 8), ErrorCode::kNotFound);
+  EXPECT_THAT(ListEvents("g"), ElementsAre(EventSummary(EventKind::kRetired, 1, 1),
+                                           EventSummary(EventKind::kRetired, 3, 3),
+                                           EventSummary(EventKind::kLost, 4, 4)));
+}
+
+TEST_F(ShardVersionsTest, SparseAcknowledgementsOfRetiredVersionsStayBounded) {
+  PutVersion("s/a");
+  for (Version version = 2; version < 6 * ShardState::kMaxRetiredAckRangeCount; ++version) {
+    PutVersion("s/a");
+    RetireVersion("s/a", version);
+    if (version % 2 == 0) AckVersions("s/a", "g", version, version);
+  }
+  const NameRow& name = state.catalog().GetName(state.catalog().FindName("s/a").value());
+  EXPECT_LE(name.GetAcknowledgements("g").ranges.size(), ShardState::kMaxRetiredAckRangeCount + 2);
+  EXPECT_EQ(ListEvents("g").front(), EventSummary(EventKind::kData, 1, 1));
+}
+
+TEST_F(ShardVersionsTest, FullShardRefusesItsLargestStreamFirstAndRecovers) {
+  memory_budget_bytes = 100'000;
+  DeclareStream("s", {.until_consumed = {"g"}});
+  Version version_count = 0;
+  while (Apply(MakeCommit("s/a")).ok()) ASSERT_LT(++version_count, 1000);
+  EXPECT_EQ(Apply(MakeCommit("s/a")).code(), ErrorCode::kBackpressure);
+  EXPECT_TRUE(Apply(MakeCommit("output/a")).ok());
+  AckVersions("s/a", "g", 1, 10);
+  EXPECT_EQ(Apply(MakeCommit("s/a"))->version, version_count + 1);
+}
+
+TEST_F(ShardVersionsTest, StatusFoldsUndeclaredStreamsBeyondItsLimit) {
+  for (size_t index = 0; index < StreamCounters::kMaxStreamCount + 5; ++index) {
+    PutVersion("key" + std::to_string(index));
+  }
+  PutVersion("s/a");
+  EXPECT_EQ(GetTotals("*").live.version_count, 6);
+  DeclareStream("s", {});
+  EXPECT_EQ(GetTotals("*").live.version_count, 5);
+  EXPECT_EQ(GetTotals("s").live.version_count, 1);
+}
+
+}  // namespace
+}  // namespace rostrum
