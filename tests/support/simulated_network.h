@@ -78,6 +78,8 @@ class SimulatedNetwork {
   // Requests, replies and notifications that were sent between different nodes.
   uint64_t GetMessageCount() const { return message_count_; }
 
+  bool DrawBernoulli(double probability);
+
  private:
   class SimulatedRpc;
   struct Process;
@@ -87,7 +89,6 @@ class SimulatedNetwork {
   Process* FindProcess(NodeId node) const;
   // Runs `deliver` on the shared loop zero, one or two times.
   void TransmitMessage(const Channel& channel, EventLoop::Callback deliver);
-  bool DrawBernoulli(double probability);
   Duration DrawDuration(Duration min, Duration max);
 
   SimulatedLoop& loop_;

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "store/store.h"
+#include "support/simulated_network.h"
+#include "transfer/bulk_transfer.h"
+
+namespace rostrum {
+
+class SimulatedTransfer;
+
+// What the SimulatedTransfer objects of one SimulatedNetwork share.
+struct SimulatedBulkPlane {
+  SimulatedNetwork& network;
+  Duration silence_timeout = std::chrono::milliseconds(400);
+  double corruption_probability = 0;  // Of each chunk in transit.
+  std::map<NodeId, SimulatedTransfer*> transfers;
+};
+
+// One node's BulkTransfer. It copies and verifies real bytes between Stores, and obeys the
+// network's partitions, pauses and removals. Destroy it with the node's other services.
+class SimulatedTransfer : public BulkTransfer {
+ public:
+  // `rpc` belongs to the node's data plane.
+  SimulatedTransfer(SimulatedBulkPlane& plane, Rpc& rpc, Store& store);
+  ~SimulatedTransfer() override;
+
+  Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) override;
+  TransferCounters GetCounters() const override { return counters_; }
+
+  // Limits each direction of the node's link. Concurrent transfers share it equally.
+  void SetLinkRate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+
+ private:
+  Task<Status> FetchFromSource(NodeId source, Copy& copy, std::vector<uint32_t> chunk_indexes);
+  Task<Status> FetchChunk(NodeId source, Copy& copy, uint32_t index);
+  // Waits for up to the silence timeout. The result is valid until the next suspension.
+  Task<Result<SimulatedTransfer*>> WaitForSource(NodeId source);
+  Task<Status> WaitForTransmission(NodeId source, uint64_t size);
+  // Queues `size` bytes behind `idle_time`, and returns when they have passed.
+  TimePoint ReserveLink(TimePoint& idle_time, uint64_t size) const;
+
+  SimulatedBulkPlane& plane_;
+  Rpc& rpc_;
+  EventLoop& loop_;
+  Store& store_;
+  TransferCounters counters_;
+  uint64_t bytes_per_second_ = 1'000'000'000;
+  TimePoint uplink_idle_time_;
+  TimePoint downlink_idle_time_;
+};
+
+}  // namespace rostrum
