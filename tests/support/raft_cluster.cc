@@ -61,7 +61,7 @@ void ListStateMachine::OnLeadershipEnded() {
   is_leader_ = false;
 }
 
-RaftCluster::Process::Process(Rpc& rpc, SimulatedDisk& disk, const raft::HostOptions& options)
+RaftCluster::Process::Process(Rpc& rpc, SimulatedRaftDisk& disk, const raft::HostOptions& options)
     : storage(rpc.loop(), disk),
       host(raft::Host::Create(rpc, storage, options)),
       group(host->OpenGroup(kGroup, state_machine)) {}

@@ -38,7 +38,7 @@ class RaftCluster {
   static constexpr GroupId kGroup{7};
 
   struct Process {
-    Process(Rpc& rpc, SimulatedDisk& disk, const raft::HostOptions& options);
+    Process(Rpc& rpc, SimulatedRaftDisk& disk, const raft::HostOptions& options);
 
     SimulatedStorage storage;
     std::unique_ptr<raft::Host> host;
@@ -53,7 +53,7 @@ class RaftCluster {
   SimulatedNetwork& network() { return network_; }
   const std::vector<NodeId>& placement() const { return placement_; }
   Process& GetProcess(NodeId node) { return processes_.at(node); }
-  SimulatedDisk& GetDisk(NodeId node) { return disks_[node]; }
+  SimulatedRaftDisk& GetDisk(NodeId node) { return disks_[node]; }
 
   // Starts `voters`, and bootstraps the group on the first.
   void Bootstrap(const std::vector<NodeId>& voters);
@@ -76,7 +76,7 @@ class RaftCluster {
   SimulatedNetwork network_;
   raft::HostOptions options_;
   std::vector<NodeId> placement_;
-  std::map<NodeId, SimulatedDisk> disks_;
+  std::map<NodeId, SimulatedRaftDisk> disks_;
   std::map<NodeId, Bytes> shutdown_records_;
   std::map<NodeId, Process> processes_;
 };

@@ -36,7 +36,7 @@ Task<Status> SimulatedStorage::CommitSnapshot(GroupId group, raft::SnapshotMetad
     std::vector<Bytes> parts = std::exchange(pending_parts_[group], {});
     if (metadata.part_count == 0) parts.clear();
     ROSTRUM_CHECK(parts.size() == metadata.part_count);
-    SimulatedDisk::Group& files = disk_.groups[group];
+    SimulatedRaftDisk::Group& files = disk_.groups[group];
     files.stored.snapshot = metadata;
     files.snapshot_parts = std::move(parts);
     files.is_snapshot_corrupt = false;
@@ -46,7 +46,7 @@ Task<Status> SimulatedStorage::CommitSnapshot(GroupId group, raft::SnapshotMetad
 Task<Result<Bytes>> SimulatedStorage::ReadSnapshotPart(GroupId group, raft::LogIndex snapshot_index,
                                                        uint32_t part_index) {
   co_await Sleep(loop_, DrawLatency());
-  const SimulatedDisk::Group& files = disk_.groups[group];
+  const SimulatedRaftDisk::Group& files = disk_.groups[group];
   if (files.stored.snapshot.position.index != snapshot_index) {
     co_return MakeError(ErrorCode::kNotFound, "the snapshot has been replaced");
   }

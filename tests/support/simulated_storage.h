@@ -9,7 +9,7 @@
 namespace rostrum {
 
 // The synced Raft state of one node. Assign an earlier copy to roll it back, or `{}` to wipe it.
-struct SimulatedDisk {
+struct SimulatedRaftDisk {
   struct Group {
     raft::StoredGroup stored;
     std::vector<Bytes> snapshot_parts;
@@ -27,13 +27,13 @@ struct StorageConditions {
   ErrorCode write_error = ErrorCode::kOk;
 };
 
-// One process's access to a SimulatedDisk. A write that a crash interrupts either reaches the disk
-// or is torn, which its checksum turns into no write.
+// One process's access to a SimulatedRaftDisk. A write that a crash interrupts either reaches the
+// disk or is torn, which its checksum turns into no write.
 class SimulatedStorage : public raft::Storage {
  public:
   // Uses an empty disk of its own.
   explicit SimulatedStorage(EventLoop& loop) : loop_(loop), disk_(own_disk_) {}
-  SimulatedStorage(EventLoop& loop, SimulatedDisk& disk) : loop_(loop), disk_(disk) {}
+  SimulatedStorage(EventLoop& loop, SimulatedRaftDisk& disk) : loop_(loop), disk_(disk) {}
 
   void SetConditions(const StorageConditions& conditions) { conditions_ = conditions; }
 
@@ -51,8 +51,8 @@ class SimulatedStorage : public raft::Storage {
   Duration DrawLatency();
 
   EventLoop& loop_;
-  SimulatedDisk own_disk_;
-  SimulatedDisk& disk_;
+  SimulatedRaftDisk own_disk_;
+  SimulatedRaftDisk& disk_;
   StorageConditions conditions_;
   std::map<GroupId, std::vector<Bytes>> pending_parts_;
 };

@@ -13,7 +13,7 @@ namespace rostrum::raft {
 namespace {
 
 constexpr int kStepCount = 6000;
-constexpr int kMaxConvergenceRounds = 2000;
+constexpr uint64_t kMaxConvergenceRounds = 1000;  // 20 election timeouts.
 constexpr size_t kMaxMessageCount = 64;
 
 template <typename T>
@@ -108,7 +108,12 @@ bool CoreSimulator::RunUntilConverged() {
     node.core->SetPlacement(placement_);
   }
   const LogIndex first_index = checker_.GetCommitIndex();
-  for (int round = 0; round < kMaxConvergenceRounds && !testing::Test::HasFailure(); ++round) {
+  // With the smallest window, each entry of the longest log takes two further rounds.
+  LogIndex last_index{};
+  for (const Node& node : nodes_)
+    last_index = std::max(last_index, node.core->log().GetLastIndex());
+  const uint64_t round_count = kMaxConvergenceRounds + 2 * ToInteger(last_index);
+  for (uint64_t round = 0; round < round_count && !testing::Test::HasFailure(); ++round) {
     for (Node& node : nodes_) {
       node.now += options_.election_timeout / 50;
       node.core->Tick(node.now);

@@ -95,7 +95,7 @@ class HostSimulator {
     node = *(damaged_node_ = damaged_node_.value_or(node));
     RepairNode(node);
     cluster_.CrashNode(node);
-    SimulatedDisk& disk = cluster_.GetDisk(node);
+    SimulatedRaftDisk& disk = cluster_.GetDisk(node);
     if (DrawBelow(3) == 0) {
       disk.groups[RaftCluster::kGroup].is_snapshot_corrupt = true;
     } else {
@@ -180,7 +180,7 @@ class HostSimulator {
   SimulatedLoop& loop_ = cluster_.loop();
   SimulatedNetwork& network_ = cluster_.network();
   size_t voter_count_;
-  std::map<NodeId, SimulatedDisk> backups_;
+  std::map<NodeId, SimulatedRaftDisk> backups_;
   std::optional<NodeId> damaged_node_;
   std::set<NodeId> failed_nodes_;
   uint64_t value_count_ = 0;

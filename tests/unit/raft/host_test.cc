@@ -133,7 +133,7 @@ TEST_F(HostTest, ReplacedMembersEraseTheirLogs) {
   for (const NodeId node : MakeNodes(1, 5)) {
     EXPECT_FALSE(cluster_.GetProcess(node).group->GetStatus().is_member);
     EXPECT_THAT(cluster_.GetProcess(node).host->ListStoredGroups(), testing::IsEmpty());
-    const SimulatedDisk::Group& files = cluster_.GetDisk(node).groups[RaftCluster::kGroup];
+    const SimulatedRaftDisk::Group& files = cluster_.GetDisk(node).groups[RaftCluster::kGroup];
     EXPECT_TRUE(files.stored.entries.empty() && files.snapshot_parts.empty());
   }
 }
@@ -161,7 +161,7 @@ TEST_F(HostTest, RecoveryNeedsFourOfFiveDisks) {
 }
 
 TEST_F(HostTest, RolledBackDiskHidesNoCommittedEntry) {
-  const SimulatedDisk old_disk = cluster_.GetDisk(NodeId{3});
+  const SimulatedRaftDisk old_disk = cluster_.GetDisk(NodeId{3});
   CrashNodes(4, 5);
   CommitValues(5);
   CrashNodes(1, 3);
@@ -192,7 +192,7 @@ TEST_F(HostTest, MajorityResumesAfterACleanStop) {
 }
 
 TEST_F(HostTest, ShutdownRecordDoesNotCoverARolledBackDisk) {
-  const SimulatedDisk old_disk = cluster_.GetDisk(NodeId{3});
+  const SimulatedRaftDisk old_disk = cluster_.GetDisk(NodeId{3});
   CommitValues(5);
   for (const NodeId node : MakeNodes(1, 5)) cluster_.StopNode(node);
   cluster_.GetDisk(NodeId{3}) = old_disk;
