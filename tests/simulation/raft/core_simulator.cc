@@ -57,7 +57,7 @@ void CoreSimulator::Run() {
   ASSERT_TRUE(RunUntilConverged()) << "the group did not form";
   RunRandomSteps();
   if (testing::Test::HasFailure()) return;
-  ASSERT_TRUE(RunUntilConverged()) << "no progress after the faults stopped\n" << DescribeNodes();
+  ASSERT_TRUE(RunUntilConverged()) << DescribeNodes() << "no progress after the faults stopped";
   coverage_.commit_count += ToInteger(checker_.GetCommitIndex());
   coverage_.recovery_count += checker_.recovery_count();
 }

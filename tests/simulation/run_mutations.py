@@ -1,0 +1,90 @@
+#!/usr/bin/env python3
+"""Checks that the simulators detect each bug of mutations.toml, in a copy of the source."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    file: str
+    original: str
+    replacement: str
+    program: str = "raft_simulation_test"
+    test: str = "CoreSimulationTest.*"
+
+    def mutate_text(self, text: str) -> str:
+        pattern = r"\s+".join(map(re.escape, self.original.split()))
+        mutated_text, match_count = re.subn(pattern, lambda _: self.replacement, text)
+        if match_count != 1:
+            sys.exit(f"{self.name}: `original` occurs {match_count} times in {self.file}, not once")
+        return mutated_text
+
+
+def copy_source(destination: Path) -> None:
+    command = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
+    for name in subprocess.check_output(command, cwd=REPOSITORY, text=True).splitlines():
+        (destination / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(REPOSITORY / name, destination / name)
+
+
+def find_failure(source: Path, mutation: Mutation, seed_count: int, job_count: int) -> str | None:
+    """Returns the first failing seed and its message, or None if every seed passes."""
+    subprocess.run(
+        ["cmake", "--build", "build", "--target", mutation.program, "--parallel", str(job_count)],
+        cwd=source,
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
+    result = subprocess.run(
+        [source / "build/bin" / mutation.program, f"--gtest_filter={mutation.test}"],
+        env={**os.environ, "ROSTRUM_SEEDS": f"1-{seed_count}"},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    output = result.stdout + result.stderr
+    failure = re.search(r"(.*)\n+(?:Google Test trace:\n.*)?Reproduce with \w+=(\d+)", output)
+    return f"seed {failure[2]}: {failure[1]}" if failure else None
+
+
+def main() -> int:
+    definitions = tomllib.loads(Path(__file__).with_name("mutations.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", nargs="+", choices=definitions, metavar="NAME")
+    parser.add_argument("--seeds", type=int, default=100_000, help="the most seeds per mutation")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel compilations")
+    arguments = parser.parse_args()
+
+    missed_count = 0
+    with tempfile.TemporaryDirectory(prefix="rostrum-mutations-") as directory:
+        source = Path(directory)
+        copy_source(source)
+        subprocess.run(
+            ["cmake", "-B", "build", "-G", "Ninja"], cwd=source, check=True, stdout=subprocess.DEVNULL
+        )
+        for name in arguments.only or definitions:
+            mutation = Mutation(name, **definitions[name])
+            path = source / mutation.file
+            original_text = path.read_text()
+            path.write_text(mutation.mutate_text(original_text))
+            failure = find_failure(source, mutation, arguments.seeds, arguments.jobs)
+            path.write_text(original_text)
+            missed_count += failure is None
+            print(f"{name}: {failure or 'NOT DETECTED'}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

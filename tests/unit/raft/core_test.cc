@@ -1,0 +1,181 @@
+// Single-step tests of one Core. Most are named after a fault that a Raft library has shipped.
+#include "raft/core.h"
+
+#include <gtest/gtest.h>
+
+namespace rostrum::raft {
+namespace {
+
+constexpr MemberId kSelf{NodeId{1}, 1};
+constexpr MemberId kSecond{NodeId{2}, 1};
+constexpr MemberId kThird{NodeId{3}, 1};
+
+constexpr LogPosition MakePosition(uint64_t term, uint64_t index) {
+  return {Term{term}, LogIndex{index}};
+}
+
+Entry MakeEntry(uint64_t term) { return {Term{term}, Bytes(1)}; }
+
+// One of three voters, in term 2. It has a snapshot at 1/1 and the uncommitted entries 2/2 and 2/3.
+class CoreTest : public testing::Test {
+ protected:
+  CoreTest() { core_.SetCanLead(true, now_); }
+
+  void Receive(MemberId sender, uint64_t term, Message::Body body) {
+    core_.Receive({sender, kSelf, Term{term}, std::move(body)}, now_);
+  }
+
+  void SyncLog() {
+    while (core_.BeginWrite()) core_.FinishWrite(now_);
+  }
+
+  // Takes all messages, and returns the last body of type Body.
+  template <typename Body>
+  std::optional<Body> TakeMessage() {
+    std::optional<Body> last;
+    for (const Message& message : core_.TakeMessages()) {
+      if (const Body* body = std::get_if<Body>(&message.body)) last = *body;
+    }
+    return last;
+  }
+
+  void WinTerm3() {
+    Receive(kSecond, 2, TimeoutNow{});
+    SyncLog();
+    Receive(kSecond, 3, VoteReply{.is_granted = true});
+    SyncLog();
+    ASSERT_NE(core_.leader(), nullptr);
+    core_.TakeMessages();
+  }
+
+  LogIndex AcknowledgeAndGetCommitIndex(MemberId sender, uint64_t index) {
+    Receive(sender, 3, AppendReply{LogIndex{index}});
+    core_.TakeMessages();
+    return core_.log().commit_index();
+  }
+
+  const HostOptions options_{.min_compaction_bytes = 0};
+  const Configuration configuration_{{kSelf, kSecond, kThird}};
+  TimePoint now_;
+  Core core_{options_,
+             kSelf,
+             {.hard_state = {Term{2}},
+              .snapshot = {MakePosition(1, 1), configuration_},
+              .base = MakePosition(1, 1),
+              .entries = {MakeEntry(2), MakeEntry(2)}},
+             now_};
+};
+
+TEST_F(CoreTest, DoesNotCommitAnEarlierTermByCountingReplicas) {
+  WinTerm3();
+  EXPECT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 3), LogIndex{1});
+  EXPECT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 4), LogIndex{4});
+}
+
+TEST_F(CoreTest, AppendsANoOperationOnElection) {
+  WinTerm3();
+  EXPECT_TRUE(core_.log().GetEntry(LogIndex{4}) == (Entry{Term{3}, NoOperation{}}));
+  EXPECT_FALSE(core_.leader()->HasCommittedOwnEntry());
+}
+
+TEST_F(CoreTest, VotesOncePerTermDuringALeadershipTransfer) {
+  Receive(kSecond, 2, TimeoutNow{});
+  Receive(kThird, 3, VoteRequest{.last = MakePosition(2, 9)});
+  SyncLog();
+  EXPECT_FALSE(TakeMessage<VoteReply>().value().is_granted);
+  EXPECT_EQ(core_.hard_state().vote, kSelf);
+}
+
+TEST_F(CoreTest, SendsAVoteOnlyAfterItsSync) {
+  Receive(kThird, 3, VoteRequest{.last = MakePosition(2, 3)});
+  EXPECT_EQ(core_.BeginWrite().value().hard_state.vote, kThird);
+  EXPECT_FALSE(TakeMessage<VoteReply>());
+  core_.FinishWrite(now_);
+  EXPECT_TRUE(TakeMessage<VoteReply>().value().is_granted);
+}
+
+TEST_F(CoreTest, AcknowledgesOnlyEntriesMatchedAgainstTheLeader) {
+  Receive(kSecond, 3, AppendRequest{MakePosition(2, 2)});
+  SyncLog();
+  EXPECT_EQ(TakeMessage<AppendReply>().value().match_index, LogIndex{2});
+}
+
+TEST_F(CoreTest, DoesNotCommitBeyondTheMatchedPrefix) {
+  Receive(kSecond, 3, AppendRequest{MakePosition(2, 2), {}, LogIndex{3}});
+  EXPECT_EQ(core_.log().commit_index(), LogIndex{2});
+}
+
+TEST_F(CoreTest, CommitIndexNeverDecreases) {
+  Receive(kSecond, 2, AppendRequest{MakePosition(2, 3), {}, LogIndex{3}});
+  Receive(kThird, 3, AppendRequest{MakePosition(2, 2), {}, LogIndex{1}});
+  EXPECT_EQ(core_.log().commit_index(), LogIndex{3});
+}
+
+TEST_F(CoreTest, DoesNotStandForElectionOnUnsyncedEntries) {
+  Receive(kSecond, 2, AppendRequest{MakePosition(2, 3), {MakeEntry(2)}});
+  Receive(kSecond, 2, TimeoutNow{});
+  EXPECT_FALSE(TakeMessage<VoteRequest>());
+  SyncLog();
+  EXPECT_EQ(TakeMessage<VoteRequest>().value().last.index, core_.log().durable_index());
+}
+
+TEST_F(CoreTest, TermChangeDuringAWriteDoesNotAcknowledgeTheReplacementEntry) {
+  Receive(kSecond, 2, AppendRequest{MakePosition(2, 3), {MakeEntry(2)}});
+  ASSERT_TRUE(core_.BeginWrite());
+  Receive(kThird, 3, AppendRequest{MakePosition(2, 3), {MakeEntry(3)}});
+  core_.FinishWrite(now_);
+  EXPECT_EQ(core_.log().durable_index(), LogIndex{3});
+  SyncLog();
+  EXPECT_EQ(TakeMessage<AppendReply>().value().match_index, LogIndex{4});
+}
+
+TEST_F(CoreTest, SnapshotThatFinishesDuringACandidacyEndsIt) {
+  Receive(kSecond, 2, TimeoutNow{});
+  SyncLog();
+  core_.InstallSnapshot({MakePosition(2, 9), configuration_}, now_);
+  Receive(kSecond, 3, VoteReply{.is_granted = true});
+  EXPECT_EQ(core_.leader(), nullptr);
+  EXPECT_EQ(core_.log().GetLastPosition(), MakePosition(2, 9));
+}
+
+TEST_F(CoreTest, RollsBackAConfigurationAfterASnapshot) {
+  const Entry joint{Term{2}, Configuration{{kSelf, kSecond}, configuration_.voters}};
+  Receive(kSecond, 2, AppendRequest{MakePosition(2, 3), {joint}, LogIndex{3}});
+  core_.InstallSnapshot({MakePosition(2, 3), configuration_}, now_);
+  ASSERT_EQ(core_.log().GetBaseIndex(), LogIndex{3});
+  Receive(kThird, 3, AppendRequest{MakePosition(2, 3), {MakeEntry(3)}});
+  EXPECT_EQ(core_.log().GetConfiguration(), configuration_);
+}
+
+TEST_F(CoreTest, TransferMessageOutlivesTheLeadership) {
+  WinTerm3();
+  core_.SetPlacement({{kSecond.node, kSelf.node, kThird.node}});
+  Receive(kSecond, 3, AppendReply{.match_index = LogIndex{4}, .can_lead = true});
+  core_.leader()->Flush();
+  EXPECT_FALSE(core_.leader()->CanPropose());
+  core_.StepDown(now_);
+  EXPECT_TRUE(TakeMessage<TimeoutNow>());
+}
+
+TEST_F(CoreTest, LeaderSendsEntriesBeforeItsSyncButDoesNotCountThem) {
+  WinTerm3();
+  core_.leader()->Propose(Bytes(1));
+  EXPECT_EQ(TakeMessage<AppendRequest>().value().entries.size(), 1);
+  EXPECT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 5), LogIndex{4});
+}
+
+TEST_F(CoreTest, RestartedMemberDoesNotCountAsItsPredecessor) {
+  WinTerm3();
+  EXPECT_EQ(AcknowledgeAndGetCommitIndex({kSecond.node, 99}, 4), LogIndex{1});
+}
+
+TEST_F(CoreTest, BoundsTheBytesInFlightAndTheUncommittedBytes) {
+  WinTerm3();
+  uint64_t proposed_bytes = 0;
+  for (; core_.leader()->CanPropose(); proposed_bytes += kMiB) core_.leader()->Propose(Bytes(kMiB));
+  EXPECT_EQ(proposed_bytes, options_.max_pending_bytes);
+  EXPECT_EQ(core_.TakeMessages().size() * kMiB, 2 * options_.max_in_flight_bytes);
+}
+
+}  // namespace
+}  // namespace rostrum::raft
