@@ -86,7 +86,7 @@ void Connection::FlushOutput(std::unique_lock<std::mutex>& lock) {
   while (is_socket_usable_ && socket_.HasQueuedBytes() && !is_output_stalled_) {
     pollfd descriptor{.fd = socket_.descriptor(), .events = POLLOUT};
     lock.unlock();
-    const bool is_writable = PollDescriptors({&descriptor, 1}, kCheckInterval);
+    const bool is_writable = PollDescriptors({&descriptor, 1}, liveness_.silence_timeout / 4);
     lock.lock();
     is_output_stalled_ = !is_writable;
     SendQueuedBytes();

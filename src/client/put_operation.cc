@@ -116,7 +116,9 @@ Status PutOperation::ReserveCopy(const std::shared_ptr<Connection>& connection, 
 Status PutOperation::SendOnConnection(const std::shared_ptr<Connection>& connection,
                                       CallContext& call) {
   if (IsInline()) return SendInline(connection, call);
-  if (!reservation_) ROSTRUM_RETURN_IF_ERROR(ReserveCopy(connection, call));
+  // The first attempt of an allocation has its reservation already.
+  ROSTRUM_RETURN_IF_ERROR(reservation_ ? BeginAttempt(*connection, call)
+                                       : ReserveCopy(connection, call));
   ROSTRUM_RETURN_IF_ERROR(WriteAndCommit(reservation_.value(), call));
   reservation_.reset();
   return {};

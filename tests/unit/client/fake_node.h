@@ -1,0 +1,71 @@
+#pragma once
+
+#include <future>
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/notifier.h"
+#include "protocol/session_messages.h"
+#include "protocol/space_directory.h"
+#include "support/loopback_node.h"
+
+namespace rostrum {
+
+// Serves the session protocol on real sockets from an arena of its own, without a cluster. Each
+// large object gets two extents in reverse order.
+class FakeNode {
+ public:
+  // Only the node's thread accesses it; see Access.
+  struct State {
+    std::vector<session::ObjectReply> versions;  // Of any name, in commit order.
+    std::vector<PutId> commit_requests;
+    std::vector<session::SubscribeRequest> subscribe_requests;
+    uint32_t abort_count = 0;
+    uint32_t corruption_report_count = 0;
+
+    bool holds_commits = false;        // Commits wait until it is false.
+    Status commit_error;               // If set, commits fail with it.
+    uint64_t min_timestamp = 0;        // Older PutIds have expired.
+    uint32_t corrupt_reply_count = 0;  // The next replies with an object get a wrong checksum.
+  };
+
+  FakeNode(const SpaceDirectory& space, const std::string& name);
+  ~FakeNode();
+
+  // Calls `function(state)` on the node's thread, and returns its result.
+  template <typename Function>
+  auto Access(Function function) {
+    return node_.RunOnLoop([&] {
+      state_changed_.NotifyAll();
+      return function(state_);
+    });
+  }
+  State GetState() {
+    return Access([](const State& state) { return state; });
+  }
+  int64_t GetPinCount() const { return pin_counter_.use_count() - 1; }
+
+  // Blocks the node's thread until Resume, without closing any connection.
+  void Pause();
+  void Resume() { pause_.reset(); }
+
+ private:
+  class Session;
+
+  Task<Result<session::PutReply>> Commit(PutId id, session::ObjectReply object);
+  std::vector<Extent> AllocateExtents(const ObjectDescriptor& object);
+
+  LoopbackNode node_;
+  FileDescriptor arena_;
+  uint64_t allocated_bytes_ = 0;
+  State state_;
+  Notifier state_changed_;
+  std::shared_ptr<void> pin_counter_ = std::make_shared<int>();
+  std::list<Session> sessions_;
+  std::optional<std::promise<void>> pause_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,110 @@
+#include <gmock/gmock.h>
+
+#include "base/checksum.h"
+#include "client/async_put_queue.h"
+#include "unit/client/client_fixture.h"
+
+namespace rostrum {
+namespace {
+
+using PutTest = ClientFixture;
+
+ArrayView MakeByteLayout(uint64_t size) {
+  return {.dtype = "|u1", .item_size = 1, .shape = {size}};
+}
+
+TEST_F(PutTest, StoresBytesExactlyAtEverySizeBoundary) {
+  for (const size_t size : {0UL, 1UL, kMaxInlineBytes, kMaxInlineBytes + 1, 9 * kMiB + 3}) {
+    const Bytes data = MakeRandomBytes(size);
+    const VersionInfo info = *client_.Put("name", data);
+    EXPECT_EQ(info.size, size);
+    EXPECT_EQ(info.checksum, ComputeChecksum(data));
+    EXPECT_EQ(CopyBytes(client_.Get("name", {.copy = true})->bytes), data);
+    EXPECT_EQ(CopyBytes(client_.Get("name", {.copy = false})->bytes), data);
+  }
+  EXPECT_TRUE(WaitUntil([&] { return node_->GetPinCount() == 0; }));
+}
+
+TEST_F(PutTest, ConcurrentThreadsEachGetTheirOwnReply) {
+  std::vector<std::jthread> threads;
+  for (int64_t step = 0; step < 8; ++step) {
+    threads.emplace_back([this, step] {
+      for (int i = 0; i < 100; ++i) EXPECT_EQ(client_.Put("name", small_data_, {step})->step, step);
+    });
+  }
+}
+
+TEST_F(PutTest, ExpiredAsynchronousPutsAreRepeatedInCallOrder) {
+  node_->Access([](FakeNode::State& state) {
+    state.holds_commits = true;
+    state.min_timestamp = uint64_t{1} << 63;
+  });
+  std::vector<PutFuture> futures;
+  for (int i = 0; i < 10; ++i) {
+    futures.push_back(*client_.PutAsync("name", i % 2 == 0 ? small_data_ : large_data_));
+  }
+  ASSERT_TRUE(WaitUntil([&] { return node_->GetState().commit_requests.size() == 10; }));
+  node_->Access([](FakeNode::State& state) { state.holds_commits = false; });
+  for (size_t i = 0; i < futures.size(); ++i) EXPECT_EQ(futures[i].Wait()->version, i + 1);
+  EXPECT_EQ(CopyBytes(client_.Get("name")->bytes), large_data_);
+}
+
+TEST_F(PutTest, OutstandingAsynchronousPutsAreBounded) {
+  node_->Access([](FakeNode::State& state) { state.holds_commits = true; });
+  std::vector<PutFuture> futures;
+  while (futures.size() < client::AsyncPutQueue::kMaxPutCount) {
+    futures.push_back(*client_.PutAsync("name", small_data_));
+  }
+  EXPECT_EQ(client_.PutAsync("name", small_data_, {}, {Duration::zero()}).code(),
+            ErrorCode::kBackpressure);
+  ASSERT_TRUE(
+      WaitUntil([&] { return node_->GetState().commit_requests.size() == futures.size(); }));
+
+  node_->Access([](FakeNode::State& state) { state.holds_commits = false; });
+  client_.Close();
+  EXPECT_EQ(futures.back().Wait({Duration::zero()})->version, futures.size());
+  EXPECT_EQ(client_.Put("name", small_data_).code(), ErrorCode::kCancelled);
+}
+
+TEST_F(PutTest, StoresAfterCommitDoNotChangeAnAllocatedObject) {
+  for (const Bytes& data : {small_data_, large_data_}) {
+    Writer writer = *client_.Allocate("name", MakeByteLayout(data.size()));
+    std::ranges::copy(data, writer.GetData().begin());
+    ASSERT_TRUE(writer.Commit().ok());
+    EXPECT_EQ(CopyBytes(writer.GetData()), data);
+    std::ranges::fill(writer.GetData(), std::byte{0});
+
+    Bytes elements(data.size());
+    ASSERT_TRUE(client_.Get("name", {.out = ByteView(elements)}).ok());
+    EXPECT_EQ(elements, data);
+    EXPECT_EQ(writer.Commit().code(), ErrorCode::kInvalidArgument);
+  }
+}
+
+TEST_F(PutTest, AnAllocationIsOrderedAtItsCommit) {
+  Writer writer = *client_.Allocate("name", MakeByteLayout(kLargeSize));
+  EXPECT_EQ(client_.Put("name", small_data_)->version, 1);
+  EXPECT_EQ(writer.Commit()->version, 2);
+  EXPECT_THAT(node_->GetState().commit_requests, testing::SizeIs(2));
+}
+
+TEST_F(PutTest, AbortReleasesTheReservation) {
+  Writer writer = *client_.Allocate("name", MakeByteLayout(kLargeSize));
+  writer.Abort();
+  writer.GetData().back() = std::byte{1};
+  EXPECT_TRUE(
+      WaitUntil([&] { return node_->GetState().abort_count == 1 && node_->GetPinCount() == 0; }));
+}
+
+TEST_F(PutTest, AnInterruptedPutIsAbortedAfterTheLateReply) {
+  node_->Pause();
+  EXPECT_EQ(client_.Put("name", large_data_, {}, {.is_interrupted = [] { return true; }}).code(),
+            ErrorCode::kCancelled);
+  node_->Resume();
+  EXPECT_EQ(client_.Put("name", small_data_)->version, 1);
+  EXPECT_TRUE(
+      WaitUntil([&] { return node_->GetState().abort_count == 1 && node_->GetPinCount() == 0; }));
+}
+
+}  // namespace
+}  // namespace rostrum
