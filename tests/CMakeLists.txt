@@ -5,7 +5,7 @@ include(GoogleTest)
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc support/*.h)
 add_library(rostrum_test_support STATIC ${support_sources})
 target_include_directories(rostrum_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(rostrum_test_support PUBLIC rostrum_node GTest::gmock)
+target_link_libraries(rostrum_test_support PUBLIC rostrum_node rostrum_client GTest::gmock)
 
 # Defines the GoogleTest program <name>_test from the sources in <directory>.
 function(rostrum_add_test name directory)

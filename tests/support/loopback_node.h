@@ -16,9 +16,10 @@ inline TimePoint MakeTestDeadline() { return Clock::now() + std::chrono::seconds
 
 class LoopbackNode {
  public:
-  explicit LoopbackNode(std::string name, const SpaceToken& token = kTestToken)
+  explicit LoopbackNode(std::string name, const SpaceToken& token = kTestToken,
+                        const std::string& listen = "lo")
       : name_(std::move(name)),
-        network_(*NodeNetwork::Listen({.local_node = GetId(), .token = token, .listen = "lo"})) {}
+        network_(*NodeNetwork::Listen({.local_node = GetId(), .token = token, .listen = listen})) {}
   ~LoopbackNode() { Stop(); }
 
   NodeNetwork& network() const { return *network_; }
