@@ -5,10 +5,23 @@ option(ROSTRUM_BUILD_TESTS "Build the C++ tests" ON)
 option(ROSTRUM_WARNINGS_AS_ERRORS "Fail the build on compiler warnings" OFF)
 set(ROSTRUM_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
+include(GNUInstallDirs)
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 
 add_subdirectory(src)
+
+# The Python package is built for a wheel, and for the development environment of `make deps`. A
+# sanitized module could not be loaded by an ordinary interpreter.
+file(GLOB development_python CONFIGURE_DEPENDS .venv/bin/python)
+if(SKBUILD)
+  add_subdirectory(python)
+elseif(development_python AND NOT ROSTRUM_SANITIZERS)
+  set(Python_EXECUTABLE ${development_python})
+  add_subdirectory(python)
+endif()
+
+include(cmake/install.cmake)
 if(ROSTRUM_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

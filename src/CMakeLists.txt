@@ -29,3 +29,15 @@ add_executable(rostrum_executable EXCLUDE_FROM_ALL cli/main.cc)
 set_target_properties(rostrum_executable PROPERTIES OUTPUT_NAME rostrum)
 target_compile_definitions(rostrum_executable PRIVATE ROSTRUM_VERSION="${PROJECT_VERSION}")
 target_link_libraries(rostrum_executable PRIVATE rostrum_cli)
+
+# The client library that applications link.
+add_library(rostrum SHARED $<TARGET_OBJECTS:rostrum_client>)
+add_library(rostrum::rostrum ALIAS rostrum)
+set(export_list ${PROJECT_SOURCE_DIR}/cmake/rostrum.map)
+set_target_properties(rostrum PROPERTIES VERSION ${PROJECT_VERSION} LINK_DEPENDS ${export_list}
+                                         SOVERSION ${PROJECT_VERSION_MAJOR})
+target_compile_features(rostrum INTERFACE cxx_std_20)
+target_include_directories(rostrum INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_link_libraries(rostrum PRIVATE rostrum_client)
+# The library's threads and fork handlers outlive dlclose, hence nodelete.
+target_link_options(rostrum PRIVATE LINKER:--version-script=${export_list},-z,defs,-z,nodelete)

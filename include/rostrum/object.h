@@ -18,11 +18,18 @@ enum class PayloadKind : uint8_t { kBytes, kArray, kNamedArrays };
 // A non-owning view of an n-dimensional array.
 struct ArrayView {
   std::string name;   // Empty unless the array is one of several named arrays.
-  std::string dtype;  // NumPy type string, such as "<f8", or the JSON `descr` of a structured type.
+  std::string dtype;  // NumPy type string, such as "<f8", or a structured dtype's dict as JSON.
   uint64_t item_size = 0;
   std::vector<uint64_t> shape;
   std::vector<int64_t> strides;  // In bytes. Empty means C-contiguous.
   const void* data = nullptr;    // Address of the element at index (0, ..., 0).
+
+  // Returns the size of the elements, without the gaps that `strides` may leave.
+  uint64_t GetByteCount() const {
+    uint64_t byte_count = item_size;
+    for (const uint64_t length : shape) byte_count *= length;
+    return byte_count;
+  }
 };
 
 // The non-owning argument of a put.

@@ -6,8 +6,6 @@
 #include <sys/stat.h>
 
 #include <filesystem>
-#include <functional>
-#include <numeric>
 #include <random>
 
 #include "base/errors.h"
@@ -86,16 +84,15 @@ std::string MakeNpyHeader(const ArrayView& array) {
 }
 
 Status WriteArrayFile(const ArrayView& array, const std::string& path) {
-  if (array.dtype.starts_with('[')) {
+  if (array.dtype.starts_with('{')) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the array has the structured dtype {}; read it with a client library",
                      array.dtype);
   }
-  const uint64_t size =
-      std::reduce(array.shape.begin(), array.shape.end(), array.item_size, std::multiplies());
   const std::string header = MakeNpyHeader(array);
-  return WriteFile({AsBytes(header), ByteView(static_cast<const std::byte*>(array.data), size)},
-                   path);
+  return WriteFile(
+      {AsBytes(header), ByteView(static_cast<const std::byte*>(array.data), array.GetByteCount())},
+      path);
 }
 
 }  // namespace

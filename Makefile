@@ -1,0 +1,52 @@
+# Entry points for a Debian 12 machine. Each target installs what it needs.
+
+PRESET ?= release
+# A compiler process needs up to 1.5 GB, and a cluster test several cores.
+JOBS ?= $(shell awk -v cores=$$(nproc) \
+  '/MemTotal/ { limit = int($$2 / 1500000) + 1; print (limit < cores ? limit : cores) }' /proc/meminfo)
+TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+
+BUILD_PACKAGES = g++ cmake ninja-build pkg-config libboost1.81-dev libcli11-dev libfmt-dev \
+  libisal-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev \
+  libgmock-dev libgtest-dev python3-dev python3-venv git ca-certificates
+TEST_PACKAGES = iproute2
+LINT_PACKAGES = clang-format-16 clang-tidy-16 clang-tools-16
+
+.PHONY: build build-deps deps demo test test-unit test-cluster lint format clean
+.NOTPARALLEL:
+
+build: build-deps
+	cmake --preset $(PRESET) --log-level=WARNING
+	cmake --build --preset $(PRESET) --parallel $(JOBS) $(if $(TARGET),--target $(TARGET))
+
+build-deps:
+	@scripts/install-packages.sh $(BUILD_PACKAGES)
+
+deps: .venv/requirements-dev.txt
+	@scripts/install-packages.sh $(TEST_PACKAGES) $(LINT_PACKAGES)
+
+# The copy records what the environment was built from.
+.venv/requirements-dev.txt: requirements-dev.txt | build-deps
+	test -x .venv/bin/pip || python3 -m venv .venv
+	.venv/bin/pip install --quiet --requirement $<
+	cp $< $@
+
+test: test-unit test-cluster
+
+test-unit: deps build
+	ctest --preset $(PRESET) --parallel $(JOBS) --progress
+
+# The tests always import the Python package of the release build.
+test-cluster: deps build
+	$(if $(filter release,$(PRESET)),,$(MAKE) build PRESET=release TARGET=_native)
+	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) $(TESTS)
+
+lint: deps
+	cmake --preset release --log-level=WARNING
+	scripts/lint.py --jobs $(JOBS) $(FILES)
+
+format: deps
+	scripts/lint.py --fix $(FILES)
+
+clean:
+	rm -rf build dist

@@ -1,0 +1,70 @@
+// Runs client calls without the GIL, and converts their errors to Python exceptions.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+#include "rostrum/client.h"
+
+namespace rostrum::python {
+
+namespace nb = nanobind;
+
+// Raises the subclass of rostrum.Error that corresponds to `status`.
+[[noreturn]] void RaiseError(const Status& status);
+
+// Releases the GIL for its lifetime. Unlike nb::gil_scoped_release, it does not abort the process
+// if a daemon thread returns while the interpreter exits.
+class GilRelease {
+ public:
+  GilRelease() = default;
+  GilRelease(const GilRelease&) = delete;
+  GilRelease& operator=(const GilRelease&) = delete;
+  ~GilRelease() { AcquireGil(); }
+
+  // Runs the pending Python signal handlers. Returns true once one has raised an exception.
+  bool CheckSignals();
+
+ private:
+  void AcquireGil();
+
+  PyThreadState* thread_state_ = PyEval_SaveThread();
+  bool has_exception_ = false;
+};
+
+// Calls `function(CallOptions)` without the GIL. Returns the value of its Result, or raises its
+// error or the exception of a signal handler, such as KeyboardInterrupt.
+template <typename Function>
+auto RunBlocking(Duration timeout, const Function& function) {
+  auto result = [&] {
+    GilRelease release;
+    return function(CallOptions{timeout, [&release] { return release.CheckSignals(); }});
+  }();
+  if (PyErr_Occurred() != nullptr) throw nb::python_error();
+  if (!result.ok()) RaiseError(result.status());
+  if constexpr (!std::is_same_v<decltype(result), Status>) return *std::move(result);
+}
+
+// Holds a client handle. The last one to be destroyed waits for asynchronous puts.
+template <typename T>
+class Handle {
+ public:
+  explicit Handle(T value) : value_(std::move(value)) {}
+  Handle(Handle&& other) noexcept : value_(std::exchange(other.value_, std::nullopt)) {}
+  ~Handle() {
+    if (!value_) return;
+    const GilRelease release;
+    value_.reset();
+  }
+
+  T& operator*() { return value_.value(); }
+  T* operator->() { return &value_.value(); }
+
+ private:
+  std::optional<T> value_;
+};
+
+}  // namespace rostrum::python

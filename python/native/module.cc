@@ -1,0 +1,289 @@
+// The extension module rostrum._native. Its functions take positional arguments and return tuples;
+// the Python package adds the defaults, the classes and the documentation.
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+
+#include "arguments.h"
+#include "blocking_call.h"
+#include "buffers.h"
+
+namespace rostrum::python {
+namespace {
+
+using ClientHandle = Handle<Client>;
+
+nb::tuple ExportInfo(const VersionInfo& info) {
+  nb::list replicas;
+  for (const ReplicaInfo& replica : info.replicas)
+    replicas.append(nb::make_tuple(replica.node, replica.rack));
+  return nb::make_tuple(info.name, info.version, info.step, info.size, info.checksum,
+                        info.attributes, replicas);
+}
+
+nb::tuple ExportObject(const Object& object) {
+  return nb::make_tuple(ExportInfo(object.info), ExportPayload(object));
+}
+
+// `options` is (step, attributes, sequence).
+PutOptions ToPutOptions(nb::handle options) {
+  return {.step = ToOptionalNumber<int64_t>("step", options[0]),
+          .attributes = std::string(ToText("attrs", options[1])),
+          .sequence = ToOptionalNumber<uint64_t>("sequence", options[2])};
+}
+
+// `selector` is (version, step, newer_than).
+VersionSelector ToSelector(nb::handle selector) {
+  return {.version = ToOptionalNumber<Version>("version", selector[0]),
+          .step = ToOptionalNumber<int64_t>("step", selector[1]),
+          .newer_than = ToOptionalNumber<Version>("newer_than", selector[2])};
+}
+
+// Sets the fields of a StreamOptions or StreamUpdate that `values` contains.
+template <typename Options>
+Options ToStreamSettings(const nb::dict& values) {
+  Options options;
+  for (const auto& [key, value] : values) {
+    const std::string name(ToText("setting", key));
+    const char* const parameter = name.c_str();
+    if (name == "until_consumed") {
+      options.until_consumed =
+          value.is_none() ? std::vector<std::string>() : ToTextList(parameter, value);
+    } else if (name == "keep_last") {
+      options.keep_last = ToOptionalNumber<uint64_t>(parameter, value);
+    } else if (name == "min_age") {
+      options.min_age = ToOptionalDuration(parameter, value);
+    } else if (name == "tolerated_failures") {
+      options.tolerated_failures = ToOptionalNumber<uint32_t>(parameter, value);
+    } else if (name == "durability") {
+      options.durability = ToEnum<Durability>(parameter, value, "memory", "disk");
+    } else {
+      RaiseInvalidArgument("keyword", key, "a parameter of create_stream");
+    }
+  }
+  return options;
+}
+
+ClientHandle Connect(const nb::bytes& space, nb::handle node, bool use_shared_memory,
+                     nb::handle timeout) {
+  const ConnectOptions options{.space = {space.c_str(), space.size()},
+                               .node = std::string(ToText("node", node)),
+                               .use_shared_memory = use_shared_memory};
+  return ClientHandle(RunBlocking(
+      ToTimeout(timeout), [&](const CallOptions& call) { return Client::Connect(options, call); }));
+}
+
+void CloseClient(ClientHandle& client, nb::handle timeout) {
+  RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) {
+    client->Close(call);
+    return Status();
+  });
+}
+
+// Calls `method(arguments..., CallOptions)`. The arguments are converted while the GIL is held.
+template <typename T, typename Method, typename... Arguments>
+auto CallMethod(Handle<T>& handle, Method method, nb::handle timeout,
+                const Arguments&... arguments) {
+  return RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) {
+    return std::invoke(method, *handle, arguments..., call);
+  });
+}
+
+void CreateStream(ClientHandle& client, nb::handle stream, const nb::dict& settings,
+                  nb::handle timeout) {
+  CallMethod(client, &Client::CreateStream, timeout, ToText("stream", stream),
+             ToStreamSettings<StreamOptions>(settings));
+}
+
+void UpdateStream(ClientHandle& client, nb::handle stream, const nb::dict& settings,
+                  nb::handle timeout) {
+  CallMethod(client, &Client::UpdateStream, timeout, ToText("stream", stream),
+             ToStreamSettings<StreamUpdate>(settings));
+}
+
+void CloseStream(ClientHandle& client, nb::handle stream, nb::handle timeout) {
+  CallMethod(client, &Client::CloseStream, timeout, ToText("stream", stream));
+}
+
+void DeleteStream(ClientHandle& client, nb::handle stream, nb::handle timeout) {
+  CallMethod(client, &Client::DeleteStream, timeout, ToText("stream", stream));
+}
+
+nb::tuple Put(ClientHandle& client, nb::handle name, nb::handle data, nb::handle options,
+              nb::handle timeout) {
+  return ExportInfo(CallMethod(client, &Client::Put, timeout, ToText("name", name),
+                               BorrowedPayload(data).payload(), ToPutOptions(options)));
+}
+
+Handle<PutFuture> PutAsync(ClientHandle& client, nb::handle name, nb::handle data,
+                           nb::handle options, nb::handle timeout) {
+  return Handle(CallMethod(client, &Client::PutAsync, timeout, ToText("name", name),
+                           BorrowedPayload(data).payload(), ToPutOptions(options)));
+}
+
+// `layout` is (dtype, item_size, shape).
+Handle<Writer> Allocate(ClientHandle& client, nb::handle name, nb::handle layout,
+                        nb::handle options, nb::handle timeout) {
+  ArrayView array{.dtype = std::string(ToText("dtype", layout[0])),
+                  .item_size = ToNumber<uint64_t>("item size", layout[1])};
+  for (const nb::handle length : nb::object(layout[2]))
+    array.shape.push_back(ToNumber<uint64_t>("a length in shape", length));
+  return Handle(CallMethod(client, &Client::Allocate, timeout, ToText("name", name), array,
+                           ToPutOptions(options)));
+}
+
+nb::tuple Get(ClientHandle& client, nb::handle name, nb::handle selector, bool wait, bool copy,
+              nb::handle out, nb::handle timeout) {
+  GetOptions options{.selector = ToSelector(selector), .wait = wait, .copy = copy};
+  std::optional<BorrowedPayload> output;
+  if (!out.is_none()) {
+    options.out = output.emplace(out).payload();
+    if (!output->IsWritable()) RaiseError({ErrorCode::kInvalidArgument, "out is read-only"});
+  }
+  const Object object = CallMethod(client, &Client::Get, timeout, ToText("name", name), options);
+  return output ? nb::make_tuple(ExportInfo(object.info), nb::none()) : ExportObject(object);
+}
+
+nb::tuple Stat(ClientHandle& client, nb::handle name, nb::handle selector, nb::handle timeout) {
+  return ExportInfo(
+      CallMethod(client, &Client::Stat, timeout, ToText("name", name), ToSelector(selector)));
+}
+
+Handle<NameIterator> List(ClientHandle& client, nb::handle pattern) {
+  const std::string_view text = ToText("pattern", pattern);
+  return Handle(RunBlocking(kNoTimeout, [&](const CallOptions&) { return client->List(text); }));
+}
+
+Handle<Subscription> Subscribe(ClientHandle& client, nb::handle patterns, nb::handle group,
+                               nb::handle start, bool copy, nb::handle timeout) {
+  const SubscribeOptions options{
+      .group = std::string(ToText("group", group)),
+      .start = ToEnum<StartPosition>("start", start, "earliest", "latest"),
+      .copy = copy};
+  return Handle(
+      CallMethod(client, &Client::Subscribe, timeout, ToTextList("patterns", patterns), options));
+}
+
+void Ack(ClientHandle& client, nb::handle name, nb::handle version, nb::handle group,
+         nb::handle timeout) {
+  CallMethod(client, &Client::Ack, timeout, ToText("name", name),
+             ToNumber<Version>("version", version), ToText("group", group));
+}
+
+void Retire(ClientHandle& client, nb::handle name, nb::handle version, nb::handle timeout) {
+  CallMethod(client, &Client::Retire, timeout, ToText("name", name),
+             ToNumber<Version>("version", version));
+}
+
+std::optional<int64_t> FindCompleteStep(ClientHandle& client, nb::handle pattern,
+                                        nb::handle name_count, nb::handle timeout) {
+  return CallMethod(client, &Client::FindCompleteStep, timeout, ToText("pattern", pattern),
+                    ToNumber<uint64_t>("name_count", name_count));
+}
+
+void RetireAfterStep(ClientHandle& client, nb::handle pattern, nb::handle step,
+                     nb::handle timeout) {
+  CallMethod(client, &Client::RetireAfterStep, timeout, ToText("pattern", pattern),
+             ToNumber<int64_t>("step", step));
+}
+
+nb::tuple WaitForPut(Handle<PutFuture>& future, nb::handle timeout) {
+  return ExportInfo(CallMethod(future, &PutFuture::Wait, timeout));
+}
+
+ExportedBuffer GetWriterBuffer(Handle<Writer>& writer) {
+  return {writer->GetData(), std::make_shared<Handle<Writer>>(*writer), true};
+}
+
+nb::tuple CommitWriter(Handle<Writer>& writer, nb::handle timeout) {
+  return ExportInfo(CallMethod(writer, &Writer::Commit, timeout));
+}
+
+void AbortWriter(Handle<Writer>& writer) {
+  const GilRelease release;
+  writer->Abort();
+}
+
+nb::object GetNextInfo(Handle<NameIterator>& names, nb::handle timeout) {
+  const std::optional<VersionInfo> info = CallMethod(names, &NameIterator::GetNext, timeout);
+  return info ? nb::object(ExportInfo(*info)) : nb::none();
+}
+
+nb::object PollEvent(Handle<Subscription>& subscription, nb::handle timeout) {
+  const std::optional<Event> event = CallMethod(subscription, &Subscription::Poll, timeout);
+  if (!event) return nb::none();
+  return nb::make_tuple(static_cast<int>(event->kind), event->name, event->version,
+                        event->last_version,
+                        event->object ? nb::object(ExportObject(*event->object)) : nb::none());
+}
+
+void AckEvent(Handle<Subscription>& subscription, const std::string& name, Version version,
+              Version last_version, nb::handle timeout) {
+  CallMethod(subscription, &Subscription::Ack, timeout,
+             Event{.name = name, .version = version, .last_version = last_version});
+}
+
+void CloseSubscription(Handle<Subscription>& subscription) {
+  const GilRelease release;
+  subscription->Close();
+}
+
+// Defines a method whose arguments may be None, which nanobind would otherwise reject.
+template <typename Class, typename Return, typename Self, typename... Arguments>
+void DefineMethod(Class& bound_class, const char* name, Return (*function)(Self&, Arguments...)) {
+  bound_class.def(name, function, (static_cast<void>(sizeof(Arguments)), nb::arg().none())...);
+}
+
+void BindClient(nb::module_& module) {
+  nb::class_<ClientHandle> client(module, "Client");
+  DefineMethod(client, "close", CloseClient);
+  DefineMethod(client, "create_stream", CreateStream);
+  DefineMethod(client, "update_stream", UpdateStream);
+  DefineMethod(client, "close_stream", CloseStream);
+  DefineMethod(client, "delete_stream", DeleteStream);
+  DefineMethod(client, "put", Put);
+  DefineMethod(client, "put_async", PutAsync);
+  DefineMethod(client, "allocate", Allocate);
+  DefineMethod(client, "get", Get);
+  DefineMethod(client, "stat", Stat);
+  DefineMethod(client, "list", List);
+  DefineMethod(client, "subscribe", Subscribe);
+  DefineMethod(client, "ack", Ack);
+  DefineMethod(client, "retire", Retire);
+  DefineMethod(client, "find_complete_step", FindCompleteStep);
+  DefineMethod(client, "retire_after_step", RetireAfterStep);
+  module.def("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
+}
+
+void BindHandles(nb::module_& module) {
+  nb::class_<Handle<PutFuture>> future(module, "PutFuture");
+  future.def("is_done", [](Handle<PutFuture>& self) { return self->IsDone(); });
+  DefineMethod(future, "wait", WaitForPut);
+
+  nb::class_<Handle<Writer>> writer(module, "Writer");
+  DefineMethod(writer, "get_buffer", GetWriterBuffer);
+  DefineMethod(writer, "commit", CommitWriter);
+  DefineMethod(writer, "abort", AbortWriter);
+
+  nb::class_<Handle<NameIterator>> names(module, "NameIterator");
+  DefineMethod(names, "get_next", GetNextInfo);
+
+  nb::class_<Handle<Subscription>> subscription(module, "Subscription");
+  subscription.def("has_ended", [](Handle<Subscription>& self) { return self->HasEnded(); });
+  DefineMethod(subscription, "poll", PollEvent);
+  DefineMethod(subscription, "ack", AckEvent);
+  DefineMethod(subscription, "close", CloseSubscription);
+}
+
+}  // namespace
+}  // namespace rostrum::python
+
+// NOLINTNEXTLINE: nanobind's macro defines the entry point.
+NB_MODULE(_native, module) {
+  // Objects that daemon threads hold at exit are not leaks, and a library does not print.
+  nanobind::set_leak_warnings(false);
+  module.attr("version") = ROSTRUM_VERSION;
+  rostrum::python::BindExportedBuffer(module);
+  rostrum::python::BindClient(module);
+  rostrum::python::BindHandles(module);
+}

@@ -1,0 +1,47 @@
+"""Publish and fetch named, versioned objects between the stages of a running workflow."""
+
+from rostrum import _native
+from rostrum.client import Client, connect
+from rostrum.errors import (
+    AlreadyExistsError,
+    BackpressureError,
+    CancelledError,
+    Error,
+    InvalidArgumentError,
+    LostError,
+    NotFoundError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+    RetiredError,
+    StaleSequenceError,
+    UnavailableError,
+)
+from rostrum.objects import Object, Replica, VersionInfo
+from rostrum.pending_puts import PutFuture, Writer
+from rostrum.subscription import Event, Subscription
+
+__version__ = _native.version
+
+__all__ = [
+    "AlreadyExistsError",
+    "BackpressureError",
+    "CancelledError",
+    "Client",
+    "Error",
+    "Event",
+    "InvalidArgumentError",
+    "LostError",
+    "NotFoundError",
+    "Object",
+    "OutcomeUnknownError",
+    "PermissionDeniedError",
+    "PutFuture",
+    "Replica",
+    "RetiredError",
+    "StaleSequenceError",
+    "Subscription",
+    "UnavailableError",
+    "VersionInfo",
+    "Writer",
+    "connect",
+]

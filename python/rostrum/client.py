@@ -1,0 +1,253 @@
+"""The connection to a space."""
+
+from __future__ import annotations
+
+import atexit
+import functools
+import os
+import weakref
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from rostrum import _native
+from rostrum._payload import (
+    decode_payload,
+    encode_attributes,
+    encode_dtype,
+    encode_payload,
+    view_output,
+)
+from rostrum.objects import DEFAULT_TIMEOUT, Object, VersionInfo, decode_info, decode_info_fields
+from rostrum.pending_puts import PutFuture, Writer
+from rostrum.subscription import Subscription
+
+_clients_with_async_puts: weakref.WeakSet[Client] = weakref.WeakSet()
+
+
+@atexit.register
+def _finish_async_puts() -> None:
+    for client in tuple(_clients_with_async_puts):
+        client.close()
+
+
+def connect(
+    space: str | os.PathLike[str] | None = None,
+    node: str | None = None,
+    timeout: float | None = DEFAULT_TIMEOUT,
+    *,
+    shared_memory: bool = True,
+) -> Client:
+    """Connect to the space in the directory `space` (default: $ROSTRUM_SPACE).
+
+    Waits for a space or node that is still starting. `node` selects one of several nodes on this
+    host. With `shared_memory=False` the client uses TCP, as it does on a host without a node.
+    """
+    path = space or os.environ.get("ROSTRUM_SPACE")
+    # An unpickled client can have another working directory and environment.
+    path = os.path.join(os.getcwd(), path) if path else ""
+    native = _native.connect(
+        os.fsencode(path), "" if node is None else node, bool(shared_memory), timeout
+    )
+    return Client(
+        native, functools.partial(connect, path, node, timeout, shared_memory=shared_memory)
+    )
+
+
+class Client:
+    """A connection from `connect`. It is safe across threads, fork and pickling.
+
+    Every `timeout` is in seconds, and None waits without a limit. Blocking calls release the GIL
+    and honour Ctrl-C.
+    """
+
+    def __init__(self, native: _native.Client, reconnect: functools.partial[Client]) -> None:
+        self._native = native
+        self._reconnect = reconnect
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._reconnect, ()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self, timeout: float | None = None) -> None:
+        """Wait for asynchronous puts, then disconnect. Views of objects stay valid."""
+        self._native.close(timeout)
+
+    def create_stream(
+        self,
+        stream: str,
+        until_consumed: Iterable[str] | None = None,
+        keep_last: int | None = None,
+        min_age: float | None = None,
+        tolerated_failures: int | None = None,
+        durability: Literal["memory", "disk"] = "memory",
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> None:
+        """Declare a stream. Raises AlreadyExistsError if it exists with other settings.
+
+        A version retires once every declared condition allows it: the groups in `until_consumed`
+        have acknowledged it, it is not among its name's newest `keep_last`, and it is older than
+        `min_age` seconds. With no condition, the stream keeps everything.
+        """
+        settings = {
+            "until_consumed": until_consumed,
+            "keep_last": keep_last,
+            "min_age": min_age,
+            "tolerated_failures": tolerated_failures,
+            "durability": durability,
+        }
+        self._native.create_stream(stream, settings, timeout)
+
+    def update_stream(
+        self, stream: str, *, timeout: float | None = DEFAULT_TIMEOUT, **settings: Any
+    ) -> None:
+        """Change the given settings of `create_stream`. None removes a retention condition."""
+        self._native.update_stream(stream, settings, timeout)
+
+    def close_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Refuse further puts. The stream's subscriptions end after its last version."""
+        self._native.close_stream(stream, timeout)
+
+    def delete_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Free the stream's versions and forget its names."""
+        self._native.delete_stream(stream, timeout)
+
+    def put(
+        self,
+        name: str,
+        data: Any,
+        step: int | None = None,
+        attrs: Mapping[str, Any] | None = None,
+        sequence: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> VersionInfo:
+        """Publish the next version of `name`, and return once it is protected and committed.
+
+        `data` is bytes, an array (buffer protocol or CPU DLPack, any strides) or a dict of arrays.
+        `attrs` is stored as JSON. If `sequence` has already committed for `name`, the put commits
+        nothing and raises AlreadyExistsError.
+        """
+        options = step, encode_attributes(attrs), sequence
+        return decode_info(self._native.put(name, encode_payload(data), options, timeout))
+
+    def put_async(
+        self,
+        name: str,
+        data: Any,
+        step: int | None = None,
+        attrs: Mapping[str, Any] | None = None,
+        sequence: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> PutFuture:
+        """Start a `put`, and return once `data` is reusable. `timeout` bounds the whole put."""
+        _clients_with_async_puts.add(self)
+        options = step, encode_attributes(attrs), sequence
+        return PutFuture(self._native.put_async(name, encode_payload(data), options, timeout))
+
+    def allocate(
+        self,
+        name: str,
+        shape: int | Iterable[int],
+        dtype: DTypeLike,
+        step: int | None = None,
+        attrs: Mapping[str, Any] | None = None,
+        sequence: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> Writer:
+        """Reserve an array that the caller fills in shared memory, which avoids a copy."""
+        item_type = np.dtype(dtype)
+        lengths = (*(shape if isinstance(shape, Iterable) else [shape]), *item_type.shape)
+        layout = encode_dtype(item_type.base), item_type.base.itemsize, lengths
+        options = step, encode_attributes(attrs), sequence
+        writer = self._native.allocate(name, layout, options, timeout)
+        data = np.ndarray(lengths, item_type.base, memoryview(writer.get_buffer()))
+        return Writer(writer, data, timeout)
+
+    def get(
+        self,
+        name: str,
+        version: int | None = None,
+        step: int | None = None,
+        newer_than: int | None = None,
+        wait: bool = False,
+        copy: bool = True,
+        out: Any = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> Object:
+        """Return one whole, verified version of `name`, by default the latest.
+
+        `step` selects the highest version with that step, and `newer_than` the latest if it is
+        higher. A version that is not published raises NotFoundError, or is awaited with `wait`.
+
+        With `copy=False`, the data is a read-only view of shared memory, which stays valid and
+        occupies the node's RAM for as long as it is referenced. `out` receives the data instead; it
+        must be writable and have the object's layout.
+        """
+        output = None if out is None else encode_payload(out, "out")
+        selector = version, step, newer_than
+        info, payload = self._native.get(name, selector, bool(wait), bool(copy), output, timeout)
+        return Object(
+            *decode_info_fields(info),
+            decode_payload(payload) if payload is not None else view_output(output),
+        )
+
+    def stat(
+        self,
+        name: str,
+        version: int | None = None,
+        step: int | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> VersionInfo:
+        """Describe a version without moving its data."""
+        return decode_info(self._native.stat(name, (version, step, None), timeout))
+
+    def list(
+        self, pattern: str = "*", timeout: float | None = DEFAULT_TIMEOUT
+    ) -> Iterator[VersionInfo]:
+        """Iterate lazily, in name order, over the latest version of each matching name."""
+        names = self._native.list(pattern)
+        return map(decode_info, iter(lambda: names.get_next(timeout), None))
+
+    def subscribe(
+        self,
+        patterns: str | Iterable[str],
+        group: str | None = None,
+        start: Literal["earliest", "latest"] = "earliest",
+        copy: bool = True,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> Subscription:
+        """Receive each matching name's versions in order.
+
+        The members of a `group` share the names, and resume after the group's acknowledgements.
+        """
+        group = "" if group is None else group
+        return Subscription(self._native.subscribe(patterns, group, start, bool(copy), timeout))
+
+    def ack(
+        self, name: str, version: int, group: str, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> None:
+        """Commit the acknowledgement of one version by `group`. Idempotent."""
+        self._native.ack(name, version, group, timeout)
+
+    def retire(self, name: str, version: int, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Retire one version, whatever the stream's retention. Idempotent."""
+        self._native.retire(name, version, timeout)
+
+    def find_complete_step(
+        self, pattern: str, name_count: int, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> int | None:
+        """Return the newest step that is readable for `name_count` matching names, or None."""
+        return self._native.find_complete_step(pattern, name_count, timeout)
+
+    def retire_after_step(
+        self, pattern: str, step: int, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> None:
+        """Retire every matching version with a higher step, so that no step mixes two runs."""
+        self._native.retire_after_step(pattern, step, timeout)

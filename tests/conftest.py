@@ -1,0 +1,64 @@
+"""Fixtures that run real node processes. docs/development.md shows their use."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import TEST_DIRECTORY, Cluster
+
+_open_clusters = []
+
+
+def create_disk_directory():
+    return tempfile.TemporaryDirectory(prefix="rostrum-test-", dir=TEST_DIRECTORY)
+
+
+@contextlib.contextmanager
+def open_cluster_factory():
+    with contextlib.ExitStack() as cleanup:
+
+        def create_cluster(*arguments, **options):
+            cluster = Cluster(cleanup.enter_context(create_disk_directory()), *arguments, **options)
+            _open_clusters.append(cluster)
+            cleanup.callback(_open_clusters.remove, cluster)
+            cleanup.callback(cluster.close)
+            return cluster
+
+        yield create_cluster
+
+
+@pytest.fixture
+def disk_directory():
+    """Like tmp_path, but never on tmpfs, and deleted after the test."""
+    with create_disk_directory() as directory:
+        yield Path(directory)
+
+
+@pytest.fixture
+def create_cluster():
+    """A function with the arguments of Cluster. The test adjusts the nodes, then calls start()."""
+    with open_cluster_factory() as factory:
+        yield factory
+
+
+@pytest.fixture
+def start_cluster(create_cluster):
+    """A function with the arguments of Cluster that returns a ready cluster."""
+    return lambda *arguments, **options: create_cluster(*arguments, **options).start()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster():
+    """Three nodes for the tests of one module that inject no fault and use distinct streams."""
+    with open_cluster_factory() as factory:
+        yield factory(3, rack_count=3, ram="128MB", disk="1GB").start()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    report = yield
+    if report.failed:
+        report.sections += [("Node logs", cluster.format_logs()) for cluster in _open_clusters]
+    return report
