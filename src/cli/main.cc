@@ -2,6 +2,7 @@
 #include <exception>
 
 #include "base/errors.h"
+#include "bench/commands.h"
 #include "cli/commands.h"
 #include "console/text.h"
 
@@ -20,6 +21,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddVersionCommands(app);
   AddStreamCommands(app);
   AddClusterCommands(app);
+  AddBenchCommands(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

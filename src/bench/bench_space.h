@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "console/command.h"
+#include "launch/local_space.h"
+
+namespace rostrum {
+
+struct BenchSpaceOptions {
+  std::string space_path;  // An existing space. If it is empty, the benchmark starts `local`.
+  LocalSpaceOptions local{.node_count = 8, .rack_count = 4};
+  SpaceSettings settings;
+  std::string history_directory;  // If it is empty, the history is temporary.
+};
+
+void AddBenchSpaceOptions(CLI::App& command, BenchSpaceOptions& options);
+
+// The space that a benchmark runs on, and the directory of its history. The destructor kills a
+// local space and deletes the temporary files. Create it on the main thread: the kernel kills the
+// nodes when that thread ends, even in a crash.
+class BenchSpace {
+ public:
+  static Result<std::unique_ptr<BenchSpace>> Start(const BenchSpaceOptions& options);
+  BenchSpace() = default;
+  BenchSpace(const BenchSpace&) = delete;
+  BenchSpace& operator=(const BenchSpace&) = delete;
+  ~BenchSpace();
+
+  const std::filesystem::path& path() const { return path_; }
+  const std::filesystem::path& history_directory() const { return history_directory_; }
+  // Returns null for an existing space.
+  LocalSpace* local_space() { return local_space_ ? &*local_space_ : nullptr; }
+
+  // Asks `node`, or a node on this host if it is empty.
+  Result<SpaceStatus> FetchStatus(const std::string& node = {}) const;
+
+  // Keeps the history and the node logs after destruction, and prints where they are.
+  void KeepDiagnostics();
+
+ private:
+  Status StartLocalSpace(const BenchSpaceOptions& options);
+
+  std::filesystem::path temporary_directory_;
+  bool keeps_diagnostics_ = false;
+  std::filesystem::path path_;
+  std::filesystem::path history_directory_;
+  std::optional<LocalSpace> local_space_;
+};
+
+// Returns the nodes that are up, in the order n0, n1, ..., n10.
+std::vector<NodeContact> ListUpNodes(const SpaceStatus& status);
+bool LeadsShard(const SpaceStatus& status, const std::string& node);
+
+}  // namespace rostrum

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "console/command.h"
+
+namespace rostrum {
+
+// Adds `campaign`, `handoff` and `merge` to the `bench` command.
+void AddCampaignCommands(CLI::App& bench);
+
+}  // namespace rostrum

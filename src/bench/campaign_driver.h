@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+
+#include "bench/bench_space.h"
+#include "bench/campaign_config.h"
+
+namespace rostrum {
+
+struct CampaignOptions {
+  CampaignConfig config;
+  BenchSpaceOptions space;
+  // Selects the ranks that this process starts. An empty `role` selects every rank. The process
+  // that starts simulation rank 0 coordinates the run.
+  std::string role;
+  uint32_t first_rank = 0;
+  uint32_t rank_count = std::numeric_limits<uint32_t>::max();
+  std::string node;  // The node of all these ranks. If it is empty, they spread over this host's.
+  Duration progress_timeout = std::chrono::seconds(120);
+  bool print_json = false;
+};
+
+// Runs the selected ranks to their end. If that is every rank, also prints the report.
+Status RunCampaign(CampaignOptions options);
+
+}  // namespace rostrum

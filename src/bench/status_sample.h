@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/history.h"
+
+namespace rostrum {
+
+// The state of a whole space at one time: the details of a "status" record.
+struct StatusSample {
+  std::vector<std::string> dead_nodes;
+  std::vector<std::string> shard_leaders;  // An element is empty if that shard did not answer.
+  uint64_t live_count = 0;
+  uint64_t under_protected_count = 0;
+  uint64_t lost_count = 0;
+  uint64_t ram_used_bytes = 0;
+  uint64_t disk_used_bytes = 0;
+  // These are cumulative, and include the last values of nodes that no longer answer.
+  uint64_t sent_bytes = 0;
+  uint64_t disk_written_bytes = 0;
+  uint64_t disk_read_bytes = 0;
+  Duration cpu_time{};
+
+  // True if `failed_nodes` are declared dead and every version is protected again.
+  bool IsRepaired(const std::vector<std::string>& failed_nodes) const {
+    const auto is_dead = [&](const std::string& node) {
+      return std::ranges::count(dead_nodes, node) > 0;
+    };
+    return std::ranges::all_of(failed_nodes, is_dead) && under_protected_count == 0 &&
+           std::ranges::count(shard_leaders, "") == 0;
+  }
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatusSample, dead_nodes, shard_leaders, live_count,
+                                   under_protected_count, lost_count, ram_used_bytes,
+                                   disk_used_bytes, sent_bytes, disk_written_bytes, disk_read_bytes,
+                                   cpu_time)
+
+}  // namespace rostrum
