@@ -31,6 +31,10 @@ deps: .venv/requirements-dev.txt
 	.venv/bin/pip install --quiet --requirement $<
 	cp $< $@
 
+demo: TARGET = rostrum_executable
+demo: build
+	@scripts/demo.sh build/$(PRESET)/bin/rostrum
+
 test: test-unit test-cluster
 
 test-unit: deps build
