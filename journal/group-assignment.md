@@ -1,0 +1,66 @@
+# Assigning a group's names without an assigner
+
+## Problem
+
+600 snapshot names go to 200 analysis ranks. A burst's worst hand-off is set by the member with the most
+names, because its snapshots share one link. The names live on 4 to 32 shards, and the headline failure
+takes a shard leader and a member at the same moment, so whatever assigns names is on the critical path.
+
+## Options
+
+1. **Hash names onto members.** Stateless, but uneven.
+2. **One assigner per group**, on one shard's leader. It balances exactly. If its node fails, no name of the
+   group can move, on any shard, until its successor is elected and has collected the state of every shard.
+   It also needs a fenced protocol between shards. Not built.
+3. **Each shard assigns its own names**, using the total load that members report in their polls. A name
+   has exactly one authority, its own shard, so nothing needs fencing. The risk is that shards decide at
+   the same time on stale loads.
+
+Option 3 was built, to see whether it balances well enough to make option 2 unnecessary.
+
+## Measurements
+
+Simulated network, 4 shards, all names committed in the same instant (`GroupBalanceTest`), 20 seeds. The
+figure is the name count of the busiest member, as a range over the seeds. The hashing row is a plain
+balls-into-bins draw. The other variants were made by disabling one line each.
+
+| Variant | 8 on 8: first burst | second | 600 on 200: first burst | second | Messages in that period |
+| --- | --- | --- | --- | --- | --- |
+| Ideal | 1 | 1 | 3 | 3 | |
+| Hashing | 2 to 4 | the same | 7 to 11 | the same | |
+| **As built** | 1 to 2 | **1** | 4 | **3** | 7,084 to 7,168 |
+| No rebalancing | 1 to 2 | 1 to 2 | 4 | 4 | 7,160 to 7,172 |
+| Shards break ties in the same order | 3 | 1 | 4 | 3 | 6,740 to 6,872 |
+| Fixed instead of random rebalancing delay | 1 to 2 | 1 | 4 | 3 to 9 | 6,866 to 616,482 |
+
+The feared oscillation is real: with a fixed delay, all shards move names to the same underloaded members,
+then all move them away. A random delay of up to 100 ms removes it, since a load report takes under 1 ms.
+
+Over 100 seeds, with 4 shards and for 600 names also with 16, the second burst was exactly even every time,
+and no name moved when every leader changed. At most 1 of the 600 names went to its producer's rack (25
+racks). With 8 names in 4 racks, one did in 26 of the 100 seeds: balance takes precedence, and there is no
+exchange of two names that would correct it.
+
+The cost against option 2 is one extra name on some members in the very first burst. Option 3 stays.
+
+## Decisions that follow
+
+- **Load is a rate, not a size**, because a few names may be far busier. A decayed byte count was the first
+  idea. It nearly doubles a name's weight with its second version, so a burst that has reached only some
+  names would look like an imbalance. The moving average starts at size / 5 s instead, and one version of the
+  same size raises it by at most a quarter.
+- **A voluntary handover never pauses the name.** The first idea was to stop sending and wait for the old
+  member's acknowledgements. That deadlocks a member that acknowledges every ten versions. The shard instead
+  asks the node to release the name only if its client holds nothing unacknowledged, and asks again with each
+  acknowledgement. A member that always holds an unacknowledged version of a name keeps that name.
+- **Events queued on a node can be taken back; events in a client cannot.** So a member's batches start at
+  one event and grow only while it consumes a batch within 5 ms. Otherwise the first member to start would
+  take a whole backlog.
+- **A new leader waits 80 ms for claims.** Without that, the first member to register would be sent
+  everything that the others are processing. The wait adds to the failure hand-off of names whose leader and
+  consumer failed together, and is the first thing to shorten if that figure needs it.
+
+## Known cost
+
+Registration visits a pattern's names in one step on the consensus loop. With 1,000,000 names on 4 shards, a
+subscription without a group took about 140 ms per shard. Later polls do not depend on the name count.
