@@ -18,8 +18,10 @@ struct ClusterSnapshot {
   boost::container::flat_set<NodeId> suspects;
   boost::container::flat_map<GroupId, NodeId> leaders;
   bool is_isolated = false;  // This node cannot reach most of the nodes that it probes.
-  // The suspects that have been silent for failure_timeout. The controller declares them dead.
+  // The suspects that have been silent for long enough to be declared dead.
   boost::container::flat_set<NodeId> expired_suspects;
+
+  bool operator==(const ClusterSnapshot&) const = default;
 };
 
 // One event loop's copy of the latest ClusterSnapshot. References into it are invalid after a

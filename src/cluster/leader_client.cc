@@ -12,11 +12,10 @@ namespace {
 bool IsGroupLost(const ClusterSnapshot& snapshot, GroupId group) {
   if (snapshot.is_isolated || snapshot.map->phase != SpacePhase::kRunning) return false;
   const GroupPlacement& placement = snapshot.map->GetPlacement(group);
-  const size_t dead_count = std::ranges::count_if(placement.active_voters, [&](const auto& voter) {
-    return snapshot.map->IsDead(voter.first) || snapshot.expired_suspects.contains(voter.first);
-  });
   return placement.has_failed_recovery ||
-         (dead_count > 0 && 2 * dead_count >= placement.active_voters.size());
+         placement.HasLostMajority([&](NodeId node, Incarnation /*incarnation*/) {
+           return snapshot.map->IsDead(node) || snapshot.expired_suspects.contains(node);
+         });
 }
 
 // One request's attempts. An attempt stays outstanding while later ones are sent, because a request

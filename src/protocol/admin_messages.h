@@ -29,7 +29,8 @@ struct NodeUsage {
 struct NodeStatus {
   NodeEntry entry;
   bool is_suspect = false;
-  NodeUsage usage;  // Zero if the node did not answer.
+  NodeUsage usage;        // Zero if the node did not answer.
+  bool is_ready = false;  // The node answered, as a member of an initialized space.
 };
 
 struct GroupSummary {

@@ -1,12 +1,28 @@
 #include "protocol/cluster_map.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
+
 #include "protocol/names.h"
 
 namespace rostrum {
 
+bool GroupPlacement::HasLostMajority(
+    const std::function<bool(NodeId, Incarnation)>& has_failed) const {
+  const size_t failed_count = std::ranges::count_if(
+      active_voters, [&](const auto& voter) { return has_failed(voter.first, voter.second); });
+  return failed_count > 0 && 2 * failed_count >= active_voters.size();
+}
+
 const NodeEntry* ClusterMap::FindNode(NodeId node) const {
   const auto entry = nodes.find(node);
   return entry == nodes.end() ? nullptr : &entry->second;
+}
+
+std::string ClusterMap::GetNodeName(NodeId node) const {
+  const NodeEntry* entry = FindNode(node);
+  return entry == nullptr ? fmt::format("{:#x}", ToInteger(node)) : entry->contact.name;
 }
 
 bool ClusterMap::IsLive(NodeId node, Incarnation incarnation) const {

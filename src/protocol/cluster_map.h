@@ -16,6 +16,9 @@
 
 namespace rostrum {
 
+// Dead nodes count, because a name must never repeat an incarnation.
+inline constexpr size_t kMaxNodeCount = 32768;
+
 enum class NodeState : uint8_t {
   kUp,
   kDraining,  // Its replicas count and can be read, but it takes no new ones.
@@ -30,7 +33,8 @@ struct NodeEntry {
   DomainId domain{};
   Incarnation incarnation{};
   NodeState state = NodeState::kUp;
-  ProcessId process{};  // The process that joined as `incarnation`.
+  ProcessId process{};       // The process that joined as `incarnation`.
+  bool was_drained = false;  // It is dead because `rostrum drain` removed it.
 
   bool operator==(const NodeEntry&) const = default;
 };
@@ -43,6 +47,8 @@ struct GroupPlacement {
   // Most active voters have restarted or died, and the remaining logs have not recovered the group.
   bool has_failed_recovery = false;
 
+  // True if `has_failed(node, incarnation)` holds for at least half of the active voters.
+  bool HasLostMajority(const std::function<bool(NodeId, Incarnation)>& has_failed) const;
   bool operator==(const GroupPlacement&) const = default;
 };
 
@@ -91,6 +97,8 @@ struct ClusterMap {
 
   // Returns null for an unknown node.
   const NodeEntry* FindNode(NodeId node) const;
+  // Returns the id in hexadecimal for an unknown node.
+  std::string GetNodeName(NodeId node) const;
   bool IsLive(NodeId node, Incarnation incarnation) const;
   // True if `node` is dead or unknown.
   bool IsDead(NodeId node) const;

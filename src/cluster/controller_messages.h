@@ -1,0 +1,78 @@
+// Requests to the controller. All are idempotent, and except for BootstrapRequest a node that does
+// not lead the controller answers them with kNotLeader.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+#include "protocol/message.h"
+#include "protocol/session_messages.h"
+
+namespace rostrum {
+
+struct MapChangeReply {
+  NodeId leader{};
+  Epoch epoch{};  // Of a committed map that reflects the request.
+  Epoch phase_epoch{};
+};
+
+// Creates the controller on the node that initializes the space.
+struct BootstrapRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "controller.Bootstrap"};
+  using Reply = EmptyReply;
+
+  ClusterMap map;
+};
+
+// Gives `process` the next incarnation of its node, if `previous_incarnation` is still the current
+// one, so that a delayed request has no effect. Fails with kAlreadyExists while another process
+// runs under the name, and with kInvalidArgument if the node has no failure domain.
+struct JoinRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "controller.Join"};
+  using Reply = MapChangeReply;
+
+  NodeContact contact;
+  ProcessId process{};
+  Incarnation previous_incarnation{};
+};
+
+struct StreamChangeRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "controller.StreamChange"};
+  using Reply = MapChangeReply;
+
+  PutId id;
+  std::string stream;
+  session::StreamChange change;
+};
+
+// With kDraining, starts a drain. With kDead, ends it, after the process has stopped.
+struct SetNodeStateRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "controller.SetNodeState"};
+  using Reply = MapChangeReply;
+
+  NodeId node{};
+  Incarnation incarnation{};
+  NodeState state = NodeState::kDraining;
+};
+
+// Enters or leaves SpacePhase::kStopping. The phase ends by itself unless the request is repeated
+// within each failure_timeout, so a coordinator that fails does not leave the space read-only.
+struct SetStoppingRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "controller.SetStopping"};
+  using Reply = MapChangeReply;
+
+  bool is_stopping = true;
+};
+
+struct ControllerStatus {
+  NodeId leader{};
+  std::vector<NodeId> voters;
+};
+
+struct ControllerStatusRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "controller.Status"};
+  using Reply = ControllerStatus;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,182 @@
+#include "cluster/controller_service.h"
+
+#include "base/errors.h"
+#include "base/log.h"
+#include "cluster/discovery.h"
+#include "cluster/map_changes.h"
+#include "cluster/raft_placement.h"
+#include "cluster/stream_changes.h"
+#include "cluster/supervisor.h"
+
+namespace rostrum {
+namespace {
+
+Status MakeNotLeaderError() {
+  return {ErrorCode::kNotLeader, "this node does not lead the controller"};
+}
+
+// The state of the largest space has a few megabytes, so a snapshot has one part.
+class ControllerSnapshot final : public raft::SnapshotSource {
+ public:
+  explicit ControllerSnapshot(const ControllerState& state) : part_(Encode(state)) {}
+
+  std::optional<Bytes> ReadNextPart() override { return std::exchange(part_, std::nullopt); }
+
+ private:
+  std::optional<Bytes> part_;
+};
+
+class ControllerServiceImpl final : public ControllerService, private raft::StateMachine {
+ public:
+  ControllerServiceImpl(Rpc& rpc, ClusterView& view, raft::Host& host,
+                        LeaderAnnouncer announce_leader)
+      : rpc_(rpc),
+        view_(view),
+        announce_leader_(std::move(announce_leader)),
+        group_(host.OpenGroup(kControllerGroup, *this)),
+        handlers_(rpc.dispatcher()) {
+    handlers_.Register(this, &ControllerServiceImpl::HandleBootstrap);
+    handlers_.Register(this, &ControllerServiceImpl::HandleJoin);
+    handlers_.Register(this, &ControllerServiceImpl::HandleStreamChange);
+    handlers_.Register(this, &ControllerServiceImpl::HandleSetNodeState);
+    handlers_.Register(this, &ControllerServiceImpl::HandleSetStopping);
+    handlers_.Register(this, &ControllerServiceImpl::HandleStatus);
+    tasks_.Spawn(FollowPlacement());
+  }
+
+ private:
+  using ChangeTask = Task<Result<MapChangeReply>>;
+
+  Bytes Apply(ByteView encoded_command) override {
+    const Result<ControllerCommand> command = Decode<ControllerCommand>(encoded_command);
+    if (!command.ok()) return Encode(command.status());
+    if (!state_.ApplyCommand(*command)) return Encode(MakeNotLeaderError());
+    return Encode(Result(EmptyReply{}));
+  }
+
+  std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override {
+    return std::make_unique<ControllerSnapshot>(state_);
+  }
+
+  void Reset() override { state_ = {}; }
+
+  Status RestorePart(ByteView part) override {
+    Result<ControllerState> state = Decode<ControllerState>(part);
+    if (state.ok()) state_ = std::move(*state);
+    return state.status();
+  }
+
+  void OnLeadershipStarted(raft::Term term) override { leader_task_.Spawn(StartLeading(term)); }
+
+  void OnLeadershipEnded() override {
+    leader_task_.CancelAll();
+    supervisor_.reset();
+    writer_.reset();
+  }
+
+  Task<> StartLeading(raft::Term term) {
+    const ProbeRequest probe;
+    const Result<ProcessId> process = co_await rpc_.Call(rpc_.local_node(), probe, kNoDeadline);
+    writer_ = std::make_unique<MapWriter>(rpc_, *group_, state_);
+    const MapWriter::Change first_change = [this, process](ClusterMap& map) {
+      if (map.nodes.empty()) map = initial_map_;
+      // Only a recovery from the logs makes a process the leader before it has joined.
+      const NodeEntry* entry = map.FindNode(rpc_.local_node());
+      if (entry != nullptr && process.ok() && entry->process != *process)
+        SetPhase(map, SpacePhase::kRestarting);
+      return Status();
+    };
+    while (true) {
+      auto commit = writer_->CommitChange(first_change);
+      const Result<MapChangeReply> reply = co_await commit;
+      if (reply.ok()) break;
+    }
+    initial_map_ = {};
+    Log(LogLevel::kInfo, "leading the controller in term {}", ToInteger(term));
+    supervisor_ = std::make_unique<Supervisor>(rpc_, view_, *writer_);
+    announce_leader_(kControllerGroup, term);
+  }
+
+  Task<> FollowPlacement() {
+    for (Epoch epoch{};; epoch = view_.map().epoch) {
+      while (view_.map().epoch == epoch) co_await view_.WaitForChange();
+      group_->SetPlacement(MakeRaftPlacement(view_.snapshot().map, kControllerGroup));
+    }
+  }
+
+  ChangeTask CommitChange(MapWriter::Change change, std::optional<PutId> id = {}) {
+    if (!writer_) co_return MakeNotLeaderError();
+    auto commit = writer_->CommitChange(std::move(change), id);
+    co_return co_await commit;
+  }
+
+  Result<EmptyReply> HandleBootstrap(BootstrapRequest request) {
+    initial_map_ = std::move(request.map);
+    group_->SetPlacement(
+        MakeRaftPlacement(std::make_shared<ClusterMap>(initial_map_), kControllerGroup));
+    group_->Bootstrap();
+    return EmptyReply{};
+  }
+
+  ChangeTask HandleJoin(JoinRequest request) {
+    if (!writer_) co_return MakeNotLeaderError();
+    const NodeId node = request.contact.GetId();
+    if (state_.map.IsLive(node, request.previous_incarnation)) {
+      const NodeEntry previous = state_.map.nodes.at(node);
+      auto check = IsProcessRunning(rpc_, previous, request.contact.endpoint,
+                                    rpc_.loop().MakeDeadline(view_.settings().failure_timeout));
+      const bool is_duplicate = co_await check;
+      if (is_duplicate) co_return MakeDuplicateNameError(previous.contact);
+    }
+    auto commit = CommitChange([request](ClusterMap& map) { return JoinNode(map, request); });
+    co_return co_await commit;
+  }
+
+  ChangeTask HandleStreamChange(const StreamChangeRequest& request) {
+    return CommitChange(
+        [request](ClusterMap& map) { return ChangeStream(map, request.stream, request.change); },
+        request.id);
+  }
+
+  ChangeTask HandleSetNodeState(SetNodeStateRequest request) {
+    return CommitChange([request](ClusterMap& map) { return SetNodeState(map, request); });
+  }
+
+  ChangeTask HandleSetStopping(SetStoppingRequest request) {
+    if (supervisor_) supervisor_->RenewStoppingLease();
+    return CommitChange([request](ClusterMap& map) {
+      if (request.is_stopping || map.phase == SpacePhase::kStopping) {
+        SetPhase(map, request.is_stopping ? SpacePhase::kStopping : SpacePhase::kRunning);
+      }
+      return Status();
+    });
+  }
+
+  Result<ControllerStatus> HandleStatus(ControllerStatusRequest /*request*/) {
+    if (!writer_) return MakeNotLeaderError();
+    return ControllerStatus{rpc_.local_node(), group_->GetStatus().voters};
+  }
+
+  Rpc& rpc_;
+  ClusterView& view_;
+  LeaderAnnouncer announce_leader_;
+  ClusterMap initial_map_;  // From the bootstrap until the first commit.
+  ControllerState state_;
+  std::unique_ptr<raft::Group> group_;
+  // These exist while this node leads.
+  std::unique_ptr<MapWriter> writer_;
+  std::unique_ptr<Supervisor> supervisor_;
+  TaskGroup leader_task_;
+  TaskGroup tasks_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace
+
+std::unique_ptr<ControllerService> ControllerService::Create(Rpc& rpc, ClusterView& view,
+                                                             raft::Host& host,
+                                                             LeaderAnnouncer announce_leader) {
+  return std::make_unique<ControllerServiceImpl>(rpc, view, host, std::move(announce_leader));
+}
+
+}  // namespace rostrum

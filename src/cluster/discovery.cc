@@ -1,0 +1,154 @@
+#include "cluster/discovery.h"
+
+#include <algorithm>
+
+#include "base/future.h"
+
+namespace rostrum {
+
+Task<bool> IsProcessRunning(Rpc& rpc, NodeEntry entry, Endpoint other_endpoint,
+                            TimePoint deadline) {
+  if (entry.contact.endpoint == other_endpoint) co_return false;
+  auto identify = rpc.IdentifyNode(entry.contact.endpoint, deadline);
+  const Result<NodeId> node = co_await identify;
+  co_return node.ok() && *node == entry.contact.GetId();
+}
+
+Discovery::Discovery(Rpc& rpc, SeedSource& seeds, ClusterView& view, NodeDescription local_node)
+    : rpc_(rpc),
+      seeds_(seeds),
+      view_(view),
+      local_node_(std::move(local_node)),
+      handlers_(rpc.dispatcher()) {
+  rpc_.SetEndpoint(rpc_.local_node(), local_node_.contact.endpoint);
+  handlers_.Register(this, &Discovery::HandleDescribe);
+  handlers_.Register(this, &Discovery::HandleDiscoverNodes);
+  handlers_.Register<ProbeRequest>(
+      [this](ProbeRequest /*request*/) { return local_node_.process; });
+}
+
+NodeDescription Discovery::DescribeLocalNode() const {
+  NodeDescription description = local_node_;
+  description.is_initialized |= view_.map().epoch != Epoch{};
+  return description;
+}
+
+void Discovery::UpdateEndpoints(const ClusterMap& map) {
+  for (const auto& [node, entry] : map.nodes) {
+    const NodeEntry* previous = view_.map().FindNode(node);
+    if (node == rpc_.local_node() || (previous != nullptr && previous->process == entry.process))
+      continue;
+    // The first map after a cold start lists the processes of the previous run.
+    const auto unmapped = unmapped_endpoints_.find(node);
+    if (unmapped == unmapped_endpoints_.end() || unmapped->second == entry.contact.endpoint ||
+        previous != nullptr) {
+      unmapped_endpoints_.erase(node);
+      rpc_.SetEndpoint(node, entry.contact.endpoint);
+    } else if (conflicting_nodes_.insert(node).second) {
+      tasks_.Spawn(ResolveConflict(node, entry));
+    }
+  }
+}
+
+void Discovery::LearnEndpoint(NodeId node, const Endpoint& endpoint) {
+  if (node == rpc_.local_node()) return;
+  const NodeEntry* entry = view_.map().FindNode(node);
+  if (entry != nullptr && entry->contact.endpoint == endpoint) {
+    if (unmapped_endpoints_.erase(node) > 0) rpc_.SetEndpoint(node, endpoint);
+    return;
+  }
+  if (unmapped_endpoints_.size() >= kMaxNodeCount) return;
+  unmapped_endpoints_[node] = endpoint;
+  if (entry == nullptr || entry->state == NodeState::kDead) {
+    rpc_.SetEndpoint(node, endpoint);
+  } else if (conflicting_nodes_.insert(node).second) {
+    tasks_.Spawn(ResolveConflict(node, *entry));
+  }
+}
+
+// The check repeats until the conflict ends, because the mapped process may only be paused.
+Task<> Discovery::ResolveConflict(NodeId node, NodeEntry entry) {
+  while (unmapped_endpoints_.contains(node)) {
+    auto check = IsProcessRunning(rpc_, entry, unmapped_endpoints_.at(node), MakeCallDeadline());
+    const bool is_running = co_await check;
+    const auto unmapped = unmapped_endpoints_.find(node);
+    if (unmapped == unmapped_endpoints_.end()) break;
+    rpc_.SetEndpoint(node, is_running ? entry.contact.endpoint : unmapped->second);
+    if (is_running) unmapped_endpoints_.erase(unmapped);
+    if (is_running || entry.state == NodeState::kDead) break;
+    co_await Sleep(rpc_.loop(), view_.settings().failure_timeout / 4);
+    entry = view_.map().nodes.at(node);
+  }
+  conflicting_nodes_.erase(node);
+}
+
+std::vector<NodeId> Discovery::ListUnmappedNodes() const {
+  std::vector<NodeId> nodes;
+  nodes.reserve(unmapped_endpoints_.size());
+  for (const auto& [node, endpoint] : unmapped_endpoints_) nodes.push_back(node);
+  return nodes;
+}
+
+TimePoint Discovery::MakeCallDeadline() const {
+  return rpc_.loop().MakeDeadline(view_.settings().failure_timeout / 2);
+}
+
+Task<std::optional<NodeId>> Discovery::IdentifyNode(Endpoint endpoint) {
+  if (endpoint == local_node_.contact.endpoint) co_return std::nullopt;
+  auto identify = rpc_.IdentifyNode(endpoint, MakeCallDeadline());
+  const Result<NodeId> node = co_await identify;
+  if (!node.ok() || *node == rpc_.local_node()) co_return std::nullopt;
+  LearnEndpoint(*node, endpoint);
+  co_return *node;
+}
+
+Task<std::vector<NodeDescription>> Discovery::DiscoverAllNodes() {
+  std::vector<Endpoint> frontier = co_await seeds_.LoadEndpoints(kMaxNodeCount);
+  for (const auto& [node, endpoint] : unmapped_endpoints_) frontier.push_back(endpoint);
+  for (const auto& [node, entry] : view_.map().nodes) {
+    if (entry.state != NodeState::kDead) frontier.push_back(entry.contact.endpoint);
+  }
+
+  std::vector<NodeDescription> nodes = {DescribeLocalNode()};
+  std::set<NodeId> described_nodes = {rpc_.local_node()};
+  std::set<std::pair<std::string, uint16_t>> visited;
+  while (!frontier.empty()) {
+    std::vector<Task<std::optional<DescribeReply>>> calls;
+    for (const Endpoint& endpoint : std::exchange(frontier, {})) {
+      if (visited.emplace(endpoint.address, endpoint.port).second)
+        calls.push_back(DescribeNode(endpoint));
+    }
+    const auto replies = co_await RunAll(rpc_.loop(), std::move(calls));
+    for (const std::optional<DescribeReply>& reply : replies) {
+      if (!reply || !described_nodes.insert(reply->node.contact.GetId()).second) continue;
+      nodes.push_back(reply->node);
+      std::ranges::copy(reply->unmapped_endpoints, std::back_inserter(frontier));
+    }
+  }
+  co_return nodes;
+}
+
+Task<std::optional<DescribeReply>> Discovery::DescribeNode(Endpoint endpoint) {
+  auto identify = IdentifyNode(std::move(endpoint));
+  const std::optional<NodeId> node = co_await identify;
+  if (!node) co_return std::nullopt;
+  const DescribeRequest request{rpc_.local_node(), local_node_.contact.endpoint};
+  Result<DescribeReply> reply = co_await rpc_.Call(*node, request, MakeCallDeadline());
+  if (!reply.ok()) co_return std::nullopt;
+  co_return std::move(*reply);
+}
+
+Result<DescribeReply> Discovery::HandleDescribe(const DescribeRequest& request) {
+  DescribeReply reply{.node = DescribeLocalNode()};
+  for (const auto& [node, endpoint] : unmapped_endpoints_)
+    reply.unmapped_endpoints.push_back(endpoint);
+  LearnEndpoint(request.sender, request.endpoint);
+  return reply;
+}
+
+Task<Result<std::vector<NodeDescription>>> Discovery::HandleDiscoverNodes(
+    DiscoverNodesRequest /*request*/) {
+  co_return co_await DiscoverAllNodes();
+}
+
+}  // namespace rostrum

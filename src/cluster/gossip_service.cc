@@ -1,0 +1,256 @@
+#include "cluster/gossip_service.h"
+
+#include <algorithm>
+
+#include "base/future.h"
+#include "base/log.h"
+#include "cluster/overlay.h"
+
+namespace rostrum {
+namespace {
+
+// A flood in progress explains a difference between neighbors for a shorter time than this.
+constexpr uint32_t kMaxDivergentHeartbeatCount = 2;
+constexpr size_t kProbeSampleSize = 12;
+// A sample is reused, because each new node costs a connection.
+constexpr uint64_t kProbeRoundsPerSample = 16;
+
+Task<> DiscardResult(Task<bool> task) { co_await task; }
+
+}  // namespace
+
+GossipService::GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery,
+                             std::function<void(const ClusterSnapshot&)> publish_snapshot)
+    : rpc_(rpc),
+      loop_(rpc.loop()),
+      view_(view),
+      discovery_(discovery),
+      publish_snapshot_(std::move(publish_snapshot)),
+      local_node_(discovery.DescribeLocalNode()),
+      suspicion_timeout_(view.settings().GetSuspicionTimeout()),
+      state_(view.settings()),
+      detector_(suspicion_timeout_),
+      handlers_(rpc.dispatcher()) {
+  handlers_.Register(this, &GossipService::HandleHeartbeat);
+  handlers_.Register(this, &GossipService::HandleGossip);
+  handlers_.Register(this, &GossipService::HandleSync);
+  handlers_.Register(this, &GossipService::HandlePublishMap);
+  handlers_.Register<FetchMapRequest>(
+      [this](FetchMapRequest request) { return history_.GetChangesSince(request.base_epoch); });
+}
+
+void GossipService::AnnounceLeader(GroupId group, raft::Term term) {
+  MergeRecords({.leaders = {{group, term, rpc_.local_node()}}}, rpc_.local_node());
+}
+
+Incarnation GossipService::GetLocalIncarnation() const {
+  const NodeEntry* entry = map().FindNode(rpc_.local_node());
+  const bool has_joined =
+      entry != nullptr && entry->process == local_node_.process && entry->state != NodeState::kDead;
+  return has_joined ? entry->incarnation : Incarnation{};
+}
+
+Task<> GossipService::RunHeartbeats() {
+  TimePoint send_time = loop_.GetTime();
+  while (true) {
+    const TimePoint wake_time =
+        std::min({send_time, detector_.GetNextCheckTime(), next_publish_time_});
+    co_await Sleep(loop_, loop_.GetTimeUntil(wake_time));
+    CheckLinks(wake_time);
+    if (loop_.HasPassed(next_publish_time_)) PublishSnapshot();
+    if (!loop_.HasPassed(send_time)) continue;
+    for (const auto& [node, link] : detector_.links()) {
+      SendHeartbeat(node, !loop_.HasPassed(link.receive_deadline), /*is_reply=*/false);
+    }
+    send_time = loop_.MakeDeadline(detector_.GetHeartbeatInterval());
+  }
+}
+
+void GossipService::SendHeartbeat(NodeId node, bool is_receiving, bool is_reply) {
+  rpc_.Send(node, HeartbeatNotice{rpc_.local_node(), view_.local_incarnation(), map().epoch,
+                                  state_.digest(), is_receiving, is_reply});
+}
+
+void GossipService::HandleHeartbeat(const HeartbeatNotice& heartbeat) {
+  FailureDetector::Link* link = detector_.RecordHeartbeat(heartbeat, loop_.GetTime());
+  if (link == nullptr) {
+    // The two maps differ. The reply is also how a node learns that it was declared dead (I9).
+    if (!heartbeat.is_reply)
+      SendHeartbeat(heartbeat.sender, /*is_receiving=*/true, /*is_reply=*/true);
+    CatchUp(heartbeat.sender, heartbeat.epoch);
+  } else if (heartbeat.epoch == map().epoch && heartbeat.gossip_digest == state_.digest()) {
+    link->divergence_count = 0;
+  } else if (++link->divergence_count > kMaxDivergentHeartbeatCount || heartbeat.is_reply) {
+    link->divergence_count = 0;
+    StartSync(heartbeat.sender);
+  }
+}
+
+void GossipService::CheckLinks(TimePoint scheduled_time) {
+  GossipRecords reports;
+  for (const NodeId node : detector_.CheckLinks(scheduled_time, loop_.GetTime())) {
+    reports.suspicions.push_back(
+        state_.MakeReport(node, detector_.links().at(node).incarnation, rpc_.local_node()));
+  }
+  MergeRecords(reports, rpc_.local_node());
+  if (probe_task_.GetTaskCount() == 0 && MayBeIsolated()) probe_task_.Spawn(ProbeForIsolation());
+}
+
+bool GossipService::MayBeIsolated() const {
+  const size_t failed_count = detector_.CountFailedLinks();
+  const size_t suspect_count = view_.snapshot().suspects.size();
+  return (failed_count > 0 && 2 * failed_count >= detector_.links().size()) ||
+         (suspect_count > 0 && 4 * suspect_count >= map().ListLiveNodes().size());
+}
+
+// The probes are syncs, so they also replace the floods of a node whose neighbors have all failed.
+Task<> GossipService::ProbeForIsolation() {
+  const uint64_t seed = loop_.GenerateRandom();
+  for (uint64_t round = 0; is_isolated_ || MayBeIsolated(); ++round) {
+    const TimePoint round_end_time = loop_.MakeDeadline(suspicion_timeout_);
+    std::vector<Task<bool>> probes;
+    for (const NodeId node : SampleNodes(map(), rpc_.local_node(), kProbeSampleSize,
+                                         seed + round / kProbeRoundsPerSample)) {
+      probes.push_back(SyncWithNode(node, suspicion_timeout_));
+    }
+    const std::vector<bool> answers = co_await RunAll(loop_, std::move(probes));
+    const size_t answer_count = std::ranges::count(answers, true);
+    if (const bool is_isolated = 2 * answer_count < answers.size(); is_isolated != is_isolated_) {
+      Log(LogLevel::kWarning, "this node reaches {} of the {} nodes that it probed", answer_count,
+          answers.size());
+      is_isolated_ = is_isolated;
+      PublishSnapshot();
+    }
+    co_await Sleep(loop_, loop_.GetTimeUntil(round_end_time));
+  }
+}
+
+void GossipService::StartSync(NodeId node) {
+  call_tasks_.Spawn(DiscardResult(SyncWithNode(node, view_.settings().failure_timeout)));
+}
+
+Task<bool> GossipService::SyncWithNode(NodeId node, Duration timeout) {
+  const SyncRequest request{rpc_.local_node(), local_node_.contact.endpoint, map().epoch,
+                            state_.ListRecords()};
+  const Result<SyncReply> reply = co_await rpc_.Call(node, request, loop_.MakeDeadline(timeout));
+  if (!reply.ok()) co_return false;
+  MergeRecords(reply->records, node);
+  CatchUp(node, reply->epoch);
+  co_return true;
+}
+
+Result<SyncReply> GossipService::HandleSync(const SyncRequest& request) {
+  discovery_.LearnEndpoint(request.sender, request.endpoint);
+  MergeRecords(request.records, request.sender);
+  CatchUp(request.sender, request.epoch);
+  return SyncReply{map().epoch, state_.ListRecords()};
+}
+
+void GossipService::CatchUp(NodeId node, Epoch epoch) {
+  if (epoch <= map().epoch || (epoch <= fetch_epoch_ && !loop_.HasPassed(fetch_retry_time_)))
+    return;
+  fetch_epoch_ = epoch;
+  fetch_retry_time_ = loop_.MakeDeadline(suspicion_timeout_ / 2);
+  call_tasks_.Spawn(FetchMap(node));
+}
+
+Task<> GossipService::FetchMap(NodeId node) {
+  const FetchMapRequest request{map().epoch};
+  Result<FetchMapReply> reply =
+      co_await rpc_.Call(node, request, loop_.MakeDeadline(view_.settings().failure_timeout));
+  if (!reply.ok()) co_return;
+  if (reply->map && history_.ReplaceMap(std::move(*reply->map))) OnMapChanged(node);
+  ApplyDeltas(reply->deltas, node);
+}
+
+void GossipService::HandlePublishMap(PublishMapNotice notice) {
+  const NodeId local_node = rpc_.local_node();
+  if (map().epoch != Epoch{}) {
+    if (notice.map.epoch > map().epoch)
+      ApplyDeltas({ComputeMapDelta(map(), notice.map)}, local_node);
+    return;
+  }
+  // After init or a cold start there is no overlay yet, but this node has discovered the others.
+  const std::vector<NodeId> waiting_nodes = discovery_.ListUnmappedNodes();
+  if (history_.ReplaceMap(std::move(notice.map))) OnMapChanged(local_node);
+  for (const NodeId node : waiting_nodes) StartSync(node);
+}
+
+void GossipService::HandleGossip(const GossipNotice& notice) {
+  ApplyDeltas(notice.deltas, notice.sender);
+  MergeRecords(notice.records, notice.sender);
+  CatchUp(notice.sender, notice.epoch);
+}
+
+void GossipService::ApplyDeltas(const std::vector<MapDelta>& deltas, NodeId sender) {
+  for (const MapDelta& delta : deltas) {
+    if (!history_.ApplyDelta(delta)) continue;
+    ScheduleFlood(sender);
+    pending_flood_->deltas.push_back(delta);
+  }
+  if (map().epoch != view_.map().epoch) OnMapChanged(sender);
+}
+
+void GossipService::OnMapChanged(NodeId sender) {
+  ScheduleFlood(sender);
+  std::vector<NodeId> new_neighbors;
+  if (map().nodes != view_.map().nodes) {
+    discovery_.UpdateEndpoints(map());
+    state_.RemoveEndedIncarnations(map());
+    std::vector<NodeId> neighbors;
+    if (GetLocalIncarnation() != Incarnation{})
+      neighbors = SelectNeighbors(map(), rpc_.local_node());
+    new_neighbors = detector_.SetNeighbors(neighbors, map(), loop_.GetTime());
+  }
+  PublishSnapshot();
+  for (const NodeId node : new_neighbors) StartSync(node);
+  if (heartbeat_task_.GetTaskCount() == 0) heartbeat_task_.Spawn(RunHeartbeats());
+}
+
+void GossipService::MergeRecords(const GossipRecords& records, NodeId sender) {
+  GossipRecords changed = state_.Merge(records, map(), loop_.GetTime());
+  if (changed.IsEmpty()) return;
+  // A process that has not joined must not refute the reports about its predecessor.
+  const std::optional<SuspicionRecord> refutation = state_.MakeRefutation(rpc_.local_node());
+  if (refutation && refutation->incarnation == view_.local_incarnation()) {
+    state_.Merge({.suspicions = {*refutation}}, map(), loop_.GetTime());
+    changed.suspicions.push_back(*refutation);
+    sender = rpc_.local_node();
+  }
+  ScheduleFlood(sender);
+  std::ranges::copy(changed.suspicions, std::back_inserter(pending_flood_->records.suspicions));
+  std::ranges::copy(changed.leaders, std::back_inserter(pending_flood_->records.leaders));
+  PublishSnapshot();
+}
+
+void GossipService::ScheduleFlood(NodeId sender) {
+  flood_origin_ = !pending_flood_ || flood_origin_ == sender ? sender : rpc_.local_node();
+  if (!pending_flood_) pending_flood_ = GossipNotice{.sender = rpc_.local_node()};
+  if (flood_task_.GetTaskCount() == 0) flood_task_.Spawn(RunFloods());
+}
+
+// The first change is forwarded at once. Later ones are batched, so that the 80 reports about a
+// rack cost each node a few messages.
+Task<> GossipService::RunFloods() {
+  co_await Sleep(loop_, Duration());
+  while (pending_flood_) {
+    pending_flood_->epoch = map().epoch;
+    for (const auto& [node, link] : detector_.links()) {
+      if (node != flood_origin_) rpc_.Send(node, *pending_flood_);
+    }
+    pending_flood_.reset();
+    co_await Sleep(loop_, suspicion_timeout_ / 40);
+  }
+}
+
+void GossipService::PublishSnapshot() {
+  ClusterSnapshot snapshot{.map = history_.map(),
+                           .local_incarnation = GetLocalIncarnation(),
+                           .is_isolated = is_isolated_};
+  next_publish_time_ = state_.FillSnapshot(snapshot, loop_.GetTime());
+  if (snapshot == view_.snapshot()) return;
+  publish_snapshot_(snapshot);
+  view_.Update(std::move(snapshot));
+}
+
+}  // namespace rostrum

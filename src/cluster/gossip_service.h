@@ -1,0 +1,78 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/discovery.h"
+#include "cluster/failure_detector.h"
+#include "cluster/map_history.h"
+
+namespace rostrum {
+
+// Drives the overlay: exchanges heartbeats with the neighbors, floods map deltas and gossip records
+// to them, repairs missed floods by anti-entropy, and publishes the resulting snapshots. An idle
+// node sends only heartbeats, whatever the size of the space (I10).
+class GossipService {
+ public:
+  // Each snapshot goes to `view` and to `publish_snapshot`.
+  GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery,
+                std::function<void(const ClusterSnapshot&)> publish_snapshot);
+
+  void AnnounceLeader(GroupId group, raft::Term term);
+  // Exchanges state with `node`, and returns whether it answered in time.
+  Task<bool> SyncWithNode(NodeId node, Duration timeout);
+  // Fetches the map from `node` in the background, if `epoch` is newer than this node's map.
+  void CatchUp(NodeId node, Epoch epoch);
+
+ private:
+  const ClusterMap& map() const { return *history_.map(); }
+  Incarnation GetLocalIncarnation() const;
+
+  Task<> RunHeartbeats();
+  void SendHeartbeat(NodeId node, bool is_receiving, bool is_reply);
+  void CheckLinks(TimePoint scheduled_time);
+  bool MayBeIsolated() const;
+  Task<> ProbeForIsolation();
+
+  void StartSync(NodeId node);
+  Task<> FetchMap(NodeId node);
+  void ApplyDeltas(const std::vector<MapDelta>& deltas, NodeId sender);
+  void OnMapChanged(NodeId sender);
+  void MergeRecords(const GossipRecords& records, NodeId sender);
+  void ScheduleFlood(NodeId sender);
+  Task<> RunFloods();
+  void PublishSnapshot();
+
+  void HandleHeartbeat(const HeartbeatNotice& heartbeat);
+  void HandleGossip(const GossipNotice& notice);
+  Result<SyncReply> HandleSync(const SyncRequest& request);
+  void HandlePublishMap(PublishMapNotice notice);
+
+  Rpc& rpc_;
+  EventLoop& loop_;
+  ClusterView& view_;
+  Discovery& discovery_;
+  std::function<void(const ClusterSnapshot&)> publish_snapshot_;
+  NodeDescription local_node_;
+  Duration suspicion_timeout_;
+
+  MapHistory history_;
+  GossipState state_;
+  FailureDetector detector_;
+  bool is_isolated_ = false;
+  TimePoint next_publish_time_ = kNoDeadline;
+  // The outstanding fetch is for this epoch. Another node is asked only after the retry time.
+  Epoch fetch_epoch_{};
+  TimePoint fetch_retry_time_;
+
+  std::optional<GossipNotice> pending_flood_;
+  NodeId flood_origin_{};  // The neighbor that already has all of `pending_flood_`, or this node.
+
+  TaskGroup heartbeat_task_;
+  TaskGroup probe_task_;
+  TaskGroup flood_task_;
+  TaskGroup call_tasks_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum

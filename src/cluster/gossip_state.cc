@@ -1,0 +1,113 @@
+#include "cluster/gossip_state.h"
+
+#include <tuple>
+
+#include "protocol/codec.h"
+
+namespace rostrum {
+namespace {
+
+template <typename Record>
+uint64_t HashRecord(const Record& record) {
+  return HashText(AsText(Encode(record)));
+}
+
+}  // namespace
+
+GossipRecords GossipState::Merge(const GossipRecords& records, const ClusterMap& map,
+                                 TimePoint now) {
+  GossipRecords changed;
+  for (const SuspicionRecord& record : records.suspicions) {
+    if (map.IsLive(record.node, record.incarnation) && MergeSuspicion(record, now)) {
+      changed.suspicions.push_back(suspicions_.at(record.node).record);
+    }
+  }
+  for (const LeaderRecord& record : records.leaders) {
+    const auto [entry, is_new] = leaders_.try_emplace(record.group, record);
+    if (!is_new && record.term <= entry->second.term) continue;
+    digest_ ^= HashRecord(record) ^ (is_new ? 0 : HashRecord(entry->second));
+    entry->second = record;
+    changed.leaders.push_back(record);
+  }
+  return changed;
+}
+
+bool GossipState::MergeSuspicion(SuspicionRecord record, TimePoint now) {
+  const auto [entry, is_new] = suspicions_.try_emplace(record.node, Suspicion{record, now});
+  if (!is_new) {
+    SuspicionRecord& current = entry->second.record;
+    const auto order =
+        std::tie(record.round, record.level) <=> std::tie(current.round, current.level);
+    if (std::is_eq(order) && record.level == SuspicionLevel::kReported &&
+        record.observer != current.observer) {
+      record.level = SuspicionLevel::kConfirmed;
+      record.observer = {};
+    } else if (std::is_lteq(order)) {
+      return false;
+    }
+    if (record.round != current.round || current.level == SuspicionLevel::kRefuted) {
+      entry->second.report_time = now;
+    }
+    digest_ ^= HashRecord(std::exchange(current, record));
+  }
+  digest_ ^= HashRecord(record);
+  return true;
+}
+
+void GossipState::RemoveEndedIncarnations(const ClusterMap& map) {
+  std::erase_if(suspicions_, [&](const auto& entry) {
+    const SuspicionRecord& record = entry.second.record;
+    if (map.IsLive(record.node, record.incarnation)) return false;
+    digest_ ^= HashRecord(record);
+    return true;
+  });
+}
+
+SuspicionRecord GossipState::MakeReport(NodeId node, Incarnation incarnation,
+                                        NodeId observer) const {
+  const auto entry = suspicions_.find(node);
+  const uint32_t round = entry == suspicions_.end() ? 0 : entry->second.record.round;
+  return {node, incarnation, round, SuspicionLevel::kReported, observer};
+}
+
+std::optional<SuspicionRecord> GossipState::MakeRefutation(NodeId node) const {
+  const auto entry = suspicions_.find(node);
+  if (entry == suspicions_.end()) return std::nullopt;
+  const SuspicionRecord& record = entry->second.record;
+  if (record.level == SuspicionLevel::kRefuted) return std::nullopt;
+  return SuspicionRecord{node, record.incarnation, record.round + 1, SuspicionLevel::kRefuted};
+}
+
+GossipRecords GossipState::ListRecords() const {
+  GossipRecords records;
+  for (const auto& [node, suspicion] : suspicions_) records.suspicions.push_back(suspicion.record);
+  for (const auto& [group, record] : leaders_) records.leaders.push_back(record);
+  return records;
+}
+
+TimePoint GossipState::FillSnapshot(ClusterSnapshot& snapshot, TimePoint now) const {
+  for (const auto& [group, record] : leaders_) snapshot.leaders[group] = record.leader;
+  const Duration suspicion_timeout = settings_.GetSuspicionTimeout();
+  TimePoint next_change_time = kNoDeadline;
+  for (const auto& [node, suspicion] : suspicions_) {
+    if (suspicion.record.level == SuspicionLevel::kRefuted) continue;
+    // A single report may be the fault of one link or of the observer, so the node first gets time
+    // to refute it.
+    const bool is_confirmed = suspicion.record.level == SuspicionLevel::kConfirmed;
+    const TimePoint suspect_time =
+        suspicion.report_time + (is_confirmed ? Duration() : suspicion_timeout);
+    // One suspicion timeout of silence precedes the report, and the controller's probe takes one.
+    const TimePoint expiry_time =
+        suspicion.report_time + settings_.failure_timeout - 2 * suspicion_timeout;
+    if (now >= suspect_time) snapshot.suspects.insert(node);
+    if (now >= expiry_time) {
+      snapshot.expired_suspects.insert(node);
+    } else {
+      next_change_time =
+          std::min(next_change_time, now < suspect_time ? suspect_time : expiry_time);
+    }
+  }
+  return next_change_time;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,136 @@
+#include "cluster/map_changes.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/errors.h"
+#include "cluster/voter_placement.h"
+#include "protocol/space_directory.h"
+
+namespace rostrum {
+namespace {
+
+// More hosts than this span several racks, so that a host is unlikely to be the real domain.
+constexpr size_t kMaxUnlabelledHostCount = 64;
+constexpr uint64_t kNodesPerShard = 128;
+constexpr uint64_t kMinDefaultShardCount = 4;
+constexpr uint64_t kMaxDefaultShardCount = 32;
+
+const std::string& GetDomainName(const NodeContact& contact, FailureDomain domain) {
+  if (domain == FailureDomain::kRack) return contact.rack;
+  return domain == FailureDomain::kHost ? contact.host : contact.name;
+}
+
+size_t CountDomains(const std::vector<NodeDescription>& nodes, FailureDomain domain) {
+  std::set<std::string_view> names;
+  for (const NodeDescription& node : nodes) names.insert(GetDomainName(node.contact, domain));
+  return names.size() - names.count("");
+}
+
+Result<FailureDomain> ChooseFailureDomain(const SpaceSettings& settings,
+                                          const std::vector<NodeDescription>& nodes) {
+  const size_t required_count = 2 * settings.tolerated_failures + 1;
+  const size_t rack_count = CountDomains(nodes, FailureDomain::kRack);
+  const size_t host_count = CountDomains(nodes, FailureDomain::kHost);
+  const auto unlabelled = std::ranges::find_if(
+      nodes, [](const NodeDescription& node) { return node.contact.rack.empty(); });
+  if (rack_count > 0 && unlabelled != nodes.end()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "node {:?} has no rack label, but other nodes have one; pass --rack to all "
+                     "nodes or to none",
+                     unlabelled->contact.name);
+  }
+  if (!settings.failure_domain && rack_count == 0 && host_count > kMaxUnlabelledHostCount) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "{} hosts have no rack labels, so one rack could hold every replica; pass --rack, "
+        "or create the space with --failure-domain host",
+        host_count);
+  }
+  const FailureDomain domain = settings.failure_domain.value_or(
+      rack_count >= required_count ? FailureDomain::kRack : FailureDomain::kHost);
+  if (CountDomains(nodes, domain) >= required_count) return domain;
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "tolerated_failures {} needs {} failure domains of kind {}, but the space has {} "
+      "nodes on {} hosts in {} racks; add some, or create the space with other "
+      "--tolerated-failures or --failure-domain values",
+      settings.tolerated_failures, required_count,
+      settings.failure_domain ? GetFailureDomainName(domain) : "rack or host", nodes.size(),
+      host_count, rack_count);
+}
+
+Status CheckDrain(const ClusterMap& map, const NodeEntry& drained) {
+  std::set<DomainId> domains;
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.state == NodeState::kUp && &entry != &drained) domains.insert(entry.domain);
+  }
+  const size_t required_count = 2 * map.tolerated_failures + 1;
+  if (domains.size() >= required_count) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "draining node {:?} would leave {} failure domains; tolerated_failures {} needs {}",
+      drained.contact.name, domains.size(), map.tolerated_failures, required_count);
+}
+
+}  // namespace
+
+Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
+                                    const std::vector<NodeDescription>& nodes, NodeId first_voter) {
+  const Result<FailureDomain> domain = ChooseFailureDomain(settings, nodes);
+  ROSTRUM_RETURN_IF_ERROR(domain);
+  ClusterMap map{.epoch = Epoch{1},
+                 .tolerated_failures = settings.tolerated_failures,
+                 .failure_domain = *domain};
+  for (const NodeDescription& node : nodes)
+    ROSTRUM_RETURN_IF_ERROR(JoinNode(map, {node.contact, node.process}));
+  map.shards.resize(
+      settings.shard_count.value_or(std::clamp(DivideRoundingUp(nodes.size(), kNodesPerShard),
+                                               kMinDefaultShardCount, kMaxDefaultShardCount)));
+  map.controller.voters = {first_voter};
+  PlaceVoters(map);
+  return map;
+}
+
+Status JoinNode(ClusterMap& map, const JoinRequest& request) {
+  const NodeContact& contact = request.contact;
+  ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
+  const std::string& domain_name = GetDomainName(contact, map.failure_domain);
+  if (domain_name.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "node {:?} needs --rack, because the failure domain of the space is the rack",
+                     contact.name);
+  }
+  const NodeEntry* entry = map.FindNode(contact.GetId());
+  if (entry == nullptr && map.nodes.size() >= kMaxNodeCount) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "node {:?} cannot join: the space has used its limit of {} node names",
+                     contact.name, kMaxNodeCount);
+  }
+  const Incarnation current = entry == nullptr ? Incarnation{} : entry->incarnation;
+  if (request.previous_incarnation != current) return {};
+  map.nodes[contact.GetId()] = {contact, DomainId{HashText(domain_name)}, GetSuccessor(current),
+                                NodeState::kUp, request.process};
+  return {};
+}
+
+Status MakeDuplicateNameError(const NodeContact& running_process) {
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "node {:?} is already running, as process {} on host {:?}", running_process.name,
+                   running_process.pid, running_process.host);
+}
+
+Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request) {
+  if (!map.IsLive(request.node, request.incarnation)) return {};
+  NodeEntry& entry = map.nodes.at(request.node);
+  if (request.state == NodeState::kDraining) ROSTRUM_RETURN_IF_ERROR(CheckDrain(map, entry));
+  entry.was_drained = entry.state == NodeState::kDraining && request.state == NodeState::kDead;
+  entry.state = request.state;
+  return {};
+}
+
+void SetPhase(ClusterMap& map, SpacePhase phase) {
+  if (std::exchange(map.phase, phase) != phase) map.phase_epoch = map.epoch;
+}
+
+}  // namespace rostrum

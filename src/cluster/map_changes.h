@@ -1,0 +1,23 @@
+// The rules by which nodes enter and leave the cluster map. A function that fails
+// leaves the map unchanged. `map.epoch` is the epoch under which the change will commit.
+#pragma once
+
+#include <vector>
+
+#include "cluster/controller_messages.h"
+#include "cluster/membership_messages.h"
+
+namespace rostrum {
+
+// Chooses the failure domain, the shard count and the voters. `first_voter` leads the controller.
+Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
+                                    const std::vector<NodeDescription>& nodes, NodeId first_voter);
+
+// Succeeds without a change if the request is a duplicate or is out of date.
+Status JoinNode(ClusterMap& map, const JoinRequest& request);
+Status MakeDuplicateNameError(const NodeContact& running_process);
+
+Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request);
+void SetPhase(ClusterMap& map, SpacePhase phase);
+
+}  // namespace rostrum

@@ -1,0 +1,101 @@
+#include "cluster/map_writer.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "cluster/membership_messages.h"
+#include "cluster/voter_placement.h"
+
+namespace rostrum {
+namespace {
+
+// Every node of the largest space can ask to join at once.
+constexpr size_t kMaxPendingChangeCount = kMaxNodeCount;
+// A node applies an epoch in about 0.3 us per map entry, so this keeps it under 1% of a core.
+constexpr Duration kEpochIntervalPerNode = std::chrono::microseconds(50);
+
+Task<Result<MapChangeReply>> AwaitReply(Future<Result<MapChangeReply>> reply) {
+  co_await reply.Wait();
+  co_return reply.GetValue();
+}
+
+// Derives the fields of `map` that follow from the others.
+void CompleteMap(ClusterMap& map) {
+  map.is_ready = std::ranges::none_of(map.ListGroups(), [&](GroupId group) {
+    return map.GetPlacement(group).active_voters.empty();
+  });
+  // Until the map is ready, a new first voter would bootstrap its shard a second time.
+  if (map.is_ready && map.phase == SpacePhase::kRunning) PlaceVoters(map);
+}
+
+template <typename Outcomes>
+const Status* FindOutcome(const Outcomes& outcomes, PutId id) {
+  const auto outcome = std::ranges::find(outcomes, id, &RequestOutcome::id);
+  return outcome == outcomes.end() ? nullptr : &outcome->status;
+}
+
+}  // namespace
+
+MapWriter::MapWriter(Rpc& rpc, raft::Group& group, const ControllerState& state)
+    : rpc_(rpc), group_(group), state_(state) {}
+
+MapWriter::~MapWriter() {
+  for (const PendingChange& pending : pending_) {
+    pending.reply.SetValue(Status(ErrorCode::kOutcomeUnknown, "the controller's leader changed"));
+  }
+}
+
+Task<Result<MapChangeReply>> MapWriter::CommitChange(Change change, std::optional<PutId> id) {
+  const Future<Result<MapChangeReply>> reply(rpc_.loop());
+  if (pending_.size() >= kMaxPendingChangeCount) {
+    reply.SetValue(MakeError(ErrorCode::kUnavailable, "the controller has {} pending changes",
+                             pending_.size()));
+  } else {
+    pending_.push_back({std::move(change), id, reply});
+    if (commit_task_.GetTaskCount() == 0) commit_task_.Spawn(CommitBatches());
+  }
+  return AwaitReply(reply);
+}
+
+// A batch that changes nothing is logged too, which makes its replies linearizable.
+Task<> MapWriter::CommitBatches() {
+  co_await Sleep(rpc_.loop(), Duration());
+  while (!pending_.empty()) {
+    const auto batch_size = std::ssize(pending_);
+    const Epoch base_epoch = map().epoch;
+    Bytes command = Encode(PrepareCommand());
+    const Result<Bytes> result = co_await group_.Propose(std::move(command));
+    const Status commit_status =
+        result.ok() ? DecodeResult<EmptyReply>(*result).status() : result.status();
+    if (map().epoch != published_epoch_) rpc_.Send(rpc_.local_node(), PublishMapNotice{map()});
+    published_epoch_ = map().epoch;
+    for (const PendingChange& pending : std::span(pending_).first(batch_size)) {
+      const Status& status = commit_status.ok() ? pending.status : commit_status;
+      const MapChangeReply reply{rpc_.local_node(), map().epoch, map().phase_epoch};
+      pending.reply.SetValue(status.ok() ? Result(reply) : status);
+    }
+    pending_.erase(pending_.begin(), pending_.begin() + batch_size);
+    if (map().epoch != base_epoch)
+      co_await Sleep(rpc_.loop(), kEpochIntervalPerNode * map().nodes.size());
+  }
+}
+
+ControllerCommand MapWriter::PrepareCommand() {
+  ControllerCommand command;
+  ClusterMap next = map();
+  next.epoch = GetSuccessor(map().epoch);
+  for (PendingChange& pending : pending_) {
+    const Status* outcome = nullptr;
+    if (pending.id) outcome = FindOutcome(state_.outcomes, *pending.id);
+    if (pending.id && outcome == nullptr) outcome = FindOutcome(command.outcomes, *pending.id);
+    pending.status = outcome == nullptr ? pending.change(next) : *outcome;
+    if (pending.id && outcome == nullptr) command.outcomes.push_back({*pending.id, pending.status});
+  }
+  CompleteMap(next);
+  next.epoch = map().epoch;
+  if (next != map()) next.epoch = GetSuccessor(map().epoch);
+  command.delta = ComputeMapDelta(map(), next);
+  return command;
+}
+
+}  // namespace rostrum

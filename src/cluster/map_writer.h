@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/future.h"
+#include "cluster/controller_messages.h"
+#include "cluster/controller_state.h"
+#include "net/rpc.h"
+#include "raft/group.h"
+
+namespace rostrum {
+
+// Commits changes of the cluster map during one term of leadership. Changes that arrive together
+// share a log entry and an epoch, because every epoch costs work on every node.
+class MapWriter {
+ public:
+  // Edits the next map. If it fails, it must leave the map unchanged.
+  using Change = std::function<Status(ClusterMap&)>;
+
+  MapWriter(Rpc& rpc, raft::Group& group, const ControllerState& state);
+  // Fails the pending changes with kOutcomeUnknown.
+  ~MapWriter();
+
+  const ClusterMap& map() const { return state_.map; }
+
+  // Queues `change` at once; the task may outlive the writer. A change with the `id` of an earlier
+  // one does not run, and has the earlier outcome.
+  Task<Result<MapChangeReply>> CommitChange(Change change, std::optional<PutId> id = {});
+
+ private:
+  struct PendingChange {
+    Change change;
+    std::optional<PutId> id;
+    Future<Result<MapChangeReply>> reply;
+    Status status;
+  };
+
+  Task<> CommitBatches();
+  ControllerCommand PrepareCommand();
+
+  Rpc& rpc_;
+  raft::Group& group_;
+  const ControllerState& state_;
+  std::vector<PendingChange> pending_;  // The batch that is being committed comes first.
+  Epoch published_epoch_{};
+  TaskGroup commit_task_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,193 @@
+#include "cluster/membership.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "cluster/gossip_service.h"
+#include "cluster/leader_client.h"
+#include "cluster/map_changes.h"
+#include "cluster/space_initializer.h"
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMinSeedSampleSize = 3;
+constexpr size_t kMaxSeedSampleSize = 96;
+// Seeds that answer are reused, because each new one costs two connections.
+constexpr uint64_t kPollsPerSeedSample = 10;
+
+class MembershipImpl final : public Membership {
+ public:
+  MembershipImpl(Rpc& rpc, SeedSource& seeds, MembershipOptions options)
+      : rpc_(rpc),
+        loop_(rpc.loop()),
+        seeds_(seeds),
+        options_(std::move(options)),
+        process_{loop_.GenerateRandom()},
+        view_(loop_, rpc.local_node(), options_.settings),
+        leaders_(rpc, view_),
+        discovery_(rpc, seeds, view_,
+                   {options_.contact, process_, !options_.stored_groups.empty()}),
+        gossip_(rpc, view_, discovery_, options_.publish_snapshot),
+        initializer_(rpc, seeds, view_, discovery_) {
+    tasks_.Spawn(StayJoined());
+  }
+
+  void AnnounceLeader(GroupId group, raft::Term term) override {
+    gossip_.AnnounceLeader(group, term);
+  }
+
+ private:
+  bool HasJoined() const { return view_.local_incarnation() != Incarnation{}; }
+  Duration GetPollInterval(uint64_t poll_count) const {
+    return options_.settings.failure_timeout / (128 >> std::min<uint64_t>(poll_count / 2, 5));
+  }
+
+  Task<> StayJoined();
+  Task<Status> Join();
+  Task<Status> TryJoin();
+  Task<> PollSeeds();
+  Task<> PollNewSeed(Endpoint endpoint);
+  Task<> PollSeed(NodeId node);
+  Task<> DiscoverVoters();
+  Task<> MarkInitialized();
+
+  Rpc& rpc_;
+  EventLoop& loop_;
+  SeedSource& seeds_;
+  MembershipOptions options_;
+  ProcessId process_;
+  ClusterView view_;
+  LeaderClient leaders_;
+  Discovery discovery_;
+  GossipService gossip_;
+  SpaceInitializer initializer_;
+  std::set<NodeId> responsive_seeds_;
+  TaskGroup discovery_tasks_;  // These run while the process has not joined.
+  TaskGroup tasks_;
+};
+
+// I8 and I9: each process start, and each declared death of a running process, leads to a new
+// incarnation.
+Task<> MembershipImpl::StayJoined() {
+  co_await Sleep(loop_, Duration());  // The constructor may run on another thread.
+  for (bool is_first_join = true;; is_first_join = false) {
+    discovery_tasks_.Spawn(PollSeeds());
+    if (is_first_join && std::ranges::count(options_.stored_groups, kControllerGroup) > 0) {
+      discovery_tasks_.Spawn(DiscoverVoters());
+    }
+    const Status status = co_await Join();
+    discovery_tasks_.CancelAll();
+    if (!status.ok()) {
+      options_.on_join_refused(status);
+      co_return;
+    }
+    Log(LogLevel::kInfo, "joined the space as incarnation {} at epoch {}",
+        ToInteger(view_.local_incarnation()), ToInteger(view_.map().epoch));
+    if (is_first_join) tasks_.Spawn(MarkInitialized());
+    while (HasJoined()) co_await view_.WaitForChange();
+    const NodeEntry& entry = view_.map().nodes.at(rpc_.local_node());
+    if (entry.was_drained && entry.process == process_) co_return;
+    Log(LogLevel::kWarning, "this node was declared dead by epoch {}; rejoining",
+        ToInteger(view_.map().epoch));
+  }
+}
+
+// Without a shared filesystem, each host has its own copy of the space directory to mark.
+Task<> MembershipImpl::MarkInitialized() {
+  const Status status = co_await seeds_.MarkInitialized();
+  if (!status.ok() && status.code() != ErrorCode::kAlreadyExists) {
+    Log(LogLevel::kWarning, "cannot mark the space as initialized: {}", status.message());
+  }
+}
+
+Task<Status> MembershipImpl::Join() {
+  while (view_.map().epoch == Epoch{}) co_await view_.WaitForChange();
+  // The previous process of this node may still be exiting.
+  const TimePoint duplicate_deadline = loop_.MakeDeadline(options_.settings.failure_timeout);
+  while (!HasJoined()) {
+    const Status status = co_await TryJoin();
+    if (status.code() == ErrorCode::kInvalidArgument ||
+        (status.code() == ErrorCode::kAlreadyExists && loop_.HasPassed(duplicate_deadline))) {
+      co_return status;
+    }
+    const Epoch epoch = view_.map().epoch;
+    const TimePoint retry_time = loop_.MakeDeadline(options_.settings.GetSuspicionTimeout());
+    while (!HasJoined() && view_.map().epoch == epoch && !loop_.HasPassed(retry_time))
+      co_await view_.WaitForChange(retry_time);
+  }
+  co_return Status();
+}
+
+Task<Status> MembershipImpl::TryJoin() {
+  JoinRequest request{options_.contact, process_};
+  if (const NodeEntry* entry = view_.map().FindNode(rpc_.local_node())) {
+    request.previous_incarnation = entry->incarnation;
+    // The controller checks this too, but is unreachable if the other process leads it.
+    auto check = IsProcessRunning(rpc_, *entry, options_.contact.endpoint,
+                                  loop_.MakeDeadline(options_.settings.GetSuspicionTimeout()));
+    Status duplicate_error = MakeDuplicateNameError(entry->contact);
+    const bool is_duplicate = co_await check;
+    if (is_duplicate) co_return duplicate_error;
+  }
+  const Result<MapChangeReply> reply = co_await leaders_.Call(
+      kControllerGroup, request, loop_.MakeDeadline(2 * options_.settings.failure_timeout));
+  if (reply.ok()) gossip_.CatchUp(reply->leader, reply->epoch);
+  co_return reply.status();
+}
+
+// A sync makes this process known to the seed, and obtains the map once the seed has one.
+Task<> MembershipImpl::PollSeeds() {
+  size_t sample_size = kMinSeedSampleSize;
+  for (uint64_t poll_count = 0;; ++poll_count) {
+    if (responsive_seeds_.empty() || poll_count % kPollsPerSeedSample == 0) {
+      responsive_seeds_.clear();
+      const std::vector<Endpoint> endpoints = co_await seeds_.LoadEndpoints(sample_size);
+      for (const Endpoint& endpoint : endpoints) discovery_tasks_.Spawn(PollNewSeed(endpoint));
+      sample_size = std::min(2 * sample_size, kMaxSeedSampleSize);  // Most may be stale.
+    } else {
+      sample_size = kMinSeedSampleSize;
+      for (const NodeId node : responsive_seeds_) discovery_tasks_.Spawn(PollSeed(node));
+    }
+    co_await Sleep(loop_, GetPollInterval(poll_count));
+  }
+}
+
+Task<> MembershipImpl::PollNewSeed(Endpoint endpoint) {
+  auto identify = discovery_.IdentifyNode(std::move(endpoint));
+  const std::optional<NodeId> node = co_await identify;
+  if (!node || responsive_seeds_.size() >= 2 * kMinSeedSampleSize) co_return;
+  responsive_seeds_.insert(*node);
+  co_await PollSeed(*node);
+}
+
+Task<> MembershipImpl::PollSeed(NodeId node) {
+  const bool has_answered =
+      co_await gossip_.SyncWithNode(node, options_.settings.failure_timeout / 2);
+  if (!has_answered) responsive_seeds_.erase(node);
+}
+
+// If a majority of the controller's voters has restarted, no node can join until they have found
+// each other's new endpoints and recovered the group.
+Task<> MembershipImpl::DiscoverVoters() {
+  Duration discovery_duration{};
+  for (uint64_t poll_count = 0;; ++poll_count) {
+    co_await Sleep(loop_, GetPollInterval(poll_count) + discovery_duration);
+    const std::optional<NodeId> leader = view_.FindLeader(kControllerGroup);
+    const bool has_leader = leader && leader != rpc_.local_node() && view_.IsResponsive(*leader);
+    if (has_leader && (poll_count + 1) % kPollsPerSeedSample != 0) continue;
+    const TimePoint start_time = loop_.GetTime();
+    co_await discovery_.DiscoverAllNodes();
+    discovery_duration = loop_.GetTime() - start_time;
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Membership> Membership::Create(Rpc& rpc, SeedSource& seeds,
+                                               MembershipOptions options) {
+  return std::make_unique<MembershipImpl>(rpc, seeds, std::move(options));
+}
+
+}  // namespace rostrum

@@ -1,0 +1,122 @@
+// Messages to the control plane of a node.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cluster/gossip_state.h"
+#include "protocol/map_delta.h"
+#include "protocol/message.h"
+
+namespace rostrum {
+
+// Sent to each overlay neighbor three times per suspicion timeout.
+struct HeartbeatNotice {
+  static constexpr MessageType kType{Plane::kControl, "Heartbeat"};
+
+  NodeId sender{};
+  Incarnation incarnation{};
+  Epoch epoch{};
+  uint64_t gossip_digest = 0;
+  bool is_receiving = false;  // The receiver's heartbeats reach the sender.
+  bool is_reply = false;      // Answers a node that the sender does not consider a neighbor.
+};
+
+// Floods what the sender has just learned.
+struct GossipNotice {
+  static constexpr MessageType kType{Plane::kControl, "Gossip"};
+
+  NodeId sender{};
+  Epoch epoch{};
+  std::vector<MapDelta> deltas;
+  GossipRecords records;
+};
+
+struct SyncReply {
+  Epoch epoch{};
+  GossipRecords records;
+};
+
+// Anti-entropy: exchanges all records. The side with the lower epoch then fetches the map.
+struct SyncRequest {
+  static constexpr MessageType kType{Plane::kControl, "Sync"};
+  using Reply = SyncReply;
+
+  NodeId sender{};
+  Endpoint endpoint;
+  Epoch epoch{};
+  GossipRecords records;
+};
+
+struct FetchMapReply {
+  std::vector<MapDelta> deltas;
+  std::optional<ClusterMap> map;  // Set if the node has no deltas that start at `base_epoch`.
+};
+
+struct FetchMapRequest {
+  static constexpr MessageType kType{Plane::kControl, "FetchMap"};
+  using Reply = FetchMapReply;
+
+  Epoch base_epoch{};
+};
+
+// A committed map, from the controller's leader to its own node.
+struct PublishMapNotice {
+  static constexpr MessageType kType{Plane::kControl, "PublishMap"};
+
+  ClusterMap map;
+};
+
+// Returns the process that answers for the node.
+struct ProbeRequest {
+  static constexpr MessageType kType{Plane::kControl, "Probe"};
+  using Reply = ProcessId;
+};
+
+// A running process, which need not have joined.
+struct NodeDescription {
+  NodeContact contact;
+  ProcessId process{};
+  bool is_initialized = false;  // It has a cluster map or a consensus log.
+};
+
+struct DescribeReply {
+  NodeDescription node;
+  std::vector<Endpoint> unmapped_endpoints;  // Of processes that the node's map does not list.
+};
+
+struct DescribeRequest {
+  static constexpr MessageType kType{Plane::kControl, "Describe"};
+  using Reply = DescribeReply;
+
+  NodeId sender{};
+  Endpoint endpoint;
+};
+
+// Returns every running process that the node can find, itself included.
+struct DiscoverNodesRequest {
+  static constexpr MessageType kType{Plane::kControl, "DiscoverNodes"};
+  using Reply = std::vector<NodeDescription>;
+};
+
+// Returns once the node has a cluster map, after forming the controller if the space is new.
+struct InitializeRequest {
+  static constexpr MessageType kType{Plane::kControl, "Initialize"};
+  using Reply = EmptyReply;
+
+  uint32_t expected_node_count = 0;
+  Duration timeout{};
+};
+
+// Commits the process to one attempt at initialization, or releases it. Fails with kAlreadyExists
+// if the process is initialized or another attempt has reserved it.
+struct ReserveNodeRequest {
+  static constexpr MessageType kType{Plane::kControl, "ReserveNode"};
+  using Reply = EmptyReply;
+
+  uint64_t attempt = 0;
+  bool is_release = false;
+};
+
+}  // namespace rostrum

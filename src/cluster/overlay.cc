@@ -1,0 +1,78 @@
+#include "cluster/overlay.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace rostrum {
+namespace {
+
+struct RingNode {
+  DomainId domain{};
+  uint64_t position = 0;
+  NodeId node{};
+
+  auto operator<=>(const RingNode&) const = default;
+};
+
+// Returns all nodes, grouped by domain, and within a domain in an order that `seed` determines.
+std::vector<RingNode> ShuffleWithinDomains(const ClusterMap& map, uint64_t seed) {
+  std::vector<RingNode> nodes;
+  nodes.reserve(map.nodes.size());
+  for (const auto& [node, entry] : map.nodes) {
+    nodes.push_back({entry.domain, MixBits(ToInteger(node) + seed), node});
+  }
+  std::sort(nodes.begin(), nodes.end());
+  return nodes;
+}
+
+// Spaces the nodes of each domain evenly around a ring of 2^64 positions.
+std::vector<RingNode> BuildRing(const ClusterMap& map, uint64_t ring_index) {
+  std::vector<RingNode> nodes = ShuffleWithinDomains(map, ring_index);
+  for (auto first = nodes.begin(); first != nodes.end();) {
+    const auto last =
+        std::ranges::upper_bound(first, nodes.end(), first->domain, {}, &RingNode::domain);
+    const uint64_t stride = UINT64_MAX / (last - first);
+    for (uint64_t position = MixBits(ToInteger(first->domain) + ring_index); first != last;
+         ++first) {
+      first->position = position += stride;
+    }
+  }
+  return nodes;
+}
+
+}  // namespace
+
+std::vector<NodeId> SelectNeighbors(const ClusterMap& map, NodeId node) {
+  std::vector<NodeId> neighbors = map.ListLiveNodes();
+  std::erase(neighbors, node);
+  if (neighbors.size() <= kMaxNeighborCount) return neighbors;
+
+  neighbors.clear();
+  for (uint64_t ring_index = 0; ring_index < kMaxNeighborCount / 2; ++ring_index) {
+    std::vector<RingNode> ring = BuildRing(map, ring_index);
+    const uint64_t origin = std::ranges::find(ring, node, &RingNode::node)->position;
+    std::erase_if(
+        ring, [&](const RingNode& other) { return other.node == node || map.IsDead(other.node); });
+    const auto [successor, predecessor] = std::ranges::minmax(
+        ring, {}, [&](const RingNode& other) { return other.position - origin; });
+    for (const NodeId neighbor : {successor.node, predecessor.node}) {
+      if (std::ranges::count(neighbors, neighbor) == 0) neighbors.push_back(neighbor);
+    }
+  }
+  return neighbors;
+}
+
+std::vector<NodeId> SampleNodes(const ClusterMap& map, NodeId node, size_t count, uint64_t seed) {
+  std::vector<RingNode> nodes = ShuffleWithinDomains(map, seed);
+  std::erase_if(
+      nodes, [&](const RingNode& other) { return other.node == node || map.IsDead(other.node); });
+  count = std::min(count, nodes.size());
+  std::vector<NodeId> sample;
+  for (size_t index = 0; index < count; ++index) {
+    sample.push_back(
+        nodes[(seed % nodes.size() + index * nodes.size() / count) % nodes.size()].node);
+  }
+  return sample;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,23 @@
+// Which nodes watch each other. Every node derives the same graph from the cluster map.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+
+namespace rostrum {
+
+inline constexpr size_t kMaxNeighborCount = 4;
+
+// Returns the predecessor and successor of the live node `node` on two rings of the live nodes, or
+// all other nodes in a small space. The relation is symmetric. Each ring interleaves the failure
+// domains in its own pseudorandom order, so neighbors are in other domains where domain sizes allow
+// it, and a death changes only the links of the dead node.
+std::vector<NodeId> SelectNeighbors(const ClusterMap& map, NodeId node);
+
+// Returns up to `count` live nodes other than `node`, from each domain in proportion to its size.
+std::vector<NodeId> SampleNodes(const ClusterMap& map, NodeId node, size_t count, uint64_t seed);
+
+}  // namespace rostrum

@@ -1,0 +1,112 @@
+#include "cluster/space_initializer.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/future.h"
+#include "cluster/map_changes.h"
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMaxReleasedAttemptCount = 16;
+constexpr int kMaxReserveCallCount = 4;
+
+Task<bool> CallWithRetries(Rpc& rpc, NodeId node, ReserveNodeRequest request, Duration timeout) {
+  for (int call_count = 0; call_count < kMaxReserveCallCount; ++call_count) {
+    const Result<EmptyReply> reply =
+        co_await rpc.Call(node, request, rpc.loop().MakeDeadline(timeout));
+    if (reply.ok() || reply.code() == ErrorCode::kAlreadyExists) co_return reply.ok();
+  }
+  co_return false;
+}
+
+}  // namespace
+
+SpaceInitializer::SpaceInitializer(Rpc& rpc, SeedSource& seeds, ClusterView& view,
+                                   Discovery& discovery)
+    : rpc_(rpc), seeds_(seeds), view_(view), discovery_(discovery), handlers_(rpc.dispatcher()) {
+  handlers_.Register(this, &SpaceInitializer::HandleInitialize);
+  handlers_.Register(this, &SpaceInitializer::HandleReserveNode);
+}
+
+Task<Result<EmptyReply>> SpaceInitializer::HandleInitialize(InitializeRequest request) {
+  EventLoop& loop = rpc_.loop();
+  const TimePoint deadline = loop.MakeDeadline(request.timeout);
+  while (view_.map().epoch == Epoch{}) {
+    const TimePoint start_time = loop.GetTime();
+    const Status status = co_await TryInitialize(request.expected_node_count);
+    if (!status.ok() && (status.code() != ErrorCode::kUnavailable || loop.HasPassed(deadline)))
+      co_return status;
+    // Discovery takes at most half of the time, and the jitter separates concurrent attempts.
+    const Duration jitter =
+        view_.settings().GetSuspicionTimeout() * (1 + loop.GenerateRandom() % 16) / 64;
+    co_await view_.WaitForChange(loop.MakeDeadline(loop.GetTime() - start_time + jitter));
+  }
+  co_return EmptyReply{};
+}
+
+Task<Status> SpaceInitializer::TryInitialize(uint32_t expected_node_count) {
+  const std::vector<NodeDescription> nodes = co_await discovery_.DiscoverAllNodes();
+  const auto initialized = std::ranges::find(nodes, true, &NodeDescription::is_initialized);
+  if (initialized != nodes.end()) {
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "node {:?} has state of this space, but the {} running nodes have not "
+        "recovered its controller; start the other nodes with their data directories",
+        initialized->contact.name, nodes.size());
+  }
+  if (nodes.size() < expected_node_count) {
+    co_return MakeError(ErrorCode::kUnavailable, "only {} of the {} expected nodes are running",
+                        nodes.size(), expected_node_count);
+  }
+  Result<ClusterMap> map = CreateInitialMap(view_.settings(), nodes, rpc_.local_node());
+  ROSTRUM_CO_RETURN_IF_ERROR(map);
+
+  ReserveNodeRequest reservation{.attempt = rpc_.loop().GenerateRandom()};
+  const bool is_reserved = co_await CallAllNodes(*map, reservation);
+  Status status(ErrorCode::kUnavailable,
+                "a node stopped answering, or another `rostrum init` has reserved it");
+  if (is_reserved) status = co_await seeds_.MarkInitialized();
+  if (status.ok()) {
+    const BootstrapRequest bootstrap{std::move(*map)};
+    const Result<EmptyReply> reply = co_await rpc_.Call(rpc_.local_node(), bootstrap, kNoDeadline);
+    co_return reply.status();
+  }
+  reservation.is_release = true;
+  co_await CallAllNodes(*map, reservation);
+  if (status.code() != ErrorCode::kAlreadyExists) co_return status;
+  co_return MakeError(ErrorCode::kLost,
+                      "this space was initialized earlier, but none of its {} running nodes has a "
+                      "log; start the nodes with their data directories, or delete the space with "
+                      "`rostrum down --discard`",
+                      nodes.size());
+}
+
+Task<bool> SpaceInitializer::CallAllNodes(const ClusterMap& map,
+                                          const ReserveNodeRequest& request) {
+  std::vector<Task<bool>> calls;
+  for (const NodeId node : map.ListLiveNodes()) {
+    calls.push_back(CallWithRetries(rpc_, node, request, view_.settings().failure_timeout / 4));
+  }
+  const std::vector<bool> results = co_await RunAll(rpc_.loop(), std::move(calls));
+  co_return std::ranges::count(results, false) == 0;
+}
+
+Result<EmptyReply> SpaceInitializer::HandleReserveNode(const ReserveNodeRequest& request) {
+  if (request.is_release) {
+    if (reserved_attempt_ == request.attempt) reserved_attempt_.reset();
+    released_attempts_.push_back(request.attempt);
+    if (released_attempts_.size() > kMaxReleasedAttemptCount) released_attempts_.pop_front();
+    return EmptyReply{};
+  }
+  if (reserved_attempt_.value_or(request.attempt) != request.attempt ||
+      std::ranges::count(released_attempts_, request.attempt) > 0 ||
+      discovery_.DescribeLocalNode().is_initialized) {
+    return Status(ErrorCode::kAlreadyExists, "the node is reserved or initialized");
+  }
+  reserved_attempt_ = request.attempt;
+  return EmptyReply{};
+}
+
+}  // namespace rostrum

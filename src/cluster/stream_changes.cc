@@ -1,0 +1,126 @@
+#include "cluster/stream_changes.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/units.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+// A shard learns of a deletion from its entry, so the newest entries are kept.
+constexpr size_t kMaxDeletedStreamCount = 1024;
+
+// Validates `options`, and returns them in a form in which equivalent options are equal.
+Result<StreamOptions> NormalizeOptions(const ClusterMap& map, StreamOptions options) {
+  std::vector<std::string>& groups = options.until_consumed;
+  std::ranges::sort(groups);
+  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
+  if (groups.size() > kMaxConsumerGroupCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "until_consumed has {} groups; the limit is {}",
+                     groups.size(), kMaxConsumerGroupCount);
+  }
+  for (const std::string& group : groups) ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(group));
+  if (options.keep_last == 0) {
+    return Status(ErrorCode::kInvalidArgument, "keep_last is 0; it must be at least 1");
+  }
+  if (options.min_age && *options.min_age < Duration()) {
+    return MakeError(ErrorCode::kInvalidArgument, "min_age is {} ns; it must not be negative",
+                     options.min_age->count());
+  }
+  if (options.tolerated_failures > map.tolerated_failures) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "tolerated_failures is {}; a stream cannot exceed its space's {}",
+                     options.tolerated_failures.value_or(0), map.tolerated_failures);
+  }
+  if (options.tolerated_failures == map.tolerated_failures) options.tolerated_failures.reset();
+  if (options.durability > Durability::kDisk) {
+    return MakeError(ErrorCode::kInvalidArgument, "durability is {}; it must be memory or disk",
+                     ToInteger(options.durability));
+  }
+  return options;
+}
+
+std::string FormatOptions(const ClusterMap& map, const StreamOptions& options) {
+  return fmt::format(
+      "until_consumed={}, keep_last={}, min_age={}, tolerated_failures={}, durability={}",
+      options.until_consumed, options.keep_last ? std::to_string(*options.keep_last) : "none",
+      options.min_age ? FormatDuration(*options.min_age) : "none",
+      options.tolerated_failures.value_or(map.tolerated_failures),
+      options.durability == Durability::kDisk ? "disk" : "memory");
+}
+
+size_t CountDeletedStreams(const ClusterMap& map) {
+  return std::ranges::count_if(
+      map.streams, [](const auto& entry) { return entry.second.state == StreamState::kDeleted; });
+}
+
+Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntry* existing,
+                    const StreamOptions& requested) {
+  const Result<StreamOptions> options = NormalizeOptions(map, requested);
+  ROSTRUM_RETURN_IF_ERROR(options);
+  if (existing != nullptr) {
+    if (existing->options == *options) return {};
+    return MakeError(ErrorCode::kAlreadyExists, "stream {:?} exists with {}; the request has {}",
+                     stream, FormatOptions(map, existing->options), FormatOptions(map, *options));
+  }
+  if (map.streams.size() - CountDeletedStreams(map) >= kMaxStreamCount) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "cannot create stream {:?}: the space has its limit of {} streams", stream,
+                     kMaxStreamCount);
+  }
+  StreamEntry& entry = map.streams[stream];
+  entry.options = *options;
+  entry.state = StreamState::kOpen;
+  return {};
+}
+
+Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdate& update) {
+  const StreamOptions& current = entry.options;
+  const Result<StreamOptions> options = NormalizeOptions(
+      map, {update.until_consumed.value_or(current.until_consumed),
+            update.keep_last.value_or(current.keep_last), update.min_age.value_or(current.min_age),
+            update.tolerated_failures.value_or(current.tolerated_failures),
+            update.durability.value_or(current.durability)});
+  if (options.ok()) entry.options = *options;
+  return options.status();
+}
+
+void DeleteStream(ClusterMap& map, const std::string& stream) {
+  map.streams[stream] = {.state = StreamState::kDeleted, .deletion_epoch = map.epoch};
+  if (CountDeletedStreams(map) <= kMaxDeletedStreamCount) return;
+  map.streams.erase(std::ranges::min_element(map.streams, {}, [](const auto& entry) {
+    return std::pair(entry.second.state != StreamState::kDeleted, entry.second.deletion_epoch);
+  }));
+}
+
+}  // namespace
+
+Status ChangeStream(ClusterMap& map, const std::string& stream,
+                    const session::StreamChange& change) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
+  const auto position = map.streams.find(stream);
+  const bool is_declared =
+      position != map.streams.end() && position->second.state != StreamState::kDeleted;
+  StreamEntry* entry = is_declared ? &position->second : nullptr;
+
+  if (const auto* options = std::get_if<StreamOptions>(&change))
+    return CreateStream(map, stream, entry, *options);
+  if (const auto* update = std::get_if<StreamUpdate>(&change)) {
+    if (is_declared) return UpdateStream(map, *entry, *update);
+    return MakeError(ErrorCode::kNotFound, "stream {:?} has not been created", stream);
+  }
+  // A put to an undeclared stream uses the defaults, so that stream can be closed and deleted too.
+  if (std::holds_alternative<session::StreamDeletion>(change)) {
+    DeleteStream(map, stream);
+    return {};
+  }
+  if (!is_declared) ROSTRUM_RETURN_IF_ERROR(CreateStream(map, stream, nullptr, {}));
+  map.streams.at(stream).state = StreamState::kClosed;
+  return {};
+}
+
+}  // namespace rostrum

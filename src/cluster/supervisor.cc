@@ -1,0 +1,215 @@
+#include "cluster/supervisor.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/log.h"
+#include "cluster/map_changes.h"
+#include "protocol/directory_messages.h"
+
+namespace rostrum {
+namespace {
+
+// These are multiples of failure_timeout.
+constexpr int kStoppingLeaseTimeouts = 3;
+constexpr int kRestartGraceTimeouts = 8;   // Since the latest node came back.
+constexpr int kRecoveryGraceTimeouts = 4;  // Restarted voters first replay their logs.
+
+using ActiveVoters = decltype(GroupPlacement::active_voters);
+
+ActiveVoters GetIncarnations(const ClusterMap& map, const std::vector<NodeId>& nodes) {
+  ActiveVoters incarnations;
+  for (const NodeId node : nodes) {
+    if (const NodeEntry* entry = map.FindNode(node)) incarnations[node] = entry->incarnation;
+  }
+  return incarnations;
+}
+
+bool HasConverged(const ClusterMap& map, GroupId group) {
+  const GroupPlacement& placement = map.GetPlacement(group);
+  return !placement.has_failed_recovery &&
+         placement.active_voters == GetIncarnations(map, placement.voters);
+}
+
+// Returns the placement of `group` after it has reported `voters`.
+GroupPlacement RecordVoters(const ClusterMap& map, GroupId group,
+                            const std::vector<NodeId>& voters) {
+  GroupPlacement placement = map.GetPlacement(group);
+  placement.has_failed_recovery = false;
+  const bool is_complete = std::ranges::all_of(placement.voters, [&](NodeId voter) {
+    return map.IsDead(voter) || std::ranges::count(voters, voter) > 0;
+  });
+  // A group that only lacks a restarted voter is not worth an epoch.
+  const bool has_new_voter = std::ranges::any_of(
+      voters, [&](NodeId voter) { return !placement.active_voters.contains(voter); });
+  if (is_complete || (map.is_ready && has_new_voter))
+    placement.active_voters = GetIncarnations(map, voters);
+  return placement;
+}
+
+// Returns the placement of `group` after it has had no leader for the recovery grace period.
+GroupPlacement RecordSilence(const ClusterMap& map, GroupId group) {
+  GroupPlacement placement = map.GetPlacement(group);
+  placement.has_failed_recovery = placement.HasLostMajority(
+      [&](NodeId node, Incarnation incarnation) { return !map.IsLive(node, incarnation); });
+  return placement;
+}
+
+}  // namespace
+
+Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer)
+    : rpc_(rpc),
+      loop_(rpc.loop()),
+      view_(view),
+      writer_(writer),
+      leaders_(rpc, view),
+      failure_timeout_(view.settings().failure_timeout),
+      suspicion_timeout_(view.settings().GetSuspicionTimeout()) {
+  RenewStoppingLease();
+  tasks_.Spawn(DeclareDeaths());
+  tasks_.Spawn(SupervisePhase());
+  for (const GroupId group : map().ListGroups()) tasks_.Spawn(SuperviseGroup(group));
+}
+
+void Supervisor::RenewStoppingLease() {
+  stopping_deadline_ = loop_.MakeDeadline(kStoppingLeaseTimeouts * failure_timeout_);
+}
+
+Task<std::vector<NodeEntry>> Supervisor::FindSilentNodes(std::vector<NodeId> nodes) {
+  const ProbeRequest request;
+  std::vector<NodeEntry> entries;
+  std::vector<Task<Result<ProcessId>>> probes;
+  for (const NodeId node : nodes) {
+    if (map().IsDead(node)) continue;
+    entries.push_back(map().nodes.at(node));
+    probes.push_back(rpc_.Call(node, request, loop_.MakeDeadline(suspicion_timeout_)));
+  }
+  const std::vector<Result<ProcessId>> replies = co_await RunAll(loop_, std::move(probes));
+  std::vector<NodeEntry> silent_entries;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!replies[index].ok() || *replies[index] != entries[index].process)
+      silent_entries.push_back(std::move(entries[index]));
+  }
+  co_return silent_entries;
+}
+
+// A death needs an unrefuted report of an observer and a failed probe from this node. Suspects that
+// expire during the probe share the epoch, which folds a rack into one.
+Task<> Supervisor::DeclareDeaths() {
+  while (true) {
+    const ClusterSnapshot& snapshot = view_.snapshot();
+    if (snapshot.expired_suspects.empty() || map().phase != SpacePhase::kRunning) {
+      co_await view_.WaitForChange();
+      continue;
+    }
+    const TimePoint decision_time = loop_.MakeDeadline(suspicion_timeout_);
+    auto probe = FindSilentNodes({snapshot.suspects.begin(), snapshot.suspects.end()});
+    const std::vector<NodeEntry> silent_entries = co_await probe;
+    co_await Sleep(loop_, loop_.GetTimeUntil(decision_time));
+    // After a stall of this node, the replies and refutations may only be unread.
+    if (loop_.HasPassed(decision_time + suspicion_timeout_)) continue;
+
+    auto commit = writer_.CommitChange([this, silent_entries](ClusterMap& map) {
+      for (const NodeEntry& entry : silent_entries) {
+        const NodeId node = entry.contact.GetId();
+        if (map.phase != SpacePhase::kRunning || !map.IsLive(node, entry.incarnation) ||
+            !view_.snapshot().expired_suspects.contains(node)) {
+          continue;
+        }
+        Log(LogLevel::kWarning, "declaring node {:?} dead at epoch {}", entry.contact.name,
+            ToInteger(map.epoch));
+        map.nodes.at(node).state = NodeState::kDead;
+      }
+      return Status();
+    });
+    std::ignore = co_await commit;
+  }
+}
+
+Task<> Supervisor::SupervisePhase() {
+  while (true) {
+    const SpacePhase phase = map().phase;
+    const Epoch phase_epoch = map().phase_epoch;
+    if (phase == SpacePhase::kRestarting) {
+      co_await AwaitRestartedNodes();
+    } else if (phase == SpacePhase::kRunning || !loop_.HasPassed(stopping_deadline_)) {
+      const TimePoint deadline = phase == SpacePhase::kRunning ? kNoDeadline : stopping_deadline_;
+      co_await view_.WaitForChange(deadline);
+      continue;
+    }
+    // An abandoned shutdown may have stopped some nodes, so it continues as a restart.
+    auto commit = writer_.CommitChange([phase, phase_epoch](ClusterMap& map) {
+      if (map.phase_epoch == phase_epoch) {
+        SetPhase(map,
+                 phase == SpacePhase::kStopping ? SpacePhase::kRestarting : SpacePhase::kRunning);
+      }
+      return Status();
+    });
+    std::ignore = co_await commit;
+  }
+}
+
+Task<> Supervisor::AwaitRestartedNodes() {
+  std::vector<NodeId> absent_nodes = map().ListLiveNodes();
+  TimePoint deadline = loop_.MakeDeadline(kRestartGraceTimeouts * failure_timeout_);
+  while (!absent_nodes.empty() && !loop_.HasPassed(deadline) &&
+         map().phase == SpacePhase::kRestarting) {
+    co_await Sleep(loop_, suspicion_timeout_ / 4);
+    const size_t previous_count = absent_nodes.size();
+    auto probe = FindSilentNodes(std::exchange(absent_nodes, {}));
+    const std::vector<NodeEntry> silent_entries = co_await probe;
+    for (const NodeEntry& entry : silent_entries) absent_nodes.push_back(entry.contact.GetId());
+    if (absent_nodes.size() < previous_count)
+      deadline = loop_.MakeDeadline(kRestartGraceTimeouts * failure_timeout_);
+  }
+}
+
+Task<> Supervisor::SuperviseGroup(GroupId group) {
+  while (true) {
+    while (HasConverged(map(), group)) co_await view_.WaitForChange();
+    const TimePoint start_time = loop_.GetTime();
+    TimePoint silence_start_time = start_time;
+    while (!HasConverged(map(), group)) {
+      const Result<std::vector<NodeId>> voters = co_await QueryVoters(group);
+      GroupPlacement placement = map().GetPlacement(group);
+      // A recovery can start only once a majority is running again.
+      const bool is_majority_dead = placement.HasLostMajority(
+          [&](NodeId node, Incarnation /*incarnation*/) { return map().IsDead(node); });
+      if (voters.ok() || is_majority_dead || map().phase != SpacePhase::kRunning)
+        silence_start_time = loop_.GetTime();
+      if (voters.ok()) {
+        placement = RecordVoters(map(), group, *voters);
+      } else if (loop_.HasPassed(silence_start_time + kRecoveryGraceTimeouts * failure_timeout_)) {
+        placement = RecordSilence(map(), group);
+      }
+      if (placement != map().GetPlacement(group)) {
+        auto commit = writer_.CommitChange([group, placement](ClusterMap& map) {
+          map.GetPlacement(group).active_voters = placement.active_voters;
+          map.GetPlacement(group).has_failed_recovery = placement.has_failed_recovery;
+          return Status();
+        });
+        std::ignore = co_await commit;
+      }
+      const Duration poll_interval = std::clamp((loop_.GetTime() - start_time) / 4,
+                                                suspicion_timeout_ / 40, suspicion_timeout_);
+      co_await Sleep(loop_, poll_interval);
+    }
+  }
+}
+
+Task<Result<std::vector<NodeId>>> Supervisor::QueryVoters(GroupId group) {
+  const TimePoint deadline = loop_.MakeDeadline(failure_timeout_);
+  if (group == kControllerGroup) {
+    const ControllerStatusRequest request;
+    const Result<ControllerStatus> status =
+        co_await rpc_.Call(rpc_.local_node(), request, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
+    co_return status->voters;
+  }
+  const ShardStatusRequest request{.shard = group};
+  const Result<ShardStatus> status = co_await leaders_.Call(group, request, deadline);
+  ROSTRUM_CO_RETURN_IF_ERROR(status);
+  co_return status->voters;
+}
+
+}  // namespace rostrum

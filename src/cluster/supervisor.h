@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/leader_client.h"
+#include "cluster/map_writer.h"
+
+namespace rostrum {
+
+// What the controller's leader decides without a request: deaths, the active voters of each group,
+// and the end of the phases kStopping and kRestarting. It sends nothing while the space is healthy.
+class Supervisor {
+ public:
+  Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer);
+
+  // Keeps the space in kStopping for at least another failure_timeout.
+  void RenewStoppingLease();
+
+ private:
+  const ClusterMap& map() const { return writer_.map(); }
+
+  // Returns the entries of those `nodes` whose mapped process does not answer a probe.
+  Task<std::vector<NodeEntry>> FindSilentNodes(std::vector<NodeId> nodes);
+  Task<> DeclareDeaths();
+  Task<> SupervisePhase();
+  Task<> AwaitRestartedNodes();
+  Task<> SuperviseGroup(GroupId group);
+  Task<Result<std::vector<NodeId>>> QueryVoters(GroupId group);
+
+  Rpc& rpc_;
+  EventLoop& loop_;
+  ClusterView& view_;
+  MapWriter& writer_;
+  LeaderClient leaders_;
+  Duration failure_timeout_;
+  Duration suspicion_timeout_;
+  TimePoint stopping_deadline_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,118 @@
+#include "cluster/voter_placement.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <tuple>
+
+namespace rostrum {
+namespace {
+
+struct Load {
+  uint32_t voter_count = 0;
+  uint32_t leader_count = 0;
+  uint32_t selected_count = 0;  // In the group that is being placed.
+};
+
+struct Candidate {
+  NodeId node{};
+  Load load;
+  Load* domain_load = nullptr;
+};
+
+size_t FindIndex(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) - nodes.begin();
+}
+
+class VoterSelector {
+ public:
+  explicit VoterSelector(const ClusterMap& map) {
+    for (const auto& [node, entry] : map.nodes) {
+      if (entry.state == NodeState::kUp)
+        candidates_.push_back({node, {}, &domain_loads_[entry.domain]});
+    }
+    for (const GroupId group : map.ListGroups()) AddLoad(map.GetPlacement(group).voters, 1);
+  }
+
+  // Returns 0 if there are too few nodes.
+  size_t ChooseVoterCount(uint32_t tolerated_failures) {
+    const size_t min_count = 2 * size_t{tolerated_failures} + 1;
+    if (candidates_.size() < min_count + 2) return candidates_.size() < min_count ? 0 : min_count;
+    if (domain_loads_.size() < min_count) return min_count + 2;
+
+    SelectCandidates({}, min_count + 2);
+    std::vector<size_t> counts;
+    counts.reserve(domain_loads_.size());
+    for (const auto& [domain, load] : domain_loads_) counts.push_back(load.selected_count);
+    std::ranges::sort(counts, std::greater());
+    const size_t max_failed_count =
+        std::reduce(counts.begin(), counts.begin() + tolerated_failures);
+    return 2 * max_failed_count < min_count + 2 ? min_count + 2 : min_count;
+  }
+
+  void ReplaceVoters(std::vector<NodeId>& voters, size_t voter_count) {
+    AddLoad(voters, -1);
+    std::vector<const Candidate*> selected = SelectCandidates(voters, voter_count);
+    // A current voter can lead at once; a new one must catch up first.
+    const auto leader = std::ranges::min_element(selected, {}, [&](const Candidate* candidate) {
+      const size_t index = FindIndex(voters, candidate->node);
+      return std::tuple(index != 0, index == voters.size(), candidate->load.leader_count,
+                        candidate->domain_load->leader_count);
+    });
+    std::ranges::iter_swap(selected.begin(), leader);
+    voters.clear();
+    for (const Candidate* candidate : selected) voters.push_back(candidate->node);
+    std::sort(voters.begin() + 1, voters.end());
+    AddLoad(voters, 1);
+  }
+
+ private:
+  std::vector<const Candidate*> SelectCandidates(const std::vector<NodeId>& current_voters,
+                                                 size_t count) {
+    for (Candidate& candidate : candidates_)
+      candidate.load.selected_count = candidate.domain_load->selected_count = 0;
+    std::vector<const Candidate*> selected;
+    while (selected.size() < count) {
+      Candidate& best = *std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
+        return std::tuple(candidate.load.selected_count, candidate.domain_load->selected_count,
+                          FindIndex(current_voters, candidate.node), candidate.load.voter_count,
+                          candidate.domain_load->voter_count);
+      });
+      ++best.load.selected_count;
+      ++best.domain_load->selected_count;
+      selected.push_back(&best);
+    }
+    return selected;
+  }
+
+  void AddLoad(const std::vector<NodeId>& voters, int increment) {
+    for (const NodeId voter : voters) {
+      const auto candidate = std::ranges::lower_bound(candidates_, voter, {}, &Candidate::node);
+      if (candidate == candidates_.end() || candidate->node != voter) continue;
+      for (Load* load : {&candidate->load, candidate->domain_load}) {
+        load->voter_count += increment;
+        if (voter == voters.front()) load->leader_count += increment;
+      }
+    }
+  }
+
+  std::map<DomainId, Load> domain_loads_;
+  std::vector<Candidate> candidates_;  // In id order.
+};
+
+}  // namespace
+
+void PlaceVoters(ClusterMap& map) {
+  VoterSelector selector(map);
+  const size_t voter_count = selector.ChooseVoterCount(map.tolerated_failures);
+  if (voter_count == 0) return;
+  for (const GroupId group : map.ListGroups()) {
+    GroupPlacement& placement = map.GetPlacement(group);
+    const bool has_lost_majority = placement.HasLostMajority(
+        [&](NodeId node, Incarnation /*incarnation*/) { return map.IsDead(node); });
+    if (!has_lost_majority && !placement.has_failed_recovery)
+      selector.ReplaceVoters(placement.voters, voter_count);
+  }
+}
+
+}  // namespace rostrum

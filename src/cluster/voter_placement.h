@@ -1,0 +1,16 @@
+#pragma once
+
+#include "protocol/cluster_map.h"
+
+namespace rostrum {
+
+// Sets the voters of every group from the nodes in state kUp, and changes as few as possible.
+//
+// With f tolerated failures, a group gets the largest odd number of voters, up to 2f + 3, for which
+// the survivors of any f domains form a majority. While fewer than 2f + 1 domains are up, no number
+// does that, and the voters are spread as evenly as possible. Voters and preferred leaders are
+// balanced over the nodes. A group is left as it is if a majority of its active voters is dead,
+// because only they can restore it, or if fewer than 2f + 1 nodes are up.
+void PlaceVoters(ClusterMap& map);
+
+}  // namespace rostrum
