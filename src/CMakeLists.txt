@@ -26,7 +26,7 @@ rostrum_add_module(launch rostrum_client rostrum_console rostrum_store)
 rostrum_add_module(bench rostrum_launch)
 rostrum_add_module(cli rostrum_bench rostrum_node)
 
-add_executable(rostrum_executable EXCLUDE_FROM_ALL cli/main.cc)
+add_executable(rostrum_executable cli/main.cc)
 set_target_properties(rostrum_executable PROPERTIES OUTPUT_NAME rostrum)
 target_compile_definitions(rostrum_executable PRIVATE ROSTRUM_VERSION="${PROJECT_VERSION}")
 target_link_libraries(rostrum_executable PRIVATE rostrum_cli)

@@ -1,0 +1,65 @@
+#include "node/node.h"
+
+namespace rostrum {
+
+Node::Node(NodeEnvironment environment)
+    : environment_(std::move(environment)),
+      data_view_(environment_.data_rpc.loop(), environment_.contact.GetId(), environment_.settings),
+      leaders_(environment_.data_rpc, data_view_),
+      fetcher_(environment_.data_rpc, data_view_, environment_.store, environment_.transfer,
+               inline_counters_),
+      reader_(environment_.data_rpc.loop(), data_view_, leaders_, environment_.store, fetcher_),
+      holder_(ReplicaHolder::Create(environment_.data_rpc, data_view_, leaders_, environment_.store,
+                                    environment_.transfer, fetcher_, inline_counters_)),
+      put_services_{.loop = environment_.data_rpc.loop(),
+                    .rpc = environment_.data_rpc,
+                    .view = data_view_,
+                    .leaders = leaders_,
+                    .store = environment_.store,
+                    .holder = *holder_},
+      admin_(AdminService::Create(environment_.data_rpc, data_view_, leaders_,
+                                  {.get_usage = [this] { return GetUsage(); },
+                                   .flush_replicas = [this] { return SyncAllReplicas(); },
+                                   .stop_process = environment_.on_shutdown})),
+      consensus_view_(environment_.consensus_rpc.loop(), environment_.contact.GetId(),
+                      environment_.settings),
+      controller_(ControllerService::Create(environment_.consensus_rpc, consensus_view_,
+                                            environment_.raft_host, MakeLeaderAnnouncer())),
+      directory_(DirectoryService::Create(environment_.consensus_rpc, consensus_view_,
+                                          environment_.raft_host, MakeLeaderAnnouncer())),
+      membership_(
+          Membership::Create(environment_.control_rpc, environment_.seeds,
+                             {.contact = environment_.contact,
+                              .settings = environment_.settings,
+                              .stored_groups = environment_.raft_host.ListStoredGroups(),
+                              .publish_snapshot = std::bind_front(&Node::PublishSnapshot, this),
+                              .on_join_refused = environment_.on_failure})) {}
+
+void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {
+  const auto session =
+      sessions_.emplace(sessions_.end(), std::move(channel), put_services_, reader_, *admin_);
+  session->Start([this, session] { sessions_.erase(session); });
+}
+
+NodeUsage Node::GetUsage() const {
+  NodeUsage usage = environment_.store.GetUsage();
+  const TransferCounters bulk_counters = environment_.transfer.GetCounters();
+  usage.sent_bytes = bulk_counters.sent_bytes + inline_counters_.sent_bytes;
+  usage.received_bytes = bulk_counters.received_bytes + inline_counters_.received_bytes;
+  usage.cpu_time = environment_.get_cpu_time();
+  return usage;
+}
+
+void Node::PublishSnapshot(const ClusterSnapshot& snapshot) {
+  environment_.consensus_rpc.loop().Post([this, snapshot] { consensus_view_.Update(snapshot); });
+  environment_.data_rpc.loop().Post([this, snapshot] { data_view_.Update(snapshot); });
+}
+
+LeaderAnnouncer Node::MakeLeaderAnnouncer() {
+  return [this](GroupId group, raft::Term term) {
+    environment_.control_rpc.loop().Post(
+        [this, group, term] { membership_->AnnounceLeader(group, term); });
+  };
+}
+
+}  // namespace rostrum

@@ -1,0 +1,210 @@
+#include "node/node_process.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <csignal>
+#include <ctime>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "base/host.h"
+#include "base/log.h"
+#include "net/blocking_connect.h"
+#include "node/node.h"
+#include "node/node_log.h"
+#include "node/stop_requests.h"
+#include "transfer/tcp_transfer.h"
+
+namespace rostrum {
+namespace {
+
+using Cause = StopRequest::Cause;
+
+Duration GetProcessCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+Status CheckNameIsUnused(const SpaceDirectory& space, const std::string& node_name) {
+  const Result<NodeContact> contact = space.ReadContact(node_name);
+  const TimePoint deadline = Clock::now() + space.settings().GetSuspicionTimeout();
+  if (!contact.ok() || !ConnectTcp(*contact, Plane::kSession, space.token(), deadline).ok())
+    return {};
+  return MakeError(ErrorCode::kAlreadyExists, "node {:?} is already running on host {:?} as pid {}",
+                   node_name, contact->host, contact->pid);
+}
+
+// Moves the value of `result` to `destination`, or returns its error.
+template <typename T>
+Status Assign(T& destination, Result<T> result) {
+  if (result.ok()) destination = std::move(*result);
+  return result.status();
+}
+
+// A Node with its sockets, threads and files. Members are destroyed before what they use.
+class NodeProcess {
+ public:
+  NodeProcess(const SpaceDirectory& space, const NodeOptions& options)
+      : space_(space), options_(options) {}
+  ~NodeProcess() {
+    if (network_) network_->Stop();
+  }
+
+  Status Start(NodeContact contact, const std::filesystem::path& directory);
+  // Returns the request that ended the process.
+  StopRequest RunUntilStopped();
+
+ private:
+  Status OpenResources(const std::filesystem::path& directory);
+  // Runs `step` on the loop of `plane`, and waits for the next request.
+  StopRequest RunShutdownStep(Plane plane, TaskGroup& tasks, Task<> (NodeProcess::*step)());
+  Task<> SyncReplicas();
+  Task<> StopConsensus();
+
+  const SpaceDirectory& space_;
+  const NodeOptions& options_;
+  StopRequests stop_requests_;
+  const std::function<void(Status)> on_failure_ = [this](Status status) {
+    stop_requests_.PushRequest({Cause::kFailure, std::move(status)});
+  };
+  FileDescriptor directory_lock_;
+  std::unique_ptr<NodeNetwork> network_;
+  std::unique_ptr<SeedSource> seeds_;
+  std::unique_ptr<raft::Storage> raft_storage_;
+  std::unique_ptr<raft::Host> raft_host_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<TcpTransfer> transfer_;
+  std::optional<Node> node_;
+  TaskGroup data_tasks_;
+  TaskGroup consensus_tasks_;
+};
+
+Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
+  const SpaceSettings& settings = space_.settings();
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  ROSTRUM_RETURN_IF_ERROR(Assign(directory_lock_, OpenFile(directory, O_RDONLY | O_DIRECTORY)));
+  if (flock(directory_lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    return MakeError(ErrorCode::kAlreadyExists, "another process of node {:?} is using {}",
+                     options_.name, directory.string());
+  }
+  const NetworkOptions network_options{.local_node = MakeNodeId(options_.name),
+                                       .token = space_.token(),
+                                       .listen = options_.listen,
+                                       .port = options_.port,
+                                       .acknowledgement_timeout = settings.failure_timeout / 2};
+  ROSTRUM_RETURN_IF_ERROR(Assign(network_, NodeNetwork::Listen(network_options)));
+  seeds_ =
+      CreateSeedSource(network_->GetRpc(Plane::kControl).loop(), space_, options_.join_endpoints);
+
+  const StoreOptions store_options{.ram_bytes = options_.ram_bytes,
+                                   .disk_bytes = options_.disk_bytes,
+                                   .directory = directory / "spill"};
+  ROSTRUM_RETURN_IF_ERROR(
+      Assign(store_, Store::Open(network_->GetRpc(Plane::kData).loop(), store_options)));
+  // The node shares its cores with the application.
+  const uint32_t default_thread_count = std::clamp(GetUsableCoreCount() / 2, 1U, 4U);
+  transfer_ = TcpTransfer::Create(
+      *network_, *store_,
+      {.max_thread_count = options_.thread_count > 0 ? options_.thread_count : default_thread_count,
+       .silence_timeout = settings.GetSuspicionTimeout()});
+
+  Rpc& consensus_rpc = network_->GetRpc(Plane::kConsensus);
+  ROSTRUM_RETURN_IF_ERROR(
+      Assign(raft_storage_, raft::OpenFileStorage(consensus_rpc.loop(), directory / "raft")));
+  raft::HostOptions host_options{.tolerated_failures = settings.tolerated_failures,
+                                 .election_timeout = settings.GetSuspicionTimeout(),
+                                 .on_failure = on_failure_};
+  ROSTRUM_RETURN_IF_ERROR(
+      Assign(host_options.shutdown_record, space_.TakeShutdownRecord(options_.name)));
+  raft_host_ = raft::Host::Create(consensus_rpc, *raft_storage_, host_options);
+  return {};
+}
+
+Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& directory) {
+  ROSTRUM_RETURN_IF_ERROR(OpenResources(directory));
+  contact.endpoint = network_->GetEndpoint();
+  contact.socket_name = network_->GetSocketName();
+  const auto on_shutdown = [this](bool discard) {
+    stop_requests_.PushRequest({discard ? Cause::kDiscard : Cause::kShutdown});
+  };
+  node_.emplace(NodeEnvironment{.contact = contact,
+                                .settings = space_.settings(),
+                                .control_rpc = network_->GetRpc(Plane::kControl),
+                                .consensus_rpc = network_->GetRpc(Plane::kConsensus),
+                                .data_rpc = network_->GetRpc(Plane::kData),
+                                .seeds = *seeds_,
+                                .raft_host = *raft_host_,
+                                .store = *store_,
+                                .transfer = *transfer_,
+                                .get_cpu_time = GetProcessCpuTime,
+                                .on_shutdown = on_shutdown,
+                                .on_failure = on_failure_});
+  network_->Start(
+      {.arena_descriptor = store_->GetArenaDescriptor(),
+       .on_session = std::bind_front(&Node::AcceptSession, &*node_),
+       .on_bulk_connection = std::bind_front(&TcpTransfer::AcceptConnection, transfer_.get())});
+  Log(LogLevel::kInfo, "listening on {}:{}", contact.endpoint.address, contact.endpoint.port);
+  return space_.WriteContact(contact);
+}
+
+StopRequest NodeProcess::RunUntilStopped() {
+  StopRequest request = stop_requests_.WaitForRequest();
+  if (request.cause == Cause::kSignal) {
+    Log(LogLevel::kInfo, "syncing replicas to disk before exit; a second signal skips this");
+    request = RunShutdownStep(Plane::kData, data_tasks_, &NodeProcess::SyncReplicas);
+  }
+  if (request.cause == Cause::kShutdown) {
+    request = RunShutdownStep(Plane::kConsensus, consensus_tasks_, &NodeProcess::StopConsensus);
+  }
+  return request;
+}
+
+StopRequest NodeProcess::RunShutdownStep(Plane plane, TaskGroup& tasks,
+                                         Task<> (NodeProcess::*step)()) {
+  network_->GetRpc(plane).loop().Post([this, &tasks, step] { tasks.Spawn((this->*step)()); });
+  return stop_requests_.WaitForRequest();
+}
+
+Task<> NodeProcess::SyncReplicas() {
+  const Status status = co_await node_->SyncAllReplicas();
+  stop_requests_.PushRequest({status.ok() ? Cause::kShutdown : Cause::kFailure, status});
+}
+
+Task<> NodeProcess::StopConsensus() {
+  const Bytes record = co_await raft_host_->Stop();
+  stop_requests_.PushRequest({Cause::kShutdown, space_.WriteShutdownRecord(options_.name, record)});
+}
+
+}  // namespace
+
+Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
+  const NodeContact contact{.name = options.name,
+                            .host = GetHostName(),
+                            .rack = options.rack,
+                            .pid = static_cast<uint32_t>(getpid())};
+  ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
+  ROSTRUM_RETURN_IF_ERROR(CheckNameIsUnused(space, options.name));
+  InstallNodeLog(options.name);
+  // A closed log pipe or a file size limit must fail one write, and not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+
+  const std::filesystem::path directory =
+      space.GetNodeDirectory(options.data_directory, options.name);
+  std::optional<NodeProcess> process(std::in_place, space, options);
+  ROSTRUM_RETURN_IF_ERROR(process->Start(contact, directory));
+  const StopRequest request = process->RunUntilStopped();
+  process.reset();
+
+  if (request.cause == Cause::kDiscard) {
+    ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(directory));
+    // Nodes that share the space directory race to remove it.
+    std::ignore = space.Remove();
+  }
+  return request.status;
+}
+
+}  // namespace rostrum
