@@ -8,10 +8,17 @@
 #include <cstdlib>
 #include <string>
 
+#include "base/log.h"
+
 namespace rostrum {
 namespace {
 
 std::string seed_description;
+const EventLoop* logged_loop = nullptr;
+
+void PrintLogMessage(LogLevel /*level*/, std::string_view message) {
+  fmt::print(stderr, "{:.4f} {}\n", ToSeconds(logged_loop->GetTime().time_since_epoch()), message);
+}
 
 void ReportSeedAndTerminate(int signal_number) {
   std::ignore = write(STDERR_FILENO, seed_description.data(), seed_description.size());
@@ -36,5 +43,12 @@ bool ForEachSeed(uint64_t default_count, const std::function<void(uint64_t)>& ru
   }
   return variable == nullptr;
 }
+
+SimulationLog::SimulationLog(const EventLoop& loop) {
+  logged_loop = &loop;
+  if (secure_getenv("ROSTRUM_LOG") != nullptr) log_sink = PrintLogMessage;
+}
+
+SimulationLog::~SimulationLog() { log_sink = nullptr; }
 
 }  // namespace rostrum

@@ -1,0 +1,163 @@
+#include "simulation/system/fault_injector.h"
+
+#include <array>
+
+#include "base/log.h"
+
+namespace rostrum::simulation {
+
+using std::chrono::milliseconds;
+
+void FaultInjector::BeginPhase(bool stays_within_tolerance) {
+  static constexpr auto kFaults = std::to_array<Fault>({
+      {"kill", &FaultInjector::KillProcess, Damage::kMemoryLost},
+      {"restart", &FaultInjector::RestartProcess, Damage::kMemoryLost},
+      {"terminate", &FaultInjector::TerminateProcess, Damage::kMemoryLost},
+      {"cut the power of", &FaultInjector::CutPower, Damage::kMemoryLost},
+      {"pause", &FaultInjector::PauseProcess, Damage::kUnreachable},
+      {"isolate", &FaultInjector::IsolateHost, Damage::kUnreachable},
+      {"block some links of", &FaultInjector::BlockRandomLinks, Damage::kUnreachable},
+      {"block one direction of", &FaultInjector::BlockOneDirection, Damage::kUnreachable},
+      {"wipe", &FaultInjector::WipeDisks, Damage::kDiskLost},
+      {"roll back", &FaultInjector::RollBackDisks, Damage::kDiskLost},
+      {"corrupt a file of", &FaultInjector::CorruptObjectFile, Damage::kDiskLost},
+      {"slow the disks of", &FaultInjector::SlowDownDisks, Damage::kUnreachable},
+      {"fail the writes of", &FaultInjector::FailDiskWrites, Damage::kMemoryLost},
+  });
+  faults_.clear();
+  for (uint64_t count = 1 + DrawBelow(6); count > 0; --count) {
+    faults_.push_back(kFaults[DrawBelow(kFaults.size())]);
+  }
+  const SimulatedSpaceOptions& options = space_.options();
+  const size_t rack_count = stays_within_tolerance ? options.settings.tolerated_failures : options.rack_count;
+  racks_.clear();
+  stale_nodes_.clear();
+  while (racks_.size() < rack_count) racks_.insert(space_.DrawHost().contact.rack);
+
+  if (DrawBelow(2) == 0) return;
+  const double probability = std::array{0.002, 0.02, 0.1}[DrawBelow(3)];
+  const Duration delay = milliseconds(std::array{20, 500, 8000}[DrawBelow(3)]);
+  Log(LogLevel::kWarning, "fault: lose, repeat and delay {} of the messages", probability);
+  network_.SetConditions({.loss_probability = probability,
+                          .duplication_probability = probability,
+                          .reordering_probability = probability,
+                          .max_reordering_delay = delay});
+  space_.bulk_plane().corruption_probability = probability;
+}
+
+void FaultInjector::InjectFault() {
+  SimulatedHost* target = &space_.DrawHost();
+  if (DrawBelow(2) == 0) backups_[target->id] = {target->raft_disk, target->object_disk.files};
+  if (racks_.empty()) return;
+  while (!MayFail(*target)) target = &space_.DrawHost();
+
+  const Fault repair{"repair", &FaultInjector::RepairHost};
+  const bool is_repair = DrawBelow(3) == 0;
+  const Fault& fault = is_repair ? repair : faults_[DrawBelow(faults_.size())];
+  const bool hits_rack = DrawBelow(4) == 0;
+  const bool hits_all = DrawBelow(is_repair ? 3 : 10) == 0;
+  for (SimulatedHost& host : space_.hosts()) {
+    const bool is_hit = &host == target || (hits_all && MayFail(host)) ||
+                        (hits_rack && host.contact.rack == target->contact.rack);
+    if (!is_hit) continue;
+    Log(LogLevel::kWarning, "fault: {} {}", fault.name, host.contact.name);
+    if (!is_repair) checker_.RecordFault(host.contact.rack, fault.damage);
+    (this->*fault.inject)(host);
+  }
+}
+
+void FaultInjector::RepairNetwork() {
+  Log(LogLevel::kWarning, "fault: repair the network and the disks");
+  network_.HealPartitions();
+  network_.SetConditions({});
+  space_.bulk_plane().corruption_probability = 0;
+  for (SimulatedHost& host : space_.hosts()) RepairDisks(host);
+}
+
+void FaultInjector::RepairEverything() {
+  RepairNetwork();
+  Log(LogLevel::kWarning, "fault: repair every node");
+  for (SimulatedHost& host : space_.hosts()) RepairHost(host);
+}
+
+void FaultInjector::KillProcess(SimulatedHost& host) { space_.CrashNode(host); }
+
+void FaultInjector::RestartProcess(SimulatedHost& host) {
+  KillProcess(host);
+  space_.StartNode(host);
+}
+
+void FaultInjector::TerminateProcess(SimulatedHost& host) { space_.TerminateNode(host); }
+
+void FaultInjector::CutPower(SimulatedHost& host) {
+  space_.CrashNode(host, SimulatedNetwork::FailureMode::kSilent);
+  host.object_disk.LosePower(space_.loop());
+}
+
+void FaultInjector::PauseProcess(SimulatedHost& host) { network_.PauseNode(host.id); }
+
+void FaultInjector::IsolateHost(SimulatedHost& host) { network_.IsolateNode(host.id); }
+
+void FaultInjector::BlockRandomLinks(SimulatedHost& host) {
+  for (const SimulatedHost& peer : space_.hosts()) {
+    if (DrawBelow(4) == 0) network_.BlockLink(host.id, peer.id);
+    if (DrawBelow(4) == 0) network_.BlockLink(peer.id, host.id);
+  }
+}
+
+void FaultInjector::BlockOneDirection(SimulatedHost& host) {
+  const bool blocks_output = DrawBelow(2) == 0;
+  for (const SimulatedHost& peer : space_.hosts()) {
+    network_.BlockLink(blocks_output ? host.id : peer.id, blocks_output ? peer.id : host.id);
+  }
+}
+
+void FaultInjector::WipeDisks(SimulatedHost& host) { ReplaceDisks(host, {}); }
+
+void FaultInjector::RollBackDisks(SimulatedHost& host) { ReplaceDisks(host, backups_[host.id]); }
+
+// The restart discards the copy in RAM, so the corrupt file is read.
+void FaultInjector::CorruptObjectFile(SimulatedHost& host) {
+  KillProcess(host);
+  host.object_disk.FlipRandomBit(space_.loop());
+  space_.StartNode(host);
+}
+
+void FaultInjector::SlowDownDisks(SimulatedHost& host) {
+  const Duration max_latency = milliseconds(20 << DrawBelow(7));
+  host.object_disk.conditions.max_delay = max_latency;
+  if (host.process) host.process->raft_storage->SetConditions({.max_latency = max_latency});
+}
+
+void FaultInjector::FailDiskWrites(SimulatedHost& host) {
+  const ErrorCode error = DrawBelow(2) == 0 ? ErrorCode::kBackpressure : ErrorCode::kIoError;
+  host.object_disk.conditions.fails_writes = true;
+  if (host.process) host.process->raft_storage->SetConditions({.write_error = error});
+}
+
+void FaultInjector::ReplaceDisks(SimulatedHost& host, const Backup& backup) {
+  CutPower(host);
+  host.object_disk.files = backup.files;
+  // With more stale logs than it tolerates, a group may correctly never recover.
+  if (stale_nodes_.size() < space_.options().settings.tolerated_failures) stale_nodes_.insert(host.id);
+  if (stale_nodes_.contains(host.id)) host.raft_disk = backup.raft_disk;
+  if (DrawBelow(2) == 0) space_.StartNode(host);
+}
+
+void FaultInjector::RepairHost(SimulatedHost& host) {
+  RepairDisks(host);
+  network_.ReconnectNode(host.id);
+  for (const SimulatedHost& peer : space_.hosts()) {
+    network_.UnblockLink(host.id, peer.id);
+    network_.UnblockLink(peer.id, host.id);
+  }
+  network_.ResumeNode(host.id);
+  space_.StartNode(host);
+}
+
+void FaultInjector::RepairDisks(SimulatedHost& host) {
+  host.object_disk.conditions = {};
+  if (host.process) host.process->raft_storage->SetConditions({});
+}
+
+}  // namespace rostrum::simulation

@@ -1,0 +1,130 @@
+#include "simulation/system/invariant_checker.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/checksum.h"
+#include "simulation/system/promise_checker.h"
+
+namespace rostrum::simulation {
+namespace {
+
+bool ContainsReplica(const ReplicaList& replicas, const Replica& replica) {
+  return std::ranges::count(replicas, replica.GetId(), &Replica::GetId) > 0;
+}
+
+// Deliberately independent of the directory's own assessment.
+bool IsProtected(const ClusterMap& map, const std::string& name, const ReplicaList& replicas) {
+  const Protection protection = map.GetProtection(name);
+  std::set<DomainId> domains;
+  for (const Replica& replica : replicas) {
+    if (map.IsLive(replica.node, replica.incarnation) && replica.durability >= protection.durability) {
+      domains.insert(map.FindNode(replica.node)->domain);
+    }
+  }
+  return domains.size() >= protection.replica_count;
+}
+
+}  // namespace
+
+template <typename Function>
+void InvariantChecker::ForEachVersion(const ShardState& state, Function visit) {
+  const Catalog& catalog = state.catalog();
+  for (const char* name : kNames) {
+    const std::optional<NameId> name_id = catalog.FindName(name);
+    if (!name_id) continue;
+    for (const VersionId id : catalog.GetVersions(*name_id)) {
+      visit(catalog.GetName(*name_id).name, catalog.GetVersion(id));
+    }
+  }
+}
+
+void InvariantChecker::ObserveCommand(const AppliedCommand& applied) {
+  Group& group = groups_[applied.group];
+  const uint64_t digest = ComputeChecksum(applied.result, ComputeChecksum(applied.command));
+  const auto [position, is_new] = group.digests.try_emplace(applied.index, digest);
+  ASSERT_TRUE(is_new ? std::next(position) == group.digests.end() : position->second == digest)
+      << "the replicas of group " << ToInteger(applied.group) << " have diverged";
+  if (!is_new || applied.group == kControllerGroup) return;
+
+  const ShardLogEntry entry = *Decode<ShardLogEntry>(applied.command);
+  ASSERT_TRUE(std::ranges::equal(group.state.ApplyEntry(entry), applied.result))
+      << "a shard's state differs from the replay of its log";
+  const bool reports_bad_replica = std::holds_alternative<ReportBadReplicaRequest>(entry.command);
+  ForEachVersion(group.state, [&](const std::string& name, const VersionRow& row) {
+    CheckReplicaChange(group, name, row, reports_bad_replica);
+  });
+}
+
+void InvariantChecker::CheckNodes() {
+  for (const SimulatedHost& host : space_.hosts()) RecordIncarnation(host);
+  for (const auto& [id, group] : groups_) {
+    ForEachVersion(group.state, [this](const std::string&, const VersionRow& row) { CheckCopies(row); });
+  }
+}
+
+std::string InvariantChecker::DescribePendingRepair() {
+  std::string description;
+  for (const auto& entry : groups_) {
+    if (entry.first == kControllerGroup) continue;
+    const ClusterMap& map = entry.second.state.map();
+    for (const SimulatedHost& host : space_.hosts()) {
+      const ClusterView* view = host.process ? &host.process->node->view() : nullptr;
+      if (view == nullptr || !view->IsReady() || !map.IsLive(host.id, view->local_incarnation()) ||
+          view->map().epoch < map.epoch || view->map().phase != SpacePhase::kRunning) {
+        return host.contact.name + " has not rejoined";
+      }
+      if (!view->snapshot().suspects.empty()) return host.contact.name + " suspects a node";
+    }
+    ForEachVersion(entry.second.state, [&](const std::string& name, const VersionRow& row) {
+      if (row.is_lost || IsProtected(map, name, row.replicas)) return;
+      description = fmt::format("version {} of {} is neither protected nor lost", row.version, name);
+    });
+  }
+  return description;
+}
+
+void InvariantChecker::CheckReplicaChange(Group& group, const std::string& name,
+                                          const VersionRow& row, bool reports_bad_replica) {
+  const auto [entry, is_commit] = group.replicas.try_emplace(row.object);
+  if (std::ranges::equal(entry->second, row.replicas, {}, &Replica::GetId, &Replica::GetId) && !is_commit) return;
+  const ReplicaList previous = std::exchange(entry->second, row.replicas);
+  const ClusterMap& map = group.state.map();
+  for (const Replica& replica : row.replicas) {
+    RecordIncarnation(space_.GetHost(replica.node));
+    ASSERT_TRUE(ContainsReplica(previous, replica) || map.IsLive(replica.node, replica.incarnation))
+        << "I4: a shard accepted a replica on an incarnation that is not live";
+  }
+  // A node's newer claim replaces its listed one, which drops no copy.
+  const bool has_drop = std::ranges::any_of(previous, [&](const Replica& replica) {
+    return std::ranges::count(row.replicas, replica.node, &Replica::node) == 0;
+  });
+  if (is_commit || (has_drop && !reports_bad_replica)) {
+    ASSERT_TRUE(IsProtected(map, name, row.replicas))
+        << "I11: a " << (is_commit ? "commit" : "drop") << " left a version under-protected";
+  }
+  CheckCopies(row);
+}
+
+// The process that claimed a listed replica has the copy, even if it has been declared dead (I9).
+void InvariantChecker::CheckCopies(const VersionRow& row) {
+  for (const Replica& replica : row.replicas) {
+    const SimulatedHost& host = space_.GetHost(replica.node);
+    if (!host.process || start_counts_[{replica.node, replica.incarnation}] != host.start_count) continue;
+    const std::shared_ptr<Copy> copy = host.process->store->FindCopy(row.object);
+    ASSERT_TRUE(copy && copy->GetChecksum() == row.checksum)
+        << "I1, I3 or I9: " << host.contact.name << " lacks its listed replica of put " << row.step;
+  }
+}
+
+void InvariantChecker::RecordIncarnation(const SimulatedHost& host) {
+  const Incarnation incarnation = host.process ? host.process->node->view().local_incarnation() : Incarnation{};
+  if (incarnation == Incarnation{}) return;
+  const uint32_t previous = std::exchange(start_counts_[{host.id, incarnation}], host.start_count);
+  ASSERT_TRUE(previous == 0 || previous == host.start_count)
+      << "I8: two processes of " << host.contact.name << " have one incarnation";
+}
+
+}  // namespace rostrum::simulation

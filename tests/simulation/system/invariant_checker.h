@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "directory/shard_state.h"
+#include "support/simulated_space.h"
+
+namespace rostrum::simulation {
+
+// Replays each shard's committed log into a reference state, and compares that with the nodes'
+// stores and replicas. It checks I1, I3, I4, I8, I9 and I11, and fails the current test otherwise.
+class InvariantChecker {
+ public:
+  explicit InvariantChecker(SimulatedSpace& space) : space_(space) {}
+
+  void ObserveCommand(const AppliedCommand& applied);
+  // Call it regularly.
+  void CheckNodes();
+  // Returns why the space is not fully repaired, or an empty string.
+  std::string DescribePendingRepair();
+
+ private:
+  struct Group {
+    std::map<raft::LogIndex, uint64_t> digests;  // Of each command and its result.
+    ShardState state;
+    std::map<ObjectId, ReplicaList> replicas;  // Before the latest command.
+  };
+
+  template <typename Function>
+  static void ForEachVersion(const ShardState& state, Function visit);
+
+  void CheckReplicaChange(Group& group, const std::string& name, const VersionRow& row, bool reports_bad_replica);
+  void CheckCopies(const VersionRow& row);
+  void RecordIncarnation(const SimulatedHost& host);
+
+  SimulatedSpace& space_;
+  std::map<GroupId, Group> groups_;
+  std::map<std::pair<NodeId, Incarnation>, uint32_t> start_counts_;
+};
+
+}  // namespace rostrum::simulation

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulation/system/promise_checker.h"
+#include "support/simulated_session.h"
+
+namespace rostrum::simulation {
+
+// Speaks the session protocol as the client library does, with failover to a random node, and
+// reports every outcome to a PromiseChecker. It runs one operation at a time.
+class SimulatedClient {
+ public:
+  SimulatedClient(SimulatedSpace& space, PromiseChecker& checker);
+
+  // The next operation starts on `host`.
+  void MoveToHost(SimulatedHost& host);
+
+  Task<Status> PutObject(std::string name, uint64_t size);
+  Task<Status> GetObject(std::string name, std::optional<Version> version);
+  Task<Status> RetireVersion(std::string name, Version version);
+  // Runs until it is cancelled. A member of a group acknowledges each event.
+  Task<> ConsumeEvents(std::vector<std::string> patterns, std::string group);
+  // The highest version of `name` that ConsumeEvents has received.
+  Version GetPosition(const std::string& name) const;
+
+ private:
+  Task<Status> Connect();
+  // Leaves the node after an error that another node may not have.
+  template <RequestMessage Request>
+  Task<Result<typename Request::Reply>> Call(Request& request);
+
+  Task<Result<session::PutReply>> AttemptPut(const session::PutInlineRequest& put);
+  Task<Status> WriteChunks(const session::PutInlineRequest& put, const session::BeginPutReply& reply);
+  Task<Status> ReadAndCheckObject(const session::ObjectReply& reply);
+  // Stands in for the bulk plane: runs `task` in the process of `host`, which may crash meanwhile.
+  template <typename Outcome>
+  Task<Outcome> RunInProcess(SimulatedHost& host, Task<Outcome> task);
+  Task<> HandleEvent(const session::EventReply& event);
+  Task<> AcknowledgeEvent(const session::EventReply& event);
+
+  SimulatedSpace& space_;
+  EventLoop& loop_;
+  PromiseChecker& checker_;
+  ClientId id_;
+  uint64_t last_timestamp_ = 0;
+  SimulatedHost* next_host_ = nullptr;
+  std::optional<SimulatedSession> session_;
+  session::SubscribeRequest subscription_;
+  bool is_subscribed_ = false;  // On `session_`.
+};
+
+}  // namespace rostrum::simulation

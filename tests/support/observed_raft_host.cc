@@ -1,0 +1,63 @@
+#include "support/observed_raft_host.h"
+
+#include <utility>
+
+namespace rostrum {
+namespace {
+
+// Stands between a state machine and its group, in both directions.
+class ObservedGroup : public raft::Group, public raft::StateMachine {
+ public:
+  ObservedGroup(raft::Host& host, GroupId id, raft::StateMachine& state_machine,
+                const ApplyObserver& observer)
+      : id_(id), state_machine_(state_machine), observer_(observer), group_(host.OpenGroup(id, *this)) {}
+
+  void Bootstrap() override { group_->Bootstrap(); }
+  void SetPlacement(raft::Placement placement) override { group_->SetPlacement(std::move(placement)); }
+  Task<Result<Bytes>> Propose(Bytes command) override { return group_->Propose(std::move(command)); }
+  Task<Status> AwaitReadBarrier() override { return group_->AwaitReadBarrier(); }
+  bool IsLeader() const override { return group_->IsLeader(); }
+  raft::GroupStatus GetStatus() const override { return group_->GetStatus(); }
+
+  Bytes Apply(ByteView command) override {
+    Bytes result = state_machine_.Apply(command);
+    observer_({id_, GetStatus().applied_index, command, result});
+    return result;
+  }
+  std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override { return state_machine_.BeginSnapshot(); }
+  void Reset() override { state_machine_.Reset(); }
+  Status RestorePart(ByteView part) override { return state_machine_.RestorePart(part); }
+  void OnLeadershipStarted(raft::Term term) override { state_machine_.OnLeadershipStarted(term); }
+  void OnLeadershipEnded() override { state_machine_.OnLeadershipEnded(); }
+
+ private:
+  GroupId id_;
+  raft::StateMachine& state_machine_;
+  const ApplyObserver& observer_;
+  std::unique_ptr<raft::Group> group_;
+};
+
+class ObservedHost : public raft::Host {
+ public:
+  ObservedHost(std::unique_ptr<raft::Host> host, ApplyObserver observer)
+      : host_(std::move(host)), observer_(std::move(observer)) {}
+
+  std::vector<GroupId> ListStoredGroups() const override { return host_->ListStoredGroups(); }
+  std::unique_ptr<raft::Group> OpenGroup(GroupId group, raft::StateMachine& state_machine) override {
+    return std::make_unique<ObservedGroup>(*host_, group, state_machine, observer_);
+  }
+  Task<Bytes> Stop() override { return host_->Stop(); }
+
+ private:
+  std::unique_ptr<raft::Host> host_;
+  ApplyObserver observer_;
+};
+
+}  // namespace
+
+std::unique_ptr<raft::Host> ObserveRaftHost(std::unique_ptr<raft::Host> host,
+                                            ApplyObserver observer) {
+  return std::make_unique<ObservedHost>(std::move(host), std::move(observer));
+}
+
+}  // namespace rostrum
