@@ -13,6 +13,7 @@ namespace {
 constexpr uint32_t kSlotsPerElectionTimeout = 16;
 // The interval between attempts doubles from one heartbeat interval up to this power of 2.
 constexpr uint32_t kMaxBackoffExponent = 3;
+constexpr uint32_t kMinRecoveryAttemptCount = 3;
 // Bounds the messages that wait for a sync. Raft tolerates the loss of the others.
 constexpr size_t kMaxHeldMessageCount = 256;
 
@@ -334,10 +335,18 @@ void Core::CountVotes() {
   } else if (auto recovery = votes_ ? votes_->FindRecoveryConfiguration(configuration, failures)
                                     : std::nullopt) {
     BecomeLeader(std::move(*recovery));
-  } else if (pre_votes_ && (pre_votes_->HasQuorum(configuration, failures) ||
-                            pre_votes_->FindRecoveryConfiguration(configuration, failures))) {
+  } else if (pre_votes_ &&
+             (pre_votes_->HasQuorum(configuration, failures) || CanAttemptRecovery(*pre_votes_))) {
     StartElection();
   }
+}
+
+// An ordinary election is safe with any number of stale disks, and a unanimous recovery finds the
+// longest log. Both get a head start, so a rack of rolled-back voters normally loses nothing.
+bool Core::CanAttemptRecovery(const VoteTally& pre_votes) const {
+  const Configuration& configuration = log().GetConfiguration();
+  return (attempt_count_ >= kMinRecoveryAttemptCount || pre_votes.IsUnanimous(configuration)) &&
+         pre_votes.FindRecoveryConfiguration(configuration, state_.options.tolerated_failures);
 }
 
 void Core::BecomeLeader(Entry::Payload first_payload) {

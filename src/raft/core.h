@@ -76,6 +76,7 @@ class Core {
   void StartElection();
   void RequestVotes(bool is_pre_vote);
   void CountVotes();
+  bool CanAttemptRecovery(const VoteTally& pre_votes) const;
   void BecomeLeader(Entry::Payload first_payload);
 
   // A candidate's log must reach this position.

@@ -18,6 +18,12 @@ bool VoteTally::HasQuorum(const Configuration& configuration, uint32_t tolerated
   });
 }
 
+bool VoteTally::IsUnanimous(const Configuration& configuration) const {
+  const auto has_voted = [this](MemberId voter) { return FindVote(voter.node) != nullptr; };
+  return std::ranges::all_of(configuration.voters, has_voted) &&
+         std::ranges::all_of(configuration.previous_voters, has_voted);
+}
+
 std::optional<Configuration> VoteTally::FindRecoveryConfiguration(
     Configuration configuration, uint32_t tolerated_failures) const {
   for (std::vector<MemberId>* voters : {&configuration.voters, &configuration.previous_voters}) {

@@ -55,6 +55,9 @@ class VoteTally {
   // Counts only the members that `configuration` names.
   bool HasQuorum(const Configuration& configuration, uint32_t tolerated_failures) const;
 
+  // Also counts restarted members.
+  bool IsUnanimous(const Configuration& configuration) const;
+
   // Also counts restarted members. If a recovery quorum of the nodes has voted, returns
   // `configuration` with those members in place of their predecessors.
   std::optional<Configuration> FindRecoveryConfiguration(Configuration configuration,

@@ -8,9 +8,10 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import tomllib
 from dataclasses import dataclass
 from pathlib import Path
+
+import tomllib
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 
@@ -32,6 +33,12 @@ class Mutation:
         return mutated_text
 
 
+@dataclass(frozen=True)
+class Failure:
+    seed: str
+    message: str
+
+
 def copy_source(destination: Path) -> None:
     command = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
     for name in subprocess.check_output(command, cwd=REPOSITORY, text=True).splitlines():
@@ -39,7 +46,7 @@ def copy_source(destination: Path) -> None:
         shutil.copy(REPOSITORY / name, destination / name)
 
 
-def find_failure(source: Path, mutation: Mutation, seed_count: int, job_count: int) -> str | None:
+def find_failure(source: Path, mutation: Mutation, seeds: str, job_count: int) -> Failure | None:
     """Returns the first failing seed and its message, or None if every seed passes."""
     subprocess.run(
         ["cmake", "--build", "build", "--target", mutation.program, "--parallel", str(job_count)],
@@ -49,14 +56,16 @@ def find_failure(source: Path, mutation: Mutation, seed_count: int, job_count: i
     )
     result = subprocess.run(
         [source / "build/bin" / mutation.program, f"--gtest_filter={mutation.test}"],
-        env={**os.environ, "ROSTRUM_SEEDS": f"1-{seed_count}"},
+        env={**os.environ, "ROSTRUM_SEEDS": seeds},
         capture_output=True,
         text=True,
         check=False,
     )
     output = result.stdout + result.stderr
     failure = re.search(r"(.*)\n+(?:Google Test trace:\n.*)?Reproduce with \w+=(\d+)", output)
-    return f"seed {failure[2]}: {failure[1]}" if failure else None
+    if not failure:
+        result.check_returncode()
+    return Failure(seed=failure[2], message=failure[1]) if failure else None
 
 
 def main() -> int:
@@ -67,23 +76,32 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel compilations")
     arguments = parser.parse_args()
 
-    missed_count = 0
+    names = arguments.only or list(definitions)
+    failures: dict[Mutation, Failure] = {}
     with tempfile.TemporaryDirectory(prefix="rostrum-mutations-") as directory:
         source = Path(directory)
         copy_source(source)
         subprocess.run(
-            ["cmake", "-B", "build", "-G", "Ninja"], cwd=source, check=True, stdout=subprocess.DEVNULL
+            ["cmake", "-B", "build", "-G", "Ninja", "-DCMAKE_CXX_FLAGS=-w"],
+            cwd=source,
+            check=True,
+            stdout=subprocess.DEVNULL,
         )
-        for name in arguments.only or definitions:
+        for name in names:
             mutation = Mutation(name, **definitions[name])
             path = source / mutation.file
             original_text = path.read_text()
             path.write_text(mutation.mutate_text(original_text))
-            failure = find_failure(source, mutation, arguments.seeds, arguments.jobs)
+            failure = find_failure(source, mutation, f"1-{arguments.seeds}", arguments.jobs)
             path.write_text(original_text)
-            missed_count += failure is None
-            print(f"{name}: {failure or 'NOT DETECTED'}", flush=True)
-    return 1 if missed_count else 0
+            if failure:
+                failures[mutation] = failure
+            outcome = f"seed {failure.seed}: {failure.message}" if failure else "NOT DETECTED"
+            print(f"{name}: {outcome}", flush=True)
+        for mutation, failure in failures.items():
+            if find_failure(source, mutation, failure.seed, arguments.jobs):
+                sys.exit(f"{mutation.name}: seed {failure.seed} also fails without the mutation")
+    return 0 if len(failures) == len(names) else 1
 
 
 if __name__ == "__main__":

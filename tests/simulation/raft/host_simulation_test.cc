@@ -38,7 +38,7 @@ class HostSimulator {
     for (uint64_t number = 0; number < kNodeCount; ++number) RepairNode(NodeId{number});
     RepairNetwork();
     loop_.RunFor(seconds(2));
-    ASSERT_TRUE(cluster_.WaitForConvergence(seconds(30)));
+    ASSERT_TRUE(cluster_.WaitForConvergence(seconds(30))) << "no progress after the faults stopped";
     loop_.RunFor(seconds(1));
     CheckHistory();
   }

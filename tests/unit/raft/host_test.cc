@@ -174,6 +174,17 @@ TEST_F(HostTest, RolledBackDiskHidesNoCommittedEntry) {
   ExpectValuesOnEveryVoter();
 }
 
+TEST_F(HostTest, RunningMajorityOutvotesTwoRolledBackDisks) {
+  const SimulatedRaftDisk old_disk = cluster_.GetDisk(NodeId{1});
+  cluster_.network().PartitionNodes(MakeNodes(1, 1), MakeNodes(3, 4));
+  CommitValues(5);
+  CrashNodes(1, 2);
+  cluster_.network().HealPartitions();
+  cluster_.GetDisk(NodeId{1}) = cluster_.GetDisk(NodeId{2}) = old_disk;
+  StartNodes(1, 2);
+  ExpectValuesOnEveryVoter();
+}
+
 TEST_F(HostTest, RecoveryCountsOnlyTheToleratedNumberOfEmptyDisks) {
   CrashNodes(1, 5);
   cluster_.GetDisk(NodeId{1}) = cluster_.GetDisk(NodeId{2}) = {};
