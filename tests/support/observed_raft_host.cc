@@ -10,11 +10,18 @@ class ObservedGroup : public raft::Group, public raft::StateMachine {
  public:
   ObservedGroup(raft::Host& host, GroupId id, raft::StateMachine& state_machine,
                 const ApplyObserver& observer)
-      : id_(id), state_machine_(state_machine), observer_(observer), group_(host.OpenGroup(id, *this)) {}
+      : id_(id),
+        state_machine_(state_machine),
+        observer_(observer),
+        group_(host.OpenGroup(id, *this)) {}
 
   void Bootstrap() override { group_->Bootstrap(); }
-  void SetPlacement(raft::Placement placement) override { group_->SetPlacement(std::move(placement)); }
-  Task<Result<Bytes>> Propose(Bytes command) override { return group_->Propose(std::move(command)); }
+  void SetPlacement(raft::Placement placement) override {
+    group_->SetPlacement(std::move(placement));
+  }
+  Task<Result<Bytes>> Propose(Bytes command) override {
+    return group_->Propose(std::move(command));
+  }
   Task<Status> AwaitReadBarrier() override { return group_->AwaitReadBarrier(); }
   bool IsLeader() const override { return group_->IsLeader(); }
   raft::GroupStatus GetStatus() const override { return group_->GetStatus(); }
@@ -24,7 +31,9 @@ class ObservedGroup : public raft::Group, public raft::StateMachine {
     observer_({id_, GetStatus().applied_index, command, result});
     return result;
   }
-  std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override { return state_machine_.BeginSnapshot(); }
+  std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override {
+    return state_machine_.BeginSnapshot();
+  }
   void Reset() override { state_machine_.Reset(); }
   Status RestorePart(ByteView part) override { return state_machine_.RestorePart(part); }
   void OnLeadershipStarted(raft::Term term) override { state_machine_.OnLeadershipStarted(term); }
@@ -43,7 +52,8 @@ class ObservedHost : public raft::Host {
       : host_(std::move(host)), observer_(std::move(observer)) {}
 
   std::vector<GroupId> ListStoredGroups() const override { return host_->ListStoredGroups(); }
-  std::unique_ptr<raft::Group> OpenGroup(GroupId group, raft::StateMachine& state_machine) override {
+  std::unique_ptr<raft::Group> OpenGroup(GroupId group,
+                                         raft::StateMachine& state_machine) override {
     return std::make_unique<ObservedGroup>(*host_, group, state_machine, observer_);
   }
   Task<Bytes> Stop() override { return host_->Stop(); }

@@ -6,27 +6,35 @@ namespace rostrum {
 
 TimerId SimulatedLoop::StartTimer(TimePoint deadline, Callback callback) {
   const TimerId timer{++timer_count_};
-  deadline = std::max(deadline, now_);
-  deadlines_.emplace(timer, deadline);
-  callbacks_.emplace(std::pair(deadline, timer), std::move(callback));
+  expiries_.emplace(std::max(deadline, now_), timer);
+  callbacks_.emplace(timer, std::move(callback));
   return timer;
 }
 
-void SimulatedLoop::CancelTimer(TimerId timer) {
-  if (const auto entry = deadlines_.extract(timer)) callbacks_.extract({entry.mapped(), timer});
+void SimulatedLoop::CancelTimer(TimerId timer) { TakeCallback(timer); }
+
+EventLoop::Callback SimulatedLoop::TakeCallback(TimerId timer) {
+  const auto entry = callbacks_.find(timer);
+  if (entry == callbacks_.end()) return nullptr;
+  Callback callback = std::move(entry->second);
+  callbacks_.erase(entry);
+  return callback;
 }
 
 bool SimulatedLoop::RunUntil(const std::function<bool()>& condition, Duration timeout) {
   const TimePoint deadline = MakeDeadline(timeout);
   while (!condition()) {
-    if (callbacks_.empty() || callbacks_.begin()->first.first > deadline) {
+    Callback callback;
+    while (!callback && !expiries_.empty() && expiries_.top().first <= deadline) {
+      now_ = expiries_.top().first;
+      callback = TakeCallback(expiries_.top().second);
+      expiries_.pop();
+    }
+    if (!callback) {
       now_ = deadline;
       return condition();
     }
-    const auto entry = callbacks_.extract(callbacks_.begin());
-    now_ = entry.key().first;
-    deadlines_.erase(entry.key().second);
-    entry.mapped()();
+    callback();
   }
   return true;
 }

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <functional>
-#include <map>
+#include <queue>
 #include <random>
-#include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "base/event_loop.h"
@@ -40,11 +41,17 @@ class SimulatedLoop : public EventLoop {
   }
 
  private:
+  using Expiry = std::pair<TimePoint, TimerId>;
+
+  // Returns null if the timer was cancelled or has run.
+  Callback TakeCallback(TimerId timer);
+
   TimePoint now_{std::chrono::hours(1)};
   std::mt19937_64 random_;
   uint64_t timer_count_ = 0;
-  std::unordered_map<TimerId, TimePoint> deadlines_;
-  std::map<std::pair<TimePoint, TimerId>, Callback> callbacks_;
+  // A cancelled timer stays in the queue until its deadline.
+  std::priority_queue<Expiry, std::vector<Expiry>, std::greater<>> expiries_;
+  boost::unordered_flat_map<TimerId, Callback> callbacks_;
 };
 
 }  // namespace rostrum

@@ -13,9 +13,13 @@ TimerId SimulatedProcessLoop::StartTimer(TimePoint deadline, Callback callback) 
 }
 
 void SimulatedProcessLoop::CancelTimer(TimerId timer) {
-  if (const auto entry = timers_.extract(timer)) {
-    shared_loop_.CancelTimer(entry.mapped().shared_timer);
-  }
+  if (timers_.contains(timer)) shared_loop_.CancelTimer(TakeTimer(timer).shared_timer);
+}
+
+SimulatedProcessLoop::Timer SimulatedProcessLoop::TakeTimer(TimerId timer) {
+  Timer state = std::move(timers_.at(timer));
+  timers_.erase(timer);
+  return state;
 }
 
 void SimulatedProcessLoop::Resume() {
@@ -40,7 +44,7 @@ void SimulatedProcessLoop::RunTimer(TimerId timer) {
   if (is_paused_) {
     deferred_timers_.push_back(timer);
   } else {
-    timers_.extract(timer).mapped().callback();
+    TakeTimer(timer).callback();
   }
 }
 

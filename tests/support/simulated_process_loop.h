@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <memory>
-#include <unordered_map>
 
 #include "base/event_loop.h"
 
@@ -36,12 +36,13 @@ class SimulatedProcessLoop : public EventLoop {
 
   TimerId ScheduleTimer(TimerId timer, TimePoint deadline);
   void RunTimer(TimerId timer);
+  Timer TakeTimer(TimerId timer);
 
   EventLoop& shared_loop_;
   bool is_paused_ = false;
   bool is_stopped_ = false;
   uint64_t timer_count_ = 0;
-  std::unordered_map<TimerId, Timer> timers_;
+  boost::unordered_flat_map<TimerId, Timer> timers_;
   std::deque<TimerId> deferred_timers_;
 };
 

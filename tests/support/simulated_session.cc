@@ -36,7 +36,8 @@ Task<Status> SimulatedSession::SendHello() {
   co_return MakeError(ErrorCode::kUnavailable, "node {} is not ready", host_.contact.name);
 }
 
-Task<Result<Bytes>> SimulatedSession::CallEncoded(MessageType type, Bytes payload, Duration timeout) {
+Task<Result<Bytes>> SimulatedSession::CallEncoded(MessageType type, Bytes payload,
+                                                  Duration timeout) {
   if (!IsOpen()) co_return Status(ErrorCode::kUnavailable, "the session is closed");
   const Future<Bytes> reply(loop_);
   SendEncoded(type, std::move(payload), [reply](Bytes bytes) { reply.SetValue(std::move(bytes)); });
@@ -46,9 +47,10 @@ Task<Result<Bytes>> SimulatedSession::CallEncoded(MessageType type, Bytes payloa
 }
 
 void SimulatedSession::SendEncoded(MessageType type, Bytes payload, Responder responder) {
-  PostToNode([node_end = node_end_, type, payload = std::move(payload), responder = std::move(responder)] {
-    node_end->dispatcher->Dispatch(type.id, payload, responder);
-  });
+  PostToNode(
+      [node_end = node_end_, type, payload = std::move(payload), responder = std::move(responder)] {
+        node_end->dispatcher->Dispatch(type.id, payload, responder);
+      });
 }
 
 void SimulatedSession::PostToNode(EventLoop::Callback callback) {

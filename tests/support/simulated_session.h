@@ -21,7 +21,8 @@ class SimulatedSession {
   // Fails with kOutcomeUnknown if the node has not replied a second after `timeout`.
   template <RequestMessage Request>
   Task<Result<typename Request::Reply>> Call(const Request& request, Duration timeout) {
-    return DecodeReply<typename Request::Reply>(CallEncoded(Request::kType, Encode(request), timeout));
+    return DecodeReply<typename Request::Reply>(
+        CallEncoded(Request::kType, Encode(request), timeout));
   }
 
   template <typename Notification>

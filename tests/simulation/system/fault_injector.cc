@@ -29,7 +29,8 @@ void FaultInjector::BeginPhase(bool stays_within_tolerance) {
     faults_.push_back(kFaults[DrawBelow(kFaults.size())]);
   }
   const SimulatedSpaceOptions& options = space_.options();
-  const size_t rack_count = stays_within_tolerance ? options.settings.tolerated_failures : options.rack_count;
+  const size_t rack_count =
+      stays_within_tolerance ? options.settings.tolerated_failures : options.rack_count;
   racks_.clear();
   stale_nodes_.clear();
   while (racks_.size() < rack_count) racks_.insert(space_.DrawHost().contact.rack);
@@ -139,7 +140,8 @@ void FaultInjector::ReplaceDisks(SimulatedHost& host, const Backup& backup) {
   CutPower(host);
   host.object_disk.files = backup.files;
   // With more stale logs than it tolerates, a group may correctly never recover.
-  if (stale_nodes_.size() < space_.options().settings.tolerated_failures) stale_nodes_.insert(host.id);
+  if (stale_nodes_.size() < space_.options().settings.tolerated_failures)
+    stale_nodes_.insert(host.id);
   if (stale_nodes_.contains(host.id)) host.raft_disk = backup.raft_disk;
   if (DrawBelow(2) == 0) space_.StartNode(host);
 }

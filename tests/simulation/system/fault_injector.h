@@ -16,7 +16,8 @@ class FaultInjector {
   FaultInjector(SimulatedSpace& space, PromiseChecker& checker)
       : space_(space), network_(space.network()), checker_(checker) {}
 
-  // Chooses the racks that may fail, either the tolerated number or all, and a subset of the faults.
+  // Chooses the racks that may fail, either the tolerated number or all, and a subset of the
+  // faults.
   void BeginPhase(bool stays_within_tolerance);
   void InjectFault();
   // Ends the faults of the network, and leaves every node that may fail either stopped or healthy.

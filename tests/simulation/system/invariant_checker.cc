@@ -20,7 +20,8 @@ bool IsProtected(const ClusterMap& map, const std::string& name, const ReplicaLi
   const Protection protection = map.GetProtection(name);
   std::set<DomainId> domains;
   for (const Replica& replica : replicas) {
-    if (map.IsLive(replica.node, replica.incarnation) && replica.durability >= protection.durability) {
+    if (map.IsLive(replica.node, replica.incarnation) &&
+        replica.durability >= protection.durability) {
       domains.insert(map.FindNode(replica.node)->domain);
     }
   }
@@ -61,7 +62,8 @@ void InvariantChecker::ObserveCommand(const AppliedCommand& applied) {
 void InvariantChecker::CheckNodes() {
   for (const SimulatedHost& host : space_.hosts()) RecordIncarnation(host);
   for (const auto& [id, group] : groups_) {
-    ForEachVersion(group.state, [this](const std::string&, const VersionRow& row) { CheckCopies(row); });
+    ForEachVersion(group.state,
+                   [this](const std::string&, const VersionRow& row) { CheckCopies(row); });
   }
 }
 
@@ -80,7 +82,8 @@ std::string InvariantChecker::DescribePendingRepair() {
     }
     ForEachVersion(entry.second.state, [&](const std::string& name, const VersionRow& row) {
       if (row.is_lost || IsProtected(map, name, row.replicas)) return;
-      description = fmt::format("version {} of {} is neither protected nor lost", row.version, name);
+      description =
+          fmt::format("version {} of {} is neither protected nor lost", row.version, name);
     });
   }
   return description;
@@ -89,7 +92,9 @@ std::string InvariantChecker::DescribePendingRepair() {
 void InvariantChecker::CheckReplicaChange(Group& group, const std::string& name,
                                           const VersionRow& row, bool reports_bad_replica) {
   const auto [entry, is_commit] = group.replicas.try_emplace(row.object);
-  if (std::ranges::equal(entry->second, row.replicas, {}, &Replica::GetId, &Replica::GetId) && !is_commit) return;
+  if (std::ranges::equal(entry->second, row.replicas, {}, &Replica::GetId, &Replica::GetId) &&
+      !is_commit)
+    return;
   const ReplicaList previous = std::exchange(entry->second, row.replicas);
   const ClusterMap& map = group.state.map();
   for (const Replica& replica : row.replicas) {
@@ -112,7 +117,8 @@ void InvariantChecker::CheckReplicaChange(Group& group, const std::string& name,
 void InvariantChecker::CheckCopies(const VersionRow& row) {
   for (const Replica& replica : row.replicas) {
     const SimulatedHost& host = space_.GetHost(replica.node);
-    if (!host.process || start_counts_[{replica.node, replica.incarnation}] != host.start_count) continue;
+    if (!host.process || start_counts_[{replica.node, replica.incarnation}] != host.start_count)
+      continue;
     const std::shared_ptr<Copy> copy = host.process->store->FindCopy(row.object);
     ASSERT_TRUE(copy && copy->GetChecksum() == row.checksum)
         << "I1, I3 or I9: " << host.contact.name << " lacks its listed replica of put " << row.step;
@@ -120,7 +126,8 @@ void InvariantChecker::CheckCopies(const VersionRow& row) {
 }
 
 void InvariantChecker::RecordIncarnation(const SimulatedHost& host) {
-  const Incarnation incarnation = host.process ? host.process->node->view().local_incarnation() : Incarnation{};
+  const Incarnation incarnation =
+      host.process ? host.process->node->view().local_incarnation() : Incarnation{};
   if (incarnation == Incarnation{}) return;
   const uint32_t previous = std::exchange(start_counts_[{host.id, incarnation}], host.start_count);
   ASSERT_TRUE(previous == 0 || previous == host.start_count)

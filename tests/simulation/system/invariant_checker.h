@@ -31,7 +31,8 @@ class InvariantChecker {
   template <typename Function>
   static void ForEachVersion(const ShardState& state, Function visit);
 
-  void CheckReplicaChange(Group& group, const std::string& name, const VersionRow& row, bool reports_bad_replica);
+  void CheckReplicaChange(Group& group, const std::string& name, const VersionRow& row,
+                          bool reports_bad_replica);
   void CheckCopies(const VersionRow& row);
   void RecordIncarnation(const SimulatedHost& host);
 

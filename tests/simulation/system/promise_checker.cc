@@ -25,14 +25,17 @@ void PromiseChecker::RecordRefusal(Put& put) {
 void PromiseChecker::CheckVersion(const VersionInfo& info, const Bytes* contents) {
   Put& put = puts_.at(info.step.value());
   Name& name = names_[info.name];
-  ASSERT_TRUE(info.name == put.object.name && info.size == put.object.size && info.checksum == put.checksum)
+  ASSERT_TRUE(info.name == put.object.name && info.size == put.object.size &&
+              info.checksum == put.checksum)
       << "P2: a record differs from its put";
-  ASSERT_TRUE(contents == nullptr || (contents->size() == info.size && ComputeChecksum(*contents) == put.checksum))
+  ASSERT_TRUE(contents == nullptr ||
+              (contents->size() == info.size && ComputeChecksum(*contents) == put.checksum))
       << "P2: a client received wrong bytes";
   ASSERT_FALSE(put.was_refused) << "a put that was reported as refused committed";
   ASSERT_GE(info.version, put.min_version) << "a version number was reused";
   ASSERT_TRUE(put.version == 0 || put.version == info.version) << "I2: a put committed twice";
-  ASSERT_EQ(name.puts.try_emplace(info.version, &put).first->second, &put) << "P2: two puts have one version";
+  ASSERT_EQ(name.puts.try_emplace(info.version, &put).first->second, &put)
+      << "P2: two puts have one version";
   put.version = info.version;
   name.known_version = std::max(name.known_version, info.version);
 }
@@ -48,7 +51,8 @@ void PromiseChecker::CheckGetError(const std::string& name, std::optional<Versio
     const auto latest = retirable.lower_bound(known_version);
     CheckRetired(name, version.value_or(latest == retirable.end() ? GetMaxVersion(name) : *latest));
   } else {
-    EXPECT_TRUE(error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kOutcomeUnknown)
+    EXPECT_TRUE(error.code() == ErrorCode::kUnavailable ||
+                error.code() == ErrorCode::kOutcomeUnknown)
         << "unexpected error of a get: " << error.message();
   }
 }
@@ -84,11 +88,13 @@ bool PromiseChecker::ExceedsTolerance(Damage damage) const {
 }
 
 bool PromiseChecker::CanLoseCopies(const Put& put) const {
-  return ExceedsTolerance(put.object.name.starts_with("disk/") ? Damage::kDiskLost : Damage::kMemoryLost);
+  return ExceedsTolerance(put.object.name.starts_with("disk/") ? Damage::kDiskLost
+                                                               : Damage::kMemoryLost);
 }
 
 Version PromiseChecker::GetMaxVersion(const std::string& name) {
-  return std::ranges::count_if(puts_, [&](const Put& put) { return put.object.name == name && !put.was_refused; });
+  return std::ranges::count_if(
+      puts_, [&](const Put& put) { return put.object.name == name && !put.was_refused; });
 }
 
 }  // namespace rostrum::simulation

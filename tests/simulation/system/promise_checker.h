@@ -13,7 +13,8 @@ namespace rostrum::simulation {
 
 // The stream "memory" keeps versions until they are retired explicitly, "disk" is durable and has
 // `keep_last`, and "queue" keeps versions until kGroup has acknowledged them.
-inline constexpr std::array kNames{"memory/0", "memory/1", "disk/0", "disk/1", "queue/0", "queue/1"};
+inline constexpr std::array kNames{"memory/0", "memory/1", "disk/0",
+                                   "disk/1",   "queue/0",  "queue/1"};
 inline constexpr uint64_t kKeepLast = 4;
 inline constexpr const char* kGroup = "analysis";
 
@@ -53,7 +54,9 @@ class PromiseChecker {
   void RecordRepair() { damage_by_rack_.clear(); }
 
   Version GetKnownVersion(const std::string& name) { return names_[name].known_version; }
-  bool IsRetirable(const std::string& name, Version version) { return names_[name].retirable_versions.contains(version); }
+  bool IsRetirable(const std::string& name, Version version) {
+    return names_[name].retirable_versions.contains(version);
+  }
 
  private:
   struct Name {

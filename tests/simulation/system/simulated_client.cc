@@ -44,7 +44,10 @@ std::shared_ptr<Copy> FindCopy(const SimulatedHost& host, ObjectId object) {
 }  // namespace
 
 SimulatedClient::SimulatedClient(SimulatedSpace& space, PromiseChecker& checker)
-    : space_(space), loop_(space.loop()), checker_(checker), id_(ClientId{loop_.GenerateRandom()}) {}
+    : space_(space),
+      loop_(space.loop()),
+      checker_(checker),
+      id_(ClientId{loop_.GenerateRandom()}) {}
 
 void SimulatedClient::MoveToHost(SimulatedHost& host) {
   session_.reset();
@@ -54,7 +57,8 @@ void SimulatedClient::MoveToHost(SimulatedHost& host) {
 Task<Status> SimulatedClient::Connect() {
   if (session_ && session_->IsOpen()) co_return Status();
   is_subscribed_ = false;
-  session_.emplace(loop_, next_host_ != nullptr ? *std::exchange(next_host_, nullptr) : space_.DrawHost());
+  session_.emplace(loop_,
+                   next_host_ != nullptr ? *std::exchange(next_host_, nullptr) : space_.DrawHost());
   const Status status = co_await session_->SendHello();
   if (!status.ok()) session_.reset();
   co_return status;
@@ -66,7 +70,8 @@ Task<Result<typename Request::Reply>> SimulatedClient::Call(Request& request) {
   request.timeout = kTimeout;
   Result<typename Request::Reply> reply = co_await session_->Call(request, kTimeout);
   if (!reply.ok()) {
-    Log(LogLevel::kInfo, "{} on {}: {}", Request::kType.name, session_->host().contact.name, reply.status().message());
+    Log(LogLevel::kInfo, "{} on {}: {}", Request::kType.name, session_->host().contact.name,
+        reply.status().message());
   }
   if (IsNodeFailure(reply.status())) session_.reset();
   co_return reply;
@@ -84,9 +89,11 @@ Task<Outcome> SimulatedClient::RunInProcess(SimulatedHost& host, Task<Outcome> t
 Task<Status> SimulatedClient::PutObject(std::string name, uint64_t size) {
   PromiseChecker::Put& put = checker_.BeginPut(name, size);
   last_timestamp_ = std::max<uint64_t>(last_timestamp_ + 1, loop_.GetWallTime().count());
-  session::PutInlineRequest request{
-      .header = {.id = {id_, last_timestamp_}, .name = name, .size = size, .metadata = {.step = put.number}},
-      .data = MakeTestContents(put.object)};
+  session::PutInlineRequest request{.header = {.id = {id_, last_timestamp_},
+                                               .name = name,
+                                               .size = size,
+                                               .metadata = {.step = put.number}},
+                                    .data = MakeTestContents(put.object)};
   put.checksum = request.checksum = ComputeChecksum(request.data);
   Status status;
   bool may_have_committed = false;
@@ -123,14 +130,16 @@ Task<Result<session::PutReply>> SimulatedClient::AttemptPut(const session::PutIn
     session_->Send(session::AbortPutNotice{put.header.id});
     co_return Status(ErrorCode::kUnavailable, "the first copy's node failed");
   }
-  session::CommitPutRequest commit{.put = put.header.id, .checksum = put.checksum, .final_id = put.header.id};
+  session::CommitPutRequest commit{
+      .put = put.header.id, .checksum = put.checksum, .final_id = put.header.id};
   co_return co_await Call(commit);
 }
 
 Task<Status> SimulatedClient::WriteChunks(const session::PutInlineRequest& put,
                                           const session::BeginPutReply& reply) {
   const auto* remote = std::get_if<session::RemoteLocation>(&reply.location);
-  SimulatedHost& host = remote != nullptr ? space_.GetHost(remote->nodes.at(0).GetId()) : session_->host();
+  SimulatedHost& host =
+      remote != nullptr ? space_.GetHost(remote->nodes.at(0).GetId()) : session_->host();
   std::shared_ptr<Copy> copy = FindCopy(host, reply.object.id);
   if (!copy) co_return Status(ErrorCode::kUnavailable, "the first copy is gone");
   if (remote != nullptr) {
@@ -142,7 +151,8 @@ Task<Status> SimulatedClient::WriteChunks(const session::PutInlineRequest& put,
     std::ranges::copy(chunk, copy->PinMemory()->GetChunk(index).begin());
     session_->Send(session::ChunksWrittenNotice{put.header.id, index, {ComputeChecksum(chunk)}});
   }
-  session_->Send(session::ReleasePinsNotice{{std::get<session::SharedLocation>(reply.location).pin}});
+  session_->Send(
+      session::ReleasePinsNotice{{std::get<session::SharedLocation>(reply.location).pin}});
   co_return Status();
 }
 

@@ -33,7 +33,8 @@ class SimulatedClient {
   Task<Result<typename Request::Reply>> Call(Request& request);
 
   Task<Result<session::PutReply>> AttemptPut(const session::PutInlineRequest& put);
-  Task<Status> WriteChunks(const session::PutInlineRequest& put, const session::BeginPutReply& reply);
+  Task<Status> WriteChunks(const session::PutInlineRequest& put,
+                           const session::BeginPutReply& reply);
   Task<Status> ReadAndCheckObject(const session::ObjectReply& reply);
   // Stands in for the bulk plane: runs `task` in the process of `host`, which may crash meanwhile.
   template <typename Outcome>
