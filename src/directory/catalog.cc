@@ -115,10 +115,21 @@ NameId Catalog::AddName(std::string name) {
   return id;
 }
 
-void Catalog::RemoveName(NameId id) {
+void Catalog::MarkNameDeleted(NameId id) {
+  const uint64_t number = deleted_names_.empty() ? 1 : deleted_names_.rbegin()->first + 1;
+  sorted_names_.erase(id);
+  GetMutableName(id).deletion_number = number;
+  deleted_names_.emplace_hint(deleted_names_.end(), number, id);
+}
+
+std::optional<NameId> Catalog::FindOldestDeletedName() const {
+  return deleted_names_.empty() ? std::nullopt : std::optional(deleted_names_.begin()->second);
+}
+
+void Catalog::EraseDeletedName(NameId id) {
   ROSTRUM_CHECK(GetVersions(id).empty());
   name_indexes_[ToInteger(id)] = {};
-  sorted_names_.erase(id);
+  deleted_names_.erase(GetName(id).deletion_number);
   memory_bytes_ -= EstimateMemory(names_.EraseRow(id));
 }
 
@@ -171,7 +182,9 @@ void Catalog::FinishRestore() {
 bool Catalog::IndexName(NameId id) {
   name_indexes_.resize(std::max<size_t>(name_indexes_.size(), ToInteger(id) + 1));
   memory_bytes_ += EstimateMemory(GetName(id));
-  return sorted_names_.insert(id).second;
+  const uint64_t deletion_number = GetName(id).deletion_number;
+  return deletion_number == 0 ? sorted_names_.insert(id).second
+                              : deleted_names_.emplace(deletion_number, id).second;
 }
 
 bool Catalog::IndexVersion(VersionId id) {

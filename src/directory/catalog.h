@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -32,6 +33,7 @@ struct NameRow {
   NumberHistory sequences;
   NumberHistory steps;
   boost::container::flat_map<std::string, VersionSet, std::less<>> acknowledgements;  // By group.
+  uint64_t deletion_number = 0;  // Orders the deleted names that await erasure. 0 for other names.
 
   const VersionSet& GetAcknowledgements(std::string_view group) const;
 };
@@ -99,8 +101,11 @@ class Catalog {
   std::span<const VersionId> GetVersionsByStep(NameId name, int64_t max_step) const;
 
   NameId AddName(std::string name);
+  // Hides the name from FindName and VisitNames. Its versions stay until they are removed.
+  void MarkNameDeleted(NameId id);
+  std::optional<NameId> FindOldestDeletedName() const;
   // Requires that the name has no live version.
-  void RemoveName(NameId id);
+  void EraseDeletedName(NameId id);
   // Assigns the name's next version number to `row`.
   VersionId AppendVersion(VersionRow row);
   void RemoveVersion(VersionId id);
@@ -140,7 +145,8 @@ class Catalog {
   NameTable names_;
   VersionTable versions_;
   std::set<NameId, NameOrder> sorted_names_{NameOrder{&names_}};
-  std::deque<NameIndex> name_indexes_;  // Indexed by NameId.
+  std::map<uint64_t, NameId> deleted_names_;  // By deletion number.
+  std::deque<NameIndex> name_indexes_;        // Indexed by NameId.
   std::array<boost::unordered_flat_map<ObjectId, VersionId>, kObjectPartitionCount> objects_;
   uint64_t memory_bytes_ = 0;
 };

@@ -53,7 +53,7 @@ class PutHistory {
                            ClientId client) const;
 
   void AddPut(PutId put, const VersionRow& version);
-  // Call before the name is removed from the catalog.
+  // Call before the name is deleted.
   void InheritHorizon(const NameRow& name);
 
   std::optional<Duration> GetNextEvictionTime() const;

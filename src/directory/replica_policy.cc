@@ -8,12 +8,17 @@ DomainList ListCoveredDomains(const ReplicaList& replicas, const ClusterMap& map
                               Durability durability, DrainingNodes draining_nodes) {
   DomainList domains;
   for (const Replica& replica : replicas) {
-    if (!replica.IsLive(map) || replica.durability < durability) continue;
-    const NodeEntry& holder = *map.FindNode(replica.node);
-    if (holder.state == NodeState::kDraining && draining_nodes == DrainingNodes::kExcluded) {
+    const NodeEntry* holder = map.FindNode(replica.node);
+    if (holder == nullptr || holder->incarnation != replica.incarnation ||
+        replica.durability < durability) {
       continue;
     }
-    if (std::ranges::count(domains, holder.domain) == 0) domains.push_back(holder.domain);
+    const bool is_counted =
+        holder->state == NodeState::kUp ||
+        (holder->state == NodeState::kDraining && draining_nodes == DrainingNodes::kIncluded);
+    if (is_counted && std::ranges::count(domains, holder->domain) == 0) {
+      domains.push_back(holder->domain);
+    }
   }
   return domains;
 }

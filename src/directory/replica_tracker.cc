@@ -1,6 +1,7 @@
 #include "directory/replica_tracker.h"
 
 #include <algorithm>
+#include <boost/sort/spreadsort/integer_sort.hpp>
 #include <memory>
 #include <utility>
 
@@ -103,9 +104,12 @@ void ReplicaTracker::ReassessVersion(VersionId id, std::optional<ReplicaId> repl
 
 void ReplicaTracker::ReassessVersionsOnNode(NodeId node) {
   const auto& indexed_ids = versions_by_node_[node];
-  // Reassessing a version can remove it from the index.
-  const std::vector<VersionId> ids(indexed_ids.begin(), indexed_ids.end());
-  for (const VersionId id : ids) ReassessVersion(id);
+  std::vector<uint32_t> row_indexes;
+  row_indexes.reserve(indexed_ids.size());
+  for (const VersionId id : indexed_ids) row_indexes.push_back(ToInteger(id));
+  // In table order, most rows cost no TLB miss.
+  boost::sort::spreadsort::integer_sort(row_indexes);
+  for (const uint32_t index : row_indexes) ReassessVersion(VersionId{index});
 }
 
 std::optional<size_t> ReplicaTracker::FindReplicaIndex(VersionId id, NodeId node) const {

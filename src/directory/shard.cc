@@ -59,6 +59,8 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
 Task<Result<EmptyReply>> Shard::AwaitEpoch(const AwaitEpochRequest& request) {
   const Status status = co_await AwaitAppliedEpoch(request.epoch);
   ROSTRUM_CO_RETURN_IF_ERROR(status);
+  while (leader_ && state_->IsSweeping()) co_await map_applied_.Wait();
+  if (!leader_) co_return MakeNotLeaderError(id_);
   co_return EmptyReply{};
 }
 
@@ -94,6 +96,7 @@ Bytes Shard::Apply(ByteView command) {
   // The log is checksummed, so only a newer build can have written such an entry. Skipping it would
   // make this replica diverge.
   ROSTRUM_CHECK(entry.ok());
+  const bool was_sweeping = state_->IsSweeping();
   Bytes reply = state_->ApplyEntry(*entry);
   if (!leader_) return reply;
 
@@ -102,7 +105,8 @@ Bytes Shard::Apply(ByteView command) {
     const auto notifier =
         version_notifiers_.find(std::get<CommitRequest>(entry->command).object.name);
     if (notifier != version_notifiers_.end()) notifier->second.NotifyAll();
-  } else if (std::holds_alternative<UpdateMapCommand>(entry->command)) {
+  } else if (std::holds_alternative<UpdateMapCommand>(entry->command) ||
+             was_sweeping != state_->IsSweeping()) {
     map_applied_.NotifyAll();
   }
   return reply;

@@ -58,14 +58,14 @@ struct MarkLostCommand {
   std::vector<ObjectId> objects;
 };
 
-// Has no effect beyond that of ShardLogEntry::time.
-struct AdvanceTimeCommand {
+// Runs one step of the StreamSweeper. On an idle shard it also carries the time for min_age.
+struct TickCommand {
   using Reply = EmptyReply;
 };
 
 using ShardCommand = std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
                                   OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
-                                  ConfirmDropsCommand, MarkLostCommand, AdvanceTimeCommand>;
+                                  ConfirmDropsCommand, MarkLostCommand, TickCommand>;
 
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic

@@ -8,15 +8,16 @@
 namespace rostrum {
 namespace {
 
-constexpr Duration kMinTimeAdvance = std::chrono::milliseconds(50);
+constexpr Duration kMinTickInterval = std::chrono::milliseconds(50);
 // A change of leader loses the time since the last entry, which delays min_age by at most this.
-constexpr Duration kMaxTimeAdvance = std::chrono::seconds(5);
+constexpr Duration kMaxTickInterval = std::chrono::seconds(5);
 
 // Returns the log time at which an otherwise idle shard needs an entry, or Duration::max().
-Duration GetNextAdvanceTime(const ShardState& state) {
+Duration GetNextTickTime(const ShardState& state) {
+  if (state.IsSweeping()) return state.time();
   const std::optional<Duration> deadline = state.GetNextDeadline();
   if (!deadline) return Duration::max();
-  return std::clamp(*deadline, state.time() + kMinTimeAdvance, state.time() + kMaxTimeAdvance);
+  return std::clamp(*deadline, state.time() + kMinTickInterval, state.time() + kMaxTickInterval);
 }
 
 }  // namespace
@@ -28,7 +29,7 @@ ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subs
       deadline_changed_(context.loop()) {
   HandleDegradedVersions(context.state().replicas().ListDegradedVersions());
   tasks_.Spawn(ProposeMapUpdates());
-  tasks_.Spawn(ProposeTimeAdvances());
+  tasks_.Spawn(ProposeTicks());
 }
 
 void ShardLeader::OnCommandApplied(const ShardCommand& command) {
@@ -45,7 +46,7 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
   }
   drop_sender_.EnqueueDrops(effects.drops);
   HandleDegradedVersions(effects.degraded_versions);
-  if (GetNextAdvanceTime(context_.state()) < next_advance_time_) deadline_changed_.NotifyAll();
+  if (GetNextTickTime(context_.state()) < next_tick_time_) deadline_changed_.NotifyAll();
 }
 
 void ShardLeader::HandleDegradedVersions(const std::vector<VersionId>& ids) {
@@ -71,17 +72,17 @@ Task<> ShardLeader::ProposeMapUpdates() {
   }
 }
 
-Task<> ShardLeader::ProposeTimeAdvances() {
+Task<> ShardLeader::ProposeTicks() {
   EventLoop& loop = context_.loop();
   while (true) {
-    next_advance_time_ = GetNextAdvanceTime(context_.state());
-    const Duration remaining_time = next_advance_time_ - context_.GetLogTime();
-    if (next_advance_time_ == Duration::max()) {
+    next_tick_time_ = GetNextTickTime(context_.state());
+    const Duration remaining_time = next_tick_time_ - context_.GetLogTime();
+    if (next_tick_time_ == Duration::max()) {
       co_await deadline_changed_.Wait();
     } else if (remaining_time > Duration::zero()) {
       co_await deadline_changed_.Wait(loop.MakeDeadline(remaining_time));
     } else {
-      auto proposal = context_.Propose(AdvanceTimeCommand{});
+      auto proposal = context_.Propose(TickCommand{});
       const Result<EmptyReply> result = co_await proposal;
       if (!result.ok()) co_await Sleep(loop, context_.GetRetryDelay());
     }

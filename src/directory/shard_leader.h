@@ -25,7 +25,7 @@ class ShardLeader {
  private:
   void HandleDegradedVersions(const std::vector<VersionId>& ids);
   Task<> ProposeMapUpdates();
-  Task<> ProposeTimeAdvances();
+  Task<> ProposeTicks();
 
   LeaderContext context_;
   ShardReader reader_;
@@ -33,8 +33,8 @@ class ShardLeader {
   DropSender drop_sender_{context_};
   RepairScheduler repair_scheduler_{context_};
   LossDetector loss_detector_{context_};
-  // The log time until which ProposeTimeAdvances sleeps, unless it is notified.
-  Duration next_advance_time_ = Duration::max();
+  // The log time until which ProposeTicks sleeps, unless it is notified.
+  Duration next_tick_time_ = Duration::max();
   Notifier deadline_changed_;
   TaskGroup tasks_;
 };

@@ -21,6 +21,7 @@ struct SnapshotHeader {
   std::optional<Duration> phase_change_time;
   PutHistory::Header puts;
   ClaimLedger::FenceMap fences;
+  StreamSweeper::CursorMap sweep_cursors;
 };
 
 // Returns no value once `cursor` has no more rows.
@@ -56,10 +57,11 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 }  // namespace
 
 ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
-    : header_part_(Encode(std::tuple(
-          PartKind::kHeader, kFormatVersion,
-          SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
-                         state.phase_change_time_, state.puts_.header(), state.claims_.fences()}))),
+    : header_part_(
+          Encode(std::tuple(PartKind::kHeader, kFormatVersion,
+                            SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
+                                           state.phase_change_time_, state.puts_.header(),
+                                           state.claims_.fences(), state.sweeper_.cursors()}))),
       names_(state.catalog_.names()),
       versions_(state.catalog_.versions()),
       puts_(state.puts_.table()),
@@ -115,6 +117,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.phase_change_time_ = header.phase_change_time;
   state.puts_.RestoreHeader(header.puts);
   state.claims_.RestoreFences(std::move(header.fences));
+  state.sweeper_.RestoreCursors(std::move(header.sweep_cursors));
   return decoder.Finish();
 }
 

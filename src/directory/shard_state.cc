@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 #include "base/errors.h"
 #include "directory/map_update.h"
@@ -37,9 +38,8 @@ Status CheckSequence(const NameRow& name, uint64_t sequence) {
 Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
   effects_.Clear();
   time_ = std::max(time_, entry.time);
-  while (const std::optional<VersionId> id = retention_.TakeAgedVersion(time_)) {
-    if (retention_.AllowsRetirement(*id, time_)) RetireVersion(*id);
-  }
+  // A restored replica has age checks for versions that the sweep has not reached; others do not.
+  if (sweeper_.cursors().empty()) retention_.RunAgeChecks(time_);
   puts_.EvictPuts(time_);
   return std::visit([this](const auto& command) { return Encode(this->Apply(command)); },
                     entry.command);
@@ -136,7 +136,7 @@ Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
 
   const std::optional<uint64_t> keep_last = map_.GetStream(request.object.name).options.keep_last;
   if (keep_last && version > *keep_last) {
-    EnforceRetention(name, {version - *keep_last, version - *keep_last});
+    retention_.RetireAllowedVersions(name, {version - *keep_last, version - *keep_last}, time_);
   }
   return version;
 }
@@ -162,7 +162,7 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
   counters_.CountAcknowledgement(*name, request.group, range);
   VersionSet& acknowledged = acknowledgements[request.group];
   acknowledged.InsertRange(range);
-  EnforceRetention(*name, range);
+  retention_.RetireAllowedVersions(*name, range, time_);
   CompactAcknowledgements(*name, acknowledged);
   return EmptyReply{};
 }
@@ -189,7 +189,7 @@ void ShardState::CompactAcknowledgements(NameId name, VersionSet& acknowledged) 
 Result<EmptyReply> ShardState::Apply(const RetireRequest& request) {
   const Result<NameId> name = FindPublishedName(request.name, request.version);
   ROSTRUM_RETURN_IF_ERROR(name);
-  if (const auto id = catalog_.FindVersion(*name, request.version)) RetireVersion(*id);
+  if (const auto id = catalog_.FindVersion(*name, request.version)) retention_.RetireVersion(*id);
   return EmptyReply{};
 }
 
@@ -202,7 +202,7 @@ Result<EmptyReply> ShardState::Apply(const RetireAfterStepRequest& request) {
     }
   }
   // Newest first, so that each removal is at the end of its name's indexes.
-  std::for_each(ids.rbegin(), ids.rend(), [this](VersionId id) { RetireVersion(id); });
+  std::for_each(ids.rbegin(), ids.rend(), [this](VersionId id) { retention_.RetireVersion(id); });
   return EmptyReply{};
 }
 
@@ -241,42 +241,30 @@ Result<EmptyReply> ShardState::Apply(const MarkLostCommand& command) {
   return EmptyReply{};
 }
 
-Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
-  if (command.base_epoch != map_.epoch) return EmptyReply{};
-  const std::vector<VersionId> changed_ids = PrepareStreamChanges(command);
-  EndIncarnations(command);
-  if (command.phase_epoch != map_.phase_epoch) phase_change_time_ = time_;
-
-  for (const VersionId id : changed_ids) counters_.SubtractVersion(id, replicas_.GetHealth(id));
-  ApplyMapUpdate(command, map_);
-  memory_budget_bytes_ = command.memory_budget_bytes;
-  for (const VersionId id : changed_ids) counters_.AddVersion(id, replicas_.GetHealth(id));
-
-  for (const VersionId id : changed_ids) {
-    if (retention_.AllowsRetirement(id, time_)) {
-      RetireVersion(id);
-    } else {
-      retention_.ScheduleAgeCheck(id, time_);
-      replicas_.ReassessVersion(id);
-    }
-  }
-  for (const auto& [node, entry] : command.nodes) replicas_.ReassessVersionsOnNode(node);
+Result<EmptyReply> ShardState::Apply(const TickCommand& /*command*/) {
+  sweeper_.RunStep(time_);
   return EmptyReply{};
 }
 
-std::vector<VersionId> ShardState::PrepareStreamChanges(const UpdateMapCommand& command) {
-  std::vector<VersionId> changed_ids;
+Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
+  if (command.base_epoch != map_.epoch) return EmptyReply{};
   for (const auto& [stream, entry] : command.streams) {
-    const StreamEntry& old_entry = map_.GetStream(stream);
+    if (entry)
+      counters_.DeclareStream(stream, std::bind_front(&ReplicaTracker::GetHealth, &replicas_));
     if (entry && entry->deletion_epoch > map_.epoch) {
       DeleteStream(stream);
-    } else if (!entry || !map_.streams.contains(stream) || entry->options != old_entry.options) {
-      for (const NameId name : catalog_.ListStreamNames(stream)) {
-        std::ranges::copy(catalog_.GetVersions(name), std::back_inserter(changed_ids));
-      }
+    } else if (entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
+      sweeper_.StartSweep(stream);
     }
   }
-  return changed_ids;
+  EndIncarnations(command);
+  if (command.phase_epoch != map_.phase_epoch) phase_change_time_ = time_;
+  memory_budget_bytes_ = command.memory_budget_bytes;
+  ApplyMapUpdate(command, map_);
+
+  sweeper_.RunStep(time_);
+  for (const auto& [node, entry] : command.nodes) replicas_.ReassessVersionsOnNode(node);
+  return EmptyReply{};
 }
 
 void ShardState::EndIncarnations(const UpdateMapCommand& command) {
@@ -287,23 +275,10 @@ void ShardState::EndIncarnations(const UpdateMapCommand& command) {
   }
 }
 
-void ShardState::RetireVersion(VersionId id) {
-  replicas_.RemoveVersion(id);
-  catalog_.RemoveVersion(id);
-}
-
-void ShardState::EnforceRetention(NameId name, VersionRange range) {
-  boost::container::small_vector<VersionId, 8> ids;
-  std::ranges::copy_if(catalog_.GetVersions(name, range), std::back_inserter(ids),
-                       [this](VersionId id) { return retention_.AllowsRetirement(id, time_); });
-  for (const VersionId id : ids) RetireVersion(id);
-}
-
 void ShardState::DeleteStream(const std::string& stream) {
   for (const NameId name : catalog_.ListStreamNames(stream)) {
-    while (!catalog_.GetVersions(name).empty()) RetireVersion(catalog_.GetVersions(name).back());
     puts_.InheritHorizon(catalog_.GetName(name));
-    catalog_.RemoveName(name);
+    catalog_.MarkNameDeleted(name);
   }
 }
 

@@ -6,9 +6,8 @@
 #include <vector>
 
 #include "directory/put_history.h"
-#include "directory/replica_tracker.h"
-#include "directory/retention_policy.h"
 #include "directory/shard_commands.h"
+#include "directory/stream_sweeper.h"
 
 namespace rostrum {
 
@@ -38,6 +37,8 @@ class ShardState {
   const StreamCounters& counters() const { return counters_; }
   const ReplicaTracker& replicas() const { return replicas_; }
 
+  // True while a change of a stream has not reached all of its versions.
+  bool IsSweeping() const { return sweeper_.HasWork(); }
   // Returns the log time at which the state changes without a request.
   std::optional<Duration> GetNextDeadline() const;
 
@@ -54,7 +55,7 @@ class ShardState {
   Result<EmptyReply> Apply(const UpdateMapCommand& command);
   Result<EmptyReply> Apply(const ConfirmDropsCommand& command);
   Result<EmptyReply> Apply(const MarkLostCommand& command);
-  static Result<EmptyReply> Apply(const AdvanceTimeCommand& /*command*/) { return EmptyReply{}; }
+  Result<EmptyReply> Apply(const TickCommand& command);
 
   Status CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const;
   bool HasMemoryFor(std::string_view name) const;
@@ -63,11 +64,7 @@ class ShardState {
   Result<NameId> FindPublishedName(const std::string& name, Version version) const;
   void CompactAcknowledgements(NameId name, VersionSet& acknowledged) const;
 
-  void RetireVersion(VersionId id);
-  void EnforceRetention(NameId name, VersionRange range);
   void DeleteStream(const std::string& stream);
-  // Deletes the streams that `command` deletes. Returns the versions whose options it changes.
-  std::vector<VersionId> PrepareStreamChanges(const UpdateMapCommand& command);
   void EndIncarnations(const UpdateMapCommand& command);
 
   Duration time_{};
@@ -77,12 +74,11 @@ class ShardState {
   Catalog catalog_;
   PutHistory puts_{catalog_};
   ClaimLedger claims_;
-
-  // A restore rebuilds the following members from those above.
   ShardEffects effects_;
   StreamCounters counters_{map_, catalog_};
   ReplicaTracker replicas_{map_, catalog_, claims_, counters_, effects_};
-  RetentionPolicy retention_{map_, catalog_};
+  Retention retention_{map_, catalog_, replicas_};
+  StreamSweeper sweeper_{catalog_, replicas_, retention_};
 };
 
 }  // namespace rostrum

@@ -26,7 +26,9 @@ class StreamCounters {
   // result is the same on every replica.
   uint64_t CountLiveVersions(std::string_view name) const;
 
-  // The stream's entry in the map must not change between a version's addition and subtraction.
+  // Call before `stream` enters the map. It moves the stream's versions out of kOtherStreams.
+  void DeclareStream(const std::string& stream, const std::function<Health(VersionId)>& get_health);
+
   void AddVersion(VersionId id, Health health) { CountVersion(id, health, 1); }
   void SubtractVersion(VersionId id, Health health) { CountVersion(id, health, -1); }
   void ChangeHealth(VersionId id, Health old_health, Health new_health);
@@ -34,13 +36,18 @@ class StreamCounters {
   void CountAcknowledgement(NameId name, const std::string& group, VersionRange range);
 
  private:
-  StreamStatus& GetStreamTotals(std::string_view name);
+  // Independent of the stream's options, so that a change of those needs no recount.
+  struct Totals {
+    StreamStatus status;                              // Without `unacknowledged`.
+    std::map<std::string, StreamUsage> acknowledged;  // Live versions, by group.
+  };
+
+  Totals& GetStreamTotals(std::string_view name);
   void CountVersion(VersionId id, Health health, int64_t delta);
 
   const ClusterMap& map_;
   const Catalog& catalog_;
-  std::map<std::string, StreamStatus, std::less<>> totals_;
-  uint64_t undeclared_version_count_ = 0;
+  std::map<std::string, Totals, std::less<>> totals_;
 };
 
 }  // namespace rostrum

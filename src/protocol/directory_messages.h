@@ -110,7 +110,7 @@ struct CountStepsRequest {
   uint32_t limit = 0;
 };
 
-// Returns once the shard has applied a cluster map with at least `epoch`.
+// Returns once the shard has applied a cluster map with at least `epoch` to all its versions.
 struct AwaitEpochRequest {
   static constexpr MessageType kType{Plane::kConsensus, "AwaitEpoch"};
   using Reply = EmptyReply;

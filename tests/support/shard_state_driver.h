@@ -60,7 +60,7 @@ class ShardStateDriver {
   }
   void AdvanceTime(Duration duration) {
     time += duration;
-    ASSERT_TRUE(Apply(AdvanceTimeCommand{}).ok());
+    ASSERT_TRUE(Apply(TickCommand{}).ok());
   }
 
   ReplicaClaim MakeClaim(uint64_t node, Durability durability = Durability::kMemory) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "directory/stream_sweeper.h"
 #include "unit/directory/directory_cluster.h"
 
 namespace rostrum {
@@ -61,6 +62,22 @@ TEST_F(DirectoryServiceTest, NewLeaderDeliversUnconfirmedDrops) {
   KillNode(1);
   loop_.RunFor(seconds(3));
   EXPECT_THAT(GetHolder(6).copies, IsEmpty());
+}
+
+TEST_F(DirectoryServiceTest, AwaitEpochReturnsOnceAStreamChangeHasReachedEveryVersion) {
+  for (size_t index = 0; index < 6 * StreamSweeper::kStepSize; ++index) {
+    PutVersion(index % 2 == 0 ? "updated/a" : "deleted/a", {5, 6});
+  }
+  map_.streams["updated"].options.keep_last = 1;
+  map_.streams["deleted"].deletion_epoch = GetSuccessor(map_.epoch);
+  PublishMap();
+  PutVersion("deleted/a", {5, 6});
+  EXPECT_EQ(LookUp("deleted/a")->version, 1);
+  ASSERT_TRUE(CallShard(AwaitEpochRequest{.epoch = map_.epoch}).ok());
+  ShardStatus status = GetShardStatus();
+  EXPECT_EQ(status.streams["updated"].live.version_count, 1);
+  EXPECT_EQ(status.streams["deleted"].live.version_count, 1);
+  EXPECT_EQ(GetHolder(5).copies.size(), 2);
 }
 
 TEST_F(DirectoryServiceTest, IdleShardEnforcesMinAgeAcrossALeaderFailure) {

@@ -76,6 +76,8 @@ class ShardSnapshotTest : public testing::TestWithParam<int>, public ShardStateD
       AckVersions(name, "g", version, version + DrawBelow(3));
     } else if (choice < 93) {
       RetireVersion(name, version);
+    } else if (choice < 95) {
+      AdvanceTime({});
     } else if (choice < 98) {
       EXPECT_TRUE(Apply(MarkLostCommand{{puts_[DrawBelow(puts_.size())].object.id}}).ok());
     } else {
@@ -94,6 +96,16 @@ class ShardSnapshotTest : public testing::TestWithParam<int>, public ShardStateD
 
 TEST_P(ShardSnapshotTest, SnapshotIsUnaffectedByConcurrentCommands) {
   ApplyRandomCommands(1000);
+  RestartNode(0);
+  RestartNode(1);
+  // The snapshot begins while one stream's deletion and another's update are in progress.
+  for (size_t index = 0; index < 2 * StreamSweeper::kStepSize; ++index) {
+    PutVersion("deleted/" + std::to_string(index % 3));
+    PutVersion("updated/" + std::to_string(index % 3));
+  }
+  map.streams["updated"].options = {.keep_last = 9, .min_age = std::chrono::seconds(20)};
+  DeleteStream("deleted");
+  ASSERT_TRUE(state.IsSweeping());
   const size_t snapshot_index = log.size();
   const Bytes state_at_snapshot = EncodeLogicalState(state);
   ShardSnapshotSource source(state);

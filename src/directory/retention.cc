@@ -1,10 +1,10 @@
-#include "directory/retention_policy.h"
+#include "directory/retention.h"
 
 #include <algorithm>
 
 namespace rostrum {
 
-bool RetentionPolicy::AllowsRetirement(VersionId id, Duration now) const {
+bool Retention::AllowsRetirement(VersionId id, Duration now) const {
   const VersionRow& row = catalog_.GetVersion(id);
   const NameRow& name = catalog_.GetName(row.name);
   const StreamOptions& options = map_.GetStream(name.name).options;
@@ -16,7 +16,19 @@ bool RetentionPolicy::AllowsRetirement(VersionId id, Duration now) const {
   });
 }
 
-void RetentionPolicy::ScheduleAgeCheck(VersionId id, Duration now) {
+void Retention::RetireVersion(VersionId id) {
+  replicas_.RemoveVersion(id);
+  catalog_.RemoveVersion(id);
+}
+
+void Retention::RetireAllowedVersions(NameId name, VersionRange range, Duration now) {
+  boost::container::small_vector<VersionId, 8> ids;
+  std::ranges::copy_if(catalog_.GetVersions(name, range), std::back_inserter(ids),
+                       [&](VersionId id) { return AllowsRetirement(id, now); });
+  for (const VersionId id : ids) RetireVersion(id);
+}
+
+void Retention::ScheduleAgeCheck(VersionId id, Duration now) {
   constexpr size_t kMinCompactionSize = 65536;
   PushAgeCheck(id, now);
   if (age_checks_.size() < kMinCompactionSize + 2 * catalog_.versions().GetRowCount()) return;
@@ -26,20 +38,19 @@ void RetentionPolicy::ScheduleAgeCheck(VersionId id, Duration now) {
   }
 }
 
-std::optional<Duration> RetentionPolicy::GetNextAgeCheckTime() const {
+std::optional<Duration> Retention::GetNextAgeCheckTime() const {
   return age_checks_.empty() ? std::nullopt : std::optional(age_checks_.top().first);
 }
 
-std::optional<VersionId> RetentionPolicy::TakeAgedVersion(Duration now) {
+void Retention::RunAgeChecks(Duration now) {
   while (!age_checks_.empty() && age_checks_.top().first <= now) {
     const VersionId id = age_checks_.top().second;
     age_checks_.pop();
-    if (catalog_.versions().Contains(id)) return id;
+    if (catalog_.versions().Contains(id) && AllowsRetirement(id, now)) RetireVersion(id);
   }
-  return std::nullopt;
 }
 
-void RetentionPolicy::PushAgeCheck(VersionId id, Duration now) {
+void Retention::PushAgeCheck(VersionId id, Duration now) {
   const std::optional<Duration> min_age =
       map_.GetStream(catalog_.GetNameOf(id).name).options.min_age;
   const Duration commit_time = catalog_.GetVersion(id).commit_time;

@@ -6,23 +6,26 @@
 #include <utility>
 #include <vector>
 
-#include "directory/catalog.h"
+#include "directory/replica_tracker.h"
 
 namespace rostrum {
 
-// Evaluates the retention conditions of streams. Times are log times.
-class RetentionPolicy {
+// Retires versions by the retention conditions of their streams. Times are log times.
+class Retention {
  public:
-  RetentionPolicy(const ClusterMap& map, const Catalog& catalog) : map_(map), catalog_(catalog) {}
+  Retention(const ClusterMap& map, Catalog& catalog, ReplicaTracker& replicas)
+      : map_(map), catalog_(catalog), replicas_(replicas) {}
 
   // True if the version's stream declares a condition, and every declared condition is met.
   bool AllowsRetirement(VersionId id, Duration now) const;
+  // Retires the version whatever the conditions are.
+  void RetireVersion(VersionId id);
+  void RetireAllowedVersions(NameId name, VersionRange range, Duration now);
 
-  // Has TakeAgedVersion return the version once it reaches its stream's min_age, unless it has.
+  // Has RunAgeChecks check the version once it reaches its stream's min_age, unless it has.
   void ScheduleAgeCheck(VersionId id, Duration now);
   std::optional<Duration> GetNextAgeCheckTime() const;
-  // May also return other live versions, for which AllowsRetirement is false.
-  std::optional<VersionId> TakeAgedVersion(Duration now);
+  void RunAgeChecks(Duration now);
 
  private:
   using AgeCheck = std::pair<Duration, VersionId>;
@@ -30,7 +33,8 @@ class RetentionPolicy {
   void PushAgeCheck(VersionId id, Duration now);
 
   const ClusterMap& map_;
-  const Catalog& catalog_;
+  Catalog& catalog_;
+  ReplicaTracker& replicas_;
   // Keeps the entries of versions that retired early, until they are due or outnumber the others.
   std::priority_queue<AgeCheck, std::vector<AgeCheck>, std::greater<>> age_checks_;
 };
