@@ -169,7 +169,8 @@ SubscriberGroup::Entry* SubscriberGroup::ActivateName(std::string_view name, uin
   if (is_new && patterns_.FindMatches(name).empty()) return nullptr;
   Entry& entry = is_new ? AddEntry(name, EstimateInitialRate(size)) : *position;
   entry.second.producer_domain = FindDomain(producer);
-  if (!loop_.HasPassed(claim_deadline_)) {
+  // No member can claim a name that has never been published.
+  if (!loop_.HasPassed(claim_deadline_) && source_.GetLatestVersion(name) > 0) {
     if (is_new) EnqueueUnassigned(name);
   } else if (entry.second.owner == nullptr) {
     AssignName(entry, ChooseMember(entry));

@@ -2,6 +2,7 @@
 
 import collections
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -101,7 +102,8 @@ events = [subscription.poll() for _ in range(3)]
 events[1].ack()
 os.kill(os.getpid(), 9)
 """
-    assert spawn_process([sys.executable, "-c", program, shared_cluster.space]).wait(60) == -9
+    command = [sys.executable, "-c", program, shared_cluster.space]
+    assert spawn_process(command, cwd=Path(rostrum.__file__).parents[1]).wait(60) == -9
     with client.subscribe(["inherited/*"], group="g") as subscription:
         assert group_versions(subscription) == {"inherited/0": [1, 3, 4]}
 

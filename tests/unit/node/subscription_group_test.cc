@@ -121,8 +121,9 @@ TEST_F(SubscriptionGroupTest, AssignsANameOnlyToAMatchingMember) {
   EXPECT_THAT(consumers_[1].events, ElementsAre(ReceivedEvent{"a/1", 1}));
 }
 
-TEST_F(SubscriptionGroupTest, HintsTheReceiverBeforeTheFirstCommit) {
+TEST_F(SubscriptionGroupTest, HintsTheReceiverBeforeTheFirstCommitEvenOnANewLeader) {
   StartCluster(8);
+  for (size_t shard = 0; shard < 4; ++shard) ChangeLeader(shard, 7);
   StartMembers(2, "a/*");
   EXPECT_THAT(FindConsumers("a/0"), ElementsAre(GetNodeId(1)));
   EXPECT_THAT(FindConsumers("b/0"), IsEmpty());
