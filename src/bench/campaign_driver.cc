@@ -248,7 +248,7 @@ Status CampaignDriver::ReportProgress() {
   uint64_t call_count = 0;
   std::map<std::string, uint64_t> snapshot_counts;
   for (const HistoryRecord& record : reader_.records()) {
-    if (!record.IsOk() || (record.operation != "put" && record.operation != "ack")) continue;
+    if (!record.IsCommitted() || (record.operation != "put" && record.operation != "ack")) continue;
     ++call_count;
     if (GetStreamName(record.name) == snapshot_stream) ++snapshot_counts[record.operation];
   }

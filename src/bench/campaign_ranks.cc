@@ -45,7 +45,8 @@ class CampaignRank {
 
  private:
   Status WaitForStart();
-  void WaitWhileStalled() const;
+  // Returns the options of a read that ends before the stall starts.
+  CallOptions WaitWhileStalled() const;
   Status PublishVersion(const GeneratedVersion& version, WallTime due_time);
 
   GeneratedVersion GenerateSnapshot(int64_t step, Bytes buffer) const;
@@ -71,9 +72,13 @@ Status CampaignRank::WaitForStart() {
   return {};
 }
 
-void CampaignRank::WaitWhileStalled() const {
-  std::this_thread::sleep_for(
-      config_.GetRemainingStall(context_.spec.role, GetWallTime() - start_time_));
+CallOptions CampaignRank::WaitWhileStalled() const {
+  const std::string& role = context_.spec.role;
+  std::this_thread::sleep_for(config_.GetRemainingStall(role, GetWallTime() - start_time_));
+  const Duration time_to_stall =
+      start_time_ + config_.GetPeriodOffset(config_.stall_period) - GetWallTime();
+  const bool will_stall = role == config_.stall && time_to_stall > Duration::zero();
+  return {will_stall ? time_to_stall : kDefaultTimeout};
 }
 
 Status CampaignRank::PublishVersion(const GeneratedVersion& version, WallTime due_time) {
@@ -148,7 +153,8 @@ Status CampaignRank::RunAnalysis() {
   boost::asio::thread_pool worker(1);
   std::deque<std::future<Status>> pending;
   for (bool has_ended = false; !has_ended;) {
-    auto polled = RetryTransientErrors([&] { return client_.Poll(*subscription); });
+    auto polled =
+        RetryTransientErrors([&] { return client_.Poll(*subscription, WaitWhileStalled()); });
     ROSTRUM_RETURN_IF_ERROR(polled);
     if (std::optional<Event>& event = *polled) {
       // The task outlives its call, so it drops the event to release the view.
@@ -162,7 +168,6 @@ Status CampaignRank::RunAnalysis() {
     for (; pending.size() > (has_ended ? 0 : max_pending_count); pending.pop_front()) {
       ROSTRUM_RETURN_IF_ERROR(pending.front().get());
     }
-    WaitWhileStalled();
   }
   return {};
 }
@@ -188,7 +193,6 @@ Status CampaignRank::RunTraining() {
       const int64_t step_count = config_.GetStepsPerPeriod(rank);
       for (int64_t step = (period - 1) * step_count + 1; step <= period * step_count; ++step) {
         ROSTRUM_RETURN_IF_ERROR(ConsumeReducedObject(name, step, *checkpoint));
-        WaitWhileStalled();
       }
     }
     if (index_ != 0) continue;
@@ -204,11 +208,13 @@ Status CampaignRank::ConsumeReducedObject(const std::string& name, int64_t step,
   // Each step is committed exactly once and in order, so it equals its version.
   const auto version = static_cast<Version>(step);
   const GetOptions options{.selector = {.version = version}, .wait = true, .copy = config_.copy};
-  if (!checkpoint.verified_steps.contains({name, step})) {
+  for (bool is_read = checkpoint.verified_steps.contains({name, step}); !is_read;) {
     const auto object =
-        RetryTransientErrors([&] { return client_.Get(name, options, {kNoTimeout}); });
+        RetryTransientErrors([&] { return client_.Get(name, options, WaitWhileStalled()); });
+    if (object.code() == ErrorCode::kNotFound) continue;
     ROSTRUM_RETURN_IF_ERROR(object);
     client_.VerifyObject(name, *object);
+    is_read = true;
   }
   return RetryTransientErrors([&] { return client_.Ack(name, version, kTrainingRole); });
 }

@@ -62,6 +62,8 @@ struct HistoryRecord {
   nlohmann::json details;
 
   bool IsOk() const { return result == "ok"; }
+  // True if this call, or an earlier attempt of it, is known to have taken effect.
+  bool IsCommitted() const { return IsOk() || result == "already_exists"; }
 };
 
 // Appends to one process's file. Each record is one unbuffered write, so it survives SIGKILL.

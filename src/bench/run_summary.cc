@@ -18,14 +18,13 @@ struct Read {
 using ReadMap = std::map<std::tuple<std::string, std::string, Version>, Read>;
 
 void AddPut(const HistoryRecord& record, StepOutcome& step) {
-  const bool is_committed = record.IsOk() || record.result == "already_exists";
   if (record.IsOk() || !step.is_acknowledged) {
     step.producer = record.process;
     step.size = record.size;
     step.due_time = record.due_time;
     step.version = record.version;
   }
-  step.is_acknowledged |= is_committed;
+  step.is_acknowledged |= record.IsCommitted();
   step.was_refused |= record.result == "backpressure" || record.result == "unavailable";
   if (!record.result.empty()) step.blocking_time += record.return_time - record.call_time;
 }
@@ -48,8 +47,7 @@ void CountErrors(const HistoryRecord& record, RunSummary& summary) {
     ++summary.corrupt_count;
   } else if (record.result == "lost" || record.kind == "lost") {
     ++summary.lost_count;
-  } else if (!record.result.empty() && !record.IsOk() && record.result != "already_exists" &&
-             record.result != "not_found") {
+  } else if (!record.result.empty() && !record.IsCommitted() && record.result != "not_found") {
     ++summary.failed_call_count;
   }
 }
