@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+
+#include "support/seeds.h"
+#include "unit/cluster/test_space.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId kFirstNode = MakeNodeId("n0");
+
+// Returns a name that belongs to shard 0.
+std::string FindNameInFirstShard(const ClusterMap& map) {
+  std::string name = "a";
+  while (map.GetShard(name) != GroupId{0}) name += "a";
+  return name;
+}
+
+TEST(ControllerTest, ConcurrentInitializationsFormOneController) {
+  ForEachSeed(20, [](uint64_t seed) {
+    SimulatedLoop loop(seed);
+    SimulatedSpace space(loop, {});
+    const session::InitRequest request{6, 30s};
+    std::list<SimulatedSession> sessions;
+    std::vector<Task<Result<SpaceStatus>>> calls;
+    for (SimulatedHost& host : space.hosts())
+      calls.push_back(sessions.emplace_back(loop, host).Call(request, request.timeout));
+    std::set<std::string> leaders;
+    for (const Result<SpaceStatus>& status : loop.RunTask(RunAll(loop, std::move(calls)))) {
+      ASSERT_TRUE(status.ok()) << status.status().message();
+      leaders.insert(status->controller.leader);
+    }
+    EXPECT_EQ(leaders.size(), 1);
+  });
+}
+
+TEST(ControllerTest, EmptyDisksNeverFormASecondController) {
+  TestSpace test(1, 3, 3);
+  for (SimulatedHost& host : test.space().hosts()) {
+    test.space().CrashNode(host);
+    host.raft_disk = {};
+  }
+  test.loop().RunFor(1s);
+  for (SimulatedHost& host : test.space().hosts()) test.space().StartNode(host);
+  EXPECT_EQ(test.space().Initialize().code(), ErrorCode::kLost);
+}
+
+TEST(ControllerTest, ADelayedDuplicateOfAStreamChangeHasNoEffect) {
+  TestSpace test(1, 6, 3);
+  const NodeId node = MakeNodeId("n1");
+  const session::ChangeStreamRequest deletion{{ClientId{1}, 1}, "s", session::StreamDeletion{}, 5s};
+  const session::ChangeStreamRequest creation{
+      {ClientId{1}, 2}, "s", StreamOptions{.keep_last = 2}, 5s};
+  ASSERT_TRUE(test.CallNode(node, deletion).ok());
+  ASSERT_TRUE(test.CallNode(node, creation).ok());
+  test.network().PauseNode(kFirstNode);
+  ASSERT_TRUE(test.CallNode(node, deletion).ok());
+  EXPECT_EQ(test.GetView(node).map().GetStream("s").options.keep_last, 2);
+}
+
+TEST(ControllerTest, SurvivesTheSuccessiveDeathsOfAllInitialVoters) {
+  ForEachSeed(2, [](uint64_t seed) {
+    TestSpace test(seed, 15, 5);
+    const std::vector<NodeId> voters = test.GetView(kFirstNode).map().controller.voters;
+    const NodeId witness = test.ListNodes(voters).front();
+    for (const NodeId voter : voters) {
+      test.space().CrashNode(test.space().GetHost(voter), SimulatedNetwork::FailureMode::kSilent);
+      test.loop().RunFor(6s);
+      const ClusterMap& map = test.GetView(witness).map();
+      for (const GroupId group : map.ListGroups()) {
+        EXPECT_EQ(map.GetPlacement(group).active_voters.size(), 5);
+        EXPECT_FALSE(map.GetPlacement(group).active_voters.contains(voter));
+      }
+    }
+  });
+}
+
+TEST(ControllerTest, AShardWhoseMajorityReturnsWithEmptyDisksIsLost) {
+  TestSpace test(1, 20, 5);
+  const ClusterMap map = test.GetView(kFirstNode).map();
+  for (size_t index = 0; index < 4; ++index) {
+    SimulatedHost& host = test.space().GetHost(map.shards[0].voters[index]);
+    test.space().CrashNode(host);
+    host.raft_disk = {};
+    test.space().StartNode(host);
+  }
+  SimulatedSession session(test.loop(), test.space().GetHost(kFirstNode));
+  ASSERT_TRUE(test.loop().RunTask(session.SendHello()).ok());
+  const session::StatRequest request{.name = FindNameInFirstShard(map), .timeout = 30s};
+  EXPECT_EQ(test.loop().RunTask(session.Call(request, request.timeout)).code(), ErrorCode::kLost);
+}
+
+TEST(ControllerTest, AColdStartWaitsForAnAbsentNodeBeforeDeclaringItDead) {
+  ForEachSeed(3, [](uint64_t seed) {
+    TestSpace test(seed, 9, 3);
+    ASSERT_TRUE(test.CallNode(kFirstNode, session::ShutdownRequest{.timeout = 10s}).ok());
+    test.loop().RunFor(10s);
+    const std::vector<NodeId> others = test.ListNodes({kFirstNode});
+    for (const NodeId node : others) test.space().StartNode(test.space().GetHost(node));
+    ASSERT_TRUE(test.CallNode(others.front(), session::InitRequest{8, 10s}).ok());
+    const auto is_dead = [](const ClusterView& view) { return view.map().IsDead(kFirstNode); };
+    EXPECT_FALSE(test.RunUntilAll(others, is_dead, 20s));
+    EXPECT_TRUE(test.RunUntilAll(others, is_dead, 20s));
+  });
+}
+
+TEST(ControllerTest, TheSpaceResumesIfTheCoordinatorOfAShutdownFails) {
+  TestSpace test(1, 9, 3);
+  const NodeId coordinator = MakeNodeId("n1");
+  SimulatedSession session(test.loop(), test.space().GetHost(coordinator));
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(session.Call(session::ShutdownRequest{.timeout = 60s}, 60s),
+                            Future<Result<EmptyReply>>(test.loop())));
+  ASSERT_TRUE(test.RunUntilAll(
+      {kFirstNode},
+      [](const ClusterView& view) { return view.map().phase == SpacePhase::kStopping; }, 1s));
+  test.space().CrashNode(test.space().GetHost(coordinator));
+  EXPECT_TRUE(test.RunUntilAll(
+      {kFirstNode},
+      [](const ClusterView& view) { return view.map().phase != SpacePhase::kStopping; }, 15s));
+  EXPECT_TRUE(test.RunUntilAll(
+      {kFirstNode}, [&](const ClusterView& view) { return view.map().IsDead(coordinator); }, 40s));
+}
+
+}  // namespace
+}  // namespace rostrum

@@ -1,0 +1,123 @@
+#include "cluster/leader_client.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "protocol/directory_messages.h"
+#include "support/simulated_network.h"
+#include "unit/cluster/test_maps.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr GroupId kShard{0};
+
+class LeaderClientTest : public ::testing::Test {
+ protected:
+  LeaderClientTest() {
+    auto map = std::make_shared<ClusterMap>(CreateTestMap(3, 3));
+    voters_ = map->shards[0].voters;
+    leader_ = voters_[0];
+    for (const NodeId voter : voters_) {
+      map->shards[0].active_voters[voter] = Incarnation{1};
+      handlers_.emplace_back(network_.GetRpc(voter, Plane::kConsensus).dispatcher())
+          .Register<AwaitEpochRequest>(
+              [this, voter](AwaitEpochRequest /*request*/) { return HandleRequest(voter); });
+    }
+    snapshot_ = {.map = map, .leaders = {{kShard, leader_}}};
+  }
+
+  Task<Result<EmptyReply>> HandleRequest(NodeId voter) {
+    ++request_count_;
+    if (voter != leader_) co_return Status(ErrorCode::kNotLeader, "");
+    co_await Sleep(loop_, reply_delay_);
+    co_return EmptyReply{};
+  }
+
+  ErrorCode CallShard() {
+    view_.Update(snapshot_);
+    const TimePoint start_time = loop_.GetTime();
+    const ErrorCode code = loop_
+                               .RunTask(client_.Call(kShard, AwaitEpochRequest{}, start_time + 60s,
+                                                     &had_unknown_outcome_))
+                               .code();
+    call_duration_ = loop_.GetTime() - start_time;
+    return code;
+  }
+
+  SimulatedLoop loop_;
+  SimulatedNetwork network_{loop_};
+  Rpc& rpc_ = network_.GetRpc(MakeNodeId("caller"), Plane::kData);
+  ClusterView view_{loop_, rpc_.local_node(), {}};
+  LeaderClient client_{rpc_, view_};
+  ClusterSnapshot snapshot_;
+  std::vector<NodeId> voters_;
+  NodeId leader_{};
+  Duration reply_delay_{};
+  Duration call_duration_{};
+  int request_count_ = 0;
+  bool had_unknown_outcome_ = false;
+  std::list<RpcHandlers> handlers_;
+};
+
+TEST_F(LeaderClientTest, SendsOneRequestToAKnownLeader) {
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_EQ(request_count_, 1);
+  EXPECT_FALSE(had_unknown_outcome_);
+}
+
+TEST_F(LeaderClientTest, FindsALeaderThatWasNotAnnounced) {
+  leader_ = voters_[2];
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_LT(call_duration_, 5ms);
+}
+
+TEST_F(LeaderClientTest, ResendsAsSoonAsAnotherLeaderIsAnnounced) {
+  network_.PauseNode(leader_);
+  loop_.StartTimer(loop_.MakeDeadline(300ms), [this] {
+    snapshot_.leaders[kShard] = leader_ = voters_[1];
+    view_.Update(snapshot_);
+  });
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_LT(call_duration_, 305ms);
+  EXPECT_TRUE(had_unknown_outcome_);
+}
+
+TEST_F(LeaderClientTest, ResendsAfterALostReply) {
+  network_.BlockLink(leader_, rpc_.local_node());
+  loop_.StartTimer(loop_.MakeDeadline(10ms), [this] { network_.HealPartitions(); });
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_LT(call_duration_, 1s);
+}
+
+TEST_F(LeaderClientTest, ALongPollFinishesOnTimeWithFewDuplicates) {
+  reply_delay_ = 50s;
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_LT(call_duration_, 51s);
+  EXPECT_LT(request_count_, 25);
+}
+
+TEST_F(LeaderClientTest, DistinguishesUnavailableFromAnUnknownOutcome) {
+  leader_ = {};
+  EXPECT_EQ(CallShard(), ErrorCode::kUnavailable);
+  network_.PauseNode(voters_[0]);
+  EXPECT_EQ(CallShard(), ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(LeaderClientTest, OnlyANodeThatIsNotIsolatedReportsALostShard) {
+  for (const NodeId voter : {voters_[0], voters_[1]}) {
+    network_.RemoveNode(voter);
+    snapshot_.suspects.insert(voter);
+  }
+  EXPECT_EQ(CallShard(), ErrorCode::kUnavailable);
+  snapshot_.expired_suspects = snapshot_.suspects;
+  EXPECT_EQ(CallShard(), ErrorCode::kLost);
+  snapshot_.is_isolated = true;
+  EXPECT_EQ(CallShard(), ErrorCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace rostrum
