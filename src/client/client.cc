@@ -110,13 +110,13 @@ Status Client::Ack(std::string_view name, Version version, std::string_view grou
   ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
   ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(group));
   const session::AckRequest request{std::string(name), std::string(group), version, version};
-  return impl_->Call(request, call).status();
+  return impl_->CallInCurrentEpoch(request, call);
 }
 
 Status Client::Retire(std::string_view name, Version version, const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
   ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
-  return impl_->Call(session::RetireRequest{std::string(name), version}, call).status();
+  return impl_->CallInCurrentEpoch(session::RetireRequest{std::string(name), version}, call);
 }
 
 Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern,
@@ -131,7 +131,12 @@ Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern
 
 Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
-  return impl_->Call(session::RetireAfterStepRequest{std::string(pattern), step}, call).status();
+  client::CallContext context(call);
+  auto& connections = *impl_->GetSession()->connections;
+  const auto clocks = connections.Call(session::ReadClocksRequest(), context);
+  ROSTRUM_RETURN_IF_ERROR(clocks);
+  const session::RetireAfterStepRequest request{std::string(pattern), step, clocks->message};
+  return connections.Call(request, context).status();
 }
 
 }  // namespace rostrum

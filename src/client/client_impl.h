@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -30,6 +31,23 @@ class Client::Impl {
     return std::move(reply->message);
   }
 
+  // Sends a request that names versions by number. Such a number is reused after the deletion of
+  // its stream, so the request is bound to an epoch that the shard reached before this call ends.
+  template <RequestMessage Request>
+  Status CallInCurrentEpoch(Request request, const CallOptions& call) {
+    client::CallContext context(call);
+    const std::shared_ptr<client::Session> session = GetSession();
+    request.call_epoch = known_epoch_;
+    Status status = session->connections->Call(request, context).status();
+    if (status.code() != ErrorCode::kNotFound) return status;
+    const auto clocks =
+        session->connections->Call(session::ReadClocksRequest{request.name}, context);
+    ROSTRUM_RETURN_IF_ERROR(clocks);
+    for (const ShardClock& clock : clocks->message) request.call_epoch = clock.applied_epoch;
+    known_epoch_ = request.call_epoch;
+    return session->connections->Call(request, context).status();
+  }
+
  private:
   struct ProcessState {
     std::shared_ptr<client::Session> session;
@@ -39,6 +57,7 @@ class Client::Impl {
   ProcessState& GetState();
 
   const client::ConnectorOptions options_;
+  std::atomic<Epoch> known_epoch_{};
   std::mutex mutex_;
   std::unique_ptr<ProcessState> state_;
   bool is_inherited_ = false;

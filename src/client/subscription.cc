@@ -24,6 +24,7 @@ class Subscription::Impl {
     ROSTRUM_RETURN_IF_ERROR(stream->Subscribe(call));
     const std::lock_guard lock(mutex_);
     request_ = stream->request();
+    start_epoch_ = request_.start_epoch;
     state_->stream = std::move(stream);
     return {};
   }
@@ -42,8 +43,8 @@ class Subscription::Impl {
 
   Status Ack(const Event& event, const CallOptions& call) {
     if (options_.group.empty()) return {};
-    const session::AckRequest request{event.name, options_.group, event.version,
-                                      event.last_version};
+    const session::AckRequest request{event.name, options_.group, event.version, event.last_version,
+                                      start_epoch_};
     return client_->Call(request, call).status();
   }
 
@@ -98,6 +99,7 @@ class Subscription::Impl {
 
   const std::shared_ptr<Client::Impl> client_;
   const SubscribeOptions options_;
+  Epoch start_epoch_{};  // Constant after Open.
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_closed_ = false;
 

@@ -26,6 +26,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::LookUpVersion);
     AddRoute(&Shard::GetStatus);
     AddRoute(&Shard::AwaitEpoch);
+    AddRoute(&Shard::ReadState<ReadClockRequest>);
     AddRoute(&Shard::ReadState<ListRequest>);
     AddRoute(&Shard::ReadState<CountStepsRequest>);
     AddRoute(&Shard::ProposeRequest<AckRequest>);

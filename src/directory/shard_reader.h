@@ -15,6 +15,9 @@ class ShardReader : public EventSource {
   Result<VersionRecord> Read(const LookupRequest& request) const;
   std::vector<VersionRecord> Read(const ListRequest& request) const;
   CountStepsRequest::Reply Read(const CountStepsRequest& request) const;
+  ShardClock Read(const ReadClockRequest& /*request*/) const {
+    return {state_.map().epoch, state_.time()};
+  }
   // Leaves `leader` and `voters` empty.
   ShardStatus Read(const ShardStatusRequest& request) const;
 

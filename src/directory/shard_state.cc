@@ -37,7 +37,8 @@ Status CheckSequence(const NameRow& name, uint64_t sequence) {
 
 Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
   effects_.Clear();
-  time_ = std::max(time_, entry.time);
+  // Every entry has its own time, so that a ShardClock separates earlier commits from later ones.
+  time_ = std::max(time_ + Duration(1), entry.time);
   // A restored replica has age checks for versions that the sweep has not reached; others do not.
   if (sweeper_.cursors().empty()) retention_.RunAgeChecks(time_);
   puts_.EvictPuts(time_);
@@ -141,7 +142,12 @@ Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
   return version;
 }
 
-Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version) const {
+Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version,
+                                             Epoch call_epoch) const {
+  if (map_.GetStream(name).deletion_epoch > call_epoch) {
+    return MakeError(ErrorCode::kNotFound, "version {} of name {:?} was deleted with its stream",
+                     version, name);
+  }
   const std::optional<NameId> id = catalog_.FindName(name);
   if (id && version <= catalog_.GetName(*id).latest_version) return *id;
   return MakeError(ErrorCode::kNotFound, "version {} of name {:?} has not been published", version,
@@ -149,7 +155,8 @@ Result<NameId> ShardState::FindPublishedName(const std::string& name, Version ve
 }
 
 Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
-  const Result<NameId> name = FindPublishedName(request.name, request.last_version);
+  const Result<NameId> name =
+      FindPublishedName(request.name, request.last_version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
   auto& acknowledgements = catalog_.GetMutableName(*name).acknowledgements;
   if (acknowledgements.size() >= kMaxGroupsPerName && !acknowledgements.contains(request.group) &&
@@ -187,7 +194,7 @@ void ShardState::CompactAcknowledgements(NameId name, VersionSet& acknowledged) 
 }
 
 Result<EmptyReply> ShardState::Apply(const RetireRequest& request) {
-  const Result<NameId> name = FindPublishedName(request.name, request.version);
+  const Result<NameId> name = FindPublishedName(request.name, request.version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
   if (const auto id = catalog_.FindVersion(*name, request.version)) retention_.RetireVersion(*id);
   return EmptyReply{};
@@ -198,6 +205,7 @@ Result<EmptyReply> ShardState::Apply(const RetireAfterStepRequest& request) {
   for (const NameId name : catalog_.ListNames(request.pattern)) {
     for (const VersionId id : catalog_.GetVersions(name)) {
       const VersionRow& row = catalog_.GetVersion(id);
+      if (row.commit_time > request.call_log_time) break;
       if (row.step_state != StepState::kAbsent && row.step > request.step) ids.push_back(id);
     }
   }

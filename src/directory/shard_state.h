@@ -61,7 +61,8 @@ class ShardState {
   bool HasMemoryFor(std::string_view name) const;
   Version PublishVersion(const CommitRequest& request, NameId name, const ReplicaList& replicas);
   // Fails with kNotFound unless `version` of `name` is live or retired.
-  Result<NameId> FindPublishedName(const std::string& name, Version version) const;
+  Result<NameId> FindPublishedName(const std::string& name, Version version,
+                                   Epoch call_epoch) const;
   void CompactAcknowledgements(NameId name, VersionSet& acknowledged) const;
 
   void DeleteStream(const std::string& stream);

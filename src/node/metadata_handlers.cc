@@ -25,6 +25,7 @@ MetadataHandlers::MetadataHandlers(SessionContext& context)
       handlers_(context.dispatcher) {
   handlers_.Register(this, &MetadataHandlers::StatVersion);
   handlers_.Register(this, &MetadataHandlers::ListNames);
+  handlers_.Register(this, &MetadataHandlers::ReadClocks);
   handlers_.Register(this, &MetadataHandlers::AckVersions);
   handlers_.Register(this, &MetadataHandlers::RetireVersion);
   handlers_.Register(this, &MetadataHandlers::FindCompleteStep);
@@ -63,16 +64,38 @@ Task<Result<std::vector<VersionInfo>>> MetadataHandlers::ListNames(session::List
   co_return infos;
 }
 
+Task<Result<std::vector<ShardClock>>> MetadataHandlers::ReadClocks(
+    session::ReadClocksRequest request) {
+  const TimePoint deadline = loop_.MakeDeadline(request.timeout);
+  ReadClockRequest read{view_.map().GetShard(request.name)};
+  std::vector<Result<ShardClock>> replies;
+  if (request.name.empty()) {
+    replies = co_await leaders_.CallAllShards(read, deadline);
+  } else {
+    const Result<ShardClock> reply = co_await leaders_.Call(read.shard, read, deadline);
+    replies.push_back(reply);
+  }
+  std::vector<ShardClock> clocks;
+  for (const Result<ShardClock>& reply : replies) {
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    clocks.push_back(*reply);
+  }
+  co_return clocks;
+}
+
 Task<Result<EmptyReply>> MetadataHandlers::AckVersions(session::AckRequest request) {
   AckRequest ack{.name = std::move(request.name),
                  .group = std::move(request.group),
                  .first_version = request.first_version,
-                 .last_version = request.last_version};
+                 .last_version = request.last_version,
+                 .call_epoch = request.call_epoch};
   return leaders_.CallShard(ack, loop_.MakeDeadline(request.timeout));
 }
 
 Task<Result<EmptyReply>> MetadataHandlers::RetireVersion(session::RetireRequest request) {
-  RetireRequest retire{.name = std::move(request.name), .version = request.version};
+  RetireRequest retire{.name = std::move(request.name),
+                       .version = request.version,
+                       .call_epoch = request.call_epoch};
   return leaders_.CallShard(retire, loop_.MakeDeadline(request.timeout));
 }
 
@@ -104,8 +127,18 @@ Task<Result<std::optional<int64_t>>> MetadataHandlers::FindCompleteStep(
 
 Task<Result<EmptyReply>> MetadataHandlers::RetireAfterStep(
     session::RetireAfterStepRequest request) {
-  RetireAfterStepRequest retire{.pattern = std::move(request.pattern), .step = request.step};
-  const auto replies = co_await leaders_.CallAllShards(retire, loop_.MakeDeadline(request.timeout));
+  if (request.clocks.size() != view_.map().shards.size()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the request has {} clocks for {} shards",
+                        request.clocks.size(), view_.map().shards.size());
+  }
+  std::vector<Task<Result<EmptyReply>>> calls;
+  for (uint32_t index = 0; index < request.clocks.size(); ++index) {
+    const RetireAfterStepRequest retire{GroupId{index}, request.pattern, request.step,
+                                        request.clocks[index].log_time};
+    calls.push_back(leaders_.Call(retire.shard, retire, loop_.MakeDeadline(request.timeout)));
+  }
+  auto all_calls = RunAll(loop_, std::move(calls));
+  const auto replies = co_await all_calls;
   for (const Result<EmptyReply>& reply : replies) ROSTRUM_CO_RETURN_IF_ERROR(reply);
   co_return EmptyReply{};
 }

@@ -16,6 +16,7 @@ class MetadataHandlers {
  private:
   Task<Result<VersionInfo>> StatVersion(session::StatRequest request);
   Task<Result<std::vector<VersionInfo>>> ListNames(session::ListRequest request);
+  Task<Result<std::vector<ShardClock>>> ReadClocks(session::ReadClocksRequest request);
   Task<Result<EmptyReply>> AckVersions(session::AckRequest request);
   Task<Result<EmptyReply>> RetireVersion(session::RetireRequest request);
   Task<Result<std::optional<int64_t>>> FindCompleteStep(session::FindCompleteStepRequest request);

@@ -57,6 +57,15 @@ struct LookupRequest {
   Duration wait_time{};  // How long to wait for a version that has not been published.
 };
 
+// A linearizable read.
+struct ReadClockRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReadClock"};
+  using Reply = ShardClock;
+
+  GroupId shard{};
+};
+
+// This and RetireRequest fail with kNotFound if the stream was deleted after `call_epoch`.
 struct AckRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Ack"};
   using Reply = EmptyReply;
@@ -66,6 +75,7 @@ struct AckRequest {
   std::string group;
   Version first_version = 0;
   Version last_version = 0;
+  Epoch call_epoch{};
 };
 
 struct RetireRequest {
@@ -75,6 +85,7 @@ struct RetireRequest {
   GroupId shard{};
   std::string name;
   Version version = 0;
+  Epoch call_epoch{};
 };
 
 struct RetireAfterStepRequest {
@@ -84,6 +95,7 @@ struct RetireAfterStepRequest {
   GroupId shard{};
   std::string pattern;
   int64_t step = 0;
+  Duration call_log_time{};  // Versions that committed later are not retired.
 };
 
 // Returns, in name order, the latest record of up to `limit` matching names after `start_after`.

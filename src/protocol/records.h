@@ -72,4 +72,11 @@ struct Extent {
   uint64_t GetEnd() const { return offset + length; }
 };
 
+// A point in a directory shard's history. A request that retires versions carries one from the time
+// of the client's call, so that a copy which a frozen node sends late cannot hit newer versions.
+struct ShardClock {
+  Epoch applied_epoch{};
+  Duration log_time{};
+};
+
 }  // namespace rostrum

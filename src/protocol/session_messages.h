@@ -178,6 +178,16 @@ struct ListRequest {
   Duration timeout{};
 };
 
+// Returns the clock of the shard of `name`, or of every shard if it is empty.
+struct ReadClocksRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ReadClocks"};
+  using Reply = std::vector<ShardClock>;
+
+  std::string name;
+  Duration timeout{};
+};
+
+// This and RetireRequest fail with kNotFound if the stream was deleted after `call_epoch`.
 struct AckRequest {
   static constexpr MessageType kType{Plane::kSession, "session.Ack"};
   using Reply = EmptyReply;
@@ -186,6 +196,7 @@ struct AckRequest {
   std::string group;
   Version first_version = 0;
   Version last_version = 0;
+  Epoch call_epoch{};
   Duration timeout{};
 };
 
@@ -195,6 +206,7 @@ struct RetireRequest {
 
   std::string name;
   Version version = 0;
+  Epoch call_epoch{};
   Duration timeout{};
 };
 
@@ -213,6 +225,7 @@ struct RetireAfterStepRequest {
 
   std::string pattern;
   int64_t step = 0;
+  std::vector<ShardClock> clocks;  // Versions that committed after these are not retired.
   Duration timeout{};
 };
 

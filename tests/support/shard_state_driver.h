@@ -59,7 +59,7 @@ class ShardStateDriver {
     PublishMap();
   }
   void AdvanceTime(Duration duration) {
-    time += duration;
+    time = std::max(time, state.time()) + duration;
     ASSERT_TRUE(Apply(TickCommand{}).ok());
   }
 
@@ -91,10 +91,10 @@ class ShardStateDriver {
     return Apply(MakeOffer(put, claim, replaces))->at(0);
   }
   ErrorCode AckVersions(std::string name, std::string group, Version first, Version last) {
-    return Apply(AckRequest{{}, std::move(name), std::move(group), first, last}).code();
+    return Apply(AckRequest{{}, std::move(name), std::move(group), first, last, map.epoch}).code();
   }
   ErrorCode RetireVersion(std::string name, Version version) {
-    return Apply(RetireRequest{{}, std::move(name), version}).code();
+    return Apply(RetireRequest{{}, std::move(name), version, map.epoch}).code();
   }
 
   Result<VersionRecord> LookUp(std::string name, VersionSelector selector = {}) const {

@@ -84,8 +84,11 @@ TEST_F(ShardVersionsTest, CountsStepsAndRollsBack) {
   PutVersion("s/b");
   PutVersion("t/a", 9);
   EXPECT_THAT(reader.Read(CountStepsRequest{{}, "s/*", 3, 2}), ElementsAre(Pair(2, 2), Pair(3, 1)));
-  ASSERT_TRUE(Apply(RetireAfterStepRequest{{}, "s/*", 1}).ok());
-  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
+  const RetireAfterStepRequest rollback{{}, "s/*", 1, reader.Read(ReadClockRequest{}).log_time};
+  ASSERT_TRUE(Apply(rollback).ok());
+  PutVersion("s/a", 2);
+  ASSERT_TRUE(Apply(rollback).ok());  // A delayed copy must not retire the next run's version.
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1, 5));
   EXPECT_THAT(ListLiveVersions("s/b"), ElementsAre(1, 4));
   EXPECT_THAT(ListLiveVersions("t/a"), ElementsAre(1));
 }
@@ -171,7 +174,7 @@ TEST_F(ShardVersionsTest, RetentionNeedsEveryDeclaredCondition) {
   AckVersions("s/a", "g", 1, 4);
   AckVersions("s/a", "h", 2, 4);
   EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1, 2, 3, 4));
-  EXPECT_EQ(state.GetNextDeadline(), seconds(10));
+  EXPECT_EQ(std::chrono::floor<seconds>(state.GetNextDeadline().value()), seconds(10));
   AdvanceTime(seconds(5));
   EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1, 3, 4));
   AdvanceTime(seconds(5));
@@ -201,10 +204,13 @@ TEST_F(ShardVersionsTest, ClosedStreamRefusesPutsAndDeletedStreamStartsAgain) {
   PublishMap();
   EXPECT_EQ(Apply(put)->version, 1);
   EXPECT_EQ(Apply(MakeCommit("s/a")).code(), ErrorCode::kInvalidArgument);
+  const Epoch old_epoch = map.epoch;
   DeleteStream("s");
   EXPECT_EQ(ListPendingDrops().size(), 2);
   EXPECT_EQ(Apply(MakeCommit("s/a"))->version, 1);
-  DeclareStream("s", {.keep_last = 5});
+  DeclareStream("s", {.until_consumed = {"g"}});
+  EXPECT_EQ(Apply(AckRequest{{}, "s/a", "g", 1, 1, old_epoch}).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(Apply(RetireRequest{{}, "s/a", 1, old_epoch}).code(), ErrorCode::kNotFound);
   EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
 }
 

@@ -1,0 +1,45 @@
+"""A frozen node that resumes must not apply a client's old request to newer versions."""
+
+import pytest
+
+import rostrum
+
+
+def resume_and_drain_requests(node):
+    node.resume()
+    node.wait_for_state("up")
+    # The node handles its sessions in turn, so these calls complete after the old request.
+    client = node.connect()
+    for index in range(20):
+        client.put(f"marker/{index}", b"")
+
+
+def test_delayed_rollback_spares_the_next_run(start_cluster):
+    cluster = start_cluster(5)
+    client = cluster.connect("n4")
+    for step in (1, 2):
+        client.put("snapshot/0", b"first run", step=step)
+    cluster.nodes[4].freeze()
+    client.retire_after_step("snapshot/*", 1)
+    client.put("snapshot/0", b"second run", step=2)
+    resume_and_drain_requests(cluster.nodes[4])
+    assert bytes(client.get("snapshot/0", step=2).data) == b"second run"
+    with pytest.raises(rostrum.RetiredError):
+        client.get("snapshot/0", version=2)
+
+
+def test_event_of_a_deleted_stream_does_not_acknowledge_a_new_version(shared_cluster):
+    client = shared_cluster.connect()
+    client.create_stream("snapshot", until_consumed=["analysis"])
+    client.put("snapshot/0", b"first run")
+    with client.subscribe(["snapshot/*"], group="analysis") as subscription:
+        event = subscription.poll(60)
+        client.delete_stream("snapshot")
+        client.create_stream("snapshot", until_consumed=["analysis"])
+        client.put("snapshot/0", b"second run")
+        with pytest.raises(rostrum.NotFoundError, match="deleted"):
+            event.ack()
+    assert bytes(client.get("snapshot/0", version=1).data) == b"second run"
+    client.ack("snapshot/0", 1, group="analysis")
+    with pytest.raises(rostrum.RetiredError):
+        client.get("snapshot/0", version=1)
