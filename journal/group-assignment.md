@@ -41,7 +41,17 @@ and no name moved when every leader changed. At most 1 of the 600 names went to 
 racks). With 8 names in 4 racks, one did in 26 of the 100 seeds: balance takes precedence, and there is no
 exchange of two names that would correct it.
 
-The cost against option 2 is one extra name on some members in the very first burst. Option 3 stays.
+Real processes are less even than the simulation in a burst in which names are assigned. One run of
+`bench campaign` with 600 simulation and 200 analysis ranks on 100 nodes, on 16 cores, gave:
+
+| Burst | Names per member |
+| --- | --- |
+| The first | 2 to 5; 7 members had 5 |
+| The one in which a rack with 20 members failed silently | up to 7; 3 members had 5, and 1 had 7 |
+| The other six | exactly 3 |
+
+The likely cause is that load reports are slower on saturated cores; that was not isolated. So the cost
+against option 2 is a few extra names on a few members, in those two bursts. Option 3 stays.
 
 ## Decisions that follow
 
