@@ -1,6 +1,7 @@
 """Fixtures that run real node processes. docs/development.md shows their use."""
 
 import contextlib
+import re
 import tempfile
 from pathlib import Path
 
@@ -62,3 +63,9 @@ def pytest_runtest_makereport():
     if report.failed:
         report.sections += [("Node logs", cluster.format_logs()) for cluster in _open_clusters]
     return report
+
+
+@pytest.fixture
+def stream(request):
+    """A stream name that no other test of the module uses."""
+    return re.sub(r"\W", "_", request.node.name)

@@ -22,6 +22,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddStreamCommands(app);
   AddClusterCommands(app);
   AddBenchCommands(app);
+  RequireDecimalIntegers(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -1,5 +1,6 @@
 #include "console/command.h"
 
+#include <charconv>
 #include <utility>
 
 #include "base/errors.h"
@@ -7,6 +8,33 @@
 #include "console/text.h"
 
 namespace rostrum {
+namespace {
+
+// Removes leading zeros from `text`. Returns an error message, or an empty string.
+template <typename Integer>
+std::string NormalizeInteger(std::string& text) {
+  Integer value = 0;
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, value) != std::from_chars_result{end, std::errc()}) {
+    return fmt::format("{:?} is not {} 64-bit integer", text,
+                       std::is_signed_v<Integer> ? "a" : "an unsigned");
+  }
+  text = std::to_string(value);
+  return "";
+}
+
+}  // namespace
+
+void RequireDecimalIntegers(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    if (option->get_type_name().starts_with("INT")) {
+      option->transform(CLI::Validator(NormalizeInteger<int64_t>, ""));
+    } else if (option->get_type_name().starts_with("UINT")) {
+      option->transform(CLI::Validator(NormalizeInteger<uint64_t>, ""));
+    }
+  }
+  for (CLI::App* command : app.get_subcommands({})) RequireDecimalIntegers(*command);
+}
 
 int GetExitCode(ErrorCode code) {
   switch (code) {

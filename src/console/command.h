@@ -30,6 +30,10 @@ CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Durat
 // Adds --space. `path` stays empty if it is absent; ResolveSpacePath applies $ROSTRUM_SPACE.
 CLI::Option* AddSpaceOption(CLI::App& command, std::string& path);
 
+// Makes the integer options of `app` and its subcommands decimal. CLI11 would read a zero-padded
+// step such as 000100 as octal, and -1 as the highest unsigned value.
+void RequireDecimalIntegers(CLI::App& app);
+
 // Adds an option whose text `parse` converts to a Result.
 template <typename Value, typename Parser>
 CLI::Option* AddParsedOption(CLI::App& command, const std::string& name, Value& value, Parser parse,

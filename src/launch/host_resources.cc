@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "store/memory_limit.h"
 
 namespace rostrum {
 
@@ -23,9 +24,7 @@ Result<fs::path> PrepareDataDirectory(const fs::path& path) {
   return directory;
 }
 
-uint64_t GetDefaultRamBytes() {
-  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 4;
-}
+uint64_t GetDefaultRamBytes() { return FindMemoryLimit().byte_count / 4; }
 
 uint64_t GetDefaultDiskBytes(const fs::path& directory) {
   std::error_code error;

@@ -5,12 +5,14 @@ ROSTRUM_TEST_DIRECTORY (default /var/tmp) must be on a local disk.
 """
 
 import concurrent.futures
+import contextlib
 import json
 import os
 import re
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -63,6 +65,26 @@ def run_program(*arguments, check=True, timeout=300, text=True, **run_options):
 
 def run_cli(*arguments, **options):
     return run_program(EXECUTABLE, *arguments, **options)
+
+
+def make_environment(space):
+    """Return the environment of a program that uses this build and the space directory `space`."""
+    search_path = [EXECUTABLE.parent, Path(sys.executable).parent, os.environ["PATH"]]
+    return os.environ | {
+        "PATH": os.pathsep.join(map(str, search_path)),
+        "PYTHONPATH": str(Path(rostrum.__file__).parents[1]),
+        "ROSTRUM_SPACE": str(space),
+    }
+
+
+def find_processes(argument):
+    """Return the ids of the processes that have exactly this command-line argument."""
+    pids = []
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            if os.fsencode(argument) in Path("/proc", name, "cmdline").read_bytes().split(b"\0"):
+                pids.append(int(name))
+    return pids
 
 
 def wait_until(condition, timeout=60, description="the condition"):
