@@ -31,8 +31,9 @@ Status RunStatus(const StatusArguments& arguments) {
     return {};
   }
   const size_t row_limit = arguments.all ? std::numeric_limits<size_t>::max() : kDefaultRowLimit;
-  fmt::print("{}{}{}{}", FormatSummary(*status), FormatStreams(*status, row_limit),
-             FormatGroups(*status, row_limit), FormatNodes(*status, row_limit));
+  fmt::print("{}{}{}{}{}", FormatSummary(*status), FormatProblems(*status, row_limit),
+             FormatStreams(*status, row_limit), FormatGroups(*status, row_limit),
+             FormatNodes(*status, row_limit));
   return {};
 }
 

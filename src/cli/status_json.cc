@@ -64,6 +64,7 @@ Json ConvertToJson(const SpaceStatus& status) {
   for (const auto& [name, stream] : status.streams) streams[name] = ConvertStream(stream);
   return {{"tolerated_failures", status.tolerated_failures},
           {"failure_domain", GetFailureDomainName(status.failure_domain)},
+          {"problems", status.problems},
           {"versions", ConvertCounts(SumStreams(status))},
           {"streams", streams},
           {"controller", ConvertGroup(status.controller)},

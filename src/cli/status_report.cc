@@ -115,6 +115,12 @@ std::string FormatSummary(const SpaceStatus& status) {
   });
 }
 
+std::string FormatProblems(const SpaceStatus& status, size_t row_limit) {
+  std::vector<TableRow> rows;
+  for (const std::string& problem : status.problems) rows.push_back({problem});
+  return FormatSection({"PROBLEMS"}, std::move(rows), row_limit);
+}
+
 std::string FormatStreams(const SpaceStatus& status, size_t row_limit) {
   RankedRows rows;
   for (const auto& [name, stream] : status.streams) {

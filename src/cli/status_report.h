@@ -20,6 +20,7 @@ std::string DescribeProtection(const SpaceStatus& status);
 // The sections of `rostrum status`. Each lists the `row_limit` rows that most need attention, and
 // is empty if it has none.
 std::string FormatSummary(const SpaceStatus& status);
+std::string FormatProblems(const SpaceStatus& status, size_t row_limit);
 std::string FormatStreams(const SpaceStatus& status, size_t row_limit);
 std::string FormatGroups(const SpaceStatus& status, size_t row_limit);
 std::string FormatNodes(const SpaceStatus& status, size_t row_limit);

@@ -27,9 +27,10 @@ std::string NormalizeInteger(std::string& text) {
 
 void RequireDecimalIntegers(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
-    if (option->get_type_name().starts_with("INT")) {
+    const std::string type = option->get_type_name() + ":";  // Validators follow a colon.
+    if (type.starts_with("INT:")) {
       option->transform(CLI::Validator(NormalizeInteger<int64_t>, ""));
-    } else if (option->get_type_name().starts_with("UINT")) {
+    } else if (type.starts_with("UINT:")) {
       option->transform(CLI::Validator(NormalizeInteger<uint64_t>, ""));
     }
   }
