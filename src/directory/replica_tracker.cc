@@ -40,7 +40,8 @@ ReplicaList ReplicaTracker::FilterClaims(const std::vector<ReplicaClaim>& claims
   ReplicaList replicas;
   for (const ReplicaClaim& claim : claims) {
     const Replica replica = Replica::FromClaim(claim);
-    if (replica.IsLive(map_) && !claims_.IsFenced(claim.id) &&
+    if (replica.IsLive(map_) && map_.FindNode(replica.node)->state == NodeState::kUp &&
+        !claims_.IsFenced(claim.id) &&
         std::ranges::count(replicas, replica.node, &Replica::node) == 0) {
       replicas.push_back(replica);
     }

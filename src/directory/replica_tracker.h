@@ -25,7 +25,8 @@ class ReplicaTracker {
   std::vector<VersionId> ListDegradedVersions() const;
   size_t CountReplicas(NodeId node) const;
 
-  // Returns the claims that are live and not fenced, at most one per node.
+  // Returns the claims that a new version may list, at most one per node. A draining node's are not
+  // among them, because it stops as soon as no shard lists a replica on it.
   ReplicaList FilterClaims(const std::vector<ReplicaClaim>& claims) const;
 
   void AddVersion(VersionId id);

@@ -4,6 +4,22 @@
 #include "directory/shard_snapshot.h"
 
 namespace rostrum {
+namespace {
+
+// Keeps `is_active` true during its lifetime.
+class TrackedSnapshotSource : public ShardSnapshotSource {
+ public:
+  TrackedSnapshotSource(const ShardState& state, bool& is_active)
+      : ShardSnapshotSource(state), is_active_(is_active) {
+    is_active_ = true;
+  }
+  ~TrackedSnapshotSource() override { is_active_ = false; }
+
+ private:
+  bool& is_active_;
+};
+
+}  // namespace
 
 Status MakeNotLeaderError(GroupId shard) {
   return MakeError(ErrorCode::kNotLeader, "this node does not lead shard {}", ToInteger(shard));
@@ -52,6 +68,7 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
   if (status.ok()) {
     status->leader = rpc_.local_node();
     status->voters = group_->GetStatus().voters;
+    status->usage = {state_->catalog().memory_bytes(), snapshot_count_, is_taking_snapshot_};
   }
   co_return status;
 }
@@ -113,7 +130,8 @@ Bytes Shard::Apply(ByteView command) {
 }
 
 std::unique_ptr<raft::SnapshotSource> Shard::BeginSnapshot() {
-  return std::make_unique<ShardSnapshotSource>(*state_);
+  ++snapshot_count_;
+  return std::make_unique<TrackedSnapshotSource>(*state_, is_taking_snapshot_);
 }
 
 void Shard::Reset() {

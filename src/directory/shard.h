@@ -75,6 +75,8 @@ class Shard : public raft::StateMachine {
   SubscriptionService& subscription_service_;
   LeaderAnnouncer announce_leader_;
   std::unique_ptr<ShardState> state_ = std::make_unique<ShardState>();
+  uint64_t snapshot_count_ = 0;
+  bool is_taking_snapshot_ = false;
   Notifier map_applied_;
   std::map<std::string, Notifier> version_notifiers_;  // By name, while a lookup waits.
   size_t waiting_lookup_count_ = 0;

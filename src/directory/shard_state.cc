@@ -69,7 +69,7 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   ROSTRUM_RETURN_IF_ERROR(CheckAdmission(request, name_id));
 
   const ReplicaList replicas = replicas_.FilterClaims(request.claims);
-  if (AssessHealth(replicas, map_, map_.GetProtection(name)) >= Health::kUnderProtected) {
+  if (AssessHealth(replicas, map_, map_.GetProtection(name)) != Health::kProtected) {
     return MakeCommitReply(CommitOutcome::kUnprotected, 0, replicas);  // I4, I11.
   }
   const Version version =
@@ -259,7 +259,9 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   for (const auto& [stream, entry] : command.streams) {
     if (entry)
       counters_.DeclareStream(stream, std::bind_front(&ReplicaTracker::GetHealth, &replicas_));
-    if (entry && entry->deletion_epoch > map_.epoch) {
+    // The map keeps only the newest deleted streams, so a lagging shard may see just the removal.
+    if (entry ? entry->deletion_epoch > map_.epoch
+              : map_.GetStream(stream).state != StreamState::kDeleted) {
       DeleteStream(stream);
     } else if (entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
       sweeper_.StartSweep(stream);

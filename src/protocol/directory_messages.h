@@ -175,6 +175,13 @@ struct StreamStatus {
   uint64_t lost_count = 0;
 };
 
+// Describes the replica on the shard's leader.
+struct ShardUsage {
+  uint64_t memory_bytes = 0;  // The estimate that counts against SpaceSettings::shard_memory_bytes.
+  uint64_t snapshot_count = 0;  // Started by this process.
+  bool is_taking_snapshot = false;
+};
+
 struct ShardStatus {
   NodeId leader{};
   std::vector<NodeId> voters;
@@ -182,6 +189,7 @@ struct ShardStatus {
   // Has the streams with live versions. Undeclared streams beyond 1,024 share the key "*".
   std::map<std::string, StreamStatus> streams;
   std::map<NodeId, uint64_t> draining_replica_counts;  // Omits the nodes that have none left.
+  ShardUsage usage;
 };
 
 struct ShardStatusRequest {

@@ -122,6 +122,7 @@ TEST_F(ShardReplicasTest, StoppingSpaceRefusesCommitsAndDropsNoReplica) {
 TEST_F(ShardReplicasTest, DrainingReplicaCountsUntilItIsReplaced) {
   const CommitRequest put = PutVersion("s/a");
   SetNodeState(0, NodeState::kDraining);
+  EXPECT_EQ(Apply(MakeCommit("s/b"))->outcome, CommitOutcome::kUnprotected);
   EXPECT_EQ(GetTotals("s").under_protected_count, 0);
   EXPECT_THAT(reader.Read(ShardStatusRequest{}).draining_replica_counts,
               ElementsAre(Pair(NodeId{0}, 1)));
