@@ -276,6 +276,8 @@ uint64_t ChooseRamBytes(const CampaignConfig& config, uint32_t node_count) {
       shares_nodes ? produced_count + consumed_count : std::max(produced_count, consumed_count);
   const uint64_t burst_bytes =
       snapshot_count * (config.snapshot_size + config.reduced_size) + config.model_size;
+  // A saturated producer runs several objects ahead of its consumer's acknowledgements.
+  if (config.IsSaturated()) return std::max(6 * burst_bytes, 512 * kMiB);
   return std::max(3 * burst_bytes, 16 * kMiB);
 }
 
