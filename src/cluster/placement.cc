@@ -74,13 +74,13 @@ std::optional<NodeId> ReplicaPlacer::SampleNode(const std::vector<NodeId>& nodes
 
 double ReplicaPlacer::EstimateCost(NodeId node, uint64_t object_size) const {
   // Disk capacity only orders the nodes that have no RAM left.
-  constexpr uint64_t kDiskBytesPerRamByte = 1024;
+  constexpr double kDiskBytesPerRamByte = 1024;
   const auto entry = loads_.find(node);
   if (entry == loads_.end() || loop_.HasPassed(entry->second.expiry)) return 0;
   const LoadReport& load = entry->second.load;
   return static_cast<double>(load.incoming_bytes + object_size + 1) /
-         static_cast<double>(load.available_ram_bytes +
-                             load.available_disk_bytes / kDiskBytesPerRamByte + 1);
+         (static_cast<double>(load.available_ram_bytes + 1) +
+          static_cast<double>(load.available_disk_bytes) / kDiskBytesPerRamByte);
 }
 
 void ReplicaPlacer::RefreshCandidates() {

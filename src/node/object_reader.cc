@@ -68,6 +68,13 @@ Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& r
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::LoadIntoArena(const VersionRecord& record) {
+  // A listed holder without a copy has dropped it. If it began to fetch one, the other readers
+  // would
+  // take that incomplete copy for a source, and two such holders would wait for each other forever.
+  if (std::ranges::count(record.replicas, view_.local_node(), &ReplicaId::node) > 0 &&
+      !store_.FindCopy(record.object.id)) {
+    co_return LocateHolders(record);
+  }
   const TimePoint admission_deadline = loop_.MakeDeadline(kAdmissionTimeout);
   const auto copy = co_await fetcher_.Fetch(record, CopyPurpose::kRead, admission_deadline);
   if (copy.code() == ErrorCode::kUnavailable) co_return copy.status();

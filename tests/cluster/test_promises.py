@@ -17,7 +17,9 @@ def make_payload(seed, size):
 
 @pytest.mark.parametrize("fault", ["kill", "freeze"])
 @pytest.mark.parametrize("holder_index", [0, 1])
-def test_p1_acknowledged_versions_survive_the_failure_of_a_holder(start_cluster, fault, holder_index):
+def test_p1_acknowledged_versions_survive_the_failure_of_a_holder(
+    start_cluster, fault, holder_index
+):
     cluster = start_cluster(6, rack_count=3)
     producer = cluster.connect("n0")
     infos = [producer.put("state/0", make_payload(size, size)) for size in SIZES]
@@ -103,7 +105,9 @@ def test_p3_subscriber_sees_every_version_in_order_or_as_retired(start_cluster):
             positions[event.name] = event.last_version
             if event.kind == "data":
                 assert event.version > 15
-                assert bytes(event.object.data) == make_payload(f"{event.name}:{event.version}", 70_000)
+                assert bytes(event.object.data) == make_payload(
+                    f"{event.name}:{event.version}", 70_000
+                )
             else:
                 assert event.kind == "retired"
                 assert event.last_version <= producer.stat(event.name).version - 5
@@ -119,7 +123,9 @@ def test_p4_full_space_refuses_puts_and_evicts_nothing(start_cluster):
 
     def fill_space():
         for version in range(1, 100):
-            versions.append(client.put("snapshot/0", make_payload(version, size), timeout=5).version)
+            versions.append(
+                client.put("snapshot/0", make_payload(version, size), timeout=5).version
+            )
 
     with pytest.raises(rostrum.BackpressureError):
         fill_space()
