@@ -1,0 +1,69 @@
+"""Mooncake Store over TCP. A put keeps one copy, in the producer's own segment."""
+
+import os
+import socket
+import subprocess
+import time
+
+from mooncake.store import MooncakeDistributedStore, ReplicateConfig
+
+from handoff.systems import Array, BaseConsumer, BaseProducer, Setup
+
+MASTER_PORT = 50051
+LOCAL_BUFFER_BYTES = 16 << 20
+
+os.environ.setdefault("MC_STORE_MEMCPY", "1")
+os.environ.setdefault("MC_TCP_ENABLE_CONNECTION_POOL", "1")
+
+
+def start_servers(setup: Setup) -> None:
+    addresses = ["--rpc_address=127.0.0.1", "--metrics_host=127.0.0.1"]
+    subprocess.Popen(["mooncake_master", f"--rpc_port={MASTER_PORT}", *addresses])
+    while True:
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", MASTER_PORT)) == 0:
+                break
+        time.sleep(0.05)
+
+
+def check_result(operation: str, result: int) -> None:
+    if result < 0:
+        raise RuntimeError(f"Mooncake's {operation} returned {result}")
+
+
+def open_store(segment_bytes: int) -> MooncakeDistributedStore:
+    store = MooncakeDistributedStore()
+    master = f"127.0.0.1:{MASTER_PORT}"
+    arguments = "127.0.0.1", "P2PHANDSHAKE", segment_bytes, LOCAL_BUFFER_BYTES, "tcp", "", master
+    check_result("setup", store.setup(*arguments))
+    return store
+
+
+class Producer(BaseProducer):
+    def connect(self) -> None:
+        self.store = open_store(self.setup.store_bytes // self.setup.pair_count)
+        self.config = ReplicateConfig()
+        self.config.preferred_segment = self.store.get_hostname()
+
+    def put(self, index: int, array: Array) -> None:
+        memory = array.ctypes.data, array.nbytes
+        if index == 0:
+            check_result("register_buffer", self.store.register_buffer(*memory))
+        key = f"{self.pair_index}/{index}"
+        check_result("put_from", self.store.put_from(key, *memory, self.config))
+        self.pipe.send(key)
+
+    def discard(self, index: int) -> None:
+        check_result("remove", self.store.remove(f"{self.pair_index}/{index}", force=True))
+
+
+class Consumer(BaseConsumer):
+    def connect(self) -> None:
+        self.store = open_store(0)
+        self.array = self.allocate_array()
+        self.memory = self.array.ctypes.data, self.array.nbytes
+        check_result("register_buffer", self.store.register_buffer(*self.memory))
+
+    def receive(self, index: int) -> Array:
+        check_result("get_into", self.store.get_into(self.pipe.recv(), *self.memory))
+        return self.array
