@@ -1,46 +1,70 @@
 #include "client/bulk_client.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/checksum.h"
 
 namespace rostrum::client {
 namespace {
 
-constexpr size_t kMaxIdleConnectionCount = 8;
-// A download checks for interruption between batches.
-constexpr uint32_t kDownloadBatchChunkCount = 32;
+constexpr size_t kMaxIdleConnectionCount = 16;
 
 }  // namespace
 
 Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const ObjectMemory& source,
                                     CallContext& call) {
   const ObjectDescriptor& object = transfer.object;
-  Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer);
-  ROSTRUM_RETURN_IF_ERROR(connection);
-  const BulkConnection::StallCheck check_stall = MakeStallCheck(transfer, call);
-
-  std::vector<uint64_t> checksums;
-  Bytes staging_buffer(object.chunk_size);
-  for (uint32_t index = 0; index < object.GetChunkCount(); ++index) {
-    ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
-    const MutableByteView chunk(staging_buffer.data(), object.GetChunkLength(index));
-    checksums.push_back(source.ReadWithChecksum(object.GetChunkOffset(index), chunk));
-    ROSTRUM_RETURN_IF_ERROR(
-        (*connection)->UploadChunk(object, index, chunk, checksums.back(), check_stall));
-  }
-  ROSTRUM_RETURN_IF_ERROR((*connection)->FinishUpload(check_stall));
-  ReleaseConnection(transfer.node, std::move(*connection));
+  std::vector<uint64_t> checksums(object.GetChunkCount());
+  // The streams take the chunks in order, which is the order of their replication.
+  std::atomic<uint32_t> next_index = 0;
+  const auto run_stream = [&](uint32_t /*stream_index*/, CallContext& stream_call) -> Status {
+    Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer);
+    ROSTRUM_RETURN_IF_ERROR(connection);
+    const BulkConnection::StallCheck check_stall = MakeStallCheck(transfer, stream_call);
+    Bytes staging_buffer(object.chunk_size);
+    for (uint32_t index = next_index++; index < checksums.size(); index = next_index++) {
+      ROSTRUM_RETURN_IF_ERROR(stream_call.CheckInterruption());
+      const MutableByteView chunk(staging_buffer.data(), object.GetChunkLength(index));
+      checksums[index] = source.ReadWithChecksum(object.GetChunkOffset(index), chunk);
+      ROSTRUM_RETURN_IF_ERROR(
+          (*connection)->UploadChunk(object, index, chunk, checksums[index], check_stall));
+    }
+    ROSTRUM_RETURN_IF_ERROR((*connection)->FinishUpload(check_stall));
+    ReleaseConnection(transfer.node, std::move(*connection));
+    return {};
+  };
+  const uint32_t stream_count = WorkerPool::ChooseThreadCount(object.size);
+  ROSTRUM_RETURN_IF_ERROR(workers_.ForEachIndex(stream_count, stream_count, call, run_stream));
   return CombineChecksums(checksums, object.chunk_size, object.size);
 }
 
-Status BulkClient::Download(const RemoteTransfer& transfer, uint32_t end_index,
-                            const ObjectMemory& destination, std::vector<uint64_t>& checksums,
+std::vector<ChunkRange> BulkClient::PlanDownload(uint32_t chunk_count, uint32_t chunk_size) {
+  const uint32_t stream_count = WorkerPool::ChooseThreadCount(uint64_t{chunk_count} * chunk_size);
+  std::vector<ChunkRange> ranges;
+  for (uint32_t i = 0; i < stream_count; ++i) {
+    ranges.push_back({chunk_count * i / stream_count, chunk_count * (i + 1) / stream_count});
+  }
+  return ranges;
+}
+
+Status BulkClient::Download(const RemoteTransfer& transfer, std::vector<ChunkRange>& ranges,
+                            const ObjectMemory& destination, std::span<uint64_t> checksums,
                             CallContext& call) {
+  return workers_.ForEachIndex(
+      ranges.size(), ranges.size(), call, [&](uint32_t index, CallContext& stream_call) {
+        return DownloadRange(transfer, ranges[index], destination, checksums, stream_call);
+      });
+}
+
+// One request covers the range, so the node keeps its copy even if the version retires meanwhile.
+Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
+                                 const ObjectMemory& destination, std::span<uint64_t> checksums,
+                                 CallContext& call) {
+  if (range.begin == range.end) return {};
   const ObjectDescriptor& object = transfer.object;
   Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer);
   ROSTRUM_RETURN_IF_ERROR(connection);
-  const BulkConnection::StallCheck check_stall = MakeStallCheck(transfer, call);
 
   Bytes staging_buffer;  // For a chunk whose destination is not contiguous.
   bool is_staged = false;
@@ -56,15 +80,13 @@ Status BulkClient::Download(const RemoteTransfer& transfer, uint32_t end_index,
   };
   receiver.on_verified = [&](uint32_t index, uint64_t checksum) {
     if (is_staged) destination.Write(object.GetChunkOffset(index), staging_buffer);
-    checksums.push_back(checksum);
+    checksums[index] = checksum;
+    ++range.begin;
+    return call.CheckInterruption();
   };
-  while (checksums.size() < end_index) {
-    ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
-    const uint32_t first_index = checksums.size();
-    const uint32_t chunk_count = std::min(end_index - first_index, kDownloadBatchChunkCount);
-    ROSTRUM_RETURN_IF_ERROR(
-        (*connection)->DownloadChunks(object, first_index, chunk_count, receiver, check_stall));
-  }
+  ROSTRUM_RETURN_IF_ERROR((*connection)
+                              ->DownloadChunks(object, range.begin, range.end - range.begin,
+                                               receiver, MakeStallCheck(transfer, call)));
   ReleaseConnection(transfer.node, std::move(*connection));
   return {};
 }

@@ -9,6 +9,7 @@
 #include "client/bulk_connection.h"
 #include "client/connection_manager.h"
 #include "client/object_memory.h"
+#include "client/worker_pool.h"
 
 namespace rostrum::client {
 
@@ -22,20 +23,30 @@ struct RemoteTransfer {
   uint32_t stall_factor = 1;
 };
 
+struct ChunkRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+
+  bool operator==(const ChunkRange&) const = default;
+};
+
 // Moves the objects that the client cannot reach in shared memory, over pooled connections.
 // Thread-safe.
 class BulkClient {
  public:
-  explicit BulkClient(ConnectionManager& connections) : connections_(connections) {}
+  BulkClient(ConnectionManager& connections, WorkerPool& workers)
+      : connections_(connections), workers_(workers) {}
 
   // Returns the object's checksum.
   Result<uint64_t> Upload(const RemoteTransfer& transfer, const ObjectMemory& source,
                           CallContext& call);
 
-  // Downloads the chunks from index `checksums.size()` up to `end_index`, and appends
-  // their checksums, also if it fails.
-  Status Download(const RemoteTransfer& transfer, uint32_t end_index,
-                  const ObjectMemory& destination, std::vector<uint64_t>& checksums,
+  // Divides the first `chunk_count` chunks into one range for each stream.
+  static std::vector<ChunkRange> PlanDownload(uint32_t chunk_count, uint32_t chunk_size);
+  // Removes each downloaded chunk from `ranges` and sets its checksum, so that another node can
+  // supply the rest after a failure.
+  Status Download(const RemoteTransfer& transfer, std::vector<ChunkRange>& ranges,
+                  const ObjectMemory& destination, std::span<uint64_t> checksums,
                   CallContext& call);
 
   void CloseIdleConnections();
@@ -46,11 +57,15 @@ class BulkClient {
     std::unique_ptr<BulkConnection> connection;
   };
 
+  Status DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
+                       const ObjectMemory& destination, std::span<uint64_t> checksums,
+                       CallContext& call);
   Result<std::unique_ptr<BulkConnection>> AcquireConnection(const RemoteTransfer& transfer);
   void ReleaseConnection(const NodeContact& node, std::unique_ptr<BulkConnection> connection);
   BulkConnection::StallCheck MakeStallCheck(const RemoteTransfer& transfer, CallContext& call);
 
   ConnectionManager& connections_;
+  WorkerPool& workers_;
   std::mutex mutex_;
   std::deque<IdleConnection> idle_connections_;  // Most recently used first.
 };

@@ -43,7 +43,7 @@ class TcpBulkConnection : public BulkConnection {
       const MutableByteView buffer = receiver.get_buffer(index);
       ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, buffer, check_stall));
       ROSTRUM_RETURN_IF_ERROR(VerifyChunkChecksum(*header, ComputeChecksum(buffer)));
-      receiver.on_verified(index, header->checksum);
+      ROSTRUM_RETURN_IF_ERROR(receiver.on_verified(index, header->checksum));
     }
     const BulkHeader end{.type = BulkFrameType::kEndReads};
     return SendBlocking(socket_, {ViewBytes(end)}, check_stall);

@@ -22,8 +22,8 @@ class BulkConnection {
   struct ChunkReceiver {
     // Returns the memory that receives chunk `index`, of exactly that chunk's length.
     std::function<MutableByteView(uint32_t index)> get_buffer;
-    // Called in index order, after the chunk has matched `checksum`.
-    std::function<void(uint32_t index, uint64_t checksum)> on_verified;
+    // Called in index order, after the chunk has matched `checksum`. An error ends the transfer.
+    std::function<Status(uint32_t index, uint64_t checksum)> on_verified;
   };
 
   static Result<std::unique_ptr<BulkConnection>> Connect(const NodeContact& node,

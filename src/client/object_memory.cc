@@ -3,8 +3,25 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/tuning.h"
 
 namespace rostrum::client {
+
+namespace {
+
+uint64_t WritePadding(MutableByteView padding, uint64_t prefix_checksum) {
+  std::ranges::fill(padding, std::byte{0});
+  return ComputeChecksum(padding, prefix_checksum);
+}
+
+}  // namespace
+
+StoreMode ChooseStoreMode(uint64_t object_size) {
+  // A smaller object is still in a cache when its next stage reads it (journal/copy-path.md).
+  static const uint64_t kMinNonTemporalBytes =
+      GetTuningValue("ROSTRUM_NON_TEMPORAL_BYTES", 8 * kMiB);
+  return object_size < kMinNonTemporalBytes ? StoreMode::kCached : StoreMode::kNonTemporal;
+}
 
 void ObjectMemory::AddSegment(uint64_t offset, StridedArray array) {
   if (array.size() > 0) segments_.push_back({offset, std::move(array)});
@@ -25,17 +42,25 @@ MutableByteView ObjectMemory::FindContiguousRange(uint64_t offset, uint64_t size
   return {data + (offset - segment.offset), size};
 }
 
-uint64_t ObjectMemory::ReadWithChecksum(uint64_t offset, MutableByteView destination) const {
+uint64_t ObjectMemory::ReadWithChecksum(uint64_t offset, MutableByteView destination,
+                                        StoreMode mode) const {
+  uint64_t checksum = 0;
   uint64_t position = offset;
   for (const Segment& segment : FindSegments(offset, destination.size())) {
     const uint64_t begin = std::max(offset, segment.offset);
     const uint64_t end = std::min(offset + destination.size(), segment.GetEnd());
-    std::ranges::fill(destination.subspan(position - offset, begin - position), std::byte{0});
-    segment.array.Read(begin - segment.offset, destination.subspan(begin - offset, end - begin));
+    checksum = WritePadding(destination.subspan(position - offset, begin - position), checksum);
+    const MutableByteView part = destination.subspan(begin - offset, end - begin);
+    if (const std::byte* data = segment.array.GetContiguousData()) {
+      checksum =
+          CopyWithChecksum({data + (begin - segment.offset), part.size()}, part, mode, checksum);
+    } else {
+      segment.array.Read(begin - segment.offset, part);
+      checksum = ComputeChecksum(part, checksum);
+    }
     position = end;
   }
-  std::ranges::fill(destination.subspan(position - offset), std::byte{0});
-  return ComputeChecksum(destination);
+  return WritePadding(destination.subspan(position - offset), checksum);
 }
 
 void ObjectMemory::Write(uint64_t offset, ByteView source) const {

@@ -5,9 +5,12 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/checksum_copy.h"
 #include "client/strided_array.h"
 
 namespace rostrum::client {
+
+StoreMode ChooseStoreMode(uint64_t object_size);
 
 // Maps the stored bytes of an object to memory in this process: the caller's arrays, extents of the
 // arena, or a private buffer. Bytes that no segment covers read as zero and ignore writes.
@@ -26,7 +29,8 @@ class ObjectMemory {
 
   // Returns the checksum of the bytes that `destination` received, even if the source is modified
   // concurrently.
-  uint64_t ReadWithChecksum(uint64_t offset, MutableByteView destination) const;
+  uint64_t ReadWithChecksum(uint64_t offset, MutableByteView destination,
+                            StoreMode mode = StoreMode::kCached) const;
   void Write(uint64_t offset, ByteView source) const;
 
  private:

@@ -53,26 +53,35 @@ Result<std::vector<uint64_t>> ObjectSource::CopyChunks(const ObjectMemory& sourc
                                                        const ObjectMemory& destination) {
   const ObjectDescriptor& object = reply_.message.object;
   std::vector<uint64_t> checksums(object.GetChunkCount());
-  for (uint32_t index = 0; index < checksums.size(); ++index) {
-    ROSTRUM_RETURN_IF_ERROR(call_.CheckInterruption());
+  const StoreMode mode = ChooseStoreMode(object.size);
+  const auto copy_chunk = [&](uint32_t index, CallContext& /*call*/) {
     const uint64_t offset = object.GetChunkOffset(index);
     const ByteView chunk = source.FindContiguousRange(offset, object.GetChunkLength(index));
-    checksums[index] = ComputeChecksum(chunk);
-    destination.Write(offset, chunk);
-  }
+    const MutableByteView target = destination.FindContiguousRange(offset, chunk.size());
+    if (target.empty()) {
+      checksums[index] = ComputeChecksum(chunk);
+      destination.Write(offset, chunk);
+    } else {
+      checksums[index] = CopyWithChecksum(chunk, target, mode);
+    }
+    return Status();
+  };
+  ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
+      checksums.size(), WorkerPool::ChooseThreadCount(object.size), call_, copy_chunk));
   return checksums;
 }
 
 Result<std::vector<uint64_t>> ObjectSource::DownloadChunks(uint32_t chunk_count,
                                                            const ObjectMemory& destination) {
   const ObjectDescriptor& object = reply_.message.object;
-  std::vector<uint64_t> checksums;
+  std::vector<uint64_t> checksums(chunk_count);
+  std::vector<ChunkRange> ranges = BulkClient::PlanDownload(chunk_count, object.chunk_size);
   Status status(ErrorCode::kUnavailable, "the reply names no node");
   for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
-    const size_t previous_chunk_count = checksums.size();
+    const std::vector<ChunkRange> previous_ranges = ranges;
     status = session_.bulk_client.Download({object, node, *reply_.connection, attempt_number_},
-                                           chunk_count, destination, checksums, call_);
-    if (checksums.size() > previous_chunk_count) source_nodes_.push_back(node.GetId());
+                                           ranges, destination, checksums, call_);
+    if (ranges != previous_ranges) source_nodes_.push_back(node.GetId());
     if (status.ok()) return checksums;
     if (status.code() == ErrorCode::kCancelled) return status;
     if (status.code() == ErrorCode::kCorruption) {

@@ -145,7 +145,7 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
 
 Status PutOperation::WriteAndCommit(PutReservation& reservation, CallContext& call) {
   const Result<uint64_t> checksum =
-      reservation.WriteObject(source_, session_->bulk_client, attempt_count_, call);
+      reservation.WriteObject(source_, *session_, attempt_count_, call);
   ROSTRUM_RETURN_IF_ERROR(checksum);
   if (source_checksum_.value_or(*checksum) != *checksum) {
     return MakeError(ErrorCode::kUnavailable,

@@ -42,14 +42,14 @@ const std::vector<Extent>& PutReservation::GetExtents() const {
   return std::get<session::SharedLocation>(reply_.location).extents;
 }
 
-Result<uint64_t> PutReservation::WriteObject(const ObjectMemory& source, BulkClient& bulk_client,
+Result<uint64_t> PutReservation::WriteObject(const ObjectMemory& source, Session& session,
                                              uint32_t attempt_number, CallContext& call) {
-  if (shared_memory_) return WriteSharedMemory(source, *shared_memory_, call);
+  if (shared_memory_) return WriteSharedMemory(source, *shared_memory_, *session.workers, call);
   const auto* remote = std::get_if<session::RemoteLocation>(&reply_.location);
   if (remote == nullptr || remote->nodes.empty()) {
     return Status(ErrorCode::kUnavailable, "the reply to BeginPut names no location");
   }
-  Result<uint64_t> checksum = bulk_client.Upload(
+  Result<uint64_t> checksum = session.bulk_client.Upload(
       {reply_.object, remote->nodes.front(), *connection(), attempt_number}, source, call);
   if (checksum.ok() || checksum.code() == ErrorCode::kCancelled) return checksum;
   return MakeError(ErrorCode::kUnavailable, "cannot upload {:?} to node {:?}: {}",
@@ -58,19 +58,22 @@ Result<uint64_t> PutReservation::WriteObject(const ObjectMemory& source, BulkCli
 
 Result<uint64_t> PutReservation::WriteSharedMemory(const ObjectMemory& source,
                                                    const ObjectMemory& destination,
-                                                   CallContext& call) {
+                                                   WorkerPool& workers, CallContext& call) {
   const ObjectDescriptor& object = reply_.object;
   std::vector<uint64_t> checksums(object.GetChunkCount());
-  for (uint32_t index = 0; index < checksums.size(); ++index) {
-    ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
+  const StoreMode mode = ChooseStoreMode(object.size);
+  const auto write_chunk = [&](uint32_t index, CallContext& /*call*/) {
     const uint64_t offset = object.GetChunkOffset(index);
     const uint32_t length = object.GetChunkLength(index);
     const MutableByteView chunk = destination.FindContiguousRange(offset, length);
     const bool is_in_place = source.FindContiguousRange(offset, length).data() == chunk.data();
     checksums[index] =
-        is_in_place ? ComputeChecksum(chunk) : source.ReadWithChecksum(offset, chunk);
+        is_in_place ? ComputeChecksum(chunk) : source.ReadWithChecksum(offset, chunk, mode);
     connection()->Send(session::ChunksWrittenNotice{abort_guard_->put, index, {checksums[index]}});
-  }
+    return Status();
+  };
+  ROSTRUM_RETURN_IF_ERROR(workers.ForEachIndex(
+      checksums.size(), WorkerPool::ChooseThreadCount(object.size), call, write_chunk));
   return CombineChecksums(checksums, object.chunk_size, object.size);
 }
 

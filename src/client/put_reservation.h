@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
-#include "client/bulk_client.h"
 #include "client/pending_reply.h"
+#include "client/session.h"
 
 namespace rostrum::client {
 
@@ -27,7 +27,7 @@ class PutReservation {
 
   // Fills the copy from `source`, which may be the copy's own memory, and returns the checksum.
   // The node replicates each chunk while the next ones are written.
-  Result<uint64_t> WriteObject(const ObjectMemory& source, BulkClient& bulk_client,
+  Result<uint64_t> WriteObject(const ObjectMemory& source, Session& session,
                                uint32_t attempt_number, CallContext& call);
   Result<PendingReply<session::PutReply>> SendCommit(PutId final_id, uint64_t checksum,
                                                      Duration timeout);
@@ -40,7 +40,7 @@ class PutReservation {
       : abort_guard_(std::move(abort_guard)), pending_(std::move(pending)) {}
 
   Result<uint64_t> WriteSharedMemory(const ObjectMemory& source, const ObjectMemory& destination,
-                                     CallContext& call);
+                                     WorkerPool& workers, CallContext& call);
 
   std::shared_ptr<AbortGuard> abort_guard_;
   PendingReply<session::BeginPutReply> pending_;

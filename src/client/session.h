@@ -5,6 +5,7 @@
 #include "client/bulk_client.h"
 #include "client/connection_manager.h"
 #include "client/put_sequencer.h"
+#include "client/worker_pool.h"
 
 namespace rostrum::client {
 
@@ -12,9 +13,10 @@ namespace rostrum::client {
 struct Session {
   Session(const ConnectorOptions& options, bool waits_for_named_node)
       : connections(std::make_shared<ConnectionManager>(options, waits_for_named_node)),
-        bulk_client(*connections) {}
+        bulk_client(*connections, *workers) {}
 
   const std::shared_ptr<ConnectionManager> connections;
+  const std::shared_ptr<WorkerPool> workers = std::make_shared<WorkerPool>();
   BulkClient bulk_client;
   PutSequencer put_sequencer;
 };

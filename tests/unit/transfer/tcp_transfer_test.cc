@@ -197,8 +197,11 @@ TEST_F(TcpTransferTest, ClientUploadsAndThenDownloadsThroughARemoval) {
   Bytes downloaded(object_.size);
   const BulkConnection::ChunkReceiver receiver{
       .get_buffer = [&](uint32_t index) { return get_chunk(downloaded, index); },
-      .on_verified = [&](uint32_t /*index*/,
-                         uint64_t /*checksum*/) { source_.RemoveCopy(object_); }};
+      .on_verified =
+          [&](uint32_t /*index*/, uint64_t /*checksum*/) {
+            source_.RemoveCopy(object_);
+            return Status();
+          }};
   ASSERT_TRUE(client->DownloadChunks(object_, 0, chunk_count_, receiver, IgnoreStall).ok());
   EXPECT_TRUE(downloaded == contents);
   EXPECT_EQ(client->DownloadChunks(object_, 0, 1, receiver, IgnoreStall).code(),
