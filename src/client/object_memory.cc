@@ -33,6 +33,13 @@ std::span<const ObjectMemory::Segment> ObjectMemory::FindSegments(uint64_t offse
           std::ranges::lower_bound(segments_, offset + size, {}, &Segment::offset)};
 }
 
+uint64_t ObjectMemory::GetEfficientReadSize() const {
+  uint64_t size = 0;
+  for (const Segment& segment : segments_)
+    size = std::max(size, segment.array.GetEfficientReadSize());
+  return size;
+}
+
 MutableByteView ObjectMemory::FindContiguousRange(uint64_t offset, uint64_t size) const {
   const std::span<const Segment> segments = FindSegments(offset, size);
   if (segments.empty()) return {};

@@ -24,6 +24,9 @@ class ObjectMemory {
   // Keeps `owner` alive as long as any copy of this object.
   void SetOwner(std::shared_ptr<const void> owner) { owner_ = std::move(owner); }
 
+  // The largest StridedArray::GetEfficientReadSize of the segments.
+  uint64_t GetEfficientReadSize() const;
+
   // Returns the memory of a range, or an empty view if the range is not contiguous.
   MutableByteView FindContiguousRange(uint64_t offset, uint64_t size) const;
 

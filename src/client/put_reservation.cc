@@ -4,6 +4,35 @@
 
 namespace rostrum::client {
 
+namespace {
+
+// Copies the chunks from `first_index` up to `end_index`, and returns their checksums.
+std::vector<uint64_t> WriteChunks(const ObjectDescriptor& object, uint32_t first_index,
+                                  uint32_t end_index, const ObjectMemory& source,
+                                  const ObjectMemory& destination) {
+  MutableByteView batch;
+  if (end_index - first_index > 1) {
+    const uint64_t offset = object.GetChunkOffset(first_index);
+    batch = destination.FindContiguousRange(
+        offset, std::min(object.GetChunkOffset(end_index), object.size) - offset);
+    source.ReadWithChecksum(offset, batch);
+  }
+  std::vector<uint64_t> checksums;
+  for (uint32_t index = first_index; index < end_index; ++index) {
+    const uint64_t offset = object.GetChunkOffset(index);
+    const MutableByteView chunk =
+        destination.FindContiguousRange(offset, object.GetChunkLength(index));
+    const bool is_written =
+        !batch.empty() || source.FindContiguousRange(offset, chunk.size()).data() == chunk.data();
+    checksums.push_back(is_written
+                            ? ComputeChecksum(chunk)
+                            : source.ReadWithChecksum(offset, chunk, ChooseStoreMode(object.size)));
+  }
+  return checksums;
+}
+
+}  // namespace
+
 // The pending BeginPut shares it, so that the abort of an interrupted put follows the node's reply.
 struct PutReservation::AbortGuard {
   ~AbortGuard() {
@@ -61,19 +90,20 @@ Result<uint64_t> PutReservation::WriteSharedMemory(const ObjectMemory& source,
                                                    WorkerPool& workers, CallContext& call) {
   const ObjectDescriptor& object = reply_.object;
   std::vector<uint64_t> checksums(object.GetChunkCount());
-  const StoreMode mode = ChooseStoreMode(object.size);
-  const auto write_chunk = [&](uint32_t index, CallContext& /*call*/) {
-    const uint64_t offset = object.GetChunkOffset(index);
-    const uint32_t length = object.GetChunkLength(index);
-    const MutableByteView chunk = destination.FindContiguousRange(offset, length);
-    const bool is_in_place = source.FindContiguousRange(offset, length).data() == chunk.data();
-    checksums[index] =
-        is_in_place ? ComputeChecksum(chunk) : source.ReadWithChecksum(offset, chunk, mode);
-    connection()->Send(session::ChunksWrittenNotice{abort_guard_->put, index, {checksums[index]}});
+  // A batch has several chunks only for a transposed array.
+  const uint32_t batch_size =
+      std::min(source.GetEfficientReadSize(), object.size / 16) / object.chunk_size + 1;
+  const auto write_batch = [&](uint32_t batch_index, CallContext& /*call*/) {
+    session::ChunksWrittenNotice notice{abort_guard_->put, batch_index * batch_size};
+    const uint32_t end_index = std::min(notice.first_index + batch_size, object.GetChunkCount());
+    notice.checksums = WriteChunks(object, notice.first_index, end_index, source, destination);
+    std::ranges::copy(notice.checksums, &checksums[notice.first_index]);
+    connection()->Send(notice);
     return Status();
   };
-  ROSTRUM_RETURN_IF_ERROR(workers.ForEachIndex(
-      checksums.size(), WorkerPool::ChooseThreadCount(object.size), call, write_chunk));
+  ROSTRUM_RETURN_IF_ERROR(workers.ForEachIndex(DivideRoundingUp(checksums.size(), batch_size),
+                                               WorkerPool::ChooseThreadCount(object.size), call,
+                                               write_batch));
   return CombineChecksums(checksums, object.chunk_size, object.size);
 }
 

@@ -19,6 +19,9 @@ class StridedArray {
   // Returns the first byte, or null if the array is not C-contiguous.
   std::byte* GetContiguousData() const { return dimensions_.empty() ? data_ : nullptr; }
 
+  // A read of fewer bytes uses only a part of each cache line that it loads.
+  uint64_t GetEfficientReadSize() const { return plane_size_ * planes_per_cache_line_; }
+
   void Read(uint64_t offset, MutableByteView destination) const;
   // Requires that the array's memory is writable.
   void Write(uint64_t offset, ByteView source) const;
@@ -29,16 +32,23 @@ class StridedArray {
     int64_t stride = 0;
   };
 
+  void DetectTransposition();
   std::byte* GetRunAddress(uint64_t run_index) const;
   // Calls `copy_runs(address, stride, position, run_size, run_count)` for each part of the range
   // that lies within one row of the innermost dimension.
   template <typename Function>
-  void ForEachRow(uint64_t offset, uint64_t size, Function copy_runs) const;
+  void ForEachRow(uint64_t offset, uint64_t begin, uint64_t end, Function copy_runs) const;
+  // ForEachRow for positions 0 to `size`, in an order that reuses cache lines.
+  template <typename Function>
+  void ForEachTile(uint64_t offset, uint64_t size, Function copy_runs) const;
 
   std::byte* data_;
   uint64_t size_;
   uint64_t run_size_;                  // The array consists of contiguous runs of this size.
   std::vector<Dimension> dimensions_;  // They index the runs, innermost first.
+  // If the array is transposed, runs that are `plane_size_` apart in C order share a cache line.
+  uint64_t plane_size_ = 0;
+  uint64_t planes_per_cache_line_ = 0;
 };
 
 }  // namespace rostrum::client

@@ -25,6 +25,22 @@ TEST_F(PutTest, StoresBytesExactlyAtEverySizeBoundary) {
   EXPECT_TRUE(WaitUntil([&] { return node_->GetPinCount() == 0; }));
 }
 
+TEST_F(PutTest, StoresALargeTransposedArrayInCOrder) {
+  constexpr uint64_t kRowCount = 37;
+  constexpr uint64_t kColumnCount = 100'003;
+  const Bytes columns = MakeRandomBytes(kRowCount * kColumnCount);
+  ASSERT_TRUE(
+      client_
+          .Put("name",
+               ArrayView{"", "|u1", 1, {kRowCount, kColumnCount}, {1, kRowCount}, columns.data()})
+          .ok());
+  Bytes rows(columns.size());
+  ASSERT_TRUE(client_.Get("name", {.out = ByteView(rows)}).ok());
+  for (size_t i = 0; i < rows.size(); ++i) {
+    ASSERT_EQ(rows[i], columns[i % kColumnCount * kRowCount + i / kColumnCount]);
+  }
+}
+
 TEST_F(PutTest, ConcurrentThreadsEachGetTheirOwnReply) {
   std::vector<std::jthread> threads;
   for (int64_t step = 0; step < 8; ++step) {
