@@ -34,8 +34,8 @@ class StridedArray {
 
   void DetectTransposition();
   std::byte* GetRunAddress(uint64_t run_index) const;
-  // Calls `copy_runs(address, stride, position, run_size, run_count)` for each part of the range
-  // that lies within one row of the innermost dimension.
+  // Calls `copy_runs(address, stride, position, run_size, run_count)` for the positions `begin` to
+  // `end` after `offset`, once for each row of the innermost dimension.
   template <typename Function>
   void ForEachRow(uint64_t offset, uint64_t begin, uint64_t end, Function copy_runs) const;
   // ForEachRow for positions 0 to `size`, in an order that reuses cache lines.
