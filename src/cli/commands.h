@@ -7,6 +7,7 @@ namespace rostrum {
 
 void AddUpCommand(CLI::App& app);
 void AddDownCommand(CLI::App& app);
+void AddShapedNetworkCommand(CLI::App& app);
 // create, node, init and drain.
 void AddClusterCommands(CLI::App& app);
 // put and get.

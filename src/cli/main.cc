@@ -23,6 +23,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddClusterCommands(app);
   AddBenchCommands(app);
   RequireDecimalIntegers(app);
+  AddShapedNetworkCommand(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -1,7 +1,5 @@
 #include "net/node_network.h"
 
-#include <sys/resource.h>
-
 #include <array>
 #include <optional>
 
@@ -16,14 +14,6 @@ namespace {
 
 // Indexed by Plane.
 constexpr std::array kThreadNames = {"control", "consensus", "data"};
-
-// The usual soft limit of 1,024 exists for select, and is too low for a node's clients and peers.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 class SocketNetwork : public NodeNetwork {
  public:

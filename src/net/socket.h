@@ -35,6 +35,9 @@ struct SendBuffers {
   bool IsEmpty() const { return header.empty() && payload.empty(); }
 };
 
+// The usual soft limit of 1,024 exists for select, and is too low for a node's clients and peers.
+void RaiseDescriptorLimit();
+
 std::string FormatEndpoint(const Endpoint& endpoint);
 
 // Replaces an `endpoint.port` of 0 with the port that the kernel chose.
