@@ -6,6 +6,7 @@
 #include "bench/campaign_commands.h"
 #include "bench/campaign_config.h"
 #include "bench/campaign_ranks.h"
+#include "bench/fan_in.h"
 
 namespace rostrum {
 namespace {
@@ -29,6 +30,7 @@ void AddRankCommand(CLI::App& bench) {
 void AddBenchCommands(CLI::App& app) {
   CLI::App& bench = *app.add_subcommand("bench", "Run a benchmark")->require_subcommand(1);
   AddCampaignCommands(bench);
+  AddFanInCommand(bench);
   AddRankCommand(bench);
 }
 

@@ -5,9 +5,15 @@
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/scope_exit.h"
-#include "node/copy_completion.h"
+#include "store/copy_completion.h"
 
 namespace rostrum {
+namespace {
+
+// A smaller object takes less time than the round trips that relaying it would add.
+constexpr uint64_t kMinRelayedBytes = 2 * kMiB;
+
+}  // namespace
 
 struct ObjectFetcher::SharedFetch {
   SharedFetch(ObjectFetcher& fetcher, ObjectId object) : fetcher(fetcher), object(object) {}
@@ -36,7 +42,11 @@ ObjectFetcher::ObjectFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTran
       store_(store),
       transfer_(transfer),
       inline_counters_(inline_counters),
-      hedge_(view.settings()) {}
+      hedge_(view.settings()),
+      tracker_(rpc, 2 * view.settings().failure_timeout),
+      relay_(view.settings().use_striped_relay
+                 ? CreateStripedRelay(rpc, transfer, view.settings())
+                 : CreateSwarmRelay(rpc, store, transfer, view.settings())) {}
 
 Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyPurpose purpose,
                                                      TimePoint admission_deadline) {
@@ -85,15 +95,34 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
       store_.RemoveCopy(object.id);
     }
   });
-  const FetchOptions options{.sources = ListSources(record),
-                             .traffic_class = purpose == CopyPurpose::kRepair
-                                                  ? TrafficClass::kBackground
-                                                  : TrafficClass::kForeground};
-  const Status status = co_await transfer_.Fetch(*copy, options);
+  const Status status = co_await FetchChunks(*copy, record, purpose);
   if ((*copy)->GetChecksum() == record.checksum) co_return copy;
   co_return MakeError(ErrorCode::kUnavailable, "no holder sent version {} of {:?}: {}",
                       record.version, object.name,
                       status.ok() ? "the checksum differs from the record" : status.message());
+}
+
+Task<Status> ObjectFetcher::FetchChunks(const std::shared_ptr<Copy>& copy,
+                                        const VersionRecord& record, CopyPurpose purpose) {
+  const bool is_for_reader = purpose == CopyPurpose::kRead || purpose == CopyPurpose::kPrefetch;
+  if (is_for_reader && record.object.size >= kMinRelayedBytes) {
+    return relay_->Fetch(copy, {ListSources(record), std::bind_front(&ObjectFetcher::RegisterReader,
+                                                                     this, record.object)});
+  }
+  return transfer_.Fetch(copy, {ListSources(record), is_for_reader ? TrafficClass::kForeground
+                                                                   : TrafficClass::kBackground});
+}
+
+Task<Result<ReaderList>> ObjectFetcher::RegisterReader(const ObjectDescriptor& object,
+                                                       uint32_t sample_size) {
+  // Any node can track the readers. They only have to agree on one, and no get waits for that.
+  for (const NodeId node : view_.map().GetPlacement(view_.map().GetShard(object.name)).voters) {
+    if (!view_.IsResponsive(node)) continue;
+    const RegisterReaderRequest request{object.id, view_.local_node(), sample_size};
+    const TimePoint deadline = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 2);
+    co_return co_await rpc_.Call(node, request, deadline);
+  }
+  co_return Status(ErrorCode::kUnavailable, "no voter of the object's shard is responsive");
 }
 
 Task<Result<Bytes>> ObjectFetcher::ReadRemoteInline(const VersionRecord& record) {

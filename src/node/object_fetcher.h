@@ -10,6 +10,8 @@
 #include "node/hedge_timeout.h"
 #include "store/store.h"
 #include "transfer/bulk_transfer.h"
+#include "transfer/reader_tracker.h"
+#include "transfer/relay.h"
 
 namespace rostrum {
 
@@ -26,6 +28,8 @@ class ObjectFetcher {
   Task<Result<std::shared_ptr<Copy>>> Fetch(VersionRecord record, CopyPurpose purpose,
                                             TimePoint admission_deadline);
 
+  bool IsFetching(ObjectId object) const { return fetches_.contains(object); }
+
   // Returns the verified bytes of an inline object from another holder, without storing them.
   Task<Result<Bytes>> ReadRemoteInline(const VersionRecord& record);
 
@@ -39,6 +43,9 @@ class ObjectFetcher {
 
   Task<CopyResult> FetchCopy(VersionRecord record, CopyPurpose purpose,
                              TimePoint admission_deadline);
+  Task<Status> FetchChunks(const std::shared_ptr<Copy>& copy, const VersionRecord& record,
+                           CopyPurpose purpose);
+  Task<Result<ReaderList>> RegisterReader(const ObjectDescriptor& object, uint32_t sample_size);
   Task<> ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read);
 
   EventLoop& loop_;
@@ -48,6 +55,8 @@ class ObjectFetcher {
   BulkTransfer& transfer_;
   TransferCounters& inline_counters_;
   HedgeTimeout hedge_;
+  ReaderTracker tracker_;
+  std::unique_ptr<Relay> relay_;
   std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
 };
 

@@ -4,7 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
-#include "node/copy_completion.h"
+#include "store/copy_completion.h"
 
 namespace rostrum {
 namespace {

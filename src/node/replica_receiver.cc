@@ -1,7 +1,7 @@
 #include "node/replica_receiver.h"
 
 #include "base/errors.h"
-#include "node/copy_completion.h"
+#include "store/copy_completion.h"
 
 namespace rostrum {
 

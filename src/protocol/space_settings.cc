@@ -48,6 +48,11 @@ Result<uint32_t> ParseCount(std::string_view key, std::string_view text) {
                    key, text);
 }
 
+Result<bool> ParseBoolean(std::string_view key, std::string_view text) {
+  if (text == "true" || text == "false") return text == "true";
+  return MakeError(ErrorCode::kInvalidArgument, "{} is {:?}; it must be true or false", key, text);
+}
+
 Result<Duration> ParseTimeout(std::string_view key, std::string_view text) {
   Result<Duration> timeout = ParseDuration(text);
   if (timeout.ok()) return timeout;
@@ -75,6 +80,9 @@ Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_v
     return AssignField(settings.failure_timeout, ParseTimeout(key, text));
   }
   if (key == "shard_memory") return AssignField(settings.shard_memory_bytes, ParseSize(text));
+  if (key == "striped_relay") {
+    return AssignField(settings.use_striped_relay, ParseBoolean(key, text));
+  }
   if (key == "failure_domain") {
     return text == "auto" ? Status()
                           : AssignField(settings.failure_domain, ParseFailureDomain(text));
@@ -84,7 +92,7 @@ Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_v
   }
   return MakeError(ErrorCode::kInvalidArgument,
                    "unknown setting {:?}; the settings are tolerated_failures, failure_domain, "
-                   "shard_count, failure_timeout and shard_memory",
+                   "shard_count, striped_relay, failure_timeout and shard_memory",
                    key);
 }
 
@@ -147,6 +155,9 @@ tolerated_failures = {}
 failure_domain = "{}"  # "rack", "host", "node" or "auto"
 shard_count = {}
 
+# Simultaneous readers form fixed trees instead of a swarm. Each node reads it when it starts.
+striped_relay = {}
+
 # A node that is silent for this long is declared dead. Each node reads it when it starts.
 failure_timeout = "{}s"
 
@@ -156,7 +167,7 @@ shard_memory = "{}"
       kFormatVersion, settings.tolerated_failures,
       settings.failure_domain ? GetFailureDomainName(*settings.failure_domain) : "auto",
       settings.shard_count ? std::to_string(*settings.shard_count) : R"("auto")",
-      ToSeconds(settings.failure_timeout), settings.shard_memory_bytes);
+      settings.use_striped_relay, ToSeconds(settings.failure_timeout), settings.shard_memory_bytes);
 }
 
 Result<SpaceSettings> ParseSettings(std::string_view text) {

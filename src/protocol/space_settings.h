@@ -22,6 +22,10 @@ struct SpaceSettings {
   Duration failure_timeout = std::chrono::seconds(4);
   // A directory shard answers puts with backpressure at this size, about 4 million live versions.
   uint64_t shard_memory_bytes = kGiB;
+  // The readers of one object form striped trees, which need no message per piece. It is off
+  // because one slow reader slows its whole subtree. Turn it on only if all links are equal and
+  // the readers start together. See journal/fan-in.md.
+  bool use_striped_relay = false;
 
   // The silence that triggers what is cheap to undo: elections, failover and reassignment.
   Duration GetSuspicionTimeout() const { return failure_timeout / 10; }

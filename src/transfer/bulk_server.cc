@@ -27,10 +27,10 @@ Task<> BulkServer::ServeConnection(std::shared_ptr<TransferThreads::Lease> lease
     // Pooled connections become active in any combination, so each period of activity chooses its
     // thread again. Otherwise the streams of one object could share a thread while others are idle.
     lease.reset();
-    if (state.read_copy) {
+    if (state.read.copy) {
       const bool has_request = co_await stream.WaitForInput(
           stream.loop().MakeDeadline(kStallTimeoutFactor * silence_timeout_));
-      if (!has_request) state.read_copy.reset();
+      if (!has_request) state.read = {};
     }
     co_await stream.WaitForInput(kNoDeadline);
     auto next_lease = threads_.AcquireLease();
@@ -47,9 +47,9 @@ Task<Status> BulkServer::ServeUntilIdle(BulkStream& stream, ConnectionState& sta
     const Result<BulkHeader> request = co_await stream.ReceiveHeader();
     ROSTRUM_CO_RETURN_IF_ERROR(request);
     if (request->type == BulkFrameType::kReadChunks) {
-      ROSTRUM_CO_RETURN_IF_ERROR(co_await SendChunks(stream, *request, state.read_copy));
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await SendChunks(stream, *request, state.read));
     } else if (request->type == BulkFrameType::kEndReads) {
-      state.read_copy.reset();
+      state.read = {};
     } else if (request->type == BulkFrameType::kWriteChunk) {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceiveChunk(stream, *request, state.upload));
     } else if (request->type == BulkFrameType::kFinishWrites) {
@@ -72,9 +72,16 @@ Task<Status> BulkServer::WaitWithKeepalive(BulkStream& stream, const Future<T>& 
   }
 }
 
-Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& request,
-                                    std::shared_ptr<Copy>& copy) {
-  if (!copy || copy->GetDescriptor().id != request.object) copy = store_.FindCopy(request.object);
+Task<Status> BulkServer::WaitForBackgroundAdmission(BulkStream& stream, uint64_t size) {
+  const Future<Status> admission(stream.loop());
+  TaskGroup task;
+  task.Spawn(ResolveFuture(gate_.AdmitBackgroundChunk(stream.loop(), size), admission));
+  co_return co_await WaitWithKeepalive(stream, admission);
+}
+
+Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& request, Read& read) {
+  std::shared_ptr<Copy>& copy = read.copy;
+  if (!copy || copy->GetDescriptor().id != request.object) copy = copies_.FindCopy(request.object);
   if (copy == nullptr) co_return co_await stream.SendStatus(MakeNoCopyError());
   const uint64_t end_index = uint64_t{request.chunk_index} + request.chunk_count;
   if (const uint32_t count = copy->GetDescriptor().GetChunkCount(); end_index > count) {
@@ -83,13 +90,19 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
                   end_index - 1, count);
     co_return co_await stream.SendStatus(error);
   }
+  if (request.is_background == 0) read.foreground = gate_.BeginForeground(stream.loop().GetTime());
   for (uint32_t index = request.chunk_index; index < end_index; ++index) {
+    const uint64_t size = copy->GetDescriptor().GetChunkLength(index);
+    if (!read.foreground) {
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForBackgroundAdmission(stream, size));
+    }
     const Future<Result<ChunkBuffer>> future(stream.loop());
     copy->ReadChunk(index, MakeThreadSafeSetter(stream.loop(), future));
     ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitWithKeepalive(stream, future));
     Result<ChunkBuffer>& chunk = future.GetValue();
     if (!chunk.ok()) co_return co_await stream.SendStatus(chunk.status());
-    sent_bytes_ += chunk->data.size();
+    sent_bytes_ += size;
+    if (read.foreground) gate_.RecordForegroundChunk(size, stream.loop().GetTime());
     auto send = stream.SendChunk(request.object, index, std::move(*chunk));
     ROSTRUM_CO_RETURN_IF_ERROR(co_await send);
     co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.
@@ -100,7 +113,7 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
 Task<Status> BulkServer::ReceiveChunk(BulkStream& stream, const BulkHeader& request,
                                       Upload& upload) {
   co_await Sleep(stream.loop(), Duration::zero());
-  const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
+  const std::shared_ptr<Copy> copy = copies_.FindCopy(request.object);
   if (upload.error.ok()) {
     upload.error = copy == nullptr
                        ? MakeNoCopyError()
@@ -115,7 +128,7 @@ Task<Status> BulkServer::ReceiveChunk(BulkStream& stream, const BulkHeader& requ
 }
 
 Task<Status> BulkServer::FinishUpload(BulkStream& stream, Upload upload) {
-  const std::shared_ptr<Copy> copy = store_.FindCopy(upload.object);
+  const std::shared_ptr<Copy> copy = copies_.FindCopy(upload.object);
   if (upload.error.ok() && copy && upload.chunk_count == copy->GetDescriptor().GetChunkCount()) {
     const Future<Status> completion(stream.loop());  // A copy on disk still has writes in flight.
     copy->NotifyOnCompletion(MakeThreadSafeSetter(stream.loop(), completion));

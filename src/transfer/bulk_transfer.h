@@ -11,7 +11,7 @@ namespace rostrum {
 
 enum class TrafficClass : uint8_t {
   kForeground,  // A put or get waits for it.
-  kBackground,  // Repair and overflow: below foreground traffic, with a guaranteed minimum.
+  kBackground,  // Repair, overflow and broadcasts: below the foreground, with a minimum share.
 };
 
 struct FetchOptions {
@@ -40,6 +40,9 @@ class BulkTransfer {
   // that fails or is silent is replaced by the next; one that is waiting for its own chunks is not.
   // Fails after every source has failed. A failed or cancelled fetch may be followed by another.
   virtual Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) = 0;
+
+  // Serves `copy`, also after its removal from the Store, until the result is destroyed.
+  virtual std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) = 0;
 
   virtual TransferCounters GetCounters() const = 0;
 };

@@ -29,9 +29,14 @@ Task<Result<FileDescriptor>> SourceFetch::RunStream(EpollLoop& loop, FileDescrip
 
 Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
                                         std::deque<uint32_t>& requested_chunks) {
+  const auto foreground = IsBackground() ? nullptr : gate_.BeginForeground(stream.loop().GetTime());
   for (size_t sent_count = 0;; sent_count = requested_chunks.size()) {
     TakeChunks(requested_chunks);
     if (requested_chunks.empty()) break;
+    if (IsBackground()) {
+      const uint64_t size = copy_->GetDescriptor().chunk_size;
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await gate_.AdmitBackgroundChunk(stream.loop(), size));
+    }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await SendRequests(stream, requested_chunks, sent_count));
     co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.
 
@@ -43,13 +48,17 @@ Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
     ROSTRUM_CO_RETURN_IF_ERROR(co_await writer_.ReceiveChunk(stream, *header, *copy_, chunk_error));
     ROSTRUM_CO_RETURN_IF_ERROR(chunk_error);
     requested_chunks.pop_front();
+    if (foreground) gate_.RecordForegroundChunk(header->payload_size, stream.loop().GetTime());
   }
   const BulkHeader end{.type = BulkFrameType::kEndReads};
   co_return co_await stream.SendFrame(end);
 }
 
 void SourceFetch::TakeChunks(std::deque<uint32_t>& requested_chunks) {
-  while (requested_chunks.size() * copy_->GetDescriptor().chunk_size < kRequestWindowBytes) {
+  // A requested chunk cannot yield to the foreground, so a background stream requests one at a
+  // time.
+  const uint64_t window_bytes = IsBackground() ? 1 : kRequestWindowBytes;
+  while (requested_chunks.size() * copy_->GetDescriptor().chunk_size < window_bytes) {
     const size_t position = next_position_++;
     if (position >= chunk_indexes_.size()) return;
     requested_chunks.push_back(chunk_indexes_[position]);
@@ -60,6 +69,7 @@ Task<Status> SourceFetch::SendRequests(BulkStream& stream, const std::deque<uint
                                        size_t first_position) {
   for (size_t position = first_position; position < chunks.size();) {
     BulkHeader request{.type = BulkFrameType::kReadChunks,
+                       .is_background = IsBackground(),
                        .object = copy_->GetDescriptor().id,
                        .chunk_index = chunks[position]};
     while (position < chunks.size() &&

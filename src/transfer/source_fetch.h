@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "net/connector.h"
+#include "transfer/bulk_transfer.h"
 #include "transfer/chunk_writer.h"
+#include "transfer/traffic_gate.h"
 
 namespace rostrum {
 
@@ -15,17 +17,20 @@ namespace rostrum {
 // next chunk whenever it has received one, so a stream on a busy core does less of the work.
 class SourceFetch {
  public:
-  SourceFetch(const Connector& connector, ChunkWriter& writer, NodeId source,
+  SourceFetch(const Connector& connector, ChunkWriter& writer, TrafficGate& gate, NodeId source,
               std::shared_ptr<Copy> copy, std::vector<uint32_t> chunk_indexes,
-              Duration silence_timeout)
+              TrafficClass traffic_class, Duration silence_timeout)
       : connector_(connector),
         writer_(writer),
+        gate_(gate),
         source_(source),
         copy_(std::move(copy)),
         chunk_indexes_(std::move(chunk_indexes)),
+        traffic_class_(traffic_class),
         silence_timeout_(silence_timeout) {}
 
   NodeId source() const { return source_; }
+  bool IsBackground() const { return traffic_class_ == TrafficClass::kBackground; }
   uint64_t GetByteCount() const {
     return chunk_indexes_.size() * copy_->GetDescriptor().chunk_size;
   }
@@ -43,9 +48,11 @@ class SourceFetch {
 
   const Connector& connector_;
   ChunkWriter& writer_;
+  TrafficGate& gate_;
   const NodeId source_;
   const std::shared_ptr<Copy> copy_;
   const std::vector<uint32_t> chunk_indexes_;
+  const TrafficClass traffic_class_;
   const Duration silence_timeout_;
   std::atomic<size_t> next_position_ = 0;
   std::atomic<TimePoint> last_receive_time_{};

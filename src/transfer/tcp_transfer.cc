@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "protocol/replica_messages.h"
+#include "store/copy_completion.h"
 #include "transfer/bulk_server.h"
 #include "transfer/connection_pool.h"
 #include "transfer/source_fetch.h"
@@ -27,12 +28,16 @@ class ThreadedTcpTransfer : public TcpTransfer {
       : options_(options),
         rpc_(network.GetRpc(Plane::kData)),
         connector_(network.GetConnector()),
+        copies_(store),
         pool_(rpc_.loop()),
         threads_(options.max_thread_count),
-        server_(store, threads_, writer_, options.silence_timeout) {}
+        server_(copies_, threads_, writer_, options.silence_timeout) {}
   ~ThreadedTcpTransfer() override { threads_.Stop(); }
 
   Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) override;
+  std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) override {
+    return copies_.KeepCopy(copy);
+  }
   TransferCounters GetCounters() const override {
     return {.sent_bytes = server_.GetSentBytes(), .received_bytes = writer_.GetReceivedBytes()};
   }
@@ -46,11 +51,12 @@ class ThreadedTcpTransfer : public TcpTransfer {
   Task<> RunStream(std::shared_ptr<TransferThreads::Lease> lease,
                    std::shared_ptr<SourceFetch> fetch, FileDescriptor socket,
                    std::shared_ptr<StreamResults> results);
-  Task<Status> WaitForCompletion(Copy& copy);
 
   const TcpTransferOptions options_;
   Rpc& rpc_;
   const Connector& connector_;
+  ServedCopies copies_;
+  TrafficGate receive_gate_;
   ConnectionPool pool_;
   ChunkWriter writer_;
   TransferThreads threads_;
@@ -64,21 +70,25 @@ Task<Status> ThreadedTcpTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions
   for (size_t i = 0; i < options.sources.size() && !status.ok(); ++i) {
     const NodeId source = options.sources[i];
     if (i > 0) missing_chunks = ListMissingChunks(*copy, options);
-    const auto fetch = std::make_shared<SourceFetch>(connector_, writer_, source, copy,
-                                                     missing_chunks, options_.silence_timeout);
+    const auto fetch = std::make_shared<SourceFetch>(connector_, writer_, receive_gate_, source,
+                                                     copy, missing_chunks, options.traffic_class,
+                                                     options_.silence_timeout);
     status = co_await RunStreams(fetch);
     if (status.code() == ErrorCode::kCorruption) {
       rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
     }
   }
   if (!status.ok() || !options.chunk_indexes.empty()) co_return status;
-  co_return co_await WaitForCompletion(*copy);
+  co_return co_await AwaitCompletion(rpc_.loop(), copy, kNoDeadline);
 }
 
 Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch) {
-  const uint32_t stream_count = std::max<uint64_t>(
-      1, std::min<uint64_t>({fetch->GetByteCount() / kMinBytesPerStream, options_.max_stream_count,
-                             options_.max_thread_count}));
+  const uint32_t stream_count =
+      fetch->IsBackground()
+          ? 1
+          : std::max<uint64_t>(
+                1, std::min<uint64_t>({fetch->GetByteCount() / kMinBytesPerStream,
+                                       options_.max_stream_count, options_.max_thread_count}));
   const auto results =
       std::make_shared<StreamResults>(StreamResults{stream_count, Future<Status>(rpc_.loop())});
   std::vector<std::function<void()>> cancel_functions;
@@ -112,15 +122,6 @@ Task<> ThreadedTcpTransfer::RunStream(std::shared_ptr<TransferThreads::Lease> le
       results->outcome.SetValue(connection->status());
     }
   });
-}
-
-Task<Status> ThreadedTcpTransfer::WaitForCompletion(Copy& copy) {
-  const Future<Status> completion(rpc_.loop());
-  copy.NotifyOnCompletion([&loop = rpc_.loop(), completion](const Status& status) {
-    loop.Post([completion, status] { completion.SetValue(status); });
-  });
-  co_await completion.Wait();
-  co_return completion.GetValue();
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ Result<SentChunk> CopyChunk(const Result<ChunkBuffer>& chunk) {
 }  // namespace
 
 SimulatedTransfer::SimulatedTransfer(SimulatedBulkPlane& plane, Rpc& rpc, Store& store)
-    : plane_(plane), rpc_(rpc), loop_(rpc.loop()), store_(store) {
+    : plane_(plane), rpc_(rpc), loop_(rpc.loop()), copies_(store) {
   plane_.transfers[rpc_.local_node()] = this;
 }
 
@@ -67,7 +67,7 @@ Task<Status> SimulatedTransfer::FetchChunk(NodeId source, Copy& copy, uint32_t i
     const Result<SimulatedTransfer*> peer = co_await WaitForSource(source);
     ROSTRUM_CO_RETURN_IF_ERROR(peer);
     if (awaited_copy.expired()) {
-      const std::shared_ptr<Copy> source_copy = (*peer)->store_.FindCopy(copy.GetDescriptor().id);
+      const std::shared_ptr<Copy> source_copy = (*peer)->copies_.FindCopy(copy.GetDescriptor().id);
       if (!source_copy) co_return Status(ErrorCode::kNotFound, "the source has no copy");
       source_copy->ReadChunk(index, [sent](const auto& chunk) { sent.SetValue(CopyChunk(chunk)); });
       awaited_copy = source_copy;

@@ -4,9 +4,9 @@
 #include <map>
 #include <memory>
 
-#include "store/store.h"
 #include "support/simulated_network.h"
 #include "transfer/bulk_transfer.h"
+#include "transfer/served_copies.h"
 
 namespace rostrum {
 
@@ -29,6 +29,9 @@ class SimulatedTransfer : public BulkTransfer {
   ~SimulatedTransfer() override;
 
   Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) override;
+  std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) override {
+    return copies_.KeepCopy(copy);
+  }
   TransferCounters GetCounters() const override { return counters_; }
 
   // Limits each direction of the node's link. Concurrent transfers share it equally.
@@ -46,7 +49,7 @@ class SimulatedTransfer : public BulkTransfer {
   SimulatedBulkPlane& plane_;
   Rpc& rpc_;
   EventLoop& loop_;
-  Store& store_;
+  ServedCopies copies_;
   TransferCounters counters_;
   uint64_t bytes_per_second_ = 1'000'000'000;
   TimePoint uplink_idle_time_;

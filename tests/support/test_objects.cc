@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/errors.h"
-#include "node/copy_completion.h"
+#include "store/copy_completion.h"
 
 namespace rostrum {
 namespace {

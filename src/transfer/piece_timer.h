@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <optional>
+
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+// Tracks how long a piece usually takes. A straggler can only be recognized relative to that,
+// because link rates differ by four orders of magnitude between sites.
+class PieceTimer {
+ public:
+  void RecordDuration(Duration duration) { samples_[sample_count_++ % samples_.size()] = duration; }
+
+  // Returns the median of the recent durations, once there are enough of them.
+  std::optional<Duration> GetMedian() const {
+    if (sample_count_ < kMinSampleCount) return std::nullopt;
+    auto sorted = samples_;
+    const size_t count = std::min(sample_count_, sorted.size());
+    std::nth_element(sorted.begin(), sorted.begin() + count / 2, sorted.begin() + count);
+    return sorted[count / 2];
+  }
+
+  // True if `elapsed` is over `factor` times the median, and more than a scheduling delay.
+  bool IsOutlier(Duration elapsed, int factor) const {
+    const std::optional<Duration> median = GetMedian();
+    return median && elapsed > std::max(factor * *median, kSchedulingDelay);
+  }
+
+ private:
+  static constexpr size_t kMinSampleCount = 3;
+  static constexpr Duration kSchedulingDelay = std::chrono::milliseconds(25);
+
+  std::array<Duration, 9> samples_{};
+  size_t sample_count_ = 0;
+};
+
+}  // namespace rostrum

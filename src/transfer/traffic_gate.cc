@@ -1,0 +1,48 @@
+#include "transfer/traffic_gate.h"
+
+#include <algorithm>
+
+#include "protocol/records.h"
+
+namespace rostrum {
+namespace {
+
+// Limits the burst that follows a period without background traffic.
+constexpr uint64_t kMaxCreditBytes = 2 * kMaxChunkBytes;
+constexpr Duration kRetryInterval = std::chrono::milliseconds(4);
+
+}  // namespace
+
+std::shared_ptr<void> TrafficGate::BeginForeground(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  ++foreground_count_;
+  last_foreground_time_ = now;
+  return {this, [](TrafficGate* gate) {
+            const std::lock_guard end_lock(gate->mutex_);
+            --gate->foreground_count_;
+          }};
+}
+
+void TrafficGate::RecordForegroundChunk(uint64_t size, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  last_foreground_time_ = now;
+  credit_bytes_ =
+      std::min(credit_bytes_ + size / kForegroundBytesPerBackgroundByte, kMaxCreditBytes);
+}
+
+// Its waiters are on several threads and not urgent, so they poll.
+Task<Status> TrafficGate::AdmitBackgroundChunk(EventLoop& loop, uint64_t size) {
+  while (!TryAdmitBackgroundChunk(size, loop.GetTime())) co_await Sleep(loop, kRetryInterval);
+  co_return Status();
+}
+
+bool TrafficGate::TryAdmitBackgroundChunk(uint64_t size, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  const bool is_contended =
+      foreground_count_ > 0 && now < last_foreground_time_ + kForegroundIdleTimeout;
+  if (is_contended && credit_bytes_ < size) return false;
+  credit_bytes_ -= std::min(credit_bytes_, size);
+  return true;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "base/notifier.h"
+#include "rostrum/status.h"
+
+namespace rostrum {
+
+// Schedules background chunks below foreground chunks in one direction of a node's link. It needs
+// no link rate: background chunks pass freely unless a foreground transfer is active, and then at a
+// fixed share of the foreground's bytes. Thread-safe.
+class TrafficGate {
+ public:
+  // The guaranteed minimum, which also bounds the foreground's slowdown.
+  static constexpr uint64_t kForegroundBytesPerBackgroundByte = 10;
+  // A foreground transfer that has moved no chunk for this long waits for its producer or for a
+  // failed peer, and does not hold up the background.
+  static constexpr Duration kForegroundIdleTimeout = std::chrono::seconds(1);
+
+  // The foreground transfer is active until the result is destroyed.
+  std::shared_ptr<void> BeginForeground(TimePoint now);
+  void RecordForegroundChunk(uint64_t size, TimePoint now);
+  Task<Status> AdmitBackgroundChunk(EventLoop& loop, uint64_t size);
+
+ private:
+  bool TryAdmitBackgroundChunk(uint64_t size, TimePoint now);
+
+  std::mutex mutex_;
+  uint32_t foreground_count_ = 0;
+  TimePoint last_foreground_time_;
+  uint64_t credit_bytes_ = 0;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,46 @@
+#include "transfer/traffic_gate.h"
+
+#include <gtest/gtest.h>
+
+#include "base/bytes.h"
+#include "support/simulated_loop.h"
+
+namespace rostrum {
+namespace {
+
+class TrafficGateTest : public testing::Test {
+ protected:
+  bool IsAdmittedWithin(Duration timeout = std::chrono::milliseconds(10)) {
+    auto admission = gate_.AdmitBackgroundChunk(loop_, kMiB);
+    return loop_.RunTask(RunWithDeadline(loop_, std::move(admission), loop_.MakeDeadline(timeout)))
+        .has_value();
+  }
+
+  SimulatedLoop loop_;
+  TrafficGate gate_;
+  std::shared_ptr<void> foreground_ = gate_.BeginForeground(loop_.GetTime());
+};
+
+TEST_F(TrafficGateTest, BackgroundWaitsUntilTheForegroundEnds) {
+  EXPECT_FALSE(IsAdmittedWithin());
+  foreground_.reset();
+  EXPECT_TRUE(IsAdmittedWithin());
+}
+
+TEST_F(TrafficGateTest, BackgroundKeepsItsShareBesideAnEndlessForeground) {
+  constexpr uint64_t kExpectedCount = 100;
+  int admitted_count = 0;
+  for (uint64_t i = 0; i < kExpectedCount * TrafficGate::kForegroundBytesPerBackgroundByte; ++i) {
+    gate_.RecordForegroundChunk(kMiB, loop_.GetTime());
+    if (IsAdmittedWithin()) ++admitted_count;
+  }
+  EXPECT_NEAR(admitted_count, kExpectedCount, 1);
+}
+
+TEST_F(TrafficGateTest, StalledForegroundDoesNotBlockTheBackground) {
+  EXPECT_TRUE(IsAdmittedWithin(2 * TrafficGate::kForegroundIdleTimeout));
+  EXPECT_TRUE(IsAdmittedWithin());
+}
+
+}  // namespace
+}  // namespace rostrum
