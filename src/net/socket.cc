@@ -167,6 +167,10 @@ void SetAcknowledgementTimeout(const FileDescriptor& socket, Duration timeout) {
             static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
 }
 
+void SetReceiveLowWatermark(const FileDescriptor& socket, size_t byte_count) {
+  SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(byte_count));
+}
+
 Status CheckPeerUser(const FileDescriptor& socket) {
   ucred peer{};
   socklen_t size = sizeof(peer);

@@ -52,6 +52,8 @@ Result<FileDescriptor> ConnectToAbstractSocket(std::string_view name);
 
 // Aborts the connection when sent bytes stay unacknowledged for `timeout`.
 void SetAcknowledgementTimeout(const FileDescriptor& socket, Duration timeout);
+// The socket counts as readable only once it has `byte_count` bytes, or an error.
+void SetReceiveLowWatermark(const FileDescriptor& socket, size_t byte_count);
 // Fails with kPermissionDenied unless the peer of a Unix socket runs as this process's user.
 Status CheckPeerUser(const FileDescriptor& socket);
 

@@ -66,7 +66,7 @@ Task<Result<size_t>> BulkStream::ReceiveSegment(MutableByteView buffer) {
   TimePoint deadline;
   do {
     deadline = GetReceiveDeadline(start_time);
-    Result<size_t> size = co_await socket_.Receive(buffer, deadline);
+    Result<size_t> size = co_await ReceiveBatch(buffer, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(size);
     if (*size > 0) {
       has_received_ = true;
@@ -77,6 +77,19 @@ Task<Result<size_t>> BulkStream::ReceiveSegment(MutableByteView buffer) {
   has_timed_out_ = true;
   co_return MakeError(ErrorCode::kUnavailable, "the peer has sent nothing for {:.3f} s",
                       ToSeconds(deadline - start_time));
+}
+
+// When the link is slower than the core, a wakeup for each packet costs more than the copy.
+Task<Result<size_t>> BulkStream::ReceiveBatch(MutableByteView buffer, TimePoint deadline) {
+  if (buffer.size() > kMaxBulkErrorBytes) {
+    Result<size_t> size = ReceiveSome(socket_.descriptor(), buffer);
+    if (!size.ok() || *size > 0) co_return size;
+    SetReceiveLowWatermark(socket_.descriptor(), buffer.size());
+    co_await socket_.WaitUntilReadable(
+        std::min(deadline, loop().MakeDeadline(silence_timeout_ / 4)));
+    SetReceiveLowWatermark(socket_.descriptor(), 1);
+  }
+  co_return co_await socket_.Receive(buffer, deadline);
 }
 
 Task<Status> BulkStream::SendFrame(const BulkHeader& header, ByteView payload) {

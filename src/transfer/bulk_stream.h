@@ -45,6 +45,7 @@ class BulkStream {
  private:
   TimePoint GetReceiveDeadline(TimePoint start_time) const;
   Task<Result<size_t>> ReceiveSegment(MutableByteView buffer);
+  Task<Result<size_t>> ReceiveBatch(MutableByteView buffer, TimePoint deadline);
   // `staging_pin` is set if the payload is in one of the store's few disk buffers.
   Task<Status> SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin);
 
