@@ -29,6 +29,8 @@ struct StreamOptions {
   std::optional<Duration> min_age;
   std::optional<uint32_t> tolerated_failures;  // Defaults to the space's setting.
   Durability durability = Durability::kMemory;
+  // A quota on the total size of the live versions. A put beyond it gets backpressure.
+  std::optional<uint64_t> max_bytes;
 
   bool operator==(const StreamOptions&) const = default;
 };
@@ -41,6 +43,7 @@ struct StreamUpdate {
   std::optional<std::optional<Duration>> min_age;
   std::optional<std::optional<uint32_t>> tolerated_failures;
   std::optional<Durability> durability;
+  std::optional<std::optional<uint64_t>> max_bytes;
 };
 
 // Selects one version of a name. At most one field may be set; none selects the latest.

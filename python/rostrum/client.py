@@ -88,13 +88,15 @@ class Client:
         min_age: float | None = None,
         tolerated_failures: int | None = None,
         durability: Literal["memory", "disk"] = "memory",
+        max_bytes: int | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> None:
         """Declare a stream. Raises AlreadyExistsError if it exists with other settings.
 
         A version retires once every declared condition allows it: the groups in `until_consumed`
         have acknowledged it, it is not among its name's newest `keep_last`, and it is older than
-        `min_age` seconds. With no condition, the stream keeps everything.
+        `min_age` seconds. With no condition, the stream keeps everything. A put that would take the
+        live versions beyond `max_bytes` waits, and raises BackpressureError at its timeout.
         """
         settings = {
             "until_consumed": until_consumed,
@@ -102,6 +104,7 @@ class Client:
             "min_age": min_age,
             "tolerated_failures": tolerated_failures,
             "durability": durability,
+            "max_bytes": max_bytes,
         }
         self._native.create_stream(stream, settings, timeout)
 

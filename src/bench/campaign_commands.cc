@@ -5,6 +5,7 @@
 #include "bench/campaign_driver.h"
 #include "bench/campaign_report.h"
 #include "bench/fault_injector.h"
+#include "bench/spill_benchmark.h"
 
 namespace rostrum {
 namespace {
@@ -56,11 +57,8 @@ void AddSharedOptions(CLI::App& command, CampaignOptions& options) {
   }
 }
 
-void AddCampaignCommand(CLI::App& bench) {
-  CLI::App& command =
-      *bench.add_subcommand("campaign", "Run simulation, analysis and training ranks");
-  const auto options = std::make_shared<CampaignOptions>();
-  CampaignConfig& config = options->config;
+void AddCampaignOptions(CLI::App& command, CampaignOptions& options) {
+  CampaignConfig& config = options.config;
   AddCountOption(command, "--simulation-ranks", config.simulation_ranks, 1, kMaxRankCount,
                  "Ranks that put snapshots");
   AddCountOption(command, "--analysis-ranks", config.analysis_ranks, 1, kMaxRankCount,
@@ -88,8 +86,28 @@ void AddCampaignCommand(CLI::App& bench) {
                      "Burst that the fault hits (default: the middle one)");
   AddDurationOption(command, "--resume-delay", config.resume_delay,
                     "Time until failed ranks resume on other nodes");
-  AddSharedOptions(command, *options);
+  AddSharedOptions(command, options);
+}
+
+void AddCampaignCommand(CLI::App& bench) {
+  CLI::App& command =
+      *bench.add_subcommand("campaign", "Run simulation, analysis and training ranks");
+  const auto options = std::make_shared<CampaignOptions>();
+  AddCampaignOptions(command, *options);
   SetAction(command, [options] { return RunCampaign(*options); });
+}
+
+void AddSpillCommand(CLI::App& bench) {
+  CLI::App& command =
+      *bench.add_subcommand("spill", "Stall the campaign on nodes with limited disks and memory");
+  const auto options = std::make_shared<SpillOptions>();
+  AddSizeOption(command, "--disk-rate", options->disk_bytes_per_second,
+                "Bytes per second that a node may write, and read (0: no limit)");
+  AddSizeOption(command, "--memory-overhead", options->memory_overhead_bytes,
+                "Memory that a node may use beyond --ram (0: no limit)");
+  command.add_flag("--fio", options->runs_fio, "Compare the rates with fio under the same limit");
+  AddCampaignOptions(command, options->campaign);
+  SetAction(command, [options] { return RunSpillBenchmark(*options); });
 }
 
 void AddHandoffCommand(CLI::App& bench) {
@@ -136,6 +154,7 @@ void AddMergeCommand(CLI::App& bench) {
 void AddCampaignCommands(CLI::App& bench) {
   AddCampaignCommand(bench);
   AddHandoffCommand(bench);
+  AddSpillCommand(bench);
   AddMergeCommand(bench);
 }
 

@@ -307,7 +307,7 @@ Status DriveRanks(const CampaignOptions& options, BenchSpace& space, HistoryWrit
 
 }  // namespace
 
-Status RunCampaign(CampaignOptions options) {
+Status RunCampaign(CampaignOptions options, const ReportExtension& extend_report) {
   ROSTRUM_RETURN_IF_ERROR(CompleteOptions(options));
   InstallInterruptHandler();
   const auto space = BenchSpace::Start(options.space);
@@ -324,7 +324,7 @@ Status RunCampaign(CampaignOptions options) {
   Status status = DriveRanks(options, **space, **history, reader);
   if (IsInterrupted()) return {ErrorCode::kCancelled, "interrupted"};
   if (options.role.empty()) {
-    const Status verdict = PrintCampaignReport(reader, options.print_json);
+    const Status verdict = PrintCampaignReport(reader, options.print_json, extend_report);
     if (status.ok()) status = verdict;
   }
   if (!status.ok()) (*space)->KeepDiagnostics();

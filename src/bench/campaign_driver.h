@@ -6,6 +6,7 @@
 
 #include "bench/bench_space.h"
 #include "bench/campaign_config.h"
+#include "bench/campaign_report.h"
 
 namespace rostrum {
 
@@ -23,6 +24,6 @@ struct CampaignOptions {
 };
 
 // Runs the selected ranks to their end. If that is every rank, also prints the report.
-Status RunCampaign(CampaignOptions options);
+Status RunCampaign(CampaignOptions options, const ReportExtension& extend_report = nullptr);
 
 }  // namespace rostrum

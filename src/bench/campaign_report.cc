@@ -198,10 +198,11 @@ Result<Report> BuildCampaignReport(const std::vector<HistoryRecord>& records) {
   return report;
 }
 
-Status PrintCampaignReport(HistoryReader& reader, bool as_json) {
+Status PrintCampaignReport(HistoryReader& reader, bool as_json, const ReportExtension& extend) {
   ROSTRUM_RETURN_IF_ERROR(reader.ReadNewRecords());
-  const Result<Report> report = BuildCampaignReport(reader.records());
+  Result<Report> report = BuildCampaignReport(reader.records());
   ROSTRUM_RETURN_IF_ERROR(report);
+  if (extend) extend(reader.records(), *report);
   return report->Print(as_json);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "bench/history.h"
@@ -11,7 +12,11 @@ namespace rostrum {
 // processes. Fails if they are not from exactly one configuration.
 Result<Report> BuildCampaignReport(const std::vector<HistoryRecord>& records);
 
+// Adds the figures of a benchmark that is built on the campaign.
+using ReportExtension = std::function<void(const std::vector<HistoryRecord>&, Report&)>;
+
 // Reads the rest of the history and prints its report. Fails if the run is invalid.
-Status PrintCampaignReport(HistoryReader& reader, bool as_json);
+Status PrintCampaignReport(HistoryReader& reader, bool as_json,
+                           const ReportExtension& extend = nullptr);
 
 }  // namespace rostrum

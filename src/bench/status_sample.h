@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ struct StatusSample {
   uint64_t disk_written_bytes = 0;
   uint64_t disk_read_bytes = 0;
   Duration cpu_time{};
+  std::map<std::string, uint64_t> node_written_bytes;  // Omits the nodes with 0.
+  std::map<std::string, uint64_t> node_read_bytes;
 
   // True if `failed_nodes` are declared dead and every version is protected again.
   bool IsRepaired(const std::vector<std::string>& failed_nodes) const {
@@ -34,9 +37,10 @@ struct StatusSample {
   }
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatusSample, dead_nodes, shard_leaders, live_count,
-                                   under_protected_count, lost_count, ram_used_bytes,
-                                   disk_used_bytes, sent_bytes, disk_written_bytes, disk_read_bytes,
-                                   cpu_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusSample, dead_nodes, shard_leaders, live_count,
+                                                under_protected_count, lost_count, ram_used_bytes,
+                                                disk_used_bytes, sent_bytes, disk_written_bytes,
+                                                disk_read_bytes, cpu_time, node_written_bytes,
+                                                node_read_bytes)
 
 }  // namespace rostrum

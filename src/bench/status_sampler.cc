@@ -54,6 +54,8 @@ StatusSample StatusSampler::SummarizeStatus(const SpaceStatus& status) {
     sample.disk_written_bytes += usage.disk_written_bytes;
     sample.disk_read_bytes += usage.disk_read_bytes;
     sample.cpu_time += usage.cpu_time;
+    if (usage.disk_written_bytes > 0) sample.node_written_bytes[name] = usage.disk_written_bytes;
+    if (usage.disk_read_bytes > 0) sample.node_read_bytes[name] = usage.disk_read_bytes;
   }
   for (const GroupSummary& shard : status.shards) sample.shard_leaders.push_back(shard.leader);
   for (const auto& [name, stream] : status.streams) {

@@ -35,6 +35,21 @@ void AddSharedNodeOptions(CLI::App& command, NodeOptions& options) {
   command.add_option("--port", options.port, "TCP port (default: a free port)");
   command.add_option("--threads", options.thread_count,
                      "Transfer threads per node (default: derived from the core count)");
+  command.add_flag("--allow-any-filesystem", options.allows_any_filesystem,
+                   "Accept a --data-dir on tmpfs or a network filesystem");
+  for (CLI::Option* option : {
+           command.add_flag_callback(
+               "--no-huge-pages", [&options] { options.use_huge_pages = false; },
+               "Build the arena from base pages"),
+           command.add_flag("--lru-eviction", options.use_lru_eviction,
+                            "Spill and evict by recency instead of next use"),
+           command.add_flag("--local-spill-only", options.use_local_spill_only,
+                            "Never move replicas to idle nodes"),
+           command.add_flag("--unpaced-spill", options.use_unpaced_spill,
+                            "Let spill saturate the disk"),
+       }) {
+    option->group("Alternative designs");
+  }
 }
 
 void AddConnectionOptions(CLI::App& command, ConnectionArguments& arguments) {

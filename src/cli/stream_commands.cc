@@ -58,6 +58,9 @@ void AddPolicyOptions(CLI::App& command, StreamUpdate& update) {
   AddParsedOption(command, "--durability", update.durability, ParseDurability,
                   "Tier that replicas reach before a put is acknowledged")
       ->type_name("memory|disk");
+  AddParsedOption(command, "--max-bytes", update.max_bytes, AllowNone(ParseSize),
+                  "Quota on the total size of the live versions")
+      ->type_name("SIZE|none");
 }
 
 StreamOptions ApplyToDefaults(const StreamUpdate& update) {
@@ -67,6 +70,7 @@ StreamOptions ApplyToDefaults(const StreamUpdate& update) {
   if (update.min_age) options.min_age = *update.min_age;
   if (update.tolerated_failures) options.tolerated_failures = *update.tolerated_failures;
   if (update.durability) options.durability = *update.durability;
+  if (update.max_bytes) options.max_bytes = *update.max_bytes;
   return options;
 }
 

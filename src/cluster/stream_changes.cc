@@ -46,11 +46,13 @@ Result<StreamOptions> NormalizeOptions(const ClusterMap& map, StreamOptions opti
 
 std::string FormatOptions(const ClusterMap& map, const StreamOptions& options) {
   return fmt::format(
-      "until_consumed={}, keep_last={}, min_age={}, tolerated_failures={}, durability={}",
+      "until_consumed={}, keep_last={}, min_age={}, tolerated_failures={}, durability={}, "
+      "max_bytes={}",
       options.until_consumed, options.keep_last ? std::to_string(*options.keep_last) : "none",
       options.min_age ? FormatDuration(*options.min_age) : "none",
       options.tolerated_failures.value_or(map.tolerated_failures),
-      options.durability == Durability::kDisk ? "disk" : "memory");
+      options.durability == Durability::kDisk ? "disk" : "memory",
+      options.max_bytes ? std::to_string(*options.max_bytes) : "none");
 }
 
 size_t CountDeletedStreams(const ClusterMap& map) {
@@ -84,7 +86,8 @@ Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdat
       map, {update.until_consumed.value_or(current.until_consumed),
             update.keep_last.value_or(current.keep_last), update.min_age.value_or(current.min_age),
             update.tolerated_failures.value_or(current.tolerated_failures),
-            update.durability.value_or(current.durability)});
+            update.durability.value_or(current.durability),
+            update.max_bytes.value_or(current.max_bytes)});
   if (options.ok()) entry.options = *options;
   return options.status();
 }

@@ -29,6 +29,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ReadState<ReadClockRequest>);
     AddRoute(&Shard::ReadState<ListRequest>);
     AddRoute(&Shard::ReadState<CountStepsRequest>);
+    AddRoute(&Shard::ReadState<IsNameLaggingRequest>);
     AddRoute(&Shard::ProposeRequest<AckRequest>);
     AddRoute(&Shard::ProposeRequest<RetireRequest>);
     AddRoute(&Shard::ProposeRequest<RetireAfterStepRequest>);

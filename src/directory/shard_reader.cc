@@ -77,6 +77,12 @@ CountStepsRequest::Reply ShardReader::Read(const CountStepsRequest& request) con
   return name_counts;
 }
 
+bool ShardReader::Read(const IsNameLaggingRequest& request) const {
+  return std::ranges::any_of(
+      state_.map().GetStream(request.name).options.until_consumed,
+      [&](const std::string& group) { return !FindNextEvent(request.name, group, 0); });
+}
+
 ShardStatus ShardReader::Read(const ShardStatusRequest& /*request*/) const {
   ShardStatus status{.applied_epoch = state_.map().epoch, .streams = state_.counters().GetTotals()};
   for (const auto& [node, entry] : state_.map().nodes) {

@@ -4,6 +4,7 @@
 
 #include "directory/event_source.h"
 #include "directory/shard_state.h"
+#include "protocol/admission_messages.h"
 
 namespace rostrum {
 
@@ -18,6 +19,7 @@ class ShardReader : public EventSource {
   ShardClock Read(const ReadClockRequest& /*request*/) const {
     return {state_.map().epoch, state_.time()};
   }
+  bool Read(const IsNameLaggingRequest& request) const;
   // Leaves `leader` and `voters` empty.
   ShardStatus Read(const ShardStatusRequest& request) const;
 

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "cluster/controller_messages.h"
 #include "cluster/membership_messages.h"
+#include "node/stream_status.h"
 
 namespace rostrum {
 namespace {
@@ -31,22 +32,6 @@ GroupSummary SummarizeGroup(const ClusterView& view, GroupId group, const Result
                                               : "its names in every stream are affected"));
   }
   return summary;
-}
-
-void AddUsage(StreamUsage& total, const StreamUsage& usage) {
-  total.version_count += usage.version_count;
-  total.byte_count += usage.byte_count;
-}
-
-void AddStreams(SpaceStatus& status, const ShardStatus& shard) {
-  for (const auto& [name, stream] : shard.streams) {
-    StreamStatus& total = status.streams[name];
-    AddUsage(total.live, stream.live);
-    for (const auto& [group, usage] : stream.unacknowledged)
-      AddUsage(total.unacknowledged[group], usage);
-    total.under_protected_count += stream.under_protected_count;
-    total.lost_count += stream.lost_count;
-  }
 }
 
 // Returns an empty string for a healthy node.
@@ -157,7 +142,7 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
   for (const Result<ShardStatus>& shard : shards.GetValue()) {
     status.shards.push_back(
         SummarizeGroup(view, static_cast<GroupId>(status.shards.size()), shard, status.problems));
-    if (shard.ok()) AddStreams(status, *shard);
+    if (shard.ok()) AddStreamStatuses(*shard, status.streams);
   }
   AddProblems(status, view);
   co_return status;

@@ -24,7 +24,10 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
     ROSTRUM_CO_RETURN_IF_ERROR(record);
     Result<OpenedObject> object =
         co_await context_.reader.Open(std::move(*record), context_.is_local, deadline);
-    if (object.ok()) co_return context_.ExportObject(std::move(*object));
+    if (object.ok()) {
+      if (request.selector.version || request.selector.step) read_ahead_.RecordGet(object->record);
+      co_return context_.ExportObject(std::move(*object));
+    }
     // If the version was superseded before its transfer began, the selector now has another answer.
     if (object.code() != ErrorCode::kRetired && object.code() != ErrorCode::kNotFound) {
       co_return object.status();

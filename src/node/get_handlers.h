@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/dispatcher.h"
+#include "node/read_ahead.h"
 #include "node/replica_holder.h"
 #include "node/session_context.h"
 
@@ -20,6 +21,7 @@ class GetHandlers {
 
   SessionContext& context_;
   ReplicaHolder& holder_;
+  ReadAhead read_ahead_{context_};
   RpcHandlers handlers_;
 };
 

@@ -37,6 +37,7 @@ class Node {
 
   // These run on the data plane's loop.
   void AcceptSession(std::unique_ptr<SessionChannel> channel);
+  void StopClaiming() { holder_->StopClaiming(); }
   Task<Status> SyncAllReplicas() { return holder_->SyncAllReplicas(); }
   NodeUsage GetUsage() const;
   const ClusterView& view() const { return data_view_; }

@@ -15,6 +15,7 @@
 #include "node/node.h"
 #include "node/node_log.h"
 #include "node/stop_requests.h"
+#include "store/filesystem_check.h"
 #include "transfer/tcp_transfer.h"
 
 namespace rostrum {
@@ -99,9 +100,14 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   seeds_ =
       CreateSeedSource(network_->GetRpc(Plane::kControl).loop(), space_, options_.join_endpoints);
 
+  if (!options_.allows_any_filesystem) ROSTRUM_RETURN_IF_ERROR(CheckIsOnLocalDisk(directory));
   const StoreOptions store_options{.ram_bytes = options_.ram_bytes,
                                    .disk_bytes = options_.disk_bytes,
-                                   .directory = directory / "spill"};
+                                   .directory = directory / "spill",
+                                   .use_huge_pages = options_.use_huge_pages,
+                                   .use_lru_eviction = options_.use_lru_eviction,
+                                   .use_local_spill_only = options_.use_local_spill_only,
+                                   .use_unpaced_spill = options_.use_unpaced_spill};
   ROSTRUM_RETURN_IF_ERROR(
       Assign(store_, Store::Open(network_->GetRpc(Plane::kData).loop(), store_options)));
   // The node shares its cores with the application.
@@ -152,7 +158,7 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
 
 StopRequest NodeProcess::RunUntilStopped() {
   StopRequest request = stop_requests_.WaitForRequest();
-  if (request.cause == Cause::kSignal) {
+  if (request.cause == Cause::kSignal || request.cause == Cause::kShutdown) {
     Log(LogLevel::kInfo, "syncing replicas to disk before exit; a second signal skips this");
     request = RunShutdownStep(Plane::kData, data_tasks_, &NodeProcess::SyncReplicas);
   }
@@ -169,6 +175,7 @@ StopRequest NodeProcess::RunShutdownStep(Plane plane, TaskGroup& tasks,
 }
 
 Task<> NodeProcess::SyncReplicas() {
+  node_->StopClaiming();
   const Status status = co_await node_->SyncAllReplicas();
   stop_requests_.PushRequest({status.ok() ? Cause::kShutdown : Cause::kFailure, status});
 }

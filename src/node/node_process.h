@@ -19,6 +19,12 @@ struct NodeOptions {
   uint16_t port = 0;
   std::vector<Endpoint> join_endpoints;
   uint32_t thread_count = 0;  // The limit on transfer threads. 0 derives it from the core count.
+  bool allows_any_filesystem = false;  // For `data_directory`.
+  // See StoreOptions.
+  bool use_huge_pages = true;
+  bool use_lru_eviction = false;
+  bool use_local_spill_only = false;
+  bool use_unpaced_spill = false;
 };
 
 // Runs a node on real sockets and disks until the space is shut down, or SIGINT or SIGTERM arrives.

@@ -32,23 +32,26 @@ PutCopies::~PutCopies() {
   if (local_copy_) services_.holder.EndPut(MakeEndNotice(services_.view.local_node()));
 }
 
-Task<> PutCopies::Start() {
+Task<> PutCopies::Start(bool may_forward) {
   consumer_nodes_ = co_await services_.hints.FindConsumers(object_);
+  co_await UpdateIsLagging();
+  const bool is_forwarded = may_forward && services_.store.ShouldForward(object_) &&
+                            services_.view.map().nodes.size() > GetProtection().replica_count;
   const NodeEntry* local_entry = services_.view.map().FindNode(services_.view.local_node());
-  if (local_entry != nullptr && local_entry->state == NodeState::kUp) {
+  if (!is_forwarded && local_entry != nullptr && local_entry->state == NodeState::kUp) {
     const DomainId domain = local_entry->domain;
     const TimePoint now = services_.loop.GetTime();
-    auto creation = object_.IsInline()
-                        ? services_.store.CreateInlineCopy(object_, CopyBytes(inline_data_),
-                                                           CopyPurpose::kPut, now)
-                        : services_.store.CreateCopy(object_, CopyPurpose::kPut, now);
+    const CopyPurpose purpose = is_lagging_ ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+    auto creation = object_.IsInline() ? services_.store.CreateInlineCopy(
+                                             object_, CopyBytes(inline_data_), purpose, now)
+                                       : services_.store.CreateCopy(object_, purpose, now);
     Result<std::shared_ptr<Copy>> copy = co_await creation;
     if (copy.ok()) {
       local_copy_ = std::move(*copy);
       local_domain_ = domain;
       entry_node_ = services_.view.local_node();
     } else if (copy.code() == ErrorCode::kBackpressure) {
-      last_refusal_ = copy.status();
+      RecordRefusal(copy.status());
     }
   }
   maintenance_.Spawn(MaintainTargets());
@@ -103,6 +106,9 @@ void PutCopies::DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas) {
       FailTarget(target, Status(ErrorCode::kUnavailable, "the shard refused the replica"));
     }
   }
+  if (services_.view.map().FindNode(services_.view.local_node())->state == NodeState::kDraining) {
+    local_domain_.reset();
+  }
   target_changed_.NotifyAll();  // The stream's protection may have changed.
 }
 
@@ -140,11 +146,23 @@ bool PutCopies::CoversEnoughDomains(TargetFilter filter) const {
   return domains.size() >= GetProtection().replica_count;
 }
 
+Task<> PutCopies::UpdateIsLagging() {
+  if (services_.loop.HasPassed(services_.capacity_shortage_end)) co_return;
+  is_lagging_ = co_await services_.admission.IsNameLagging(object_.name);
+}
+
+void PutCopies::RecordRefusal(Status refusal) {
+  last_refusal_ = std::move(refusal);
+  services_.capacity_shortage_end =
+      services_.loop.MakeDeadline(services_.view.settings().failure_timeout);
+}
+
 Task<> PutCopies::MaintainTargets() {
   while (true) {
     if (services_.loop.HasPassed(retry_time_)) {
       failed_nodes_.clear();
       retry_time_ = kNoDeadline;
+      co_await UpdateIsLagging();
     }
     RemoveFailedTargets();
     RemoveRedundantTargets();
@@ -181,9 +199,7 @@ void PutCopies::RecordFailure(const Target& target) {
   if (target.failure.code() == ErrorCode::kBackpressure) {
     // A consumer's node that declines a delivery can still take a standby replica.
     if (target.is_for_consumer) return;
-    last_refusal_ = target.failure;
-    services_.capacity_shortage_end =
-        services_.loop.MakeDeadline(services_.view.settings().failure_timeout);
+    RecordRefusal(target.failure);
   }
   failed_nodes_.push_back(target.node);
 }
@@ -255,7 +271,8 @@ Task<> PutCopies::DriveTarget(Target& target) {
                               .sources = ListSources(target),
                               .is_for_consumer = target.is_for_consumer,
                               // The first reply confirms the reservation.
-                              .wait_time = object_.IsInline() ? poll_interval : Duration::zero()};
+                              .wait_time = object_.IsInline() ? poll_interval : Duration::zero(),
+                              .is_lagging = is_lagging_};
   TimePoint progress_deadline = loop.MakeDeadline(progress_timeout);
   while (!target.state.claim) {
     const TimePoint reply_due_time = loop.MakeDeadline(request.wait_time);

@@ -23,8 +23,9 @@ class PutCopies {
   const ObjectDescriptor& object() const { return object_; }
   const std::shared_ptr<Copy>& local_copy() const { return local_copy_; }
 
-  // Creates the local copy if possible, and starts to place the others.
-  Task<> Start();
+  // Creates the local copy if possible, and starts to place the others. With `may_forward`, it
+  // prefers RAM on another node to the local disk.
+  Task<> Start(bool may_forward);
 
   // Returns once enough domains have reserved capacity. Fails with kBackpressure or kUnavailable at
   // `deadline`, or earlier once no candidate is left.
@@ -65,6 +66,8 @@ class PutCopies {
   bool IsDomainCovered(DomainId domain) const;
   bool CoversEnoughDomains(TargetFilter filter) const;
 
+  Task<> UpdateIsLagging();
+  void RecordRefusal(Status refusal);
   Task<> MaintainTargets();
   void RemoveFailedTargets();
   void RecordFailure(const Target& target);
@@ -89,6 +92,7 @@ class PutCopies {
   std::optional<NodeId> entry_node_;
   std::vector<NodeId> failed_nodes_;    // Not tried again before `retry_time_`.
   TimePoint retry_time_ = kNoDeadline;  // Set while no candidate is left.
+  bool is_lagging_ = false;
   Status last_refusal_;
   Status entry_failure_;  // The only copy that receives the client's bytes is gone.
   Version committed_version_ = 0;

@@ -24,12 +24,17 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
       .name = header_.name, .size = header_.size, .chunk_size = ChooseChunkSize(header_.size)};
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(object));
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateAttributes(header_.metadata.attributes));
+  if (services_.view.map().GetStream(object.name).options.max_bytes) {
+    auto charge = co_await services_.admission.ChargeQuota(object, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(charge);
+    quota_charge_ = std::move(*charge);
+  }
 
   Status failure;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     object.id = services_.GenerateObjectId();
     copies_.emplace(services_, object, inline_data_);
-    co_await copies_->Start();
+    co_await copies_->Start(/*may_forward=*/failure.ok());
     // While the space has capacity, the client writes without waiting for the remote reservations.
     if (copies_->local_copy() && !object.IsInline() && object.size <= kMaxOptimisticBytes &&
         loop.HasPassed(services_.capacity_shortage_end)) {
@@ -44,13 +49,18 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
     copies_.reset();
     const Duration jitter(loop.GenerateRandom() % delay.count());
     co_await Sleep(loop, std::min(delay / 2 + jitter, loop.GetTimeUntil(deadline)));
-    if (loop.HasPassed(deadline)) co_return failure;
+    if (loop.HasPassed(deadline))
+      co_return co_await services_.admission.ExplainBackpressure(failure);
   }
 }
 
 Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
   Result<CommitReply> reply = co_await CommitClaims(checksum, deadline);
-  if (!reply.ok()) co_return TranslateCommitError(reply.status());
+  quota_charge_.reset();
+  if (!reply.ok()) {
+    co_return co_await services_.admission.ExplainBackpressure(
+        TranslateCommitError(reply.status()));
+  }
   if (reply->outcome == CommitOutcome::kExpired) {
     if (!has_unanswered_commit_) co_return session::PutReply{.min_timestamp = reply->min_timestamp};
     co_return TranslateCommitError(Status(ErrorCode::kUnavailable, "the put is too old to check"));

@@ -34,6 +34,7 @@ class PutOperation {
   PutServices& services_;
   session::PutHeader header_;
   const Bytes inline_data_;
+  PutAdmission::QuotaCharge quota_charge_;
   std::optional<PutCopies> copies_;
   bool has_unanswered_commit_ = false;
 };

@@ -4,6 +4,7 @@
 #include "cluster/placement.h"
 #include "node/consumer_hints.h"
 #include "node/hedge_timeout.h"
+#include "node/put_admission.h"
 #include "node/replica_holder.h"
 #include "store/store.h"
 
@@ -19,6 +20,7 @@ struct PutServices {
   ReplicaHolder& holder;
   ReplicaPlacer placer{loop, view};
   ConsumerHints hints{loop, view, leaders};
+  PutAdmission admission{loop, view, leaders};
   HedgeTimeout hedge{view.settings()};
   // In the future while nodes have recently refused standby replicas.
   TimePoint capacity_shortage_end{};

@@ -20,8 +20,7 @@ std::vector<ObjectId> ReplicaClaims::ListObjects() const {
 }
 
 bool ReplicaClaims::IsCurrent(const HeldReplica& replica) const {
-  return replica.claim.id.incarnation != Incarnation{} &&
-         replica.claim.id.incarnation == view_.local_incarnation();
+  return CanClaim() && replica.claim.id.incarnation == view_.local_incarnation();
 }
 
 HeldReplica& ReplicaClaims::Add(const std::shared_ptr<Copy>& copy) {
@@ -32,7 +31,7 @@ HeldReplica& ReplicaClaims::Add(const std::shared_ptr<Copy>& copy) {
 
 HeldReplica& ReplicaClaims::Claim(const std::shared_ptr<Copy>& copy) {
   HeldReplica& replica = Add(copy);
-  if (IsCurrent(replica) || view_.local_incarnation() == Incarnation{}) return replica;
+  if (IsCurrent(replica) || !CanClaim()) return replica;
   if (incarnation_ != view_.local_incarnation()) {
     incarnation_ = view_.local_incarnation();
     last_generation_ = {};
@@ -69,8 +68,8 @@ void ReplicaClaims::SetPutActive(ObjectId object, bool is_active) {
 }
 
 Status ReplicaClaims::CheckAcceptsReplicas() const {
-  if (view_.local_incarnation() == Incarnation{}) {
-    return {ErrorCode::kUnavailable, "the node has not joined the space"};
+  if (!CanClaim()) {
+    return {ErrorCode::kUnavailable, "the node is joining or stopping"};
   }
   if (view_.map().FindNode(view_.local_node())->state != NodeState::kUp) {
     return {ErrorCode::kUnavailable, "the node is draining"};

@@ -43,7 +43,11 @@ class ReplicaClaims {
   bool IsPutActive(ObjectId object) const { return active_puts_.contains(object); }
   void SetPutActive(ObjectId object, bool is_active);
 
-  // Fails with kUnavailable unless this node is a live member that is not draining.
+  // Afterwards no claim is current, so none is made, reported to a coordinator or offered.
+  void StopClaiming() { is_stopped_ = true; }
+  // True if Claim yields a current claim.
+  bool CanClaim() const { return !is_stopped_ && view_.local_incarnation() != Incarnation{}; }
+  // Fails with kUnavailable unless this node can claim and is not draining.
   Status CheckAcceptsReplicas() const;
 
   // Every current claim below this generation is listed or deleted.
@@ -56,6 +60,7 @@ class ReplicaClaims {
   Store& store_;
   boost::unordered_flat_map<ObjectId, HeldReplica> replicas_;
   boost::unordered_flat_set<ObjectId> active_puts_;
+  bool is_stopped_ = false;
   Incarnation incarnation_{};  // Of the following generations.
   Generation last_generation_{};
   std::set<Generation> undecided_generations_;

@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "base/for_each_index.h"
 #include "base/scope_exit.h"
+#include "node/replica_overflow.h"
 #include "node/replica_receiver.h"
 
 namespace rostrum {
@@ -21,6 +22,7 @@ class ReplicaService final : public ReplicaHolder {
         offerer_(loop_, view, leaders, claims_),
         verifier_(loop_, view, leaders, store, claims_, offerer_),
         receiver_(rpc, view, store, transfer, claims_, verifier_, inline_counters),
+        overflow_(rpc, view, leaders, store, claims_),
         handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &ReplicaService::HandleDropReplicas);
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
@@ -39,6 +41,8 @@ class ReplicaService final : public ReplicaHolder {
   Task<> VerifyCopy(ObjectId object) override {
     std::ignore = co_await AwaitValue(verifier_.VerifyCopy(object));
   }
+
+  void StopClaiming() override { claims_.StopClaiming(); }
 
   Task<Status> SyncAllReplicas() override {
     constexpr size_t kMaxConcurrency = 1024;  // Small copies share their writes and syncs.
@@ -78,7 +82,7 @@ class ReplicaService final : public ReplicaHolder {
       ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
       co_await VerifyCopy(object);  // The scrub does not cover cache copies.
     }
-    const CopyPurpose purpose = CopyPurpose::kRepair;
+    const CopyPurpose purpose = request.is_overflow ? CopyPurpose::kOverflow : CopyPurpose::kRepair;
     const auto copy = co_await fetcher_.Fetch(request.record, purpose, loop_.GetTime());
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, purpose));
@@ -127,6 +131,7 @@ class ReplicaService final : public ReplicaHolder {
   ReplicaOfferer offerer_;
   ReplicaVerifier verifier_;
   ReplicaReceiver receiver_;
+  ReplicaOverflow overflow_;
   RpcHandlers handlers_;
 };
 

@@ -31,6 +31,8 @@ class ReplicaHolder {
   // Re-reads the copy of `object`. If it is corrupt, removes it and reports it to its shard.
   virtual Task<> VerifyCopy(ObjectId object) = 0;
 
+  // Refuses every further claim, so that none is made after the last SyncAllReplicas.
+  virtual void StopClaiming() = 0;
   // Syncs every replica to disk, before a clean shutdown.
   virtual Task<Status> SyncAllReplicas() = 0;
 };

@@ -94,13 +94,18 @@ void ReplicaReceiver::HandlePutEnded(const PutEndedNotice& notice) {
   lease->filling.CancelAll();
   lease->changed.NotifyAll();
   EndPut(notice);
+  // The notice may confirm the copy of an earlier lease, which a delayed request has replaced.
+  if (claims_.Find(notice.object) == nullptr && store_.FindCopy(notice.object) == lease->copy) {
+    store_.RemoveCopy(notice.object);
+  }
 }
 
 Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLease(
     StoreReplicaRequest& request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
   ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
-  const CopyPurpose purpose = request.is_for_consumer ? CopyPurpose::kDelivery : CopyPurpose::kPut;
+  CopyPurpose purpose = request.is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+  if (request.is_for_consumer) purpose = CopyPurpose::kDelivery;
   inline_counters_.received_bytes += request.inline_data.size();
   // The coordinator has other candidates, so a full node declines without waiting.
   const TimePoint now = loop_.GetTime();

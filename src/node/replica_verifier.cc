@@ -98,7 +98,7 @@ Task<Result<ReplicaClaim>> ReplicaVerifier::ClaimCopy(std::shared_ptr<Copy> copy
 void ReplicaVerifier::ResolveClaim(const HeldReplica& replica) {
   if (claims_.IsCurrent(replica)) {
     if (replica.version == 0) offerer_.Offer(replica);
-  } else if (view_.local_incarnation() != Incarnation{}) {
+  } else if (claims_.CanClaim()) {
     stale_objects_.push_back(replica.copy->GetDescriptor().id);
     if (renewal_.GetTaskCount() == 0) renewal_.Spawn(RenewStaleClaims());
   }

@@ -40,6 +40,7 @@ struct StoreReplicaRequest {
   bool is_for_consumer =
       false;  // The node was chosen because a subscriber on it will read the copy.
   Duration wait_time{};
+  bool is_lagging = false;  // See IsNameLaggingRequest.
 };
 
 // The coordinator's notice that a put has ended. The holder deletes an unclaimed copy, and asks the
@@ -79,6 +80,7 @@ struct ReplicateVersionRequest {
   VersionRecord record;
   Durability durability = Durability::kMemory;
   std::optional<ReplicaId> replaces;
+  bool is_overflow = false;  // The node declines unless its own spill keeps up.
 };
 
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.

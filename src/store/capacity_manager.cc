@@ -27,9 +27,14 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, Cop
 Status CapacityManager::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) {
   constexpr size_t kMaxDeliveryBacklog = 2;
   const uint64_t size = Arena::GetFootprint(object);
-  if (purpose == CopyPurpose::kDelivery && spiller_.ExceedsWatermark(size) &&
+  if (purpose == CopyPurpose::kDelivery && spiller_.GetExcessBytes(Watermark::kSpill, size) > 0 &&
       table_.GetBacklogLength(object.name) >= kMaxDeliveryBacklog) {
     return {ErrorCode::kBackpressure, "the consumer on the node lags"};
+  }
+  if (purpose == CopyPurpose::kOverflow &&
+      (spiller_.GetExcessBytes(Watermark::kFullRate) > 0 ||
+       spiller_.GetExcessBytes(Watermark::kOverflow, size) > 0)) {
+    return {ErrorCode::kBackpressure, "the node has no spare RAM"};
   }
   const std::string_view stream = GetStreamName(object.name);
   const uint64_t stream_bytes = table_.GetStreamBytes(stream);

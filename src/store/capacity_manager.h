@@ -32,12 +32,13 @@ class CapacityManager {
   // Evicts clean and cache copies as necessary. Returns null if that does not free enough.
   std::shared_ptr<ArenaBuffer> AllocateMemory(const ObjectDescriptor& object, CopyPurpose purpose);
 
+  // Free, or reclaimable without a disk write.
+  uint64_t GetAvailableMemory() const;
   LoadReport GetLoad() const;
 
  private:
   // The capacity of both tiers that is left for replicas.
   uint64_t GetFreeCapacity() const;
-  uint64_t GetAvailableMemory() const;
   Status LimitCopyCount();
   void Evict(StoredCopy& copy);
 

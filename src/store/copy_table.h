@@ -49,6 +49,8 @@ class CopyTable {
   std::vector<StoredCopy*> SampleVictims(std::initializer_list<Residency> residencies,
                                          const CopyFilter& filter);
 
+  Duration EstimateIdleTime(const StoredCopy& copy) const { return policy_(copy, loop_.GetTime()); }
+
   // True if evicting `copy` would not free its RAM.
   static bool IsInUse(const StoredCopy& copy);
 

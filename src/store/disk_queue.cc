@@ -14,11 +14,12 @@ DiskQueue::DiskQueue(std::shared_ptr<LoopHandle> handle, std::unique_ptr<Disk> d
               {.max_running_count = 4, .max_running_bytes = 2 * kMiB},
               {.max_running_count = 4, .max_running_bytes = kGiB},
               {.max_running_count = 2, .max_running_bytes = kGiB}}},
+      pacer_(loop_),
       disk_(std::move(disk)) {}
 
 void DiskQueue::Submit(DiskJob job, Callback on_done) {
   if (stalled_job_count_ > 0) return FailWithStall(std::move(on_done));
-  Lane& lane = lanes_[static_cast<size_t>(job.io_class)];
+  Lane& lane = lanes_[ToInteger(job.io_class)];
   lane.waiting.push_back({std::move(job), std::move(on_done)});
   StartJobs(lane);
 }
@@ -33,6 +34,7 @@ void DiskQueue::StartJobs(Lane& lane) {
   while (!lane.waiting.empty() && lane.running.size() < lane.max_running_count &&
          lane.running_bytes < lane.max_running_bytes) {
     const auto request = lane.waiting.begin();
+    if (request->job.io_class == IoClass::kWrite && !AdmitWrite(lane)) return;
     lane.running.splice(lane.running.end(), lane.waiting, request);
     lane.running_bytes += request->job.byte_count;
     request->start_time = loop_.GetTime();
@@ -47,9 +49,46 @@ void DiskQueue::StartJobs(Lane& lane) {
   }
 }
 
+bool DiskQueue::AdmitWrite(const Lane& lane) {
+  // Credit for a late timer, which is too little to exhaust the period of a rate limiter.
+  constexpr double kMaxBurstSeconds = 0.004;
+  constexpr double kMaxDelaySeconds = 0.02;  // The rate can rise meanwhile.
+  if (!get_spill_rate_) return true;
+  const bool has_only_spills = std::ranges::all_of(
+      lane.waiting, [](const Request& request) { return request.job.is_spill; });
+  const double rate = pacer_.ChooseRate(has_only_spills ? get_spill_rate_() : kUnlimitedRate);
+  const TimePoint now = loop_.GetTime();
+  const double elapsed_seconds = ToSeconds(now - std::exchange(credit_time_, now));
+  if (rate == kUnlimitedRate) {
+    write_credit_bytes_ = 0;
+  } else {
+    write_credit_bytes_ =
+        std::min(write_credit_bytes_ + rate * elapsed_seconds, rate * kMaxBurstSeconds);
+  }
+  if (write_credit_bytes_ >= 0) {
+    write_credit_bytes_ -= static_cast<double>(lane.waiting.front().job.byte_count);
+    return true;
+  }
+  if (!std::exchange(has_write_timer_, true)) {
+    const std::chrono::duration<double> delay(
+        std::min(-write_credit_bytes_ / rate, kMaxDelaySeconds));
+    write_timers_.Spawn(ResumeWrites(std::chrono::ceil<Duration>(delay)));
+  }
+  return false;
+}
+
+Task<> DiskQueue::ResumeWrites(Duration delay) {
+  co_await Sleep(loop_, delay);
+  has_write_timer_ = false;
+  StartJobs(lanes_[ToInteger(IoClass::kWrite)]);
+}
+
 void DiskQueue::FinishJob(Lane& lane, std::list<Request>::iterator request, const Status& status) {
   const Callback on_done = std::move(request->on_done);
   lane.running_bytes -= request->job.byte_count;
+  if (request->job.io_class == IoClass::kWrite) {
+    pacer_.RecordWrite(request->job.byte_count, request->start_time);
+  }
   lane.running.erase(request);
   StartJobs(lane);
   if (on_done) {

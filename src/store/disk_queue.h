@@ -8,6 +8,7 @@
 #include "base/task.h"
 #include "store/disk.h"
 #include "store/loop_handle.h"
+#include "store/write_pacer.h"
 
 namespace rostrum {
 
@@ -19,6 +20,7 @@ struct DiskJob {
   uint64_t byte_count = 0;
   // Runs on a disk thread. It must own what it uses, because it can outlast its caller (I7).
   std::function<Status(Disk&)> run;
+  bool is_spill = false;  // A write that nothing waits for.
 };
 
 // Schedules jobs on a Disk. While one job has been running for longer than kStallTimeout, every job
@@ -31,6 +33,11 @@ class DiskQueue {
   static constexpr Duration kStallTimeout = std::chrono::seconds(10);
 
   DiskQueue(std::shared_ptr<LoopHandle> handle, std::unique_ptr<Disk> disk);
+
+  // `get_spill_rate` returns the bytes per second that spill needs at the moment.
+  void EnablePacing(std::function<double()> get_spill_rate) {
+    get_spill_rate_ = std::move(get_spill_rate);
+  }
 
   // `on_done` runs on the loop, never inside this call.
   void Submit(DiskJob job, Callback on_done);
@@ -53,6 +60,8 @@ class DiskQueue {
   };
 
   void StartJobs(Lane& lane);
+  bool AdmitWrite(const Lane& lane);
+  Task<> ResumeWrites(Duration delay);
   void FinishJob(Lane& lane, std::list<Request>::iterator request, const Status& status);
   Task<> DetectStalls();
   TimePoint GetStallTime() const;
@@ -62,7 +71,14 @@ class DiskQueue {
   EventLoop& loop_;
   std::array<Lane, 4> lanes_;  // Indexed by IoClass.
   size_t stalled_job_count_ = 0;
+  WritePacer pacer_;
+  std::function<double()> get_spill_rate_;
+  // A token bucket. A write may start while it is not negative.
+  double write_credit_bytes_ = 0;
+  TimePoint credit_time_;
+  bool has_write_timer_ = false;
   std::unique_ptr<Disk> disk_;
+  TaskGroup write_timers_;
   TaskGroup watchdog_;
 };
 

@@ -90,12 +90,14 @@ void DiskSpace::MarkWritten(DiskBlock& block) {
   block.write_number = ++files_.at(block.file).write_count;
 }
 
-Task<Status> DiskSpace::SyncBlock(const DiskBlock& block) {
+Task<Status> DiskSpace::SyncBlock(DiskBlock& block) {
   ROSTRUM_CHECK(block.write_number != 0);
   File& file = files_.at(block.file);
   while (file.synced_write_count < block.write_number) {
     if (!file.sync) tasks_.Spawn(SyncFile(block.file, file.sync.emplace(loop_)));
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(*file.sync));
+    const Status status = co_await AwaitValue(*file.sync);
+    block.has_failed_sync = status.code() == ErrorCode::kIoError;
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
 }

@@ -21,6 +21,7 @@ struct DiskBlock {
   Extent range;
   // The block's position in the order of its file's finished writes, or 0 before MarkWritten.
   uint64_t write_number = 0;
+  bool has_failed_sync = false;  // It can never become durable.
 };
 
 // Allocates, syncs and reclaims the blocks of the spill files, within the disk tier's capacity and
@@ -47,7 +48,7 @@ class DiskSpace {
   Task<Status> AwaitFileCreation(const DiskBlock& block);
   void MarkWritten(DiskBlock& block);
   // Makes a written block durable. Concurrent calls for one file share a sync.
-  Task<Status> SyncBlock(const DiskBlock& block);
+  Task<Status> SyncBlock(DiskBlock& block);
 
   void SetCapacityEnforced(bool is_enforced) { is_capacity_enforced_ = is_enforced; }
   void RecordWriteError(const Status& error);

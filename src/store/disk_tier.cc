@@ -65,7 +65,8 @@ DiskLocation DiskTier::AllocateFile(const ObjectDescriptor& object) {
 Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
   const ObjectDescriptor& object = copy->GetDescriptor();
   DiskLocation location = copy->GetDiskLocation();
-  if (!location.block) {
+  const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
+  if (memory) {
     location = AllocateFile(object);
     if (!location.block) co_return MakeDiskFullError();
     const IndexedOperation write_chunk = [&](uint32_t index) {
@@ -78,7 +79,8 @@ Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
   const auto header = std::make_shared<AlignedMemory>(location.offset);
   EncodeBlockHeader({location.block->file, 0, {{object, copy->GetChunkChecksums()}}},
                     header->bytes());
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(location.block, 0, header->bytes(), header));
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(location.block, 0, header->bytes(), header,
+                                                   /*is_spill=*/memory != nullptr));
   space_.MarkWritten(*location.block);
   copy->SetDiskLocation(std::move(location));
   co_return Status();
@@ -88,7 +90,8 @@ Task<Status> DiskTier::SpillChunk(StoredCopy& copy, const DiskLocation& location
   if (!copy.is_in_store) co_return Status(ErrorCode::kNotFound, "the copy was removed");
   const std::shared_ptr<ArenaBuffer> memory = copy.PinMemory();
   const uint64_t offset = location.offset + copy.GetDescriptor().GetChunkOffset(index);
-  co_return co_await WriteSectors(location.block, offset, memory->GetChunk(index), memory);
+  co_return co_await WriteSectors(location.block, offset, memory->GetChunk(index), memory,
+                                  /*is_spill=*/true);
 }
 
 Task<Status> DiskTier::WriteBatch(PackBatch batch) {
@@ -98,7 +101,8 @@ Task<Status> DiskTier::WriteBatch(PackBatch batch) {
   const uint64_t start = blocks.front()->range.offset;
   const MutableByteView data = buffer->bytes().first(blocks.back()->range.GetEnd() - start);
   const std::vector<DiskLocation> locations = batch.EncodeBlocks(blocks, data);
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(blocks.front(), start, data, buffer));
+  ROSTRUM_CO_RETURN_IF_ERROR(
+      co_await WriteSectors(blocks.front(), start, data, buffer, /*is_spill=*/true));
   for (const std::shared_ptr<DiskBlock>& block : blocks) space_.MarkWritten(*block);
   for (size_t index = 0; index < locations.size(); ++index) {
     batch.copies()[index]->SetDiskLocation(locations[index]);
@@ -107,13 +111,13 @@ Task<Status> DiskTier::WriteBatch(PackBatch batch) {
 }
 
 Task<Status> DiskTier::WriteSectors(std::shared_ptr<DiskBlock> block, uint64_t offset,
-                                    ByteView data, std::shared_ptr<void> pin) {
+                                    ByteView data, std::shared_ptr<void> pin, bool is_spill) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.AwaitFileCreation(*block));
   const ByteView sectors(data.data(), AlignUp(data.size(), kSectorBytes));
-  auto write =
-      queue_.Run({IoClass::kWrite, sectors.size(), [block, offset, sectors, pin](Disk& disk) {
-                    return disk.Write(block->file, offset, sectors);
-                  }});
+  const auto write_sectors = [block, offset, sectors, pin](Disk& disk) {
+    return disk.Write(block->file, offset, sectors);
+  };
+  auto write = queue_.Run({IoClass::kWrite, sectors.size(), write_sectors, is_spill});
   const Status status = co_await write;
   if (status.ok()) {
     written_bytes_ += sectors.size();

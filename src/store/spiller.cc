@@ -1,6 +1,7 @@
 #include "store/spiller.h"
 
 #include "base/errors.h"
+#include "base/scope_exit.h"
 
 namespace rostrum {
 namespace {
@@ -9,24 +10,32 @@ bool IsPackable(const StoredCopy& copy) { return PackBatch::IsPackable(copy.GetD
 
 bool IsWritten(const StoredCopy& copy) {
   const DiskLocation location = copy.GetDiskLocation();
-  return location.block && location.block->write_number != 0;
+  return location.block && location.block->write_number != 0 &&
+         !(location.block->has_failed_sync && copy.IsInMemory());
 }
 
 }  // namespace
 
 Spiller::Spiller(EventLoop& loop, CopyTable& table, DiskSpace& space, DiskTier& disk,
-                 uint64_t watermark, std::function<void()> on_written)
+                 uint64_t ram_bytes, std::function<void()> on_written)
     : loop_(loop),
       table_(table),
       space_(space),
       disk_(disk),
-      watermark_(watermark),
+      ram_bytes_(ram_bytes),
       on_written_(std::move(on_written)) {}
 
-bool Spiller::ExceedsWatermark(uint64_t added_bytes) const {
-  const uint64_t unwritten_bytes =
-      table_.GetResidentBytes(Residency::kFilling) + table_.GetResidentBytes(Residency::kDirty);
-  return unwritten_bytes + added_bytes > watermark_;
+uint64_t Spiller::GetExcessBytes(Watermark watermark, uint64_t added_bytes) const {
+  const uint64_t unwritten_bytes = table_.GetResidentBytes(Residency::kFilling) +
+                                   table_.GetResidentBytes(Residency::kDirty) +
+                                   table_.GetResidentBytes(Residency::kWriting);
+  return SubtractSaturating(unwritten_bytes + added_bytes, ram_bytes_ * ToInteger(watermark) / 100);
+}
+
+double Spiller::GetDemandedRate() const {
+  constexpr uint64_t kMinRate = 4 * kMiB;
+  if (waiter_count_ > 0 || GetExcessBytes(Watermark::kFullRate) > 0) return kUnlimitedRate;
+  return static_cast<double>(std::max(GetExcessBytes(Watermark::kSpill), kMinRate));
 }
 
 void Spiller::StartSpills() {
@@ -35,7 +44,9 @@ void Spiller::StartSpills() {
   constexpr size_t kMinWriteCount = 2;
   constexpr size_t kMaxWriteCount = 8;
   constexpr uint64_t kTargetWritingBytes = 6 * kMiB;
-  while (ExceedsWatermark(0) && write_count_ < kMaxWriteCount &&
+  if (GetExcessBytes(Watermark::kOverflow) > 0) overflowed_.NotifyAll();
+  while (GetExcessBytes(Watermark::kSpill) > table_.GetResidentBytes(Residency::kWriting) &&
+         write_count_ < kMaxWriteCount &&
          (write_count_ < kMinWriteCount ||
           table_.GetResidentBytes(Residency::kWriting) < kTargetWritingBytes)) {
     space_.RefreshFreeSpace();
@@ -91,6 +102,8 @@ Task<> Spiller::RunWrite(CopyList copies, Task<Status> write) {
 }
 
 Task<Status> Spiller::WriteCopy(std::shared_ptr<StoredCopy> copy) {
+  ++waiter_count_;
+  const ScopeExit remove_waiter([this] { --waiter_count_; });
   while (!IsWritten(*copy)) {
     if (!copy->disk_operation) RequestWrite(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(copy->disk_operation.value()));

@@ -8,22 +8,35 @@
 
 namespace rostrum {
 
+// Thresholds on the replicas that exist only in RAM, in percent of the arena.
+enum class Watermark : uint8_t {
+  kSpill = 50,     // Spill starts, at a rate that is proportional to the excess.
+  kFullRate = 60,  // Spill runs at the disk's rate, and the node accepts no overflow.
+  kOverflow = 70,  // The disk does not keep up, so replicas move to other nodes.
+};
+
 // Decides when replicas are written to disk. Spill runs ahead of demand, so that an allocation
 // only has to drop a clean copy.
 class Spiller {
  public:
   // `on_written` runs after each write.
-  Spiller(EventLoop& loop, CopyTable& table, DiskSpace& space, DiskTier& disk, uint64_t watermark,
+  Spiller(EventLoop& loop, CopyTable& table, DiskSpace& space, DiskTier& disk, uint64_t ram_bytes,
           std::function<void()> on_written);
 
-  // Starts writes while the replicas that exist only in RAM exceed the watermark.
+  // Starts writes while the replicas that exist only in RAM exceed Watermark::kSpill.
   void StartSpills();
 
   // Writes a complete replica to disk, unless it is there.
   Task<Status> WriteCopy(std::shared_ptr<StoredCopy> copy);
 
-  // True if `added_bytes` more of replicas in RAM would cause a spill.
-  bool ExceedsWatermark(uint64_t added_bytes) const;
+  // Returns by how much `watermark` would be exceeded with `added_bytes` more of replicas.
+  uint64_t GetExcessBytes(Watermark watermark, uint64_t added_bytes = 0) const;
+
+  Notifier::Waiter WaitForOverflow() { return overflowed_.Wait(); }
+
+  // Returns the bytes per second that spill needs. Spreading a burst over time leaves the disk
+  // unsaturated for syncs of the consensus log.
+  double GetDemandedRate() const;
 
  private:
   std::vector<StoredCopy*> SampleVictims();
@@ -38,9 +51,11 @@ class Spiller {
   CopyTable& table_;
   DiskSpace& space_;
   DiskTier& disk_;
-  const uint64_t watermark_;
+  const uint64_t ram_bytes_;
   std::function<void()> on_written_;
+  Notifier overflowed_{loop_};
   size_t write_count_ = 0;
+  size_t waiter_count_ = 0;  // Of WriteCopy.
   // Small copies that WriteCopy waits for. Those that arrive during one write share the next.
   std::deque<std::shared_ptr<StoredCopy>> requested_copies_;
   TaskGroup requested_writes_;

@@ -35,17 +35,21 @@ class TieredStore final : public Store {
   TieredStore(EventLoop& loop, const StoreOptions& options, std::shared_ptr<Arena> arena,
               std::unique_ptr<Disk> disk)
       : loop_(loop),
+        may_overflow_(!options.use_local_spill_only),
         handle_(std::make_shared<LoopHandle>(loop)),
         arena_(std::move(arena)),
         queue_(handle_, std::move(disk)),
         space_(handle_, queue_, options.disk_bytes, [this] { OnCapacityChanged(); }),
         table_(loop, options.use_lru_eviction ? EstimateByRecency : EstimateByNextUse),
         disk_(handle_, queue_, space_),
-        spiller_(loop, table_, space_, disk_, arena_->GetCapacity() / 2,
+        spiller_(loop, table_, space_, disk_, arena_->GetCapacity(),
                  [this] { OnCapacityChanged(); }),
         capacity_(loop, *arena_, table_, space_, disk_, spiller_),
         capacity_changed_(loop),
-        recovered_copies_(loop) {}
+        recovered_copies_(loop) {
+    if (!options.use_unpaced_spill)
+      queue_.EnablePacing([this] { return spiller_.GetDemandedRate(); });
+  }
 
   // With the handle closed, releasing a block does not remove its file.
   ~TieredStore() override { handle_->Close(); }
@@ -100,6 +104,8 @@ class TieredStore final : public Store {
   Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
     table_.RecordRead(*copy);
+    // Joins a prefetch.
+    if (copy->disk_operation && !copy->IsInMemory()) co_await copy->disk_operation->Wait();
     if (const auto memory = copy->PinMemory()) co_return CopyBytes(memory->GetChunk(0));
     co_return co_await disk_.ReadInlineData(*copy);
   }
@@ -150,6 +156,11 @@ class TieredStore final : public Store {
   Task<Status> SyncCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
     copy->is_durable = true;
+    // A block whose sync failed is written again from RAM, and is kept until that has succeeded.
+    const std::shared_ptr<DiskBlock> old_block = copy->GetDiskLocation().block;
+    if (old_block && old_block->has_failed_sync) {
+      std::ignore = co_await LoadCopy(copy, CopyPurpose::kPrefetch, loop_.GetTime());
+    }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));
     const DiskLocation location = copy->GetDiskLocation();
     co_return co_await space_.SyncBlock(*location.block);
@@ -193,6 +204,34 @@ class TieredStore final : public Store {
   Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() override {
     co_await recovered_copies_.Wait();
     co_return std::move(recovered_copies_.GetValue());
+  }
+
+  bool ShouldForward(const ObjectDescriptor& object) const override {
+    return may_overflow_ && object.size <= arena_->GetCapacity() / 2 &&
+           object.size > capacity_.GetAvailableMemory();
+  }
+
+  Task<> AwaitOverflow() override {
+    if (!may_overflow_) co_await std::suspend_always();
+    while (spiller_.GetExcessBytes(Watermark::kOverflow) == 0) co_await spiller_.WaitForOverflow();
+  }
+
+  std::shared_ptr<Copy> BeginMove(const CopyFilter& is_movable) override {
+    // A burst that prompt consumers are about to release is not worth the network traffic.
+    constexpr Duration kMinIdleTime = std::chrono::seconds(1);
+    if (spiller_.GetExcessBytes(Watermark::kOverflow) == 0) return nullptr;
+    const std::vector<StoredCopy*> victims = table_.SampleVictims({Residency::kDirty}, is_movable);
+    if (victims.empty() || table_.EstimateIdleTime(*victims.front()) < kMinIdleTime) return nullptr;
+    victims.front()->is_moving = true;
+    table_.UpdateResidency(*victims.front());
+    return victims.front()->shared_from_this();
+  }
+
+  void EndMove(Copy& base_copy) override {
+    auto& copy = static_cast<StoredCopy&>(base_copy);
+    copy.is_moving = false;
+    table_.UpdateResidency(copy);
+    spiller_.StartSpills();
   }
 
   int GetArenaDescriptor() const override { return arena_->GetDescriptor(); }
@@ -310,6 +349,7 @@ class TieredStore final : public Store {
   }
 
   EventLoop& loop_;
+  const bool may_overflow_;
   std::shared_ptr<LoopHandle> handle_;
   std::shared_ptr<Arena> arena_;
   DiskQueue queue_;

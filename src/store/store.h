@@ -39,12 +39,22 @@ struct StoreOptions {
   // consumer reads first. It suits consumers that skip to the newest versions of a stream with
   // `until_consumed`. See journal/spill-victims.md.
   bool use_lru_eviction = false;
+  // Never moves replicas to other nodes. It saves that network traffic, and is off because puts
+  // slow down once the local disk falls behind. It suits disks that are faster than the network.
+  // See journal/overflow.md.
+  bool use_local_spill_only = false;
+  // Spills as fast as the disk allows, which gains 7% on a rate-limited one. It is off because
+  // every commit then waits for the spill. It suits nodes whose consensus logs are on another
+  // device. See journal/spill-pacing.md.
+  bool use_unpaced_spill = false;
 };
 
 // A node's copies, keyed by ObjectId, in the RAM arena and on the local disk. It runs on the data
 // plane's loop. The store evicts unreferenced cache copies by itself, and never deletes another.
 class Store {
  public:
+  using CopyFilter = std::function<bool(const Copy&)>;
+
   static Result<std::unique_ptr<Store>> Open(EventLoop& loop, const StoreOptions& options);
   // For the simulator: the arena is private memory, and `disk` replaces `options.directory`.
   static Result<std::unique_ptr<Store>> Open(EventLoop& loop, const StoreOptions& options,
@@ -92,6 +102,15 @@ class Store {
   // Returns the replicas that an earlier process left on disk, once. They are in the store, but
   // their bytes have not been verified.
   virtual Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() = 0;
+
+  // True if the object would go straight to disk here, but could be in RAM on another node.
+  virtual bool ShouldForward(const ObjectDescriptor& object) const = 0;
+  // Returns once replicas accumulate in RAM faster than the disk takes them.
+  virtual Task<> AwaitOverflow() = 0;
+  // Returns the replica that is best moved to another node, or null if none needs to be. It is not
+  // spilled before EndMove.
+  virtual std::shared_ptr<Copy> BeginMove(const CopyFilter& is_movable) = 0;
+  virtual void EndMove(Copy& copy) = 0;
 
   virtual int GetArenaDescriptor() const = 0;
   virtual LoadReport GetLoad() const = 0;

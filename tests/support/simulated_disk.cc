@@ -67,7 +67,9 @@ class SimulatedDisk::Handle final : public Disk {
   }
 
   Status SyncFile(SpillFileId file) override {
-    if (disk_.conditions.fails_writes || !disk_.files.contains(file)) return MakeIoError();
+    if (disk_.conditions.fails_writes || disk_.conditions.fails_syncs ||
+        !disk_.files.contains(file))
+      return MakeIoError();
     disk_.files.at(file).unsynced_sector_offsets.clear();
     ++disk_.sync_count;
     return {};

@@ -23,6 +23,7 @@ class SimulatedDisk {
     uint64_t filesystem_bytes = 1024 * kGiB;
     bool fails_reads = false;
     bool fails_writes = false;  // Also creations and syncs.
+    bool fails_syncs = false;
   };
 
   struct File {

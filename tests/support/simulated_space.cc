@@ -100,6 +100,7 @@ Task<> SimulatedSpace::ShutDownProcess(SimulatedHost& host, bool syncs_replicas)
   SimulatedProcess& process = *host.process;
   co_await Sleep(process.loop, Duration::zero());
   Status status;
+  process.node->StopClaiming();
   if (syncs_replicas) status = co_await process.node->SyncAllReplicas();
   if (status.ok()) host.shutdown_record = co_await process.raft_host->Stop();
   ScheduleExit(host);

@@ -44,6 +44,24 @@ TEST_F(ReplicaHolderTest, DropMayOvertakeTheEndOfThePut) {
   EXPECT_EQ(GetProcess(kFirst).store->GetUsage().ram_used_bytes, 0);
 }
 
+TEST_F(ReplicaHolderTest, DelayedRequestAndNoticeAfterADropLeaveNoCopy) {
+  const ReplicaId replica = CommitVersion(kFirst, large_).replicas[0];
+  DropReplica(large_, replica);
+  ASSERT_TRUE(Call(kFirst, MakeStoreRequest(large_)).ok());
+  EndPut({large_.id, replica, 2});
+  EXPECT_EQ(FindCopy(kFirst, large_), nullptr);
+}
+
+TEST_F(ReplicaHolderTest, StoppingNodeMakesNoClaim) {
+  StoreReplicaRequest request = MakeStoreRequest(large_);
+  ASSERT_TRUE(Call(kFirst, request).ok());
+  GetProcess(kFirst).holder->StopClaiming();
+  ClaimFirstCopy(kSecond, large_);
+  request.sources = {kSecond};
+  EXPECT_EQ(Call(kFirst, request).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(Call(kFirst, MakeStoreRequest(small_)).code(), ErrorCode::kUnavailable);
+}
+
 TEST_F(ReplicaHolderTest, DecidedBoundStopsAtTheFirstUndecidedClaim) {
   const ReplicaId undecided = ClaimFirstCopy(kFirst, small_);
   EXPECT_EQ(DropReplica(large_, CommitVersion(kFirst, large_).replicas[0]), undecided.generation);

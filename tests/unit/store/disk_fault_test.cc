@@ -85,6 +85,20 @@ TEST_F(DiskFaultTest, VerificationDetectsCorruptMemory) {
   EXPECT_EQ(VerifyObject(object).code(), ErrorCode::kCorruption);
 }
 
+TEST_F(DiskFaultTest, CopyWhoseSyncFailedIsWrittenAgainBeforeItCountsAsDurable) {
+  for (const uint64_t size : {kKiB, kMiB}) {
+    const ObjectDescriptor object = *PutObject(size);
+    disk_.conditions.fails_syncs = true;
+    EXPECT_EQ(SyncObject(object).code(), ErrorCode::kIoError);
+    std::ranges::fill(GetNewestFile(), std::byte{});
+    disk_.conditions.fails_syncs = false;
+    loop_.RunFor(seconds(2));
+    EXPECT_TRUE(SyncObject(object).ok());
+    RestartAndRecover();
+    ExpectIntact({object});
+  }
+}
+
 TEST_F(DiskFaultTest, ConcurrentSyncsOfSmallCopiesAreGrouped) {
   std::vector<Task<Status>> syncs;
   for (const auto& object : PutObjects(kKiB, 500))

@@ -1,0 +1,44 @@
+#include "store/filesystem_check.h"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <array>
+#include <string_view>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace rostrum {
+
+Status CheckIsOnLocalDisk(const std::filesystem::path& directory) {
+  // The literal numbers are of filesystems outside the kernel's source tree.
+  static constexpr auto kRefusedTypes = std::to_array<std::pair<uint32_t, std::string_view>>({
+      {TMPFS_MAGIC, "tmpfs"},
+      {RAMFS_MAGIC, "ramfs"},
+      {NFS_SUPER_MAGIC, "NFS"},
+      {CIFS_SUPER_MAGIC, "CIFS"},
+      {SMB2_SUPER_MAGIC, "SMB"},
+      {CEPH_SUPER_MAGIC, "CephFS"},
+      {AFS_SUPER_MAGIC, "AFS"},
+      {AFS_FS_MAGIC, "AFS"},
+      {0x0bd00bd0, "Lustre"},
+      {0x47504653, "GPFS"},
+      {0x19830326, "BeeGFS"},
+  });
+  struct statfs filesystem {};
+  if (statfs(directory.c_str(), &filesystem) != 0) {
+    return MakeSystemError("statfs " + directory.string());
+  }
+  for (const auto& [type, name] : kRefusedTypes) {
+    if (type != static_cast<uint32_t>(filesystem.f_type)) continue;
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "--data-dir {:?} is on {}, not on a local disk; pass --allow-any-filesystem to "
+        "use it anyway",
+        directory.string(), name);
+  }
+  return {};
+}
+
+}  // namespace rostrum

@@ -1,0 +1,55 @@
+#include "store/write_pacer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than a hard disk takes for the bytes in flight, and shorter than a limiter's period.
+constexpr Duration kSlowWriteTime = 30ms;
+constexpr Duration kMaxGapTime = 70ms;
+constexpr int kMeasuredPeriodCount = 4;
+constexpr double kUtilization = 0.93;
+
+}  // namespace
+
+void WritePacer::RecordWrite(uint64_t byte_count, TimePoint start_time) {
+  const TimePoint now = loop_.GetTime();
+  if (now < ceiling_expiry_time_) return;
+  if (measurement_ && start_time > measurement_->end_time + kMaxGapTime) measurement_.reset();
+  if (measurement_) measurement_->byte_count += byte_count;
+  // Concurrent writes that wait for the same period count as one slow write.
+  const TimePoint wait_start =
+      measurement_ ? std::max(start_time, measurement_->end_time) : start_time;
+  if (now - wait_start < kSlowWriteTime) return;
+  if (!measurement_) {
+    measurement_ = {.start_time = now, .end_time = now};
+    return;
+  }
+  measurement_->end_time = now;
+  if (++measurement_->period_count < kMeasuredPeriodCount) return;
+  SetCeiling(static_cast<double>(measurement_->byte_count) /
+             ToSeconds(now - measurement_->start_time));
+  measurement_.reset();
+}
+
+// Another process's burst looks like a limit, so a ceiling lasts longer only once it is confirmed.
+// The jitter keeps the voters of a group from saturating their disks at the same time.
+void WritePacer::SetCeiling(double measured_rate) {
+  const double ceiling = kUtilization * measured_rate;
+  const bool is_confirmed = std::abs(ceiling - ceiling_) < ceiling / 6;
+  ceiling_ = ceiling;
+  ceiling_lifetime_ = is_confirmed ? std::min<Duration>(4 * ceiling_lifetime_, 16s) : 1s;
+  const Duration jitter(loop_.GenerateRandom() % ceiling_lifetime_.count());
+  ceiling_expiry_time_ = loop_.MakeDeadline(ceiling_lifetime_ + jitter);
+}
+
+double WritePacer::ChooseRate(double demanded_rate) const {
+  if (measurement_ && !loop_.HasPassed(measurement_->end_time + kMaxGapTime)) return kUnlimitedRate;
+  return loop_.HasPassed(ceiling_expiry_time_) ? demanded_rate : std::min(demanded_rate, ceiling_);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+
+#include "base/event_loop.h"
+
+namespace rostrum {
+
+// Rates are bytes per second.
+inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+
+// Finds the write rate that keeps a rate-limited disk just below saturation. Once a cgroup or a
+// cloud volume has used up its budget, every request waits for the next period, a sync of the
+// consensus log included, however short the queue is. See journal/spill-pacing.md.
+class WritePacer {
+ public:
+  explicit WritePacer(EventLoop& loop) : loop_(loop) {}
+
+  // Call it when a write finishes.
+  void RecordWrite(uint64_t byte_count, TimePoint start_time);
+
+  // Returns the rate for a writer that needs `demanded_rate`. It is unlimited during a measurement.
+  double ChooseRate(double demanded_rate) const;
+
+ private:
+  // A run of slow writes, each of which started soon after the one before it finished.
+  struct Measurement {
+    TimePoint start_time;
+    TimePoint end_time;
+    uint64_t byte_count = 0;
+    int period_count = 0;
+  };
+
+  void SetCeiling(double measured_rate);
+
+  EventLoop& loop_;
+  std::optional<Measurement> measurement_;
+  double ceiling_ = kUnlimitedRate;
+  Duration ceiling_lifetime_{};
+  TimePoint ceiling_expiry_time_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,101 @@
+"""A full space refuses puts, keeps what it has acknowledged, and drains by itself (P4)."""
+
+import concurrent.futures
+import threading
+
+import pytest
+
+import rostrum
+from payloads import KIB, MIB, check_payload, put_payload, put_until_backpressure
+
+SMALL_NODE = {"ram": "16MiB", "disk": "32MiB"}
+
+
+@pytest.mark.parametrize("size", [48 * KIB, 2 * MIB])
+def test_full_space_refuses_puts_and_keeps_every_version(start_cluster, size):
+    cluster = start_cluster(4, **SMALL_NODE)
+    client = cluster.connect("n0")
+    client.create_stream("snapshot", until_consumed=["analysis"])
+    infos, error = put_until_backpressure(client, "snapshot/0", size)
+
+    assert 'stream "snapshot" holds' in str(error)
+    assert f'group "analysis" has not acknowledged {len(infos)}' in str(error)
+    assert 2 * size * len(infos) > 0.7 * 4 * 48 * MIB
+    for node in cluster.get_status()["nodes"]:
+        assert node["disk_used_bytes"] <= 32 * MIB
+
+    consumer = cluster.connect("n1")
+    for info in infos:
+        check_payload(consumer, info, copy=False)
+    for info in infos[: len(infos) // 2]:
+        consumer.ack(info.name, info.version, group="analysis")
+    assert put_payload(client, "snapshot/0", 0, size).version == len(infos) + 1
+
+
+@pytest.mark.parametrize("name", ["snapshot/0", "snapshot/{}"])
+def test_full_pipeline_drains_once_training_resumes(start_cluster, name):
+    cluster = start_cluster(3, **SMALL_NODE)
+    simulation, analysis, training = (node.connect() for node in cluster.nodes)
+    simulation.create_stream("snapshot", until_consumed=["analysis"])
+    simulation.create_stream("reduced", until_consumed=["training"])
+    snapshots, _ = put_until_backpressure(simulation, name, 2 * MIB)
+    simulation.close_stream("snapshot")
+    was_analysis_refused = threading.Event()
+
+    # The output is larger than the input, so analysis fills what the simulation had to leave.
+    def run_analysis():
+        with analysis.subscribe(["snapshot/*"], group="analysis", copy=False) as subscription:
+            for event in subscription:
+                try:
+                    put_payload(analysis, "reduced/0", event.object.step, 3 * MIB, timeout=3)
+                except rostrum.BackpressureError:
+                    was_analysis_refused.set()
+                    put_payload(analysis, "reduced/0", event.object.step, 3 * MIB)
+                event.ack()
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        analysis_run = executor.submit(run_analysis)
+        assert was_analysis_refused.wait(60)
+        steps = []
+        for version in range(1, len(snapshots) + 1):
+            reduced = training.get("reduced/0", version=version, wait=True)
+            check_payload(training, reduced)
+            training.ack("reduced/0", version, group="training")
+            steps.append(reduced.step)
+        analysis_run.result()
+    assert sorted(steps) == [info.step for info in snapshots]
+
+
+def test_lagging_rank_can_put_the_step_that_its_consumer_needs(start_cluster):
+    cluster = start_cluster(3, **SMALL_NODE)
+    fast_rank, slow_rank, consumer = (node.connect() for node in cluster.nodes)
+    consumer.create_stream("snapshot", until_consumed=["analysis"])
+    fast_infos, _ = put_until_backpressure(fast_rank, "snapshot/fast", MIB)
+
+    slow_info = put_payload(slow_rank, "snapshot/slow", 1, MIB)
+    with pytest.raises(rostrum.BackpressureError):
+        put_payload(slow_rank, "snapshot/slow", 2, MIB, timeout=2)
+    for info in (fast_infos[0], slow_info):
+        consumer.ack(info.name, info.version, group="analysis")
+    check_payload(consumer, put_payload(slow_rank, "snapshot/slow", 2, MIB))
+
+
+def test_quota_limits_one_stream_across_shards_and_nodes(start_cluster):
+    cluster = start_cluster(3)
+    first, second = cluster.connect("n0"), cluster.connect("n1")
+    first.create_stream("limited", max_bytes=10 * MIB)
+    infos, error = put_until_backpressure(first, "limited/{}", MIB)
+    assert len(infos) == 10
+    assert f"max_bytes {10 * MIB}" in str(error)
+    with pytest.raises(rostrum.BackpressureError):
+        second.put("limited/other", b"x", timeout=1)
+    with pytest.raises(rostrum.InvalidArgumentError, match="max_bytes"):
+        put_payload(second, "limited/other", 1, 11 * MIB)
+    second.put("unlimited", b"x")
+
+    first.retire(infos[0].name, 1)
+    put_payload(second, "limited/other", 1, MIB)
+    cluster.run_cli("stream", "update", "limited", "--max-bytes=11MiB")
+    put_payload(second, "limited/other", 2, MIB)
+    second.update_stream("limited", max_bytes=None)
+    put_payload(second, "limited/other", 3, 20 * MIB)

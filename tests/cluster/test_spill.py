@@ -1,0 +1,104 @@
+"""Objects move to disk and to idle nodes as consumers lag, and come back intact."""
+
+import concurrent.futures
+import random
+
+import numpy as np
+import pytest
+
+from harness import EXECUTABLE, run_program
+from payloads import KIB, MIB, check_payload, get_heap_bytes, put_payload, sum_node_field
+
+
+def test_prompt_consumer_causes_no_disk_write(start_cluster):
+    cluster = start_cluster(3, ram="32MiB")
+    producer, consumer = cluster.connect("n0"), cluster.connect("n1")
+    producer.create_stream("snapshot", until_consumed=["analysis"])
+    for step in range(100):
+        info = put_payload(producer, "snapshot/0", step, 2 * MIB)
+        check_payload(consumer, info)
+        consumer.ack(info.name, info.version, group="analysis")
+    assert sum_node_field(cluster.get_status(), "disk_written_bytes") == 0
+
+
+def test_stalled_subscriber_does_not_grow_the_producers_node(start_cluster):
+    cluster = start_cluster(4, ram="16MiB")
+    producer = cluster.connect("n0")
+    producer.create_stream("snapshot", until_consumed=["analysis"])
+    with cluster.connect("n1").subscribe(["snapshot/*"], group="analysis") as subscription:
+        infos = [put_payload(producer, "snapshot/0", step, MIB) for step in range(50)]
+        heap_bytes = get_heap_bytes(cluster.nodes[0])
+        infos += [put_payload(producer, "snapshot/0", step, MIB) for step in range(50, 250)]
+        assert get_heap_bytes(cluster.nodes[0]) <= heap_bytes + 32 * MIB
+        for info in infos:
+            event = subscription.poll(60)
+            assert (event.version, event.object.checksum) == (info.version, info.checksum)
+            event.ack()
+    cluster.wait_for_status(lambda status: sum_node_field(status, "disk_used_bytes") == 0)
+
+
+def test_sixteen_times_the_ram_in_mixed_sizes_while_reading_the_oldest(start_cluster):
+    cluster = start_cluster(3, ram="16MiB", disk="1GiB")
+    producer, reader = cluster.connect("n0"), cluster.connect("n1")
+    generator = random.Random(1)
+    sizes = [0, 1, 5 * KIB, 64 * KIB, 64 * KIB + 1, 300 * KIB, 3 * MIB + 1, 7 * MIB, 20 * MIB]
+    infos = []
+    with concurrent.futures.ThreadPoolExecutor(2) as executor:
+        reads = []
+        while sum(info.size for info in infos) < 16 * 3 * 16 * MIB:
+            infos.append(put_payload(producer, "mixed/0", len(infos), generator.choice(sizes)))
+            reads.append(executor.submit(check_payload, reader, infos[len(infos) // 4], copy=False))
+        for read in reads:
+            read.result()
+    for info in infos:
+        check_payload(producer, info)
+
+
+def test_replicas_overflow_from_a_node_without_disk_space(create_cluster):
+    cluster = create_cluster(4, ram="32MiB")
+    cluster.nodes[0].options["disk"] = "1"
+    client = cluster.start().connect("n0")
+    infos = [put_payload(client, "snapshot/0", step, MIB) for step in range(24)]
+    assert all(cluster.nodes[0] in cluster.get_holders(info) for info in infos)
+
+    cluster.wait_until(lambda: cluster.nodes[0].get_status()["ram_used_bytes"] < 23 * MIB)
+    for info in infos:
+        assert len(set(cluster.get_holders(client.stat(info.name, info.version)))) == 2
+    cluster.nodes[1].kill()
+    for info in infos:
+        check_payload(client, info)
+
+
+@pytest.mark.parametrize("size", [40 * KIB, MIB])
+def test_sequential_gets_read_ahead_without_fetching_a_version_twice(start_cluster, size):
+    cluster = start_cluster(3)
+    producer = cluster.connect("n0")
+    infos = [put_payload(producer, "reduced/0", step, size) for step in range(40)]
+    node = cluster.add_node()
+    consumer = node.connect()
+    for info in infos[:4]:
+        check_payload(consumer, info)
+    cluster.wait_until(lambda: node.get_status()["received_bytes"] >= 8 * size)
+    for info in infos[4:]:
+        check_payload(consumer, info)
+    assert node.get_status()["received_bytes"] == len(infos) * size
+
+
+@pytest.mark.parametrize("size", [2**31 + 1, 2**32 + 1])
+def test_object_beyond_32_bit_sizes_streams_through_the_disk(start_cluster, disk_directory, size):
+    cluster = start_cluster(2, tolerated_failures=0, disk="6GiB")
+    data = np.memmap(disk_directory / "input", np.uint8, "w+", shape=size)
+    marker_offsets = np.append(np.arange(0, size, MIB - 1), size - 1)
+    data[marker_offsets] = np.random.default_rng(1).integers(1, 256, len(marker_offsets))
+    cluster.run_cli("put", "huge", data.filename, "--node=n0", "--timeout=280")
+
+    client = cluster.connect("n1")
+    result = client.get("huge", timeout=280)
+    for offset in range(0, size, 64 * MIB):
+        block = slice(offset, offset + 64 * MIB)
+        assert np.array_equal(result.data[block], data[block])
+
+    client.retire("huge", 1)
+    client.put("huge", result.data, timeout=280)
+    command = '"$0" get huge --space="$1" --node=n0 --timeout=280 -o - | cmp - "$2"'
+    run_program("sh", "-c", command, EXECUTABLE, cluster.space, data.filename)
