@@ -1,0 +1,112 @@
+"""Reads history files (docs/formats/history.md)."""
+
+import dataclasses
+import json
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+FORMAT_VERSION = 1
+NEVER = 1 << 63  # Later than every recorded time.
+
+Key = TypeVar("Key")
+
+
+@dataclasses.dataclass(slots=True, eq=False)
+class Record:
+    """A call or a note. The `result` of a call that never returned is "pending"."""
+
+    operation: str
+    process: str
+    id: int = 0
+    call_ns: int = 0
+    return_ns: int = NEVER
+    result: str = "pending"
+    message: str = ""
+    name: str = ""
+    group: str = ""
+    subscription: int = 0
+    version: int = 0
+    last_version: int = 0
+    step: int = 0
+    size: int = 0
+    checksum: int = 0
+    kind: str = ""
+    details: dict[str, Any] = dataclasses.field(default_factory=dict)
+
+    def __str__(self) -> str:
+        fields = dataclasses.asdict(self).items()
+        return json.dumps({key: value for key, value in fields if value and value != NEVER})
+
+    def is_read(self) -> bool:
+        return self.operation in ("get", "stat")
+
+    def is_event(self) -> bool:
+        return self.operation == "poll" and self.kind in ("data", "retired", "lost")
+
+    def describes_version(self) -> bool:
+        """Return whether `step`, `size` and `checksum` are those of the committed `version`."""
+        return self.result == "ok" and (
+            self.operation in ("put", "get", "stat") or self.kind == "data"
+        )
+
+    def get_versions(self) -> range:
+        return range(self.version, max(self.version, self.last_version) + 1)
+
+
+_FIELD_TYPES = {
+    field.name: dict if field.name == "details" else field.type
+    for field in dataclasses.fields(Record)
+}
+
+
+def parse_record(line: bytes) -> Record:
+    fields: dict[str, Any] = {}
+    for key, value in json.loads(line).items():
+        if key in _FIELD_TYPES:
+            if type(value) is not _FIELD_TYPES[key]:
+                raise ValueError(f"{key} has the wrong type: {value!r}")
+            fields[key] = sys.intern(value) if isinstance(value, str) else value
+    record = Record(**fields)
+    if record.operation == "configure" and record.version != FORMAT_VERSION:
+        raise ValueError(f"format version {record.version} is not {FORMAT_VERSION}")
+    return record
+
+
+def read_file(path: Path) -> Iterator[Record]:
+    with path.open("rb") as lines:
+        for line_number, line in enumerate(lines, start=1):
+            try:
+                if line.endswith(b"\n"):
+                    yield parse_record(line)
+            except (AttributeError, TypeError, ValueError) as error:
+                raise ValueError(f"{path}:{line_number}: {error}") from None
+
+
+def read_history(directories: list[Path]) -> list[Record]:
+    """Return one record for each call or note in the files under `directories`."""
+    records: list[Record] = []
+    for directory in directories:
+        if not directory.is_dir():
+            raise ValueError(f"{directory} is not a directory")
+        for path in sorted(directory.rglob("*.jsonl")):
+            # The second line of a call replaces its first.
+            records += {record.id: record for record in read_file(path)}.values()
+    if not records:
+        raise ValueError(f"no history records in {', '.join(map(str, directories))}")
+    return records
+
+
+def group_records(
+    records: Iterable[Record], get_key: Callable[[Record], Key]
+) -> defaultdict[Key, list[Record]]:
+    groups = defaultdict(list)
+    for record in records:
+        groups[get_key(record)].append(record)
+    return groups
+
+
+def get_stream(name: str) -> str:
+    return name.partition("/")[0]

@@ -1,0 +1,56 @@
+"""The rules that a history can violate. docs/guarantees.md relates them to the promises."""
+
+import enum
+
+from history_checker.records import Record
+
+
+class Rule(enum.Enum):
+    VERSION_CHANGED = "P1: one version number has two different contents"
+    VERSION_MISSING = "P1: a committed version was reported as not found"
+    VERSION_UNREADABLE = "P1: a read failed after every fault had ended"
+    UNDER_PROTECTED = "P1: a put was acknowledged with replicas in too few failure domains"
+    UNJUSTIFIED_LOSS = "P1, P5: lost was reported within the protection level"
+    WRONG_BYTES = "P2, P5: an object differs from the bytes that were put"
+    WRONG_VERSION = "P2: a read returned a version that its selector excludes"
+    STALE_LATEST = "P2: latest is older than a version that committed before the call"
+    EVENT_ORDER = "P3: a subscription repeated or reordered versions"
+    EVENT_GAP = "P3: a subscription skipped a version"
+    GROUP_GAP = "P3: a member skipped a version that its group had not acknowledged"
+    UNEXPECTED_EVENT = "P3: a subscription received an event that it must exclude"
+    EARLY_END = "P3: a subscription ended before its stream was closed"
+    EARLY_RETIREMENT = "P4: a version retired before its retention allowed it"
+    RETIREMENT_UNDONE = "A read that began after a version's retirement returned it"
+    UNCOMMITTED_VISIBLE = "A version is visible whose put failed or had not been called"
+    DUPLICATE_COMMIT = "One put or sequence committed twice"
+    VERSION_NUMBER_GAP = "A version number exceeds the number of puts that can have committed"
+    COMMIT_ORDER = "A put has a lower version than one that preceded it"
+    WRONG_SEQUENCE_ERROR = "No other put explains already_exists or stale_sequence"
+    UNEXPECTED_ERROR = "A valid call failed with an error that its operation does not have"
+    TIMEOUT_IGNORED = "A call returned long after its timeout"
+
+
+# These conclude from the absence of a record, so they need the files of every process.
+RULES_FOR_COMPLETE_HISTORIES = frozenset(
+    {
+        Rule.GROUP_GAP,
+        Rule.EARLY_END,
+        Rule.EARLY_RETIREMENT,
+        Rule.UNCOMMITTED_VISIBLE,
+        Rule.VERSION_NUMBER_GAP,
+        Rule.WRONG_SEQUENCE_ERROR,
+    }
+)
+
+
+class Violation:
+    """A violated rule, the offending record, and then the records that it contradicts."""
+
+    def __init__(self, rule: Rule, *records: Record | None, explanation: str = "") -> None:
+        self.rule = rule
+        self.records = [record for record in records if record]
+        self.explanation = explanation
+
+    def __str__(self) -> str:
+        lines = [f"{self.rule.name} ({self.rule.value}) {self.explanation}", *self.records]
+        return "\n    ".join(map(str, lines))
