@@ -43,8 +43,9 @@ class Subscription::Impl {
 
   Status Ack(const Event& event, const CallOptions& call) {
     if (options_.group.empty()) return {};
-    const session::AckRequest request{event.name, options_.group, event.version, event.last_version,
-                                      start_epoch_};
+    const session::AckRequest request{event.name,    options_.group,
+                                      event.version, event.last_version,
+                                      start_epoch_,  event.kind == EventKind::kLost};
     return client_->Call(request, call).status();
   }
 

@@ -30,6 +30,12 @@ const VersionSet& NameRow::GetAcknowledgements(std::string_view group) const {
   return entry == acknowledgements.end() ? kEmptySet : entry->second;
 }
 
+bool NameRow::HasConsumed(const std::string& group, Version version) const {
+  const auto entry = lost_acknowledgements.find(version);
+  return GetAcknowledgements(group).Contains(version) &&
+         (entry == lost_acknowledgements.end() || !entry->second.contains(group));
+}
+
 VersionRecord Catalog::MakeRecord(VersionId id) const {
   const VersionRow& row = GetVersion(id);
   VersionRecord record{
@@ -155,6 +161,7 @@ void Catalog::RemoveVersion(VersionId id) {
   if (row.step_state == StepState::kCurrent) {
     erase_element(index.by_step, GetVersionsByStep(row.name, row.step).back());
   }
+  GetMutableName(row.name).lost_acknowledgements.erase(row.version);
   objects_[GetPartitionIndex(row.object)].erase(row.object);
   memory_bytes_ -= EstimateMemory(versions_.EraseRow(id));
 }

@@ -34,8 +34,11 @@ struct NameRow {
   NumberHistory steps;
   boost::container::flat_map<std::string, VersionSet, std::less<>> acknowledgements;  // By group.
   uint64_t deletion_number = 0;  // Orders the deleted names that await erasure. 0 for other names.
+  // The live versions that a group has acknowledged as lost, and so has not consumed.
+  std::map<Version, std::set<std::string>> lost_acknowledgements;
 
   const VersionSet& GetAcknowledgements(std::string_view group) const;
+  bool HasConsumed(const std::string& group, Version version) const;
 };
 
 enum class StepState : uint8_t {

@@ -12,7 +12,7 @@ bool Retention::AllowsRetirement(VersionId id, Duration now) const {
   if (options.keep_last && name.latest_version - row.version < *options.keep_last) return false;
   if (options.min_age && now - row.commit_time < *options.min_age) return false;
   return std::ranges::all_of(options.until_consumed, [&](const std::string& group) {
-    return name.GetAcknowledgements(group).Contains(row.version);
+    return name.HasConsumed(group, row.version);
   });
 }
 

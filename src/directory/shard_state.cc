@@ -167,11 +167,28 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
   }
   const VersionRange range{request.first_version, request.last_version};
   counters_.CountAcknowledgement(*name, request.group, range);
+  UpdateLostAcknowledgements(*name, request);
   VersionSet& acknowledged = acknowledgements[request.group];
   acknowledged.InsertRange(range);
   retention_.RetireAllowedVersions(*name, range, time_);
   CompactAcknowledgements(*name, acknowledged);
   return EmptyReply{};
+}
+
+// Acknowledging a lost version must not retire it, because a returning holder makes it readable.
+void ShardState::UpdateLostAcknowledgements(NameId name, const AckRequest& request) {
+  NameRow& name_row = catalog_.GetMutableName(name);
+  for (const VersionId id :
+       catalog_.GetVersions(name, {request.first_version, request.last_version})) {
+    const VersionRow& row = catalog_.GetVersion(id);
+    if (request.is_lost_event || row.is_lost) {
+      if (name_row.HasConsumed(request.group, row.version)) continue;
+      name_row.lost_acknowledgements[row.version].insert(request.group);
+    } else if (const auto entry = name_row.lost_acknowledgements.find(row.version);
+               entry != name_row.lost_acknowledgements.end()) {
+      entry->second.erase(request.group);
+    }
+  }
 }
 
 // A group that samples a stream leaves a gap for each version that retires unacknowledged. Closing

@@ -63,6 +63,7 @@ class ShardState {
   // Fails with kNotFound unless `version` of `name` is live or retired.
   Result<NameId> FindPublishedName(const std::string& name, Version version,
                                    Epoch call_epoch) const;
+  void UpdateLostAcknowledgements(NameId name, const AckRequest& request);
   void CompactAcknowledgements(NameId name, VersionSet& acknowledged) const;
 
   void DeleteStream(const std::string& stream);

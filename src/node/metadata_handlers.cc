@@ -88,7 +88,8 @@ Task<Result<EmptyReply>> MetadataHandlers::AckVersions(session::AckRequest reque
                  .group = std::move(request.group),
                  .first_version = request.first_version,
                  .last_version = request.last_version,
-                 .call_epoch = request.call_epoch};
+                 .call_epoch = request.call_epoch,
+                 .is_lost_event = request.is_lost_event};
   return leaders_.CallShard(ack, loop_.MakeDeadline(request.timeout));
 }
 

@@ -197,6 +197,7 @@ struct AckRequest {
   Version first_version = 0;
   Version last_version = 0;
   Epoch call_epoch{};
+  bool is_lost_event = false;
   Duration timeout{};
 };
 

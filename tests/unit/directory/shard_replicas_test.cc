@@ -98,6 +98,22 @@ TEST_F(ShardReplicasTest, ReturningHolderRestoresALostVersion) {
   EXPECT_EQ(GetTotals("s").lost_count, 0);
 }
 
+TEST_F(ShardReplicasTest, AcknowledgingALostVersionDoesNotConsumeIt) {
+  DeclareStream("s", {.until_consumed = {"g", "h"}});
+  const CommitRequest put = PutVersion("s/a");
+  RestartNode(0);
+  RestartNode(1);
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
+  AckVersions("s/a", "g", 1, 1);
+  EXPECT_EQ(OfferReplica(put, MakeClaim(1)), 1);
+  ASSERT_TRUE(Apply(AckRequest{{}, "s/a", "h", 1, 1, map.epoch, true}).ok());
+  for (const char* group : {"g", "h"}) {
+    EXPECT_TRUE(LookUp("s/a").ok());
+    AckVersions("s/a", group, 1, 1);
+  }
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kRetired);
+}
+
 TEST_F(ShardReplicasTest, MoveDropsTheReplacedReplicaOnlyIfProtectionRemains) {
   const CommitRequest put = PutVersion("s/a");
   EXPECT_EQ(OfferReplica(put, MakeClaim(5), put.claims[0].id), std::nullopt);
