@@ -1,5 +1,7 @@
 #include "cluster/gossip_service.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/future.h"
@@ -16,6 +18,16 @@ constexpr size_t kProbeSampleSize = 12;
 constexpr uint64_t kProbeRoundsPerSample = 16;
 
 Task<> DiscardResult(Task<bool> task) { co_await task; }
+
+void LogSuspects(const ClusterSnapshot& snapshot) {
+  constexpr size_t kMaxNameCount = 4;
+  if (snapshot.map->phase != SpacePhase::kRunning) return;
+  std::vector<std::string> names;
+  for (size_t index = 0; index < std::min(snapshot.suspects.size(), kMaxNameCount); ++index) {
+    names.push_back(snapshot.map->GetNodeName(*snapshot.suspects.nth(index)));
+  }
+  Log(LogLevel::kInfo, "{} nodes are suspect: {}", snapshot.suspects.size(), names);
+}
 
 }  // namespace
 
@@ -249,6 +261,7 @@ void GossipService::PublishSnapshot() {
                            .is_isolated = is_isolated_};
   next_publish_time_ = state_.FillSnapshot(snapshot, loop_.GetTime());
   if (snapshot == view_.snapshot()) return;
+  if (snapshot.suspects != view_.snapshot().suspects) LogSuspects(snapshot);
   publish_snapshot_(snapshot);
   view_.Update(std::move(snapshot));
 }

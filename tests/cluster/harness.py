@@ -189,6 +189,14 @@ class Node:
         status = self.cluster.get_status(check=False) or {"nodes": []}
         return next((entry for entry in status["nodes"] if entry["name"] == self.name), None)
 
+    def wait_for_port(self):
+        """Return the TCP port of the running process, from its contact file."""
+        path = self.options["space"] / "contacts" / self.name
+        self.cluster.wait_until(
+            lambda: path.exists() and json.loads(path.read_text())["pid"] == self.pid
+        )
+        return json.loads(path.read_text())["endpoint"]["port"]
+
     def wait_for_state(self, state, timeout=60):
         def has_state():
             entry = self.get_status()

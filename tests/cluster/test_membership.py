@@ -1,0 +1,163 @@
+"""Starting a space, joining, draining and replacing nodes."""
+
+import concurrent.futures
+import shutil
+
+import pytest
+
+import rostrum
+from versions import check_versions, list_voters, put_versions, wait_for_protection
+
+
+def test_a_space_of_one_node_restarts_and_grows(start_cluster):
+    cluster = start_cluster(1, tolerated_failures=0)
+    versions = put_versions(cluster.connect())
+    cluster.nodes[0].terminate()
+    cluster.nodes[0].start()
+    cluster.add_node()
+    cluster.add_node()
+
+    cluster.wait_for_status(lambda status: all(len(v) == 3 for v in list_voters(status)))
+    check_versions(cluster.connect("n2"), versions)
+
+
+def test_init_refuses_too_few_domains_and_succeeds_after_another_node_starts(create_cluster):
+    cluster = create_cluster(2, rack_count=3)
+    with pytest.raises(AssertionError, match="needs 3 failure domains"):
+        cluster.start()
+
+    cluster.add_node(start=False).start(wait=False)
+    cluster.wait_until_ready()
+    versions = put_versions(cluster.connect())
+    cluster.wait_until_ready()
+    check_versions(cluster.connect(), versions)
+
+
+def test_init_refuses_a_used_space_whose_disks_are_all_empty(start_cluster):
+    cluster = start_cluster(3)
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.restart(disk="empty", wait=False)
+
+    result = cluster.run_cli("init", "--expect-nodes=3", check=False)
+    assert "initialized earlier" in result.stderr
+
+
+def copy_space_directory(cluster, node):
+    """Give `node` its own copy without contact files, as on a host without a shared filesystem."""
+    node.options["space"] = cluster.directory / f"space-{node.name}"
+    shutil.copytree(cluster.space, node.options["space"], ignore=shutil.ignore_patterns("contact*"))
+
+
+def test_join_endpoints_form_and_recover_a_space_without_a_shared_filesystem(create_cluster):
+    cluster = create_cluster(7, rack_count=3)
+    cluster.run_cli("create")
+    seed, *others = cluster.nodes
+    for node in others:
+        copy_space_directory(cluster, node)
+
+    def start_nodes():
+        seed.start(wait=False)
+        port = seed.wait_for_port()
+        for node in others:
+            node.options["join"] = f"127.0.0.1:{port}"
+            node.start(wait=False)
+        cluster.wait_until_ready()
+
+    start_nodes()
+    versions = put_versions(cluster.connect())
+    cluster.run_cli("down")
+    assert [node.wait_for_exit() for node in cluster.nodes] == [0] * 7
+    start_nodes()
+    check_versions(cluster.connect(), versions)
+
+
+@pytest.mark.parametrize("leads_controller", [False, True])
+def test_a_process_with_the_name_of_a_running_node_is_refused(start_cluster, leads_controller):
+    cluster = start_cluster(3, failure_timeout="2s")
+    leader = cluster.get_status()["controller"]["leader"]
+    original = next(node for node in cluster.nodes if (node.name == leader) == leads_controller)
+    seed = next(node for node in cluster.nodes if node is not original)
+    duplicate = cluster.add_node(start=False, join=f"127.0.0.1:{seed.wait_for_port()}")
+    duplicate.options["name"] = original.name
+    copy_space_directory(cluster, duplicate)
+    duplicate.start(wait=False)
+
+    assert duplicate.wait_for_exit() != 0
+    assert "is already running" in duplicate.read_log()
+    entry = original.get_status()
+    assert (entry["pid"], entry["incarnation"], entry["state"]) == (original.pid, 1, "up")
+
+
+def test_a_node_without_a_rack_cannot_join_a_space_of_racks(start_cluster):
+    cluster = start_cluster(3, rack_count=3)
+    node = cluster.add_node(start=False)
+    node.options["rack"] = None
+    node.start(wait=False)
+
+    assert node.wait_for_exit() != 0
+    assert "needs --rack" in node.read_log()
+
+
+def test_dead_voters_are_replaced_until_no_initial_node_remains(start_cluster):
+    cluster = start_cluster(3, failure_timeout="2s")
+    versions = put_versions(cluster.connect())
+    for index, node in enumerate(cluster.nodes[:3]):
+        node.kill()
+        replacement = cluster.add_node()
+        wait_for_protection(cluster, dead_nodes=cluster.nodes[: index + 1])
+        versions += put_versions(replacement.connect())
+
+    check_versions(cluster.connect("n5"), versions)
+
+
+def test_drain_moves_replicas_and_voters_and_stops_the_node(start_cluster):
+    cluster = start_cluster(4, tolerated_failures=0)
+    versions = [version for node in cluster.nodes for version in put_versions(node.connect())]
+    for node in cluster.nodes[:3]:
+        cluster.run_cli("drain", node.name)
+        assert node.wait_for_exit() == 0
+        status = cluster.get_status()
+        assert not any(node.name in voters for voters in list_voters(status))
+        assert status["problems"] == []
+
+    check_versions(cluster.connect("n3"), versions)
+    assert "would leave 0 failure domains" in cluster.run_cli("drain", "n3", check=False).stderr
+    assert 'no node "n9"' in cluster.run_cli("drain", "n9", check=False).stderr
+
+
+def test_drain_loses_no_unreplicated_put_of_a_client_on_the_node(start_cluster):
+    cluster = start_cluster(3, tolerated_failures=0, disk="2GB")
+    client = cluster.connect("n0")
+    versions = put_versions(client)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        drain = executor.submit(cluster.run_cli, "drain", "n0", "--timeout=60")
+        while not drain.done():
+            versions += put_versions(client, count=2)
+        drain.result()
+
+    assert cluster.nodes[0].wait_for_exit() == 0
+    check_versions(cluster.connect("n1"), versions)
+
+
+def test_f22_clients_wait_for_the_space_despite_the_contact_files_of_a_killed_run(start_cluster):
+    cluster = start_cluster(3)
+    port = cluster.nodes[0].wait_for_port()
+    for node in cluster.nodes:
+        node.kill()
+    other_cluster = start_cluster(1, tolerated_failures=0, port=port)
+
+    def consume():
+        with cluster.connect().subscribe(["a/*"]) as subscription:
+            return bytes(subscription.poll(60).object.data)
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        consumed = executor.submit(consume)
+        produced = executor.submit(lambda: cluster.connect("n0").put("a/0", b"payload"))
+        for node in cluster.nodes:
+            node.start(wait=False)
+        assert produced.result().version == 1
+        assert consumed.result() == b"payload"
+    with pytest.raises(rostrum.NotFoundError):
+        other_cluster.connect().get("a/0")
