@@ -70,6 +70,14 @@ Status CreateFileExclusively(const fs::path& path, std::string_view text) {
   return status.ok() ? SyncDirectory(path.parent_path()) : status;
 }
 
+Result<SpaceSettings> ReadSettings(const fs::path& path) {
+  const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
+  ROSTRUM_RETURN_IF_ERROR(text);
+  Result<SpaceSettings> settings = ParseSettings(AsText(*text));
+  if (settings.ok()) return settings;
+  return MakeError(settings.code(), "{:?}: {}", path.string(), settings.status().message());
+}
+
 Result<SpaceToken> ReadToken(const fs::path& path) {
   const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
   ROSTRUM_RETURN_IF_ERROR(text);
@@ -138,18 +146,12 @@ Result<SpaceDirectory> SpaceDirectory::Open(const fs::path& path) {
     return MakeError(ErrorCode::kPermissionDenied, "this user may not read the token of space {:?}",
                      path.string());
   }
-  const fs::path settings_path = path / kSettingsFile;
-  const Result<Bytes> text = ReadFile(settings_path, kMaxFileBytes);
-  if (text.code() == ErrorCode::kNotFound) {
-    return MakeError(text.code(), "{:?} holds no space; run `rostrum up` or `rostrum create`",
+  const Result<SpaceSettings> settings = ReadSettings(path / kSettingsFile);
+  if (settings.code() == ErrorCode::kNotFound) {
+    return MakeError(settings.code(), "{:?} holds no space; run `rostrum up` or `rostrum create`",
                      path.string());
   }
-  ROSTRUM_RETURN_IF_ERROR(text);
-  const Result<SpaceSettings> settings = ParseSettings(AsText(*text));
-  if (!settings.ok()) {
-    return MakeError(settings.code(), "{:?}: {}", settings_path.string(),
-                     settings.status().message());
-  }
+  ROSTRUM_RETURN_IF_ERROR(settings);
   const Result<SpaceToken> token = ReadToken(path / kTokenFile);
   ROSTRUM_RETURN_IF_ERROR(token);
   SpaceDirectory space;
@@ -173,7 +175,21 @@ fs::path SpaceDirectory::GetNodeDirectory(const fs::path& data_directory,
 }
 
 Status SpaceDirectory::MarkInitialized() const {
-  return CreateFileExclusively(path_ / kInitializedFile, "");
+  return CreateFileExclusively(path_ / kInitializedFile, FormatSettings(settings_));
+}
+
+Status SpaceDirectory::CheckFixedSettings() const {
+  const Result<SpaceSettings> initial = ReadSettings(path_ / kInitializedFile);
+  if (initial.code() == ErrorCode::kNotFound) return {};
+  ROSTRUM_RETURN_IF_ERROR(initial);
+  const auto get_fixed_settings = [](const SpaceSettings& settings) {
+    return std::tuple(settings.tolerated_failures, settings.failure_domain, settings.shard_count);
+  };
+  if (get_fixed_settings(*initial) == get_fixed_settings(settings_)) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "tolerated_failures, failure_domain and shard_count cannot change after "
+                   "`rostrum init`; restore them in {:?} from {:?}",
+                   (path_ / kSettingsFile).string(), (path_ / kInitializedFile).string());
 }
 
 Status SpaceDirectory::Remove() const {

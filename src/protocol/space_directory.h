@@ -44,6 +44,8 @@ class SpaceDirectory {
   // Records that the space has a controller, so that nodes with empty disks never form a second
   // one. Returns kAlreadyExists if that was recorded before.
   Status MarkInitialized() const;
+  // Returns kInvalidArgument if a setting that initialization fixes has been edited since.
+  Status CheckFixedSettings() const;
   // Deletes the files of the space and no others, so that Create succeeds again.
   Status Remove() const;
 

@@ -150,7 +150,7 @@ std::string FormatSettings(const SpaceSettings& settings) {
   return fmt::format(
       R"(format_version = {}
 
-# `rostrum init` reads these three once. Later edits have no effect.
+# These three cannot change after `rostrum init`.
 tolerated_failures = {}
 failure_domain = "{}"  # "rack", "host", "node" or "auto"
 shard_count = {}

@@ -94,6 +94,20 @@ TEST_F(SpaceDirectoryTest, ShutdownRecordIsReadOnce) {
   EXPECT_THAT(*space_.TakeShutdownRecord("n0"), IsEmpty());
 }
 
+TEST_F(SpaceDirectoryTest, OnlyTimeoutsAndBudgetsCanChangeAfterInitialization) {
+  const auto check_edit = [&](const SpaceSettings& settings) {
+    EXPECT_TRUE(
+        WriteFileAtomically(space_.path() / "settings.toml", AsBytes(FormatSettings(settings)))
+            .ok());
+    return SpaceDirectory::Open(space_.path())->CheckFixedSettings().code();
+  };
+  EXPECT_EQ(check_edit({.tolerated_failures = 2}), ErrorCode::kOk);
+  ASSERT_TRUE(space_.MarkInitialized().ok());
+  EXPECT_EQ(check_edit({.shard_count = 3, .failure_timeout = std::chrono::seconds(9)}),
+            ErrorCode::kOk);
+  EXPECT_EQ(check_edit({.tolerated_failures = 2, .shard_count = 3}), ErrorCode::kInvalidArgument);
+}
+
 TEST_F(SpaceDirectoryTest, RemoveKeepsOtherFilesAndAllowsANewSpace) {
   ASSERT_TRUE(space_.MarkInitialized().ok());
   EXPECT_EQ(space_.MarkInitialized().code(), ErrorCode::kAlreadyExists);
