@@ -13,6 +13,7 @@ namespace {
 
 // A flood in progress explains a difference between neighbors for a shorter time than this.
 constexpr uint32_t kMaxDivergentHeartbeatCount = 2;
+constexpr size_t kMaxPendingFetchCount = 2 * kMaxNeighborCount;
 constexpr size_t kProbeSampleSize = 12;
 // A sample is reused, because each new node costs a connection.
 constexpr uint64_t kProbeRoundsPerSample = 16;
@@ -158,18 +159,17 @@ Result<SyncReply> GossipService::HandleSync(const SyncRequest& request) {
   return SyncReply{map().epoch, state_.ListRecords()};
 }
 
+// A node that is behind may have a stale endpoint for `node`, so one fetch must not exclude others.
 void GossipService::CatchUp(NodeId node, Epoch epoch) {
-  if (epoch <= map().epoch || (epoch <= fetch_epoch_ && !loop_.HasPassed(fetch_retry_time_)))
-    return;
-  fetch_epoch_ = epoch;
-  fetch_retry_time_ = loop_.MakeDeadline(suspicion_timeout_ / 2);
-  call_tasks_.Spawn(FetchMap(node));
+  if (epoch <= map().epoch || pending_fetches_.size() >= kMaxPendingFetchCount) return;
+  if (pending_fetches_.emplace(node, epoch).second) call_tasks_.Spawn(FetchMap(node, epoch));
 }
 
-Task<> GossipService::FetchMap(NodeId node) {
+Task<> GossipService::FetchMap(NodeId node, Epoch epoch) {
   const FetchMapRequest request{map().epoch};
   Result<FetchMapReply> reply =
       co_await rpc_.Call(node, request, loop_.MakeDeadline(view_.settings().failure_timeout));
+  pending_fetches_.erase({node, epoch});
   if (!reply.ok()) co_return;
   if (reply->map && history_.ReplaceMap(std::move(*reply->map))) OnMapChanged(node);
   ApplyDeltas(reply->deltas, node);

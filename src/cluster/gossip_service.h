@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <optional>
+#include <set>
+#include <utility>
 
 #include "cluster/discovery.h"
 #include "cluster/failure_detector.h"
@@ -35,7 +37,7 @@ class GossipService {
   Task<> ProbeForIsolation();
 
   void StartSync(NodeId node);
-  Task<> FetchMap(NodeId node);
+  Task<> FetchMap(NodeId node, Epoch epoch);
   void ApplyDeltas(const std::vector<MapDelta>& deltas, NodeId sender);
   void OnMapChanged(NodeId sender);
   void MergeRecords(const GossipRecords& records, NodeId sender);
@@ -61,9 +63,7 @@ class GossipService {
   FailureDetector detector_;
   bool is_isolated_ = false;
   TimePoint next_publish_time_ = kNoDeadline;
-  // The outstanding fetch is for this epoch. Another node is asked only after the retry time.
-  Epoch fetch_epoch_{};
-  TimePoint fetch_retry_time_;
+  std::set<std::pair<NodeId, Epoch>> pending_fetches_;
 
   std::optional<GossipNotice> pending_flood_;
   NodeId flood_origin_{};  // The neighbor that already has all of `pending_flood_`, or this node.

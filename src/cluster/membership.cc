@@ -88,7 +88,12 @@ Task<> MembershipImpl::StayJoined() {
     if (is_first_join) tasks_.Spawn(MarkInitialized());
     while (HasJoined()) co_await view_.WaitForChange();
     const NodeEntry& entry = view_.map().nodes.at(rpc_.local_node());
-    if (entry.was_drained && entry.process == process_) co_return;
+    if (entry.was_drained && entry.process == process_) {
+      // The coordinator of the drain stops the process sooner, unless that node fails.
+      co_await Sleep(loop_, options_.settings.failure_timeout);
+      options_.on_join_refused(Status());
+      co_return;
+    }
     Log(LogLevel::kWarning, "this node was declared dead by epoch {}; rejoining",
         ToInteger(view_.map().epoch));
   }

@@ -18,7 +18,7 @@ struct MembershipOptions {
   // Receives every new snapshot, in order, after Rpc::SetEndpoint for the nodes of its map.
   std::function<void(const ClusterSnapshot&)> publish_snapshot;
   // The controller refuses this process for good, for example because a running process has its
-  // name. The process should exit with the error.
+  // name. The process should exit with the status, which is ok after a drain.
   std::function<void(Status)> on_join_refused;
 };
 
