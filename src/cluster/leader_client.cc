@@ -22,12 +22,14 @@ bool IsGroupLost(const ClusterSnapshot& snapshot, GroupId group) {
 // may be a long poll and a suspect may still answer. The first answer of a leader ends the call.
 class LeaderCall {
  public:
-  LeaderCall(Rpc& rpc, ClusterView& view, GroupId group, MessageType type, Bytes payload)
+  LeaderCall(Rpc& rpc, ClusterView& view, GroupId group, MessageType type, Bytes payload,
+             Duration wait_time)
       : rpc_(rpc),
         view_(view),
         group_(group),
         type_(type),
         payload_(std::move(payload)),
+        wait_time_(wait_time),
         suspicion_timeout_(view.settings().GetSuspicionTimeout()),
         start_time_(rpc.loop().GetTime()),
         changed_(rpc.loop()) {
@@ -65,6 +67,7 @@ class LeaderCall {
   GroupId group_;
   MessageType type_;
   Bytes payload_;
+  Duration wait_time_;
   Duration suspicion_timeout_;
   TimePoint start_time_;
   std::optional<NodeId> announced_leader_;
@@ -125,8 +128,9 @@ TimePoint LeaderCall::SendIfDue(Target& target) {
   const TimePoint now = rpc_.loop().GetTime();
   if (now < target.retry_time) return target.retry_time;
   if (std::exchange(target.is_pending, true)) ++target.resend_count;
-  // Doubling bounds the duplicates of a long poll by the logarithm of its duration.
-  target.retry_time = now + suspicion_timeout_ * (2 << std::min(target.resend_count, 10U));
+  // The interval doubles, so that resends add little to the load of a leader that is only slow.
+  target.retry_time =
+      AddTimeout(now + suspicion_timeout_ * (2 << std::min(target.resend_count, 10U)), wait_time_);
   tasks_.Spawn(RunAttempt(target.node));
   return target.retry_time;
 }
@@ -159,8 +163,9 @@ Task<> LeaderCall::WatchView() {
 LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view) : rpc_(rpc), view_(view) {}
 
 Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, Bytes payload,
-                                              TimePoint deadline, bool* had_unknown_outcome) {
-  LeaderCall call(rpc_, view_, group, type, std::move(payload));
+                                              Duration wait_time, TimePoint deadline,
+                                              bool* had_unknown_outcome) {
+  LeaderCall call(rpc_, view_, group, type, std::move(payload), wait_time);
   while (!call.result() && !rpc_.loop().HasPassed(deadline)) {
     const TimePoint wake_time = std::min(call.SendNextAttempt(), deadline);
     co_await call.WaitForChange(wake_time);

@@ -23,8 +23,10 @@ class LeaderClient {
   Task<Result<typename Request::Reply>> Call(GroupId group, const Request& request,
                                              TimePoint deadline,
                                              bool* had_unknown_outcome = nullptr) {
-    return DecodeReply<typename Request::Reply>(
-        CallEncoded(group, Request::kType, Encode(request), deadline, had_unknown_outcome));
+    Duration wait_time{};  // The leader may hold a long poll for this long.
+    if constexpr (requires { request.wait_time; }) wait_time = request.wait_time;
+    return DecodeReply<typename Request::Reply>(CallEncoded(
+        group, Request::kType, Encode(request), wait_time, deadline, had_unknown_outcome));
   }
 
   // Sets `request.shard` to the shard of `request.name`, and calls it.
@@ -48,7 +50,8 @@ class LeaderClient {
 
  private:
   Task<Result<Bytes>> CallEncoded(GroupId group, MessageType type, Bytes payload,
-                                  TimePoint deadline, bool* had_unknown_outcome);
+                                  Duration wait_time, TimePoint deadline,
+                                  bool* had_unknown_outcome);
 
   Rpc& rpc_;
   ClusterView& view_;

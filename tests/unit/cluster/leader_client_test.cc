@@ -24,25 +24,25 @@ class LeaderClientTest : public ::testing::Test {
     for (const NodeId voter : voters_) {
       map->shards[0].active_voters[voter] = Incarnation{1};
       handlers_.emplace_back(network_.GetRpc(voter, Plane::kConsensus).dispatcher())
-          .Register<AwaitEpochRequest>(
-              [this, voter](AwaitEpochRequest /*request*/) { return HandleRequest(voter); });
+          .Register<LookupRequest>(
+              [this, voter](LookupRequest /*request*/) { return HandleRequest(voter); });
     }
     snapshot_ = {.map = map, .leaders = {{kShard, leader_}}};
   }
 
-  Task<Result<EmptyReply>> HandleRequest(NodeId voter) {
+  Task<Result<VersionRecord>> HandleRequest(NodeId voter) {
     ++request_count_;
     if (voter != leader_) co_return Status(ErrorCode::kNotLeader, "");
     co_await Sleep(loop_, reply_delay_);
-    co_return EmptyReply{};
+    co_return VersionRecord{};
   }
 
   ErrorCode CallShard() {
     view_.Update(snapshot_);
     const TimePoint start_time = loop_.GetTime();
     const ErrorCode code = loop_
-                               .RunTask(client_.Call(kShard, AwaitEpochRequest{}, start_time + 60s,
-                                                     &had_unknown_outcome_))
+                               .RunTask(client_.Call(kShard, LookupRequest{.wait_time = wait_time_},
+                                                     start_time + 60s, &had_unknown_outcome_))
                                .code();
     call_duration_ = loop_.GetTime() - start_time;
     return code;
@@ -56,6 +56,7 @@ class LeaderClientTest : public ::testing::Test {
   ClusterSnapshot snapshot_;
   std::vector<NodeId> voters_;
   NodeId leader_{};
+  Duration wait_time_{};
   Duration reply_delay_{};
   Duration call_duration_{};
   int request_count_ = 0;
@@ -93,7 +94,13 @@ TEST_F(LeaderClientTest, ResendsAfterALostReply) {
   EXPECT_LT(call_duration_, 1s);
 }
 
-TEST_F(LeaderClientTest, ALongPollFinishesOnTimeWithFewDuplicates) {
+TEST_F(LeaderClientTest, ALongPollIsSentOnce) {
+  wait_time_ = reply_delay_ = 4s;
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_EQ(request_count_, 1);
+}
+
+TEST_F(LeaderClientTest, ASlowRequestFinishesOnTimeWithFewDuplicates) {
   reply_delay_ = 50s;
   EXPECT_EQ(CallShard(), ErrorCode::kOk);
   EXPECT_LT(call_duration_, 51s);
