@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/errors.h"
+#include "base/tuning.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -10,7 +11,10 @@ namespace rostrum {
 uint32_t ChooseChunkSize(uint64_t object_size) {
   // Enough chunks to overlap the pipeline's stages, each large enough to amortize its system calls.
   constexpr uint64_t kTargetChunkCount = 64;
-  return std::clamp(std::bit_floor(object_size / kTargetChunkCount), 256 * kKiB, kMaxChunkBytes);
+  static const uint64_t kChunkSizeLimit = std::clamp(
+      GetTuningValue("ROSTRUM_MAX_CHUNK_BYTES", kMaxChunkBytes), kMinChunkBytes, kMaxChunkBytes);
+  return std::bit_floor(
+      std::min(std::max(object_size / kTargetChunkCount, 256 * kKiB), kChunkSizeLimit));
 }
 
 Status ValidateDescriptor(const ObjectDescriptor& object) {

@@ -1,5 +1,7 @@
 #include "transfer/bulk_server.h"
 
+#include <sys/socket.h>
+
 #include "base/errors.h"
 
 namespace rostrum {
@@ -14,13 +16,16 @@ Status MakeNoCopyError() { return {ErrorCode::kNotFound, "the node has no copy o
 }  // namespace
 
 void BulkServer::AcceptConnection(FileDescriptor socket) {
+  // Closing the socket discards its unsent chunks, whose memory is then released (I7).
+  const linger abort_on_close{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &abort_on_close, sizeof(abort_on_close));
   const auto lease = threads_.AcquireLease();
   if (lease.ok()) (*lease)->Spawn(ServeConnection(*lease, std::move(socket), {}));
 }
 
 Task<> BulkServer::ServeConnection(std::shared_ptr<TransferThreads::Lease> lease,
                                    FileDescriptor socket, ConnectionState state) {
-  BulkStream stream(lease->loop(), std::move(socket), silence_timeout_);
+  BulkStream stream(lease->loop(), std::move(socket), options_.silence_timeout);
   while (lease->loop().IsCurrentThread()) {
     const Status status = co_await ServeUntilIdle(stream, state);
     if (!status.ok()) co_return;
@@ -29,8 +34,8 @@ Task<> BulkServer::ServeConnection(std::shared_ptr<TransferThreads::Lease> lease
     lease.reset();
     if (state.read.copy) {
       const bool has_request = co_await stream.WaitForInput(
-          stream.loop().MakeDeadline(kStallTimeoutFactor * silence_timeout_));
-      if (!has_request) state.read = {};
+          stream.loop().MakeDeadline(kStallTimeoutFactor * options_.silence_timeout));
+      if (!has_request) co_return;
     }
     co_await stream.WaitForInput(kNoDeadline);
     auto next_lease = threads_.AcquireLease();
@@ -49,6 +54,7 @@ Task<Status> BulkServer::ServeUntilIdle(BulkStream& stream, ConnectionState& sta
     if (request->type == BulkFrameType::kReadChunks) {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await SendChunks(stream, *request, state.read));
     } else if (request->type == BulkFrameType::kEndReads) {
+      if (state.read.sender) state.read.sender->EndRead(stream.socket());
       state.read = {};
     } else if (request->type == BulkFrameType::kWriteChunk) {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceiveChunk(stream, *request, state.upload));
@@ -63,7 +69,7 @@ Task<Status> BulkServer::ServeUntilIdle(BulkStream& stream, ConnectionState& sta
 
 template <typename T>
 Task<Status> BulkServer::WaitWithKeepalive(BulkStream& stream, const Future<T>& future) const {
-  const Duration interval = silence_timeout_ / kKeepalivesPerSilenceTimeout;
+  const Duration interval = options_.silence_timeout / kKeepalivesPerSilenceTimeout;
   const BulkHeader keepalive{.type = BulkFrameType::kKeepalive};
   while (true) {
     const bool is_ready = co_await future.Wait(stream.loop().MakeDeadline(interval));
@@ -79,6 +85,16 @@ Task<Status> BulkServer::WaitForBackgroundAdmission(BulkStream& stream, uint64_t
   co_return co_await WaitWithKeepalive(stream, admission);
 }
 
+// The wait is bounded, so that the reader and the put's coordinator keep seeing progress.
+Task<> BulkServer::WaitForSendOrder(EventLoop& loop, const ObjectDescriptor& object,
+                                    uint32_t index) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+  const TimePoint deadline = loop.MakeDeadline(options_.silence_timeout / 2);
+  while (!send_order_.TryAdmitChunk(object, index, loop.GetTime()) && !loop.HasPassed(deadline)) {
+    co_await Sleep(loop, kPollInterval);
+  }
+}
+
 Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& request, Read& read) {
   std::shared_ptr<Copy>& copy = read.copy;
   if (!copy || copy->GetDescriptor().id != request.object) copy = copies_.FindCopy(request.object);
@@ -91,6 +107,7 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
     co_return co_await stream.SendStatus(error);
   }
   if (request.is_background == 0) read.foreground = gate_.BeginForeground(stream.loop().GetTime());
+  if (!read.sender) read.sender = ChunkSender::Create(options_.send_method, arena_descriptor_);
   for (uint32_t index = request.chunk_index; index < end_index; ++index) {
     const uint64_t size = copy->GetDescriptor().GetChunkLength(index);
     if (!read.foreground) {
@@ -103,7 +120,11 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
     if (!chunk.ok()) co_return co_await stream.SendStatus(chunk.status());
     sent_bytes_ += size;
     if (read.foreground) gate_.RecordForegroundChunk(size, stream.loop().GetTime());
-    auto send = stream.SendChunk(request.object, index, std::move(*chunk));
+    if (chunk->arena_offset) read.sent_memory = chunk->pin;
+    if (options_.sends_objects_serially && read.foreground && chunk->arena_offset) {
+      co_await WaitForSendOrder(stream.loop(), copy->GetDescriptor(), index);
+    }
+    auto send = stream.SendChunk(request.object, index, std::move(*chunk), *read.sender);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await send);
     co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.
   }

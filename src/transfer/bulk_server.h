@@ -5,7 +5,9 @@
 #include <memory>
 
 #include "transfer/chunk_writer.h"
+#include "transfer/serial_send_order.h"
 #include "transfer/served_copies.h"
+#include "transfer/tcp_transfer.h"
 #include "transfer/traffic_gate.h"
 #include "transfer/transfer_threads.h"
 
@@ -16,8 +18,12 @@ namespace rostrum {
 class BulkServer {
  public:
   BulkServer(const ServedCopies& copies, TransferThreads& threads, ChunkWriter& writer,
-             Duration silence_timeout)
-      : copies_(copies), threads_(threads), writer_(writer), silence_timeout_(silence_timeout) {}
+             const TcpTransferOptions& options, int arena_descriptor)
+      : copies_(copies),
+        threads_(threads),
+        writer_(writer),
+        options_(options),
+        arena_descriptor_(arena_descriptor) {}
 
   void AcceptConnection(FileDescriptor socket);
   uint64_t GetSentBytes() const { return sent_bytes_; }
@@ -34,6 +40,8 @@ class BulkServer {
   struct Read {
     std::shared_ptr<Copy> copy;
     std::shared_ptr<void> foreground;  // Null for a background read.
+    std::unique_ptr<ChunkSender> sender;
+    std::shared_ptr<void> sent_memory;  // The kernel may still reference it (I7).
   };
 
   struct ConnectionState {
@@ -45,6 +53,7 @@ class BulkServer {
                          ConnectionState state);
   Task<Status> ServeUntilIdle(BulkStream& stream, ConnectionState& state);
   Task<Status> SendChunks(BulkStream& stream, const BulkHeader& request, Read& read);
+  Task<> WaitForSendOrder(EventLoop& loop, const ObjectDescriptor& object, uint32_t index);
   Task<Status> WaitForBackgroundAdmission(BulkStream& stream, uint64_t size);
   Task<Status> ReceiveChunk(BulkStream& stream, const BulkHeader& request, Upload& upload);
   Task<Status> FinishUpload(BulkStream& stream, Upload upload);
@@ -54,7 +63,9 @@ class BulkServer {
   const ServedCopies& copies_;
   TransferThreads& threads_;
   ChunkWriter& writer_;
-  const Duration silence_timeout_;
+  const TcpTransferOptions options_;
+  const int arena_descriptor_;
+  SerialSendOrder send_order_;
   TrafficGate gate_;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };

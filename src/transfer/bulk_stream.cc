@@ -96,15 +96,22 @@ Task<Status> BulkStream::SendFrame(const BulkHeader& header, ByteView payload) {
   return SendBytes({ViewBytes(header), payload}, nullptr);
 }
 
-Task<Status> BulkStream::SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk) {
+Task<Status> BulkStream::SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk,
+                                   ChunkSender& sender) {
   const BulkHeader header{.type = BulkFrameType::kChunk,
                           .payload_size = static_cast<uint32_t>(chunk.data.size()),
                           .object = object,
                           .chunk_index = index,
                           .checksum = chunk.checksum};
-  // The kernel copies the bytes, so the pin can end with the last system call (I7).
+  SendFunction send_some = SendSome;
+  if (chunk.arena_offset) {
+    const uint64_t end_offset = *chunk.arena_offset + chunk.data.size();
+    send_some = [&sender, end_offset](const FileDescriptor& socket, SendBuffers& buffers) {
+      return sender.Send(socket, buffers, end_offset);
+    };
+  }
   auto send = SendBytes({ViewBytes(header), chunk.data},
-                        chunk.arena_offset ? nullptr : std::move(chunk.pin));
+                        chunk.arena_offset ? nullptr : std::move(chunk.pin), std::move(send_some));
   co_return co_await send;
 }
 
@@ -115,11 +122,12 @@ Task<Status> BulkStream::SendStatus(Status status) {
   co_return co_await SendFrame(header, payload);
 }
 
-Task<Status> BulkStream::SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin) {
+Task<Status> BulkStream::SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin,
+                                   SendFunction send_some) {
   Bytes private_payload;
   int timeout_count = 0;
   while (true) {
-    const Result<size_t> size = SendSome(socket_.descriptor(), buffers);
+    const Result<size_t> size = send_some(socket_.descriptor(), buffers);
     ROSTRUM_CO_RETURN_IF_ERROR(size);
     if (buffers.IsEmpty()) co_return Status();
     if (*size > 0) {

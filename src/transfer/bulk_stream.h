@@ -6,6 +6,7 @@
 #include "net/async_socket.h"
 #include "net/bulk_frame.h"
 #include "store/copy.h"
+#include "transfer/chunk_sender.h"
 
 namespace rostrum {
 
@@ -26,6 +27,7 @@ class BulkStream {
         last_receive_time_(last_receive_time) {}
 
   EpollLoop& loop() const { return socket_.loop(); }
+  const FileDescriptor& socket() const { return socket_.descriptor(); }
   FileDescriptor ReleaseSocket() { return socket_.Release(); }
   // True if the connection failed before its first byte, as one to an exited process does.
   bool IsStale() const { return !has_received_ && !has_timed_out_; }
@@ -39,15 +41,18 @@ class BulkStream {
   Task<Status> DiscardPayload(uint32_t size);
 
   Task<Status> SendFrame(const BulkHeader& header, ByteView payload = {});
-  Task<Status> SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk);
+  Task<Status> SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk, ChunkSender& sender);
   Task<Status> SendStatus(Status status);
 
  private:
+  using SendFunction = std::function<Result<size_t>(const FileDescriptor&, SendBuffers&)>;
+
   TimePoint GetReceiveDeadline(TimePoint start_time) const;
   Task<Result<size_t>> ReceiveSegment(MutableByteView buffer);
   Task<Result<size_t>> ReceiveBatch(MutableByteView buffer, TimePoint deadline);
   // `staging_pin` is set if the payload is in one of the store's few disk buffers.
-  Task<Status> SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin);
+  Task<Status> SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin,
+                         SendFunction send_some = SendSome);
 
   AsyncSocket socket_;
   Duration silence_timeout_;

@@ -31,7 +31,7 @@ class ThreadedTcpTransfer : public TcpTransfer {
         copies_(store),
         pool_(rpc_.loop()),
         threads_(options.max_thread_count),
-        server_(copies_, threads_, writer_, options.silence_timeout) {}
+        server_(copies_, threads_, writer_, options, store.GetArenaDescriptor()) {}
   ~ThreadedTcpTransfer() override { threads_.Stop(); }
 
   Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) override;

@@ -1,5 +1,6 @@
 """Rostrum with default settings: two replicas, a synced commit and end-to-end verification."""
 
+import os
 import subprocess
 
 import rostrum
@@ -12,6 +13,7 @@ def start_servers(setup: Setup) -> None:
     # The third node completes the directory's quorum.
     for name, ram_bytes in ("n0", setup.store_bytes), ("n1", setup.store_bytes), ("n2", 2**26):
         options = f"--name {name} --ram {ram_bytes} --disk 2GB --listen 127.0.0.1".split()
+        options += os.environ.get("HANDOFF_NODE_OPTIONS", "").split()
         subprocess.Popen(
             ["rostrum", "node", *space, *options, "--data-dir", setup.directory / name]
         )

@@ -15,12 +15,13 @@ constexpr Duration kSilenceTimeout = std::chrono::milliseconds(800);
 
 class TransferNode : public LoopbackNode {
  public:
-  explicit TransferNode(std::string name, uint64_t ram_bytes = 64 * kMiB)
+  explicit TransferNode(std::string name, uint64_t ram_bytes = 64 * kMiB,
+                        const TcpTransferOptions& options = {.max_thread_count = 4,
+                                                             .silence_timeout = kSilenceTimeout})
       : LoopbackNode(std::move(name)),
         store_(*Store::Open(GetRpc().loop(), {.ram_bytes = ram_bytes, .disk_bytes = 256 * kMiB},
                             disk_.Open(GetRpc().loop()))),
-        transfer_(TcpTransfer::Create(
-            network(), *store_, {.max_thread_count = 4, .silence_timeout = kSilenceTimeout})) {
+        transfer_(TcpTransfer::Create(network(), *store_, options)) {
     handlers_.Register<VerifyCopyNotice>(
         [this](VerifyCopyNotice notice) { reported_object_.set_value(notice.object); });
     network().Start({.on_bulk_connection = [this](FileDescriptor socket) {
@@ -221,6 +222,26 @@ TEST_F(TcpTransferTest, RefusesUploadsWithAWrongChecksumIndexOrLength) {
   EXPECT_EQ(upload_chunk(chunk_count_, object_.chunk_size, 0), ErrorCode::kCorruption);
   EXPECT_EQ(upload_chunk(0, object_.chunk_size + 1, 0), ErrorCode::kCorruption);
   EXPECT_EQ(upload_chunk(0, object_.chunk_size, 0), ErrorCode::kOk);
+}
+
+TEST_F(TcpTransferTest, EverySendMethodAndOrderDeliversConcurrentObjects) {
+  uint64_t object_number = 100;
+  for (const SendMethod method :
+       {SendMethod::kCopy, SendMethod::kSendfile, SendMethod::kZeroCopy}) {
+    TransferNode sender("sender", 64 * kMiB,
+                        {.max_thread_count = 4,
+                         .silence_timeout = kSilenceTimeout,
+                         .send_method = method,
+                         .sends_objects_serially = method == SendMethod::kSendfile});
+    TransferNode receiver("receiver");
+    const std::array objects = {MakeTestObject(++object_number, 9 * kMiB + 1),
+                                MakeTestObject(++object_number, 9 * kMiB)};
+    for (const ObjectDescriptor& object : objects) sender.StoreObject(object);
+    std::array fetches = {receiver.StartFetch(objects[0], {&sender}),
+                          receiver.StartFetch(objects[1], {&sender})};
+    for (std::future<Status>& fetch : fetches) EXPECT_TRUE(fetch.get().ok());
+    for (const ObjectDescriptor& object : objects) EXPECT_TRUE(receiver.HasIntactCopy(object));
+  }
 }
 
 }  // namespace
