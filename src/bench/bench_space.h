@@ -33,6 +33,8 @@ class BenchSpace {
 
   const std::filesystem::path& path() const { return path_; }
   const std::filesystem::path& history_directory() const { return history_directory_; }
+  // On the disk of a local space.
+  const std::filesystem::path& temporary_directory() const { return temporary_directory_; }
   // Returns null for an existing space.
   LocalSpace* local_space() { return local_space_ ? &*local_space_ : nullptr; }
 

@@ -7,6 +7,7 @@
 #include "bench/campaign_config.h"
 #include "bench/campaign_ranks.h"
 #include "bench/fan_in.h"
+#include "bench/put_rate.h"
 
 namespace rostrum {
 namespace {
@@ -31,6 +32,7 @@ void AddBenchCommands(CLI::App& app) {
   CLI::App& bench = *app.add_subcommand("bench", "Run a benchmark")->require_subcommand(1);
   AddCampaignCommands(bench);
   AddFanInCommand(bench);
+  AddPutRateCommand(bench);
   AddRankCommand(bench);
 }
 
