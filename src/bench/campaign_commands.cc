@@ -89,11 +89,27 @@ void AddCampaignOptions(CLI::App& command, CampaignOptions& options) {
   AddSharedOptions(command, options);
 }
 
+void AddSharedDirectoryOptions(CLI::App& command, SharedDirectoryOptions& options) {
+  const std::string group = "Files instead of a space";
+  CLI::Option* path = command.add_option("--shared-dir", options.path,
+                                         "Exchange objects as files in this directory");
+  path->type_name("DIR")->excludes("--fault", "--role")->group(group);
+  AddSizeOption(command, "--shared-bandwidth", options.bandwidth,
+                "Bytes per second, for all reads and writes together")
+      ->needs(path)
+      ->group(group);
+  AddDurationOption(command, "--metadata-delay", options.metadata_delay,
+                    "Added to each open, rename, unlink and listing")
+      ->needs(path)
+      ->group(group);
+}
+
 void AddCampaignCommand(CLI::App& bench) {
   CLI::App& command =
       *bench.add_subcommand("campaign", "Run simulation, analysis and training ranks");
   const auto options = std::make_shared<CampaignOptions>();
   AddCampaignOptions(command, *options);
+  AddSharedDirectoryOptions(command, options->shared_directory);
   SetAction(command, [options] { return RunCampaign(*options); });
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/file.h"
 #include "base/host.h"
 #include "base/units.h"
 #include "bench/campaign_report.h"
@@ -32,7 +33,7 @@ class CampaignDriver {
         client_(client),
         history_(history),
         reader_(reader),
-        recording_client_(client, history),
+        recording_client_(CreateBackend(client, options.shared_directory, 0), history),
         barrier_(client, config_.GetStream("barrier"), call_) {}
 
   Status Run();
@@ -117,6 +118,7 @@ Status CampaignDriver::SpawnRanks() {
         nodes_, {}, [&](const NodeContact& node) { return !LeadsShard(*status, node.name); });
   }
   RankSpec spec{space_.path(), space_.history_directory(), config_.GetStream("barrier"), config_};
+  spec.shared_directory = options_.shared_directory;
   for (const char* role : {kAnalysisRole, kTrainingRole, kSimulationRole}) {
     if (!options_.role.empty() && options_.role != role) continue;
     spec.role = role;
@@ -294,6 +296,12 @@ Status CompleteOptions(CampaignOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument, "--first-rank {} must be below the {} {} ranks",
                      options.first_rank, config.GetRankCount(options.role), options.role);
   }
+  if (SharedDirectoryOptions& directory = options.shared_directory; !directory.path.empty()) {
+    if (directory.bandwidth == 0)
+      return {ErrorCode::kInvalidArgument, "--shared-bandwidth must not be 0"};
+    directory.path += fmt::format("/campaign-{:08x}", std::random_device()());
+    directory.group_size = config.analysis_ranks;
+  }
   return config.Validate();
 }
 
@@ -322,6 +330,9 @@ Status RunCampaign(CampaignOptions options, const ReportExtension& extend_report
 
   HistoryReader reader({(*space)->history_directory()});
   Status status = DriveRanks(options, **space, **history, reader);
+  if (!options.shared_directory.path.empty()) {
+    ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(options.shared_directory.path));
+  }
   if (IsInterrupted()) return {ErrorCode::kCancelled, "interrupted"};
   if (options.role.empty()) {
     const Status verdict = PrintCampaignReport(reader, options.print_json, extend_report);

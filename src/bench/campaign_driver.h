@@ -7,12 +7,15 @@
 #include "bench/bench_space.h"
 #include "bench/campaign_config.h"
 #include "bench/campaign_report.h"
+#include "bench/shared_directory.h"
 
 namespace rostrum {
 
 struct CampaignOptions {
   CampaignConfig config;
   BenchSpaceOptions space;
+  // If it is set, objects go through it, and the space only synchronizes the ranks.
+  SharedDirectoryOptions shared_directory;
   // Selects the ranks that this process starts. An empty `role` selects every rank. The process
   // that starts simulation rank 0 coordinates the run.
   std::string role;

@@ -163,7 +163,7 @@ Status CampaignRank::RunAnalysis() {
       });
       pending.push_back(boost::asio::post(worker, std::move(task)));
     } else {
-      has_ended = subscription->subscription.HasEnded();
+      has_ended = subscription->subscription->HasEnded();
     }
     for (; pending.size() > (has_ended ? 0 : max_pending_count); pending.pop_front()) {
       ROSTRUM_RETURN_IF_ERROR(pending.front().get());

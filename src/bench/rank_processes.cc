@@ -24,7 +24,10 @@ Status RunRank(const RankSpec& spec, const RoleFunction& run_role) {
   ROSTRUM_RETURN_IF_ERROR(history);
   const Result<Client> client = Client::Connect({spec.space, spec.node});
   ROSTRUM_RETURN_IF_ERROR(client);
-  RankContext context{spec, **history, {*client, **history}, {*client, spec.barrier_stream}};
+  RankContext context{spec,
+                      **history,
+                      {CreateBackend(*client, spec.shared_directory, spec.index), **history},
+                      {*client, spec.barrier_stream}};
   ROSTRUM_RETURN_IF_ERROR(run_role(context));
   (*history)->RecordNote({.operation = "end_rank"});
   return context.barrier.MarkArrival(kDonePhase, spec.GetRankName());

@@ -10,6 +10,7 @@
 
 #include "bench/barrier.h"
 #include "bench/recording_client.h"
+#include "bench/shared_directory.h"
 #include "launch/process.h"
 
 namespace rostrum {
@@ -24,13 +25,14 @@ struct RankSpec {
   uint32_t index = 0;
   uint32_t attempt = 0;  // Counts the rank's resumptions.
   std::string node;      // Empty for the client's default.
+  SharedDirectoryOptions shared_directory;
 
   std::string GetRankName() const;     // Such as "simulation-3".
   std::string GetProcessName() const;  // Such as "simulation-3.0".
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankSpec, space, history_directory, barrier_stream,
-                                   configuration, role, index, attempt, node)
+                                   configuration, role, index, attempt, node, shared_directory)
 
 // What the function of a role works with.
 struct RankContext {

@@ -57,12 +57,12 @@ Status RecordingClient::CreateStream(const std::string& stream, const StreamOpti
   AddDetail(record, "min_age_ns", options.min_age);
   AddDetail(record, "tolerated_failures", options.tolerated_failures);
   return RecordOperation(history_, record,
-                         [&] { return client_.CreateStream(stream, options, call); });
+                         [&] { return backend_->CreateStream(stream, options, call); });
 }
 
 Status RecordingClient::CloseStream(const std::string& stream, const CallOptions& call) {
   HistoryRecord record{.operation = "close_stream", .name = stream};
-  return RecordOperation(history_, record, [&] { return client_.CloseStream(stream, call); });
+  return RecordOperation(history_, record, [&] { return backend_->CloseStream(stream, call); });
 }
 
 GeneratedVersion RecordingClient::GenerateVersion(std::string name, int64_t step, uint64_t size,
@@ -96,7 +96,8 @@ Result<VersionInfo> RecordingClient::Put(const GeneratedVersion& version, WallTi
                        .due_time = due_time};
   const PutOptions options{.step = version.step, .sequence = version.step};
   return RecordOperation(history_, record, [&] {
-    Result<VersionInfo> info = client_.Put(version.name, ByteView(version.payload), options, call);
+    Result<VersionInfo> info =
+        backend_->Put(version.name, ByteView(version.payload), options, call);
     if (info.ok()) {
       record.version = info->version;
       record.checksum = info->checksum;
@@ -113,7 +114,7 @@ Result<Object> RecordingClient::Get(const std::string& name, const GetOptions& o
   AddDetail(record, "step", options.selector.step);
   AddDetail(record, "newer_than", options.selector.newer_than);
   return RecordOperation(history_, record, [&] {
-    Result<Object> object = client_.Get(name, options, call);
+    Result<Object> object = backend_->Get(name, options, call);
     if (object.ok()) DescribeVersion(object->info, record);
     return object;
   });
@@ -125,7 +126,7 @@ Status RecordingClient::Ack(const std::string& name, Version version, const std:
                        .group = group,
                        .version = version,
                        .last_version = version};
-  return RecordOperation(history_, record, [&] { return client_.Ack(name, version, group); });
+  return RecordOperation(history_, record, [&] { return backend_->Ack(name, version, group); });
 }
 
 Result<RecordedSubscription> RecordingClient::Subscribe(const std::vector<std::string>& patterns,
@@ -133,8 +134,8 @@ Result<RecordedSubscription> RecordingClient::Subscribe(const std::vector<std::s
   HistoryRecord record{.operation = "subscribe", .group = options.group};
   record.details["patterns"] = patterns;
   record.details["start"] = options.start == StartPosition::kLatest ? "latest" : "earliest";
-  Result<Subscription> subscription =
-      RecordOperation(history_, record, [&] { return client_.Subscribe(patterns, options); });
+  auto subscription =
+      RecordOperation(history_, record, [&] { return backend_->Subscribe(patterns, options); });
   ROSTRUM_RETURN_IF_ERROR(subscription);
   return RecordedSubscription{std::move(*subscription), record.id, options.group};
 }
@@ -144,12 +145,12 @@ Result<std::optional<Event>> RecordingClient::Poll(RecordedSubscription& subscri
   HistoryRecord record{
       .operation = "poll", .group = subscription.group, .subscription = subscription.id};
   return RecordOperation(history_, record, [&] {
-    Result<std::optional<Event>> result = subscription.subscription.Poll(call);
+    Result<std::optional<Event>> result = subscription.subscription->Poll(call);
     if (!result.ok()) return result;
     if (const std::optional<Event>& event = *result) {
       DescribeEvent(*event, record);
     } else {
-      record.kind = subscription.subscription.HasEnded() ? "end" : "timeout";
+      record.kind = subscription.subscription->HasEnded() ? "end" : "timeout";
     }
     return result;
   });
@@ -162,7 +163,7 @@ Status RecordingClient::Ack(RecordedSubscription& subscription, const Event& eve
                        .subscription = subscription.id,
                        .version = event.version,
                        .last_version = event.last_version};
-  return RecordOperation(history_, record, [&] { return subscription.subscription.Ack(event); });
+  return RecordOperation(history_, record, [&] { return subscription.subscription->Ack(event); });
 }
 
 }  // namespace rostrum

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "bench/history.h"
-#include "rostrum/client.h"
+#include "bench/staging_backend.h"
 
 namespace rostrum {
 
@@ -18,7 +18,7 @@ struct GeneratedVersion {
 };
 
 struct RecordedSubscription {
-  Subscription subscription;
+  std::shared_ptr<BackendSubscription> subscription;
   uint64_t id = 0;
   std::string group;
 };
@@ -27,7 +27,9 @@ struct RecordedSubscription {
 class RecordingClient {
  public:
   RecordingClient(Client client, HistoryWriter& history)
-      : client_(std::move(client)), history_(history) {}
+      : RecordingClient(CreateSpaceBackend(std::move(client)), history) {}
+  RecordingClient(std::shared_ptr<StagingBackend> backend, HistoryWriter& history)
+      : backend_(std::move(backend)), history_(history) {}
 
   Status CreateStream(const std::string& stream, const StreamOptions& options,
                       const CallOptions& call);
@@ -53,7 +55,7 @@ class RecordingClient {
   Status Ack(RecordedSubscription& subscription, const Event& event);
 
  private:
-  Client client_;
+  std::shared_ptr<StagingBackend> backend_;
   HistoryWriter& history_;
 };
 

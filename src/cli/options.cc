@@ -47,6 +47,8 @@ void AddSharedNodeOptions(CLI::App& command, NodeOptions& options) {
                             "Never move replicas to idle nodes"),
            command.add_flag("--unpaced-spill", options.use_unpaced_spill,
                             "Let spill saturate the disk"),
+           command.add_flag("--idle-peer-placement", options.use_idle_peer_placement,
+                            "Place replicas without regard to consumers"),
        }) {
     option->group("Alternative designs");
   }

@@ -28,6 +28,7 @@ struct NodeEnvironment {
   // These run on any of the loops, and must not destroy the Node before they return.
   std::function<void(bool discard)> on_shutdown;
   std::function<void(Status)> on_failure;
+  bool use_idle_peer_placement = false;  // See PutServices.
 };
 
 // The services of one node, connected to one another. Construct and destroy it while no loop runs.

@@ -147,7 +147,8 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
                                 .transfer = *transfer_,
                                 .get_cpu_time = GetProcessCpuTime,
                                 .on_shutdown = on_shutdown,
-                                .on_failure = on_failure_});
+                                .on_failure = on_failure_,
+                                .use_idle_peer_placement = options_.use_idle_peer_placement});
   network_->Start(
       {.arena_descriptor = store_->GetArenaDescriptor(),
        .on_session = std::bind_front(&Node::AcceptSession, &*node_),

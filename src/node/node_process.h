@@ -25,6 +25,7 @@ struct NodeOptions {
   bool use_lru_eviction = false;
   bool use_local_spill_only = false;
   bool use_unpaced_spill = false;
+  bool use_idle_peer_placement = false;  // See PutServices.
 };
 
 // Runs a node on real sockets and disks until the space is shut down, or SIGINT or SIGTERM arrives.

@@ -33,7 +33,9 @@ PutCopies::~PutCopies() {
 }
 
 Task<> PutCopies::Start(bool may_forward) {
-  consumer_nodes_ = co_await services_.hints.FindConsumers(object_);
+  if (!services_.use_idle_peer_placement) {
+    consumer_nodes_ = co_await services_.hints.FindConsumers(object_);
+  }
   co_await UpdateIsLagging();
   const bool is_forwarded = may_forward && services_.store.ShouldForward(object_) &&
                             services_.view.map().nodes.size() > GetProtection().replica_count;

@@ -18,6 +18,11 @@ struct PutServices {
   LeaderClient& leaders;
   Store& store;
   ReplicaHolder& holder;
+  // Places replicas on lightly loaded peers instead of the consumers' nodes, so a producer does not
+  // wait for a congested consumer link. It is off because every object then crosses the network
+  // twice. Turn it on if many consumers share one node and producer blocking matters more than
+  // hand-off time. See journal/replica-placement.md.
+  bool use_idle_peer_placement = false;
   ReplicaPlacer placer{loop, view};
   ConsumerHints hints{loop, view, leaders};
   PutAdmission admission{loop, view, leaders};
