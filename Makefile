@@ -9,7 +9,7 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 BUILD_PACKAGES = g++ cmake ninja-build pkg-config libboost1.81-dev libcli11-dev libfmt-dev \
   libisal-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev \
   libgmock-dev libgtest-dev python3-dev python3-venv git ca-certificates
-TEST_PACKAGES = iproute2
+TEST_PACKAGES = iproute2 procps openssh-client libwrap0 slurm-client slurmctld slurmd
 LINT_PACKAGES = clang-format-16 clang-tidy-16 clang-tools-16
 
 .PHONY: build build-deps deps demo test test-unit test-cluster lint format clean
@@ -35,13 +35,20 @@ demo: TARGET = rostrum_executable
 demo: build
 	@scripts/demo.sh build/$(PRESET)/bin/rostrum
 
+# The launcher tests run sshd in a private network. Installing it would open a port on this machine.
+build/sshd: | deps
+	rm -rf $@.tmp && mkdir -p $@.tmp
+	-cd $@.tmp && apt-get download -qq openssh-server && dpkg-deb --extract *.deb . && \
+	  mv usr/sbin/sshd ..
+	rm -rf $@.tmp
+
 test: test-unit test-cluster
 
 test-unit: deps build
 	ctest --preset $(PRESET) --parallel $(JOBS) --progress
 
 # The tests always import the Python package of the release build.
-test-cluster: deps build
+test-cluster: deps build build/sshd
 	$(if $(filter release,$(PRESET)),,$(MAKE) build PRESET=release TARGET=_native)
 	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) $(TESTS)
 

@@ -19,15 +19,11 @@ configure_file(cmake/rostrum.pc.in rostrum.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/rostrum.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 # In a wheel, the package directory is the prefix, and it holds every library except the C and C++
-# runtimes. The executable and the extension module link the C++ runtime statically, because that
-# of a compute node or a conda environment is often older than the compiler's.
+# runtimes.
 if(SKBUILD)
   set_target_properties(rostrum rostrum_executable PROPERTIES INSTALL_RPATH $ORIGIN/../lib
                                                               INSTALL_RPATH_USE_LINK_PATH OFF)
   set_target_properties(_native PROPERTIES INSTALL_RPATH $ORIGIN/lib)
-  foreach(target rostrum_executable _native)
-    target_link_options(${target} PRIVATE -static-libstdc++)
-  endforeach()
   install(TARGETS _native RUNTIME_DEPENDENCY_SET dependencies LIBRARY DESTINATION .)
   install(FILES python/rostrum_executable.py DESTINATION ${SKBUILD_PLATLIB_DIR})
   install(RUNTIME_DEPENDENCY_SET dependencies

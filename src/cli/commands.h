@@ -8,8 +8,11 @@ namespace rostrum {
 void AddUpCommand(CLI::App& app);
 void AddDownCommand(CLI::App& app);
 void AddShapedNetworkCommand(CLI::App& app);
+void AddTopCommand(CLI::App& app);
+void AddMetricsCommand(CLI::App& app);
 // create, node, init and drain.
 void AddClusterCommands(CLI::App& app);
+void AddNodeCommand(CLI::App& app);
 // put and get.
 void AddFileCommands(CLI::App& app);
 // ls, stat, subscribe, ack, retire and complete-step.

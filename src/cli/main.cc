@@ -17,6 +17,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddUpCommand(app);
   AddDownCommand(app);
   AddStatusCommands(app);
+  AddTopCommand(app);
+  AddMetricsCommand(app);
   AddFileCommands(app);
   AddVersionCommands(app);
   AddStreamCommands(app);

@@ -4,14 +4,12 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/status_report.h"
-#include "client/admin_client.h"
+#include "cli/status_source.h"
 
 namespace rostrum {
 namespace {
 
 constexpr size_t kDefaultRowLimit = 16;
-// The report describes whatever has not answered by then.
-constexpr Duration kStatusTimeout = std::chrono::seconds(10);
 
 struct StatusArguments {
   ConnectionArguments connection{.call = {kStatusTimeout}};
@@ -20,11 +18,7 @@ struct StatusArguments {
 };
 
 Status RunStatus(const StatusArguments& arguments) {
-  const ConnectionArguments& connection = arguments.connection;
-  const auto admin = AdminClient::Connect(connection.connect, connection.call);
-  ROSTRUM_RETURN_IF_ERROR(admin);
-  const Result<SpaceStatus> status =
-      (*admin)->Call(session::StatusRequest{connection.call.timeout});
+  const Result<SpaceStatus> status = StatusSource(arguments.connection).FetchStatus();
   ROSTRUM_RETURN_IF_ERROR(status);
   if (arguments.json) {
     PrintJson(ConvertToJson(*status), 2);

@@ -31,12 +31,6 @@ std::string FormatUse(uint64_t used_bytes, uint64_t capacity_bytes) {
                      100 * used_bytes / capacity_bytes);
 }
 
-uint64_t SumUsage(const SpaceStatus& status, uint64_t NodeUsage::*field) {
-  uint64_t sum = 0;
-  for (const NodeStatus& node : status.nodes) sum += node.usage.*field;
-  return sum;
-}
-
 std::string DescribeNodeStates(const SpaceStatus& status) {
   std::map<std::string_view, std::vector<std::string>, std::greater<>> names_by_state;
   for (const NodeStatus& node : status.nodes) {
@@ -64,6 +58,12 @@ std::string_view GetStateName(const NodeStatus& node) {
   if (node.entry.state == NodeState::kDead) return "dead";
   if (node.is_suspect) return "suspect";
   return node.entry.state == NodeState::kDraining ? "draining" : "up";
+}
+
+uint64_t SumUsage(const SpaceStatus& status, uint64_t NodeUsage::*field) {
+  uint64_t sum = 0;
+  for (const NodeStatus& node : status.nodes) sum += node.usage.*field;
+  return sum;
 }
 
 StreamStatus SumStreams(const SpaceStatus& status) {

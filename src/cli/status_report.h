@@ -28,6 +28,7 @@ std::string FormatNodes(const SpaceStatus& status, size_t row_limit);
 // Returns an empty line and a table of `header` and the first `row_limit` rows.
 std::string FormatSection(TableRow header, std::vector<TableRow> rows, size_t row_limit);
 
+uint64_t SumUsage(const SpaceStatus& status, uint64_t NodeUsage::*field);
 // Adds up the counts of all streams, except `unacknowledged`.
 StreamStatus SumStreams(const SpaceStatus& status);
 

@@ -1,5 +1,7 @@
 #include "console/command.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
 #include <utility>
 
@@ -24,6 +26,23 @@ std::string NormalizeInteger(std::string& text) {
 }
 
 }  // namespace
+
+OptionValues GetGivenValues(const CLI::App& command) {
+  OptionValues values;
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->count() > 0)
+      values[option->get_name()] = fmt::to_string(fmt::join(option->reduced_results(), ","));
+  }
+  return values;
+}
+
+std::vector<std::string> FormatOptionValues(const OptionValues& values) {
+  std::vector<std::string> arguments;
+  for (const auto& [name, value] : values) {
+    if (!value.empty()) arguments.push_back(fmt::format("{}={}", name, value));
+  }
+  return arguments;
+}
 
 void RequireDecimalIntegers(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {

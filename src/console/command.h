@@ -6,7 +6,9 @@
 #include <CLI/Formatter.hpp>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
+#include <vector>
 
 #include "rostrum/status.h"
 #include "rostrum/types.h"
@@ -29,6 +31,14 @@ CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Durat
 
 // Adds --space. `path` stays empty if it is absent; ResolveSpacePath applies $ROSTRUM_SPACE.
 CLI::Option* AddSpaceOption(CLI::App& command, std::string& path);
+
+// The text of options, by their names with the leading dashes.
+using OptionValues = std::map<std::string, std::string>;
+
+// Returns the options of `command` that were given. Several values are joined with commas.
+OptionValues GetGivenValues(const CLI::App& command);
+// Returns arguments of the form --name=value, for the values that are not empty.
+std::vector<std::string> FormatOptionValues(const OptionValues& values);
 
 // Makes the integer options of `app` and its subcommands decimal. CLI11 would read a zero-padded
 // step such as 000100 as octal, and -1 as the highest unsigned value.

@@ -38,6 +38,11 @@ std::filesystem::path GetLogPath(const std::filesystem::path& space_path, std::s
   return space_path / "logs" / fmt::format("{}.log", name);
 }
 
+std::string ReadSocketName(const SpaceDirectory& space, std::string_view node_name) {
+  const Result<NodeContact> contact = space.ReadContact(node_name);
+  return contact.ok() ? contact->socket_name : "";
+}
+
 Result<SpaceStatus> InitializeSpace(const std::filesystem::path& space_path,
                                     uint32_t expected_node_count, const CallOptions& call) {
   const TimePoint deadline = AddTimeout(Clock::now(), call.timeout);
@@ -47,7 +52,8 @@ Result<SpaceStatus> InitializeSpace(const std::filesystem::path& space_path,
                                              .timeout = GetRemainingTime(Clock::now(), deadline)});
 }
 
-Status LaunchedProcesses::Spawn(const std::string& name, std::vector<std::string> arguments) {
+Status LaunchedProcesses::Spawn(const std::string& name, std::vector<std::string> arguments,
+                                const std::string& failure_marker) {
   entries_.erase(name);
   const std::filesystem::path log_path = GetLogPath(space_path_, name);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(log_path.parent_path()));
@@ -56,7 +62,7 @@ Status LaunchedProcesses::Spawn(const std::string& name, std::vector<std::string
   Result<Process> process = Process::Spawn(
       {.arguments = std::move(arguments), .output_path = log_path, .is_daemon = is_daemon_});
   ROSTRUM_RETURN_IF_ERROR(process);
-  entries_.emplace(name, Entry{*std::move(process), error ? 0 : log_size});
+  entries_.emplace(name, Entry{*std::move(process), error ? 0 : log_size, failure_marker});
   return {};
 }
 
@@ -99,12 +105,14 @@ Status LaunchedProcesses::CheckAllRunning() {
   std::string logs;
   for (auto& [name, entry] : entries_) {
     const std::optional<int> exit_code = entry.process.PollExitCode();
-    if (!exit_code) continue;
+    if (!exit_code && entry.failure_marker.empty()) continue;
+    const std::filesystem::path log_path = GetLogPath(space_path_, name);
+    const std::string last_lines = ReadLastLines(log_path, entry.log_offset);
+    if (!exit_code && last_lines.find(entry.failure_marker) == std::string::npos) continue;
     failed_names.push_back(name);
     if (failed_names.size() > kMaxReportedLogs) continue;
-    const std::filesystem::path log_path = GetLogPath(space_path_, name);
-    logs += fmt::format("\n{} exited with code {}; {} ends with:{}", name, *exit_code,
-                        log_path.string(), ReadLastLines(log_path, entry.log_offset));
+    logs += exit_code ? fmt::format("\n{} exited with code {}; ", name, *exit_code) : "\n";
+    logs += fmt::format("{} ends with:{}", log_path.string(), last_lines);
   }
   if (failed_names.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "{} failed to start{}", SummarizeList(failed_names),

@@ -31,8 +31,8 @@ LocalSpace::LocalSpace(SpaceDirectory space, LocalSpaceOptions options)
 
 Result<SpaceStatus> LocalSpace::Start(const CallOptions& call) {
   for (uint32_t index = 0; index < options_.node_count; ++index) {
-    const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), MakeNodeName(index));
-    if (!record.ok() || !record->IsRunningLocally()) ROSTRUM_RETURN_IF_ERROR(StartNode(index));
+    if (IsRunningLocally(space_.path(), MakeNodeName(index))) continue;
+    ROSTRUM_RETURN_IF_ERROR(StartNode(index));
   }
   return processes_.WaitUntilReady(options_.node_count, call);
 }
@@ -57,6 +57,7 @@ Status LocalSpace::StartNode(uint32_t node_index) {
                                         "--name=" + name,
                                         "--data-dir=" + data_directory->string(),
                                         "--listen=127.0.0.1",
+                                        "--log-to-space",
                                         fmt::format("--ram={}", ram_bytes),
                                         fmt::format("--disk={}", disk_bytes)};
   if (options_.rack_count > 0) {

@@ -8,8 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "rostrum/status.h"
-#include "rostrum/types.h"
+#include "rostrum/client.h"
 
 namespace rostrum {
 
@@ -17,6 +16,7 @@ struct ProcessOptions {
   std::vector<std::string> arguments;  // The first is the program, which is searched in $PATH.
   // Standard output and error are appended to this file. If it is empty, they are inherited.
   std::filesystem::path output_path;
+  std::filesystem::path error_path;  // If set, receives standard error instead.
   // A daemon has its own session and can outlive this process. Any other child is killed when the
   // thread that spawned it exits, even by SIGKILL.
   bool is_daemon = false;
@@ -53,6 +53,10 @@ class Process {
   bool is_owned_ = true;  // While it is true, the kernel cannot reuse `pid_`.
   std::optional<int> exit_code_;
 };
+
+// Runs a program and returns its standard output. If it fails, the error has its standard error.
+Result<std::string> RunProgram(const std::vector<std::string>& arguments,
+                               const CallOptions& call = {});
 
 // Returns the path of the running executable.
 std::filesystem::path GetExecutablePath();

@@ -63,6 +63,11 @@ Result<ProcessRecord> ReadProcessRecord(const fs::path& space_path, const std::s
   return ReadJsonFile<ProcessRecord>(space_path / kRecordDirectory / EscapeLabel(name));
 }
 
+bool IsRunningLocally(const fs::path& space_path, const std::string& name) {
+  const Result<ProcessRecord> record = ReadProcessRecord(space_path, name);
+  return record.ok() && record->IsRunningLocally();
+}
+
 std::vector<ProcessRecord> ListProcessRecords(const fs::path& space_path) {
   std::vector<ProcessRecord> records;
   std::error_code error;

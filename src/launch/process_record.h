@@ -22,6 +22,9 @@ struct ProcessRecord {
   bool IsRunningLocally() const;
   // Does nothing unless IsRunningLocally.
   void SendSignal(int signal_number) const;
+  bool IsLauncher() const { return node_directory.empty(); }
+
+  bool operator==(const ProcessRecord&) const = default;
 };
 
 // `pid` is a process on this host, or 0.
@@ -29,6 +32,7 @@ Status WriteProcessRecord(const std::filesystem::path& space_path, const std::st
                           pid_t pid, const std::filesystem::path& node_directory);
 Result<ProcessRecord> ReadProcessRecord(const std::filesystem::path& space_path,
                                         const std::string& name);
+bool IsRunningLocally(const std::filesystem::path& space_path, const std::string& name);
 // Skips the records that cannot be read.
 std::vector<ProcessRecord> ListProcessRecords(const std::filesystem::path& space_path);
 Status RemoveProcessRecords(const std::filesystem::path& space_path);

@@ -67,16 +67,25 @@ Result<std::vector<std::string>> StopSpace(const SpaceDirectory& space,
   if (!options.discard && was_answered.code() != ErrorCode::kUnavailable) {
     ROSTRUM_RETURN_IF_ERROR(was_answered);
   }
-  const Duration exit_timeout = was_answered.ok() && *was_answered ? kResponseTimeout : Duration();
+  const bool has_stopped = was_answered.ok() && *was_answered;
+  const Duration exit_timeout = has_stopped ? kResponseTimeout : Duration();
   const auto is_remote = [&](const ProcessRecord& record) {
     const Result<ProcessRecord> current = ReadProcessRecord(space.path(), record.name);
     return current.ok() && MayRunRemotely(*current);
   };
-  WaitForExits(records, is_local, exit_timeout);
-  std::vector<std::string> unconfirmed_names = WaitForExits(records, is_remote, exit_timeout);
-
-  for (const ProcessRecord& record : records)
-    record.SendSignal(options.discard ? SIGKILL : SIGTERM);
+  WaitForExits(
+      records, [&](const ProcessRecord& record) { return is_local(record) || is_remote(record); },
+      exit_timeout);
+  std::vector<std::string> unconfirmed_names;
+  for (const ProcessRecord& record : records) {
+    const bool keeps_data = options.discard && record.pid == 0 && record.host != GetHostName();
+    if (keeps_data || is_remote(record)) unconfirmed_names.push_back(record.name);
+    if (!record.IsLauncher()) {
+      record.SendSignal(options.discard ? SIGKILL : SIGTERM);
+    } else if (options.discard || has_stopped) {
+      record.SendSignal(SIGTERM);  // srun then kills its tasks, which could not flush.
+    }
+  }
   const std::vector<std::string> running_names = WaitForExits(
       records, is_local, std::max(GetRemainingTime(Clock::now(), deadline), kResponseTimeout));
   if (!running_names.empty()) {
@@ -95,6 +104,7 @@ Status DeleteSpace(const SpaceDirectory& space) {
     }
   }
   ROSTRUM_RETURN_IF_ERROR(RemoveProcessRecords(space.path()));
+  ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kSavedOptionsFile));
   return space.Remove();
 }
 

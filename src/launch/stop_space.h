@@ -8,6 +8,9 @@
 
 namespace rostrum {
 
+// Holds the options of the last successful `up`, which are the defaults of the next one.
+inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
+
 struct StopOptions {
   // If true, deletes the nodes' data and the space. Otherwise the nodes flush RAM to disk.
   bool discard = false;

@@ -1,5 +1,6 @@
 #include <algorithm>
-#include <map>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <memory>
 
 #include "cli/commands.h"
@@ -8,6 +9,8 @@
 #include "console/interrupt.h"
 #include "console/text.h"
 #include "launch/local_space.h"
+#include "launch/remote_space.h"
+#include "launch/slurm.h"
 #include "launch/stop_space.h"
 #include "protocol/json_file.h"
 
@@ -16,10 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Holds the options of the last successful `up`, which are the defaults of the next one.
-constexpr std::string_view kSavedOptionsFile = "up-options.json";
-
-using OptionValues = std::map<std::string, std::string>;
+constexpr uint64_t kMaxHostfileBytes = 64 * kMiB;
 
 struct UpArguments {
   std::string space;
@@ -27,6 +27,10 @@ struct UpArguments {
   SpaceSettings settings;
   uint32_t node_count = 0;
   uint32_t rack_count = 0;
+  bool use_slurm = false;
+  std::string hostfile;
+  std::string ssh_command = "ssh -oBatchMode=yes -oConnectTimeout=20";
+  bool list_hosts = false;
   NodeOptions node;
 
   CLI::App* settings_group = nullptr;
@@ -34,12 +38,9 @@ struct UpArguments {
   CLI::App* node_group = nullptr;
 };
 
-OptionValues GetGivenValues(const CLI::App& group) {
-  OptionValues values;
-  for (const CLI::Option* option : group.get_options()) {
-    if (option->count() > 0) values[option->get_name()] = option->results().back();
-  }
-  // A later `up` or a remote node can have another working directory.
+// A later `up` or a remote node can have another working directory.
+OptionValues GetPortableValues(const CLI::App& group) {
+  OptionValues values = GetGivenValues(group);
   for (const char* name : {"--data-dir", "--hostfile"}) {
     if (values.contains(name)) values[name] = fs::absolute(values[name]);
   }
@@ -73,25 +74,51 @@ Status CheckSettingsAreUnchanged(const UpArguments& arguments, const SpaceDirect
 }
 
 LocalSpaceOptions MakeLocalOptions(const UpArguments& arguments) {
-  LocalSpaceOptions options{.node_count = arguments.node_count,
-                            .rack_count = arguments.rack_count,
-                            .ram_bytes = arguments.node.ram_bytes,
-                            .disk_bytes = arguments.node.disk_bytes,
-                            .data_root = arguments.node.data_directory,
-                            .is_daemon = true};
-  for (const auto& [name, value] : GetGivenValues(*arguments.node_group)) {
-    options.node_arguments.push_back(fmt::format("{}={}", name, value));
-  }
-  return options;
+  return {.node_count = arguments.node_count,
+          .rack_count = arguments.rack_count,
+          .ram_bytes = arguments.node.ram_bytes,
+          .disk_bytes = arguments.node.disk_bytes,
+          .data_root = arguments.node.data_directory,
+          .node_arguments = FormatOptionValues(GetPortableValues(*arguments.node_group)),
+          .is_daemon = true};
+}
+
+Result<std::vector<Host>> ListHosts(const UpArguments& arguments) {
+  if (arguments.use_slurm) return ListSlurmHosts();
+  if (arguments.hostfile.empty())
+    return Status(ErrorCode::kInvalidArgument, "pass --nodes, --slurm or --hostfile");
+  const Result<Bytes> text = ReadFile(arguments.hostfile, kMaxHostfileBytes);
+  if (!text.ok())
+    return Status(ErrorCode::kInvalidArgument, "--hostfile: " + text.status().message());
+  return ParseHostfile(AsText(*text));
+}
+
+Status PrintHosts(const UpArguments& arguments) {
+  const Result<std::vector<Host>> hosts = ListHosts(arguments);
+  ROSTRUM_RETURN_IF_ERROR(hosts);
+  std::vector<TableRow> rows;
+  for (const Host& host : *hosts) rows.push_back({host.name, host.rack});
+  fmt::print("{}", FormatTable(std::move(rows)));
+  return {};
 }
 
 Result<SpaceStatus> StartNodes(const UpArguments& arguments, const SpaceDirectory& space) {
   const CallOptions call{arguments.timeout, IsInterrupted};
-  if (arguments.node_count == 0) return Status(ErrorCode::kInvalidArgument, "pass --nodes");
-  LocalSpace local_space(space, MakeLocalOptions(arguments));
-  Result<SpaceStatus> status = local_space.Start(call);
-  if (status.ok()) local_space.Detach();
-  return status;
+  if (arguments.node_count > 0) {
+    LocalSpace local_space(space, MakeLocalOptions(arguments));
+    Result<SpaceStatus> status = local_space.Start(call);
+    if (status.ok()) local_space.Detach();
+    return status;
+  }
+  const Result<std::vector<Host>> hosts = ListHosts(arguments);
+  ROSTRUM_RETURN_IF_ERROR(hosts);
+  RemoteSpaceOptions options{
+      .hosts = *hosts,
+      .node_arguments = FormatOptionValues(GetPortableValues(*arguments.node_group))};
+  if (!arguments.use_slurm)
+    boost::split(options.ssh_command, arguments.ssh_command, boost::is_space(),
+                 boost::token_compress_on);
+  return StartRemoteSpace(space, options, call);
 }
 
 Result<SpaceStatus> ResumeSpace(const UpArguments& arguments, const SpaceDirectory& space) {
@@ -130,29 +157,26 @@ Status RunUp(const UpArguments& arguments) {
   ROSTRUM_RETURN_IF_ERROR(status);
   fmt::print("Ready: {}\n", DescribeProtection(*status));
 
-  OptionValues values = GetGivenValues(*arguments.placement_group);
-  values.merge(GetGivenValues(*arguments.node_group));
+  OptionValues values = GetPortableValues(*arguments.placement_group);
+  values.merge(GetPortableValues(*arguments.node_group));
   return WriteJsonFile(*path / kSavedOptionsFile, values);
 }
 
-Status RunDown(const std::string& space_path, const StopOptions& options) {
-  const Result<SpaceDirectory> space = OpenSpace(space_path);
-  if (space.code() == ErrorCode::kNotFound && fs::is_directory(*ResolveSpacePath(space_path))) {
-    fmt::print("The directory holds no space.\n");  // A repeated `down --discard` succeeds.
-    return {};
-  }
-  ROSTRUM_RETURN_IF_ERROR(space);
-  const Result<std::vector<std::string>> unconfirmed_names = StopSpace(*space, options);
-  ROSTRUM_RETURN_IF_ERROR(unconfirmed_names);
-  if (!unconfirmed_names->empty()) {
-    PrintError(
-        "warning: nodes on other hosts did not confirm their exit, and may be dead or "
-        "frozen: " +
-        SummarizeList(*unconfirmed_names));
-  }
-  fmt::print("Stopped. {}\n",
-             options.discard ? "The data is deleted." : "`rostrum up` resumes the space.");
-  return options.discard ? RemoveRecursively(space->path() / kSavedOptionsFile) : Status();
+void AddPlacementOptions(CLI::App& group, UpArguments& arguments) {
+  CLI::Option* nodes =
+      group.add_option("--nodes", arguments.node_count, "Run nodes n0, n1, ... on this host")
+          ->check(CLI::Range(1U, kMaxLaunchedNodes));
+  CLI::Option* racks =
+      group.add_option("--racks", arguments.rack_count, "Label node i with rack r(i % RACKS)");
+  CLI::Option* slurm =
+      group.add_flag("--slurm", arguments.use_slurm, "Run one node per host of this Slurm job")
+          ->excludes(nodes, racks);
+  group.add_option("--hostfile", arguments.hostfile, "Run one node per line \"HOST [RACK]\"")
+      ->type_name("FILE")
+      ->excludes(nodes, racks, slurm);
+  group.add_option("--ssh", arguments.ssh_command, "Remote shell for --hostfile")
+      ->type_name("COMMAND")
+      ->capture_default_str();
 }
 
 }  // namespace
@@ -164,30 +188,17 @@ void AddUpCommand(CLI::App& app) {
   AddSpaceOption(command, arguments->space);
   AddDurationOption(command, "--timeout", arguments->timeout, "Time limit");
 
-  CLI::App& placement = *command.add_option_group("Placement");
-  placement.add_option("--nodes", arguments->node_count, "Run nodes n0, n1, ... on this host")
-      ->check(CLI::Range(1U, kMaxLaunchedNodes));
-  placement.add_option("--racks", arguments->rack_count, "Label node i with rack r(i % RACKS)");
-  arguments->placement_group = &placement;
+  command.add_flag("--list-hosts", arguments->list_hosts,
+                   "Only print the hosts that would be used");
+  arguments->placement_group = command.add_option_group("Placement");
+  AddPlacementOptions(*arguments->placement_group, *arguments);
   arguments->node_group = command.add_option_group("Nodes");
   AddSharedNodeOptions(*arguments->node_group, arguments->node);
   arguments->settings_group = command.add_option_group("Settings of a new space");
   AddSettingsOptions(*arguments->settings_group, arguments->settings);
-  SetAction(command, [arguments] { return RunUp(*arguments); });
-}
-
-void AddDownCommand(CLI::App& app) {
-  struct Arguments {
-    std::string space;
-    StopOptions options{.timeout = std::chrono::minutes(10)};
-  };
-  const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command = *app.add_subcommand("down", "Flush RAM to disk and stop every node");
-  AddSpaceOption(command, arguments->space);
-  command.add_flag("--discard", arguments->options.discard,
-                   "Delete the data and the space instead");
-  AddDurationOption(command, "--timeout", arguments->options.timeout, "Time limit");
-  SetAction(command, [arguments] { return RunDown(arguments->space, arguments->options); });
+  SetAction(command, [arguments] {
+    return arguments->list_hosts ? PrintHosts(*arguments) : RunUp(*arguments);
+  });
 }
 
 }  // namespace rostrum

@@ -1,0 +1,143 @@
+// One exporter serves the whole space, so that Prometheus needs one target and nodes need no
+// unauthenticated port.
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <map>
+#include <memory>
+
+#include "base/clock.h"
+#include "cli/commands.h"
+#include "cli/http_server.h"
+#include "cli/status_report.h"
+#include "cli/status_source.h"
+
+namespace rostrum {
+namespace {
+
+using Labels = std::vector<std::pair<std::string_view, std::string>>;
+
+std::string FormatLabels(const Labels& labels) {
+  std::vector<std::string> assignments;
+  for (auto [name, value] : labels) {
+    boost::replace_all(value, "\\", R"(\\)");
+    boost::replace_all(value, "\"", R"(\")");
+    boost::replace_all(value, "\n", R"(\n)");
+    assignments.push_back(fmt::format("{}=\"{}\"", name, value));
+  }
+  return labels.empty() ? "" : fmt::format("{{{}}}", fmt::join(assignments, ","));
+}
+
+// Builds version 0.0.4 of Prometheus's text format, in which a metric's samples are adjacent.
+class MetricSet {
+ public:
+  // The metric is a counter if `name` ends in "_total", and otherwise a gauge.
+  template <typename Number>
+  void AddSample(const std::string& name, const char* help, Number value,
+                 const Labels& labels = {}) {
+    std::string& text = texts_[name];
+    if (text.empty()) {
+      text = fmt::format("# HELP rostrum_{0} {1}\n# TYPE rostrum_{0} {2}\n", name, help,
+                         name.ends_with("_total") ? "counter" : "gauge");
+    }
+    text +=
+        fmt::format("rostrum_{}{} {}\n", name, FormatLabels(labels), static_cast<double>(value));
+  }
+
+  std::string FormatText() const {
+    std::string all_text;
+    for (const auto& [name, text] : texts_) all_text += text;
+    return all_text;
+  }
+
+ private:
+  std::map<std::string, std::string> texts_;
+};
+
+void AddNodeMetrics(const NodeStatus& node, MetricSet& metrics) {
+  const Labels labels = {{"node", node.entry.contact.name}, {"rack", node.entry.contact.rack}};
+  const auto add_sample = [&](const std::string& name, const char* help, auto value) {
+    metrics.AddSample("node_" + name, help, value, labels);
+  };
+  add_sample("up", "1 if the node answered", node.is_ready);
+  if (!node.is_ready) return;  // Zeros would look like counter resets.
+  const NodeUsage& usage = node.usage;
+  add_sample("ram_used_bytes", "RAM tier in use", usage.ram_used_bytes);
+  add_sample("ram_capacity_bytes", "RAM tier size", usage.ram_capacity_bytes);
+  add_sample("disk_used_bytes", "Disk tier in use", usage.disk_used_bytes);
+  add_sample("disk_capacity_bytes", "Disk tier size", usage.disk_capacity_bytes);
+  add_sample("disk_failed", "1 if the disk tier reports an error", !usage.disk_error.empty());
+  add_sample("sent_bytes_total", "Object bytes sent", usage.sent_bytes);
+  add_sample("received_bytes_total", "Object bytes received", usage.received_bytes);
+  add_sample("disk_written_bytes_total", "Bytes written to disk", usage.disk_written_bytes);
+  add_sample("disk_read_bytes_total", "Bytes read from disk", usage.disk_read_bytes);
+  add_sample("cpu_seconds_total", "CPU time of the node process", ToSeconds(usage.cpu_time));
+}
+
+void AddStreamMetrics(const std::string& name, const StreamStatus& stream, MetricSet& metrics) {
+  Labels labels = {{"stream", name}};
+  metrics.AddSample("stream_live_versions", "Retained versions", stream.live.version_count, labels);
+  metrics.AddSample("stream_live_bytes", "Retained bytes", stream.live.byte_count, labels);
+  metrics.AddSample("stream_under_protected_versions", "Versions awaiting repair",
+                    stream.under_protected_count, labels);
+  metrics.AddSample("stream_lost_versions", "Lost versions", stream.lost_count, labels);
+  for (const auto& [group, lag] : stream.unacknowledged) {
+    labels = {{"stream", name}, {"group", group}};
+    metrics.AddSample("group_lag_versions", "Unacknowledged versions", lag.version_count, labels);
+    metrics.AddSample("group_lag_bytes", "Unacknowledged bytes", lag.byte_count, labels);
+  }
+}
+
+std::string FormatMetrics(const Result<SpaceStatus>& status) {
+  MetricSet metrics;
+  metrics.AddSample("up", "1 if the space answered", status.ok());
+  if (!status.ok()) return metrics.FormatText();
+  metrics.AddSample("problems", "Problems that `rostrum status` lists", status->problems.size());
+  metrics.AddSample("unavailable_shards", "Directory shards without a leader",
+                    std::ranges::count(status->shards, "", &GroupSummary::leader));
+  for (const NodeStatus& node : status->nodes) AddNodeMetrics(node, metrics);
+  for (const auto& [name, stream] : status->streams) AddStreamMetrics(name, stream, metrics);
+  return metrics.FormatText();
+}
+
+struct MetricsArguments {
+  // Shorter than Prometheus's default scrape timeout.
+  ConnectionArguments connection{.call = {std::chrono::seconds(4)}};
+  Endpoint endpoint{.address = "127.0.0.1"};
+};
+
+Status ServeMetrics(const MetricsArguments& arguments) {
+  ROSTRUM_RETURN_IF_ERROR(ResolveSpacePath(arguments.connection.connect.space));
+  StatusSource source(arguments.connection);
+  std::string text;
+  TimePoint expiry_time;
+  const auto get_text = [&] {
+    // Anyone who reaches the port can scrape, and each status costs a request to every node.
+    if (Clock::now() >= expiry_time) {
+      text = FormatMetrics(source.FetchStatus());
+      expiry_time = Clock::now() + std::chrono::seconds(1);
+    }
+    return text;
+  };
+  return ServeHttp(arguments.endpoint,
+                   {"/metrics", "text/plain; version=0.0.4; charset=utf-8", get_text});
+}
+
+}  // namespace
+
+void AddMetricsCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<MetricsArguments>();
+  CLI::App& command = *app.add_subcommand("metrics", "Serve the space's metrics to Prometheus");
+  command.add_option("--port", arguments->endpoint.port, "HTTP port, or 0 for a free port")
+      ->required();
+  command
+      .add_option("--listen", arguments->endpoint.address,
+                  "Address to serve on, without authentication")
+      ->type_name("ADDRESS")
+      ->capture_default_str();
+  AddConnectionOptions(command, arguments->connection);
+  SetAction(command, [arguments] { return ServeMetrics(*arguments); });
+}
+
+}  // namespace rostrum

@@ -1,0 +1,99 @@
+#include "launch/hostfile.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <iterator>
+#include <map>
+#include <sstream>
+
+#include "base/errors.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+// A host becomes an argument of ssh, so it must not resemble an option or a list.
+Status ValidateColumn(std::string_view column, const std::string& text) {
+  const auto is_allowed = [](char character) {
+    return std::isalnum(character, std::locale::classic()) ||
+           std::string_view("._-:/").find(character) != std::string_view::npos;
+  };
+  if (text.starts_with('-') || !std::ranges::all_of(text, is_allowed)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "{} {:?} must consist of ASCII letters, digits and \"._-:/\", and must not start "
+        "with '-'; separate columns with spaces",
+        column, text);
+  }
+  return ValidateLabel(column, text);
+}
+
+// Returns a host with an empty name for a line that has none.
+Result<Host> ParseLine(const std::string& line) {
+  std::istringstream stream(line.substr(0, line.find('#')));
+  Host host;
+  if (!(stream >> host.name)) return host;
+  if (const size_t colon_index = host.name.find(':');
+      colon_index != std::string::npos && colon_index == host.name.find_last_not_of("0123456789")) {
+    host.name.resize(colon_index);
+  }
+  ROSTRUM_RETURN_IF_ERROR(ValidateColumn("host", host.name));
+  for (std::string column; stream >> column;) {
+    if (column.find("slots=") != std::string::npos) continue;
+    if (!host.rack.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "expected \"HOST [RACK]\", but found the third column {:?}", column);
+    }
+    ROSTRUM_RETURN_IF_ERROR(ValidateColumn("rack", column));
+    host.rack = column;
+  }
+  return host;
+}
+
+class HostList {
+ public:
+  Status AddHost(const Host& host) {
+    // Counting "r1" and "R1" as two failure domains could put both replicas in one rack.
+    const std::string& rack =
+        racks_.emplace(boost::to_lower_copy(host.rack), host.rack).first->second;
+    if (rack != host.rack) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "racks {:?} and {:?} differ only in letter case", rack, host.rack);
+    }
+    const auto [entry, is_new] = rack_by_host_.emplace(boost::to_lower_copy(host.name), rack);
+    if (is_new) hosts_.push_back(host);
+    if (entry->second == rack) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "host {:?} has both rack {:?} and rack {:?}",
+                     host.name, entry->second, rack);
+  }
+
+  const std::vector<Host>& hosts() const { return hosts_; }
+
+ private:
+  std::vector<Host> hosts_;
+  // The keys are in lower case.
+  std::map<std::string, std::string> racks_;
+  std::map<std::string, std::string> rack_by_host_;
+};
+
+}  // namespace
+
+Result<std::vector<Host>> ParseHostfile(std::string_view text) {
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  std::istringstream lines{std::string(text)};
+  HostList list;
+  size_t line_number = 1;
+  for (std::string line; std::getline(lines, line); ++line_number) {
+    const Result<Host> host = ParseLine(line);
+    const Status status = host.ok() && !host->name.empty() ? list.AddHost(*host) : host.status();
+    if (!status.ok())
+      return MakeError(status.code(), "hostfile line {}: {}", line_number, status.message());
+  }
+  if (list.hosts().empty())
+    return Status(ErrorCode::kInvalidArgument, "the hostfile lists no host");
+  return list.hosts();
+}
+
+}  // namespace rostrum

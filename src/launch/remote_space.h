@@ -1,0 +1,25 @@
+// Starts one node per host. The hosts share the space directory and this executable's path.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launch/hostfile.h"
+#include "protocol/admin_messages.h"
+#include "protocol/space_directory.h"
+#include "rostrum/client.h"
+
+namespace rostrum {
+
+struct RemoteSpaceOptions {
+  std::vector<Host> hosts;                  // Each node has the name of its host.
+  std::vector<std::string> ssh_command;     // If empty, srun starts the nodes.
+  std::vector<std::string> node_arguments;  // Further options of `rostrum node`.
+};
+
+// Starts the nodes that are not running, as daemons, and returns when the space is ready. On
+// failure it names the hosts that failed, and stops the nodes that it started.
+Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSpaceOptions& options,
+                                     const CallOptions& call);
+
+}  // namespace rostrum

@@ -1,0 +1,38 @@
+#include "launch/hostfile.h"
+
+#include <gmock/gmock.h>
+
+#include "launch/slurm.h"
+
+namespace rostrum {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(HostfileTest, ToleratesEditorsAndMpiSyntax) {
+  EXPECT_THAT(
+      *ParseHostfile("\xef\xbb\xbf# hosts\r\n\r\n h1\tr1 # first\r\nH1 r1\nh2:32 r2\n"
+                     "h3 slots=4 max_slots=8 r3\nfe80::1"),
+      ElementsAre(Host{"h1", "r1"}, Host{"h2", "r2"}, Host{"h3", "r3"}, Host{"fe80::1", ""}));
+}
+
+TEST(HostfileTest, NamesTheInvalidLine) {
+  for (const char* line :
+       {"-oProxyCommand", "h2,r1", "h[2-9]", "h2 h3 h4", "h1 r2", "h2 R1", "h2 r1;"}) {
+    EXPECT_THAT(ParseHostfile(std::string("h1 r1\n") + line).status().message(),
+                HasSubstr("line 2"))
+        << line;
+  }
+  EXPECT_THAT(ParseHostfile("# empty\n").status().message(), HasSubstr("no host"));
+}
+
+TEST(SlurmTest, RackIsTheLeafSwitch) {
+  EXPECT_EQ(ParseSlurmRack("spine.leaf3.h1", "switch.switch.node"), "leaf3");
+  EXPECT_EQ(ParseSlurmRack("leaf3.h1.example", "switch.node"), "leaf3");
+  EXPECT_EQ(ParseSlurmRack("h1.example", "node"), "");
+  EXPECT_EQ(ParseSlurmRack("", ""), "");
+}
+
+}  // namespace
+}  // namespace rostrum
