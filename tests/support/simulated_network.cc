@@ -11,7 +11,7 @@ class SimulatedNetwork::SimulatedRpc : public Rpc {
   SimulatedRpc(SimulatedNetwork& network, EventLoop& loop, NodeId node, Plane plane)
       : Rpc(loop, node), network_(network), plane_(plane) {}
 
-  void SetEndpoint(NodeId /*node*/, const Endpoint& /*endpoint*/) override {}
+  void SetEndpoint(NodeId node, const Endpoint& endpoint) override;
   Task<Result<NodeId>> IdentifyNode(Endpoint endpoint, TimePoint deadline) override;
 
   void Stop() { is_stopped_ = true; }
@@ -56,19 +56,24 @@ struct SimulatedNetwork::Process {
 
   SimulatedProcessLoop loop;
   std::map<Plane, SimulatedRpc> rpcs;
+  std::map<NodeId, uint16_t> known_ports;
 };
+
+void SimulatedNetwork::SimulatedRpc::SetEndpoint(NodeId node, const Endpoint& endpoint) {
+  if (is_stopped_ || !network_.ports_.contains(node)) return;
+  network_.FindProcess(local_node())->known_ports[node] = endpoint.port;
+}
 
 Task<Result<NodeId>> SimulatedNetwork::SimulatedRpc::IdentifyNode(Endpoint endpoint,
                                                                   TimePoint deadline) {
   co_await Sleep(loop(), 2 * network_.conditions_.max_delay);
-  for (const auto& [node, process] : network_.running_) {
-    if (GetEndpoint(node) != endpoint) continue;
+  const NodeId node{std::strtoull(endpoint.address.c_str(), nullptr, 10)};
+  if (network_.IsRunning(node) && network_.GetEndpoint(node) == endpoint) {
     if (!network_.IsPaused(node) && !network_.IsLinkBlocked(local_node(), node) &&
         !network_.IsLinkBlocked(node, local_node())) {
       co_return node;
     }
     co_await Sleep(loop(), loop().GetTimeUntil(deadline));
-    break;
   }
   co_return MakeError(ErrorCode::kUnavailable, "no node answers at {}", endpoint.address);
 }
@@ -84,10 +89,16 @@ Rpc::CallId SimulatedNetwork::SimulatedRpc::StartCall(NodeId node, MessageType t
 void SimulatedNetwork::SimulatedRpc::SendMessage(NodeId node, MessageType type, Bytes payload,
                                                  Caller caller) {
   if (is_stopped_) return;
-  auto deliver = [this, node, type, caller, payload = std::move(payload)] {
-    if (Process* process = network_.FindProcess(node)) {
+  const uint16_t port = network_.ports_.contains(node)
+                            ? network_.FindProcess(local_node())->known_ports[node]
+                            : kInitialPort;
+  auto deliver = [this, node, port, type, caller, payload = std::move(payload)] {
+    Process* process = network_.FindProcess(node);
+    const bool is_port_current = node == local_node() || port == network_.GetPort(node);
+    if (process != nullptr && is_port_current) {
       process->rpcs.at(type.plane).ReceiveMessage(type.id, payload, caller);
-    } else if (caller.rpc != nullptr && network_.IsRefusingConnections(node)) {
+    } else if (caller.rpc != nullptr &&
+               (process != nullptr || network_.IsRefusingConnections(node))) {
       // With duplication, another copy of the request may have been delivered.
       const ErrorCode code =
           network_.has_duplicated_ ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable;
@@ -144,8 +155,13 @@ Rpc& SimulatedNetwork::GetRpc(NodeId node, Plane plane) {
   return process->rpcs.at(plane);
 }
 
-Endpoint SimulatedNetwork::GetEndpoint(NodeId node) {
-  return {.address = std::to_string(ToInteger(node)), .port = 1};
+Endpoint SimulatedNetwork::GetEndpoint(NodeId node) const {
+  return {.address = std::to_string(ToInteger(node)), .port = GetPort(node)};
+}
+
+uint16_t SimulatedNetwork::GetPort(NodeId node) const {
+  const auto entry = ports_.find(node);
+  return entry == ports_.end() ? kInitialPort : entry->second;
 }
 
 void SimulatedNetwork::RemoveNode(NodeId node, FailureMode mode) {

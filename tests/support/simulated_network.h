@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -44,8 +45,10 @@ class SimulatedNetwork {
   // Starts a process for `node` unless one is running. `plane` is kControl, kConsensus or kData.
   // Give services the Rpc's loop(), which obeys PauseNode and RemoveNode.
   Rpc& GetRpc(NodeId node, Plane plane);
-  // The address for Rpc::IdentifyNode. Messages are routed by NodeId, without Rpc::SetEndpoint.
-  static Endpoint GetEndpoint(NodeId node);
+  Endpoint GetEndpoint(NodeId node) const;
+  // Gives `node` a new endpoint. From the first call on, messages reach the node only from
+  // processes that have passed its current endpoint to Rpc::SetEndpoint.
+  void ChangePort(NodeId node) { ++ports_.try_emplace(node, kInitialPort).first->second; }
 
   // Ends the process. Its pending callbacks never run; messages that it has sent still arrive.
   void RemoveNode(NodeId node, FailureMode mode = FailureMode::kReset);
@@ -77,15 +80,20 @@ class SimulatedNetwork {
   }
   // Requests, replies and notifications that were sent between different nodes.
   uint64_t GetMessageCount() const { return message_count_; }
+  // Those of them that were sent by or to `node`.
+  uint64_t GetMessageCount(NodeId node) { return node_message_counts_[node]; }
 
   bool DrawBernoulli(double probability);
 
  private:
+  static constexpr uint16_t kInitialPort = 1;
+
   class SimulatedRpc;
   struct Process;
   // The sending node and plane, then the receiving node and plane.
   using Channel = std::tuple<NodeId, Plane, NodeId, Plane>;
 
+  uint16_t GetPort(NodeId node) const;
   Process* FindProcess(NodeId node) const;
   // Runs `deliver` on the shared loop zero, one or two times.
   void TransmitMessage(const Channel& channel, EventLoop::Callback deliver);
@@ -95,11 +103,13 @@ class SimulatedNetwork {
   NetworkConditions conditions_;
   std::vector<std::unique_ptr<Process>> processes_;  // Includes the removed ones.
   std::map<NodeId, Process*> running_;
+  std::map<NodeId, uint16_t> ports_;
   std::set<NodeId> silent_nodes_;
   std::set<NodeId> isolated_nodes_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
-  std::map<Channel, TimePoint> last_arrival_times_;
+  boost::unordered_flat_map<Channel, TimePoint> last_arrival_times_;
   uint64_t message_count_ = 0;
+  boost::unordered_flat_map<NodeId, uint64_t> node_message_counts_;
   bool has_duplicated_ = false;
   SimulatedProcessLoop transit_loop_;  // Holds the messages in flight.
 };

@@ -12,10 +12,9 @@ namespace rostrum {
 SimulatedSpace::SimulatedSpace(SimulatedLoop& loop, SimulatedSpaceOptions options)
     : loop_(loop), options_(std::move(options)), network_(loop) {
   for (uint32_t index = 0; index < options_.node_count; ++index) {
-    NodeContact contact{.name = fmt::format("n{}", index),
-                        .host = fmt::format("h{}", index),
-                        .rack = fmt::format("r{}", index % options_.rack_count)};
-    contact.endpoint = SimulatedNetwork::GetEndpoint(contact.GetId());
+    const NodeContact contact{.name = fmt::format("n{}", index),
+                              .host = fmt::format("h{}", index),
+                              .rack = fmt::format("r{}", index % options_.rack_count)};
     SimulatedHost& host = hosts_.emplace_back(SimulatedHost{contact});
     hosts_by_id_[host.id] = &host;
   }
@@ -34,6 +33,8 @@ Result<SpaceStatus> SimulatedSpace::Initialize() {
 
 void SimulatedSpace::StartNode(SimulatedHost& host) {
   if (host.process) return;
+  if (options_.changes_ports) network_.ChangePort(host.id);
+  host.contact.endpoint = network_.GetEndpoint(host.id);
   host.contact.pid = ++host.start_count;
   host.contact.socket_name = fmt::format("{}-{}", host.contact.name, host.start_count);
   const auto on_failure = [this, &host](const Status& error) {

@@ -21,6 +21,7 @@ struct SimulatedSpaceOptions {
   SpaceSettings settings{.shard_count = 2};
   StoreOptions store{.ram_bytes = 16 * kMiB, .disk_bytes = 256 * kMiB};
   uint64_t min_compaction_bytes = raft::HostOptions().min_compaction_bytes;
+  bool changes_ports = true;  // Each process listens on a new port, as without `--port`.
   ApplyObserver on_apply = [](const AppliedCommand&) {};
 };
 

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/log.h"
+#include "support/simulated_session.h"
 
 namespace rostrum::simulation {
 
@@ -13,6 +14,7 @@ void FaultInjector::BeginPhase(bool stays_within_tolerance) {
       {"kill", &FaultInjector::KillProcess, Damage::kMemoryLost},
       {"restart", &FaultInjector::RestartProcess, Damage::kMemoryLost},
       {"terminate", &FaultInjector::TerminateProcess, Damage::kMemoryLost},
+      {"drain", &FaultInjector::DrainHost, Damage::kMemoryLost},
       {"cut the power of", &FaultInjector::CutPower, Damage::kMemoryLost},
       {"pause", &FaultInjector::PauseProcess, Damage::kUnreachable},
       {"isolate", &FaultInjector::IsolateHost, Damage::kUnreachable},
@@ -27,6 +29,10 @@ void FaultInjector::BeginPhase(bool stays_within_tolerance) {
   faults_.clear();
   for (uint64_t count = 1 + DrawBelow(6); count > 0; --count) {
     faults_.push_back(kFaults[DrawBelow(kFaults.size())]);
+  }
+  if (!stays_within_tolerance && DrawBelow(4) == 0) {
+    faults_.push_back(
+        {"shut down the space through", &FaultInjector::ShutDownSpace, Damage::kUnreachable});
   }
   const SimulatedSpaceOptions& options = space_.options();
   const size_t rack_count =
@@ -89,6 +95,25 @@ void FaultInjector::RestartProcess(SimulatedHost& host) {
 }
 
 void FaultInjector::TerminateProcess(SimulatedHost& host) { space_.TerminateNode(host); }
+
+template <RequestMessage Request>
+Task<> FaultInjector::SendAdminRequest(SimulatedHost& host, Request request) {
+  SimulatedSession session(space_.loop(), host);
+  request.timeout = std::chrono::seconds(10);
+  const Result<EmptyReply> reply = co_await session.Call(request, request.timeout);
+  Log(LogLevel::kWarning, "{}: {}", Request::kType.name,
+      reply.ok() ? "done" : reply.status().message());
+}
+
+void FaultInjector::DrainHost(SimulatedHost& host) {
+  admin_tasks_.Spawn(SendAdminRequest(space_.DrawHost(), session::DrainRequest{host.contact.name}));
+}
+
+// It stops every rack, but must lose nothing.
+void FaultInjector::ShutDownSpace(SimulatedHost& host) {
+  for (const std::string& rack : racks_) checker_.RecordFault(rack, Damage::kUnreachable);
+  admin_tasks_.Spawn(SendAdminRequest(host, session::ShutdownRequest{}));
+}
 
 void FaultInjector::CutPower(SimulatedHost& host) {
   space_.CrashNode(host, SimulatedNetwork::FailureMode::kSilent);

@@ -23,6 +23,7 @@ class FaultInjector {
   // Ends the faults of the network, and leaves every node that may fail either stopped or healthy.
   void RepairNetwork();
   void RepairEverything();
+  bool HasAdminRequests() const { return admin_tasks_.GetTaskCount() > 0; }
   bool MayFail(const SimulatedHost& host) const { return racks_.contains(host.contact.rack); }
 
  private:
@@ -40,6 +41,8 @@ class FaultInjector {
   void KillProcess(SimulatedHost& host);
   void RestartProcess(SimulatedHost& host);
   void TerminateProcess(SimulatedHost& host);
+  void DrainHost(SimulatedHost& host);
+  void ShutDownSpace(SimulatedHost& host);
   void CutPower(SimulatedHost& host);
   void PauseProcess(SimulatedHost& host);
   void IsolateHost(SimulatedHost& host);
@@ -51,6 +54,8 @@ class FaultInjector {
   void SlowDownDisks(SimulatedHost& host);
   void FailDiskWrites(SimulatedHost& host);
 
+  template <RequestMessage Request>
+  Task<> SendAdminRequest(SimulatedHost& host, Request request);
   void ReplaceDisks(SimulatedHost& host, const Backup& backup);
   void RepairHost(SimulatedHost& host);
   static void RepairDisks(SimulatedHost& host);
@@ -63,6 +68,7 @@ class FaultInjector {
   std::set<std::string> racks_;
   std::set<NodeId> stale_nodes_;  // Their Raft disks lost state in this phase.
   std::map<NodeId, Backup> backups_;
+  TaskGroup admin_tasks_;
 };
 
 }  // namespace rostrum::simulation

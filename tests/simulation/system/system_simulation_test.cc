@@ -50,7 +50,8 @@ class SystemSimulator {
     options.settings.tolerated_failures = std::array{0, 1, 1, 1, 1, 1, 1, 2}[DrawBelow(8)];
     options.settings.shard_count = 1 + DrawBelow(2);
     options.rack_count = 2 * options.settings.tolerated_failures + 1 + DrawBelow(2);
-    options.node_count = options.rack_count + DrawBelow(5);
+    options.node_count = options.rack_count + DrawBelow(DrawBelow(8) == 0 ? 16 : 5);
+    options.changes_ports = DrawBelow(4) != 0;
     options.store.ram_bytes = std::array{kMiB, 16 * kMiB}[DrawBelow(2)];
     options.min_compaction_bytes = std::array{2 * kKiB, 16 * kKiB, kMiB}[DrawBelow(3)];
     options.on_apply = [this](const AppliedCommand& applied) {
@@ -153,6 +154,7 @@ class SystemSimulator {
   std::string DescribePendingRepair() {
     // A process that was terminated, or whose sync failed, may exit only now.
     for (SimulatedHost& host : space_.hosts()) space_.StartNode(host);
+    if (faults_.HasAdminRequests()) return "an administrative request is running";
     std::string problem = invariants_.DescribePendingRepair();
     if (!problem.empty()) return problem;
     // Rejoined nodes are still offering their copies, which can restore lost versions.
