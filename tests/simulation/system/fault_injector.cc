@@ -87,6 +87,18 @@ void FaultInjector::RepairEverything() {
   for (SimulatedHost& host : space_.hosts()) RepairHost(host);
 }
 
+void FaultInjector::RestartStoppedNodes() {
+  for (SimulatedHost& host : space_.hosts()) {
+    const NodeEntry* entry =
+        host.process ? host.process->node->view().map().FindNode(host.id) : nullptr;
+    if (entry != nullptr && entry->contact == host.contact && !HasAdminRequests() &&
+        (entry->state == NodeState::kDraining || entry->was_drained)) {
+      KillProcess(host);
+    }
+    space_.StartNode(host);
+  }
+}
+
 void FaultInjector::KillProcess(SimulatedHost& host) { space_.CrashNode(host); }
 
 void FaultInjector::RestartProcess(SimulatedHost& host) {

@@ -23,6 +23,8 @@ class FaultInjector {
   // Ends the faults of the network, and leaves every node that may fail either stopped or healthy.
   void RepairNetwork();
   void RepairEverything();
+  // Starts the processes that have exited, and restarts those that an interrupted drain has left.
+  void RestartStoppedNodes();
   bool HasAdminRequests() const { return admin_tasks_.GetTaskCount() > 0; }
   bool MayFail(const SimulatedHost& host) const { return racks_.contains(host.contact.rack); }
 

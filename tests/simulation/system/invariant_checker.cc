@@ -28,6 +28,16 @@ bool IsProtected(const ClusterMap& map, const std::string& name, const ReplicaLi
   return domains.size() >= protection.replica_count;
 }
 
+std::string_view DescribeMembershipProblem(const SimulatedHost& host, const ClusterMap& shard_map) {
+  if (!host.process) return "is not running";
+  const ClusterView& view = host.process->node->view();
+  if (!view.IsReady()) return "has not rejoined";
+  if (view.map().epoch < shard_map.epoch) return "has an old map";
+  if (view.map().phase != SpacePhase::kRunning) return "sees the space stopping or restarting";
+  if (!shard_map.IsLive(host.id, view.local_incarnation())) return "is not live in a shard's map";
+  return view.snapshot().suspects.empty() ? "" : "suspects a node";
+}
+
 }  // namespace
 
 template <typename Function>
@@ -73,17 +83,17 @@ std::string InvariantChecker::DescribePendingRepair() {
     if (entry.first == kControllerGroup) continue;
     const ClusterMap& map = entry.second.state.map();
     for (const SimulatedHost& host : space_.hosts()) {
-      const ClusterView* view = host.process ? &host.process->node->view() : nullptr;
-      if (view == nullptr || !view->IsReady() || !map.IsLive(host.id, view->local_incarnation()) ||
-          view->map().epoch < map.epoch || view->map().phase != SpacePhase::kRunning) {
-        return host.contact.name + " has not rejoined";
-      }
-      if (!view->snapshot().suspects.empty()) return host.contact.name + " suspects a node";
+      const std::string_view problem = DescribeMembershipProblem(host, map);
+      if (!problem.empty()) return fmt::format("{} {}", host.contact.name, problem);
     }
     ForEachVersion(entry.second.state, [&](const std::string& name, const VersionRow& row) {
       if (row.is_lost || IsProtected(map, name, row.replicas)) return;
       description =
           fmt::format("version {} of {} is neither protected nor lost", row.version, name);
+      for (const Replica& replica : row.replicas) {
+        description += fmt::format("; listed on {} incarnation {}", space_.GetHost(replica.node).contact.name,
+                                   ToInteger(replica.incarnation));
+      }
     });
   }
   return description;

@@ -153,7 +153,7 @@ class SystemSimulator {
 
   std::string DescribePendingRepair() {
     // A process that was terminated, or whose sync failed, may exit only now.
-    for (SimulatedHost& host : space_.hosts()) space_.StartNode(host);
+    faults_.RestartStoppedNodes();
     if (faults_.HasAdminRequests()) return "an administrative request is running";
     std::string problem = invariants_.DescribePendingRepair();
     if (!problem.empty()) return problem;
