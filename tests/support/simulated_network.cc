@@ -184,6 +184,10 @@ void SimulatedNetwork::ResumeNode(NodeId node) {
   if (Process* process = FindProcess(node)) process->loop.Resume();
 }
 
+void SimulatedNetwork::SetWallClockOffset(NodeId node, Duration offset) {
+  if (Process* process = FindProcess(node)) process->loop.SetWallClockOffset(offset);
+}
+
 void SimulatedNetwork::PartitionNodes(const std::vector<NodeId>& first_side,
                                       const std::vector<NodeId>& second_side) {
   for (const NodeId first : first_side) {
@@ -222,6 +226,8 @@ void SimulatedNetwork::TransmitMessage(const Channel& channel, EventLoop::Callba
     return;
   }
   ++message_count_;
+  ++node_message_counts_[source];
+  ++node_message_counts_[destination];
   if (IsLinkBlocked(source, destination) || DrawBernoulli(conditions_.loss_probability)) return;
   TimePoint arrival_time =
       loop_.MakeDeadline(DrawDuration(conditions_.min_delay, conditions_.max_delay));

@@ -55,6 +55,8 @@ class SimulatedNetwork {
   // Defers the process's timers and incoming messages, as SIGSTOP does.
   void PauseNode(NodeId node);
   void ResumeNode(NodeId node);
+  // Lasts until the process ends.
+  void SetWallClockOffset(NodeId node, Duration offset);
 
   void SetConditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   // Silently drops what `source` sends to `destination`, replies included.

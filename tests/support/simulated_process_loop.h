@@ -16,12 +16,13 @@ class SimulatedProcessLoop : public EventLoop {
   ~SimulatedProcessLoop() override { Stop(); }
 
   TimePoint GetTime() const override { return shared_loop_.GetTime(); }
-  Duration GetWallTime() const override { return shared_loop_.GetWallTime(); }
+  Duration GetWallTime() const override { return shared_loop_.GetWallTime() + clock_offset_; }
   uint64_t GenerateRandom() override { return shared_loop_.GenerateRandom(); }
   void Post(Callback callback) override { StartTimer(GetTime(), std::move(callback)); }
   TimerId StartTimer(TimePoint deadline, Callback callback) override;
   void CancelTimer(TimerId timer) override;
 
+  void SetWallClockOffset(Duration offset) { clock_offset_ = offset; }
   void Pause() { is_paused_ = true; }
   void Resume();
   bool IsPaused() const { return is_paused_; }
@@ -39,6 +40,7 @@ class SimulatedProcessLoop : public EventLoop {
   Timer TakeTimer(TimerId timer);
 
   EventLoop& shared_loop_;
+  Duration clock_offset_{};
   bool is_paused_ = false;
   bool is_stopped_ = false;
   uint64_t timer_count_ = 0;

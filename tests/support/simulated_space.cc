@@ -16,6 +16,7 @@ SimulatedSpace::SimulatedSpace(SimulatedLoop& loop, SimulatedSpaceOptions option
                               .host = fmt::format("h{}", index),
                               .rack = fmt::format("r{}", index % options_.rack_count)};
     SimulatedHost& host = hosts_.emplace_back(SimulatedHost{contact});
+    host.store_options = index < options_.rack_count ? options_.store : options_.secondary_store.value_or(options_.store);
     hosts_by_id_[host.id] = &host;
   }
   for (SimulatedHost& host : hosts_) StartNode(host);
@@ -56,7 +57,7 @@ void SimulatedSpace::StartNode(SimulatedHost& host) {
   process.raft_storage = std::make_unique<SimulatedStorage>(process.loop, host.raft_disk);
   process.raft_host = ObserveRaftHost(
       raft::Host::Create(consensus_rpc, *process.raft_storage, raft_options), options_.on_apply);
-  process.store = *Store::Open(process.loop, options_.store, host.object_disk.Open(process.loop));
+  process.store = *Store::Open(process.loop, host.store_options, host.object_disk.Open(process.loop));
   process.transfer = std::make_unique<SimulatedTransfer>(bulk_plane_, data_rpc, *process.store);
   process.node = std::make_unique<Node>(
       NodeEnvironment{.contact = host.contact,

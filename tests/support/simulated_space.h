@@ -20,6 +20,7 @@ struct SimulatedSpaceOptions {
   uint32_t rack_count = 3;  // Node i is in rack i % rack_count.
   SpaceSettings settings{.shard_count = 2};
   StoreOptions store{.ram_bytes = 16 * kMiB, .disk_bytes = 256 * kMiB};
+  std::optional<StoreOptions> secondary_store;  // For every node but the first of its rack.
   uint64_t min_compaction_bytes = raft::HostOptions().min_compaction_bytes;
   bool changes_ports = true;  // Each process listens on a new port, as without `--port`.
   ApplyObserver on_apply = [](const AppliedCommand&) {};
@@ -40,6 +41,7 @@ struct SimulatedProcess {
 struct SimulatedHost {
   NodeContact contact;
   NodeId id = contact.GetId();
+  StoreOptions store_options;
   SimulatedRaftDisk raft_disk;
   SimulatedDisk object_disk;
   Bytes shutdown_record;

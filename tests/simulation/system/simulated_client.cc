@@ -54,6 +54,11 @@ void SimulatedClient::MoveToHost(SimulatedHost& host) {
   next_host_ = &host;
 }
 
+PutId SimulatedClient::CreateCallId() {
+  last_timestamp_ = std::max<uint64_t>(last_timestamp_ + 1, loop_.GetWallTime().count());
+  return {id_, last_timestamp_};
+}
+
 Task<Status> SimulatedClient::Connect() {
   if (session_ && session_->IsOpen()) co_return Status();
   is_subscribed_ = false;
@@ -88,8 +93,7 @@ Task<Outcome> SimulatedClient::RunInProcess(SimulatedHost& host, Task<Outcome> t
 
 Task<Status> SimulatedClient::PutObject(std::string name, uint64_t size) {
   PromiseChecker::Put& put = checker_.BeginPut(name, size);
-  last_timestamp_ = std::max<uint64_t>(last_timestamp_ + 1, loop_.GetWallTime().count());
-  session::PutInlineRequest request{.header = {.id = {id_, last_timestamp_},
+  session::PutInlineRequest request{.header = {.id = CreateCallId(),
                                                .name = name,
                                                .size = size,
                                                .metadata = {.step = put.number}},
@@ -194,6 +198,12 @@ Task<Status> SimulatedClient::RetireVersion(std::string name, Version version) {
   session::RetireRequest request{name, version};
   const Result<EmptyReply> reply = co_await Call(request);
   EXPECT_NE(reply.code(), ErrorCode::kNotFound) << "I5: " << reply.status().message();
+  co_return reply.status();
+}
+
+Task<Status> SimulatedClient::SetDurability(std::string stream, Durability durability) {
+  session::ChangeStreamRequest request{CreateCallId(), stream, StreamUpdate{.durability = durability}};
+  const Result<EmptyReply> reply = co_await Call(request);
   co_return reply.status();
 }
 

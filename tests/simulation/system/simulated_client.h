@@ -21,12 +21,14 @@ class SimulatedClient {
   Task<Status> PutObject(std::string name, uint64_t size);
   Task<Status> GetObject(std::string name, std::optional<Version> version);
   Task<Status> RetireVersion(std::string name, Version version);
+  Task<Status> SetDurability(std::string stream, Durability durability);
   // Runs until it is cancelled. A member of a group acknowledges each event.
   Task<> ConsumeEvents(std::vector<std::string> patterns, std::string group);
   // The highest version of `name` that ConsumeEvents has received.
   Version GetPosition(const std::string& name) const;
 
  private:
+  PutId CreateCallId();
   Task<Status> Connect();
   // Leaves the node after an error that another node may not have.
   template <RequestMessage Request>

@@ -53,6 +53,9 @@ class SystemSimulator {
     options.node_count = options.rack_count + DrawBelow(DrawBelow(8) == 0 ? 16 : 5);
     options.changes_ports = DrawBelow(4) != 0;
     options.store.ram_bytes = std::array{kMiB, 16 * kMiB}[DrawBelow(2)];
+    if (DrawBelow(3) == 0) {
+      options.secondary_store = {.ram_bytes = 256 * kKiB, .disk_bytes = DrawBelow(2) * 256 * kKiB};
+    }
     options.min_compaction_bytes = std::array{2 * kKiB, 16 * kKiB, kMiB}[DrawBelow(3)];
     options.on_apply = [this](const AppliedCommand& applied) {
       if (!HasFailed()) invariants_.ObserveCommand(applied);
@@ -63,7 +66,10 @@ class SystemSimulator {
   }
 
   void FormSpace() {
+    TaskGroup restart;
+    if (space_.hosts().size() > 1 && DrawBelow(4) == 0) restart.Spawn(RestartNodeDuringInit());
     const Result<SpaceStatus> status = space_.Initialize();
+    restart.CancelAll();
     ASSERT_TRUE(status.ok()) << status.status().message();
     SimulatedSession session(loop_, space_.hosts().front());
     ASSERT_TRUE(loop_.RunTask(session.SendHello()).ok());
@@ -76,6 +82,14 @@ class SystemSimulator {
       const session::ChangeStreamRequest request{id, stream, options, seconds(5)};
       ASSERT_TRUE(loop_.RunTask(session.Call(request, request.timeout)).ok());
     }
+  }
+
+  Task<> RestartNodeDuringInit() {
+    co_await Sleep(loop_, microseconds(DrawBelow(12000)));
+    SimulatedHost& host = space_.hosts()[1 + DrawBelow(space_.hosts().size() - 1)];
+    Log(LogLevel::kWarning, "fault: restart {}", host.contact.name);
+    space_.CrashNode(host);
+    space_.StartNode(host);
   }
 
   void StartClients() {
@@ -103,6 +117,9 @@ class SystemSimulator {
   Task<Status> DrawOperation(SimulatedClient& client) {
     const std::string name = kNames[DrawBelow(kNames.size())];
     const Version known_version = promises_.GetKnownVersion(name);
+    if (DrawBelow(30) == 0) {
+      return client.SetDurability("memory", DrawBelow(2) == 0 ? Durability::kDisk : Durability::kMemory);
+    }
     const uint64_t kind = DrawBelow(12);
     if (kind < 5) return client.PutObject(name, DrawBelow(300));
     if (kind < 7) return client.PutObject(name, kMaxInlineBytes + 1 + DrawBelow(kKiB));
