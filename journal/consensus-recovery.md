@@ -56,7 +56,7 @@ recovery quorum includes `f + 1` of them.
 
 ## What the first version of the rule got wrong
 
-Each of these is now a mutation in `tests/simulation/mutations.toml`.
+The first three were found on paper. `tests/simulation/mutations.toml` removes each safeguard again.
 
 - **A plain majority committed the new configuration.** Z votes for Y in term 6, is rolled back, and
   votes for X in term 5. X has four votes, because W votes for X and then for Y. Y leads with {Y, Z, W}.
@@ -67,9 +67,12 @@ Each of these is now a mutation in `tests/simulation/mutations.toml`.
   Hence rule 5.
 - **Single-member changes.** A recovery quorum of 4 voters (3) and a majority of 5 (3) may share one
   node. Joint configurations removed that case.
-- **The first configuration.** A group starts with one voter. If that node's log is rolled back or
-  corrupted to its first entry, it is its own recovery quorum. The first configuration therefore lists
-  the intended voters as witnesses, whose consent a recovery needs too.
+- **A group started with one voter.** If that node's log was rolled back or corrupted to its first
+  entry, it was its own recovery quorum. I first patched this by listing the intended voters in that
+  entry. Then the whole-system simulator found that a founder that restarts during `init` dares not
+  bootstrap again, so its shard never forms. One change fixed both: founding is a recovery election in
+  which every disk may be empty and every vote is needed. A group now starts with all its voters, and
+  bootstrapping is safe to repeat.
 
 ## Beyond the tolerance
 

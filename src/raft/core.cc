@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
 
+#include "base/errors.h"
 #include "base/hash.h"
 
 namespace rostrum::raft {
@@ -29,11 +30,12 @@ Core::Core(const HostOptions& options, MemberId self, StoredGroup stored, TimePo
 
 void Core::Bootstrap(TimePoint now) {
   now_ = now;
-  if (term() != Term{}) return;
-  EnterTerm(Term{1});
-  state_.log.Append(
-      {term(), Configuration{.voters = {self()}, .witnesses = state_.placement.voters}});
-  StartElection();
+  if (GetVotingPosition() != LogPosition{} || leader_node_) return;
+  ROSTRUM_CHECK(state_.placement.Contains(self().node));
+  founding_configuration_.emplace();
+  for (const NodeId node : state_.placement.voters)
+    founding_configuration_->voters.push_back({node});
+  StartPreVote();
 }
 
 void Core::SetCanLead(bool can_lead, TimePoint now) {
@@ -79,7 +81,7 @@ void Core::Tick(TimePoint now) {
     // This member's own loop was stalled, so the leader's heartbeats may be waiting to be read.
     has_postponed_attempt_ = true;
     deadline_ = now + GetHeartbeatInterval() + GetCandidacyDelay();
-  } else if (can_lead_ && HasLog()) {
+  } else if (can_lead_ && (HasLog() || founding_configuration_)) {
     StartPreVote();
   } else {
     leader_node_.reset();
@@ -203,6 +205,7 @@ void Core::HandleMessage(MemberId sender, AppendRequest& request) {
   }
   votes_.reset();
   pre_votes_.reset();
+  founding_configuration_.reset();
   leader_node_ = sender.node;
   leader_contact_time_ = now_;
   attempt_count_ = 0;
@@ -312,9 +315,8 @@ void Core::StartElection() {
 }
 
 void Core::RequestVotes(bool is_pre_vote) {
-  const Configuration& configuration = log().GetConfiguration();
-  boost::container::flat_set<NodeId> nodes(configuration.witnesses.begin(),
-                                           configuration.witnesses.end());
+  const Configuration& configuration = GetElectorate();
+  boost::container::flat_set<NodeId> nodes;
   for (const MemberId& voter : configuration.voters) nodes.insert(voter.node);
   for (const MemberId& voter : configuration.previous_voters) nodes.insert(voter.node);
   // The placement leads a replaced member to the current leader, and so to its RemovalNotice.
@@ -328,15 +330,13 @@ void Core::RequestVotes(bool is_pre_vote) {
 void Core::CountVotes() {
   // The sync of the candidate's own vote includes its whole log.
   if (!IsHardStateDurable()) return;
-  const Configuration& configuration = log().GetConfiguration();
   const uint32_t failures = state_.options.tolerated_failures;
-  if (votes_ && votes_->HasQuorum(configuration, failures)) {
+  if (votes_ && votes_->HasQuorum(GetElectorate(), failures)) {
     BecomeLeader(NoOperation{});
-  } else if (auto recovery = votes_ ? votes_->FindRecoveryConfiguration(configuration, failures)
-                                    : std::nullopt) {
+  } else if (auto recovery = votes_ ? FindRecoveryConfiguration(*votes_) : std::nullopt) {
     BecomeLeader(std::move(*recovery));
-  } else if (pre_votes_ &&
-             (pre_votes_->HasQuorum(configuration, failures) || CanAttemptRecovery(*pre_votes_))) {
+  } else if (pre_votes_ && (pre_votes_->HasQuorum(GetElectorate(), failures) ||
+                            CanAttemptRecovery(*pre_votes_))) {
     StartElection();
   }
 }
@@ -344,14 +344,26 @@ void Core::CountVotes() {
 // An ordinary election is safe with any number of stale disks, and a unanimous recovery finds the
 // longest log. Both get a head start, so a rack of rolled-back voters normally loses nothing.
 bool Core::CanAttemptRecovery(const VoteTally& pre_votes) const {
-  const Configuration& configuration = log().GetConfiguration();
-  return (attempt_count_ >= kMinRecoveryAttemptCount || pre_votes.IsUnanimous(configuration)) &&
-         pre_votes.FindRecoveryConfiguration(configuration, state_.options.tolerated_failures);
+  return (attempt_count_ >= kMinRecoveryAttemptCount || pre_votes.IsUnanimous(GetElectorate())) &&
+         FindRecoveryConfiguration(pre_votes);
+}
+
+std::optional<Configuration> Core::FindRecoveryConfiguration(const VoteTally& tally) const {
+  // Founding a group is a recovery in which every disk may be empty, so it needs every vote. No
+  // node with a log or a vote floor grants one to an empty log.
+  const uint32_t failures =
+      HasLog() ? state_.options.tolerated_failures : GetElectorate().voters.size();
+  return tally.FindRecoveryConfiguration(GetElectorate(), failures);
+}
+
+const Configuration& Core::GetElectorate() const {
+  return founding_configuration_ && !HasLog() ? *founding_configuration_ : log().GetConfiguration();
 }
 
 void Core::BecomeLeader(Entry::Payload first_payload) {
   votes_.reset();
   pre_votes_.reset();
+  founding_configuration_.reset();
   attempt_count_ = 0;
   leader_node_ = self().node;
   deadline_ = now_ + GetHeartbeatInterval();

@@ -35,7 +35,7 @@ class Core {
   bool has_diverged() const { return has_diverged_; }
   bool HasLog() const { return log().GetLastIndex() != LogIndex{}; }
 
-  // Creates the group with this member as its only voter, unless the member knows of the group.
+  // Implements Group::Bootstrap.
   void Bootstrap(TimePoint now);
   void SetPlacement(Placement placement) { state_.placement = std::move(placement); }
   // Only a member that can lead stands for election or is promoted. It is false initially.
@@ -77,6 +77,8 @@ class Core {
   void RequestVotes(bool is_pre_vote);
   void CountVotes();
   bool CanAttemptRecovery(const VoteTally& pre_votes) const;
+  std::optional<Configuration> FindRecoveryConfiguration(const VoteTally& tally) const;
+  const Configuration& GetElectorate() const;
   void BecomeLeader(Entry::Payload first_payload);
 
   // A candidate's log must reach this position.
@@ -108,6 +110,7 @@ class Core {
   // A candidate keeps counting votes during its next pre-vote, so slow disks cause no livelock.
   std::optional<VoteTally> pre_votes_;
   std::optional<VoteTally> votes_;
+  std::optional<Configuration> founding_configuration_;  // Its members have no nonce.
   uint32_t attempt_count_ = 0;
   bool has_postponed_attempt_ = false;
 

@@ -69,8 +69,8 @@ class Group {
  public:
   virtual ~Group() = default;
 
-  // Creates the group with this node as its only voter. Exactly one process may ever call it,
-  // after SetPlacement.
+  // Creates the group on the nodes of the current placement, which must include this one, once all
+  // of them have confirmed that they have no log of it. It is therefore safe to repeat.
   virtual void Bootstrap() = 0;
 
   // While it leads, this member adds, promotes and removes members one at a time until the voters

@@ -40,12 +40,6 @@ std::optional<Configuration> VoteTally::FindRecoveryConfiguration(
     const size_t vote_count = log_count + std::min<size_t>(empty_count, tolerated_failures);
     if (vote_count < GetRecoveryQuorumSize(voters->size(), tolerated_failures)) return std::nullopt;
   }
-  if (const std::vector<NodeId>& witnesses = configuration.witnesses; !witnesses.empty()) {
-    const size_t vote_count =
-        std::ranges::count_if(witnesses, [this](NodeId node) { return FindVote(node) != nullptr; });
-    if (vote_count < GetRecoveryQuorumSize(witnesses.size(), tolerated_failures))
-      return std::nullopt;
-  }
   configuration.is_recovering = true;
   return configuration;
 }

@@ -50,9 +50,6 @@ struct Configuration {
   std::vector<MemberId> previous_voters;
   // The first configuration after a recovery election. It requires recovery quorums.
   bool is_recovering = false;
-  // Only in a group's first configuration: the nodes to which it will grow. A recovery needs their
-  // consent, or a disk that was rolled back this far could revive the group on its own.
-  std::vector<NodeId> witnesses;
 
   bool IsStable() const { return previous_voters.empty() && !is_recovering; }
   bool operator==(const Configuration&) const = default;

@@ -51,9 +51,8 @@ CoreSimulator::CoreSimulator(uint64_t seed, CoreCoverage& coverage)
 
 void CoreSimulator::Run() {
   ChangePlacement();
+  initial_placement_ = placement_;
   for (Node& node : nodes_) StartNode(node);
-  Node& founder = GetNode({placement_.voters.back()});
-  founder.core->Bootstrap(founder.now);
   ASSERT_TRUE(RunUntilConverged()) << "the group did not form";
   RunRandomSteps();
   if (testing::Test::HasFailure()) return;
@@ -315,6 +314,11 @@ void CoreSimulator::AnnouncePlacement() {
 void CoreSimulator::StartNode(Node& node) {
   node.core.emplace(options_, MemberId{node.id, random_() | 1}, node.disk, node.now);
   node.core->SetCanLead(true, node.now);
+  // A founder cannot know whether its earlier process has created the group.
+  if (node.id == initial_placement_.voters.back()) {
+    node.core->SetPlacement(initial_placement_);
+    node.core->Bootstrap(node.now);
+  }
   if (!has_faults_ || DrawBelow(2) == 0) node.core->SetPlacement(placement_);
 }
 

@@ -103,6 +103,7 @@ class CoreSimulator {
   std::mt19937_64 random_;
   CoreCoverage& coverage_;
   HostOptions options_;
+  Placement initial_placement_;
   Placement placement_;
   std::deque<Node> nodes_;
   std::deque<Message> messages_;

@@ -66,6 +66,9 @@ class SystemSimulator {
   }
 
   void FormSpace() {
+    for (const SimulatedHost& host : space_.hosts()) {
+      initial_ram_bytes_[host.id] = host.process->store->GetLoad().available_ram_bytes;
+    }
     TaskGroup restart;
     if (space_.hosts().size() > 1 && DrawBelow(4) == 0) restart.Spawn(RestartNodeDuringInit());
     const Result<SpaceStatus> status = space_.Initialize();
@@ -74,6 +77,7 @@ class SystemSimulator {
     SimulatedSession session(loop_, space_.hosts().front());
     ASSERT_TRUE(loop_.RunTask(session.SendHello()).ok());
     const std::map<std::string, StreamOptions> streams{
+        {"memory", {}},
         {"disk", {.keep_last = kKeepLast, .durability = Durability::kDisk}},
         {"queue", {.until_consumed = {kGroup}}}};
     for (const auto& [stream, options] : streams) {
@@ -118,7 +122,8 @@ class SystemSimulator {
     const std::string name = kNames[DrawBelow(kNames.size())];
     const Version known_version = promises_.GetKnownVersion(name);
     if (DrawBelow(30) == 0) {
-      return client.SetDurability("memory", DrawBelow(2) == 0 ? Durability::kDisk : Durability::kMemory);
+      return client.SetDurability("memory",
+                                  DrawBelow(2) == 0 ? Durability::kDisk : Durability::kMemory);
     }
     const uint64_t kind = DrawBelow(12);
     if (kind < 5) return client.PutObject(name, DrawBelow(300));
@@ -240,7 +245,7 @@ class SystemSimulator {
         if (!host.process) return host.contact.name + " has exited";
         const NodeUsage usage = host.process->store->GetUsage();
         const uint64_t ram_bytes =
-            usage.ram_capacity_bytes - host.process->store->GetLoad().available_ram_bytes;
+            initial_ram_bytes_[host.id] - host.process->store->GetLoad().available_ram_bytes;
         if (ram_bytes + usage.disk_used_bytes == 0) continue;
         return fmt::format("{} retains {} bytes of RAM and {} of disk", host.contact.name,
                            ram_bytes, usage.disk_used_bytes);
@@ -255,6 +260,7 @@ class SystemSimulator {
   InvariantChecker invariants_{space_};
   PromiseChecker promises_{space_.options().settings.tolerated_failures};
   FaultInjector faults_{space_, promises_};
+  std::map<NodeId, uint64_t> initial_ram_bytes_;  // What an empty store reports as available.
   bool has_faults_ = false;
   Notifier fault_imminent_{loop_};
   SimulatedClient auditor_{space_, promises_};

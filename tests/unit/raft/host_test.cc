@@ -194,6 +194,16 @@ TEST_F(HostTest, RecoveryCountsOnlyTheToleratedNumberOfEmptyDisks) {
   ExpectValuesOnEveryVoter();
 }
 
+TEST_F(HostTest, RepeatedBootstrapCreatesNoSecondGroup) {
+  CrashNodes(1, 5);
+  cluster_.GetDisk(NodeId{1}) = {};
+  StartNodes(1, 1);
+  GetGroup(1).Bootstrap();
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+  StartNodes(2, 5);
+  ExpectValuesOnEveryVoter();
+}
+
 TEST_F(HostTest, MajorityResumesAfterACleanStop) {
   for (const NodeId node : MakeNodes(1, 5)) cluster_.StopNode(node);
   StartNodes(3, 5);
