@@ -17,7 +17,7 @@ struct MapChangeReply {
   Epoch phase_epoch{};
 };
 
-// Creates the controller on the node that initializes the space.
+// Gives a voter of the new controller the first map. The first voter founds the group.
 struct BootstrapRequest {
   static constexpr MessageType kType{Plane::kConsensus, "controller.Bootstrap"};
   using Reply = EmptyReply;

@@ -111,10 +111,11 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   }
 
   Result<EmptyReply> HandleBootstrap(BootstrapRequest request) {
+    if (view_.map().epoch != Epoch{} || request.map.controller.voters.empty()) return EmptyReply{};
     initial_map_ = std::move(request.map);
     group_->SetPlacement(
         MakeRaftPlacement(std::make_shared<ClusterMap>(initial_map_), kControllerGroup));
-    group_->Bootstrap();
+    if (initial_map_.controller.voters.front() == rpc_.local_node()) group_->Bootstrap();
     return EmptyReply{};
   }
 

@@ -36,6 +36,7 @@ Task<Result<EmptyReply>> SpaceInitializer::HandleInitialize(InitializeRequest re
   while (view_.map().epoch == Epoch{}) {
     const TimePoint start_time = loop.GetTime();
     const Status status = co_await TryInitialize(request.expected_node_count);
+    if (view_.map().epoch != Epoch{}) break;
     if (!status.ok() && (status.code() != ErrorCode::kUnavailable || loop.HasPassed(deadline)))
       co_return status;
     // Discovery takes at most half of the time, and the jitter separates concurrent attempts.
@@ -43,10 +44,12 @@ Task<Result<EmptyReply>> SpaceInitializer::HandleInitialize(InitializeRequest re
         view_.settings().GetSuspicionTimeout() * (1 + loop.GenerateRandom() % 16) / 64;
     co_await view_.WaitForChange(loop.MakeDeadline(loop.GetTime() - start_time + jitter));
   }
+  bootstrap_.reset();
   co_return EmptyReply{};
 }
 
 Task<Status> SpaceInitializer::TryInitialize(uint32_t expected_node_count) {
+  if (bootstrap_) co_return co_await SendBootstrap();
   const std::vector<NodeDescription> nodes = co_await discovery_.DiscoverAllNodes();
   const auto initialized = std::ranges::find(nodes, true, &NodeDescription::is_initialized);
   if (initialized != nodes.end()) {
@@ -69,9 +72,8 @@ Task<Status> SpaceInitializer::TryInitialize(uint32_t expected_node_count) {
                 "a node stopped answering, or another `rostrum init` has reserved it");
   if (is_reserved) status = co_await seeds_.MarkInitialized();
   if (status.ok()) {
-    const BootstrapRequest bootstrap{std::move(*map)};
-    const Result<EmptyReply> reply = co_await rpc_.Call(rpc_.local_node(), bootstrap, kNoDeadline);
-    co_return reply.status();
+    bootstrap_ = BootstrapRequest{std::move(*map)};
+    co_return co_await SendBootstrap();
   }
   reservation.is_release = true;
   co_await CallAllNodes(*map, reservation);
@@ -81,6 +83,17 @@ Task<Status> SpaceInitializer::TryInitialize(uint32_t expected_node_count) {
                       "log; start the nodes with their data directories, or delete the space with "
                       "`rostrum down --discard`",
                       nodes.size());
+}
+
+// Any voter can become the leader that commits the first map, also one that has restarted.
+Task<Status> SpaceInitializer::SendBootstrap() {
+  const TimePoint deadline = rpc_.loop().MakeDeadline(view_.settings().GetSuspicionTimeout());
+  std::vector<Task<Result<EmptyReply>>> calls;
+  for (const NodeId voter : bootstrap_->map.controller.voters) {
+    calls.push_back(rpc_.Call(voter, *bootstrap_, deadline));
+  }
+  co_await RunAll(rpc_.loop(), std::move(calls));
+  co_return Status(ErrorCode::kUnavailable, "not every voter of the new controller has answered");
 }
 
 Task<bool> SpaceInitializer::CallAllNodes(const ClusterMap& map,

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/controller_messages.h"
 #include "cluster/discovery.h"
 
 namespace rostrum {
@@ -21,6 +22,8 @@ class SpaceInitializer {
   Task<Result<EmptyReply>> HandleInitialize(InitializeRequest request);
   // Fails with kUnavailable if a later attempt may succeed.
   Task<Status> TryInitialize(uint32_t expected_node_count);
+  // Returns the error to report if no map follows.
+  Task<Status> SendBootstrap();
   // Returns whether every node accepted `request`.
   Task<bool> CallAllNodes(const ClusterMap& map, const ReserveNodeRequest& request);
   Result<EmptyReply> HandleReserveNode(const ReserveNodeRequest& request);
@@ -29,6 +32,7 @@ class SpaceInitializer {
   SeedSource& seeds_;
   ClusterView& view_;
   Discovery& discovery_;
+  std::optional<BootstrapRequest> bootstrap_;  // Repeated until the controller has a map.
   std::optional<uint64_t> reserved_attempt_;
   std::deque<uint64_t> released_attempts_;  // A delayed reservation of these has no effect.
   RpcHandlers handlers_;

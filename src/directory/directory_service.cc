@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <utility>
 
 #include "cluster/raft_placement.h"
@@ -85,11 +84,8 @@ class DirectoryServiceImpl : public DirectoryService {
 
       raft::Group& group = OpenShard(id).group();
       group.SetPlacement(MakeRaftPlacement(view_.snapshot().map, id));
-      // A later incarnation cannot know whether an earlier one has created the group.
-      const bool is_founder = is_placed_here && voters.front() == view_.local_node() &&
-                              !map.is_ready && view_.local_incarnation() == Incarnation{1};
+      if (!map.is_ready && voters.front() == view_.local_node()) group.Bootstrap();
       const bool has_log = group.GetStatus().is_member || std::ranges::count(stored_groups, id) > 0;
-      if (is_founder && !has_log && bootstrapped_shards_.insert(id).second) group.Bootstrap();
       if (!is_placed_here && !has_log && shards_.at(id).use_count() == 1) shards_.erase(id);
     }
   }
@@ -109,7 +105,6 @@ class DirectoryServiceImpl : public DirectoryService {
   LeaderAnnouncer announce_leader_;
   std::unique_ptr<SubscriptionService> subscription_service_;
   std::map<GroupId, std::shared_ptr<Shard>> shards_;
-  std::set<GroupId> bootstrapped_shards_;
   TaskGroup tasks_;
   RpcHandlers handlers_;
 };
