@@ -42,7 +42,9 @@ def run_source(options: argparse.Namespace) -> None:
     handoff_seconds = []
     with socket.create_connection((options.host, options.port), SOCKET_TIMEOUT) as connection:
         if options.congestion:
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, options.congestion.encode())
+            connection.setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_CONGESTION, options.congestion.encode()
+            )
         start_time = options.start_time or math.ceil(time.time() / options.period) * options.period
         for index in range(options.periods):
             due_time = start_time + index * options.period

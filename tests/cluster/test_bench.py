@@ -124,3 +124,25 @@ def test_refuses_invalid_options(options, expected_text):
     result = run_cli(*make_campaign_arguments(**options), check=False)
     assert result.returncode == 2
     assert expected_text in result.stderr
+
+
+def test_campaign_runs_over_a_shared_directory(disk_directory):
+    report = run_report(*make_campaign_arguments(nodes=3, racks=3, shared_dir=disk_directory))
+    assert report["acknowledged_count"] == 32
+    assert report["network_bytes_per_delivered_byte"] == 0
+    assert list(disk_directory.iterdir()) == []
+
+
+def test_idle_peer_placement_sends_objects_again():
+    arguments = ["bench", "handoff", "--size=1MB", "--period=20ms"]
+    default = run_report(*arguments)
+    alternative = run_report(*arguments, "--node-argument=--idle-peer-placement")
+    key = "network_bytes_per_delivered_byte"
+    assert default[key] < 1.3 < alternative[key]
+
+
+def test_put_rate_verifies_its_puts():
+    report = run_report(
+        "bench", "put-rate", "--nodes=4", "--ram=16MiB", "--clients=2", "--duration=200ms"
+    )
+    assert report["puts_per_second"] > 0
