@@ -49,8 +49,8 @@ Task<Result<EmptyReply>> SpaceInitializer::HandleInitialize(InitializeRequest re
 }
 
 Task<Status> SpaceInitializer::TryInitialize(uint32_t expected_node_count) {
-  if (bootstrap_) co_return co_await SendBootstrap();
   const std::vector<NodeDescription> nodes = co_await discovery_.DiscoverAllNodes();
+  if (bootstrap_) co_return co_await SendBootstrap();
   const auto initialized = std::ranges::find(nodes, true, &NodeDescription::is_initialized);
   if (initialized != nodes.end()) {
     co_return MakeError(
