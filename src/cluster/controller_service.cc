@@ -77,7 +77,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   Task<> StartLeading(raft::Term term) {
     const ProbeRequest probe;
     const Result<ProcessId> process = co_await rpc_.Call(rpc_.local_node(), probe, kNoDeadline);
-    writer_ = std::make_unique<MapWriter>(rpc_, *group_, state_);
+    writer_ = std::make_unique<MapWriter>(rpc_, view_, *group_, state_);
     const MapWriter::Change first_change = [this, process](ClusterMap& map) {
       if (map.nodes.empty()) map = initial_map_;
       // Only a recovery from the logs makes a process the leader before it has joined.

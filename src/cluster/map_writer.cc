@@ -1,6 +1,7 @@
 #include "cluster/map_writer.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/errors.h"
 #include "cluster/membership_messages.h"
@@ -11,7 +12,7 @@ namespace {
 
 // Every node of the largest space can ask to join at once.
 constexpr size_t kMaxPendingChangeCount = kMaxNodeCount;
-// A node applies an epoch in about 0.3 us per map entry, so this keeps it under 1% of a core.
+// Each node copies the map for every epoch, so epochs are spaced in proportion to its size.
 constexpr Duration kEpochIntervalPerNode = std::chrono::microseconds(50);
 
 Task<Result<MapChangeReply>> AwaitReply(Future<Result<MapChangeReply>> reply) {
@@ -19,13 +20,26 @@ Task<Result<MapChangeReply>> AwaitReply(Future<Result<MapChangeReply>> reply) {
   co_return reply.GetValue();
 }
 
+size_t CountFailedDomains(const ClusterMap& map) {
+  std::set<DomainId> domains;
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.state != NodeState::kUp || entry.incarnation != Incarnation{1})
+      domains.insert(entry.domain);
+  }
+  return domains.size();
+}
+
 // Derives the fields of `map` that follow from the others.
-void CompleteMap(ClusterMap& map) {
+void CompleteMap(ClusterMap& map, const ClusterView& view) {
   map.is_ready = std::ranges::none_of(map.ListGroups(), [&](GroupId group) {
     return map.GetPlacement(group).active_voters.empty();
   });
-  // Until the map is ready, a new first voter would bootstrap its shard a second time.
-  if (map.is_ready && map.phase == SpacePhase::kRunning) PlaceVoters(map);
+  // Until the map is ready, the first voter of a shard founds it unless another voter has its log.
+  // A majority of the earlier voters must therefore remain.
+  if (map.phase == SpacePhase::kRunning &&
+      (map.is_ready || CountFailedDomains(map) <= map.tolerated_failures)) {
+    PlaceVoters(map, view.snapshot().leaders);
+  }
 }
 
 template <typename Outcomes>
@@ -36,8 +50,9 @@ const Status* FindOutcome(const Outcomes& outcomes, PutId id) {
 
 }  // namespace
 
-MapWriter::MapWriter(Rpc& rpc, raft::Group& group, const ControllerState& state)
-    : rpc_(rpc), group_(group), state_(state) {}
+MapWriter::MapWriter(Rpc& rpc, const ClusterView& view, raft::Group& group,
+                     const ControllerState& state)
+    : rpc_(rpc), view_(view), group_(group), state_(state) {}
 
 MapWriter::~MapWriter() {
   for (const PendingChange& pending : pending_) {
@@ -91,7 +106,7 @@ ControllerCommand MapWriter::PrepareCommand() {
     pending.status = outcome == nullptr ? pending.change(next) : *outcome;
     if (pending.id && outcome == nullptr) command.outcomes.push_back({*pending.id, pending.status});
   }
-  CompleteMap(next);
+  CompleteMap(next, view_);
   next.epoch = map().epoch;
   if (next != map()) next.epoch = GetSuccessor(map().epoch);
   command.delta = ComputeMapDelta(map(), next);

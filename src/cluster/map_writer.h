@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/future.h"
+#include "cluster/cluster_view.h"
 #include "cluster/controller_messages.h"
 #include "cluster/controller_state.h"
 #include "net/rpc.h"
@@ -19,7 +20,7 @@ class MapWriter {
   // Edits the next map. If it fails, it must leave the map unchanged.
   using Change = std::function<Status(ClusterMap&)>;
 
-  MapWriter(Rpc& rpc, raft::Group& group, const ControllerState& state);
+  MapWriter(Rpc& rpc, const ClusterView& view, raft::Group& group, const ControllerState& state);
   // Fails the pending changes with kOutcomeUnknown.
   ~MapWriter();
 
@@ -41,6 +42,7 @@ class MapWriter {
   ControllerCommand PrepareCommand();
 
   Rpc& rpc_;
+  const ClusterView& view_;
   raft::Group& group_;
   const ControllerState& state_;
   std::vector<PendingChange> pending_;  // The batch that is being committed comes first.

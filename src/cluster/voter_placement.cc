@@ -50,14 +50,14 @@ class VoterSelector {
     return 2 * max_failed_count < min_count + 2 ? min_count + 2 : min_count;
   }
 
-  void ReplaceVoters(std::vector<NodeId>& voters, size_t voter_count) {
+  void ReplaceVoters(std::vector<NodeId>& voters, size_t voter_count, NodeId current_leader) {
     AddLoad(voters, -1);
     std::vector<const Candidate*> selected = SelectCandidates(voters, voter_count);
     // A current voter can lead at once; a new one must catch up first.
     const auto leader = std::ranges::min_element(selected, {}, [&](const Candidate* candidate) {
       const size_t index = FindIndex(voters, candidate->node);
       return std::tuple(index != 0, index == voters.size(), candidate->load.leader_count,
-                        candidate->domain_load->leader_count);
+                        candidate->node != current_leader, candidate->domain_load->leader_count);
     });
     std::ranges::iter_swap(selected.begin(), leader);
     voters.clear();
@@ -102,7 +102,7 @@ class VoterSelector {
 
 }  // namespace
 
-void PlaceVoters(ClusterMap& map) {
+void PlaceVoters(ClusterMap& map, const boost::container::flat_map<GroupId, NodeId>& leaders) {
   VoterSelector selector(map);
   const size_t voter_count = selector.ChooseVoterCount(map.tolerated_failures);
   if (voter_count == 0) return;
@@ -110,8 +110,9 @@ void PlaceVoters(ClusterMap& map) {
     GroupPlacement& placement = map.GetPlacement(group);
     const bool has_lost_majority = placement.HasLostMajority(
         [&](NodeId node, Incarnation /*incarnation*/) { return map.IsDead(node); });
-    if (!has_lost_majority && !placement.has_failed_recovery)
-      selector.ReplaceVoters(placement.voters, voter_count);
+    if (has_lost_majority || placement.has_failed_recovery) continue;
+    selector.ReplaceVoters(placement.voters, voter_count,
+                           leaders.contains(group) ? leaders.at(group) : NodeId{});
   }
 }
 

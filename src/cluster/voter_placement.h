@@ -11,6 +11,9 @@ namespace rostrum {
 // does that, and the voters are spread as evenly as possible. Voters and preferred leaders are
 // balanced over the nodes. A group is left as it is if a majority of its active voters is dead,
 // because only they can restore it, or if fewer than 2f + 1 nodes are up.
-void PlaceVoters(ClusterMap& map);
+//
+// Where balance allows it, the current leader in `leaders` succeeds a preferred leader that has
+// gone, which saves a transfer of leadership.
+void PlaceVoters(ClusterMap& map, const boost::container::flat_map<GroupId, NodeId>& leaders = {});
 
 }  // namespace rostrum

@@ -35,6 +35,23 @@ TEST(ControllerTest, ConcurrentInitializationsFormOneController) {
   });
 }
 
+TEST(ControllerTest, InitializationReplacesAShardVoterThatDies) {
+  ForEachSeed(5, [](uint64_t seed) {
+    SimulatedLoop loop(seed);
+    SimulatedSpace space(loop, {.node_count = 20, .rack_count = 5});
+    const session::InitRequest request{19, 30s};
+    SimulatedSession session(loop, space.hosts().front());
+    const Future<Result<SpaceStatus>> status(loop);
+    TaskGroup tasks;
+    tasks.Spawn(ResolveFuture(session.Call(request, request.timeout), status));
+    const ClusterView& view = space.hosts().front().process->node->view();
+    ASSERT_TRUE(loop.RunUntil([&] { return view.map().epoch != Epoch{}; }, 5s));
+    space.CrashNode(space.GetHost(view.map().shards[0].voters[seed % 5]));
+    ASSERT_TRUE(loop.RunUntil([&] { return status.IsReady(); }, 10s));
+    EXPECT_TRUE(status.GetValue().ok()) << status.GetValue().status().message();
+  });
+}
+
 TEST(ControllerTest, EmptyDisksNeverFormASecondController) {
   TestSpace test(1, 3, 3);
   for (SimulatedHost& host : test.space().hosts()) {

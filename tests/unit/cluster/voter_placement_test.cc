@@ -65,6 +65,16 @@ TEST(VoterPlacementTest, ADeathReplacesOnlyTheDeadVoterAndKeepsEveryGroupSafe) {
   }
 }
 
+TEST(VoterPlacementTest, TheElectedLeaderSucceedsADeadPreferredLeader) {
+  for (size_t index = 1; index < 5; ++index) {
+    ClusterMap map = CreateTestMap(50, 5);
+    const std::vector<NodeId> voters = map.shards[0].voters;
+    map.nodes.at(voters.front()).state = NodeState::kDead;
+    PlaceVoters(map, {{GroupId{0}, voters[index]}});
+    EXPECT_EQ(map.shards[0].voters.front(), voters[index]);
+  }
+}
+
 TEST(VoterPlacementTest, AGroupWithoutAMajorityWaitsForItsVoters) {
   ClusterMap map = CreateTestMap(20, 5);
   const std::vector<NodeId> voters = map.shards[0].voters;
