@@ -194,6 +194,7 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
                             .rack = options.rack,
                             .pid = static_cast<uint32_t>(getpid())};
   ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
+  ROSTRUM_RETURN_IF_ERROR(space.CheckFixedSettings());
   ROSTRUM_RETURN_IF_ERROR(CheckNameIsUnused(space, options.name));
   InstallNodeLog(options.name);
   // A closed log pipe or a file size limit must fail one write, and not end the process.

@@ -2,10 +2,13 @@
 
 import concurrent.futures
 import shutil
+import sys
+from pathlib import Path
 
 import pytest
 
 import rostrum
+from harness import make_environment, spawn_process
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
 
@@ -161,3 +164,32 @@ def test_f22_clients_wait_for_the_space_despite_the_contact_files_of_a_killed_ru
         assert consumed.result() == b"payload"
     with pytest.raises(rostrum.NotFoundError):
         other_cluster.connect().get("a/0")
+
+
+def test_f20_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files(create_cluster):
+    cluster = create_cluster(3)
+    for node in cluster.nodes:
+        node.command_prefix = ["prlimit", "--nofile=1024:"]
+    cluster.start()
+    descriptors = Path(f"/proc/{cluster.nodes[0].pid}/fd")
+    client = cluster.connect("n1")
+
+    script = """
+import os, sys, rostrum
+for index in range(1000):
+    if os.fork() == 0:
+        client = rostrum.connect(node="n0", timeout=300)
+        client.put(f"arrived/{index}", b"")
+        client.get("release", wait=True, timeout=300)
+        os._exit(0)
+sys.exit(any([os.wait()[1] for _ in range(1000)]))
+"""
+    command = ["prlimit", "--nofile=1024:", sys.executable, "-c", script]
+    with spawn_process(command, env=make_environment(cluster.space)) as clients:
+        try:
+            cluster.wait_for_status(lambda status: status["versions"]["live"] == 1000, timeout=300)
+            assert len(list(descriptors.iterdir())) < 1200
+        finally:
+            client.put("release", b"")
+    assert clients.returncode == 0
+    cluster.wait_until(lambda: len(list(descriptors.iterdir())) < 200)
