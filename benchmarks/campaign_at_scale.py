@@ -5,7 +5,6 @@ A shard leader fails silently during the run, and later the whole rack of anothe
 running, and fail over to other nodes. Afterwards every preloaded version is read and compared.
 """
 
-import collections
 import concurrent.futures
 import functools
 import hashlib
@@ -40,7 +39,8 @@ CAMPAIGN_OPTIONS = [
 ]
 PRELOADED_VERSION_BYTES = 1000
 PRELOAD_PROCESS_COUNT = 16
-MAX_PENDING_PUT_COUNT = 32
+NAMES_PER_NODE = 32
+HISTORY_CHECKER = Path(__file__).resolve().parents[1] / "scripts" / "check_history.py"
 OBSERVER_NAME = "n0"  # Answers every status request, so its rack does not fail.
 
 
@@ -49,31 +49,23 @@ def generate_payload(name: str, version: int) -> bytes:
 
 
 def put_versions(space_path: Path, version_count: int, node_index: int) -> None:
-    name = f"preloaded/{node_index}"
-    pending_puts: collections.deque[rostrum.PutFuture] = collections.deque()
+    names = [f"preloaded/{node_index}/{index}" for index in range(NAMES_PER_NODE)]
     with rostrum.connect(space_path, node=f"n{node_index}") as client:
         for version in range(1, version_count + 1):
-            pending_puts.append(client.put_async(name, generate_payload(name, version)))
-            if len(pending_puts) == MAX_PENDING_PUT_COUNT:
-                pending_puts.popleft().result()
-        for future in pending_puts:
-            future.result()
+            for put in [client.put_async(name, generate_payload(name, version)) for name in names]:
+                put.result()
 
 
 def check_versions(
     space_path: Path, version_count: int, readers: list[str], node_index: int
 ) -> None:
-    name = f"preloaded/{node_index}"
-    reader = readers[node_index % len(readers)]
-    with rostrum.connect(space_path, node=reader) as client, client.subscribe([name]) as events:
-        for version in range(1, version_count + 1):
-            event = events.poll(60)
-            if (
-                not event
-                or not event.object
-                or event.object.data != generate_payload(name, version)
-            ):
-                raise RuntimeError(f"version {version} of {name} is missing or wrong: {event}")
+    client = rostrum.connect(space_path, node=readers[node_index % len(readers)])
+    with client, client.subscribe([f"preloaded/{node_index}/*"]) as subscription:
+        for _ in range(version_count * NAMES_PER_NODE):
+            event = subscription.poll(60)
+            data = event and event.object and event.object.data
+            if not data or data != generate_payload(event.name, event.version):
+                raise RuntimeError(f"a version from node {node_index} is missing or wrong: {event}")
 
 
 def run_for_each_node(label: str, function: Callable[[int], None], node_count: int) -> None:
@@ -115,7 +107,11 @@ def fail_shard_leader(space: LocalSpace, with_rack: bool) -> set[str]:
 def run_campaign(space: LocalSpace) -> set[str]:
     """Return the nodes that were frozen."""
     frozen_names: set[str] = set()
-    with subprocess.Popen(space.build_command("bench", "campaign", *CAMPAIGN_OPTIONS)) as campaign:
+    history_directory = space.path.parent / "history"
+    command = space.build_command(
+        "bench", "campaign", *CAMPAIGN_OPTIONS, f"--history-dir={history_directory}"
+    )
+    with subprocess.Popen(command) as campaign:
         try:
             # The first model follows the first burst.
             wait_for_status(
@@ -131,21 +127,22 @@ def run_campaign(space: LocalSpace) -> set[str]:
                 sys.exit("the campaign failed")
         finally:
             campaign.terminate()
+    subprocess.run([sys.executable, HISTORY_CHECKER, history_directory], check=True)
     return frozen_names
 
 
 def main() -> None:
     parser = create_argument_parser(__doc__)
-    parser.add_argument("--versions-per-node", type=int, default=1010)
+    parser.add_argument("--versions-per-name", type=int, default=32)
     arguments = parser.parse_args()
-    with create_local_space(arguments, "--ram=32MB", "--disk=16MB") as space:
+    with create_local_space(arguments, "--ram=24MB", "--disk=16MB") as space:
         report_values("up (s)", [space.start()])
-        preload = functools.partial(put_versions, space.path, arguments.versions_per_node)
+        preload = functools.partial(put_versions, space.path, arguments.versions_per_name)
         run_for_each_node("preload (s)", preload, arguments.nodes)
         frozen_names = run_campaign(space)
         print(f"false deaths: {sorted(space.list_declared_deaths() - frozen_names)}")
         readers = sorted({f"n{index}" for index in range(arguments.nodes)} - frozen_names)
-        check = functools.partial(check_versions, space.path, arguments.versions_per_node, readers)
+        check = functools.partial(check_versions, space.path, arguments.versions_per_name, readers)
         run_for_each_node("every preloaded version compared (s)", check, arguments.nodes)
 
 
