@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import TEST_DIRECTORY, Cluster
+from shaped_network import open_shaped_network
 
 _open_clusters = []
 
@@ -48,6 +49,15 @@ def create_cluster():
 def start_cluster(create_cluster):
     """A function with the arguments of Cluster that returns a ready cluster."""
     return lambda *arguments, **options: create_cluster(*arguments, **options).start()
+
+
+@pytest.fixture
+def shape_network():
+    """A function with the arguments of open_shaped_network. It skips the test without root."""
+    with contextlib.ExitStack() as cleanup:
+        yield lambda cluster, **options: cleanup.enter_context(
+            open_shaped_network(cluster, **options)
+        )
 
 
 @pytest.fixture(scope="module")

@@ -27,16 +27,15 @@ Status ApplyRequest(const ShapedNetwork& network, const nlohmann::json& request)
   return MakeError(ErrorCode::kInvalidArgument, "unknown action {:?}", action);
 }
 
-// Prints each host's address and command prefix. Then applies and echoes each line of the standard
+// Prints each host's address and namespace. Then applies and echoes each line of the standard
 // input, until that ends.
 Status RunShapedNetwork(const ShapedNetworkOptions& options) {
   const Result<std::unique_ptr<ShapedNetwork>> network = ShapedNetwork::Create(options);
   ROSTRUM_RETURN_IF_ERROR(network);
   nlohmann::json hosts;
   for (uint32_t host = 0; host < options.host_count; ++host) {
-    std::vector<std::string> prefix;
-    (*network)->WrapCommand(host, prefix);
-    hosts.push_back({{"address", ShapedNetwork::GetAddress(host)}, {"command_prefix", prefix}});
+    hosts.push_back({{"address", ShapedNetwork::GetAddress(host)},
+                     {"namespace", (*network)->GetNamespacePath(host)}});
   }
   PrintJsonLine(hosts);
   for (std::string line; std::getline(std::cin, line);) {

@@ -17,8 +17,9 @@
 namespace rostrum {
 namespace {
 
-// The network is routed, because a bridge would flood each ARP request to every host.
-constexpr std::string_view kRouterAddress = "10.0.0.1";
+// The network is routed, because a bridge would flood each ARP request to every host. Its
+// addresses are in 198.18.0.0/15, which is reserved for benchmarks.
+constexpr std::string_view kRouterAddress = "198.19.0.1";
 constexpr int kMtu = 9000;
 constexpr int kPartitionRulePriority = 100;
 
@@ -139,11 +140,15 @@ Status ShapedNetwork::CreateHosts(uint32_t host_count) {
 
 std::string ShapedNetwork::GetAddress(uint32_t host) {
   constexpr uint32_t kHostsPerOctet = 100;
-  return fmt::format("10.1.{}.{}", host / kHostsPerOctet, kHostsPerOctet + host % kHostsPerOctet);
+  return fmt::format("198.18.{}.{}", host / kHostsPerOctet, kHostsPerOctet + host % kHostsPerOctet);
+}
+
+std::string ShapedNetwork::GetNamespacePath(uint32_t host) const {
+  return GetDescriptorPath(hosts_.at(host));
 }
 
 void ShapedNetwork::WrapCommand(uint32_t host, std::vector<std::string>& arguments) const {
-  arguments.insert(arguments.begin(), {"nsenter", "--net=" + GetDescriptorPath(hosts_.at(host))});
+  arguments.insert(arguments.begin(), {"nsenter", "--net=" + GetNamespacePath(host)});
 }
 
 void ShapedNetwork::WrapNodeCommand(uint32_t host, std::vector<std::string>& arguments) const {

@@ -32,6 +32,7 @@ class ShapedNetwork {
   ~ShapedNetwork();
 
   static std::string GetAddress(uint32_t host);
+  std::string GetNamespacePath(uint32_t host) const;
 
   // Makes the command run on `host`. A client has shared memory only with a node on its own host.
   void WrapCommand(uint32_t host, std::vector<std::string>& arguments) const;

@@ -33,6 +33,10 @@ _spawner = concurrent.futures.ThreadPoolExecutor(max_workers=1)
 def spawn_process(arguments, **popen_options):
     """Start a process that the kernel kills if the test process dies."""
     command = ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)]
+    # The spawning thread may be in another network namespace than the caller.
+    namespace = Path("/proc/thread-self").resolve() / "ns/net"
+    if not _spawner.submit(namespace.samefile, "/proc/thread-self/ns/net").result():
+        command = ["nsenter", f"--net={namespace}", *command]
     return _spawner.submit(subprocess.Popen, command, **popen_options).result()
 
 
