@@ -24,7 +24,8 @@ enum class BulkFrameType : uint16_t {
 
 struct BulkHeader {
   BulkFrameType type{};
-  uint16_t is_background = 0;
+  uint8_t is_background = 0;
+  uint8_t requires_complete_copy = 0;
   uint32_t payload_size = 0;
   ObjectId object;
   uint32_t chunk_index = 0;

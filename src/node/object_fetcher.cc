@@ -106,11 +106,13 @@ Task<Status> ObjectFetcher::FetchChunks(const std::shared_ptr<Copy>& copy,
                                         const VersionRecord& record, CopyPurpose purpose) {
   const bool is_for_reader = purpose == CopyPurpose::kRead || purpose == CopyPurpose::kPrefetch;
   if (is_for_reader && record.object.size >= kMinRelayedBytes) {
-    return relay_->Fetch(copy, {ListSources(record), std::bind_front(&ObjectFetcher::RegisterReader,
-                                                                     this, record.object)});
+    return relay_->Fetch(copy,
+                         {ListSources(record, /*rotation=*/hash_value(record.object.id)),
+                          std::bind_front(&ObjectFetcher::RegisterReader, this, record.object)});
   }
-  return transfer_.Fetch(copy, {ListSources(record), is_for_reader ? TrafficClass::kForeground
-                                                                   : TrafficClass::kBackground});
+  return transfer_.Fetch(
+      copy, {.traffic_class = is_for_reader ? TrafficClass::kForeground : TrafficClass::kBackground,
+             .holders = ListSources(record)});
 }
 
 Task<Result<ReaderList>> ObjectFetcher::RegisterReader(const ObjectDescriptor& object,
@@ -160,13 +162,14 @@ Task<> ObjectFetcher::ReadInlineFrom(NodeId source, const VersionRecord& record,
   read.changed.NotifyAll();
 }
 
-std::vector<NodeId> ObjectFetcher::ListSources(const VersionRecord& record) const {
+std::vector<NodeId> ObjectFetcher::ListSources(const VersionRecord& record,
+                                               uint64_t rotation) const {
   std::vector<NodeId> sources;
   for (const ReplicaId& replica : record.replicas) {
     if (replica.node != view_.local_node()) sources.push_back(replica.node);
   }
   if (sources.empty()) return sources;
-  std::swap(sources.front(), sources[loop_.GenerateRandom() % sources.size()]);
+  std::swap(sources.front(), sources[rotation % sources.size()]);
   std::stable_partition(sources.begin(), sources.end(),
                         [&](NodeId node) { return view_.IsResponsive(node); });
   return sources;

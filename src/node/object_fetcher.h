@@ -34,13 +34,17 @@ class ObjectFetcher {
   Task<Result<Bytes>> ReadRemoteInline(const VersionRecord& record);
 
   // Returns the other holders of `record`, in random order but with the responsive ones first.
-  std::vector<NodeId> ListSources(const VersionRecord& record) const;
+  std::vector<NodeId> ListSources(const VersionRecord& record) const {
+    return ListSources(record, loop_.GenerateRandom());
+  }
 
  private:
   using CopyResult = Result<std::shared_ptr<Copy>>;
   struct SharedFetch;
   struct InlineRead;
 
+  // Nodes that pass the same `rotation` get the same order.
+  std::vector<NodeId> ListSources(const VersionRecord& record, uint64_t rotation) const;
   Task<CopyResult> FetchCopy(VersionRecord record, CopyPurpose purpose,
                              TimePoint admission_deadline);
   Task<Status> FetchChunks(const std::shared_ptr<Copy>& copy, const VersionRecord& record,

@@ -98,7 +98,9 @@ Task<> BulkServer::WaitForSendOrder(EventLoop& loop, const ObjectDescriptor& obj
 Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& request, Read& read) {
   std::shared_ptr<Copy>& copy = read.copy;
   if (!copy || copy->GetDescriptor().id != request.object) copy = copies_.FindCopy(request.object);
-  if (copy == nullptr) co_return co_await stream.SendStatus(MakeNoCopyError());
+  if (copy == nullptr || (request.requires_complete_copy != 0 && !copy->GetChecksum())) {
+    co_return co_await stream.SendStatus(MakeNoCopyError());
+  }
   const uint64_t end_index = uint64_t{request.chunk_index} + request.chunk_count;
   if (const uint32_t count = copy->GetDescriptor().GetChunkCount(); end_index > count) {
     const Status error =

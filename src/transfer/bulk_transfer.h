@@ -19,6 +19,15 @@ struct FetchOptions {
   TrafficClass traffic_class = TrafficClass::kForeground;
   // If not empty, only these chunks are fetched, in this order, and the copy may stay incomplete.
   std::vector<uint32_t> chunk_indexes;
+  // Tried after `sources`, and only if their copies are complete. A former holder may be fetching
+  // the object itself, and two of those must not wait for each other.
+  std::vector<NodeId> holders;
+
+  size_t GetNodeCount() const { return sources.size() + holders.size(); }
+  bool IsHolder(size_t position) const { return position >= sources.size(); }
+  NodeId GetNode(size_t position) const {
+    return IsHolder(position) ? holders[position - sources.size()] : sources[position];
+  }
 };
 
 // Returns the chunks that a fetch with `options` still has to bring.

@@ -70,6 +70,7 @@ Task<Status> SourceFetch::SendRequests(BulkStream& stream, const std::deque<uint
   for (size_t position = first_position; position < chunks.size();) {
     BulkHeader request{.type = BulkFrameType::kReadChunks,
                        .is_background = IsBackground(),
+                       .requires_complete_copy = is_holder_,
                        .object = copy_->GetDescriptor().id,
                        .chunk_index = chunks[position]};
     while (position < chunks.size() &&

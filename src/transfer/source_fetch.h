@@ -18,12 +18,13 @@ namespace rostrum {
 class SourceFetch {
  public:
   SourceFetch(const Connector& connector, ChunkWriter& writer, TrafficGate& gate, NodeId source,
-              std::shared_ptr<Copy> copy, std::vector<uint32_t> chunk_indexes,
+              bool is_holder, std::shared_ptr<Copy> copy, std::vector<uint32_t> chunk_indexes,
               TrafficClass traffic_class, Duration silence_timeout)
       : connector_(connector),
         writer_(writer),
         gate_(gate),
         source_(source),
+        is_holder_(is_holder),
         copy_(std::move(copy)),
         chunk_indexes_(std::move(chunk_indexes)),
         traffic_class_(traffic_class),
@@ -50,6 +51,7 @@ class SourceFetch {
   ChunkWriter& writer_;
   TrafficGate& gate_;
   const NodeId source_;
+  const bool is_holder_;
   const std::shared_ptr<Copy> copy_;
   const std::vector<uint32_t> chunk_indexes_;
   const TrafficClass traffic_class_;

@@ -50,7 +50,7 @@ class StripedRelay : public Relay {
       FetchOptions options{.sources = ListAncestors(list, stripe),
                            .traffic_class = ChooseTrafficClass(list.reader_count)};
       for (size_t i = 0; i < sources.holders.size(); ++i) {
-        options.sources.push_back(sources.holders[(stripe + i) % sources.holders.size()]);
+        options.holders.push_back(sources.holders[(stripe + i) % sources.holders.size()]);
       }
       for (uint32_t index = stripe; index < chunk_count; index += kStripeCount) {
         options.chunk_indexes.push_back(index);

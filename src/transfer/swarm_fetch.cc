@@ -51,8 +51,8 @@ void SwarmFetch::AddReader(NodeId reader) {
 }
 
 Task<Status> SwarmFetch::FetchFromHolders(uint32_t position) {
-  FetchOptions options{.sources = sources_.holders};
-  if (position < options.sources.size()) std::swap(options.sources[0], options.sources[position]);
+  FetchOptions options{.holders = sources_.holders};
+  if (position < options.holders.size()) std::swap(options.holders[0], options.holders[position]);
   TaskGroup tasks;
   tasks.Spawn(ResolveFuture(transfer_.Fetch(copy_, options), holder_phase_outcome_));
   if (reader_count_ == 0) tasks.Spawn(RefreshPeers());  // The tracker has not answered.

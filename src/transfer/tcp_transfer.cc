@@ -67,12 +67,12 @@ Task<Status> ThreadedTcpTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions
   std::vector<uint32_t> missing_chunks = ListMissingChunks(*copy, options);
   Status status;
   if (!missing_chunks.empty()) status = Status(ErrorCode::kUnavailable, "the fetch has no source");
-  for (size_t i = 0; i < options.sources.size() && !status.ok(); ++i) {
-    const NodeId source = options.sources[i];
+  for (size_t i = 0; i < options.GetNodeCount() && !status.ok(); ++i) {
+    const NodeId source = options.GetNode(i);
     if (i > 0) missing_chunks = ListMissingChunks(*copy, options);
-    const auto fetch = std::make_shared<SourceFetch>(connector_, writer_, receive_gate_, source,
-                                                     copy, missing_chunks, options.traffic_class,
-                                                     options_.silence_timeout);
+    const auto fetch = std::make_shared<SourceFetch>(
+        connector_, writer_, receive_gate_, source, options.IsHolder(i), copy, missing_chunks,
+        options.traffic_class, options_.silence_timeout);
     status = co_await RunStreams(fetch);
     if (status.code() == ErrorCode::kCorruption) {
       rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});

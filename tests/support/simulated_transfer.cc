@@ -39,9 +39,10 @@ Task<Status> SimulatedTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions o
   if (!ListMissingChunks(*copy, options).empty()) {
     status = Status(ErrorCode::kUnavailable, "the fetch has no source");
   }
-  for (const NodeId source : options.sources) {
-    if (status.ok()) break;
-    status = co_await FetchFromSource(source, *copy, ListMissingChunks(*copy, options));
+  for (size_t i = 0; i < options.GetNodeCount() && !status.ok(); ++i) {
+    const NodeId source = options.GetNode(i);
+    status = co_await FetchFromSource(source, options.IsHolder(i), *copy,
+                                      ListMissingChunks(*copy, options));
     if (status.code() == ErrorCode::kCorruption) {
       rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
     }
@@ -53,8 +54,16 @@ Task<Status> SimulatedTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions o
   co_return completion.GetValue();
 }
 
-Task<Status> SimulatedTransfer::FetchFromSource(NodeId source, Copy& copy,
+Task<Status> SimulatedTransfer::FetchFromSource(NodeId source, bool is_holder, Copy& copy,
                                                 std::vector<uint32_t> chunk_indexes) {
+  if (is_holder) {
+    const Result<SimulatedTransfer*> peer = co_await WaitForSource(source);
+    ROSTRUM_CO_RETURN_IF_ERROR(peer);
+    const std::shared_ptr<Copy> replica = (*peer)->copies_.FindCopy(copy.GetDescriptor().id);
+    if (!replica || !replica->GetChecksum()) {
+      co_return Status(ErrorCode::kNotFound, "the holder has no complete copy");
+    }
+  }
   for (const uint32_t index : chunk_indexes) {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchChunk(source, copy, index));
   }

@@ -143,6 +143,13 @@ TEST_F(TcpTransferTest, ReportsAndReplacesACorruptSource) {
   EXPECT_EQ(source_.WaitForVerifyNotice(), object_.id);
 }
 
+TEST_F(TcpTransferTest, DoesNotWaitForTheIncompleteCopyOfAFormerHolder) {
+  source_.CreateCopy(object_);
+  target_.AddPeer(source_);
+  EXPECT_EQ(target_.StartFetch(object_, {}, {.holders = {source_.GetId()}}).get().code(),
+            ErrorCode::kNotFound);
+}
+
 TEST_F(TcpTransferTest, FailsWhenTheSourceRemovesAnIncompleteCopy) {
   source_.CreateCopy(object_);
   auto fetch = target_.StartFetch(object_, {&source_});
