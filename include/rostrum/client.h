@@ -39,6 +39,8 @@ struct PutOptions {
   std::optional<int64_t> step;
   std::string attributes;            // A JSON object, or empty.
   std::optional<uint64_t> sequence;  // Makes the put safe to repeat; see kAlreadyExists.
+  // Lets the version have one replica while its recipe is verified and has enough workers.
+  std::optional<Lineage> lineage;
 };
 
 struct GetOptions {
@@ -123,6 +125,31 @@ class ROSTRUM_EXPORT NameIterator {
   std::shared_ptr<Impl> impl_;
 };
 
+struct RecipeTask {
+  std::vector<Object> inputs;  // In the order of Lineage::inputs.
+  std::string parameters;
+};
+
+// Computes the output of `task`, and returns the result of passing it to `submit_output`.
+using RecipeFunction = std::function<Status(
+    const RecipeTask& task, const std::function<Status(const Payload&)>& submit_output)>;
+
+// A registration that lasts until Client::Close. Its owner runs one task at a time.
+class ROSTRUM_EXPORT RecipeWorker {
+ public:
+  class Impl;
+  explicit RecipeWorker(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  // Waits without a timeout. Fails with kCancelled once the client is closed.
+  Result<RecipeTask> TakeTask();
+  // One of these must follow each task. Further calls have no effect.
+  Status SubmitOutput(const Payload& output);
+  void ReportFailure(std::string_view message);
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
 // A connection to a space. Copies of a Client share the connection.
 class ROSTRUM_EXPORT Client {
  public:
@@ -173,6 +200,13 @@ class ROSTRUM_EXPORT Client {
                                                   const CallOptions& call = {});
   // Retires every matching version whose step is higher than `step`.
   Status RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call = {});
+
+  // Serves `recipe` on a background thread. `function` must be deterministic. Close waits until no
+  // version relies on this worker.
+  Status RegisterRecipe(std::string_view recipe, RecipeFunction function,
+                        const CallOptions& call = {});
+  // Like RegisterRecipe, for a caller that runs the tasks on its own thread.
+  Result<RecipeWorker> StartWorker(std::string_view recipe, const CallOptions& call = {});
 
  private:
   std::shared_ptr<Impl> impl_;

@@ -58,6 +58,18 @@ struct ReplicaInfo {
   std::string rack;
 };
 
+struct VersionReference {
+  std::string name;
+  Version version = 0;
+};
+
+// How a version was computed, so that it can be computed again.
+struct Lineage {
+  std::string recipe;
+  std::vector<VersionReference> inputs;
+  std::string parameters;  // A JSON object, or empty.
+};
+
 struct VersionInfo {
   std::string name;
   Version version = 0;
@@ -66,6 +78,8 @@ struct VersionInfo {
   uint64_t checksum = 0;   // CRC-64/XZ of the stored bytes.
   std::string attributes;  // A JSON object, or empty.
   std::vector<ReplicaInfo> replicas;
+  std::optional<Lineage> lineage;
+  bool relies_on_lineage = false;  // The lineage presently takes the role of further replicas.
 };
 
 enum class StartPosition : uint8_t {

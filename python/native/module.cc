@@ -13,23 +13,44 @@ namespace {
 
 using ClientHandle = Handle<Client>;
 
+nb::object ExportLineage(const std::optional<Lineage>& lineage) {
+  if (!lineage) return nb::none();
+  nb::list inputs;
+  for (const auto& [name, version] : lineage->inputs) inputs.append(nb::make_tuple(name, version));
+  return nb::make_tuple(lineage->recipe, inputs, lineage->parameters);
+}
+
 nb::tuple ExportInfo(const VersionInfo& info) {
   nb::list replicas;
   for (const ReplicaInfo& replica : info.replicas)
     replicas.append(nb::make_tuple(replica.node, replica.rack));
   return nb::make_tuple(info.name, info.version, info.step, info.size, info.checksum,
-                        info.attributes, replicas);
+                        info.attributes, replicas, ExportLineage(info.lineage),
+                        info.relies_on_lineage);
 }
 
 nb::tuple ExportObject(const Object& object) {
   return nb::make_tuple(ExportInfo(object.info), ExportPayload(object));
 }
 
-// `options` is (step, attributes, sequence).
+// `value` is None or (recipe, [(name, version)], parameters).
+std::optional<Lineage> ToLineage(nb::handle value) {
+  if (value.is_none()) return std::nullopt;
+  Lineage lineage{.recipe = std::string(ToText("recipe", value[0])),
+                  .parameters = std::string(ToText("parameters", value[2]))};
+  for (const nb::handle input : nb::object(value[1])) {
+    lineage.inputs.push_back({std::string(ToText("the name of an input", input[0])),
+                              ToNumber<Version>("the version of an input", input[1])});
+  }
+  return lineage;
+}
+
+// `options` is (step, attributes, sequence, lineage).
 PutOptions ToPutOptions(nb::handle options) {
   return {.step = ToOptionalNumber<int64_t>("step", options[0]),
           .attributes = std::string(ToText("attrs", options[1])),
-          .sequence = ToOptionalNumber<uint64_t>("sequence", options[2])};
+          .sequence = ToOptionalNumber<uint64_t>("sequence", options[2]),
+          .lineage = ToLineage(options[3])};
 }
 
 // `selector` is (version, step, newer_than).
@@ -220,14 +241,38 @@ nb::object PollEvent(Handle<Subscription>& subscription, nb::handle timeout) {
 }
 
 void AckEvent(Handle<Subscription>& subscription, const std::string& name, Version version,
-              Version last_version, nb::handle timeout) {
-  CallMethod(subscription, &Subscription::Ack, timeout,
-             Event{.name = name, .version = version, .last_version = last_version});
+              Version last_version, uint8_t kind, nb::handle timeout) {
+  CallMethod(
+      subscription, &Subscription::Ack, timeout,
+      Event{
+          .kind = EventKind{kind}, .name = name, .version = version, .last_version = last_version});
 }
 
 void CloseSubscription(Handle<Subscription>& subscription) {
   const GilRelease release;
   subscription->Close();
+}
+
+Handle<RecipeWorker> StartWorker(ClientHandle& client, nb::handle recipe, nb::handle timeout) {
+  return Handle(CallMethod(client, &Client::StartWorker, timeout, ToText("recipe", recipe)));
+}
+
+nb::tuple TakeTask(Handle<RecipeWorker>& worker) {
+  const RecipeTask task =
+      RunBlocking(kNoTimeout, [&](const CallOptions&) { return worker->TakeTask(); });
+  nb::list inputs;
+  for (const Object& input : task.inputs) inputs.append(ExportObject(input));
+  return nb::make_tuple(inputs, task.parameters);
+}
+
+void SubmitOutput(Handle<RecipeWorker>& worker, nb::handle data) {
+  const BorrowedPayload output(data);
+  RunBlocking(kNoTimeout,
+              [&](const CallOptions&) { return worker->SubmitOutput(output.payload()); });
+}
+
+void ReportFailure(Handle<RecipeWorker>& worker, const std::string& message) {
+  worker->ReportFailure(message);
 }
 
 // Defines a method whose arguments may be None, which nanobind would otherwise reject.
@@ -254,6 +299,7 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "retire", Retire);
   DefineMethod(client, "find_complete_step", FindCompleteStep);
   DefineMethod(client, "retire_after_step", RetireAfterStep);
+  DefineMethod(client, "start_worker", StartWorker);
   module.def("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
 }
 
@@ -266,6 +312,11 @@ void BindHandles(nb::module_& module) {
   DefineMethod(writer, "get_buffer", GetWriterBuffer);
   DefineMethod(writer, "commit", CommitWriter);
   DefineMethod(writer, "abort", AbortWriter);
+
+  nb::class_<Handle<RecipeWorker>> worker(module, "RecipeWorker");
+  DefineMethod(worker, "take_task", TakeTask);
+  DefineMethod(worker, "submit_output", SubmitOutput);
+  DefineMethod(worker, "report_failure", ReportFailure);
 
   nb::class_<Handle<NameIterator>> names(module, "NameIterator");
   DefineMethod(names, "get_next", GetNextInfo);

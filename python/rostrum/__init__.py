@@ -16,7 +16,7 @@ from rostrum.errors import (
     StaleSequenceError,
     UnavailableError,
 )
-from rostrum.objects import Object, Replica, VersionInfo
+from rostrum.objects import Lineage, Object, Replica, VersionInfo
 from rostrum.pending_puts import PutFuture, Writer
 from rostrum.subscription import Event, Subscription
 
@@ -30,6 +30,7 @@ __all__ = [
     "Error",
     "Event",
     "InvalidArgumentError",
+    "Lineage",
     "LostError",
     "NotFoundError",
     "Object",

@@ -4,12 +4,16 @@ from typing import Any, TypeAlias
 from rostrum._payload import EncodedPayload
 
 _Timeout: TypeAlias = float | None
-# (step, attributes, sequence)
-PutOptions: TypeAlias = tuple[int | None, str, int | None]
+# (recipe, [(name, version)], parameters)
+Lineage: TypeAlias = tuple[str, list[tuple[str, int]], str]
+# (step, attributes, sequence, lineage)
+PutOptions: TypeAlias = tuple[int | None, str, int | None, Lineage | None]
 # (version, step, newer_than)
 _Selector: TypeAlias = tuple[int | None, int | None, int | None]
-# (name, version, step, size, checksum, attributes, [(node, rack)])
-Info: TypeAlias = tuple[str, int, int | None, int, int, str, list[tuple[str, str]]]
+# (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage)
+Info: TypeAlias = tuple[
+    str, int, int | None, int, int, str, list[tuple[str, str]], Lineage | None, bool
+]
 # (name, dtype, shape, buffer)
 Array: TypeAlias = tuple[str, str, list[int], Buffer]
 Payload: TypeAlias = Buffer | Array | list[Array]
@@ -36,10 +40,18 @@ class NameIterator:
 class Subscription:
     def has_ended(self) -> bool: ...
     def poll(self, timeout: _Timeout, /) -> _Event | None: ...
-    def ack(self, name: str, version: int, last_version: int, timeout: _Timeout, /) -> None: ...
+    def ack(
+        self, name: str, version: int, last_version: int, kind: int, timeout: _Timeout, /
+    ) -> None: ...
     def close(self) -> None: ...
 
+class RecipeWorker:
+    def take_task(self) -> tuple[list[tuple[Info, Payload]], str]: ...
+    def submit_output(self, data: EncodedPayload, /) -> None: ...
+    def report_failure(self, message: str, /) -> None: ...
+
 class Client:
+    def start_worker(self, recipe: str, timeout: _Timeout, /) -> RecipeWorker: ...
     def close(self, timeout: _Timeout, /) -> None: ...
     def create_stream(
         self, stream: str, settings: dict[str, Any], timeout: _Timeout, /

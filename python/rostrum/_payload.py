@@ -147,12 +147,14 @@ _ATTRIBUTE_ENCODER = json.JSONEncoder(
 )
 
 
-def encode_attributes(attrs: Mapping[str, Any] | None) -> str:
+def encode_attributes(attrs: Mapping[str, Any] | None, parameter: str = "attrs") -> str:
     if attrs is None:
         return ""
     if not isinstance(attrs, Mapping) or not all(isinstance(key, str) for key in attrs):
-        raise InvalidArgumentError(f"attrs is {attrs!r:.200}; it must be a dict with string keys")
+        raise InvalidArgumentError(
+            f"{parameter} is {attrs!r:.200}; it must be a dict with string keys"
+        )
     try:
         return _ATTRIBUTE_ENCODER.encode(dict(attrs))
     except (TypeError, ValueError) as error:
-        raise InvalidArgumentError(f"attrs is {attrs!r:.200}: {error}") from error
+        raise InvalidArgumentError(f"{parameter} is {attrs!r:.200}: {error}") from error

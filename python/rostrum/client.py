@@ -20,16 +20,24 @@ from rostrum._payload import (
     encode_payload,
     view_output,
 )
-from rostrum.objects import DEFAULT_TIMEOUT, Object, VersionInfo, decode_info, decode_info_fields
+from rostrum.objects import (
+    DEFAULT_TIMEOUT,
+    Lineage,
+    Object,
+    VersionInfo,
+    decode_info,
+    decode_info_fields,
+)
 from rostrum.pending_puts import PutFuture, Writer
+from rostrum.recipes import RecipeFunction, encode_lineage, start_recipe_thread
 from rostrum.subscription import Subscription
 
-_clients_with_async_puts: weakref.WeakSet[Client] = weakref.WeakSet()
+_clients_with_background_work: weakref.WeakSet[Client] = weakref.WeakSet()
 
 
 @atexit.register
-def _finish_async_puts() -> None:
-    for client in tuple(_clients_with_async_puts):
+def _finish_background_work() -> None:
+    for client in tuple(_clients_with_background_work):
         client.close()
 
 
@@ -129,6 +137,7 @@ class Client:
         step: int | None = None,
         attrs: Mapping[str, Any] | None = None,
         sequence: int | None = None,
+        lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> VersionInfo:
         """Publish the next version of `name`, and return once it is protected and committed.
@@ -137,7 +146,7 @@ class Client:
         `attrs` is stored as JSON. If `sequence` has already committed for `name`, the put commits
         nothing and raises AlreadyExistsError.
         """
-        options = step, encode_attributes(attrs), sequence
+        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage)
         return decode_info(self._native.put(name, encode_payload(data), options, timeout))
 
     def put_async(
@@ -147,11 +156,12 @@ class Client:
         step: int | None = None,
         attrs: Mapping[str, Any] | None = None,
         sequence: int | None = None,
+        lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> PutFuture:
         """Start a `put`, and return once `data` is reusable. `timeout` bounds the whole put."""
-        _clients_with_async_puts.add(self)
-        options = step, encode_attributes(attrs), sequence
+        _clients_with_background_work.add(self)
+        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage)
         return PutFuture(self._native.put_async(name, encode_payload(data), options, timeout))
 
     def allocate(
@@ -162,13 +172,14 @@ class Client:
         step: int | None = None,
         attrs: Mapping[str, Any] | None = None,
         sequence: int | None = None,
+        lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> Writer:
         """Reserve an array that the caller fills in shared memory, which avoids a copy."""
         item_type = np.dtype(dtype)
         lengths = (*(shape if isinstance(shape, Iterable) else [shape]), *item_type.shape)
         layout = encode_dtype(item_type.base), item_type.base.itemsize, lengths
-        options = step, encode_attributes(attrs), sequence
+        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage)
         writer = self._native.allocate(name, layout, options, timeout)
         data = np.ndarray(lengths, item_type.base, memoryview(writer.get_buffer()))
         return Writer(writer, data, timeout)
@@ -254,3 +265,14 @@ class Client:
     ) -> None:
         """Retire every matching version with a higher step, so that no step mixes two runs."""
         self._native.retire_after_step(pattern, step, timeout)
+
+    def register_recipe(
+        self, recipe: str, function: RecipeFunction, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> None:
+        """Serve `function(inputs, parameters) -> data` as `recipe` on a background thread.
+
+        `inputs` is a list of objects. The function must be deterministic. `close` waits until no
+        version relies on this worker.
+        """
+        start_recipe_thread(self._native, recipe, function, timeout)
+        _clients_with_background_work.add(self)

@@ -4,12 +4,15 @@ from __future__ import annotations
 
 import dataclasses
 import json
-from typing import TYPE_CHECKING, Any
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 if TYPE_CHECKING:
     from rostrum import _native
 
 DEFAULT_TIMEOUT = 60.0
+
+Protection: TypeAlias = Literal["replicas", "lineage"]
 
 
 @dataclasses.dataclass(slots=True, unsafe_hash=True)
@@ -18,6 +21,18 @@ class Replica:
 
     node: str
     rack: str
+
+
+@dataclasses.dataclass(slots=True)
+class Lineage:
+    """How a version was computed: `recipe` applied to the (name, version) pairs in `inputs`.
+
+    `parameters` is stored as JSON.
+    """
+
+    recipe: str
+    inputs: Sequence[tuple[str, int]] = ()
+    parameters: Mapping[str, Any] | None = None
 
 
 @dataclasses.dataclass(slots=True)
@@ -31,6 +46,8 @@ class VersionInfo:
     checksum: int
     attrs: dict[str, Any]
     replicas: list[Replica]
+    lineage: Lineage | None
+    protection: Protection
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -40,13 +57,28 @@ class Object(VersionInfo):
     data: Any = dataclasses.field(repr=False)
 
 
+def decode_json_object(text: str) -> dict[str, Any]:
+    return dict(json.loads(text)) if text else {}
+
+
 def decode_info_fields(
     info: _native.Info,
-) -> tuple[str, int, int | None, int, int, dict[str, Any], list[Replica]]:
+) -> tuple[
+    str, int, int | None, int, int, dict[str, Any], list[Replica], Lineage | None, Protection
+]:
     """Return the fields of a VersionInfo."""
-    name, version, step, size, checksum, attributes, replicas = info
-    attrs = json.loads(attributes) if attributes else {}
-    return name, version, step, size, checksum, attrs, [Replica(*replica) for replica in replicas]
+    name, version, step, size, checksum, attributes, replicas, lineage, relies_on_lineage = info
+    return (
+        name,
+        version,
+        step,
+        size,
+        checksum,
+        decode_json_object(attributes),
+        [Replica(*replica) for replica in replicas],
+        Lineage(lineage[0], lineage[1], decode_json_object(lineage[2])) if lineage else None,
+        "lineage" if relies_on_lineage else "replicas",
+    )
 
 
 def decode_info(info: _native.Info) -> VersionInfo:

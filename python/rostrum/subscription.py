@@ -28,7 +28,8 @@ class Event:
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Commit the group's acknowledgement of the event. Does nothing without a group."""
-        self._subscription.ack(self.name, self.version, self.last_version, timeout)
+        kind = _EVENT_KINDS.index(self.kind)
+        self._subscription.ack(self.name, self.version, self.last_version, kind, timeout)
 
 
 class Subscription:

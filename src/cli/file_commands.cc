@@ -5,6 +5,7 @@
 #include "cli/object_file.h"
 #include "cli/options.h"
 #include "cli/version_report.h"
+#include "cli/worker_command.h"
 
 namespace rostrum {
 namespace {
@@ -14,6 +15,8 @@ void AddPutCommand(CLI::App& app) {
     std::string name;
     std::string path;
     PutOptions options;
+    Lineage lineage;
+    std::vector<std::pair<std::string, Version>> inputs;
     bool json = false;
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -24,8 +27,20 @@ void AddPutCommand(CLI::App& app) {
   command.add_option("--attrs", arguments->options.attributes, "Attributes")->type_name("JSON");
   command.add_option("--sequence", arguments->options.sequence,
                      "Commit at most once per name and sequence");
+  CLI::Option* recipe = command.add_option("--recipe", arguments->lineage.recipe,
+                                           "The recipe that computed the file");
+  command.add_option("--input", arguments->inputs, "An input of the recipe; repeat it for each")
+      ->type_name("NAME VERSION")
+      ->allow_extra_args(false)
+      ->needs(recipe);
+  command.add_option("--parameters", arguments->lineage.parameters, "Parameters of the recipe")
+      ->type_name("JSON")
+      ->needs(recipe);
   command.add_flag("--json", arguments->json, "Print the committed version as JSON");
-  SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
+  SetClientAction(command, [arguments, recipe](Client& client, const CallOptions& call) -> Status {
+    for (const auto& [name, version] : arguments->inputs)
+      arguments->lineage.inputs.push_back({name, version});
+    if (recipe->count() > 0) arguments->options.lineage = arguments->lineage;
     const Result<FileContents> contents = LoadFile(arguments->path);
     ROSTRUM_RETURN_IF_ERROR(contents);
     const Result<VersionInfo> info =
@@ -71,6 +86,7 @@ void AddGetCommand(CLI::App& app) {
 void AddFileCommands(CLI::App& app) {
   AddPutCommand(app);
   AddGetCommand(app);
+  AddWorkerCommand(app);
 }
 
 }  // namespace rostrum

@@ -57,16 +57,25 @@ Json ConvertToJson(const SpaceStatus& status) {
   for (const NodeStatus& node : status.nodes) nodes.push_back(ConvertNode(node));
   Json shards = Json::array();
   for (const GroupSummary& shard : status.shards) {
-    shards.push_back({{"id", shards.size()}});
+    shards.push_back({{"id", shards.size()}, {"memory_bytes", shard.usage.memory_bytes}});
     shards.back().update(ConvertGroup(shard));
   }
   Json streams = Json::object();
   for (const auto& [name, stream] : status.streams) streams[name] = ConvertStream(stream);
+  Json recipes = Json::object();
+  for (const auto& [name, recipe] : status.recipes) {
+    recipes[name] = {{"trust", GetTrustName(recipe.trust)},
+                     {"workers", recipe.worker_count},
+                     {"worker_domains", recipe.worker_domain_count},
+                     {"dependent_versions", recipe.dependent_count},
+                     {"regenerations", recipe.regeneration_count}};
+  }
   return {{"tolerated_failures", status.tolerated_failures},
           {"failure_domain", GetFailureDomainName(status.failure_domain)},
           {"problems", status.problems},
           {"versions", ConvertCounts(SumStreams(status))},
           {"streams", streams},
+          {"recipes", recipes},
           {"controller", ConvertGroup(status.controller)},
           {"shards", shards},
           {"nodes", nodes}};

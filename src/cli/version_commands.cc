@@ -41,6 +41,14 @@ std::string FormatDetails(const VersionInfo& info) {
   rows.push_back({"size", fmt::format("{} ({})", info.size, FormatSize(info.size))});
   rows.push_back({"checksum", fmt::format("{:#018x}", info.checksum)});
   if (!info.attributes.empty()) rows.push_back({"attrs", info.attributes});
+  if (info.lineage) {
+    rows.push_back({"recipe", info.lineage->recipe});
+    for (const auto& [name, version] : info.lineage->inputs) {
+      rows.push_back({"input", fmt::format("{} version {}", name, version)});
+    }
+    if (!info.lineage->parameters.empty()) rows.push_back({"parameters", info.lineage->parameters});
+    rows.push_back({"protection", GetProtectionName(info)});
+  }
   for (const ReplicaInfo& replica : info.replicas) {
     rows.push_back({"replica", replica.node + (replica.rack.empty() ? "" : " in " + replica.rack)});
   }

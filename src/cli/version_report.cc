@@ -6,6 +6,22 @@
 #include "console/text.h"
 
 namespace rostrum {
+namespace {
+
+Json ParseObject(const std::string& text) {
+  return text.empty() ? Json::object() : Json::parse(text);
+}
+
+Json ConvertLineage(const Lineage& lineage) {
+  Json inputs = Json::array();
+  for (const auto& [name, version] : lineage.inputs)
+    inputs.push_back({{"name", name}, {"version", version}});
+  return {{"recipe", lineage.recipe},
+          {"inputs", inputs},
+          {"parameters", ParseObject(lineage.parameters)}};
+}
+
+}  // namespace
 
 void AddSelectorOptions(CLI::App& command, VersionSelector& selector) {
   CLI::Option* version =
@@ -33,8 +49,10 @@ Json ConvertToJson(const VersionInfo& info) {
           {"step", info.step ? Json(*info.step) : Json()},
           {"size", info.size},
           {"checksum", info.checksum},
-          {"attrs", info.attributes.empty() ? Json::object() : Json::parse(info.attributes)},
-          {"replicas", replicas}};
+          {"attrs", ParseObject(info.attributes)},
+          {"replicas", replicas},
+          {"lineage", info.lineage ? ConvertLineage(*info.lineage) : Json()},
+          {"protection", GetProtectionName(info)}};
 }
 
 void PrintJson(const Json& value, int indent) {

@@ -16,6 +16,10 @@ void AddSelectorOptions(CLI::App& command, VersionSelector& selector);
 
 // Returns one line, such as "snapshot/17 version 3, step 500, 300 MB".
 std::string DescribeVersion(const VersionInfo& info);
+inline const char* GetProtectionName(const VersionInfo& info) {
+  return info.relies_on_lineage ? "lineage" : "replicas";
+}
+
 Json ConvertToJson(const VersionInfo& info);
 
 // Prints `value` as ASCII, so that no name can contain a terminal control. A negative `indent`

@@ -1,5 +1,7 @@
 #include "client/client_impl.h"
 
+#include "client/recipe_worker.h"
+
 namespace rostrum {
 
 Client::Impl::Impl(client::ConnectorOptions options)
@@ -20,10 +22,26 @@ Client::Impl::ProcessState& Client::Impl::GetState() {
   return *state_;
 }
 
+void Client::Impl::AddWorker(std::shared_ptr<RecipeWorker::Impl> worker) {
+  ProcessState& state = GetState();
+  const std::lock_guard lock(mutex_);
+  state.workers.push_back(std::move(worker));
+}
+
+void Client::Impl::StopWorkers(client::CallContext& call) {
+  ProcessState& state = GetState();
+  std::unique_lock lock(mutex_);
+  const auto workers = std::exchange(state.workers, {});
+  lock.unlock();
+  for (const auto& worker : workers) worker->BeginLeaving();
+  for (const auto& worker : workers) worker->FinishLeaving(call);
+}
+
 void Client::Impl::Close(const CallOptions& call) {
   client::CallContext context(call);
   // A put that is still running reports its cancellation through its future.
   std::ignore = GetAsyncPuts().WaitUntilEmpty(context);
+  StopWorkers(context);
   GetSession()->connections->Close();
   GetSession()->bulk_client.CloseIdleConnections();
   const std::lock_guard lock(mutex_);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "client/async_put_queue.h"
 #include "client/fork_guard.h"
@@ -20,6 +21,7 @@ class Client::Impl {
 
   const std::shared_ptr<client::Session>& GetSession() { return GetState().session; }
   client::AsyncPutQueue& GetAsyncPuts() { return *GetState().async_puts; }
+  void AddWorker(std::shared_ptr<RecipeWorker::Impl> worker);
   void Close(const CallOptions& call);
 
   // Sends an idempotent request whose reply has no pins.
@@ -52,9 +54,11 @@ class Client::Impl {
   struct ProcessState {
     std::shared_ptr<client::Session> session;
     std::shared_ptr<client::AsyncPutQueue> async_puts = std::make_shared<client::AsyncPutQueue>();
+    std::vector<std::shared_ptr<RecipeWorker::Impl>> workers;
   };
 
   ProcessState& GetState();
+  void StopWorkers(client::CallContext& call);
 
   const client::ConnectorOptions options_;
   std::atomic<Epoch> known_epoch_{};

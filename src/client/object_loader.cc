@@ -77,9 +77,10 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
 }
 
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
-                         CallContext& call) {
+                         CallContext& call, std::optional<ObjectId> pinned_input) {
   session::GetRequest request{.name = std::string(name),
                               .wait_time = options.wait ? kNoTimeout : Duration::zero()};
+  request.pinned_input = pinned_input;
   std::optional<Version> started_version;
   for (uint32_t attempt_number = 1;; ++attempt_number) {
     request.selector = started_version ? VersionSelector{started_version} : options.selector;

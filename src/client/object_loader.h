@@ -17,6 +17,6 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
 
 // Requests and loads an object, through failovers and corrupt copies.
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
-                         CallContext& call);
+                         CallContext& call, std::optional<ObjectId> pinned_input = std::nullopt);
 
 }  // namespace rostrum::client

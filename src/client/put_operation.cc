@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/lineage_messages.h"
 #include "protocol/names.h"
 
 namespace rostrum::client {
@@ -25,6 +26,7 @@ Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Sessi
                                                            const PutOptions& options) {
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
   ROSTRUM_RETURN_IF_ERROR(ValidateAttributes(options.attributes));
+  if (options.lineage) ROSTRUM_RETURN_IF_ERROR(ValidateLineage(*options.lineage));
   if (payload.size > kMaxObjectBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "data has {} bytes; the limit is {}",
                      payload.size, kMaxObjectBytes);
@@ -32,7 +34,8 @@ Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Sessi
   session::PutHeader header{.name = std::string(name),
                             .size = payload.size,
                             .metadata = {payload.kind, options.step, options.attributes},
-                            .sequence = options.sequence};
+                            .sequence = options.sequence,
+                            .lineage = options.lineage};
   return std::unique_ptr<PutOperation>(
       new PutOperation(std::move(session), std::move(header), payload.memory));
 }

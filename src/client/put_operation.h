@@ -27,6 +27,8 @@ class PutOperation {
   // For an allocation: reserves the first copy before EnterOrder. Returns null if it is inline.
   Result<const PutReservation*> Reserve(CallContext& call);
   void SetSource(ObjectMemory source) { source_ = std::move(source); }
+  // Makes the put restore the version of `object` instead of publishing a new one.
+  void SetRegeneratedObject(ObjectId object) { header_.regenerated_object = object; }
 
   // Fixes the put's position among the puts of its name. The methods below require it.
   void EnterOrder() {

@@ -1,6 +1,7 @@
 #include "directory/catalog.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/errors.h"
@@ -44,8 +45,7 @@ VersionRecord Catalog::MakeRecord(VersionId id) const {
       .checksum = row.checksum,
       .metadata = {.kind = row.kind, .attributes = row.attributes}};
   if (row.step_state != StepState::kAbsent) record.metadata.step = row.step;
-  record.replicas.reserve(row.replicas.size());
-  for (const Replica& replica : row.replicas) record.replicas.push_back(replica.GetId());
+  record.replicas = ListReplicaIds(row.replicas);
   return record;
 }
 
@@ -151,6 +151,34 @@ VersionId Catalog::AppendVersion(VersionRow row) {
 }
 
 void Catalog::RemoveVersion(VersionId id) {
+  RemoveFromName(id);
+  const VersionRow row = versions_.EraseRow(id);
+  objects_[GetPartitionIndex(row.object)].erase(row.object);
+  memory_bytes_ -= EstimateMemory(row);
+  if (GetName(row.name).is_detached) EraseDeletedName(row.name);
+}
+
+void Catalog::DetachVersion(VersionId id) {
+  RemoveFromName(id);
+  const NameId name = names_.InsertRow({.name = GetNameOf(id).name, .is_detached = true});
+  IndexName(name);
+  name_indexes_[ToInteger(name)].by_version.push_back(id);
+  VersionRow& row = GetMutableVersion(id);
+  row.name = name;
+  if (row.step_state == StepState::kCurrent) row.step_state = StepState::kSuperseded;
+}
+
+void Catalog::ReplaceObject(VersionId id, const ObjectDescriptor& object,
+                            const ReplicaList& replicas) {
+  VersionRow& row = GetMutableVersion(id);
+  objects_[GetPartitionIndex(row.object)].erase(row.object);
+  objects_[GetPartitionIndex(object.id)].emplace(object.id, id);
+  row.object = object.id;
+  row.chunk_size_log2 = std::countr_zero(object.chunk_size);
+  row.replicas = replicas;
+}
+
+void Catalog::RemoveFromName(VersionId id) {
   const auto erase_element = [](boost::container::devector<VersionId>& ids, const VersionId& slot) {
     ids.erase(&slot);
     if (ids.size() * 4 < ids.capacity()) ids.shrink_to_fit();
@@ -162,8 +190,6 @@ void Catalog::RemoveVersion(VersionId id) {
     erase_element(index.by_step, GetVersionsByStep(row.name, row.step).back());
   }
   GetMutableName(row.name).lost_acknowledgements.erase(row.version);
-  objects_[GetPartitionIndex(row.object)].erase(row.object);
-  memory_bytes_ -= EstimateMemory(versions_.EraseRow(id));
 }
 
 bool Catalog::RestoreName(NameId id, NameRow row) {
@@ -189,6 +215,7 @@ void Catalog::FinishRestore() {
 bool Catalog::IndexName(NameId id) {
   name_indexes_.resize(std::max<size_t>(name_indexes_.size(), ToInteger(id) + 1));
   memory_bytes_ += EstimateMemory(GetName(id));
+  if (GetName(id).is_detached) return true;
   const uint64_t deletion_number = GetName(id).deletion_number;
   return deletion_number == 0 ? sorted_names_.insert(id).second
                               : deleted_names_.emplace(deletion_number, id).second;
@@ -208,7 +235,9 @@ void Catalog::IndexStep(VersionId id) {
   if (index > 0 && GetVersion(by_step[index - 1]).step == row.step) {
     GetMutableVersion(std::exchange(by_step[index - 1], id)).step_state = StepState::kSuperseded;
   } else {
-    by_step.insert(by_step.begin() + index, id);
+    // In Boost 1.81, devector::insert fails an internal assertion for some valid positions.
+    by_step.push_back(id);
+    std::rotate(by_step.begin() + index, by_step.end() - 1, by_step.end());
   }
 }
 

@@ -36,6 +36,7 @@ struct NameRow {
   uint64_t deletion_number = 0;  // Orders the deleted names that await erasure. 0 for other names.
   // The live versions that a group has acknowledged as lost, and so has not consumed.
   std::map<Version, std::set<std::string>> lost_acknowledgements;
+  bool is_detached = false;  // The row only names one detached version, and is not indexed.
 
   const VersionSet& GetAcknowledgements(std::string_view group) const;
   bool HasConsumed(const std::string& group, Version version) const;
@@ -112,6 +113,11 @@ class Catalog {
   // Assigns the name's next version number to `row`.
   VersionId AppendVersion(VersionRow row);
   void RemoveVersion(VersionId id);
+  // Retires the version for its name, but keeps its row, which FindObject still finds.
+  void DetachVersion(VersionId id);
+  bool IsDetached(VersionId id) const { return GetNameOf(id).is_detached; }
+  // `object` must have the same bytes as the version's present object.
+  void ReplaceObject(VersionId id, const ObjectDescriptor& object, const ReplicaList& replicas);
 
   // Restore all names before the versions. These return false for an inconsistent row.
   bool RestoreName(NameId id, NameRow row);
@@ -143,6 +149,7 @@ class Catalog {
   }
   bool IndexName(NameId id);
   bool IndexVersion(VersionId id);
+  void RemoveFromName(VersionId id);
   void IndexStep(VersionId id);
 
   NameTable names_;

@@ -34,6 +34,14 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ProposeRequest<RetireAfterStepRequest>);
     AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);
     AddRoute(&Shard::ProposeRequest<ReportBadReplicaRequest>);
+    AddRoute(&Shard::ProposeRequest<PinInputRequest>);
+    AddRoute(&Shard::ProposeRequest<ResolvePinsRequest>);
+    AddRoute(&Shard::ServeRecipeRequest<RecipeStatusRequest>);
+    AddRoute(&Shard::ServeRecipeRequest<ReportWorkerRequest>);
+    AddRoute(&Shard::ServeRecipeRequest<RegenerateRequest>);
+    handlers_.Register<SampleNotice>([this](const SampleNotice& notice) {
+      if (shards_.contains(notice.shard)) shards_.at(notice.shard)->OfferSample(notice);
+    });
     tasks_.Spawn(FollowClusterMap());
   }
 

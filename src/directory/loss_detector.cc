@@ -54,6 +54,11 @@ Task<> LossDetector::CheckObjects(std::vector<ObjectId> objects) {
   for (const ObjectId object : objects) {
     const std::optional<VersionId> id = state.catalog().FindObject(object);
     if (!id || state.replicas().GetHealth(*id) != Health::kUnavailable) continue;
+    if (const OutputRow* output = state.lineage().FindRegenerableOutput(object);
+        output != nullptr && output->failure.empty()) {
+      ScheduleCheck(object);
+      continue;
+    }
     command.objects.push_back(object);
     for (const Replica& replica : state.catalog().GetVersion(*id).replicas) {
       objects_by_holder[replica.node].push_back(object);

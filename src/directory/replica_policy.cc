@@ -4,6 +4,12 @@
 
 namespace rostrum {
 
+std::vector<ReplicaId> ListReplicaIds(const ReplicaList& replicas) {
+  std::vector<ReplicaId> ids(replicas.size());
+  std::ranges::transform(replicas, ids.begin(), &Replica::GetId);
+  return ids;
+}
+
 DomainList ListCoveredDomains(const ReplicaList& replicas, const ClusterMap& map,
                               Durability durability, DrainingNodes draining_nodes) {
   DomainList domains;

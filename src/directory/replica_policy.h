@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "protocol/cluster_map.h"
 #include "protocol/records.h"
@@ -27,6 +28,8 @@ struct Replica {
 // Has at most one replica per node, oldest first.
 using ReplicaList = boost::container::small_vector<Replica, 2>;
 using DomainList = boost::container::small_vector<DomainId, 4>;
+
+std::vector<ReplicaId> ListReplicaIds(const ReplicaList& replicas);
 
 enum class Health : uint8_t {
   kProtected,

@@ -19,8 +19,19 @@ void ReleaseSpareCapacity(ReplicaList& replicas) {
 
 }  // namespace
 
+Protection ReplicaTracker::GetPromisedProtection(VersionId id) const {
+  Protection protection = map_.GetProtection(catalog_.GetNameOf(id).name);
+  protection.replica_count = std::max(
+      protection.replica_count, lineage_.GetPinnedReplicaCount(catalog_.GetVersion(id).object));
+  return protection;
+}
+
 Protection ReplicaTracker::GetRequiredProtection(VersionId id) const {
-  return map_.GetProtection(catalog_.GetNameOf(id).name);
+  Protection protection = GetPromisedProtection(id);
+  if (lineage_.ProvidesProtection(catalog_.GetVersion(id).object, protection)) {
+    protection.replica_count = 1;
+  }
+  return protection;
 }
 
 std::vector<VersionId> ReplicaTracker::ListDegradedVersions() const {
@@ -64,6 +75,12 @@ void ReplicaTracker::RemoveVersion(VersionId id) {
   counters_.SubtractVersion(id, std::exchange(health_[ToInteger(id)], Health::kProtected));
 }
 
+void ReplicaTracker::DetachVersion(VersionId id) {
+  counters_.SubtractVersion(id, GetHealth(id));
+  catalog_.DetachVersion(id);
+  effects_.retired_inputs.push_back(lineage_.GetOriginalId(catalog_.GetVersion(id).object));
+}
+
 std::optional<Version> ReplicaTracker::DecideOffer(const ReplicaOffer& offer) {
   if (const std::optional<VersionId> id = catalog_.FindObject(offer.object)) {
     if (catalog_.GetVersion(*id).checksum == offer.checksum) {
@@ -77,11 +94,15 @@ std::optional<Version> ReplicaTracker::DecideOffer(const ReplicaOffer& offer) {
 }
 
 void ReplicaTracker::RemoveBadReplica(ObjectId object, const ReplicaId& replica) {
-  if (map_.IsLive(replica.node, replica.incarnation)) claims_.FenceClaim(replica);
+  FenceClaim(replica);
   const std::optional<VersionId> id = catalog_.FindObject(object);
   if (!id || !IsListed(*id, replica)) return;
   RemoveReplica(*id, FindReplicaIndex(*id, replica.node).value());
   UpdateHealth(*id);
+}
+
+void ReplicaTracker::FenceClaim(const ReplicaId& claim) {
+  if (map_.IsLive(claim.node, claim.incarnation)) claims_.FenceClaim(claim);
 }
 
 void ReplicaTracker::MarkLost(ObjectId object) {
@@ -101,6 +122,7 @@ void ReplicaTracker::ReassessVersion(VersionId id, std::optional<ReplicaId> repl
     RemoveReplica(id, *index);
   }
   UpdateHealth(id);
+  UpdateLineage(id);
 }
 
 void ReplicaTracker::ReassessVersionsOnNode(NodeId node) {
@@ -138,7 +160,7 @@ void ReplicaTracker::AcceptClaim(VersionId id, const ReplicaClaim& claim) {
     listed.durability = std::max(listed.durability, claim.durability);
   } else if (listed.GetId() < claim.id) {
     // A node has one copy of an object, so its newer claim supersedes the listed one.
-    if (listed.IsLive(map_)) claims_.FenceClaim(listed.GetId());
+    FenceClaim(listed.GetId());
     listed = Replica::FromClaim(claim);
   }
 }
@@ -146,7 +168,7 @@ void ReplicaTracker::AcceptClaim(VersionId id, const ReplicaClaim& claim) {
 void ReplicaTracker::RemoveReplica(VersionId id, size_t index) {
   ReplicaList& replicas = catalog_.GetMutableVersion(id).replicas;
   // A delayed duplicate of the replica's offer must not list the deleted copy again (I3).
-  if (replicas[index].IsLive(map_)) claims_.FenceClaim(replicas[index].GetId());
+  FenceClaim(replicas[index].GetId());
   DropReplica(id, replicas[index]);
   replicas.erase(replicas.nth(index));
   ReleaseSpareCapacity(replicas);
@@ -161,6 +183,17 @@ void ReplicaTracker::DropReplica(VersionId id, const Replica& replica) {
   } else if (indexed_ids.empty()) {
     versions_by_node_.erase(replica.node);
   }
+}
+
+void ReplicaTracker::UpdateLineage(VersionId id) {
+  const ObjectId object = catalog_.GetVersion(id).object;
+  if (GetHealth(id) >= Health::kUnavailable || lineage_.FindOutput(object) == nullptr) return;
+  const bool has_all_replicas = GetHealth(id) == Health::kProtected &&
+                                !lineage_.ProvidesProtection(object, GetPromisedProtection(id));
+  lineage_.UpdateOutput(object, [&](OutputRow& row) {
+    row.failure.clear();
+    if (has_all_replicas) row.state = OutputState::kIndependent;
+  });
 }
 
 void ReplicaTracker::UpdateHealth(VersionId id) {

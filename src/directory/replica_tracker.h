@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "directory/claim_ledger.h"
+#include "directory/lineage/lineage_table.h"
 #include "directory/shard_effects.h"
 #include "directory/stream_counters.h"
 
@@ -16,11 +17,19 @@ namespace rostrum {
 class ReplicaTracker {
  public:
   ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimLedger& claims,
-                 StreamCounters& counters, ShardEffects& effects)
-      : map_(map), catalog_(catalog), claims_(claims), counters_(counters), effects_(effects) {}
+                 LineageTable& lineage, StreamCounters& counters, ShardEffects& effects)
+      : map_(map),
+        catalog_(catalog),
+        claims_(claims),
+        lineage_(lineage),
+        counters_(counters),
+        effects_(effects) {}
 
   // An id that is not in use needs no repair, so it is kProtected.
   Health GetHealth(VersionId id) const { return health_[ToInteger(id)]; }
+  // Returns the protection of the version's stream, or more if a pin requires it.
+  Protection GetPromisedProtection(VersionId id) const;
+  // Returns the part of the promised protection that replicas must provide.
   Protection GetRequiredProtection(VersionId id) const;
   std::vector<VersionId> ListDegradedVersions() const;
   size_t CountReplicas(NodeId node) const;
@@ -32,10 +41,14 @@ class ReplicaTracker {
   void AddVersion(VersionId id);
   // Drops the version's replicas.
   void RemoveVersion(VersionId id);
+  // Retires a pinned version, and continues to protect its replicas.
+  void DetachVersion(VersionId id);
 
   // Returns the version that lists the offered replica, or fences the claim, which must be live.
   std::optional<Version> DecideOffer(const ReplicaOffer& offer);
   void RemoveBadReplica(ObjectId object, const ReplicaId& replica);
+  // Ignores the claim of an incarnation that is not live, which no commit can list.
+  void FenceClaim(const ReplicaId& claim);
   void MarkLost(ObjectId object);
 
   // Removes the replicas that the version does not need, and updates its health.
@@ -48,11 +61,13 @@ class ReplicaTracker {
   void AcceptClaim(VersionId id, const ReplicaClaim& claim);
   void RemoveReplica(VersionId id, size_t index);
   void DropReplica(VersionId id, const Replica& replica);
+  void UpdateLineage(VersionId id);
   void UpdateHealth(VersionId id);
 
   const ClusterMap& map_;
   Catalog& catalog_;
   ClaimLedger& claims_;
+  LineageTable& lineage_;
   StreamCounters& counters_;
   ShardEffects& effects_;
   std::vector<Health> health_;  // Indexed by VersionId.

@@ -31,6 +31,11 @@ Status ValidateRequest(const CommitRequest& request) {
                                         std::numeric_limits<int64_t>::max()));
   ROSTRUM_RETURN_IF_ERROR(
       ValidateRange("attrs size", request.metadata.attributes.size(), 0, kMaxAttributeBytes));
+  if (request.lineage) ROSTRUM_RETURN_IF_ERROR(ValidateLineage(*request.lineage));
+  if (request.pins && (!request.lineage || request.claims.size() != 1 ||
+                       request.pins->inputs.size() != request.lineage->inputs.size())) {
+    return {ErrorCode::kInvalidArgument, "pins require one claim, and a lineage with their inputs"};
+  }
   return ValidateRange("claim count", request.claims.size(), 0, kMaxClaimsPerCommit);
 }
 
@@ -68,6 +73,14 @@ Status ValidateRequest(const ListRequest& request) {
 Status ValidateRequest(const CountStepsRequest& request) {
   ROSTRUM_RETURN_IF_ERROR(ValidateRange("limit", request.limit, 1, kMaxQueryLimit));
   return ValidatePattern(request.pattern);
+}
+
+Status ValidateRequest(const PinInputRequest& request) {
+  return ValidateRange("replica_count", request.owner.replica_count, 1, kMaxClaimsPerCommit);
+}
+
+Status ValidateRequest(const ReportWorkerRequest& request) {
+  return ValidateRecipeName(request.report.recipe);
 }
 
 Status ValidateRequest(const OfferReplicasRequest& request) {

@@ -4,7 +4,7 @@
 
 #include <cstddef>
 
-#include "protocol/directory_messages.h"
+#include "protocol/lineage_messages.h"
 
 namespace rostrum {
 
@@ -18,6 +18,8 @@ Status ValidateRequest(const RetireRequest& request);
 Status ValidateRequest(const RetireAfterStepRequest& request);
 Status ValidateRequest(const ListRequest& request);
 Status ValidateRequest(const CountStepsRequest& request);
+Status ValidateRequest(const PinInputRequest& request);
+Status ValidateRequest(const ReportWorkerRequest& request);
 Status ValidateRequest(const OfferReplicasRequest& request);
 
 }  // namespace rostrum

@@ -7,6 +7,7 @@ namespace rostrum {
 bool Retention::AllowsRetirement(VersionId id, Duration now) const {
   const VersionRow& row = catalog_.GetVersion(id);
   const NameRow& name = catalog_.GetName(row.name);
+  if (name.is_detached) return false;
   const StreamOptions& options = map_.GetStream(name.name).options;
   if (options.until_consumed.empty() && !options.keep_last && !options.min_age) return false;
   if (options.keep_last && name.latest_version - row.version < *options.keep_last) return false;
@@ -17,8 +18,14 @@ bool Retention::AllowsRetirement(VersionId id, Duration now) const {
 }
 
 void Retention::RetireVersion(VersionId id) {
-  replicas_.RemoveVersion(id);
-  catalog_.RemoveVersion(id);
+  const ObjectId object = catalog_.GetVersion(id).object;
+  if (lineage_.GetPinnedReplicaCount(object) == 0) {
+    replicas_.RemoveVersion(id);
+    catalog_.RemoveVersion(id);
+    lineage_.EraseOutput(object);
+  } else if (!catalog_.IsDetached(id)) {
+    replicas_.DetachVersion(id);
+  }
 }
 
 void Retention::RetireAllowedVersions(NameId name, VersionRange range, Duration now) {

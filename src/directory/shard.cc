@@ -68,7 +68,9 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
   if (status.ok()) {
     status->leader = rpc_.local_node();
     status->voters = group_->GetStatus().voters;
-    status->usage = {state_->catalog().memory_bytes(), snapshot_count_, is_taking_snapshot_};
+    if (leader_) status->recipes = leader_->recipes().ListRecipes();
+    status->usage = {state_->catalog().memory_bytes() + state_->lineage().memory_bytes(),
+                     snapshot_count_, is_taking_snapshot_};
   }
   co_return status;
 }

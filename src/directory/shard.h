@@ -43,6 +43,18 @@ class Shard : public raft::StateMachine {
     co_return ShardReader(*state_).Read(request);
   }
 
+  template <typename Request>
+  Task<Result<typename Request::Reply>> ServeRecipeRequest(Request request) {
+    if (!leader_) co_return MakeNotLeaderError(id_);
+    const auto reply = leader_->RunDuringTerm(leader_->recipes().Serve(std::move(request)));
+    co_await reply.Wait();
+    co_return std::move(reply.GetValue());
+  }
+
+  void OfferSample(const SampleNotice& notice) {
+    if (leader_) leader_->recipes().OfferSample(notice);
+  }
+
   Task<Result<CommitReply>> CommitVersion(CommitRequest request);
   Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);

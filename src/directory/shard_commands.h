@@ -8,8 +8,9 @@
 #include <variant>
 #include <vector>
 
+#include "directory/lineage/lineage_table.h"
 #include "protocol/cluster_map.h"
-#include "protocol/directory_messages.h"
+#include "protocol/lineage_messages.h"
 
 namespace rostrum {
 
@@ -63,9 +64,42 @@ struct TickCommand {
   using Reply = EmptyReply;
 };
 
-using ShardCommand = std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
-                                  OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
-                                  ConfirmDropsCommand, MarkLostCommand, TickCommand>;
+struct ReleasePinsCommand {
+  using Reply = EmptyReply;
+
+  std::vector<PinKey> pins;
+};
+
+// Makes versions that rely on lineage take replicas.
+struct ConvertOutputsCommand {
+  using Reply = EmptyReply;
+
+  std::vector<ObjectId> objects;
+};
+
+// Allows a version that relies on lineage to become lost.
+struct FailRegenerationCommand {
+  using Reply = EmptyReply;
+
+  ObjectId object;
+  std::string reason;
+  bool is_final = false;  // No further attempt is made.
+};
+
+struct RecordTrustCommand {
+  using Reply = EmptyReply;
+
+  std::string recipe;
+  RecipeTrust trust = RecipeTrust::kUnverified;
+  Duration run_time{};
+};
+
+using ShardCommand =
+    std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
+                 OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
+                 ConfirmDropsCommand, MarkLostCommand, TickCommand, PinInputRequest,
+                 ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
+                 FailRegenerationCommand, RecordTrustCommand>;
 
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic

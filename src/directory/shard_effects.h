@@ -12,10 +12,12 @@ struct ShardEffects {
   bool has_new_version = false;
   std::vector<DroppedReplica> drops;
   std::vector<VersionId> degraded_versions;  // Not kProtected. They may have retired since.
+  std::vector<ObjectId> retired_inputs;      // Pins keep their replicas.
 
   void Clear() {
     has_new_version = false;
     drops.clear();
+    retired_inputs.clear();
     degraded_versions.clear();
   }
 };

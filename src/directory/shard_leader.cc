@@ -28,6 +28,7 @@ ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subs
       subscriptions_(subscription_service.ServeShard(context.shard(), reader_, context.group())),
       deadline_changed_(context.loop()) {
   HandleDegradedVersions(context.state().replicas().ListDegradedVersions());
+  pin_resolver_.OnStateChanged();
   tasks_.Spawn(ProposeMapUpdates());
   tasks_.Spawn(ProposeTicks());
 }
@@ -38,12 +39,14 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     if (effects.has_new_version) {
       subscriptions_->OnVersionCommitted(commit->object.name, commit->object.size,
                                          commit->coordinator);
+      if (commit->pins) recipe_monitor_.WatchRecipe(commit->lineage.value().recipe);
     }
   } else if (const auto* ack = std::get_if<AckRequest>(&command)) {
     subscriptions_->OnAcknowledged(ack->name, ack->group);
   } else if (std::holds_alternative<UpdateMapCommand>(command)) {
     subscriptions_->OnMapApplied();
   }
+  pin_resolver_.OnStateChanged();
   drop_sender_.EnqueueDrops(effects.drops);
   HandleDegradedVersions(effects.degraded_versions);
   if (GetNextTickTime(context_.state()) < next_tick_time_) deadline_changed_.NotifyAll();
@@ -51,6 +54,7 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
 
 void ShardLeader::HandleDegradedVersions(const std::vector<VersionId>& ids) {
   for (const VersionId id : ids) {
+    regenerator_.EnqueueVersion(id);
     if (context_.state().replicas().GetHealth(id) == Health::kUnavailable) {
       loss_detector_.WatchVersion(id);
     } else {

@@ -3,7 +3,12 @@
 #include <memory>
 #include <vector>
 
+#include "base/scope_exit.h"
 #include "directory/drop_sender.h"
+#include "directory/lineage/pin_resolver.h"
+#include "directory/lineage/recipe_monitor.h"
+#include "directory/lineage/recipe_registry.h"
+#include "directory/lineage/regenerator.h"
 #include "directory/loss_detector.h"
 #include "directory/repair_scheduler.h"
 #include "directory/shard_reader.h"
@@ -18,11 +23,28 @@ class ShardLeader {
 
   const LeaderContext& context() const { return context_; }
   ShardSubscriptions& subscriptions() { return *subscriptions_; }
+  RecipeRegistry& recipes() { return recipes_; }
+
+  // Runs `task` until the term ends. The result is then kNotLeader.
+  template <typename Reply>
+  Future<Result<Reply>> RunDuringTerm(Task<Result<Reply>> task) {
+    Future<Result<Reply>> result(context_.loop());
+    tasks_.Spawn(ResolveOrFail(std::move(task), result));
+    return result;
+  }
 
   // Acts on the effects of `command`, which the state has just applied.
   void OnCommandApplied(const ShardCommand& command);
 
  private:
+  template <typename Reply>
+  static Task<> ResolveOrFail(Task<Result<Reply>> task, Future<Result<Reply>> result) {
+    const ScopeExit fail_if_cancelled(
+        [&] { result.SetValue(Status(ErrorCode::kNotLeader, "the leadership has ended")); });
+    auto resolution = ResolveFuture(std::move(task), result);
+    co_await resolution;
+  }
+
   void HandleDegradedVersions(const std::vector<VersionId>& ids);
   Task<> ProposeMapUpdates();
   Task<> ProposeTicks();
@@ -33,6 +55,11 @@ class ShardLeader {
   DropSender drop_sender_{context_};
   RepairScheduler repair_scheduler_{context_};
   LossDetector loss_detector_{context_};
+  LeaderClient leaders_{context_.rpc(), context_.view()};
+  PinResolver pin_resolver_{context_, leaders_};
+  RecipeMonitor recipe_monitor_{context_, leaders_};
+  Regenerator regenerator_{context_, leaders_};
+  RecipeRegistry recipes_{context_};
   // The log time until which ProposeTicks sleeps, unless it is notified.
   Duration next_tick_time_ = Duration::max();
   Notifier deadline_changed_;

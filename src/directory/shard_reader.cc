@@ -7,15 +7,34 @@
 namespace rostrum {
 
 Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
-  const Result<VersionId> id = SelectVersion(request.name, request.selector);
+  const Result<VersionId> id = request.pinned_input
+                                   ? SelectPinnedInput(request.name, *request.pinned_input)
+                                   : SelectVersion(request.name, request.selector);
   ROSTRUM_RETURN_IF_ERROR(id);
   if (const VersionRow& row = catalog_.GetVersion(*id); row.is_lost) {
+    const OutputRow* output = state_.lineage().FindOutput(row.object);
+    const bool has_reason = output != nullptr && !output->failure.empty();
     return MakeError(ErrorCode::kLost,
                      "version {} of name {:?} is lost: every replica is corrupt or was on a node "
-                     "that failed",
-                     row.version, request.name);
+                     "that failed{}",
+                     row.version, request.name,
+                     has_reason ? ", and it cannot be regenerated: " + output->failure : "");
   }
-  return catalog_.MakeRecord(*id);
+  return MakeRecord(*id);
+}
+
+VersionRecord ShardReader::MakeRecord(VersionId id) const {
+  VersionRecord record = catalog_.MakeRecord(id);
+  if (const OutputRow* output = state_.lineage().FindOutput(record.object.id)) {
+    record.lineage = output->lineage;
+    record.relies_on_lineage = output->state != OutputState::kIndependent;
+  }
+  return record;
+}
+
+Result<VersionId> ShardReader::SelectPinnedInput(const std::string& name, ObjectId input) const {
+  if (const auto id = catalog_.FindObject(state_.lineage().GetCurrentId(input))) return *id;
+  return MakeError(ErrorCode::kRetired, "the input {:?} is no longer pinned", name);
 }
 
 Result<VersionId> ShardReader::SelectVersion(const std::string& name,
@@ -55,7 +74,7 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
   std::vector<VersionRecord> records;
   catalog_.VisitNames(request.pattern, request.start_after, [&](NameId name) {
     if (const auto id = catalog_.FindVersion(name, catalog_.GetName(name).latest_version)) {
-      records.push_back(catalog_.MakeRecord(*id));
+      records.push_back(MakeRecord(*id));
     }
     return records.size() < request.limit;
   });
@@ -122,8 +141,7 @@ std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
     return VersionEvent{EventKind::kRetired, range.first, first_row.version - 1};
   }
   if (!first_row.is_lost) {
-    return VersionEvent{EventKind::kData, range.first, range.first,
-                        catalog_.MakeRecord(ids.front())};
+    return VersionEvent{EventKind::kData, range.first, range.first, MakeRecord(ids.front())};
   }
   VersionEvent event{EventKind::kLost, range.first, range.first};
   for (const VersionId id : ids.subspan(1)) {

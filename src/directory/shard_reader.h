@@ -31,6 +31,8 @@ class ShardReader : public EventSource {
                                             Version position) const override;
 
  private:
+  VersionRecord MakeRecord(VersionId id) const;
+  Result<VersionId> SelectPinnedInput(const std::string& name, ObjectId input) const;
   Result<VersionId> SelectVersion(const std::string& name, const VersionSelector& selector) const;
   Result<VersionId> SelectStep(NameId name, int64_t step) const;
 

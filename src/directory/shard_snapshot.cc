@@ -12,7 +12,7 @@ constexpr uint32_t kFormatVersion = 1;
 // A part is encoded between two commits, so its size bounds the latency that a snapshot adds.
 constexpr size_t kTargetPartBytes = 64 * kKiB;
 
-enum class PartKind : uint8_t { kHeader, kNames, kVersions, kPuts, kDrops, kEnd };
+enum class PartKind : uint8_t { kHeader, kNames, kVersions, kPuts, kDrops, kEnd, kOutputs, kPins };
 
 struct SnapshotHeader {
   Duration time{};
@@ -22,6 +22,7 @@ struct SnapshotHeader {
   PutHistory::Header puts;
   ClaimLedger::FenceMap fences;
   StreamSweeper::CursorMap sweep_cursors;
+  LineageTable::RecipeMap recipes;
 };
 
 // Returns no value once `cursor` has no more rows.
@@ -57,11 +58,13 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 }  // namespace
 
 ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
-    : header_part_(
-          Encode(std::tuple(PartKind::kHeader, kFormatVersion,
-                            SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
-                                           state.phase_change_time_, state.puts_.header(),
-                                           state.claims_.fences(), state.sweeper_.cursors()}))),
+    : header_part_(Encode(std::tuple(
+          PartKind::kHeader, kFormatVersion,
+          SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
+                         state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
+                         state.sweeper_.cursors(), state.lineage_.recipes()}))),
+      outputs_(state.lineage_.outputs()),
+      pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
       versions_(state.catalog_.versions()),
       puts_(state.puts_.table()),
@@ -70,6 +73,9 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
 
 std::optional<Bytes> ShardSnapshotSource::ReadNextPart() {
   if (header_part_) return std::exchange(header_part_, std::nullopt);
+  // The health of a restored version depends on its lineage and its pins.
+  if (auto part = EncodeRows(PartKind::kOutputs, outputs_)) return part;
+  if (auto part = EncodeRows(PartKind::kPins, pins_)) return part;
   if (auto part = EncodeRows(PartKind::kNames, names_)) return part;
   if (auto part = EncodeRows(PartKind::kVersions, versions_)) return part;
   if (auto part = EncodeRows(PartKind::kPuts, puts_)) return part;
@@ -83,6 +89,12 @@ Status ShardRestorer::RestorePart(ByteView part, ShardState& state) {
   switch (kind) {
     case PartKind::kHeader:
       return RestoreHeader(decoder, state);
+    case PartKind::kOutputs:
+      return DecodeRows<LineageTable::RowId, OutputRow>(
+          decoder, std::bind_front(&LineageTable::RestoreOutput, &state.lineage_));
+    case PartKind::kPins:
+      return DecodeRows<LineageTable::RowId, PinRow>(
+          decoder, std::bind_front(&LineageTable::RestorePin, &state.lineage_));
     case PartKind::kNames:
       return DecodeRows<NameId, NameRow>(decoder,
                                          std::bind_front(&Catalog::RestoreName, &state.catalog_));
@@ -118,6 +130,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.puts_.RestoreHeader(header.puts);
   state.claims_.RestoreFences(std::move(header.fences));
   state.sweeper_.RestoreCursors(std::move(header.sweep_cursors));
+  state.lineage_.recipes() = std::move(header.recipes);
   return decoder.Finish();
 }
 

@@ -20,6 +20,8 @@ class ShardSnapshotSource : public raft::SnapshotSource {
 
  private:
   std::optional<Bytes> header_part_;
+  LineageTable::OutputTable::Cursor outputs_;
+  LineageTable::PinTable::Cursor pins_;
   NameTable::Cursor names_;
   VersionTable::Cursor versions_;
   PutHistory::Table::Cursor puts_;

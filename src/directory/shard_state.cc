@@ -13,10 +13,7 @@ namespace rostrum {
 namespace {
 
 CommitReply MakeCommitReply(CommitOutcome outcome, Version version, const ReplicaList& replicas) {
-  CommitReply reply{.outcome = outcome, .version = version};
-  reply.replicas.reserve(replicas.size());
-  for (const Replica& replica : replicas) reply.replicas.push_back(replica.GetId());
-  return reply;
+  return {.outcome = outcome, .version = version, .replicas = ListReplicaIds(replicas)};
 }
 
 Status CheckSequence(const NameRow& name, uint64_t sequence) {
@@ -54,6 +51,9 @@ std::optional<Duration> ShardState::GetNextDeadline() const {
 }
 
 Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
+  if (request.regenerated_object) {
+    return lineage_machine_.CommitRegeneration(*request.regenerated_object, request, map_);
+  }
   const std::string& name = request.object.name;
   const std::optional<NameId> name_id = catalog_.FindName(name);
   // The PutId comes before the sequence, so that a retry is not taken for a repeated put (I2).
@@ -69,7 +69,9 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   ROSTRUM_RETURN_IF_ERROR(CheckAdmission(request, name_id));
 
   const ReplicaList replicas = replicas_.FilterClaims(request.claims);
-  if (AssessHealth(replicas, map_, map_.GetProtection(name)) != Health::kProtected) {
+  Protection protection = map_.GetProtection(name);
+  if (request.pins && CanSubstitute(*request.pins, protection)) protection.replica_count = 1;
+  if (AssessHealth(replicas, map_, protection) != Health::kProtected) {
     return MakeCommitReply(CommitOutcome::kUnprotected, 0, replicas);  // I4, I11.
   }
   const Version version =
@@ -106,8 +108,9 @@ Status ShardState::CheckAdmission(const CommitRequest& request, std::optional<Na
 // stream takes the last of the budget. Within the reserve, a stream may grow until it has as large
 // a share of the live versions as the reserve has free.
 bool ShardState::HasMemoryFor(std::string_view name) const {
-  if (catalog_.memory_bytes() >= memory_budget_bytes_) return false;
-  const uint64_t free_bytes = memory_budget_bytes_ - catalog_.memory_bytes();
+  const uint64_t used_bytes = catalog_.memory_bytes() + lineage_.memory_bytes();
+  if (used_bytes >= memory_budget_bytes_) return false;
+  const uint64_t free_bytes = memory_budget_bytes_ - used_bytes;
   const uint64_t reserve_bytes = memory_budget_bytes_ / 16;
   return free_bytes >= reserve_bytes || counters_.CountLiveVersions(name) * reserve_bytes <=
                                             catalog_.versions().GetRowCount() * free_bytes;
@@ -131,6 +134,14 @@ Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
   const Version version = catalog_.GetVersion(id).version;
   if (request.sequence) catalog_.GetMutableName(name).sequences.Append(*request.sequence);
   puts_.AddPut(request.put, catalog_.GetVersion(id));
+  if (request.lineage) {
+    lineage_.AddOutput(
+        {.original_object = request.object.id,
+         .object = request.object.id,
+         .lineage = *request.lineage,
+         .pins = request.pins.value_or(InputPins()),
+         .state = request.pins ? OutputState::kDependent : OutputState::kIndependent});
+  }
   replicas_.AddVersion(id);
   retention_.ScheduleAgeCheck(id, time_);
   effects_.has_new_version = true;

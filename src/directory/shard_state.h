@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "directory/lineage/lineage_machine.h"
 #include "directory/put_history.h"
 #include "directory/shard_commands.h"
 #include "directory/stream_sweeper.h"
@@ -34,6 +35,7 @@ class ShardState {
   const ClusterMap& map() const { return map_; }
   const Catalog& catalog() const { return catalog_; }
   const ClaimLedger& claims() const { return claims_; }
+  const LineageTable& lineage() const { return lineage_; }
   const StreamCounters& counters() const { return counters_; }
   const ReplicaTracker& replicas() const { return replicas_; }
 
@@ -56,6 +58,10 @@ class ShardState {
   Result<EmptyReply> Apply(const ConfirmDropsCommand& command);
   Result<EmptyReply> Apply(const MarkLostCommand& command);
   Result<EmptyReply> Apply(const TickCommand& command);
+  template <typename LineageCommand>
+  Result<typename LineageCommand::Reply> Apply(const LineageCommand& command) {
+    return lineage_machine_.Apply(command);
+  }
 
   Status CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const;
   bool HasMemoryFor(std::string_view name) const;
@@ -76,11 +82,13 @@ class ShardState {
   Catalog catalog_;
   PutHistory puts_{catalog_};
   ClaimLedger claims_;
+  LineageTable lineage_;
   ShardEffects effects_;
   StreamCounters counters_{map_, catalog_};
-  ReplicaTracker replicas_{map_, catalog_, claims_, counters_, effects_};
-  Retention retention_{map_, catalog_, replicas_};
+  ReplicaTracker replicas_{map_, catalog_, claims_, lineage_, counters_, effects_};
+  Retention retention_{map_, catalog_, lineage_, replicas_};
   StreamSweeper sweeper_{catalog_, replicas_, retention_};
+  LineageMachine lineage_machine_{time_, catalog_, lineage_, replicas_, retention_};
 };
 
 }  // namespace rostrum

@@ -63,7 +63,7 @@ void StreamCounters::DeclareStream(const std::string& stream,
 }
 
 void StreamCounters::ChangeHealth(VersionId id, Health old_health, Health new_health) {
-  if (old_health == new_health) return;
+  if (old_health == new_health || catalog_.IsDetached(id)) return;
   StreamStatus& status = GetStreamTotals(catalog_.GetNameOf(id).name).status;
   CountHealth(status, old_health, -1);
   CountHealth(status, new_health, 1);
@@ -91,6 +91,7 @@ StreamCounters::Totals& StreamCounters::GetStreamTotals(std::string_view name) {
 void StreamCounters::CountVersion(VersionId id, Health health, int64_t delta) {
   const VersionRow& row = catalog_.GetVersion(id);
   const NameRow& name = catalog_.GetName(row.name);
+  if (name.is_detached) return;
   Totals& totals = GetStreamTotals(name.name);
   CountUsage(totals.status.live, row, delta);
   CountHealth(totals.status, health, delta);

@@ -25,6 +25,7 @@ GroupSummary SummarizeGroup(const ClusterView& view, GroupId group, const Result
   std::ranges::sort(summary.voters);
   if (reply.ok()) {
     summary.leader = view.map().GetNodeName(reply->leader);
+    if constexpr (requires { reply->usage; }) summary.usage = reply->usage;
   } else {
     problems.push_back(
         fmt::format("{}; silent voters: {}; {}", reply.status().message(), silent_voters,
@@ -142,7 +143,9 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
   for (const Result<ShardStatus>& shard : shards.GetValue()) {
     status.shards.push_back(
         SummarizeGroup(view, static_cast<GroupId>(status.shards.size()), shard, status.problems));
-    if (shard.ok()) AddStreamStatuses(*shard, status.streams);
+    if (!shard.ok()) continue;
+    AddStreamStatuses(*shard, status.streams);
+    for (const auto& [name, recipe] : shard->recipes) status.recipes[name].MergeShard(recipe);
   }
   AddProblems(status, view);
   co_return status;

@@ -10,6 +10,7 @@
 #include "node/metadata_handlers.h"
 #include "node/put_handlers.h"
 #include "node/subscription_handlers.h"
+#include "node/worker_handlers.h"
 
 namespace rostrum {
 
@@ -29,11 +30,13 @@ class ClientSession {
         : puts(context, services),
           gets(context, services.holder),
           metadata(context),
+          workers(context),
           subscriptions(context) {}
 
     PutHandlers puts;
     GetHandlers gets;
     MetadataHandlers metadata;
+    WorkerHandlers workers;
     SubscriptionHandlers subscriptions;
   };
 

@@ -49,6 +49,7 @@ Task<Result<VersionRecord>> GetHandlers::AwaitRecord(const session::GetRequest& 
   // Short waits bound what the shard holds for a reader that has gone.
   const Duration max_wait_time = context_.view.settings().failure_timeout;
   LookupRequest lookup{.name = request.name, .selector = request.selector};
+  lookup.pinned_input = request.pinned_input;
   while (true) {
     lookup.wait_time = std::min(context_.loop.GetTimeUntil(wait_deadline), max_wait_time);
     Result<VersionRecord> record = co_await context_.leaders.CallShard(lookup, deadline);

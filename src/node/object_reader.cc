@@ -44,7 +44,8 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record,
     LookupRequest lookup{.name = record.object.name, .selector = {.version = record.version}};
     Result<VersionRecord> current = co_await leaders_.CallShard(lookup, kNoDeadline);
     ROSTRUM_CO_RETURN_IF_ERROR(current);
-    if (current->object.id != record.object.id) {
+    const bool is_regenerated = record.lineage && current->checksum == record.checksum;
+    if (current->object.id != record.object.id && !is_regenerated) {
       co_return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the read",
                           record.object.name);
     }

@@ -40,6 +40,13 @@ class PutCopies {
   // Replaces the copies whose claims the shard did not find valid.
   void DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas);
 
+  // While it is true, one copy suffices.
+  void SetReliesOnLineage(bool relies_on_lineage) {
+    relies_on_lineage_ = relies_on_lineage;
+    target_changed_.NotifyAll();
+  }
+  bool relies_on_lineage() const { return relies_on_lineage_; }
+
   void MarkCommitted(Version version, std::vector<ReplicaId> replicas);
 
  private:
@@ -62,7 +69,11 @@ class PutCopies {
   bool IsReserved(const Target& target) const;
   bool IsClaimed(const Target& target) const;
 
-  Protection GetProtection() const { return services_.view.map().GetProtection(object_.name); }
+  Protection GetProtection() const {
+    Protection protection = services_.view.map().GetProtection(object_.name);
+    if (relies_on_lineage_) protection.replica_count = 1;
+    return protection;
+  }
   bool IsDomainCovered(DomainId domain) const;
   bool CoversEnoughDomains(TargetFilter filter) const;
 
@@ -86,6 +97,7 @@ class PutCopies {
   PutServices& services_;
   const ObjectDescriptor object_;
   const ByteView inline_data_;
+  bool relies_on_lineage_ = false;
   std::vector<NodeId> consumer_nodes_;
   std::shared_ptr<Copy> local_copy_;
   std::optional<DomainId> local_domain_;  // Set while the local copy counts as protection.

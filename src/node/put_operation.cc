@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "node/put_lineage.h"
 #include "node/version_info.h"
 #include "protocol/names.h"
 
@@ -29,11 +30,17 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
     ROSTRUM_CO_RETURN_IF_ERROR(charge);
     quota_charge_ = std::move(*charge);
   }
+  bool relies_on_lineage = false;
+  if (header_.lineage) {
+    ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
+    relies_on_lineage = co_await CanRelyOnRecipe(services_, header_.name, header_.lineage->recipe);
+  }
 
   Status failure;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     object.id = services_.GenerateObjectId();
     copies_.emplace(services_, object, inline_data_);
+    copies_->SetReliesOnLineage(relies_on_lineage);
     co_await copies_->Start(/*may_forward=*/failure.ok());
     // While the space has capacity, the client writes without waiting for the remote reservations.
     if (copies_->local_copy() && !object.IsInline() && object.size <= kMaxOptimisticBytes &&
@@ -71,7 +78,10 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
                              .version = reply->version,
                              .checksum = checksum,
                              .metadata = header_.metadata,
-                             .replicas = std::move(reply->replicas)};
+                             .replicas = std::move(reply->replicas),
+                             .lineage = header_.lineage,
+                             .relies_on_lineage = copies_->relies_on_lineage()};
+  OfferSample(services_, record);
   co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record)};
 }
 
@@ -83,7 +93,10 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
                         .object = copies_->object(),
                         .checksum = checksum,
                         .metadata = header_.metadata,
-                        .sequence = header_.sequence};
+                        .sequence = header_.sequence,
+                        .lineage = header_.lineage,
+                        .regenerated_object = header_.regenerated_object};
+  std::optional<ReplicaId> pinning_claim;
   while (true) {
     Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(claims);
@@ -91,11 +104,22 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       co_return MakeError(ErrorCode::kUnavailable, "the put of {:?} timed out before its commit",
                           header_.name);
     }
+    request.pins.reset();
+    if (copies_->relies_on_lineage()) {
+      pinning_claim = claims->front().id;
+      request.pins = co_await PinInputs(services_, request, claims->front().id);
+      copies_->SetReliesOnLineage(request.pins.has_value());
+      if (!request.pins) continue;
+    }
     request.epoch = view.map().epoch;
     request.claims = std::move(*claims);
     Result<CommitReply> reply =
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
     if (!reply.ok() || reply->outcome != CommitOutcome::kUnprotected) co_return reply;
+    if (pinning_claim && std::ranges::count(reply->replicas, *pinning_claim) == 0) {
+      co_return Status(ErrorCode::kUnavailable, "the release of a pin has fenced the first copy");
+    }
+    copies_->SetReliesOnLineage(false);
 
     // The shard may have applied a map that has not reached this node yet.
     if (view.map().epoch == request.epoch) {

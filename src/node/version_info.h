@@ -12,7 +12,9 @@ inline VersionInfo MakeVersionInfo(const ClusterMap& map, const VersionRecord& r
                    .step = record.metadata.step,
                    .size = record.object.size,
                    .checksum = record.checksum,
-                   .attributes = record.metadata.attributes};
+                   .attributes = record.metadata.attributes,
+                   .lineage = record.lineage,
+                   .relies_on_lineage = record.relies_on_lineage};
   for (const ReplicaId& replica : record.replicas) {
     const NodeEntry* entry = map.FindNode(replica.node);
     if (entry == nullptr) continue;

@@ -36,6 +36,7 @@ struct NodeStatus {
 struct GroupSummary {
   std::string leader;  // A node name. Empty if the group did not answer.
   std::vector<std::string> voters;
+  ShardUsage usage;  // Zero for the controller.
 };
 
 struct SpaceStatus {
@@ -45,6 +46,7 @@ struct SpaceStatus {
   GroupSummary controller;
   std::vector<GroupSummary> shards;
   std::map<std::string, StreamStatus> streams;  // Summed over the shards that answered.
+  std::map<std::string, RecipeStatus> recipes;
   SpacePhase phase = SpacePhase::kRunning;
   // One line for each fault, with the node, the cause and the affected streams.
   std::vector<std::string> problems;

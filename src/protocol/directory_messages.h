@@ -2,6 +2,7 @@
 // `shard` answers kNotLeader.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -29,6 +30,13 @@ struct CommitReply {
   std::vector<NodeId> consumer_nodes;  // Nodes whose subscribers will read the name's next version.
 };
 
+// States that the shard of every input of a lineage has committed a pin.
+struct InputPins {
+  std::vector<ObjectId> inputs;  // One per element of Lineage::inputs.
+  uint32_t replica_count = 0;    // The protection that the inputs keep.
+  uint32_t depth = 0;            // The longest chain of regenerations that ends in this version.
+};
+
 // Assigns the next version of `object.name`. Fails with kAlreadyExists or kStaleSequence for
 // `sequence`, kBackpressure at the shard's memory budget, and kInvalidArgument on a closed stream.
 struct CommitRequest {
@@ -44,6 +52,10 @@ struct CommitRequest {
   VersionMetadata metadata;
   std::optional<uint64_t> sequence;
   std::vector<ReplicaClaim> claims;
+  std::optional<Lineage> lineage;
+  std::optional<InputPins> pins;  // With them, the one claim that they name suffices.
+  // If set, `object` replaces this object of an existing version, and no version is assigned.
+  std::optional<ObjectId> regenerated_object;
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.
@@ -55,6 +67,7 @@ struct LookupRequest {
   std::string name;
   VersionSelector selector;
   Duration wait_time{};  // How long to wait for a version that has not been published.
+  std::optional<ObjectId> pinned_input;  // Overrides `selector`, and also finds a retired version.
 };
 
 // A linearizable read.
@@ -176,6 +189,44 @@ struct StreamStatus {
   uint64_t lost_count = 0;
 };
 
+// The values are in the order of the possible transitions.
+enum class RecipeTrust : uint8_t {
+  kUnverified,
+  kVerified,    // It has reproduced an output on another node.
+  kMismatched,  // It has failed to reproduce an output.
+};
+
+constexpr const char* GetTrustName(RecipeTrust trust) {
+  if (trust == RecipeTrust::kUnverified) return "unverified";
+  return trust == RecipeTrust::kVerified ? "verified" : "mismatched";
+}
+
+struct RecipeStatus {
+  // From the recipe's shard.
+  RecipeTrust trust = RecipeTrust::kUnverified;
+  uint32_t worker_count = 0;
+  uint32_t worker_domain_count = 0;     // Without workers that have failed or are overdue.
+  bool is_discovering_workers = false;  // The leader is new, so these counts may be too low.
+  // From the shards of the outputs.
+  uint64_t dependent_count = 0;        // Versions that rely on the recipe.
+  uint32_t required_domain_count = 0;  // The most worker domains that one of them needs.
+  uint64_t regeneration_count = 0;
+
+  // Returns the number of replicas for which the recipe can substitute.
+  uint32_t GetProvidedReplicaCount() const {
+    return trust == RecipeTrust::kVerified ? worker_domain_count : 0;
+  }
+
+  void MergeShard(const RecipeStatus& other) {
+    trust = std::max(trust, other.trust);
+    worker_count += other.worker_count;
+    worker_domain_count += other.worker_domain_count;
+    dependent_count += other.dependent_count;
+    required_domain_count = std::max(required_domain_count, other.required_domain_count);
+    regeneration_count += other.regeneration_count;
+  }
+};
+
 // Describes the replica on the shard's leader.
 struct ShardUsage {
   uint64_t memory_bytes = 0;  // The estimate that counts against SpaceSettings::shard_memory_bytes.
@@ -191,6 +242,7 @@ struct ShardStatus {
   std::map<std::string, StreamStatus> streams;
   std::map<NodeId, uint64_t> draining_replica_counts;  // Omits the nodes that have none left.
   ShardUsage usage;
+  std::map<std::string, RecipeStatus> recipes;
 };
 
 struct ShardStatusRequest {

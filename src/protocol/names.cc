@@ -49,6 +49,8 @@ Status ValidateLabel(std::string_view parameter, std::string_view label) {
   return ValidateText(parameter, label, "", kMaxLabelBytes);
 }
 
+Status ValidateRecipeName(std::string_view recipe) { return ValidateText("recipe", recipe, ""); }
+
 Status ValidatePattern(std::string_view pattern) {
   ROSTRUM_RETURN_IF_ERROR(ValidateText("pattern", pattern, ""));
   const size_t wildcard_index = pattern.find('*');
@@ -61,15 +63,17 @@ Status ValidatePattern(std::string_view pattern) {
 }
 
 Status ValidateAttributes(std::string_view attributes) {
-  if (attributes.size() > kMaxAttributeBytes) {
-    return MakeError(ErrorCode::kInvalidArgument, "attrs has {} bytes as JSON; the limit is {}",
-                     attributes.size(), kMaxAttributeBytes);
+  return ValidateJsonObject("attrs", attributes);
+}
+
+Status ValidateJsonObject(std::string_view parameter, std::string_view text) {
+  if (text.size() > kMaxAttributeBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} has {} bytes as JSON; the limit is {}",
+                     parameter, text.size(), kMaxAttributeBytes);
   }
-  if (attributes.empty()) return {};
-  const bool is_object = nlohmann::json::accept(attributes) &&
-                         attributes[attributes.find_first_not_of(" \t\r\n")] == '{';
-  if (is_object) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "attrs {:?} is not a JSON object", attributes);
+  if (text.empty()) return {};
+  if (nlohmann::json::accept(text) && text[text.find_first_not_of(" \t\r\n")] == '{') return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{} {:?} is not a JSON object", parameter, text);
 }
 
 }  // namespace rostrum

@@ -19,10 +19,13 @@ Status ValidateStreamName(std::string_view stream);
 Status ValidateGroupName(std::string_view group);
 // A label is the name of a node, a host or a rack.
 Status ValidateLabel(std::string_view parameter, std::string_view label);
+Status ValidateRecipeName(std::string_view recipe);
 // A pattern is a name, or a prefix within one stream that ends in '*'.
 Status ValidatePattern(std::string_view pattern);
 // Attributes are empty or a JSON object.
 Status ValidateAttributes(std::string_view attributes);
+// Applies the rules for attributes to another parameter.
+Status ValidateJsonObject(std::string_view parameter, std::string_view text);
 
 // Returns the first component of a name or pattern.
 constexpr std::string_view GetStreamName(std::string_view name) {

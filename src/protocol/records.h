@@ -55,6 +55,8 @@ struct VersionRecord {
   uint64_t checksum = 0;
   VersionMetadata metadata;
   std::vector<ReplicaId> replicas;  // Includes dead holders until repair has replaced them.
+  std::optional<Lineage> lineage;
+  bool relies_on_lineage = false;
 };
 
 // A node's statement that it holds a complete, verified copy, which it will delete only on a

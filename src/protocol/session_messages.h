@@ -78,6 +78,8 @@ struct PutHeader {
   uint64_t size = 0;
   VersionMetadata metadata;
   std::optional<uint64_t> sequence;
+  std::optional<Lineage> lineage;
+  std::optional<ObjectId> regenerated_object;  // See CommitRequest.
 };
 
 struct PutReply {
@@ -147,6 +149,7 @@ struct GetRequest {
   VersionSelector selector;
   Duration wait_time{};  // How long to wait for a version that has not been published.
   Duration timeout{};
+  std::optional<ObjectId> pinned_input;  // See LookupRequest.
 };
 
 // Bytes of `object` from `source` failed their checksum in the client. After the reply, a new Get

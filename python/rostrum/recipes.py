@@ -1,0 +1,60 @@
+"""Runs recipe functions for the regeneration and the verification of versions."""
+
+from __future__ import annotations
+
+import logging
+import threading
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+from rostrum._payload import decode_payload, encode_attributes, encode_payload
+from rostrum.errors import CancelledError, InvalidArgumentError
+from rostrum.objects import Lineage, Object, decode_info_fields, decode_json_object
+
+if TYPE_CHECKING:
+    from rostrum import _native
+
+RecipeFunction: TypeAlias = Callable[[list[Object], dict[str, Any]], Any]
+
+_logger = logging.getLogger(__name__)
+
+
+def encode_lineage(lineage: Lineage | None) -> _native.Lineage | None:
+    if lineage is None:
+        return None
+    try:
+        inputs = [(name, version) for name, version in lineage.inputs]
+    except (AttributeError, TypeError, ValueError) as error:
+        raise InvalidArgumentError(
+            f"lineage is {lineage!r:.200}; it must be a Lineage with (name, version) inputs"
+        ) from error
+    return lineage.recipe, inputs, encode_attributes(lineage.parameters, "parameters")
+
+
+def start_recipe_thread(
+    client: _native.Client, recipe: str, function: RecipeFunction, timeout: float | None
+) -> None:
+    if not callable(function):
+        raise InvalidArgumentError(f"function is {function!r:.200}; it must be callable")
+    worker = client.start_worker(recipe, timeout)
+
+    def run_tasks() -> None:
+        while _run_next_task(worker, recipe, function):
+            pass
+
+    threading.Thread(target=run_tasks, name=f"rostrum-recipe-{recipe}", daemon=True).start()
+
+
+def _run_next_task(worker: _native.RecipeWorker, recipe: str, function: RecipeFunction) -> bool:
+    """Return False once the client is closed."""
+    try:
+        inputs, parameters = worker.take_task()
+    except CancelledError:
+        return False
+    try:
+        objects = [Object(*decode_info_fields(info), decode_payload(data)) for info, data in inputs]
+        worker.submit_output(encode_payload(function(objects, decode_json_object(parameters))))
+    except (Exception, SystemExit) as error:
+        _logger.exception("recipe %r failed", recipe)
+        worker.report_failure(ascii(error))
+    return True

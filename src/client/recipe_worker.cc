@@ -1,0 +1,211 @@
+#include "client/recipe_worker.h"
+
+#include <exception>
+
+#include "base/checksum.h"
+#include "client/background_thread.h"
+#include "client/client_impl.h"
+#include "client/object_loader.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMaxMessageBytes = 1024;
+// Bound the time that Close takes after the space has stopped, and while replication is stuck.
+constexpr Duration kLeavingReportTimeout = std::chrono::seconds(3);
+constexpr Duration kMaxLeavingTime = std::chrono::seconds(60);
+
+uint64_t ComputePayloadChecksum(const client::EncodedPayload& payload) {
+  Bytes buffer(std::min(payload.size, kMaxChunkBytes));
+  std::vector<uint64_t> checksums;
+  for (uint64_t offset = 0; offset < payload.size; offset += kMaxChunkBytes) {
+    const uint64_t length = std::min(payload.size - offset, kMaxChunkBytes);
+    checksums.push_back(
+        payload.memory.ReadWithChecksum(offset, MutableByteView(buffer).first(length)));
+  }
+  return CombineChecksums(checksums, kMaxChunkBytes, payload.size);
+}
+
+void RunTasks(RecipeWorker worker, const RecipeFunction& function) {
+  while (true) {
+    const Result<RecipeTask> task = worker.TakeTask();
+    if (!task.ok()) return;
+    try {
+      const Status status = function(*task, std::bind_front(&RecipeWorker::SubmitOutput, &worker));
+      // This has no effect after an output.
+      worker.ReportFailure(status.ok() ? "the function submitted no output" : status.message());
+    } catch (const std::exception& error) {
+      worker.ReportFailure(error.what());
+    }
+  }
+}
+
+}  // namespace
+
+RecipeWorker::Impl::Impl(std::shared_ptr<client::Session> session, std::string recipe)
+    : session_(std::move(session)),
+      report_{std::move(recipe), WorkerId{client::GenerateRandomId()}} {}
+
+Status RecipeWorker::Impl::Start(client::CallContext& call) {
+  // A job in this reply is sent again in the next.
+  ROSTRUM_RETURN_IF_ERROR(session_->connections->Call(session::ReportWorkerRequest{report_}, call));
+  return client::StartBackgroundThread("rostrum-worker",
+                                       [self = shared_from_this()] { self->SendReports(); });
+}
+
+void RecipeWorker::Impl::BeginLeaving() {
+  const std::lock_guard lock(mutex_);
+  is_leaving_ = true;
+  changed_.notify_all();
+}
+
+void RecipeWorker::Impl::FinishLeaving(client::CallContext& call) {
+  client::CallContext wait =
+      call.WithDeadline(std::min(call.deadline(), Clock::now() + kMaxLeavingTime));
+  std::unique_lock lock(mutex_);
+  std::ignore = wait.WaitUntil(lock, changed_, [this] { return is_stopped_.load(); });
+  is_stopped_ = true;
+  changed_.notify_all();
+}
+
+void RecipeWorker::Impl::SendReports() {
+  std::unique_lock lock(mutex_);
+  while (!is_stopped_) {
+    const bool is_leaving = report_.is_leaving = is_leaving_;
+    const session::ReportWorkerRequest request{report_};
+    lock.unlock();
+    client::CallContext call({is_leaving ? kLeavingReportTimeout : kDefaultTimeout,
+                              [&] { return is_leaving != is_leaving_; }});
+    auto reply = session_->connections->Call(request, call);
+    lock.lock();
+    if (reply.ok()) {
+      FollowInstruction(lock, std::move(reply->message));
+    } else if (is_leaving) {
+      is_stopped_ = true;
+    } else {
+      changed_.wait_for(lock, client::kCheckInterval, [this] { return is_leaving_.load(); });
+    }
+  }
+  changed_.notify_all();
+}
+
+void RecipeWorker::Impl::FollowInstruction(std::unique_lock<std::mutex>& lock,
+                                           WorkerInstruction instruction) {
+  if (instruction.may_exit) is_stopped_ = true;
+  if (instruction.job && !report_.IsBusy()) {
+    assigned_job_ = std::move(instruction.job);
+    report_.last_assignment = instruction.assignment;
+    report_.result = {};
+    changed_.notify_all();
+  }
+  // The shard delays only its replies to idle workers that stay.
+  if (report_.is_leaving) {
+    changed_.wait_for(lock, client::kCheckInterval, [this] { return is_stopped_.load(); });
+  } else {
+    changed_.wait_for(lock, instruction.report_interval,
+                      [this] { return !report_.IsBusy() || is_leaving_; });
+  }
+}
+
+Result<RecipeTask> RecipeWorker::Impl::TakeTask() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return assigned_job_ || is_stopped_; });
+    if (is_stopped_) return Status(ErrorCode::kCancelled, "the client is closed");
+    const RecipeJob job = std::exchange(assigned_job_, std::nullopt).value();
+    running_job_ = job;
+    lock.unlock();
+    Result<RecipeTask> task = LoadInputs(job);
+    if (task.ok()) return task;
+    FinishJob(JobOutcome::kAborted, task.status().message());
+  }
+}
+
+Result<RecipeTask> RecipeWorker::Impl::LoadInputs(const RecipeJob& job) {
+  RecipeTask task{.parameters = job.lineage.parameters};
+  for (const auto& [name, version] : job.lineage.inputs) {
+    std::optional<ObjectId> pinned_input;
+    if (job.pins) pinned_input = job.pins->inputs.at(task.inputs.size());
+    client::CallContext call = MakeCallContext();
+    Result<Object> input =
+        client::GetObject(*session_, name, {.selector = {version}}, call, pinned_input);
+    ROSTRUM_RETURN_IF_ERROR(input);
+    task.inputs.push_back(std::move(*input));
+  }
+  return task;
+}
+
+Status RecipeWorker::Impl::SubmitOutput(const Payload& output) {
+  std::unique_lock lock(mutex_);
+  const std::optional<RecipeJob> job = running_job_;
+  lock.unlock();
+  if (!job) return {};
+  const Result<client::EncodedPayload> payload = client::EncodePayload(output);
+  if (!payload.ok()) {
+    FinishJob(JobOutcome::kFailed, payload.status().message());
+    return payload.status();
+  }
+  const uint64_t checksum = ComputePayloadChecksum(*payload);
+  if (checksum != job->checksum || payload->size != job->output.size) {
+    FinishJob(
+        JobOutcome::kMismatch,
+        fmt::format("the output has {} bytes and checksum {:016x}, but {:?} was put with {} "
+                    "bytes and checksum {:016x}",
+                    payload->size, checksum, job->output.name, job->output.size, job->checksum));
+    return {};
+  }
+  const Status status = job->pins ? StoreOutput(*job, *payload) : Status();
+  FinishJob(status.ok() ? JobOutcome::kReproduced : JobOutcome::kAborted, status.message());
+  return {};
+}
+
+Status RecipeWorker::Impl::StoreOutput(const RecipeJob& job,
+                                       const client::EncodedPayload& payload) {
+  const auto put = client::PutOperation::Create(session_, job.output.name, payload, {});
+  ROSTRUM_RETURN_IF_ERROR(put);
+  (*put)->SetRegeneratedObject(job.output.id);
+  (*put)->EnterOrder();
+  client::CallContext call = MakeCallContext();
+  return (*put)->Finish(call).status();
+}
+
+void RecipeWorker::Impl::FinishJob(JobOutcome outcome, std::string_view message) {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(running_job_, std::nullopt)) return;
+  report_.result = {
+      outcome, fmt::format("recipe {:?}: {}", report_.recipe, message.substr(0, kMaxMessageBytes))};
+  changed_.notify_all();
+}
+
+client::CallContext RecipeWorker::Impl::MakeCallContext() const {
+  return client::CallContext({kDefaultTimeout, [this] { return is_stopped_.load(); }});
+}
+
+Result<RecipeTask> RecipeWorker::TakeTask() { return impl_->TakeTask(); }
+
+Status RecipeWorker::SubmitOutput(const Payload& output) { return impl_->SubmitOutput(output); }
+
+void RecipeWorker::ReportFailure(std::string_view message) {
+  impl_->FinishJob(JobOutcome::kFailed, message);
+}
+
+Result<RecipeWorker> Client::StartWorker(std::string_view recipe, const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateRecipeName(recipe));
+  auto worker = std::make_shared<RecipeWorker::Impl>(impl_->GetSession(), std::string(recipe));
+  client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(worker->Start(context));
+  impl_->AddWorker(worker);
+  return RecipeWorker(std::move(worker));
+}
+
+Status Client::RegisterRecipe(std::string_view recipe, RecipeFunction function,
+                              const CallOptions& call) {
+  if (!function) return {ErrorCode::kInvalidArgument, "function is empty"};
+  const Result<RecipeWorker> worker = StartWorker(recipe, call);
+  ROSTRUM_RETURN_IF_ERROR(worker);
+  return client::StartBackgroundThread("rostrum-recipe",
+                                       std::bind_front(RunTasks, *worker, std::move(function)));
+}
+
+}  // namespace rostrum

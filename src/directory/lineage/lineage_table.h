@@ -1,0 +1,122 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "directory/snapshot_table.h"
+#include "protocol/cluster_map.h"
+#include "protocol/lineage_messages.h"
+
+namespace rostrum {
+
+enum class OutputState : uint8_t {
+  kIndependent,  // It has no pins, so its lineage is only descriptive.
+  kDependent,    // It needs one replica.
+  kConverting,   // It needs all replicas, and keeps its pins until it has them.
+};
+
+// A live version that was put with lineage.
+struct OutputRow {
+  ObjectId original_object;  // Pins name the version by this id.
+  ObjectId object;           // A regeneration changes it.
+  Lineage lineage;
+  InputPins pins;
+  OutputState state = OutputState::kIndependent;
+  std::string failure;  // Why the last regeneration failed.
+};
+
+struct PinKey {
+  ObjectId input;  // The original id.
+  uint32_t replica_count = 0;
+  ObjectId output;
+
+  auto operator<=>(const PinKey&) const = default;
+};
+
+struct PinRow {
+  ObjectId input;
+  PinOwner owner;
+  Duration creation_time{};
+
+  PinKey GetKey() const { return {input, owner.replica_count, owner.output}; }
+};
+
+struct RecipeRow {
+  RecipeTrust trust = RecipeTrust::kUnverified;  // On the recipe's shard.
+  Duration run_time{};                           // Of the job that verified it.
+  uint64_t regeneration_count = 0;               // Of this shard's versions.
+};
+
+// A shard's replicated lineage data. It is apart from the Catalog, so that versions without lineage
+// do not pay for it.
+class LineageTable {
+ public:
+  static constexpr size_t kMaxRecipeCount = 1024;
+
+  enum class RowId : uint32_t {};
+  using OutputTable = SnapshotTable<RowId, OutputRow>;
+  using PinTable = SnapshotTable<RowId, PinRow>;
+  using RecipeMap = std::map<std::string, RecipeRow>;
+  // Outputs by the replica count that their pins stand for, and by state.
+  using OutputGroups = std::map<std::pair<uint32_t, OutputState>, std::set<ObjectId>>;
+
+  const OutputTable& outputs() const { return outputs_; }
+  const PinTable& pins() const { return pins_; }
+  const std::map<PinKey, RowId>& pin_index() const { return pin_index_; }
+  // By recipe. Omits independent outputs.
+  const std::map<std::string, OutputGroups>& dependents() const { return dependents_; }
+  const RecipeMap& recipes() const { return recipes_; }
+  RecipeMap& recipes() { return recipes_; }
+  uint64_t memory_bytes() const { return memory_bytes_; }
+
+  // These take a version's original or current id. The first two may return null.
+  const OutputRow* FindOutput(ObjectId object) const;
+  const OutputRow* FindRegenerableOutput(ObjectId object) const;
+  ObjectId GetOriginalId(ObjectId object) const;
+  ObjectId GetCurrentId(ObjectId object) const;
+  // Returns the highest replica count that a pin on `object` requires, or 0 without a pin.
+  uint32_t GetPinnedReplicaCount(ObjectId object) const;
+  // True if the lineage of `object` is a substitute for `protection`.
+  bool ProvidesProtection(ObjectId object, Protection protection) const;
+
+  void AddOutput(OutputRow row);
+  // These two ignore a version without lineage.
+  void EraseOutput(ObjectId object);
+  void UpdateOutput(ObjectId object, const auto& update_row) {
+    const OutputRow* old_row = FindOutput(object);
+    if (old_row == nullptr) return;
+    OutputRow row = *old_row;
+    update_row(row);
+    EraseOutput(object);
+    AddOutput(std::move(row));
+  }
+
+  void AddPin(const PinRow& row);
+  void ErasePin(const PinKey& key);
+
+  bool RestoreOutput(RowId id, OutputRow row);
+  bool RestorePin(RowId id, const PinRow& row);
+
+ private:
+  void IndexOutput(RowId id);
+
+  OutputTable outputs_;
+  PinTable pins_;
+  RecipeMap recipes_;
+  boost::unordered_flat_map<ObjectId, RowId> output_ids_;
+  std::map<PinKey, RowId> pin_index_;
+  std::map<std::string, OutputGroups> dependents_;
+  uint64_t memory_bytes_ = 0;
+};
+
+// A power loss can take the workers and all inputs, so lineage never stands for disk durability.
+inline bool CanSubstitute(const InputPins& pins, Protection protection) {
+  return protection.durability == Durability::kMemory &&
+         protection.replica_count <= pins.replica_count;
+}
+
+}  // namespace rostrum

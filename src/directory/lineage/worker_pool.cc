@@ -1,0 +1,201 @@
+#include "directory/lineage/worker_pool.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMaxWorkerCount = 16384;
+constexpr size_t kMaxJobCount = 1024;
+// Samples of a verified recipe take 5% of one worker's time.
+constexpr int kSamplePauseFactor = 19;
+constexpr int kOverdueFactor = 4;
+
+bool IsFinal(JobOutcome outcome) {
+  return outcome != JobOutcome::kPending && outcome != JobOutcome::kFailed;
+}
+
+}  // namespace
+
+bool WorkerPool::RemoveExpiredEntries() {
+  const EventLoop& loop = context_.loop();
+  std::erase_if(workers_, [&](const auto& entry) { return loop.HasPassed(entry.second.expiry); });
+  std::erase_if(jobs_, [&](const Job& job) {
+    const Worker* executor = FindExecutor(job);
+    return loop.HasPassed(job.expiry) && (executor == nullptr || IsOverdue(*executor));
+  });
+  return workers_.empty() && jobs_.empty();
+}
+
+void WorkerPool::CountWorkers(RecipeStatus& status) const {
+  std::set<DomainId> domains;
+  for (const auto& [id, worker] : workers_) {
+    if (!IsAlive(worker) || worker.is_leaving) continue;
+    ++status.worker_count;
+    if (worker.node && !worker.has_failed && !IsOverdue(worker)) {
+      domains.insert(context_.view().map().FindNode(*worker.node)->domain);
+    }
+  }
+  status.worker_domain_count = domains.size();
+}
+
+std::optional<RecordTrustCommand> WorkerPool::AssessReport(const WorkerReport& report) const {
+  RecordTrustCommand command{recipe_};
+  if (report.result.outcome == JobOutcome::kMismatch) {
+    command.trust = RecipeTrust::kMismatched;
+  } else if (const auto worker = workers_.find(report.worker); worker != workers_.end()) {
+    const std::optional<Assignment>& assignment = worker->second.assignment;
+    if (assignment && assignment->id == report.last_assignment && assignment->is_sample &&
+        report.result.outcome == JobOutcome::kReproduced) {
+      command.trust = RecipeTrust::kVerified;
+      command.run_time = context_.loop().GetTime() - assignment->start_time;
+    }
+  }
+  return command.trust > GetRecipeRow().trust ? std::optional(command) : std::nullopt;
+}
+
+Result<bool> WorkerPool::AcceptReport(const WorkerReport& report, std::optional<NodeId> node) {
+  const bool is_known = workers_.contains(report.worker);
+  if (!is_known && workers_.size() >= kMaxWorkerCount) {
+    return MakeError(ErrorCode::kBackpressure, "recipe {:?} is at its limit of {} workers", recipe_,
+                     kMaxWorkerCount);
+  }
+  Worker& worker = workers_[report.worker];
+  worker.node = node;
+  worker.expiry = context_.loop().MakeDeadline(GetWorkerTimeout(context_));
+  worker.is_leaving |= report.is_leaving;
+  if (report.IsBusy()) {
+    // An earlier leader made the assignment.
+    if (!worker.assignment) {
+      worker.assignment = {.id = report.last_assignment, .start_time = context_.loop().GetTime()};
+    }
+  } else if (worker.assignment && worker.assignment->id == report.last_assignment) {
+    FinishAssignment(worker, report.result);
+  }
+  return is_known && !report.IsBusy() && !worker.is_leaving;
+}
+
+WorkerInstruction WorkerPool::InstructWorker(const WorkerReport& report) {
+  WorkerInstruction instruction{.report_interval = GetReportInterval(context_)};
+  const auto worker = workers_.find(report.worker);
+  if (worker == workers_.end() || report.IsBusy()) return instruction;
+  std::optional<Assignment>& assignment = worker->second.assignment;
+  auto job = jobs_.end();
+  if (assignment) job = FindJob(assignment->output, assignment->is_sample);  // The reply was lost.
+  if (job == jobs_.end()) {
+    assignment.reset();
+    job = std::ranges::find_if(jobs_,
+                               [&](const Job& next) { return CanAssign(next, report.worker); });
+    if (job == jobs_.end()) return instruction;
+    job->tried_workers.insert(report.worker);
+    assignment = {AssignmentId{context_.loop().GenerateRandom() | 1}, job->description.output.id,
+                  job->producer.has_value(), context_.loop().GetTime()};
+  }
+  instruction.assignment = assignment.value().id;
+  instruction.job = job->description;
+  return instruction;
+}
+
+JobResult WorkerPool::PollRegeneration(const RecipeJob& description, bool is_discovering_workers) {
+  auto job = FindJob(description.output.id, false);
+  if (job == jobs_.end()) {
+    if (jobs_.size() >= kMaxJobCount) return {};
+    const bool has_sample = !jobs_.empty() && jobs_.back().producer;
+    job = jobs_.insert(has_sample ? std::prev(jobs_.end()) : jobs_.end(), {description});
+    changed_.NotifyAll();
+  }
+  job->expiry = context_.loop().MakeDeadline(4 * context_.GetFailureTimeout());
+  JobResult result = job->last_result;
+  if (!IsFinal(result.outcome)) {
+    const bool has_untried_worker = std::ranges::any_of(workers_, [&](const auto& entry) {
+      return IsAlive(entry.second) && !job->tried_workers.contains(entry.first);
+    });
+    if (is_discovering_workers || has_untried_worker || FindExecutor(*job) != nullptr) return {};
+    if (result.outcome == JobOutcome::kPending) {
+      result = {JobOutcome::kFailed, fmt::format("recipe {:?} has no worker", recipe_)};
+    }
+  }
+  jobs_.erase(job);
+  return result;
+}
+
+void WorkerPool::OfferSample(const RecipeJob& job, NodeId producer) {
+  if (GetRecipeRow().trust == RecipeTrust::kMismatched ||
+      !context_.loop().HasPassed(next_sample_time_)) {
+    return;
+  }
+  if (!jobs_.empty() && jobs_.back().producer) {
+    const Worker* executor = FindExecutor(jobs_.back());
+    if (executor != nullptr && !IsOverdue(*executor)) return;
+    jobs_.pop_back();  // The inputs of a newer sample are more likely to be live.
+  }
+  jobs_.push_back({job, producer, context_.loop().MakeDeadline(4 * context_.GetFailureTimeout())});
+  changed_.NotifyAll();
+}
+
+RecipeRow WorkerPool::GetRecipeRow() const {
+  const LineageTable::RecipeMap& recipes = context_.state().lineage().recipes();
+  const auto entry = recipes.find(recipe_);
+  return entry == recipes.end() ? RecipeRow() : entry->second;
+}
+
+bool WorkerPool::IsAlive(const Worker& worker) const {
+  return !context_.loop().HasPassed(worker.expiry) &&
+         (!worker.node || !context_.view().map().IsDead(*worker.node));
+}
+
+bool WorkerPool::IsOverdue(const Worker& worker) const {
+  if (!worker.assignment) return false;
+  const Duration run_time = std::max(longest_run_time_, GetRecipeRow().run_time);
+  return context_.loop().HasPassed(worker.assignment->start_time + context_.GetFailureTimeout() +
+                                   kOverdueFactor * run_time);
+}
+
+const WorkerPool::Worker* WorkerPool::FindExecutor(const Job& job) const {
+  const Worker* executor = nullptr;
+  for (const WorkerId id : job.tried_workers) {
+    const auto entry = workers_.find(id);
+    if (entry == workers_.end() || !IsAlive(entry->second)) continue;
+    const std::optional<Assignment>& assignment = entry->second.assignment;
+    if (assignment && assignment->output == job.description.output.id &&
+        assignment->is_sample == job.producer.has_value() &&
+        (executor == nullptr || IsOverdue(*executor))) {
+      executor = &entry->second;
+    }
+  }
+  return executor;
+}
+
+bool WorkerPool::CanAssign(const Job& job, WorkerId worker_id) const {
+  if (IsFinal(job.last_result.outcome) || job.tried_workers.contains(worker_id)) return false;
+  if (job.producer && workers_.at(worker_id).node.value_or(*job.producer) == *job.producer) {
+    return false;
+  }
+  const Worker* executor = FindExecutor(job);
+  return executor == nullptr || IsOverdue(*executor);
+}
+
+std::list<WorkerPool::Job>::iterator WorkerPool::FindJob(ObjectId output, bool is_sample) {
+  return std::ranges::find_if(jobs_, [&](const Job& job) {
+    return job.description.output.id == output && job.producer.has_value() == is_sample;
+  });
+}
+
+void WorkerPool::FinishAssignment(Worker& worker, const JobResult& result) {
+  const Assignment assignment = std::exchange(worker.assignment, std::nullopt).value();
+  if (result.outcome != JobOutcome::kAborted)
+    worker.has_failed = result.outcome == JobOutcome::kFailed;
+  if (result.outcome == JobOutcome::kReproduced) {
+    const Duration run_time = context_.loop().GetTime() - assignment.start_time;
+    longest_run_time_ = std::max(longest_run_time_, run_time);
+    next_sample_time_ = context_.loop().MakeDeadline(kSamplePauseFactor * run_time);
+  }
+  const auto job = FindJob(assignment.output, assignment.is_sample);
+  if (job != jobs_.end() && !IsFinal(job->last_result.outcome)) job->last_result = result;
+  changed_.NotifyAll();
+}
+
+}  // namespace rostrum

@@ -1,0 +1,153 @@
+// Requests that protect versions by lineage. Three shards take part: the output's, which holds its
+// lineage; each input's, which holds a pin; and the recipe's, to which the recipe's name hashes.
+// All requests are idempotent.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/directory_messages.h"
+
+namespace rostrum {
+
+inline constexpr size_t kMaxLineageInputCount = 1024;
+// A version that would need more consecutive regenerations than this takes replicas.
+inline constexpr uint32_t kMaxLineageDepth = 3;
+
+Status ValidateLineage(const Lineage& lineage);
+
+// The output for which an input is pinned. It may not have committed yet.
+struct PinOwner {
+  ObjectId output;
+  GroupId shard{};
+  ReplicaId claim;             // The only claim with which the output may commit without replicas.
+  uint32_t replica_count = 0;  // The protection that the input must keep.
+};
+
+struct PinInputReply {
+  ObjectId input;
+  uint32_t depth = 0;  // 0 if replicas protect the input.
+};
+
+// Keeps the bytes of a version, even after it retires, until the owner's shard releases them. Fails
+// unless the version is live and as protected as the owner requires.
+struct PinInputRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "PinInput"};
+  using Reply = PinInputReply;
+
+  GroupId shard{};
+  Epoch epoch{};
+  VersionReference input;
+  PinOwner owner;
+};
+
+// From an input's shard to an output's. The reply has the owners that will never need their pins.
+// The claim of an output that has not committed is fenced first (I3).
+struct ResolvePinsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ResolvePins"};
+  using Reply = std::vector<ObjectId>;
+
+  struct Query {
+    PinOwner owner;
+    bool requires_release = false;  // The input has retired or is lost.
+  };
+
+  GroupId shard{};
+  Epoch epoch{};
+  std::vector<Query> queries;
+};
+
+struct RecipeStatusRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RecipeStatus"};
+  using Reply = RecipeStatus;
+
+  GroupId shard{};
+  std::string recipe;
+};
+
+struct RecipeJob {
+  Lineage lineage;
+  ObjectDescriptor output;
+  uint64_t checksum = 0;
+  // Set for a regeneration. Without it, the job only checks that the recipe is deterministic.
+  std::optional<InputPins> pins;
+};
+
+enum class JobOutcome : uint8_t {
+  kPending,
+  kReproduced,  // For a regeneration, the new copy has also committed.
+  kMismatch,
+  kFailed,   // The recipe raised an error, or has no worker.
+  kAborted,  // An input could not be read, or the output could not be stored.
+};
+
+struct JobResult {
+  JobOutcome outcome = JobOutcome::kPending;
+  std::string message;
+};
+
+// Has one of the recipe's workers regenerate the output. Repeat it while the result is kPending.
+struct RegenerateRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "Regenerate"};
+  using Reply = JobResult;
+
+  GroupId shard{};
+  RecipeJob job;
+};
+
+// Offers a committed output as a sample, which a worker on another node may recompute.
+struct SampleNotice {
+  static constexpr MessageType kType{Plane::kConsensus, "Sample"};
+
+  GroupId shard{};
+  RecipeJob job;
+  NodeId producer{};
+};
+
+// Both are random.
+enum class WorkerId : uint64_t {};
+enum class AssignmentId : uint64_t {};
+
+struct WorkerReport {
+  std::string recipe;
+  WorkerId worker{};
+  AssignmentId last_assignment{};
+  JobResult result;         // Of `last_assignment`.
+  bool is_leaving = false;  // It still takes jobs, but no longer counts as protection.
+
+  bool IsBusy() const {
+    return last_assignment != AssignmentId{} && result.outcome == JobOutcome::kPending;
+  }
+};
+
+struct WorkerInstruction {
+  AssignmentId assignment{};
+  std::optional<RecipeJob> job;
+  Duration report_interval{};  // The longest pause between the reports of a busy worker.
+  bool may_exit = false;       // No output relies on this leaving worker.
+};
+
+// A worker's heartbeat. The reply to an idle, known worker waits briefly for a job.
+struct ReportWorkerRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReportWorker"};
+  using Reply = WorkerInstruction;
+
+  GroupId shard{};
+  WorkerReport report;
+  std::optional<NodeId> node;  // Empty if no node is known to share the worker's host.
+};
+
+namespace session {
+
+struct ReportWorkerRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ReportWorker"};
+  using Reply = WorkerInstruction;
+
+  WorkerReport report;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum
