@@ -59,15 +59,16 @@ SpillOptions::SpillOptions() {
   campaign.config = {.benchmark = "spill",
                      .simulation_ranks = 4,
                      .analysis_ranks = 2,
-                     .snapshot_size = 12'000'000,
-                     .reduced_size = 12'000'000,
+                     .training_ranks = 2,
+                     .snapshot_size = 4'000'000,
+                     .reduced_size = 4'000'000,
                      .model_size = 100'000,
-                     .period = 300ms,
-                     .periods = 310,
-                     .warmup_periods = 5,
+                     .period = 100ms,
+                     .periods = 920,
+                     .warmup_periods = 20,
                      .size_spread = 0.25,
                      .stall = kTrainingRole,
-                     .stall_period = 106,
+                     .stall_period = 321,
                      .stall_duration = 60s};
   campaign.space.local = {
       .node_count = 12, .rack_count = 4, .ram_bytes = 192'000'000, .disk_bytes = 4'000'000'000};

@@ -34,7 +34,10 @@ uint64_t Spiller::GetExcessBytes(Watermark watermark, uint64_t added_bytes) cons
 
 double Spiller::GetDemandedRate() const {
   constexpr uint64_t kMinRate = 4 * kMiB;
-  if (waiter_count_ > 0 || GetExcessBytes(Watermark::kFullRate) > 0) return kUnlimitedRate;
+  if (waiter_count_ > 0 || GetExcessBytes(Watermark::kFullRate) > 0 ||
+      !loop_.HasPassed(overflow_end_time_)) {
+    return kUnlimitedRate;
+  }
   return static_cast<double>(std::max(GetExcessBytes(Watermark::kSpill), kMinRate));
 }
 
@@ -44,7 +47,10 @@ void Spiller::StartSpills() {
   constexpr size_t kMinWriteCount = 2;
   constexpr size_t kMaxWriteCount = 8;
   constexpr uint64_t kTargetWritingBytes = 6 * kMiB;
-  if (GetExcessBytes(Watermark::kOverflow) > 0) overflowed_.NotifyAll();
+  if (GetExcessBytes(Watermark::kOverflow) > 0) {
+    overflow_end_time_ = loop_.MakeDeadline(std::chrono::seconds(1));
+    overflowed_.NotifyAll();
+  }
   while (GetExcessBytes(Watermark::kSpill) > table_.GetResidentBytes(Residency::kWriting) &&
          write_count_ < kMaxWriteCount &&
          (write_count_ < kMinWriteCount ||

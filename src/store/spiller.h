@@ -54,6 +54,8 @@ class Spiller {
   const uint64_t ram_bytes_;
   std::function<void()> on_written_;
   Notifier overflowed_{loop_};
+  // Moves keep the excess low, which must not slow the spill that they only supplement.
+  TimePoint overflow_end_time_;
   size_t write_count_ = 0;
   size_t waiter_count_ = 0;  // Of WriteCopy.
   // Small copies that WriteCopy waits for. Those that arrive during one write share the next.
