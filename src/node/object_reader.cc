@@ -58,6 +58,9 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record,
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& record) {
+  if (fetcher_.IsFetching(record.object.id)) {
+    std::ignore = co_await fetcher_.Fetch(record, CopyPurpose::kRead, loop_.GetTime());
+  }
   if (const auto copy = store_.FindCopy(record.object.id);
       copy && copy->GetChecksum() == record.checksum) {
     Result<Bytes> local_data = co_await store_.ReadInlineCopy(copy);

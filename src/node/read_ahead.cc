@@ -28,9 +28,9 @@ void ReadAhead::RecordGet(const VersionRecord& record) {
   position.requested_version = std::max(position.requested_version, record.version);
   if (record.version < position.resume_version) return;
 
-  // The session's names share a quarter of the arena.
+  // The session's names share the part of the arena that spill keeps free.
   const uint64_t budget_count =
-      context_.store.GetUsage().ram_capacity_bytes / 4 / (record.object.size + 1);
+      context_.store.GetUsage().ram_capacity_bytes * 3 / 8 / (record.object.size + 1);
   position.window = std::min(
       {2 * position.window + 1, DivideRoundingUp(budget_count, positions_.size()), kMaxWindow});
   const Version first_version = position.requested_version + 1;

@@ -154,6 +154,11 @@ Task<> ReplicaVerifier::ScrubReplicas() {
   constexpr uint64_t kBytesPerSecond = 8 * kMiB;
   constexpr uint64_t kMinBytesPerCopy = 64 * kKiB;
   constexpr Duration kPassInterval = std::chrono::minutes(1);
+  constexpr int kBusyDelayFactor = 31;  // While spill or readers use the disk.
+  const auto get_disk_traffic_bytes = [this] {
+    const NodeUsage usage = store_.GetUsage();
+    return usage.disk_written_bytes + usage.disk_read_bytes;
+  };
   while (true) {
     co_await Sleep(loop_, kPassInterval);
     const std::vector<ObjectId> objects = claims_.ListObjects();
@@ -163,8 +168,12 @@ Task<> ReplicaVerifier::ScrubReplicas() {
       if (replica == nullptr) continue;
       verified_bytes += std::max(replica->copy->GetDescriptor().size, kMinBytesPerCopy);
       std::ignore = co_await AwaitValue(VerifyCopy(object));
-      co_await Sleep(loop_, std::chrono::seconds(verified_bytes / kBytesPerSecond));
+      const std::chrono::seconds delay(verified_bytes / kBytesPerSecond);
       verified_bytes %= kBytesPerSecond;
+      const uint64_t disk_traffic_bytes = get_disk_traffic_bytes();
+      co_await Sleep(loop_, delay);
+      if (get_disk_traffic_bytes() != disk_traffic_bytes)
+        co_await Sleep(loop_, kBusyDelayFactor * delay);
     }
   }
 }

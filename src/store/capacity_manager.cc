@@ -100,6 +100,12 @@ uint64_t CapacityManager::GetAvailableMemory() const {
          table_.GetResidentBytes(Residency::kCache);
 }
 
+bool CapacityManager::MayGainMemory(const ObjectDescriptor& object) const {
+  const uint64_t writing_bytes = table_.GetResidentBytes(Residency::kWriting);
+  const uint64_t pending_bytes = writing_bytes > 0 ? spiller_.GetExcessBytes(Watermark::kSpill) : 0;
+  return object.size <= GetAvailableMemory() + std::max(writing_bytes, pending_bytes);
+}
+
 LoadReport CapacityManager::GetLoad() const {
   return {.available_ram_bytes = std::min(GetAvailableMemory(), GetFreeCapacity()),
           .available_disk_bytes = space_.GetAvailableBytes(),

@@ -34,6 +34,8 @@ class CapacityManager {
 
   // Free, or reclaimable without a disk write.
   uint64_t GetAvailableMemory() const;
+  // False if neither a running spill nor the release of pins can make room for `object`.
+  bool MayGainMemory(const ObjectDescriptor& object) const;
   LoadReport GetLoad() const;
 
  private:

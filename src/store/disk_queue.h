@@ -39,6 +39,11 @@ class DiskQueue {
     get_spill_rate_ = std::move(get_spill_rate);
   }
 
+  // Larger spill writes are to be split.
+  uint64_t GetSpillWriteSize() const {
+    return get_spill_rate_ ? pacer_.ChooseWriteSize(get_spill_rate_()) : UINT64_MAX;
+  }
+
   // `on_done` runs on the loop, never inside this call.
   void Submit(DiskJob job, Callback on_done);
   // Submits `job` at once, and not when the task starts.

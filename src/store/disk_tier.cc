@@ -113,18 +113,25 @@ Task<Status> DiskTier::WriteBatch(PackBatch batch) {
 Task<Status> DiskTier::WriteSectors(std::shared_ptr<DiskBlock> block, uint64_t offset,
                                     ByteView data, std::shared_ptr<void> pin, bool is_spill) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.AwaitFileCreation(*block));
-  const ByteView sectors(data.data(), AlignUp(data.size(), kSectorBytes));
-  const auto write_sectors = [block, offset, sectors, pin](Disk& disk) {
-    return disk.Write(block->file, offset, sectors);
-  };
-  auto write = queue_.Run({IoClass::kWrite, sectors.size(), write_sectors, is_spill});
-  const Status status = co_await write;
-  if (status.ok()) {
+  ByteView remaining(data.data(), AlignUp(data.size(), kSectorBytes));
+  while (!remaining.empty()) {
+    const ByteView sectors =
+        is_spill ? remaining.first(std::min(remaining.size(), queue_.GetSpillWriteSize()))
+                 : remaining;
+    const auto write_sectors = [block, offset, sectors, pin](Disk& disk) {
+      return disk.Write(block->file, offset, sectors);
+    };
+    auto write = queue_.Run({IoClass::kWrite, sectors.size(), write_sectors, is_spill});
+    const Status status = co_await write;
+    if (!status.ok()) {
+      space_.RecordWriteError(status);
+      co_return status;
+    }
     written_bytes_ += sectors.size();
-  } else {
-    space_.RecordWriteError(status);
+    offset += sectors.size();
+    remaining = remaining.subspan(sectors.size());
   }
-  co_return status;
+  co_return Status();
 }
 
 Task<Status> DiskTier::ReadCopy(std::shared_ptr<StoredCopy> copy,
@@ -164,6 +171,8 @@ Task<Status> DiskTier::LoadChunk(const StoredCopy& copy, const DiskLocation& loc
   }
   const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
   const auto chunk = co_await ReadChunk(copy, location, index, buffer->bytes().data(), buffer);
+  if (chunk.ok() && !destination)
+    read_bytes_ -= chunk->data.size();  // Verification does not count.
   if (chunk.ok() && destination) {
     std::copy(chunk->data.begin(), chunk->data.end(), destination->GetChunk(index).begin());
   }
@@ -194,7 +203,7 @@ Task<Result<ChunkBuffer>> DiskTier::ReadChunk(const StoredCopy& copy, const Disk
     if (status.code() != ErrorCode::kUnavailable && on_read_error_) on_read_error_(object.id);
     co_return status;
   }
-  read_bytes_ += buffer.size();
+  read_bytes_ += chunk.data.size();
   co_return chunk;
 }
 

@@ -22,17 +22,17 @@ Status AllocatePages(const FileDescriptor& file, uint64_t offset, uint64_t lengt
 Status PopulateSlice(const FileDescriptor& file, MutableByteView memory, uint64_t start,
                      uint64_t end, bool use_huge_pages) {
   const uint64_t page_size = getpagesize();
-  for (uint64_t offset = start; offset < end; offset += kHugePageBytes) {
-    const MutableByteView range = memory.subspan(offset, std::min(kHugePageBytes, end - offset));
-    if (use_huge_pages) {
-      // MADV_COLLAPSE ignores shmem_enabled=never. It needs one page in the range, and copies every
-      // page that is there. It fails before Linux 6.1 and without a free huge page.
+  if (use_huge_pages) {
+    // MADV_COLLAPSE ignores shmem_enabled=never. It needs one page in each huge page, and copies
+    // every page that is there. It fails before Linux 6.1 and without free huge pages. Each call
+    // waits for all busy cores, so there is only one.
+    for (uint64_t offset = start; offset < end; offset += kHugePageBytes) {
       ROSTRUM_RETURN_IF_ERROR(AllocatePages(file, offset, page_size));
-      madvise(range.data(), range.size(), MADV_COLLAPSE);
     }
-    ROSTRUM_RETURN_IF_ERROR(AllocatePages(file, offset, range.size()));
-    for (uint64_t index = 0; index < range.size(); index += page_size) range[index] = std::byte{};
+    madvise(&memory[start], end - start, MADV_COLLAPSE);
   }
+  ROSTRUM_RETURN_IF_ERROR(AllocatePages(file, start, end - start));
+  for (uint64_t offset = start; offset < end; offset += page_size) memory[offset] = std::byte{};
   return {};
 }
 

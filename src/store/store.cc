@@ -4,11 +4,12 @@
 
 #include "base/checksum.h"
 #include "base/errors.h"
-#include "base/log.h"
 #include "base/scope_exit.h"
 #include "base/units.h"
 #include "store/capacity_manager.h"
+#include "store/copy_verification.h"
 #include "store/file_disk.h"
+#include "store/recovery.h"
 
 namespace rostrum {
 namespace {
@@ -23,11 +24,6 @@ std::shared_ptr<StoredCopy> AsStoredCopy(std::shared_ptr<Copy> copy) {
 constexpr bool IsPutPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
          purpose == CopyPurpose::kLaggingPut;
-}
-
-Status VerifyChunk(const ArenaBuffer& memory, uint32_t index, uint64_t checksum) {
-  if (ComputeChecksum(memory.GetChunk(index)) == checksum) return {};
-  return MakeError(ErrorCode::kCorruption, "chunk {} in RAM fails its checksum", index);
 }
 
 class TieredStore final : public Store {
@@ -56,7 +52,8 @@ class TieredStore final : public Store {
 
   void StartRecovery(std::vector<SpillFileInfo> files, uint64_t filesystem_free_bytes) {
     space_.AddExistingFiles(files, filesystem_free_bytes);
-    tasks_.Spawn(RecoverFiles(std::move(files)));
+    tasks_.Spawn(
+        ResolveFuture(RecoverCopies(loop_, table_, disk_, std::move(files)), recovered_copies_));
   }
 
   Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, CopyPurpose purpose,
@@ -129,7 +126,7 @@ class TieredStore final : public Store {
       if (copy->disk_operation) {
         ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(*copy->disk_operation));
       } else if (!memory) {
-        if (object.size > arena_->GetCapacity() || loop_.HasPassed(deadline)) {
+        if (!capacity_.MayGainMemory(object) || loop_.HasPassed(deadline)) {
           co_return MakeError(ErrorCode::kBackpressure, "the node has no RAM for {}",
                               FormatSize(object.size));
         }
@@ -155,7 +152,6 @@ class TieredStore final : public Store {
 
   Task<Status> SyncCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
-    copy->is_durable = true;
     // A block whose sync failed is written again from RAM, and is kept until that has succeeded.
     const std::shared_ptr<DiskBlock> old_block = copy->GetDiskLocation().block;
     if (old_block && old_block->has_failed_sync) {
@@ -163,33 +159,15 @@ class TieredStore final : public Store {
     }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));
     const DiskLocation location = copy->GetDiskLocation();
-    co_return co_await space_.SyncBlock(*location.block);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.SyncBlock(*location.block));
+    copy->is_durable = true;
+    co_return Status();
   }
 
   Task<Status> VerifyCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
-    const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
-    if (!memory) co_return co_await disk_.ReadCopy(copy, nullptr);
-    const Status memory_status = co_await VerifyMemory(*copy, memory);
-    const std::shared_ptr<DiskBlock> block = copy->GetDiskLocation().block;
-    if (!block) co_return memory_status;
-    const Status disk_status = co_await disk_.ReadCopy(copy, nullptr);
-    if (disk_status.code() == ErrorCode::kUnavailable || memory_status.ok() == disk_status.ok()) {
-      co_return disk_status;
-    }
-    if (copy->GetDiskLocation().block != block || copy->PinMemory() != memory) {
-      co_return Status(ErrorCode::kUnavailable, "a concurrent check has changed the copy");
-    }
-
-    Log(LogLevel::kWarning, "restoring a copy of {:?} from its other tier: {}{}",
-        copy->GetDescriptor().name, memory_status.message(), disk_status.message());
-    if (disk_status.ok()) {
-      copy->SetMemory(nullptr);
-    } else {
-      copy->SetDiskLocation({});
-    }
-    table_.UpdateResidency(*copy);
-    if (disk_status.ok() || !copy->is_durable) co_return Status();
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await VerifyTiers(loop_, table_, disk_, copy));
+    if (copy->IsOnDisk() || !copy->is_durable) co_return Status();
     // The copy in RAM is intact, so a failure to rewrite it is no reason to discard it.
     const Status sync_status = co_await SyncCopy(copy);
     co_return sync_status.ok() ? Status() : Status(ErrorCode::kUnavailable, sync_status.message());
@@ -257,12 +235,12 @@ class TieredStore final : public Store {
         co_return Status(ErrorCode::kBackpressure, "the node is scanning its spill files");
       }
     }
-    const bool can_ever_fit = !IsCachePurpose(purpose) || object.size <= arena_->GetCapacity();
     while (!table_.Find(object.id)) {
       Result<Reservation> reservation = capacity_.Reserve(object, purpose);
       if (reservation.ok())
         co_return InsertCopy(std::move(object), purpose, std::move(*reservation));
-      if (!can_ever_fit || loop_.HasPassed(deadline)) co_return reservation.status();
+      const bool may_fit_later = !IsCachePurpose(purpose) || capacity_.MayGainMemory(object);
+      if (!may_fit_later || loop_.HasPassed(deadline)) co_return reservation.status();
       co_await WaitForCapacity(deadline);
     }
     co_return MakeError(ErrorCode::kAlreadyExists, "the node has a copy of this version of {:?}",
@@ -305,38 +283,6 @@ class TieredStore final : public Store {
     const Status status = co_await disk_.ReadCopy(copy, memory);
     if (status.ok()) copy->SetMemory(std::move(memory));
     table_.FinishDiskOperation(*copy, status);
-  }
-
-  // One chunk takes about 50 us, after which the loop runs its other callbacks.
-  Task<Status> VerifyMemory(const StoredCopy& copy, std::shared_ptr<ArenaBuffer> memory) {
-    for (uint32_t index = 0; index < copy.GetDescriptor().GetChunkCount(); ++index) {
-      if (index > 0) co_await Sleep(loop_, Duration::zero());
-      ROSTRUM_CO_RETURN_IF_ERROR(VerifyChunk(*memory, index, copy.GetChunkChecksum(index)));
-    }
-    co_return Status();
-  }
-
-  Task<> RecoverFiles(std::vector<SpillFileInfo> files) {
-    constexpr size_t kConcurrentFileCount = 8;
-    // An object is written again only after its earlier block was given up, so the newest wins.
-    std::ranges::sort(files, {}, &SpillFileInfo::id);
-    std::vector<std::shared_ptr<Copy>> recovered_copies;
-    while (!files.empty()) {
-      std::vector<Task<CopyList>> scans;
-      for (; !files.empty() && scans.size() < kConcurrentFileCount; files.pop_back()) {
-        scans.push_back(disk_.RecoverFile(files.back()));
-      }
-      std::vector<CopyList> results = co_await RunAll(loop_, std::move(scans));
-      for (CopyList& copies : results) {
-        for (; !copies.empty(); copies.pop_back()) {
-          if (table_.Find(copies.back()->GetDescriptor().id)) continue;
-          copies.back()->is_standby = true;
-          table_.Insert(copies.back());
-          recovered_copies.push_back(copies.back());
-        }
-      }
-    }
-    recovered_copies_.SetValue(std::move(recovered_copies));
   }
 
   Notifier::Waiter WaitForCapacity(TimePoint deadline) {

@@ -80,7 +80,7 @@ class Store {
   // Returns the bytes of a complete inline copy, from either tier.
   virtual Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> copy) = 0;
   // Pins a complete copy in RAM, after reading it from disk if necessary. Fails with kBackpressure
-  // if there is no RAM by `deadline`, or at once if the object exceeds the arena.
+  // if there is no RAM by `deadline`, or at once if waiting cannot help.
   virtual Task<Result<std::shared_ptr<ArenaBuffer>>> LoadCopy(std::shared_ptr<Copy> copy,
                                                               CopyPurpose purpose,
                                                               TimePoint deadline) = 0;

@@ -1,7 +1,10 @@
 #include "store/write_pacer.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+
+#include "base/bytes.h"
 
 namespace rostrum {
 namespace {
@@ -50,6 +53,15 @@ void WritePacer::SetCeiling(double measured_rate) {
 double WritePacer::ChooseRate(double demanded_rate) const {
   if (measurement_ && !loop_.HasPassed(measurement_->end_time + kMaxGapTime)) return kUnlimitedRate;
   return loop_.HasPassed(ceiling_expiry_time_) ? demanded_rate : std::min(demanded_rate, ceiling_);
+}
+
+uint64_t WritePacer::ChooseWriteSize(double demanded_rate) const {
+  constexpr double kWritesPerSecond = 50;
+  // An expired ceiling still applies while it is measured again.
+  const bool has_ceiling = !loop_.HasPassed(ceiling_expiry_time_ + 2s);
+  const double rate = has_ceiling ? std::min(demanded_rate, ceiling_) : demanded_rate;
+  return std::bit_floor(
+      static_cast<uint64_t>(std::clamp<double>(rate / kWritesPerSecond, 64 * kKiB, 2 * kMiB)));
 }
 
 }  // namespace rostrum

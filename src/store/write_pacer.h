@@ -23,6 +23,8 @@ class WritePacer {
 
   // Returns the rate for a writer that needs `demanded_rate`. It is unlimited during a measurement.
   double ChooseRate(double demanded_rate) const;
+  // Returns a size that is a small part of what a rate limiter grants in one period.
+  uint64_t ChooseWriteSize(double demanded_rate) const;
 
  private:
   // A run of slow writes, each of which started soon after the one before it finished.

@@ -41,7 +41,7 @@ TEST_F(SpillTest, PromptlyRemovedCopiesNeverTouchTheDisk) {
 
 TEST_F(SpillTest, SmallCopiesShareWrites) {
   const ObjectList objects = PutObjects(4 * kKiB, 4000);
-  EXPECT_LT(disk_.write_count, objects.size() / 200);
+  EXPECT_LT(disk_.write_count, objects.size() / 16);  // The smallest paced write is 64 KiB.
 }
 
 TEST_F(SpillTest, KeepsTheOldestUnconsumedVersionsInMemory) {

@@ -1,0 +1,32 @@
+#include "store/recovery.h"
+
+#include <algorithm>
+
+namespace rostrum {
+
+Task<std::vector<std::shared_ptr<Copy>>> RecoverCopies(EventLoop& loop, CopyTable& table,
+                                                       DiskTier& disk,
+                                                       std::vector<SpillFileInfo> files) {
+  constexpr size_t kConcurrentFileCount = 8;
+  // An object is written again only after its earlier block was given up, so the newest wins.
+  std::ranges::sort(files, {}, &SpillFileInfo::id);
+  std::vector<std::shared_ptr<Copy>> recovered_copies;
+  while (!files.empty()) {
+    std::vector<Task<CopyList>> scans;
+    for (; !files.empty() && scans.size() < kConcurrentFileCount; files.pop_back()) {
+      scans.push_back(disk.RecoverFile(files.back()));
+    }
+    std::vector<CopyList> results = co_await RunAll(loop, std::move(scans));
+    for (CopyList& copies : results) {
+      for (; !copies.empty(); copies.pop_back()) {
+        if (table.Find(copies.back()->GetDescriptor().id)) continue;
+        copies.back()->is_standby = true;
+        table.Insert(copies.back());
+        recovered_copies.push_back(copies.back());
+      }
+    }
+  }
+  co_return recovered_copies;
+}
+
+}  // namespace rostrum
