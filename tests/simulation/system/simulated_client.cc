@@ -193,6 +193,27 @@ Task<Status> SimulatedClient::ReadAndCheckObject(const session::ObjectReply& rep
   co_return contents.status();
 }
 
+Task<Status> SimulatedClient::ListVersions(std::string pattern) {
+  std::map<std::string, Version> known_versions;
+  for (const char* name : kNames) known_versions[name] = checker_.GetKnownVersion(name);
+  session::ListRequest request{pattern};
+  const Result<std::vector<VersionInfo>> reply = co_await Call(request);
+  ROSTRUM_CO_RETURN_IF_ERROR(reply);
+  for (const VersionInfo& info : *reply) {
+    EXPECT_GE(info.version, known_versions[info.name]) << "I5: a listing was stale";
+    checker_.CheckVersion(info, nullptr);
+  }
+  co_return Status();
+}
+
+Task<Status> SimulatedClient::GetSpaceStatus() {
+  session::StatusRequest request;
+  const Result<SpaceStatus> reply = co_await Call(request);
+  ROSTRUM_CO_RETURN_IF_ERROR(reply);
+  EXPECT_EQ(reply->nodes.size(), space_.hosts().size());
+  co_return Status();
+}
+
 Task<Status> SimulatedClient::RetireVersion(std::string name, Version version) {
   checker_.AllowRetirement(name, version);
   session::RetireRequest request{name, version};
@@ -202,7 +223,8 @@ Task<Status> SimulatedClient::RetireVersion(std::string name, Version version) {
 }
 
 Task<Status> SimulatedClient::SetDurability(std::string stream, Durability durability) {
-  session::ChangeStreamRequest request{CreateCallId(), stream, StreamUpdate{.durability = durability}};
+  session::ChangeStreamRequest request{CreateCallId(), stream,
+                                       StreamUpdate{.durability = durability}};
   const Result<EmptyReply> reply = co_await Call(request);
   co_return reply.status();
 }

@@ -20,6 +20,8 @@ class SimulatedClient {
 
   Task<Status> PutObject(std::string name, uint64_t size);
   Task<Status> GetObject(std::string name, std::optional<Version> version);
+  Task<Status> ListVersions(std::string pattern);
+  Task<Status> GetSpaceStatus();
   Task<Status> RetireVersion(std::string name, Version version);
   Task<Status> SetDurability(std::string stream, Durability durability);
   // Runs until it is cancelled. A member of a group acknowledges each event.

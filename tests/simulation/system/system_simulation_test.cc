@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/log.h"
+#include "protocol/names.h"
 #include "simulation/system/fault_injector.h"
 #include "simulation/system/invariant_checker.h"
 #include "simulation/system/simulated_client.h"
@@ -33,7 +34,8 @@ class SystemSimulator {
     StartClients();
     for (int phase = 0; phase < kPhaseCount && !HasFailed(); ++phase) RunPhase();
     client_tasks_.CancelAll();
-    for (SimulatedClient& client : clients_) client.MoveToHost(space_.DrawHost());
+    clients_.clear();
+    readers_.clear();
     if (!HasFailed()) CheckDelivery();
     consumer_tasks_.CancelAll();
     consumers_.clear();
@@ -53,11 +55,14 @@ class SystemSimulator {
     options.node_count = options.rack_count + DrawBelow(DrawBelow(8) == 0 ? 16 : 5);
     options.changes_ports = DrawBelow(4) != 0;
     options.store.ram_bytes = std::array{kMiB, 16 * kMiB}[DrawBelow(2)];
+    options.store.disk_bytes = 32 * kMiB;
     if (DrawBelow(3) == 0) {
       options.secondary_store = {.ram_bytes = 256 * kKiB, .disk_bytes = DrawBelow(2) * 256 * kKiB};
     }
     options.min_compaction_bytes = std::array{2 * kKiB, 16 * kKiB, kMiB}[DrawBelow(3)];
     options.on_apply = [this](const AppliedCommand& applied) {
+      if (applied.group == kControllerGroup)
+        controller_index_ = std::max(controller_index_, applied.index);
       if (!HasFailed()) invariants_.ObserveCommand(applied);
     };
     Log(LogLevel::kInfo, "{} nodes in {} racks tolerate {} failures", options.node_count,
@@ -125,6 +130,8 @@ class SystemSimulator {
       return client.SetDurability("memory",
                                   DrawBelow(2) == 0 ? Durability::kDisk : Durability::kMemory);
     }
+    if (DrawBelow(30) == 0) return client.ListVersions(std::string(GetStreamName(name)) + "/*");
+    if (DrawBelow(30) == 0) return client.GetSpaceStatus();
     const uint64_t kind = DrawBelow(12);
     if (kind < 5) return client.PutObject(name, DrawBelow(300));
     if (kind < 7) return client.PutObject(name, kMaxInlineBytes + 1 + DrawBelow(kKiB));
@@ -138,11 +145,12 @@ class SystemSimulator {
     faults_.BeginPhase(stays_within_tolerance);
     has_faults_ = true;
     for (uint64_t count = 2 + DrawBelow(8); count > 0; --count) {
+      if (DrawBelow(40) == 0) StartFanIn();
       // An operation takes about 2 ms, so the fault interrupts it at a random stage.
       fault_imminent_.NotifyAll();
       loop_.RunFor(microseconds(DrawBelow(2500)));
       faults_.InjectFault();
-      RunChecked(milliseconds(DrawBelow(std::array{5, 600, 600, 10000}[DrawBelow(4)])));
+      RunUntilNextFault();
     }
     has_faults_ = false;
     if (stays_within_tolerance && DrawBelow(2) == 0) CheckAvailability();
@@ -151,6 +159,29 @@ class SystemSimulator {
     if (HasFailed()) return;
     promises_.RecordRepair();
     CheckEveryVersion();
+  }
+
+  // Every node reads one object that is large enough to be relayed among them.
+  void StartFanIn() {
+    const std::string name = kNames[DrawBelow(kNames.size())];
+    if (!readers_.empty() || !loop_.RunTask(auditor_.PutObject(name, 2 * kMiB)).ok()) return;
+    for (SimulatedHost& host : space_.hosts()) {
+      SimulatedClient& reader = readers_.emplace_back(space_, promises_);
+      reader.MoveToHost(host);
+      client_tasks_.Spawn(
+          ResolveFuture(reader.GetObject(name, std::nullopt), Future<Status>(loop_)));
+    }
+  }
+
+  void RunUntilNextFault() {
+    if (DrawBelow(4) != 0) {
+      RunChecked(milliseconds(DrawBelow(std::array{5, 600, 600, 10000}[DrawBelow(4)])));
+      return;
+    }
+    // A change of the map starts repairs, offers and the replacement of voters.
+    const raft::LogIndex index = controller_index_;
+    loop_.RunUntil([&] { return controller_index_ > index; }, seconds(5));
+    RunChecked(microseconds(DrawBelow(4000)));
   }
 
   void RunChecked(Duration duration) {
@@ -256,6 +287,7 @@ class SystemSimulator {
 
   SimulatedLoop loop_;
   SimulationLog log_{loop_};
+  raft::LogIndex controller_index_{};
   SimulatedSpace space_;
   InvariantChecker invariants_{space_};
   PromiseChecker promises_{space_.options().settings.tolerated_failures};
@@ -265,6 +297,7 @@ class SystemSimulator {
   Notifier fault_imminent_{loop_};
   SimulatedClient auditor_{space_, promises_};
   std::deque<SimulatedClient> clients_;
+  std::deque<SimulatedClient> readers_;
   std::deque<SimulatedClient> consumers_;
   TaskGroup client_tasks_;
   TaskGroup consumer_tasks_;
