@@ -58,10 +58,13 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   const DomainList covered_domains =
       ListCoveredDomains(replicas, state_.map(), durability, DrainingNodes::kExcluded);
   // No bytes move if a live holder only has to sync its copy, or if a holder is still reading its
-  // disk after a cold start.
+  // disk after a cold start. Holders that keep failing would take turns for ever, so after a
+  // failure a holder has no priority for a long time.
   for (const Replica& replica : replicas) {
     const bool has_copy = context_.IsColdStart() || replica.IsLive(state_.map());
-    if (has_copy && IsUsableTarget(replica.node, covered_domains)) return replica.node;
+    const bool has_priority = context_.loop().HasPassed(targets_[replica.node].demoted_until);
+    if (has_copy && has_priority && IsUsableTarget(replica.node, covered_domains))
+      return replica.node;
   }
   std::optional<NodeId> best_node;
   for (int sample_index = 0; sample_index < kTargetSampleCount; ++sample_index) {
@@ -177,6 +180,7 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
   FinishTransfer(transfer);
   if (!NeedsRepair(transfer.version)) co_return;
   if (!reply.ok()) {
+    targets_[transfer.target].demoted_until = loop.MakeDeadline(4 * context_.GetFailureTimeout());
     targets_[transfer.target].excluded_until = loop.MakeDeadline(4 * context_.GetRetryDelay());
   }
   DeferVersion(transfer.version);

@@ -33,6 +33,7 @@ class RepairScheduler {
 
   struct Target {
     uint64_t active_cost = 0;
+    TimePoint demoted_until;
     TimePoint excluded_until;  // Set when a request fails.
     TaskGroup transfers;
   };

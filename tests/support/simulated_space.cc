@@ -16,7 +16,9 @@ SimulatedSpace::SimulatedSpace(SimulatedLoop& loop, SimulatedSpaceOptions option
                               .host = fmt::format("h{}", index),
                               .rack = fmt::format("r{}", index % options_.rack_count)};
     SimulatedHost& host = hosts_.emplace_back(SimulatedHost{contact});
-    host.store_options = index < options_.rack_count ? options_.store : options_.secondary_store.value_or(options_.store);
+    host.store_options = index < options_.rack_count
+                             ? options_.store
+                             : options_.secondary_store.value_or(options_.store);
     hosts_by_id_[host.id] = &host;
   }
   for (SimulatedHost& host : hosts_) StartNode(host);
@@ -42,9 +44,7 @@ void SimulatedSpace::StartNode(SimulatedHost& host) {
     Log(LogLevel::kError, "{} exits: {}", host.contact.name, error.message());
     ScheduleExit(host);
   };
-  const auto on_shutdown = [this, &host](bool /*discard*/) {
-    host.process->tasks->Spawn(ShutDownProcess(host, false));
-  };
+  const auto on_shutdown = [this, &host](bool /*discard*/) { TerminateNode(host); };
   const raft::HostOptions raft_options{.tolerated_failures = options_.settings.tolerated_failures,
                                        .election_timeout = options_.settings.GetSuspicionTimeout(),
                                        .shutdown_record = std::exchange(host.shutdown_record, {}),
@@ -57,7 +57,8 @@ void SimulatedSpace::StartNode(SimulatedHost& host) {
   process.raft_storage = std::make_unique<SimulatedStorage>(process.loop, host.raft_disk);
   process.raft_host = ObserveRaftHost(
       raft::Host::Create(consensus_rpc, *process.raft_storage, raft_options), options_.on_apply);
-  process.store = *Store::Open(process.loop, host.store_options, host.object_disk.Open(process.loop));
+  process.store =
+      *Store::Open(process.loop, host.store_options, host.object_disk.Open(process.loop));
   process.transfer = std::make_unique<SimulatedTransfer>(bulk_plane_, data_rpc, *process.store);
   process.node = std::make_unique<Node>(
       NodeEnvironment{.contact = host.contact,
@@ -80,7 +81,7 @@ void SimulatedSpace::CrashNode(SimulatedHost& host, SimulatedNetwork::FailureMod
 }
 
 void SimulatedSpace::TerminateNode(SimulatedHost& host) {
-  if (host.process) host.process->tasks->Spawn(ShutDownProcess(host, true));
+  if (host.process) host.process->tasks->Spawn(ShutDownProcess(host));
 }
 
 Task<std::vector<Endpoint>> SimulatedSpace::LoadEndpoints(size_t max_count) {
@@ -98,12 +99,11 @@ Task<Status> SimulatedSpace::MarkInitialized() {
   co_return Status(ErrorCode::kAlreadyExists, "the space is already initialized");
 }
 
-Task<> SimulatedSpace::ShutDownProcess(SimulatedHost& host, bool syncs_replicas) {
+Task<> SimulatedSpace::ShutDownProcess(SimulatedHost& host) {
   SimulatedProcess& process = *host.process;
   co_await Sleep(process.loop, Duration::zero());
-  Status status;
   process.node->StopClaiming();
-  if (syncs_replicas) status = co_await process.node->SyncAllReplicas();
+  const Status status = co_await process.node->SyncAllReplicas();
   if (status.ok()) host.shutdown_record = co_await process.raft_host->Stop();
   ScheduleExit(host);
 }

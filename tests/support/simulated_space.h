@@ -77,7 +77,7 @@ class SimulatedSpace : private SeedSource {
   Task<std::vector<Endpoint>> LoadEndpoints(size_t max_count) override;
   Task<Status> MarkInitialized() override;
 
-  Task<> ShutDownProcess(SimulatedHost& host, bool syncs_replicas);
+  Task<> ShutDownProcess(SimulatedHost& host);
   // Ends the current process in a later callback.
   void ScheduleExit(SimulatedHost& host);
 

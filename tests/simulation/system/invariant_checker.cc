@@ -16,10 +16,13 @@ bool ContainsReplica(const ReplicaList& replicas, const Replica& replica) {
 }
 
 // Deliberately independent of the directory's own assessment.
-bool IsProtected(const ClusterMap& map, const std::string& name, const ReplicaList& replicas) {
-  const Protection protection = map.GetProtection(name);
+bool IsProtected(const ShardState& state, const std::string& name, const VersionRow& row) {
+  const ClusterMap& map = state.map();
+  Protection protection = map.GetProtection(name);
+  const OutputRow* output = state.lineage().FindOutput(row.object);
+  if (output != nullptr && output->state == OutputState::kDependent) protection.replica_count = 1;
   std::set<DomainId> domains;
-  for (const Replica& replica : replicas) {
+  for (const Replica& replica : row.replicas) {
     if (map.IsLive(replica.node, replica.incarnation) &&
         replica.durability >= protection.durability) {
       domains.insert(map.FindNode(replica.node)->domain);
@@ -71,9 +74,22 @@ void InvariantChecker::ObserveCommand(const AppliedCommand& applied) {
 
 void InvariantChecker::CheckNodes() {
   for (const SimulatedHost& host : space_.hosts()) RecordIncarnation(host);
-  for (const auto& [id, group] : groups_) {
-    ForEachVersion(group.state,
-                   [this](const std::string&, const VersionRow& row) { CheckCopies(row); });
+  for (const auto& entry : groups_) {
+    const ShardState& state = entry.second.state;
+    ForEachVersion(state, [&](const std::string& /*name*/, const VersionRow& row) {
+      CheckCopies(row);
+      CheckPins(state, row);
+    });
+  }
+}
+
+void InvariantChecker::CheckPins(const ShardState& state, const VersionRow& row) {
+  const OutputRow* output = state.lineage().FindRegenerableOutput(row.object);
+  for (size_t index = 0; output != nullptr && index < output->lineage.inputs.size(); ++index) {
+    const ShardState& input_state =
+        groups_.at(state.map().GetShard(output->lineage.inputs[index].name)).state;
+    ASSERT_GT(input_state.lineage().GetPinnedReplicaCount(output->pins.inputs.at(index)), 0)
+        << "I11: a version relies on an input that is not pinned";
   }
 }
 
@@ -87,12 +103,13 @@ std::string InvariantChecker::DescribePendingRepair() {
       if (!problem.empty()) return fmt::format("{} {}", host.contact.name, problem);
     }
     ForEachVersion(entry.second.state, [&](const std::string& name, const VersionRow& row) {
-      if (row.is_lost || IsProtected(map, name, row.replicas)) return;
+      if (row.is_lost || IsProtected(entry.second.state, name, row)) return;
       description =
           fmt::format("version {} of {} is neither protected nor lost", row.version, name);
       for (const Replica& replica : row.replicas) {
-        description += fmt::format("; listed on {} incarnation {}", space_.GetHost(replica.node).contact.name,
-                                   ToInteger(replica.incarnation));
+        description +=
+            fmt::format("; listed on {} incarnation {}", space_.GetHost(replica.node).contact.name,
+                        ToInteger(replica.incarnation));
       }
     });
   }
@@ -117,7 +134,7 @@ void InvariantChecker::CheckReplicaChange(Group& group, const std::string& name,
     return std::ranges::count(row.replicas, replica.node, &Replica::node) == 0;
   });
   if (is_commit || (has_drop && !reports_bad_replica)) {
-    ASSERT_TRUE(IsProtected(map, name, row.replicas))
+    ASSERT_TRUE(IsProtected(group.state, name, row))
         << "I11: a " << (is_commit ? "commit" : "drop") << " left a version under-protected";
   }
   CheckCopies(row);

@@ -34,6 +34,7 @@ class InvariantChecker {
   void CheckReplicaChange(Group& group, const std::string& name, const VersionRow& row,
                           bool reports_bad_replica);
   void CheckCopies(const VersionRow& row);
+  void CheckPins(const ShardState& state, const VersionRow& row);
   void RecordIncarnation(const SimulatedHost& host);
 
   SimulatedSpace& space_;

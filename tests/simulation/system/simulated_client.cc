@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(3);
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(100);
+constexpr const char* kRecipe = "generate";
 constexpr int kMaxPutAttemptCount = 3;
 
 bool IsNodeFailure(const Status& status) {
@@ -62,6 +63,7 @@ PutId SimulatedClient::CreateCallId() {
 Task<Status> SimulatedClient::Connect() {
   if (session_ && session_->IsOpen()) co_return Status();
   is_subscribed_ = false;
+  if (only_host_ != nullptr) next_host_ = only_host_;
   session_.emplace(loop_,
                    next_host_ != nullptr ? *std::exchange(next_host_, nullptr) : space_.DrawHost());
   const Status status = co_await session_->SendHello();
@@ -91,13 +93,16 @@ Task<Outcome> SimulatedClient::RunInProcess(SimulatedHost& host, Task<Outcome> t
   co_return MakeError(ErrorCode::kUnavailable, "the transfer with {} failed", host.contact.name);
 }
 
-Task<Status> SimulatedClient::PutObject(std::string name, uint64_t size) {
+Task<Status> SimulatedClient::PutObject(std::string name, uint64_t size,
+                                        std::optional<VersionReference> input) {
   PromiseChecker::Put& put = checker_.BeginPut(name, size);
   session::PutInlineRequest request{.header = {.id = CreateCallId(),
                                                .name = name,
                                                .size = size,
                                                .metadata = {.step = put.number}},
                                     .data = MakeTestContents(put.object)};
+  if (input)
+    request.header.lineage = Lineage{kRecipe, {*input}, fmt::format(R"({{"put":{}}})", put.number)};
   put.checksum = request.checksum = ComputeChecksum(request.data);
   Status status;
   bool may_have_committed = false;
@@ -229,6 +234,40 @@ Task<Status> SimulatedClient::SetDurability(std::string stream, Durability durab
   co_return reply.status();
 }
 
+Task<> SimulatedClient::ServeRecipe(SimulatedHost& host) {
+  only_host_ = &host;
+  session::ReportWorkerRequest request{{kRecipe, WorkerId{loop_.GenerateRandom()}}};
+  while (true) {
+    const Result<WorkerInstruction> instruction = co_await Call(request);
+    if (!instruction.ok()) co_await Sleep(loop_, kReconnectDelay);
+    if (!instruction.ok() || !instruction->job) continue;
+    const Status status = co_await RunJob(*instruction->job);
+    request.report.last_assignment = instruction->assignment;
+    request.report.result = {status.ok() ? JobOutcome::kReproduced : JobOutcome::kAborted,
+                             status.message()};
+  }
+}
+
+Task<Status> SimulatedClient::RunJob(const RecipeJob& job) {
+  const VersionReference& input = job.lineage.inputs.at(0);
+  session::GetRequest get{.name = input.name, .selector = {.version = input.version}};
+  if (job.pins) get.pinned_input = job.pins->inputs.at(0);
+  const Result<session::ObjectReply> input_object = co_await Call(get);
+  ROSTRUM_CO_RETURN_IF_ERROR(input_object);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await ReadAndCheckObject(*input_object));
+  if (!job.pins) co_return Status();
+
+  const std::string& parameters = job.lineage.parameters;
+  const uint64_t number = std::stoull(parameters.substr(parameters.find(':') + 1));
+  session::PutInlineRequest put{.header = {CreateCallId(), job.output.name, job.output.size},
+                                .data = MakeTestContents(MakeTestObject(number, job.output.size))};
+  put.header.regenerated_object = job.output.id;
+  put.checksum = ComputeChecksum(put.data);
+  const Result<session::PutReply> reply = co_await AttemptPut(put);
+  if (reply.ok()) Log(LogLevel::kInfo, "put {} is regenerated", number);
+  co_return reply.status();
+}
+
 Task<> SimulatedClient::ConsumeEvents(std::vector<std::string> patterns, std::string group) {
   subscription_ = {SubscriptionId{loop_.GenerateRandom()}, std::move(patterns), std::move(group)};
   while (true) {
@@ -273,6 +312,7 @@ Task<> SimulatedClient::AcknowledgeEvent(const session::EventReply& event) {
     checker_.AllowRetirement(event.name, version);
   }
   session::AckRequest request{event.name, subscription_.group, event.version, event.last_version};
+  request.is_lost_event = event.kind == EventKind::kLost;
   while (true) {
     const Result<EmptyReply> reply = co_await Call(request);
     if (reply.ok()) co_return;

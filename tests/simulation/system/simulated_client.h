@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/lineage_messages.h"
 #include "simulation/system/promise_checker.h"
 #include "support/simulated_session.h"
 
@@ -18,7 +19,9 @@ class SimulatedClient {
   // The next operation starts on `host`.
   void MoveToHost(SimulatedHost& host);
 
-  Task<Status> PutObject(std::string name, uint64_t size);
+  // With an `input`, the put has a lineage.
+  Task<Status> PutObject(std::string name, uint64_t size,
+                         std::optional<VersionReference> input = std::nullopt);
   Task<Status> GetObject(std::string name, std::optional<Version> version);
   Task<Status> ListVersions(std::string pattern);
   Task<Status> GetSpaceStatus();
@@ -26,6 +29,8 @@ class SimulatedClient {
   Task<Status> SetDurability(std::string stream, Durability durability);
   // Runs until it is cancelled. A member of a group acknowledges each event.
   Task<> ConsumeEvents(std::vector<std::string> patterns, std::string group);
+  // Acts as a recipe worker on `host` until it is cancelled.
+  Task<> ServeRecipe(SimulatedHost& host);
   // The highest version of `name` that ConsumeEvents has received.
   Version GetPosition(const std::string& name) const;
 
@@ -43,6 +48,7 @@ class SimulatedClient {
   // Stands in for the bulk plane: runs `task` in the process of `host`, which may crash meanwhile.
   template <typename Outcome>
   Task<Outcome> RunInProcess(SimulatedHost& host, Task<Outcome> task);
+  Task<Status> RunJob(const RecipeJob& job);
   Task<> HandleEvent(const session::EventReply& event);
   Task<> AcknowledgeEvent(const session::EventReply& event);
 
@@ -52,6 +58,7 @@ class SimulatedClient {
   ClientId id_;
   uint64_t last_timestamp_ = 0;
   SimulatedHost* next_host_ = nullptr;
+  SimulatedHost* only_host_ = nullptr;  // A worker fails with its host.
   std::optional<SimulatedSession> session_;
   session::SubscribeRequest subscription_;
   bool is_subscribed_ = false;  // On `session_`.

@@ -102,6 +102,10 @@ class SystemSimulator {
   }
 
   void StartClients() {
+    for (uint32_t rack = 0; uses_lineage_ && rack < space_.options().rack_count; ++rack) {
+      client_tasks_.Spawn(
+          clients_.emplace_back(space_, promises_).ServeRecipe(space_.hosts()[rack]));
+    }
     for (int index = 0; index < kClientCount; ++index) {
       client_tasks_.Spawn(RunOperations(clients_.emplace_back(space_, promises_)));
     }
@@ -133,11 +137,17 @@ class SystemSimulator {
     if (DrawBelow(30) == 0) return client.ListVersions(std::string(GetStreamName(name)) + "/*");
     if (DrawBelow(30) == 0) return client.GetSpaceStatus();
     const uint64_t kind = DrawBelow(12);
-    if (kind < 5) return client.PutObject(name, DrawBelow(300));
-    if (kind < 7) return client.PutObject(name, kMaxInlineBytes + 1 + DrawBelow(kKiB));
+    if (kind < 5) return client.PutObject(name, DrawBelow(300), DrawInput());
+    if (kind < 7) return client.PutObject(name, kMaxInlineBytes + 1 + DrawBelow(kKiB), DrawInput());
     if (kind < 9 || known_version == 0) return client.GetObject(name, std::nullopt);
     if (kind < 11) return client.GetObject(name, 1 + DrawBelow(known_version + 1));
     return client.RetireVersion(name, 1 + DrawBelow(known_version));
+  }
+
+  std::optional<VersionReference> DrawInput() {
+    const std::string name = kNames[DrawBelow(kNames.size())];
+    if (!uses_lineage_ || promises_.GetKnownVersion(name) == 0) return std::nullopt;
+    return VersionReference{name, promises_.GetKnownVersion(name)};
   }
 
   void RunPhase() {
@@ -210,8 +220,10 @@ class SystemSimulator {
     if (faults_.HasAdminRequests()) return "an administrative request is running";
     std::string problem = invariants_.DescribePendingRepair();
     if (!problem.empty()) return problem;
-    // Rejoined nodes are still offering their copies, which can restore lost versions.
-    RunChecked(space_.options().settings.failure_timeout);
+    // Rejoined nodes are still offering their copies, which can restore lost versions. Each level
+    // of a lineage then retries its regeneration within one timeout.
+    RunChecked((uses_lineage_ ? 1 + kMaxLineageDepth : 1) *
+               space_.options().settings.failure_timeout);
     return invariants_.DescribePendingRepair();
   }
 
@@ -293,6 +305,7 @@ class SystemSimulator {
   PromiseChecker promises_{space_.options().settings.tolerated_failures};
   FaultInjector faults_{space_, promises_};
   std::map<NodeId, uint64_t> initial_ram_bytes_;  // What an empty store reports as available.
+  const bool uses_lineage_ = DrawBelow(3) == 0;
   bool has_faults_ = false;
   Notifier fault_imminent_{loop_};
   SimulatedClient auditor_{space_, promises_};
