@@ -12,6 +12,7 @@ namespace rostrum {
 struct UsageReply {
   NodeUsage usage;
   bool is_ready = false;
+  Duration incarnation_age{};
 };
 
 struct UsageRequest {

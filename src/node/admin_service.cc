@@ -22,13 +22,15 @@ class AdminServiceImpl final : public AdminService {
   AdminServiceImpl(const AdminContext& context, AdminCallbacks callbacks)
       : context_(context), callbacks_(std::move(callbacks)), handlers_(context.rpc.dispatcher()) {
     handlers_.Register<UsageRequest>([this](UsageRequest /*request*/) {
-      return UsageReply{callbacks_.get_usage(), context_.view.IsReady()};
+      return UsageReply{callbacks_.get_usage(), context_.view.IsReady(),
+                        context_.loop.GetTime() - join_time_};
     });
     handlers_.Register(this, &AdminServiceImpl::HandleFlush);
     handlers_.Register<StopProcessRequest>([this](StopProcessRequest request) {
       tasks_.Spawn(StopProcess(request.discard));
       return EmptyReply{};
     });
+    tasks_.Spawn(RecordJoinTimes());
   }
 
   std::unique_ptr<RpcHandlers> RegisterSession(Dispatcher& dispatcher) override {
@@ -42,10 +44,25 @@ class AdminServiceImpl final : public AdminService {
   }
 
  private:
+  // The store suspends its writes for a time after a disk error, also if that was transient.
   Task<Result<EmptyReply>> HandleFlush(FlushRequest /*request*/) {
-    const Status status = co_await callbacks_.flush_replicas();
-    ROSTRUM_CO_RETURN_IF_ERROR(status);
+    const SpaceSettings& settings = context_.view.settings();
+    const Status first_status = co_await callbacks_.flush_replicas();
+    const TimePoint deadline = context_.loop.MakeDeadline(settings.failure_timeout);
+    for (Status status = first_status; !status.ok();) {
+      if (context_.loop.HasPassed(deadline)) co_return first_status;
+      co_await Sleep(context_.loop, settings.GetSuspicionTimeout());
+      status = co_await callbacks_.flush_replicas();
+    }
     co_return EmptyReply{};
+  }
+
+  Task<> RecordJoinTimes() {
+    while (true) {
+      const Incarnation incarnation = context_.view.local_incarnation();
+      co_await context_.view.WaitForChange();
+      if (context_.view.local_incarnation() != incarnation) join_time_ = context_.loop.GetTime();
+    }
   }
 
   Task<> StopProcess(bool discard) {
@@ -82,6 +99,7 @@ class AdminServiceImpl final : public AdminService {
 
   AdminContext context_;
   AdminCallbacks callbacks_;
+  TimePoint join_time_;
   TaskGroup tasks_;
   RpcHandlers handlers_;
 };

@@ -47,7 +47,21 @@ std::string DescribeNodeFault(const NodeStatus& node, const SpaceSettings& setti
   return node.is_ready ? "" : "has not answered as a member: it is starting or overloaded";
 }
 
-void AddProblems(SpaceStatus& status, const ClusterView& view) {
+// The names of the nodes that have joined more than once, by the age of their incarnation.
+using RejoinedNodes = std::multimap<Duration, std::string>;
+
+std::string DescribeRejoins(const RejoinedNodes& nodes) {
+  constexpr size_t kMaxNameCount = 4;
+  std::vector<std::string> descriptions;
+  for (const auto& [age, name] : nodes) {
+    descriptions.push_back(fmt::format("node {:?} {} ago", name, FormatDuration(age)));
+    if (descriptions.size() == kMaxNameCount) break;
+  }
+  return fmt::format("latest restarts and rejoins: {}", fmt::join(descriptions, ", "));
+}
+
+void AddProblems(SpaceStatus& status, const ClusterView& view,
+                 const RejoinedNodes& rejoined_nodes) {
   if (view.snapshot().is_isolated) {
     status.problems.push_back(
         fmt::format("node {:?}, which reports this status, cannot reach most other nodes",
@@ -59,19 +73,28 @@ void AddProblems(SpaceStatus& status, const ClusterView& view) {
     status.problems.push_back(fmt::format("node {:?} on host {:?} {}", node.entry.contact.name,
                                           node.entry.contact.host, fault));
   }
+  const size_t node_problem_count = status.problems.size();
   for (const auto& [name, stream] : status.streams) {
     if (stream.under_protected_count + stream.lost_count == 0) continue;
     status.problems.push_back(fmt::format("stream {:?} has {} under-protected and {} lost versions",
                                           name, stream.under_protected_count, stream.lost_count));
   }
+  // A node that has restarted looks healthy, although it has lost the replicas in its RAM.
+  if (status.problems.size() > node_problem_count && !rejoined_nodes.empty()) {
+    status.problems.push_back(DescribeRejoins(rejoined_nodes));
+  }
 }
 
-Task<NodeStatus> QueryNode(AdminContext context, NodeEntry entry, TimePoint deadline) {
+Task<NodeStatus> QueryNode(AdminContext context, NodeEntry entry, TimePoint deadline,
+                           RejoinedNodes& rejoined_nodes) {
   const NodeId node = entry.contact.GetId();
   const UsageRequest request;
   auto call = context.RunWhile([&] { return context.view.IsResponsive(node); },
                                context.rpc.Call(node, request, deadline));
   const Result<UsageReply> reply = co_await call;
+  if (reply.ok() && reply->is_ready && entry.incarnation > Incarnation{1}) {
+    rejoined_nodes.emplace(reply->incarnation_age, entry.contact.name);
+  }
   co_return NodeStatus{.entry = std::move(entry),
                        .is_suspect = context.view.snapshot().suspects.contains(node),
                        .usage = reply.ok() ? reply->usage : NodeUsage(),
@@ -125,8 +148,10 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
   const Future<std::vector<Result<ShardStatus>>> shards(context.loop);
   tasks.Spawn(ResolveFuture(context.leaders.CallAllShards(shard_request, deadline), shards));
   std::vector<Task<NodeStatus>> queries;
-  for (const auto& [node, entry] : view.map().nodes)
-    queries.push_back(QueryNode(context, entry, deadline));
+  RejoinedNodes rejoined_nodes;
+  for (const auto& [node, entry] : view.map().nodes) {
+    queries.push_back(QueryNode(context, entry, deadline, rejoined_nodes));
+  }
 
   SpaceStatus status{.tolerated_failures = view.map().tolerated_failures,
                      .failure_domain = view.map().failure_domain,
@@ -147,7 +172,7 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
     AddStreamStatuses(*shard, status.streams);
     for (const auto& [name, recipe] : shard->recipes) status.recipes[name].MergeShard(recipe);
   }
-  AddProblems(status, view);
+  AddProblems(status, view, rejoined_nodes);
   co_return status;
 }
 

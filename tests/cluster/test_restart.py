@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import resource
 import shutil
 import time
 
@@ -18,6 +19,13 @@ def get_incarnations(cluster):
 
 def stop_space(cluster):
     cluster.run_cli("down")
+    assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
+
+
+def terminate_nodes(cluster):
+    """Signal every node at once, as a scheduler does at the end of a job."""
+    for node in cluster.nodes:
+        node.process.terminate()
     assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
 
 
@@ -65,7 +73,35 @@ def test_a_paused_node_that_was_declared_dead_returns_with_its_replicas(start_cl
     assert get_incarnations(cluster) == [2, 1, 1, 1, 1]
 
 
-def test_down_keeps_every_put_that_was_acknowledged(start_cluster):
+def test_f21_the_status_names_a_restarted_node_that_lost_its_replicas(start_cluster):
+    cluster = start_cluster(3, tolerated_failures=0, failure_timeout="2s")
+    put_versions(cluster.connect("n1"))
+    cluster.nodes[1].restart(disk="empty")
+
+    status = cluster.wait_for_status(lambda status: status["versions"]["lost"] == 16)
+    assert status["problems"][0] == 'stream "data" has 0 under-protected and 16 lost versions'
+    assert status["problems"][1].startswith('latest restarts and rejoins: node "n1"')
+
+
+def test_down_leaves_the_space_running_if_a_node_cannot_flush(start_cluster):
+    cluster = start_cluster(3)
+    client = cluster.connect("n0")
+    payload = os.urandom(8_000_000)
+    versions = [(client.put("data/large", payload), payload)]
+    resource.prlimit(
+        cluster.nodes[0].pid, resource.RLIMIT_FSIZE, (6_000_000, resource.RLIM_INFINITY)
+    )
+    assert 'node "n0" has not flushed' in cluster.run_cli("down", check=False).stderr
+
+    resource.prlimit(cluster.nodes[0].pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    versions += put_versions(client)
+    stop_space(cluster)
+    start_space(cluster)
+    check_versions(client, versions)
+
+
+@pytest.mark.parametrize("stop_nodes", [stop_space, terminate_nodes])
+def test_a_clean_stop_keeps_every_put_that_was_acknowledged(start_cluster, stop_nodes):
     cluster = start_cluster(6, rack_count=3)
     versions = []
 
@@ -78,7 +114,7 @@ def test_down_keeps_every_put_that_was_acknowledged(start_cluster):
     with concurrent.futures.ThreadPoolExecutor(6) as executor:
         producers = [executor.submit(put_until_stopped, n.connect(), n.name) for n in cluster.nodes]
         cluster.wait_until(lambda: len(versions) > 100)
-        stop_space(cluster)
+        stop_nodes(cluster)
         for producer in producers:
             producer.result()
 
