@@ -32,7 +32,7 @@ class ConnectionManager : public std::enable_shared_from_this<ConnectionManager>
   void Close();
 
   // Sends an idempotent request with the remaining time as its `timeout`, and again after each
-  // failover.
+  // failover. A repeat is always safe, so an unknown outcome is reported as kUnavailable.
   template <RequestMessage Request>
   Result<Received<typename Request::Reply>> Call(Request request, CallContext& call) {
     while (true) {
@@ -43,7 +43,9 @@ class ConnectionManager : public std::enable_shared_from_this<ConnectionManager>
         request.wait_time = std::min(request.wait_time, request.timeout);
       }
       auto reply = CallNode(*connection, request, call);
-      if (!IsConnectionFailure(reply.status(), **connection)) return reply;
+      if (IsConnectionFailure(reply.status(), **connection)) continue;
+      if (reply.code() != ErrorCode::kOutcomeUnknown) return reply;
+      return Status(ErrorCode::kUnavailable, reply.status().message());
     }
   }
 

@@ -43,6 +43,9 @@ Status EventStream::Subscribe(CallContext& call) {
     const auto reply = CallNode(connection_, request_, subscribe_call);
     ++request_.attempt;
     if (IsConnectionFailure(reply.status(), *connection_)) continue;
+    if (reply.code() == ErrorCode::kOutcomeUnknown) {
+      return {ErrorCode::kUnavailable, reply.status().message()};
+    }
     ROSTRUM_RETURN_IF_ERROR(reply);
     if (request_.start != StartPosition::kEarliest) request_.positions = reply->message.positions;
     if (request_.start_epoch == Epoch{}) request_.start_epoch = reply->message.start_epoch;
