@@ -69,6 +69,7 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
             histories[name] = history = NameHistory(name_calls, policy, options.clock_tolerance_ns)
             yield from check_puts(history)
             yield from check_reads(history)
+            yield from loss_checker.check_protection(history)
             yield from loss_checker.check_losses(history)
 
     subscription_checker = SubscriptionChecker(records, histories, options.clock_tolerance_ns)

@@ -1,4 +1,4 @@
-"""Checks that "lost" is reported only after failures beyond the protection level (P1, P5)."""
+"""Checks that puts have their protection level, and that only more failures cause a loss."""
 
 import dataclasses
 from collections.abc import Iterable, Iterator
@@ -7,13 +7,23 @@ from history_checker.name_history import NameHistory, StreamPolicy
 from history_checker.records import NEVER, Record
 from history_checker.rules import Rule, Violation
 
+# A returning node is up before its copies count again. For a stream without replicas, which also
+# has permanent losses, no status shows the end of that interval.
+_RESTORATION_MARGIN_NS = 5_000_000_000
+
 
 @dataclasses.dataclass
 class Outage:
     """Faults that count as concurrent, because repair had not finished between them."""
 
     faults: list[Record] = dataclasses.field(default_factory=list)
-    end_ns: int = NEVER
+    end_ns: int = NEVER  # When every failed node had returned.
+
+    def overlaps_call(self, call: Record, tolerance_ns: int) -> bool:
+        start_ns = min((fault.call_ns for fault in self.faults), default=NEVER)
+        return (
+            start_ns - tolerance_ns <= call.return_ns and call.call_ns <= self.end_ns + tolerance_ns
+        )
 
     def find_excess_time(self, policy: StreamPolicy) -> int:
         """Return when more domains had failed than `policy` tolerates, or NEVER."""
@@ -37,13 +47,17 @@ def _find_excess_time(faults: Iterable[Record], policy: StreamPolicy) -> int:
 
 def find_outages(records: Iterable[Record]) -> list[Outage]:
     outages = [Outage()]
-    notes = (record for record in records if record.operation in ("fault", "recovery"))
+    ended_count = 0
+    notes = (record for record in records if record.operation in ("fault", "repair", "recovery"))
     for note in sorted(notes, key=lambda note: note.call_ns):
         if note.operation == "fault":
             outages[-1].faults.append(note)
-        else:
-            outages[-1].end_ns = note.call_ns
-            outages.append(Outage())
+            continue
+        if note.operation == "recovery":
+            for outage in outages[ended_count:]:
+                outage.end_ns = note.call_ns
+            ended_count = len(outages)
+        outages.append(Outage())
     return outages
 
 
@@ -57,11 +71,27 @@ class LossChecker:
         subscribe_calls: dict[tuple[str, int], Record],
     ) -> None:
         self._subscribe_calls = subscribe_calls
+        self._outages = outages
+        margin_ns = _RESTORATION_MARGIN_NS if policy.tolerated_failures == 0 else 0
         self._excesses = [
-            (start_ns, outage.end_ns, outage.can_destroy_versions(policy))
+            (start_ns, outage.end_ns + margin_ns, outage.can_destroy_versions(policy))
             for outage in outages
             if (start_ns := outage.find_excess_time(policy)) != NEVER
         ]
+
+    def check_protection(self, history: NameHistory) -> Iterator[Violation]:
+        for put in history.puts:
+            domains = put.details.get("domains")
+            if domains is None or len(set(domains)) > history.policy.tolerated_failures:
+                continue
+            # A reply omits the replicas that have retired or failed since the commit.
+            can_omit_replicas = history.get_earliest_retirement(
+                put.version
+            ) <= put.return_ns or any(
+                outage.overlaps_call(put, history.tolerance_ns) for outage in self._outages
+            )
+            if len(domains) > history.policy.tolerated_failures or not can_omit_replicas:
+                yield Violation(Rule.UNDER_PROTECTED, put)
 
     def check_losses(self, history: NameHistory) -> Iterator[Violation]:
         for record in history.records:

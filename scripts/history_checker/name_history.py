@@ -68,8 +68,12 @@ class NameHistory:
             for step, puts in group_records(attempts, lambda put: put.step).items()
         }
         self._earliest_commits = self._compute_earliest_commits()
-        self._earliest_acks = self._compute_earliest_calls("ack")
-        self._earliest_retire_calls = self._compute_earliest_calls("retire")[""]
+        calls = group_records(records, lambda record: record.operation)
+        self._earliest_acks = self._index_earliest_calls(calls["ack"])
+        self._earliest_consumptions = self._index_earliest_calls(
+            ack for ack in calls["ack"] if not ack.details.get("is_lost_event")
+        )
+        self._earliest_retire_calls = self._index_earliest_calls(calls["retire"])[""]
 
     def get_possible_versions(self) -> range:
         return range(1, max(len(self._earliest_commits), self.highest_version) + 1)
@@ -82,7 +86,10 @@ class NameHistory:
         return self._earliest_acks[group].get(version, NEVER)
 
     def get_earliest_retirement(self, version: int) -> int:
-        conditions = [self.get_earliest_ack(group, version) for group in self.policy.until_consumed]
+        conditions = [
+            self._earliest_consumptions[group].get(version, NEVER)
+            for group in self.policy.until_consumed
+        ]
         if self.policy.keep_last is not None:
             conditions.append(self.get_earliest_commit(version + self.policy.keep_last))
         if self.policy.min_age_ns is not None:
@@ -112,14 +119,12 @@ class NameHistory:
                 times[index] = max(time_ns, self.earliest_commit_by_step.get(description.step, 0))
         return list(itertools.accumulate(times, max))
 
-    def _compute_earliest_calls(self, operation: str) -> defaultdict[str, dict[int, int]]:
+    def _index_earliest_calls(self, calls: Iterable[Record]) -> defaultdict[str, dict[int, int]]:
         """Index by group and version. A call that failed can have taken effect too."""
         groups: defaultdict[str, dict[int, int]] = defaultdict(dict)
         end = self.get_possible_versions().stop
-        for record in self.records:
-            if record.operation == operation:
-                times = groups[record.group]
-                call_ns = record.call_ns - self.tolerance_ns
-                for version in range(record.version, min(record.get_versions().stop, end)):
-                    times[version] = min(times.get(version, NEVER), call_ns)
+        for call in calls:
+            times = groups[call.group]
+            for version in range(call.version, min(call.get_versions().stop, end)):
+                times[version] = min(times.get(version, NEVER), call.call_ns - self.tolerance_ns)
         return groups

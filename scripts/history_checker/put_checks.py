@@ -42,13 +42,8 @@ def _check_versions(history: NameHistory) -> Iterator[Violation]:
 def _check_acknowledged_puts(history: NameHistory) -> Iterator[Violation]:
     first_by_step: dict[int, Record] = {}
     for put in history.puts:
-        if put.result != "ok":
-            continue
-        if first_by_step.setdefault(put.step, put) is not put:
+        if put.result == "ok" and first_by_step.setdefault(put.step, put) is not put:
             yield Violation(Rule.DUPLICATE_COMMIT, put, first_by_step[put.step])
-        domains = put.details.get("domains")
-        if domains is not None and len(set(domains)) <= history.policy.tolerated_failures:
-            yield Violation(Rule.UNDER_PROTECTED, put)
 
 
 def _check_sequence_errors(history: NameHistory) -> Iterator[Violation]:

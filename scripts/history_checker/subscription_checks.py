@@ -73,7 +73,12 @@ class SubscriptionChecker:
                 yield Violation(Rule.GROUP_GAP, event, previous or call)
 
         ack = self._first_acks.get((call.group, event.name, event.version))
-        if event.kind == "data" and ack and ack.return_ns + self._tolerance_ns < call.call_ns:
+        if (
+            event.kind == "data"
+            and ack
+            and not ack.details.get("is_lost_event")
+            and ack.return_ns + self._tolerance_ns < call.call_ns
+        ):
             yield Violation(Rule.UNEXPECTED_EVENT, event, call, ack)
         if call.details["start"] == "latest":
             latest_version, proof = history.timeline.find_highest_before(call.call_ns)

@@ -127,11 +127,11 @@ def test_failed_read_of_an_acknowledged_version(result, details, rules):
 def test_loss_needs_concurrent_failures_beyond_the_protection_level():
     history = History(1)
     history.fail_domains("r0")
-    recovery = history.add("recovery")
+    repair = history.add("repair")
     history.fail_domains("r1")
     history.fail_get("lost")
     assert history.check() == {Rule.UNJUSTIFIED_LOSS}
-    history.records.remove(recovery)
+    history.records.remove(repair)
     assert not history.check()
     assert history.check(tolerated_failures=2) == {Rule.UNJUSTIFIED_LOSS}
 
@@ -187,6 +187,13 @@ def test_early_retirement(operation, policy, is_allowed):
         history.poll(history.subscribe(), 1, "retired", last_version=5)
     assert history.check() == (set() if is_allowed else {Rule.EARLY_RETIREMENT})
     assert not history.check(is_complete=False)
+
+
+def test_acknowledgement_of_a_lost_event_retires_the_version():
+    history = History(1, until_consumed=["g"])
+    history.ack(1).details = {"is_lost_event": True}
+    history.fail_get("retired")
+    assert history.check() == {Rule.EARLY_RETIREMENT}
 
 
 def test_explicit_retirement_is_allowed_and_final():

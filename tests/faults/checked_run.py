@@ -1,0 +1,251 @@
+"""Runs the workload on a cluster, injects and records faults, and checks the history."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import workload
+from harness import make_environment, spawn_process
+from history_checker import CheckOptions, check_history, format_report, read_history
+from recording_client import HistoryWriter, RecordingClient
+
+# Only a hang exceeds this on an overloaded machine. In seconds.
+CALL_TIMEOUT = 30
+_RECOVERY_TIMEOUT = 120
+_ERASED_TIERS = {
+    "freeze": "nothing",
+    "partition": "nothing",
+    "terminate": "nothing",
+    "kill": "memory",
+    "wipe": "disk",
+    "roll_back": "disk",
+}
+
+
+class CheckedRun:
+    """`client` is for the test's own calls, which become part of the history."""
+
+    def __init__(self, cluster, seed=0, call_rate=20, call_timeout=CALL_TIMEOUT):
+        self.cluster = cluster
+        self.directory = cluster.directory / "history"
+        self.directory.mkdir()
+        self.workers = {}
+        self._indexes = itertools.count(1)
+        self._config = {"seed": seed, "call_rate": call_rate, "timeout": call_timeout}
+        self._faults = {}
+        self._disk_snapshots = {}
+        self._initial_status = cluster.get_status()
+        self.client = self.connect(cluster.nodes[0])
+        for stream, policy in workload.STREAMS.items():
+            assert self.client.create_stream(stream, **policy)["result"] == "ok"
+
+    def connect(self, node, timeout=CALL_TIMEOUT, **options):
+        history = HistoryWriter(self.directory, f"driver-{next(self._indexes)}")
+        return RecordingClient(node.connect(**options), history, timeout)
+
+    def start_workers(self, nodes):
+        for node in nodes:
+            index = next(self._indexes)
+            paths = {"space": str(self.cluster.space), "history_directory": str(self.directory)}
+            config = json.dumps(self._config | paths | {"index": index, "node": node.name})
+            self.workers[index] = spawn_process(
+                [*node.command_prefix, sys.executable, workload.__file__, config],
+                env=make_environment(self.cluster.space) | {"OPENBLAS_NUM_THREADS": "1"},
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            )
+        self.wait_for_progress()
+
+    def kill_worker(self, index):
+        with self.workers.pop(index) as process:
+            process.kill()
+
+    def wait_for_progress(self, call_count=5):
+        """Wait until each writer and each reader has completed `call_count` more calls."""
+        paths = [
+            self.directory / f"{role}-{index}.jsonl"
+            for index in self.workers
+            for role in ("writer", "reader")
+        ]
+        self._wait_until(lambda: all(map(Path.exists, paths)), "the workers to connect")
+        offsets = {path: path.stat().st_size for path in paths}
+
+        def has_progressed(path):
+            with path.open("rb") as file:
+                file.seek(offsets[path])
+                return file.read().count(b'"result": "ok"}') >= call_count
+
+        for path in paths:
+            self._wait_until(lambda path=path: has_progressed(path), f"progress of {path.stem}")
+
+    def find_leader(self, shard_index=0):
+        status = self.cluster.wait_for_status(
+            lambda status: status["shards"][shard_index]["leader"]
+        )
+        return self.cluster.get_node(status["shards"][shard_index]["leader"])
+
+    def snapshot_disks(self, nodes):
+        """Choose the state to which the fault "roll_back" returns."""
+        self._disk_snapshots |= {node: node.snapshot_disk() for node in nodes}
+
+    def inject_fault(self, kind, nodes):
+        """For the kind "partition", only record that the caller is about to cut off `nodes`."""
+        details = {
+            "nodes": [node.name for node in nodes],
+            "domains": [node.rack or node.name for node in nodes],
+            "erases": _ERASED_TIERS[kind],
+        }
+        self.client.history.record_note("fault", kind=kind, details=details)
+        for node in nodes:
+            self._faults[node] = kind
+            if kind == "freeze":
+                node.freeze()
+            elif kind == "terminate":
+                node.terminate()
+            elif kind != "partition":
+                node.kill()
+
+    def end_faults(self):
+        """Resume or restart the failed nodes, without waiting for them."""
+        while self._faults:
+            node, kind = self._faults.popitem()
+            if kind == "freeze":
+                node.resume()
+            elif kind == "roll_back":
+                node.restart(self._disk_snapshots[node], wait=False)
+                shutil.rmtree(self._disk_snapshots.pop(node))
+            elif kind != "partition":
+                node.restart("empty" if kind == "wipe" else "kept", wait=False)
+
+    def recover_space(self, allow_loss=False):
+        self.end_faults()
+        self.wait_for_repair(allow_loss)
+
+    def wait_for_repair(self, allow_loss=False):
+        """Wait until failed nodes are dead, the rest up, and every replica and voter restored."""
+        statuses = [None]
+        observer = next(node for node in self.cluster.nodes if node not in self._faults)
+
+        def is_repaired():
+            statuses[0] = self.cluster.get_status(observer.name, check=False)
+            return statuses[0] and self._is_repaired(statuses[0], allow_loss)
+
+        try:
+            self._wait_until(is_repaired, "the repair")
+        except AssertionError as error:
+            raise AssertionError(f"{error}; the last status: {statuses[0]}") from None
+        self.client.history.record_note("repair" if self._faults else "recovery")
+
+    def finish_and_check(self, allow_unavailable=False):
+        """Stop the load, read every version, and check the history. Return its records.
+
+        Without `allow_unavailable`, no call with the long timeout may have timed out.
+        """
+        self._stop_workers()
+        self._audit_versions()
+        records, violations = self._check_history()
+        report = format_report(records, violations)
+        print(report)
+        assert not violations, report
+        timed_out = [
+            str(record)
+            for record in records
+            if record.result in ("unavailable", "outcome_unknown", "backpressure")
+            and record.details.get("timeout_ns", 0) >= CALL_TIMEOUT * 1e9
+        ]
+        assert allow_unavailable or not timed_out, "\n".join(timed_out[:10])
+        return records
+
+    def close(self):
+        """With ROSTRUM_TEST_ARTIFACTS set, copy the history and the logs to that directory."""
+        for index in list(self.workers):
+            self.kill_worker(index)
+        if artifacts := os.environ.get("ROSTRUM_TEST_ARTIFACTS"):
+            destination = Path(artifacts, self.cluster.directory.name)
+            ignore = shutil.ignore_patterns("data", "space", "*-snapshot-*")
+            shutil.copytree(self.cluster.directory, destination, ignore=ignore)
+            print(f"The history and the logs are in {destination}")
+
+    def _check_history(self):
+        records = read_history([self.directory])
+        options = CheckOptions(tolerated_failures=self._initial_status["tolerated_failures"])
+        return records, check_history(records, options)
+
+    def _is_repaired(self, status, allow_loss):
+        failed_names = {node.name for node in self._faults}
+        voter_count = len(self._initial_status["controller"]["voters"])
+        return (
+            all(
+                entry["state"] == "dead"
+                if entry["name"] in failed_names
+                else (entry["state"], entry["pid"])
+                == ("up", self.cluster.get_node(entry["name"]).pid)
+                for entry in status["nodes"]
+            )
+            and all(
+                group["leader"]
+                and len(group["voters"]) == voter_count
+                and failed_names.isdisjoint(group["voters"])
+                for group in [status["controller"], *status["shards"]]
+            )
+            and status["versions"]["under_protected"] == 0
+            # The stream "scratch" tolerates no failure.
+            and all(
+                allow_loss or name == "scratch" or stream["lost"] == 0
+                for name, stream in status["streams"].items()
+            )
+        )
+
+    def _wait_until(self, condition, description):
+        def check_workers_and_condition():
+            for index, process in self.workers.items():
+                assert not process.poll(), f"worker {index} exited with {process.returncode}"
+            return condition()
+
+        try:
+            self.cluster.wait_until(check_workers_and_condition, _RECOVERY_TIMEOUT, description)
+        except AssertionError:
+            for process in self.workers.values():
+                process.send_signal(signal.SIGUSR1)  # Prints its stacks.
+            print(format_report(*self._check_history()))
+            raise
+
+    def _stop_workers(self):
+        processes = self.workers.values()
+        outputs = [process.stdout for process in processes]
+        for process in processes:
+            process.stdin.close()
+        self._wait_until(
+            lambda: len(select.select(outputs, [], [], 0)[0]) == len(outputs), "the writers to stop"
+        )
+        for stream in workload.STREAMS:
+            assert self.client.close_stream(stream)["result"] == "ok"
+        self._wait_until(
+            lambda: all(process.poll() == 0 for process in processes), "the subscriptions to end"
+        )
+
+    def _audit_versions(self):
+        highest_versions = {}
+        for record in read_history([self.directory]):
+            if record.name and record.operation in ("put", "get", "stat", "poll"):
+                version = record.get_versions()[-1]
+                highest_versions[record.name] = max(highest_versions.get(record.name, 0), version)
+
+        def audit_name(name, node):
+            client = self.connect(node)
+            with contextlib.closing(client.client):
+                latest_version = client.get(name, is_audit=True).get("version", 0)
+                for version in range(1, max(highest_versions[name], latest_version) + 1):
+                    if client.get(name, version=version, is_audit=True)["result"] == "unavailable":
+                        break
+
+        with concurrent.futures.ThreadPoolExecutor(4) as executor:
+            list(executor.map(audit_name, highest_versions, itertools.cycle(self.cluster.nodes)))

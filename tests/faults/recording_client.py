@@ -1,0 +1,220 @@
+"""Wraps the public Python API, records each call in a history, and verifies every byte read."""
+
+import contextlib
+import itertools
+import json
+import re
+import time
+import zlib
+
+import numpy as np
+
+import rostrum
+
+LARGE_NAME = "large/0"
+LARGE_SIZE = 24_000_000  # Of each version of LARGE_NAME. It exceeds the socket buffers.
+# Each row has a probability and a size range. Objects up to 65,536 bytes travel inside messages.
+_SIZE_CLASSES = [
+    (0.05, 0, 2),
+    (0.55, 2, 8_000),
+    (0.15, 65_000, 66_000),
+    (0.22, 66_000, 400_000),
+    (0.03, 1_000_000, 5_000_000),
+]
+
+
+def generate_payload(name, step):
+    """Return the incompressible bytes of one put, as an array."""
+    generator = np.random.default_rng([zlib.crc32(name.encode()), step])
+    _, low, high = generator.choice(_SIZE_CLASSES, p=[row[0] for row in _SIZE_CLASSES])
+    size = LARGE_SIZE if name == LARGE_NAME else generator.integers(low, high)
+    return generator.bit_generator.random_raw(size // 8 + 1).view(np.uint8)[:size]
+
+
+def describe_version(info):
+    return {key: getattr(info, key) for key in ("name", "version", "step", "size", "checksum")}
+
+
+class HistoryWriter:
+    """Appends to the history file of one process."""
+
+    def __init__(self, directory, process):
+        self._process = process
+        self._path = directory / f"{process}.jsonl"
+        self._ids = itertools.count(1)
+
+    def record_call(self, operation, **fields):
+        record = {"operation": operation, "process": self._process, "id": next(self._ids)}
+        record |= {"call_ns": time.time_ns(), **fields}
+        self._write_record(record)
+        return record
+
+    def record_return(self, record, result="ok"):
+        record |= {"return_ns": time.time_ns(), "result": result}
+        self._write_record(record)
+
+    def record_note(self, operation, result="ok", **fields):
+        now = time.time_ns()
+        self.record_call(operation, call_ns=now, return_ns=now, result=result, **fields)
+
+    @contextlib.contextmanager
+    def record_error(self, record):
+        """Make a rostrum.Error of the block the result of `record`, and suppress it."""
+        try:
+            yield
+        except rostrum.Error as error:
+            words = re.findall("[A-Z][a-z]+", type(error).__name__)
+            record["message"] = str(error)
+            self.record_return(record, "_".join(words[:-1]).lower() or "io_error")
+
+    @contextlib.contextmanager
+    def record_operation(self, operation, **fields):
+        record = self.record_call(operation, **fields)
+        with self.record_error(record):
+            yield record
+            self.record_return(record)
+
+    def _write_record(self, record):
+        with self._path.open("ab", buffering=0) as file:
+            file.write(json.dumps(record).encode() + b"\n")
+
+
+class RecordingClient:
+    """Each call returns its history record, and raises no rostrum.Error."""
+
+    def __init__(self, client, history, timeout):
+        self.client = client
+        self.history = history
+        self.timeout = timeout
+
+    def create_stream(self, stream, **policy):
+        details = dict(policy)
+        if "min_age" in details:
+            details["min_age_ns"] = round(details.pop("min_age") * 1e9)
+        with self.history.record_operation("create_stream", name=stream, details=details) as record:
+            self.client.create_stream(stream, **policy)
+        return record
+
+    def close_stream(self, stream):
+        with self._record("close_stream", name=stream) as record:
+            self.client.close_stream(stream, timeout=self.timeout)
+        return record
+
+    def start_put(self, name, step, method="bytes", has_sequence=False):
+        """Return a function that completes the put.
+
+        Until then, method "async" runs in the background, and "allocate" holds its filled memory.
+        """
+        payload = generate_payload(name, step)
+        options = {"step": step, "attrs": {"step": step}, "timeout": self.timeout}
+        options["sequence"] = step if has_sequence else None
+        details = self._add_timeout({"method": method, "has_sequence": has_sequence})
+        record = self.history.record_call("put", name=name, step=step, details=details)
+        with self.history.record_error(record):
+            wait_for_commit = self._submit_put(name, payload, method, options)
+            if method == "async":
+                details["submitted_ns"] = time.time_ns()
+
+        def complete_put():
+            if "result" not in record:
+                with self.history.record_error(record):
+                    info = wait_for_commit()
+                    record.update(describe_version(info))
+                    details["nodes"] = [replica.node for replica in info.replicas]
+                    details["domains"] = [replica.rack or replica.node for replica in info.replicas]
+                    self.history.record_return(record)
+            return record
+
+        return complete_put
+
+    def put(self, name, step, **options):
+        return self.start_put(name, step, **options)()
+
+    def get(self, name, copy=True, out=None, is_audit=False, **selector):
+        """The record of a successful get also has the "object"."""
+        with self._record("get", selector | {"is_audit": is_audit}, name=name) as record:
+            result = self.client.get(name, copy=copy, out=out, timeout=self.timeout, **selector)
+            record.update(describe_version(result))
+        if record["result"] == "ok":
+            self.verify_object(name, result)
+            record["object"] = result
+        return record
+
+    def stat(self, name, **selector):
+        with self._record("stat", selector, name=name) as record:
+            info = self.client.stat(name, timeout=self.timeout, **selector)
+            record.update(describe_version(info))
+        return record
+
+    def ack(self, name, version, group):
+        with self._record("ack", name=name, version=version, group=group) as record:
+            self.client.ack(name, version, group, timeout=self.timeout)
+        return record
+
+    def retire(self, name, version):
+        with self._record("retire", name=name, version=version) as record:
+            self.client.retire(name, version, timeout=self.timeout)
+        return record
+
+    def subscribe(self, patterns, group="", start="earliest", copy=True):
+        """The record of a successful call also has the subscription's "handle"."""
+        details = {"patterns": patterns, "start": start}
+        with self._record("subscribe", details, group=group) as record:
+            handle = self.client.subscribe(patterns, group or None, start, copy, self.timeout)
+        return record | {"handle": handle} if record["result"] == "ok" else record
+
+    def poll(self, subscription, timeout):
+        """The record of a delivery also has the "event"."""
+        fields = {"subscription": subscription["id"], "group": subscription["group"]}
+        event = None
+        with self._record("poll", {"timeout_ns": round(timeout * 1e9)}, **fields) as record:
+            event = subscription["handle"].poll(timeout)
+            record["kind"] = "end" if subscription["handle"].ended else "timeout"
+            if event:
+                record.update(describe_version(event.object) if event.object else {})
+                keys = "kind", "name", "version", "last_version"
+                record.update({key: getattr(event, key) for key in keys})
+        if event and event.object:
+            self.verify_object(event.name, event.object)
+        return record | {"event": event}
+
+    def ack_event(self, poll):
+        keys = "name", "version", "last_version", "group", "subscription"
+        details = {"is_lost_event": poll["kind"] == "lost"}
+        with self._record("ack", details, **{key: poll[key] for key in keys}) as record:
+            poll["event"].ack(self.timeout)
+        return record
+
+    def verify_object(self, name, result):
+        data = result.data
+        content = np.concatenate([data["head"], data["tail"]]) if isinstance(data, dict) else data
+        is_intact = (result.name, result.attrs) == (name, {"step": result.step}) and np.array_equal(
+            np.frombuffer(content, np.uint8), generate_payload(name, result.step)
+        )
+        outcome = "ok" if is_intact else "corruption"
+        self.history.record_note("verify", outcome, **describe_version(result))
+
+    def _submit_put(self, name, payload, method, options):
+        if method == "async":
+            future = self.client.put_async(name, payload, **options)
+            payload.fill(0)  # The buffer is reusable.
+            return future.result
+        if method == "allocate":
+            writer = self.client.allocate(name, payload.shape, np.uint8, **options)
+            writer.data[:] = payload
+
+            def commit_and_overwrite():
+                info = writer.commit()
+                writer.data.fill(0)  # This must not change the object.
+                return info
+
+            return commit_and_overwrite
+        data = {"head": payload[:5], "tail": payload[5:]} if method == "dict" else payload.data
+        return lambda: self.client.put(name, data, **options)
+
+    def _add_timeout(self, details):
+        return {"timeout_ns": round(self.timeout * 1e9), **details}
+
+    def _record(self, operation, details=(), **fields):
+        details = self._add_timeout(dict(details))
+        return self.history.record_operation(operation, details=details, **fields)
