@@ -10,9 +10,10 @@ BUILD_PACKAGES = g++ cmake ninja-build pkg-config libboost1.81-dev libcli11-dev 
   libisal-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev \
   libgmock-dev libgtest-dev python3-dev python3-venv git ca-certificates
 TEST_PACKAGES = iproute2 procps openssh-client libwrap0 slurm-client slurmctld slurmd
+FUZZ_PACKAGES = clang-16 libclang-rt-16-dev
 LINT_PACKAGES = clang-format-16 clang-tidy-16 clang-tools-16
 
-.PHONY: build build-deps deps demo test test-unit test-cluster lint format clean
+.PHONY: build build-deps deps demo test test-unit test-cluster fuzz lint format clean
 .NOTPARALLEL:
 
 build: build-deps
@@ -51,6 +52,13 @@ test-unit: deps build
 test-cluster: deps build build/sshd
 	$(if $(filter release,$(PRESET)),,$(MAKE) build PRESET=release TARGET=_native)
 	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) $(TESTS)
+
+FUZZ_SECONDS ?= 5
+fuzz: build-deps
+	@scripts/install-packages.sh $(FUZZ_PACKAGES)
+	cmake --preset fuzz --log-level=WARNING
+	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
+	printf '%s\n' build/fuzz/bin/*_fuzzer | xargs -P $(JOBS) -n 1 scripts/fuzz.sh $(FUZZ_SECONDS)
 
 lint: deps
 	cmake --preset release --log-level=WARNING
