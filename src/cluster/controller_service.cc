@@ -74,16 +74,26 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     writer_.reset();
   }
 
+  // A voter that has restarted alone can also win an election before it has joined.
+  Task<bool> HasMajorityRestarted() {
+    const Duration timeout = view_.settings().GetSuspicionTimeout();
+    auto local_probe = FindSilentNodes(rpc_, state_.map, {rpc_.local_node()}, Duration::max());
+    const std::vector<NodeEntry> predecessors = co_await local_probe;
+    if (predecessors.empty() && !state_.map.IsDead(rpc_.local_node())) co_return false;
+    std::vector<NodeId> voters = state_.map.controller.voters;
+    const size_t voter_count = voters.size();
+    std::erase_if(voters, [this](NodeId voter) { return state_.map.IsDead(voter); });
+    auto probe = FindSilentNodes(rpc_, state_.map, voters, timeout);
+    const std::vector<NodeEntry> silent_voters = co_await probe;
+    co_return voter_count > 0 && 2 * (voters.size() - silent_voters.size()) <= voter_count;
+  }
+
   Task<> StartLeading(raft::Term term) {
-    const ProbeRequest probe;
-    const Result<ProcessId> process = co_await rpc_.Call(rpc_.local_node(), probe, kNoDeadline);
+    const bool is_cold_start = co_await HasMajorityRestarted();
     writer_ = std::make_unique<MapWriter>(rpc_, view_, *group_, state_);
-    const MapWriter::Change first_change = [this, process](ClusterMap& map) {
+    const MapWriter::Change first_change = [this, is_cold_start](ClusterMap& map) {
       if (map.nodes.empty()) map = initial_map_;
-      // Only a recovery from the logs makes a process the leader before it has joined.
-      const NodeEntry* entry = map.FindNode(rpc_.local_node());
-      if (entry != nullptr && process.ok() && entry->process != *process)
-        SetPhase(map, SpacePhase::kRestarting);
+      if (is_cold_start) SetPhase(map, SpacePhase::kRestarting);
       return Status();
     };
     while (true) {

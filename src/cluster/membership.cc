@@ -45,6 +45,7 @@ class MembershipImpl final : public Membership {
   }
 
   Task<> StayJoined();
+  Task<> AwaitIncarnationEnd();
   Task<Status> Join();
   Task<Status> TryJoin();
   Task<> PollSeeds();
@@ -86,7 +87,7 @@ Task<> MembershipImpl::StayJoined() {
     Log(LogLevel::kInfo, "joined the space as incarnation {} at epoch {}",
         ToInteger(view_.local_incarnation()), ToInteger(view_.map().epoch));
     if (is_first_join) tasks_.Spawn(MarkInitialized());
-    while (HasJoined()) co_await view_.WaitForChange();
+    co_await AwaitIncarnationEnd();
     const NodeEntry& entry = view_.map().nodes.at(rpc_.local_node());
     if (entry.was_drained && entry.process == process_) {
       // The coordinator of the drain stops the process sooner, unless that node fails.
@@ -104,6 +105,20 @@ Task<> MembershipImpl::MarkInitialized() {
   const Status status = co_await seeds_.MarkInitialized();
   if (!status.ok() && status.code() != ErrorCode::kAlreadyExists) {
     Log(LogLevel::kWarning, "cannot mark the space as initialized: {}", status.message());
+  }
+}
+
+// The nodes that an isolated node knows may all have restarted on other ports. If they consider it
+// dead, they never contact it.
+Task<> MembershipImpl::AwaitIncarnationEnd() {
+  TaskGroup polling;
+  while (HasJoined()) {
+    if (!view_.snapshot().is_isolated) {
+      polling.CancelAll();
+    } else if (polling.GetTaskCount() == 0) {
+      polling.Spawn(PollSeeds());
+    }
+    co_await view_.WaitForChange();
   }
 }
 

@@ -75,16 +75,17 @@ void Supervisor::RenewStoppingLease() {
   stopping_deadline_ = loop_.MakeDeadline(kStoppingLeaseTimeouts * failure_timeout_);
 }
 
-Task<std::vector<NodeEntry>> Supervisor::FindSilentNodes(std::vector<NodeId> nodes) {
+Task<std::vector<NodeEntry>> FindSilentNodes(Rpc& rpc, const ClusterMap& map,
+                                             std::vector<NodeId> nodes, Duration timeout) {
   const ProbeRequest request;
   std::vector<NodeEntry> entries;
   std::vector<Task<Result<ProcessId>>> probes;
   for (const NodeId node : nodes) {
-    if (map().IsDead(node)) continue;
-    entries.push_back(map().nodes.at(node));
-    probes.push_back(rpc_.Call(node, request, loop_.MakeDeadline(suspicion_timeout_)));
+    if (map.IsDead(node)) continue;
+    entries.push_back(map.nodes.at(node));
+    probes.push_back(rpc.Call(node, request, rpc.loop().MakeDeadline(timeout)));
   }
-  const std::vector<Result<ProcessId>> replies = co_await RunAll(loop_, std::move(probes));
+  const std::vector<Result<ProcessId>> replies = co_await RunAll(rpc.loop(), std::move(probes));
   std::vector<NodeEntry> silent_entries;
   for (size_t index = 0; index < entries.size(); ++index) {
     if (!replies[index].ok() || *replies[index] != entries[index].process)
@@ -103,7 +104,8 @@ Task<> Supervisor::DeclareDeaths() {
       continue;
     }
     const TimePoint decision_time = loop_.MakeDeadline(suspicion_timeout_);
-    auto probe = FindSilentNodes({snapshot.suspects.begin(), snapshot.suspects.end()});
+    auto probe = FindSilentNodes(rpc_, map(), {snapshot.suspects.begin(), snapshot.suspects.end()},
+                                 suspicion_timeout_);
     const std::vector<NodeEntry> silent_entries = co_await probe;
     co_await Sleep(loop_, loop_.GetTimeUntil(decision_time));
     // After a stall of this node, the replies and refutations may only be unread.
@@ -156,7 +158,7 @@ Task<> Supervisor::AwaitRestartedNodes() {
          map().phase == SpacePhase::kRestarting) {
     co_await Sleep(loop_, suspicion_timeout_ / 4);
     const size_t previous_count = absent_nodes.size();
-    auto probe = FindSilentNodes(std::exchange(absent_nodes, {}));
+    auto probe = FindSilentNodes(rpc_, map(), std::exchange(absent_nodes, {}), suspicion_timeout_);
     const std::vector<NodeEntry> silent_entries = co_await probe;
     for (const NodeEntry& entry : silent_entries) absent_nodes.push_back(entry.contact.GetId());
     if (absent_nodes.size() < previous_count)

@@ -7,6 +7,10 @@
 
 namespace rostrum {
 
+// Returns the entries of those live `nodes` whose mapped process does not answer a probe.
+Task<std::vector<NodeEntry>> FindSilentNodes(Rpc& rpc, const ClusterMap& map,
+                                             std::vector<NodeId> nodes, Duration timeout);
+
 // What the controller's leader decides without a request: deaths, the active voters of each group,
 // and the end of the phases kStopping and kRestarting. It sends nothing while the space is healthy.
 class Supervisor {
@@ -19,8 +23,6 @@ class Supervisor {
  private:
   const ClusterMap& map() const { return writer_.map(); }
 
-  // Returns the entries of those `nodes` whose mapped process does not answer a probe.
-  Task<std::vector<NodeEntry>> FindSilentNodes(std::vector<NodeId> nodes);
   Task<> DeclareDeaths();
   Task<> SupervisePhase();
   Task<> AwaitRestartedNodes();

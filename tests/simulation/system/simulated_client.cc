@@ -165,7 +165,8 @@ Task<Status> SimulatedClient::WriteChunks(const session::PutInlineRequest& put,
   co_return Status();
 }
 
-Task<Status> SimulatedClient::GetObject(std::string name, std::optional<Version> version) {
+Task<Status> SimulatedClient::GetObject(std::string name, std::optional<Version> version,
+                                        bool may_repeat) {
   const Version known_version = checker_.GetKnownVersion(name);
   session::GetRequest request{.name = name, .selector = {.version = version}};
   const Result<session::ObjectReply> reply = co_await Call(request);
@@ -176,7 +177,10 @@ Task<Status> SimulatedClient::GetObject(std::string name, std::optional<Version>
   EXPECT_TRUE(reply->info.name == name &&
               (version ? reply->info.version == *version : reply->info.version >= known_version))
       << "P2 or I5: a get returned the wrong version of " << name;
-  co_return co_await ReadAndCheckObject(*reply);
+  const Status status = co_await ReadAndCheckObject(*reply);
+  if (status.ok() || !may_repeat) co_return status;
+  // Like the client library, it asks again if the version has moved or retired since the reply.
+  co_return co_await GetObject(name, version, /*may_repeat=*/false);
 }
 
 Task<Status> SimulatedClient::ReadAndCheckObject(const session::ObjectReply& reply) {

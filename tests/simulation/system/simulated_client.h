@@ -22,7 +22,7 @@ class SimulatedClient {
   // With an `input`, the put has a lineage.
   Task<Status> PutObject(std::string name, uint64_t size,
                          std::optional<VersionReference> input = std::nullopt);
-  Task<Status> GetObject(std::string name, std::optional<Version> version);
+  Task<Status> GetObject(std::string name, std::optional<Version> version, bool may_repeat = true);
   Task<Status> ListVersions(std::string pattern);
   Task<Status> GetSpaceStatus();
   Task<Status> RetireVersion(std::string name, Version version);
