@@ -10,6 +10,7 @@ include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 
 add_subdirectory(src)
+add_subdirectory(fortran)
 
 # The Python package is built for a wheel, and for the development environment of `make deps`. A
 # sanitized module could not be loaded by an ordinary interpreter.

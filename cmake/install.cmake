@@ -8,10 +8,11 @@ install(TARGETS rostrum EXPORT rostrum RUNTIME_DEPENDENCY_SET dependencies
 install(DIRECTORY include/rostrum TYPE INCLUDE)
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rostrum)
-install(EXPORT rostrum NAMESPACE rostrum:: FILE rostrum-config.cmake
+install(EXPORT rostrum NAMESPACE rostrum:: FILE rostrum-targets.cmake
         DESTINATION ${config_directory})
 write_basic_package_version_file(rostrum-config-version.cmake COMPATIBILITY SameMinorVersion)
-install(FILES ${PROJECT_BINARY_DIR}/rostrum-config-version.cmake DESTINATION ${config_directory})
+install(FILES cmake/rostrum-config.cmake ${PROJECT_BINARY_DIR}/rostrum-config-version.cmake
+        DESTINATION ${config_directory})
 
 file(RELATIVE_PATH prefix_from_pkgconfig ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
      ${CMAKE_INSTALL_PREFIX})

@@ -15,6 +15,8 @@ rostrum_add_module(protocol rostrum_base PkgConfig::sodium tomlplusplus::tomlplu
                    nlohmann_json::nlohmann_json)
 rostrum_add_module(net rostrum_protocol)
 rostrum_add_module(client rostrum_net)
+rostrum_add_module(c_api rostrum_client)
+rostrum_add_module(archive rostrum_client)
 rostrum_add_module(raft rostrum_net)
 rostrum_add_module(store rostrum_protocol)
 rostrum_add_module(transfer rostrum_net rostrum_store)
@@ -24,7 +26,7 @@ rostrum_add_module(node rostrum_directory rostrum_transfer spdlog::spdlog)
 rostrum_add_module(console rostrum_base CLI11::CLI11)
 rostrum_add_module(launch rostrum_client rostrum_console rostrum_store)
 rostrum_add_module(bench rostrum_launch)
-rostrum_add_module(cli rostrum_bench rostrum_node)
+rostrum_add_module(cli rostrum_archive rostrum_bench rostrum_node)
 
 add_executable(rostrum_executable cli/main.cc)
 set_target_properties(rostrum_executable PROPERTIES OUTPUT_NAME rostrum)
@@ -32,7 +34,7 @@ target_compile_definitions(rostrum_executable PRIVATE ROSTRUM_VERSION="${PROJECT
 target_link_libraries(rostrum_executable PRIVATE rostrum_cli)
 
 # The client library that applications link.
-add_library(rostrum SHARED $<TARGET_OBJECTS:rostrum_client>)
+add_library(rostrum SHARED $<TARGET_OBJECTS:rostrum_client> $<TARGET_OBJECTS:rostrum_c_api>)
 add_library(rostrum::rostrum ALIAS rostrum)
 set(export_list ${PROJECT_SOURCE_DIR}/cmake/rostrum.map)
 set_target_properties(rostrum PROPERTIES VERSION ${PROJECT_VERSION} LINK_DEPENDS ${export_list}

@@ -1,6 +1,7 @@
 // The Rostrum client. All classes are thread-safe and stay usable after any error and after fork.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -17,9 +18,18 @@
 #include "rostrum/types.h"
 
 namespace rostrum {
+namespace client {
+struct NameStateAccess;
+}  // namespace client
 
 inline constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
 inline constexpr Duration kNoTimeout = Duration::max();
+
+// The bytes that a put or a get has copied. A retry counts them again.
+struct TransferProgress {
+  std::atomic<uint64_t> copied_bytes = 0;
+  std::atomic<uint64_t> object_bytes = 0;
+};
 
 // Bounds one blocking call.
 struct CallOptions {
@@ -27,6 +37,7 @@ struct CallOptions {
   // If set, the calling thread evaluates it about every 100 ms while it blocks. The call returns
   // kCancelled once it is true.
   std::function<bool()> is_interrupted;
+  TransferProgress* progress = nullptr;  // If set, Put and Get update it while they run.
 };
 
 struct ConnectOptions {
@@ -43,12 +54,23 @@ struct PutOptions {
   std::optional<Lineage> lineage;
 };
 
+// Selects one of an object's named arrays, or a range of a bytes object. Only the chunks that
+// contain it move, and they are verified. The result's `info` still describes the whole version.
+struct ObjectPart {
+  std::optional<std::string> array;
+  std::optional<uint64_t> offset;
+  std::optional<uint64_t> length;  // Defaults to the rest of the object.
+
+  bool IsWholeObject() const { return !array && !offset && !length; }
+};
+
 struct GetOptions {
   VersionSelector selector;
   bool wait = false;  // Waits for a version that has not been published yet.
   bool copy = true;   // If false, the object is a read-only view of shared memory.
   // If set, receives the bytes or the elements. It must be writable and match the object's layout.
   std::optional<Payload> out;
+  ObjectPart part;
 };
 
 struct SubscribeOptions {
@@ -65,6 +87,18 @@ struct Event {
   std::optional<Object> object;  // Set for kData.
 };
 
+// The retained versions, lost ones included, that a group has not acknowledged.
+struct Backlog {
+  struct Range {
+    std::string name;
+    Version version = 0;
+    Version last_version = 0;
+  };
+
+  std::vector<Range> ranges;      // In the order of names and versions.
+  bool is_stream_closed = false;  // If true, no further version can appear.
+};
+
 // The pending acknowledgement of Client::PutAsync. Destroying it does not cancel the put.
 class ROSTRUM_EXPORT PutFuture {
  public:
@@ -79,7 +113,7 @@ class ROSTRUM_EXPORT PutFuture {
   std::shared_ptr<Impl> impl_;
 };
 
-// A C-contiguous array that the caller fills in shared memory. Destroying the last copy of an
+// A contiguous array that the caller fills in shared memory. Destroying the last copy of an
 // uncommitted Writer aborts the put.
 class ROSTRUM_EXPORT Writer {
  public:
@@ -177,7 +211,7 @@ class ROSTRUM_EXPORT Client {
   // Returns once the memory of `payload` is reusable. `call.timeout` bounds the whole put.
   Result<PutFuture> PutAsync(std::string_view name, const Payload& payload,
                              const PutOptions& options = {}, const CallOptions& call = {});
-  // Uses the dtype, item_size and shape of `layout`.
+  // Uses the dtype, item_size, shape and order of `layout`.
   Result<Writer> Allocate(std::string_view name, const ArrayView& layout,
                           const PutOptions& options = {}, const CallOptions& call = {});
 
@@ -194,6 +228,9 @@ class ROSTRUM_EXPORT Client {
   Status Ack(std::string_view name, Version version, std::string_view group,
              const CallOptions& call = {});
 
+  Result<Backlog> ListUnacknowledged(std::string_view pattern, std::string_view group,
+                                     const CallOptions& call = {});
+
   Status Retire(std::string_view name, Version version, const CallOptions& call = {});
   // Returns the newest step that is readable for at least `name_count` matching names.
   Result<std::optional<int64_t>> FindCompleteStep(std::string_view pattern, uint64_t name_count,
@@ -209,6 +246,8 @@ class ROSTRUM_EXPORT Client {
   Result<RecipeWorker> StartWorker(std::string_view recipe, const CallOptions& call = {});
 
  private:
+  friend struct client::NameStateAccess;
+
   std::shared_ptr<Impl> impl_;
 };
 

@@ -21,8 +21,11 @@ struct ArrayView {
   std::string dtype;  // NumPy type string, such as "<f8", or a structured dtype's dict as JSON.
   uint64_t item_size = 0;
   std::vector<uint64_t> shape;
-  std::vector<int64_t> strides;  // In bytes. Empty means C-contiguous.
+  std::vector<int64_t> strides;  // In bytes. Empty means contiguous in the storage order.
   const void* data = nullptr;    // Address of the element at index (0, ..., 0).
+  // The order in which a put stores the elements, and so in which a get returns them: the first
+  // index varies fastest if this is true, and the last otherwise.
+  bool is_column_major = false;
 
   // Returns the size of the elements, without the gaps that `strides` may leave.
   uint64_t GetByteCount() const {
@@ -46,6 +49,11 @@ struct Object {
   // Null if they refer to GetOptions::out.
   std::shared_ptr<const void> owner;
   bool writable = false;  // True if the memory is private to the caller.
+
+  Payload GetPayload() const {
+    if (kind == PayloadKind::kBytes) return bytes;
+    return kind == PayloadKind::kArray ? Payload(arrays.front()) : Payload(arrays);
+  }
 };
 
 }  // namespace rostrum

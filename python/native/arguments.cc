@@ -35,8 +35,7 @@ std::optional<Duration> ToOptionalDuration(const char* parameter, nb::handle val
   if (!nb::try_cast(value, seconds) || std::isnan(seconds) || seconds < 0) {
     RaiseInvalidArgument(parameter, value, "None or a non-negative number of seconds");
   }
-  if (seconds >= std::floor(ToSeconds(Duration::max()))) return Duration::max();
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+  return FromSeconds(seconds);
 }
 
 }  // namespace rostrum::python

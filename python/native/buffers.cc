@@ -22,7 +22,7 @@ int FillBufferInfo(PyObject* exporter, Py_buffer* info, int flags) {
 
 nb::tuple ExportArray(const ArrayView& array, const Object& object) {
   const ByteView bytes(static_cast<const std::byte*>(array.data), array.GetByteCount());
-  return nb::make_tuple(array.name, array.dtype, array.shape,
+  return nb::make_tuple(array.name, array.dtype, array.shape, array.is_column_major,
                         ExportedBuffer{bytes, object.owner, object.writable});
 }
 

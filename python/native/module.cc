@@ -60,6 +60,14 @@ VersionSelector ToSelector(nb::handle selector) {
           .newer_than = ToOptionalNumber<Version>("newer_than", selector[2])};
 }
 
+// `part` is (array, offset, length).
+ObjectPart ToObjectPart(nb::handle part) {
+  return {.array = part[0].is_none() ? std::nullopt
+                                     : std::optional<std::string>(ToText("array", part[0])),
+          .offset = ToOptionalNumber<uint64_t>("offset", part[1]),
+          .length = ToOptionalNumber<uint64_t>("length", part[2])};
+}
+
 // Sets the fields of a StreamOptions or StreamUpdate that `values` contains.
 template <typename Options>
 Options ToStreamSettings(const nb::dict& values) {
@@ -155,9 +163,10 @@ Handle<Writer> Allocate(ClientHandle& client, nb::handle name, nb::handle layout
                            ToPutOptions(options)));
 }
 
-nb::tuple Get(ClientHandle& client, nb::handle name, nb::handle selector, bool wait, bool copy,
-              nb::handle out, nb::handle timeout) {
-  GetOptions options{.selector = ToSelector(selector), .wait = wait, .copy = copy};
+nb::tuple Get(ClientHandle& client, nb::handle name, nb::handle selector, nb::handle part,
+              bool wait, bool copy, nb::handle out, nb::handle timeout) {
+  GetOptions options{
+      .selector = ToSelector(selector), .wait = wait, .copy = copy, .part = ToObjectPart(part)};
   std::optional<BorrowedPayload> output;
   if (!out.is_none()) {
     options.out = output.emplace(out).payload();
@@ -191,6 +200,16 @@ void Ack(ClientHandle& client, nb::handle name, nb::handle version, nb::handle g
          nb::handle timeout) {
   CallMethod(client, &Client::Ack, timeout, ToText("name", name),
              ToNumber<Version>("version", version), ToText("group", group));
+}
+
+nb::tuple ListUnacknowledged(ClientHandle& client, nb::handle pattern, nb::handle group,
+                             nb::handle timeout) {
+  const Backlog backlog = CallMethod(client, &Client::ListUnacknowledged, timeout,
+                                     ToText("pattern", pattern), ToText("group", group));
+  nb::list ranges;
+  for (const Backlog::Range& range : backlog.ranges)
+    ranges.append(nb::make_tuple(range.name, range.version, range.last_version));
+  return nb::make_tuple(ranges, backlog.is_stream_closed);
 }
 
 void Retire(ClientHandle& client, nb::handle name, nb::handle version, nb::handle timeout) {
@@ -296,6 +315,7 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "list", List);
   DefineMethod(client, "subscribe", Subscribe);
   DefineMethod(client, "ack", Ack);
+  DefineMethod(client, "list_unacknowledged", ListUnacknowledged);
   DefineMethod(client, "retire", Retire);
   DefineMethod(client, "find_complete_step", FindCompleteStep);
   DefineMethod(client, "retire_after_step", RetireAfterStep);

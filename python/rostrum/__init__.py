@@ -16,7 +16,7 @@ from rostrum.errors import (
     StaleSequenceError,
     UnavailableError,
 )
-from rostrum.objects import Lineage, Object, Replica, VersionInfo
+from rostrum.objects import Backlog, Lineage, Object, Replica, VersionInfo
 from rostrum.pending_puts import PutFuture, Writer
 from rostrum.subscription import Event, Subscription
 
@@ -24,6 +24,7 @@ __version__ = _native.version
 
 __all__ = [
     "AlreadyExistsError",
+    "Backlog",
     "BackpressureError",
     "CancelledError",
     "Client",

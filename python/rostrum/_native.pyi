@@ -14,11 +14,13 @@ _Selector: TypeAlias = tuple[int | None, int | None, int | None]
 Info: TypeAlias = tuple[
     str, int, int | None, int, int, str, list[tuple[str, str]], Lineage | None, bool
 ]
-# (name, dtype, shape, buffer)
-Array: TypeAlias = tuple[str, str, list[int], Buffer]
+# (name, dtype, shape, is_column_major, buffer)
+Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]
 Payload: TypeAlias = Buffer | Array | list[Array]
 # (kind, name, version, last_version, object)
 _Event: TypeAlias = tuple[int, str, int, int, tuple[Info, Payload] | None]
+# ([(name, version, last_version)], is_stream_closed)
+_Backlog: TypeAlias = tuple[list[tuple[str, int, int]], bool]
 
 version: str
 
@@ -79,6 +81,7 @@ class Client:
         self,
         name: str,
         selector: _Selector,
+        part: tuple[str | None, int | None, int | None],
         wait: bool,
         copy: bool,
         out: EncodedPayload | None,
@@ -91,6 +94,7 @@ class Client:
         self, patterns: Iterable[str], group: str, start: str, copy: bool, timeout: _Timeout, /
     ) -> Subscription: ...
     def ack(self, name: str, version: int, group: str, timeout: _Timeout, /) -> None: ...
+    def list_unacknowledged(self, pattern: str, group: str, timeout: _Timeout, /) -> _Backlog: ...
     def retire(self, name: str, version: int, timeout: _Timeout, /) -> None: ...
     def find_complete_step(
         self, pattern: str, name_count: int, timeout: _Timeout, /

@@ -111,7 +111,7 @@ def view_output(output: EncodedPayload | None) -> Any:
 
 
 def _decode_array(array: _native.Array) -> NDArray[Any]:
-    _, dtype_text, shape, buffer = array
+    _, dtype_text, shape, is_column_major, buffer = array
     try:
         dtype = _build_dtype(json.loads(dtype_text) if dtype_text[0] == "{" else dtype_text)
     except (LookupError, SyntaxError, TypeError, ValueError) as error:
@@ -124,7 +124,7 @@ def _decode_array(array: _native.Array) -> NDArray[Any]:
         raise InvalidArgumentError(
             f"the stored dtype {dtype_text!r} and shape {shape} do not describe {len(memory)} bytes"
         )
-    return np.ndarray(shape, dtype, memory)
+    return np.ndarray(shape, dtype, memory, order="F" if is_column_major else "C")
 
 
 def decode_payload(payload: _native.Payload) -> Any:

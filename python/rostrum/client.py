@@ -22,6 +22,7 @@ from rostrum._payload import (
 )
 from rostrum.objects import (
     DEFAULT_TIMEOUT,
+    Backlog,
     Lineage,
     Object,
     VersionInfo,
@@ -194,6 +195,10 @@ class Client:
         copy: bool = True,
         out: Any = None,
         timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        array: str | None = None,
+        offset: int | None = None,
+        length: int | None = None,
     ) -> Object:
         """Return one whole, verified version of `name`, by default the latest.
 
@@ -203,10 +208,16 @@ class Client:
         With `copy=False`, the data is a read-only view of shared memory, which stays valid and
         occupies the node's RAM for as long as it is referenced. `out` receives the data instead; it
         must be writable and have the object's layout.
+
+        `array` reads one of the named arrays, and `offset` and `length` a range of a bytes object.
+        That part is verified, and the rest does not move.
         """
         output = None if out is None else encode_payload(out, "out")
         selector = version, step, newer_than
-        info, payload = self._native.get(name, selector, bool(wait), bool(copy), output, timeout)
+        part = array, offset, length
+        info, payload = self._native.get(
+            name, selector, part, bool(wait), bool(copy), output, timeout
+        )
         return Object(
             *decode_info_fields(info),
             decode_payload(payload) if payload is not None else view_output(output),
@@ -249,6 +260,13 @@ class Client:
     ) -> None:
         """Commit the acknowledgement of one version by `group`. Idempotent."""
         self._native.ack(name, version, group, timeout)
+
+    def list_unacknowledged(
+        self, pattern: str, group: str, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> Backlog:
+        """Return what remains for `group` to pull, lost versions included."""
+        ranges, is_closed = self._native.list_unacknowledged(pattern, group, timeout)
+        return Backlog([(name, range(first, last + 1)) for name, first, last in ranges], is_closed)
 
     def retire(self, name: str, version: int, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Retire one version, whatever the stream's retention. Idempotent."""

@@ -61,6 +61,14 @@ def decode_json_object(text: str) -> dict[str, Any]:
     return dict(json.loads(text)) if text else {}
 
 
+@dataclasses.dataclass(slots=True)
+class Backlog:
+    """The retained versions that a group has not acknowledged, as (name, versions) in order."""
+
+    ranges: list[tuple[str, range]]
+    stream_closed: bool
+
+
 def decode_info_fields(
     info: _native.Info,
 ) -> tuple[

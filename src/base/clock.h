@@ -26,4 +26,10 @@ constexpr double ToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
+// Saturates at Duration::max(). `seconds` must not be negative or NaN.
+constexpr Duration FromSeconds(double seconds) {
+  if (seconds >= ToSeconds(Duration::max()) - 1) return Duration::max();
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
 }  // namespace rostrum

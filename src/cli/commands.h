@@ -17,6 +17,8 @@ void AddNodeCommand(CLI::App& app);
 void AddFileCommands(CLI::App& app);
 // ls, stat, subscribe, ack, retire and complete-step.
 void AddVersionCommands(CLI::App& app);
+// export and import.
+void AddArchiveCommands(CLI::App& app);
 void AddStreamCommands(CLI::App& app);
 void AddStatusCommands(CLI::App& app);
 

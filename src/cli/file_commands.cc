@@ -1,14 +1,33 @@
 #include <memory>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "cli/commands.h"
 #include "cli/object_file.h"
 #include "cli/options.h"
 #include "cli/version_report.h"
-#include "cli/worker_command.h"
+#include "console/progress_bar.h"
 
 namespace rostrum {
 namespace {
+
+// Draws a progress bar from the periodic interruption check of a call.
+class TransferBar {
+ public:
+  explicit TransferBar(const std::string& name) : bar_(name) {}
+
+  CallOptions MakeCallOptions(Duration timeout) {
+    const auto draw_bar = [this] {
+      bar_.SetProgress(progress_.copied_bytes, progress_.object_bytes);
+      return false;
+    };
+    return {timeout, draw_bar, &progress_};
+  }
+
+ private:
+  ProgressBar bar_;
+  TransferProgress progress_;
+};
 
 void AddPutCommand(CLI::App& app) {
   struct Arguments {
@@ -44,7 +63,8 @@ void AddPutCommand(CLI::App& app) {
     const Result<FileContents> contents = LoadFile(arguments->path);
     ROSTRUM_RETURN_IF_ERROR(contents);
     const Result<VersionInfo> info =
-        client.Put(arguments->name, contents->bytes, arguments->options, call);
+        client.Put(arguments->name, contents->bytes, arguments->options,
+                   TransferBar(arguments->name).MakeCallOptions(call.timeout));
     ROSTRUM_RETURN_IF_ERROR(info);
     if (arguments->json) {
       PrintJson(ConvertToJson(*info));
@@ -59,7 +79,6 @@ void AddGetCommand(CLI::App& app) {
   struct Arguments {
     std::string name;
     std::string path;
-    std::string array_name;
     GetOptions options{.copy = false};
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -70,11 +89,20 @@ void AddGetCommand(CLI::App& app) {
       ->required();
   AddSelectorOptions(command, arguments->options.selector);
   command.add_flag("--wait", arguments->options.wait, "Wait until the version is published");
-  command.add_option("--array", arguments->array_name, "One array of an object of named arrays");
+  command.add_option("--array", arguments->options.part.array,
+                     "One array of an object of named arrays");
+  AddParsedOption(command, "--offset", arguments->options.part.offset, ParseSize,
+                  "Start of a byte range")
+      ->type_name("SIZE");
+  AddParsedOption(command, "--length", arguments->options.part.length, ParseSize,
+                  "Length of a byte range")
+      ->type_name("SIZE");
   SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
-    const Result<Object> object = client.Get(arguments->name, arguments->options, call);
+    const Result<Object> object =
+        client.Get(arguments->name, arguments->options,
+                   TransferBar(arguments->name).MakeCallOptions(call.timeout));
     ROSTRUM_RETURN_IF_ERROR(object);
-    ROSTRUM_RETURN_IF_ERROR(WriteObjectFile(*object, arguments->array_name, arguments->path));
+    ROSTRUM_RETURN_IF_ERROR(WriteObjectFile(*object, arguments->path));
     // Standard output may be the file.
     fmt::print(stderr, "{}\n", DescribeVersion(object->info));
     return {};
@@ -86,7 +114,6 @@ void AddGetCommand(CLI::App& app) {
 void AddFileCommands(CLI::App& app) {
   AddPutCommand(app);
   AddGetCommand(app);
-  AddWorkerCommand(app);
 }
 
 }  // namespace rostrum

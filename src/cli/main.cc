@@ -4,6 +4,7 @@
 #include "base/errors.h"
 #include "bench/commands.h"
 #include "cli/commands.h"
+#include "cli/worker_command.h"
 #include "console/text.h"
 
 namespace rostrum {
@@ -22,6 +23,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddFileCommands(app);
   AddVersionCommands(app);
   AddStreamCommands(app);
+  AddArchiveCommands(app);
+  AddWorkerCommand(app);
   AddClusterCommands(app);
   AddBenchCommands(app);
   RequireDecimalIntegers(app);

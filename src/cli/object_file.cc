@@ -76,8 +76,9 @@ std::string MakeNpyHeader(const ArrayView& array) {
   constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
   constexpr size_t kPrefixBytes = kMagic.size() + sizeof(uint16_t);
   const std::string fields =
-      fmt::format("{{'descr': {:?}, 'fortran_order': False, 'shape': ({}{})}}", array.dtype,
-                  fmt::join(array.shape, ", "), array.shape.size() == 1 ? "," : "");
+      fmt::format("{{'descr': {:?}, 'fortran_order': {}, 'shape': ({}{})}}", array.dtype,
+                  array.is_column_major ? "True" : "False", fmt::join(array.shape, ", "),
+                  array.shape.size() == 1 ? "," : "");
   const size_t length = AlignUp(kPrefixBytes + fields.size() + 1, 64) - kPrefixBytes;
   return fmt::format("{}{}{}{:<{}}\n", kMagic, static_cast<char>(length),
                      static_cast<char>(length >> 8), fields, length - 1);
@@ -114,18 +115,13 @@ Result<FileContents> LoadFile(const std::string& path) {
                       std::shared_ptr<void>(address, [size](void* start) { munmap(start, size); })};
 }
 
-Status WriteObjectFile(const Object& object, const std::string& array_name,
-                       const std::string& path) {
-  if (object.kind == PayloadKind::kBytes && array_name.empty()) {
-    return WriteFile({ByteView(), object.bytes}, path);
-  }
+Status WriteObjectFile(const Object& object, const std::string& path) {
+  if (object.kind == PayloadKind::kBytes) return WriteFile({ByteView(), object.bytes}, path);
+  if (object.kind == PayloadKind::kArray) return WriteArrayFile(object.arrays.front(), path);
   std::vector<std::string> names;
-  for (const ArrayView& array : object.arrays) {
-    if (array.name == array_name) return WriteArrayFile(array, path);
-    names.push_back(fmt::format("{:?}", array.name));
-  }
-  return MakeError(ErrorCode::kInvalidArgument, "--array is {:?}, but {:?} has the arrays [{}]",
-                   array_name, object.info.name, SummarizeList(names));
+  for (const ArrayView& array : object.arrays) names.push_back(fmt::format("{:?}", array.name));
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} has the arrays [{}]; select one with --array",
+                   object.info.name, SummarizeList(names));
 }
 
 }  // namespace rostrum

@@ -18,9 +18,8 @@ struct FileContents {
 // Maps a regular file, or reads a pipe to its end.
 Result<FileContents> LoadFile(const std::string& path);
 
-// Writes bytes unchanged, and an array in NumPy's .npy format. `array_name` selects one of several
-// named arrays. A regular file is replaced atomically.
-Status WriteObjectFile(const Object& object, const std::string& array_name,
-                       const std::string& path);
+// Writes bytes unchanged, and an array in NumPy's .npy format. A regular file is replaced
+// atomically.
+Status WriteObjectFile(const Object& object, const std::string& path);
 
 }  // namespace rostrum

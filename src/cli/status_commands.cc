@@ -25,9 +25,11 @@ Status RunStatus(const StatusArguments& arguments) {
     return {};
   }
   const size_t row_limit = arguments.all ? std::numeric_limits<size_t>::max() : kDefaultRowLimit;
-  fmt::print("{}{}{}{}{}", FormatSummary(*status), FormatProblems(*status, row_limit),
-             FormatStreams(*status, row_limit), FormatGroups(*status, row_limit),
-             FormatNodes(*status, row_limit));
+  fmt::print("{}", FormatSummary(*status));
+  for (const auto format_section :
+       {FormatProblems, FormatStreams, FormatGroups, FormatRecipes, FormatNodes}) {
+    fmt::print("{}", format_section(*status, row_limit));
+  }
   return {};
 }
 

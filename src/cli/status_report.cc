@@ -144,6 +144,17 @@ std::string FormatGroups(const SpaceStatus& status, size_t row_limit) {
   return FormatSection({"GROUP", "STREAM", "UNACKNOWLEDGED", "SIZE"}, ListRows(rows), row_limit);
 }
 
+std::string FormatRecipes(const SpaceStatus& status, size_t row_limit) {
+  std::vector<TableRow> rows;
+  for (const auto& [name, recipe] : status.recipes) {
+    rows.push_back({name, std::string(GetTrustName(recipe.trust)),
+                    std::to_string(recipe.worker_count), std::to_string(recipe.dependent_count),
+                    std::to_string(recipe.regeneration_count)});
+  }
+  return FormatSection({"RECIPE", "TRUST", "WORKERS", "DEPENDENT VERSIONS", "REGENERATIONS"},
+                       std::move(rows), row_limit);
+}
+
 std::string FormatNodes(const SpaceStatus& status, size_t row_limit) {
   std::vector<NodeStatus> nodes = status.nodes;
   // Ordering by length first puts n2 before n10.

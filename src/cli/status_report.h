@@ -23,6 +23,7 @@ std::string FormatSummary(const SpaceStatus& status);
 std::string FormatProblems(const SpaceStatus& status, size_t row_limit);
 std::string FormatStreams(const SpaceStatus& status, size_t row_limit);
 std::string FormatGroups(const SpaceStatus& status, size_t row_limit);
+std::string FormatRecipes(const SpaceStatus& status, size_t row_limit);
 std::string FormatNodes(const SpaceStatus& status, size_t row_limit);
 
 // Returns an empty line and a table of `header` and the first `row_limit` rows.

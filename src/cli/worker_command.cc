@@ -22,15 +22,15 @@ using OutputSink = std::function<Status(const Payload&)>;
 // Named arrays become a directory with one file per array. Their names are text in names.json, so
 // that no name is used as a path.
 Status WriteInput(const Object& input, const std::filesystem::path& path) {
-  if (input.kind != PayloadKind::kNamedArrays) return WriteObjectFile(input, "", path);
+  if (input.kind != PayloadKind::kNamedArrays) return WriteObjectFile(input, path);
   std::filesystem::create_directory(path);
   nlohmann::json names = nlohmann::json::array();
   for (const ArrayView& array : input.arrays) {
-    ROSTRUM_RETURN_IF_ERROR(
-        WriteObjectFile(input, array.name, path / fmt::format("{}.npy", names.size())));
+    ROSTRUM_RETURN_IF_ERROR(WriteObjectFile({.kind = PayloadKind::kArray, .arrays = {array}},
+                                            path / fmt::format("{}.npy", names.size())));
     names.push_back(array.name);
   }
-  return WriteObjectFile({.bytes = AsBytes(names.dump())}, "", path / "names.json");
+  return WriteObjectFile({.bytes = AsBytes(names.dump())}, path / "names.json");
 }
 
 Status RunProgram(std::vector<std::string> command, const RecipeTask& task,
@@ -40,7 +40,7 @@ Status RunProgram(std::vector<std::string> command, const RecipeTask& task,
   const ScopeExit remove_directory([&] { std::ignore = RemoveRecursively(directory); });
 
   const std::string parameters = task.parameters.empty() ? "{}" : task.parameters;
-  ROSTRUM_RETURN_IF_ERROR(WriteObjectFile({.bytes = AsBytes(parameters)}, "",
+  ROSTRUM_RETURN_IF_ERROR(WriteObjectFile({.bytes = AsBytes(parameters)},
                                           command.emplace_back(directory + "/parameters.json")));
   const std::string output_path = command.emplace_back(directory + "/output");
   for (size_t index = 0; index < task.inputs.size(); ++index) {

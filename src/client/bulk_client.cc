@@ -29,6 +29,7 @@ Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const Object
       checksums[index] = source.ReadWithChecksum(object.GetChunkOffset(index), chunk);
       ROSTRUM_RETURN_IF_ERROR(
           (*connection)->UploadChunk(object, index, chunk, checksums[index], check_stall));
+      call.AddProgress(chunk.size(), object.size);
     }
     ROSTRUM_RETURN_IF_ERROR((*connection)->FinishUpload(check_stall));
     ReleaseConnection(transfer.node, std::move(*connection));
@@ -39,11 +40,13 @@ Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const Object
   return CombineChecksums(checksums, object.chunk_size, object.size);
 }
 
-std::vector<ChunkRange> BulkClient::PlanDownload(uint32_t chunk_count, uint32_t chunk_size) {
+std::vector<ChunkRange> BulkClient::PlanDownload(ChunkRange chunks, uint32_t chunk_size) {
+  const uint32_t chunk_count = chunks.end - chunks.begin;
   const uint32_t stream_count = WorkerPool::ChooseThreadCount(uint64_t{chunk_count} * chunk_size);
   std::vector<ChunkRange> ranges;
   for (uint32_t i = 0; i < stream_count; ++i) {
-    ranges.push_back({chunk_count * i / stream_count, chunk_count * (i + 1) / stream_count});
+    ranges.push_back({chunks.begin + chunk_count * i / stream_count,
+                      chunks.begin + chunk_count * (i + 1) / stream_count});
   }
   return ranges;
 }
@@ -53,14 +56,14 @@ Status BulkClient::Download(const RemoteTransfer& transfer, std::vector<ChunkRan
                             CallContext& call) {
   return workers_.ForEachIndex(
       ranges.size(), ranges.size(), call, [&](uint32_t index, CallContext& stream_call) {
-        return DownloadRange(transfer, ranges[index], destination, checksums, stream_call);
+        return DownloadRange(transfer, ranges[index], destination, checksums, stream_call, call);
       });
 }
 
 // One request covers the range, so the node keeps its copy even if the version retires meanwhile.
 Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
                                  const ObjectMemory& destination, std::span<uint64_t> checksums,
-                                 CallContext& call) {
+                                 CallContext& call, const CallContext& parent_call) {
   if (range.begin == range.end) return {};
   const ObjectDescriptor& object = transfer.object;
   Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer);
@@ -82,6 +85,7 @@ Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& ran
     if (is_staged) destination.Write(object.GetChunkOffset(index), staging_buffer);
     checksums[index] = checksum;
     ++range.begin;
+    parent_call.AddProgress(object.GetChunkLength(index), object.size);
     return call.CheckInterruption();
   };
   ROSTRUM_RETURN_IF_ERROR((*connection)

@@ -41,8 +41,8 @@ class BulkClient {
   Result<uint64_t> Upload(const RemoteTransfer& transfer, const ObjectMemory& source,
                           CallContext& call);
 
-  // Divides the first `chunk_count` chunks into one range for each stream.
-  static std::vector<ChunkRange> PlanDownload(uint32_t chunk_count, uint32_t chunk_size);
+  // Divides `chunks` into one range for each stream.
+  static std::vector<ChunkRange> PlanDownload(ChunkRange chunks, uint32_t chunk_size);
   // Removes each downloaded chunk from `ranges` and sets its checksum, so that another node can
   // supply the rest after a failure.
   Status Download(const RemoteTransfer& transfer, std::vector<ChunkRange>& ranges,
@@ -59,7 +59,7 @@ class BulkClient {
 
   Status DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
                        const ObjectMemory& destination, std::span<uint64_t> checksums,
-                       CallContext& call);
+                       CallContext& call, const CallContext& parent_call);
   Result<std::unique_ptr<BulkConnection>> AcquireConnection(const RemoteTransfer& transfer);
   void ReleaseConnection(const NodeContact& node, std::unique_ptr<BulkConnection> connection);
   BulkConnection::StallCheck MakeStallCheck(const RemoteTransfer& transfer, CallContext& call);

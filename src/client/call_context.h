@@ -20,7 +20,9 @@ inline constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 class CallContext {
  public:
   explicit CallContext(const CallOptions& options)
-      : CallContext(AddTimeout(Clock::now(), options.timeout), options.is_interrupted) {}
+      : CallContext(AddTimeout(Clock::now(), options.timeout), options.is_interrupted) {
+    progress_ = options.progress;
+  }
   CallContext(TimePoint deadline, std::function<bool()> is_interrupted)
       : deadline_(deadline), is_interrupted_(std::move(is_interrupted)) {}
 
@@ -29,6 +31,13 @@ class CallContext {
   TimePoint deadline() const { return deadline_; }
   Duration GetRemainingTime() const { return rostrum::GetRemainingTime(Clock::now(), deadline_); }
   bool HasExpired() const { return Clock::now() >= deadline_; }
+
+  // Unlike the other methods, this one is thread-safe.
+  void AddProgress(uint64_t copied_bytes, uint64_t object_bytes) const {
+    if (progress_ == nullptr) return;
+    progress_->object_bytes = object_bytes;
+    progress_->copied_bytes += copied_bytes;
+  }
 
   // Returns kCancelled if the caller has interrupted the call. It runs the caller's code, so no
   // mutex may be held.
@@ -64,6 +73,7 @@ class CallContext {
  private:
   TimePoint deadline_;
   std::function<bool()> is_interrupted_;
+  TransferProgress* progress_ = nullptr;
   TimePoint next_check_time_ = Clock::now() + kCheckInterval;
 };
 

@@ -28,6 +28,10 @@ class Client::Impl {
   template <RequestMessage Request>
   Result<typename Request::Reply> Call(Request request, const CallOptions& call) {
     client::CallContext context(call);
+    return Call(std::move(request), context);
+  }
+  template <RequestMessage Request>
+  Result<typename Request::Reply> Call(Request request, client::CallContext& context) {
     auto reply = GetSession()->connections->Call(std::move(request), context);
     ROSTRUM_RETURN_IF_ERROR(reply);
     return std::move(reply->message);

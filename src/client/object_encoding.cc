@@ -66,6 +66,17 @@ uint64_t GetObjectSize(const std::vector<StoredArray>& arrays, uint64_t header_s
   return arrays.empty() ? header_size : arrays.back().offset + arrays.back().size;
 }
 
+std::vector<int64_t> ComputeContiguousStrides(const ArrayView& array) {
+  std::vector<int64_t> strides(array.shape.size());
+  uint64_t stride = array.item_size;
+  for (size_t i = 0; i < strides.size(); ++i) {
+    const size_t axis = array.is_column_major ? i : strides.size() - 1 - i;
+    strides[axis] = static_cast<int64_t>(stride);
+    stride *= array.shape[axis];
+  }
+  return strides;
+}
+
 }  // namespace
 
 PayloadKind GetPayloadKind(const Payload& payload) {
@@ -94,8 +105,8 @@ Status ValidateArrayMemory(const ArrayView& array, uint64_t size) {
 Result<EncodedPayload> EncodeHeader(PayloadKind kind, std::span<const ArrayView> arrays) {
   std::vector<ArrayDescription> descriptions;
   for (const ArrayView& array : arrays) {
-    descriptions.push_back({kind == PayloadKind::kNamedArrays ? array.name : "", array.dtype,
-                            array.item_size, array.shape});
+    descriptions.push_back(DescribeArray(array));
+    if (kind != PayloadKind::kNamedArrays) descriptions.back().name.clear();
   }
   auto header = std::make_shared<Bytes>(sizeof(Preamble));
   Encoder(*header).Write(descriptions);
@@ -124,7 +135,8 @@ Result<EncodedPayload> EncodePayload(const Payload& payload) {
   ROSTRUM_RETURN_IF_ERROR(encoded);
   for (size_t i = 0; i < arrays.size(); ++i) {
     ROSTRUM_RETURN_IF_ERROR(ValidateArrayMemory(arrays[i], encoded->arrays[i].size));
-    encoded->memory.AddSegment(encoded->arrays[i].offset, StridedArray(arrays[i]));
+    encoded->memory.AddSegment(encoded->arrays[i].offset,
+                               ListElements(arrays[i], arrays[i].is_column_major));
   }
   return encoded;
 }
@@ -165,11 +177,42 @@ Result<std::vector<StoredArray>> DecodeHeader(PayloadKind kind, ByteView prefix,
 }
 
 ArrayView MakeArrayView(ArrayDescription array, const void* data) {
-  return {.name = std::move(array.name),
-          .dtype = std::move(array.dtype),
-          .item_size = array.item_size,
-          .shape = std::move(array.shape),
-          .data = data};
+  ArrayView view{.name = std::move(array.name),
+                 .dtype = std::move(array.dtype),
+                 .item_size = array.item_size,
+                 .shape = std::move(array.shape),
+                 .data = data,
+                 .is_column_major = array.is_column_major};
+  if (view.is_column_major) view.strides = ComputeContiguousStrides(view);
+  return view;
+}
+
+ArrayDescription DescribeArray(const ArrayView& array) {
+  return {array.name, array.dtype, array.item_size, array.shape, array.is_column_major};
+}
+
+StridedArray ListElements(ArrayView array, bool is_column_major) {
+  if (array.strides.empty() && array.is_column_major != is_column_major)
+    array.strides = ComputeContiguousStrides(array);
+  if (is_column_major) {
+    std::ranges::reverse(array.shape);
+    std::ranges::reverse(array.strides);
+  }
+  return StridedArray(array);
+}
+
+Status DecodeStoredBytes(ByteView stored_bytes, Object& object) {
+  if (object.kind == PayloadKind::kBytes) {
+    object.bytes = stored_bytes;
+    return {};
+  }
+  auto arrays = DecodeHeader(object.kind, stored_bytes, stored_bytes.size());
+  ROSTRUM_RETURN_IF_ERROR(arrays);
+  for (StoredArray& array : *arrays) {
+    object.arrays.push_back(
+        MakeArrayView(std::move(array.description), stored_bytes.data() + array.offset));
+  }
+  return {};
 }
 
 }  // namespace rostrum::client

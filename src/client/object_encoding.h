@@ -23,6 +23,7 @@ struct ArrayDescription {
   std::string dtype;
   uint64_t item_size = 0;
   std::vector<uint64_t> shape;
+  bool is_column_major = false;
 
   bool operator==(const ArrayDescription&) const = default;
 };
@@ -60,5 +61,13 @@ Result<std::vector<StoredArray>> DecodeHeader(PayloadKind kind, ByteView prefix,
 
 // Returns a view of `array` with its C-contiguous elements at `data`.
 ArrayView MakeArrayView(ArrayDescription array, const void* data);
+
+ArrayDescription DescribeArray(const ArrayView& array);
+
+// Returns the elements of `array` in row-major or column-major order.
+StridedArray ListElements(ArrayView array, bool is_column_major);
+
+// Makes the `bytes` or `arrays` of `object`, according to its kind, refer to its stored bytes.
+Status DecodeStoredBytes(ByteView stored_bytes, Object& object);
 
 }  // namespace rostrum::client

@@ -2,6 +2,7 @@
 
 #include "client/object_encoding.h"
 #include "client/output_binding.h"
+#include "client/partial_read.h"
 
 namespace rostrum::client {
 namespace {
@@ -51,17 +52,8 @@ Status LoadIntoOwnedMemory(ObjectSource& source, bool copy, Object& object) {
       source.ReadAndVerify(view ? ObjectMemory() : ObjectMemory(region->bytes)));
   object.owner = region->owner;
   object.writable = copy;
-  if (object.kind == PayloadKind::kBytes) {
-    object.bytes = region->bytes;
-    return {};
-  }
-  auto arrays = DecodeHeader(object.kind, region->bytes, object.info.size);
-  if (!arrays.ok()) return MakeFormatError(object, arrays.status());
-  for (StoredArray& array : *arrays) {
-    object.arrays.push_back(
-        MakeArrayView(std::move(array.description), region->bytes.data() + array.offset));
-  }
-  return {};
+  const Status status = DecodeStoredBytes(region->bytes, object);
+  return status.ok() ? status : MakeFormatError(object, status);
 }
 
 }  // namespace
@@ -71,8 +63,13 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
   Result<ObjectSource> source = ObjectSource::Open(session, reply, attempt_number, call);
   ROSTRUM_RETURN_IF_ERROR(source);
   Object object{.info = reply.message.info, .kind = reply.message.kind};
-  ROSTRUM_RETURN_IF_ERROR(options.out ? LoadIntoOutput(*source, *options.out, object)
-                                      : LoadIntoOwnedMemory(*source, options.copy, object));
+  if (!options.part.IsWholeObject()) {
+    ROSTRUM_RETURN_IF_ERROR(LoadPart(*source, options, object));
+  } else if (options.out) {
+    ROSTRUM_RETURN_IF_ERROR(LoadIntoOutput(*source, *options.out, object));
+  } else {
+    ROSTRUM_RETURN_IF_ERROR(LoadIntoOwnedMemory(*source, options.copy, object));
+  }
   return object;
 }
 
@@ -81,6 +78,7 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
   session::GetRequest request{.name = std::string(name),
                               .wait_time = options.wait ? kNoTimeout : Duration::zero()};
   request.pinned_input = pinned_input;
+  request.is_partial = !options.part.IsWholeObject();
   std::optional<Version> started_version;
   for (uint32_t attempt_number = 1;; ++attempt_number) {
     request.selector = started_version ? VersionSelector{started_version} : options.selector;

@@ -29,7 +29,7 @@ Result<Bytes> ObjectSource::ReadPrefix(uint64_t size) {
     memory_->ReadWithChecksum(0, prefix);
   } else {
     const uint32_t chunk_count = DivideRoundingUp(prefix.size(), object.chunk_size);
-    ROSTRUM_RETURN_IF_ERROR(DownloadChunks(chunk_count, ObjectMemory(prefix)));
+    ROSTRUM_RETURN_IF_ERROR(DownloadChunks({0, chunk_count}, ObjectMemory(prefix)));
   }
   return prefix;
 }
@@ -38,9 +38,47 @@ Status ObjectSource::ReadAndVerify(const ObjectMemory& destination) {
   const ObjectDescriptor& object = reply_.message.object;
   const Result<std::vector<uint64_t>> checksums =
       memory_ ? CopyChunks(*memory_, destination)
-              : DownloadChunks(object.GetChunkCount(), destination);
+              : DownloadChunks({0, object.GetChunkCount()}, destination);
   ROSTRUM_RETURN_IF_ERROR(checksums);
-  const uint64_t checksum = CombineChecksums(*checksums, object.chunk_size, object.size);
+  return VerifyChecksums(*checksums);
+}
+
+Status ObjectSource::ReadRange(uint64_t offset, uint64_t size, const ObjectMemory& destination) {
+  if (memory_) return ReadAndVerify(destination);
+  if (size == 0) return {};
+  if (chunk_checksums_.empty()) ROSTRUM_RETURN_IF_ERROR(LoadChunkChecksums());
+  const uint32_t chunk_size = reply_.message.object.chunk_size;
+  const ChunkRange chunks{static_cast<uint32_t>(offset / chunk_size),
+                          static_cast<uint32_t>(DivideRoundingUp(offset + size, chunk_size))};
+  const Result<std::vector<uint64_t>> computed = DownloadChunks(chunks, destination);
+  ROSTRUM_RETURN_IF_ERROR(computed);
+  std::vector<uint64_t> checksums = chunk_checksums_;
+  std::copy(computed->begin() + chunks.begin, computed->begin() + chunks.end,
+            &checksums[chunks.begin]);
+  return VerifyChecksums(checksums);
+}
+
+Status ObjectSource::LoadChunkChecksums() {
+  const ObjectDescriptor& object = reply_.message.object;
+  for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
+    const session::ListChunkChecksumsRequest request{object.id, node.GetId(), attempt_number_};
+    auto reply = CallNode(reply_.connection, request, call_);
+    if (reply.code() == ErrorCode::kCancelled) return reply.status();
+    if (!reply.ok() || reply->message.size() != object.GetChunkCount()) continue;
+    if (CombineChecksums(reply->message, object.chunk_size, object.size) ==
+        reply_.message.info.checksum) {
+      chunk_checksums_ = std::move(reply->message);
+      return {};
+    }
+    ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node.GetId()));
+  }
+  return MakeError(ErrorCode::kUnavailable, "no holder sent the chunk checksums of {:?}",
+                   object.name);
+}
+
+Status ObjectSource::VerifyChecksums(std::span<const uint64_t> checksums) {
+  const ObjectDescriptor& object = reply_.message.object;
+  const uint64_t checksum = CombineChecksums(checksums, object.chunk_size, object.size);
   const VersionInfo& info = reply_.message.info;
   if (checksum == info.checksum) return {};
   for (const NodeId node : source_nodes_) ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node));
@@ -64,6 +102,7 @@ Result<std::vector<uint64_t>> ObjectSource::CopyChunks(const ObjectMemory& sourc
     } else {
       checksums[index] = CopyWithChecksum(chunk, target, mode);
     }
+    call_.AddProgress(chunk.size(), object.size);
     return Status();
   };
   ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
@@ -71,11 +110,11 @@ Result<std::vector<uint64_t>> ObjectSource::CopyChunks(const ObjectMemory& sourc
   return checksums;
 }
 
-Result<std::vector<uint64_t>> ObjectSource::DownloadChunks(uint32_t chunk_count,
+Result<std::vector<uint64_t>> ObjectSource::DownloadChunks(ChunkRange chunks,
                                                            const ObjectMemory& destination) {
   const ObjectDescriptor& object = reply_.message.object;
-  std::vector<uint64_t> checksums(chunk_count);
-  std::vector<ChunkRange> ranges = BulkClient::PlanDownload(chunk_count, object.chunk_size);
+  std::vector<uint64_t> checksums(object.GetChunkCount());
+  std::vector<ChunkRange> ranges = BulkClient::PlanDownload(chunks, object.chunk_size);
   Status status(ErrorCode::kUnavailable, "the reply names no node");
   for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
     const std::vector<ChunkRange> previous_ranges = ranges;

@@ -21,6 +21,8 @@ class ObjectSource {
   Result<Bytes> ReadPrefix(uint64_t size);
   // Copies the object to `destination`, which may be empty, and verifies it (I6).
   Status ReadAndVerify(const ObjectMemory& destination);
+  // Like ReadAndVerify, but downloads only the chunks of a range that includes `destination`.
+  Status ReadRange(uint64_t offset, uint64_t size, const ObjectMemory& destination);
   // Returns a contiguous, read-only view of the object, if it is in the arena.
   std::optional<MemoryRegion> MapView() const;
 
@@ -32,8 +34,10 @@ class ObjectSource {
   // These return the checksums of the chunks.
   Result<std::vector<uint64_t>> CopyChunks(const ObjectMemory& source,
                                            const ObjectMemory& destination);
-  Result<std::vector<uint64_t>> DownloadChunks(uint32_t chunk_count,
-                                               const ObjectMemory& destination);
+  Result<std::vector<uint64_t>> DownloadChunks(ChunkRange chunks, const ObjectMemory& destination);
+  // Sets `chunk_checksums_` from the first holder whose list combines to the record's checksum.
+  Status LoadChunkChecksums();
+  Status VerifyChecksums(std::span<const uint64_t> checksums);
   Status ReportCorruption(NodeId source);
 
   Session& session_;
@@ -42,6 +46,7 @@ class ObjectSource {
   CallContext& call_;
   std::optional<ObjectMemory> memory_;  // Empty if the location is remote.
   std::vector<NodeId> source_nodes_;    // The nodes that have supplied bytes.
+  std::vector<uint64_t> chunk_checksums_;
 };
 
 }  // namespace rostrum::client

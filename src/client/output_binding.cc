@@ -16,7 +16,7 @@ std::optional<ByteView> FindByteBuffer(const Payload& out) {
   if (const auto* bytes = std::get_if<ByteView>(&out)) return *bytes;
   const auto* array = std::get_if<ArrayView>(&out);
   if (array == nullptr || array->item_size != 1 || !EncodePayload(out).ok()) return std::nullopt;
-  const StridedArray memory(*array);
+  const StridedArray memory = ListElements(*array, array->is_column_major);
   if (memory.GetContiguousData() != array->data) return std::nullopt;
   return ByteView(memory.GetContiguousData(), memory.size());
 }
@@ -25,18 +25,6 @@ Status ValidateBufferSize(ByteView buffer, uint64_t expected_size, const Object&
   if (buffer.size() == expected_size) return {};
   return MakeError(ErrorCode::kInvalidArgument, "out has {} bytes, but {:?} has {}", buffer.size(),
                    object.info.name, expected_size);
-}
-
-Result<ObjectMemory> BindBytes(const Payload& out, Object& object) {
-  const std::optional<ByteView> buffer = FindByteBuffer(out);
-  if (!buffer) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "out must be a contiguous buffer of bytes, because {:?} holds bytes",
-                     object.info.name);
-  }
-  ROSTRUM_RETURN_IF_ERROR(ValidateBufferSize(*buffer, object.info.size, object));
-  object.bytes = *buffer;
-  return ObjectMemory(*buffer);
 }
 
 Status BindArray(const ArrayView& out, const StoredArray& array, Object& object,
@@ -51,7 +39,7 @@ Status BindArray(const ArrayView& out, const StoredArray& array, Object& object,
                      fmt::join(expected.shape, ", "));
   }
   ROSTRUM_RETURN_IF_ERROR(ValidateArrayMemory(out, array.size));
-  memory.AddSegment(array.offset, StridedArray(out));
+  memory.AddSegment(array.offset, ListElements(out, expected.is_column_major));
   object.arrays.push_back(out);
   return {};
 }
@@ -77,9 +65,32 @@ Status BindNamedArrays(std::span<const ArrayView> out, const std::vector<StoredA
 
 }  // namespace
 
+Result<ObjectMemory> BindBytes(const Payload& out, uint64_t offset, uint64_t size, Object& object) {
+  const std::optional<ByteView> buffer = FindByteBuffer(out);
+  if (!buffer) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "out must be a contiguous buffer of bytes, because {:?} holds bytes",
+                     object.info.name);
+  }
+  ROSTRUM_RETURN_IF_ERROR(ValidateBufferSize(*buffer, size, object));
+  object.bytes = *buffer;
+  ObjectMemory memory;
+  memory.AddSegment(offset, StridedArray(*buffer));
+  return memory;
+}
+
+Status CopyArray(const ArrayView& source, const ArrayView& out) {
+  Object object{.info = {.name = source.name}};
+  ObjectMemory memory;
+  ROSTRUM_RETURN_IF_ERROR(
+      BindArray(out, {DescribeArray(source), 0, source.GetByteCount()}, object, memory));
+  memory.Write(0, {static_cast<const std::byte*>(source.data), source.GetByteCount()});
+  return {};
+}
+
 Result<ObjectMemory> BindOutput(const Payload& out, const std::vector<StoredArray>& arrays,
                                 Object& object) {
-  if (object.kind == PayloadKind::kBytes) return BindBytes(out, object);
+  if (object.kind == PayloadKind::kBytes) return BindBytes(out, 0, object.info.size, object);
   const bool is_named = object.kind == PayloadKind::kNamedArrays;
   if (is_named != (GetPayloadKind(out) == PayloadKind::kNamedArrays)) {
     return MakeError(ErrorCode::kInvalidArgument, "out must be {0}, because {1:?} holds {0}",

@@ -15,4 +15,10 @@ namespace rostrum::client {
 Result<ObjectMemory> BindOutput(const Payload& out, const std::vector<StoredArray>& arrays,
                                 Object& object);
 
+// BindOutput for a range of a bytes object.
+Result<ObjectMemory> BindBytes(const Payload& out, uint64_t offset, uint64_t size, Object& object);
+
+// Copies an array that a get returned to `out`, which has its dtype and shape, and any strides.
+Status CopyArray(const ArrayView& source, const ArrayView& out);
+
 }  // namespace rostrum::client

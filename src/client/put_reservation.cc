@@ -99,6 +99,9 @@ Result<uint64_t> PutReservation::WriteSharedMemory(const ObjectMemory& source,
     notice.checksums = WriteChunks(object, notice.first_index, end_index, source, destination);
     std::ranges::copy(notice.checksums, &checksums[notice.first_index]);
     connection()->Send(notice);
+    call.AddProgress(std::min(object.GetChunkOffset(end_index), object.size) -
+                         object.GetChunkOffset(notice.first_index),
+                     object.size);
     return Status();
   };
   ROSTRUM_RETURN_IF_ERROR(workers.ForEachIndex(DivideRoundingUp(checksums.size(), batch_size),

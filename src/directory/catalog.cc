@@ -158,6 +158,14 @@ void Catalog::RemoveVersion(VersionId id) {
   if (GetName(row.name).is_detached) EraseDeletedName(row.name);
 }
 
+void Catalog::SupersedeStep(VersionId id) {
+  VersionRow& row = GetMutableVersion(id);
+  if (row.step_state != StepState::kCurrent) return;
+  auto& by_step = name_indexes_[ToInteger(row.name)].by_step;
+  by_step.erase(&GetVersionsByStep(row.name, row.step).back());
+  row.step_state = StepState::kSuperseded;
+}
+
 void Catalog::DetachVersion(VersionId id) {
   RemoveFromName(id);
   const NameId name = names_.InsertRow({.name = GetNameOf(id).name, .is_detached = true});

@@ -18,7 +18,7 @@
 #include "directory/number_history.h"
 #include "directory/replica_policy.h"
 #include "directory/snapshot_table.h"
-#include "directory/version_set.h"
+#include "protocol/version_set.h"
 
 namespace rostrum {
 
@@ -113,6 +113,8 @@ class Catalog {
   // Assigns the name's next version number to `row`.
   VersionId AppendVersion(VersionRow row);
   void RemoveVersion(VersionId id);
+  // Records that a higher, retired version has the same step.
+  void SupersedeStep(VersionId id);
   // Retires the version for its name, but keeps its row, which FindObject still finds.
   void DetachVersion(VersionId id);
   bool IsDetached(VersionId id) const { return GetNameOf(id).is_detached; }

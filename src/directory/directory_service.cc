@@ -29,6 +29,8 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ReadState<ListRequest>);
     AddRoute(&Shard::ReadState<CountStepsRequest>);
     AddRoute(&Shard::ReadState<IsNameLaggingRequest>);
+    AddRoute(&Shard::ReadState<ListNameStatesRequest>);
+    AddRoute(&Shard::ProposeRequest<RestoreNameRequest>);
     AddRoute(&Shard::ProposeRequest<AckRequest>);
     AddRoute(&Shard::ProposeRequest<RetireRequest>);
     AddRoute(&Shard::ProposeRequest<RetireAfterStepRequest>);

@@ -70,6 +70,16 @@ Status ValidateRequest(const ListRequest& request) {
   return request.pattern == "*" ? Status() : ValidatePattern(request.pattern);
 }
 
+Status ValidateRequest(const ListNameStatesRequest& request) {
+  return ValidatePattern(request.pattern);
+}
+
+Status ValidateRequest(const RestoreNameRequest& request) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateRange("latest_version", request.latest_version,
+                                        request.expected_version, kMaxVersion / 2));
+  return ValidateName(request.name);
+}
+
 Status ValidateRequest(const CountStepsRequest& request) {
   ROSTRUM_RETURN_IF_ERROR(ValidateRange("limit", request.limit, 1, kMaxQueryLimit));
   return ValidatePattern(request.pattern);

@@ -5,6 +5,7 @@
 #include <cstddef>
 
 #include "protocol/lineage_messages.h"
+#include "protocol/name_state_messages.h"
 
 namespace rostrum {
 
@@ -17,6 +18,8 @@ Status ValidateRequest(const AckRequest& request);
 Status ValidateRequest(const RetireRequest& request);
 Status ValidateRequest(const RetireAfterStepRequest& request);
 Status ValidateRequest(const ListRequest& request);
+Status ValidateRequest(const ListNameStatesRequest& request);
+Status ValidateRequest(const RestoreNameRequest& request);
 Status ValidateRequest(const CountStepsRequest& request);
 Status ValidateRequest(const PinInputRequest& request);
 Status ValidateRequest(const ReportWorkerRequest& request);

@@ -11,6 +11,7 @@
 #include "directory/lineage/lineage_table.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
+#include "protocol/name_state_messages.h"
 
 namespace rostrum {
 
@@ -99,7 +100,7 @@ using ShardCommand =
                  OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
                  ConfirmDropsCommand, MarkLostCommand, TickCommand, PinInputRequest,
                  ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
-                 FailRegenerationCommand, RecordTrustCommand>;
+                 FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest>;
 
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic

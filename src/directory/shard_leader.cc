@@ -41,6 +41,8 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
                                          commit->coordinator);
       if (commit->pins) recipe_monitor_.WatchRecipe(commit->lineage.value().recipe);
     }
+  } else if (const auto* restore = std::get_if<RestoreNameRequest>(&command)) {
+    subscriptions_->OnVersionCommitted(restore->name, 0, NodeId{});  // A new retired range.
   } else if (const auto* ack = std::get_if<AckRequest>(&command)) {
     subscriptions_->OnAcknowledged(ack->name, ack->group);
   } else if (std::holds_alternative<UpdateMapCommand>(command)) {

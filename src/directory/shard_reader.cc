@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "directory/name_state.h"
 
 namespace rostrum {
 
@@ -79,6 +80,10 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
     return records.size() < request.limit;
   });
   return records;
+}
+
+NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
+  return ListNameStates(catalog_, state_.map(), request);
 }
 
 CountStepsRequest::Reply ShardReader::Read(const CountStepsRequest& request) const {

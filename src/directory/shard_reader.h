@@ -15,6 +15,7 @@ class ShardReader : public EventSource {
 
   Result<VersionRecord> Read(const LookupRequest& request) const;
   std::vector<VersionRecord> Read(const ListRequest& request) const;
+  NameStatePage Read(const ListNameStatesRequest& request) const;
   CountStepsRequest::Reply Read(const CountStepsRequest& request) const;
   ShardClock Read(const ReadClockRequest& /*request*/) const {
     return {state_.map().epoch, state_.time()};

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "directory/map_update.h"
+#include "directory/name_state.h"
 #include "protocol/codec.h"
 #include "protocol/names.h"
 
@@ -219,6 +220,17 @@ void ShardState::CompactAcknowledgements(NameId name, VersionSet& acknowledged) 
     gap_start = range.last + 1;
   }
   acknowledged = std::move(compacted);
+}
+
+Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
+  if (!HasMemoryFor(request.name)) {
+    return MakeError(ErrorCode::kBackpressure, "the directory shard of name {:?} is full",
+                     request.name);
+  }
+  const Result<NameId> name = RestoreNameState(catalog_, map_, request);
+  ROSTRUM_RETURN_IF_ERROR(name);
+  if (!request.history.empty()) retention_.RetireAllowedVersions(*name, {}, time_);
+  return EmptyReply{};
 }
 
 Result<EmptyReply> ShardState::Apply(const RetireRequest& request) {

@@ -50,6 +50,7 @@ class ShardState {
 
   Result<CommitReply> Apply(const CommitRequest& request);
   Result<EmptyReply> Apply(const AckRequest& request);
+  Result<EmptyReply> Apply(const RestoreNameRequest& request);
   Result<EmptyReply> Apply(const RetireRequest& request);
   Result<EmptyReply> Apply(const RetireAfterStepRequest& request);
   Result<OfferReplicasRequest::Reply> Apply(const OfferReplicasRequest& request);

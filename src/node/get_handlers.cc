@@ -10,6 +10,7 @@ namespace rostrum {
 GetHandlers::GetHandlers(SessionContext& context, ReplicaHolder& holder)
     : context_(context), holder_(holder), handlers_(context.dispatcher) {
   handlers_.Register(this, &GetHandlers::GetObject);
+  handlers_.Register(this, &GetHandlers::ListChunkChecksums);
   handlers_.Register(this, &GetHandlers::ReportCorruption);
 }
 
@@ -22,8 +23,8 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
   while (true) {
     Result<VersionRecord> record = co_await AwaitRecord(request, wait_deadline, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(record);
-    Result<OpenedObject> object =
-        co_await context_.reader.Open(std::move(*record), context_.is_local, deadline);
+    Result<OpenedObject> object = co_await context_.reader.Open(
+        std::move(*record), context_.is_local && !request.is_partial, deadline);
     if (object.ok()) {
       if (request.selector.version || request.selector.step) read_ahead_.RecordGet(object->record);
       co_return context_.ExportObject(std::move(*object));
@@ -33,6 +34,14 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
       co_return object.status();
     }
   }
+}
+
+Task<Result<std::vector<uint64_t>>> GetHandlers::ListChunkChecksums(
+    session::ListChunkChecksumsRequest request) {
+  const ListChunkChecksumsRequest list{request.object};
+  const Duration timeout =
+      context_.view.settings().GetSuspicionTimeout() * std::min(request.attempt_number, 10U);
+  co_return co_await context_.rpc.Call(request.holder, list, context_.loop.MakeDeadline(timeout));
 }
 
 Task<Result<EmptyReply>> GetHandlers::ReportCorruption(session::ReportCorruptionRequest request) {

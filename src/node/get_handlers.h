@@ -14,6 +14,8 @@ class GetHandlers {
 
  private:
   Task<Result<session::ObjectReply>> GetObject(session::GetRequest request);
+  Task<Result<std::vector<uint64_t>>> ListChunkChecksums(
+      session::ListChunkChecksumsRequest request);
   Task<Result<EmptyReply>> ReportCorruption(session::ReportCorruptionRequest request);
 
   Task<Result<VersionRecord>> AwaitRecord(const session::GetRequest& request,

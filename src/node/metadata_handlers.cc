@@ -26,6 +26,8 @@ MetadataHandlers::MetadataHandlers(SessionContext& context)
   handlers_.Register(this, &MetadataHandlers::StatVersion);
   handlers_.Register(this, &MetadataHandlers::ListNames);
   handlers_.Register(this, &MetadataHandlers::ReadClocks);
+  handlers_.Register(this, &MetadataHandlers::ListNameStates);
+  handlers_.Register(this, &MetadataHandlers::RestoreName);
   handlers_.Register(this, &MetadataHandlers::AckVersions);
   handlers_.Register(this, &MetadataHandlers::RetireVersion);
   handlers_.Register(this, &MetadataHandlers::FindCompleteStep);
@@ -81,6 +83,24 @@ Task<Result<std::vector<ShardClock>>> MetadataHandlers::ReadClocks(
     clocks.push_back(*reply);
   }
   co_return clocks;
+}
+
+Task<Result<NameStatePage>> MetadataHandlers::ListNameStates(
+    session::ListNameStatesRequest request) {
+  const ListNameStatesRequest& list = request.shard_request;
+  const uint32_t shard_count = view_.map().shards.size();
+  if (ToInteger(list.shard) >= shard_count) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}",
+                        ToInteger(list.shard));
+  }
+  Result<NameStatePage> page =
+      co_await leaders_.Call(list.shard, list, loop_.MakeDeadline(request.timeout));
+  if (page.ok()) page->shard_count = shard_count;
+  co_return page;
+}
+
+Task<Result<EmptyReply>> MetadataHandlers::RestoreName(session::RestoreNameRequest request) {
+  return leaders_.CallShard(request.shard_request, loop_.MakeDeadline(request.timeout));
 }
 
 Task<Result<EmptyReply>> MetadataHandlers::AckVersions(session::AckRequest request) {

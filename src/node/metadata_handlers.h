@@ -5,6 +5,7 @@
 
 #include "net/dispatcher.h"
 #include "node/session_context.h"
+#include "protocol/name_state_messages.h"
 
 namespace rostrum {
 
@@ -17,6 +18,8 @@ class MetadataHandlers {
   Task<Result<VersionInfo>> StatVersion(session::StatRequest request);
   Task<Result<std::vector<VersionInfo>>> ListNames(session::ListRequest request);
   Task<Result<std::vector<ShardClock>>> ReadClocks(session::ReadClocksRequest request);
+  Task<Result<NameStatePage>> ListNameStates(session::ListNameStatesRequest request);
+  Task<Result<EmptyReply>> RestoreName(session::RestoreNameRequest request);
   Task<Result<EmptyReply>> AckVersions(session::AckRequest request);
   Task<Result<EmptyReply>> RetireVersion(session::RetireRequest request);
   Task<Result<std::optional<int64_t>>> FindCompleteStep(session::FindCompleteStepRequest request);

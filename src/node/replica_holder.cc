@@ -28,6 +28,7 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleReadInline);
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
+    handlers_.Register(this, &ReplicaService::HandleListChunkChecksums);
     handlers_.Register<VerifyCopyNotice>(
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
   }
@@ -59,6 +60,12 @@ class ReplicaService final : public ReplicaHolder {
   }
 
  private:
+  Result<std::vector<uint64_t>> HandleListChunkChecksums(const ListChunkChecksumsRequest& request) {
+    const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
+    if (copy && copy->GetChecksum()) return copy->GetChunkChecksums();
+    return Status(ErrorCode::kNotFound, "the node has no complete copy of the object");
+  }
+
   // Always succeeds, so that one failure does not cost the other replicas.
   Task<Status> SyncReplica(ObjectId object, Status& failure) {
     if (const HeldReplica* replica = claims_.Find(object)) {

@@ -150,6 +150,18 @@ struct GetRequest {
   Duration wait_time{};  // How long to wait for a version that has not been published.
   Duration timeout{};
   std::optional<ObjectId> pinned_input;  // See LookupRequest.
+  bool is_partial =
+      false;  // The client reads a part from the holders, so the node fetches nothing.
+};
+
+// Relays the data plane's request of this name to `holder`.
+struct ListChunkChecksumsRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ListChunkChecksums"};
+  using Reply = std::vector<uint64_t>;
+
+  ObjectId object;
+  NodeId holder{};
+  uint32_t attempt_number = 1;  // The node waits for this many suspicion timeouts.
 };
 
 // Bytes of `object` from `source` failed their checksum in the client. After the reply, a new Get

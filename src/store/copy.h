@@ -32,6 +32,8 @@ class Copy {
   virtual uint64_t GetReadyBytes() const = 0;
   // The combination of the chunk checksums. Empty until every chunk is ready.
   virtual std::optional<uint64_t> GetChecksum() const = 0;
+  // Requires that every chunk is ready.
+  virtual std::vector<uint64_t> GetChunkChecksums() const = 0;
 
   // Returns null unless the copy is in RAM.
   virtual std::shared_ptr<ArenaBuffer> PinMemory() = 0;

@@ -56,7 +56,7 @@ class StoredCopy final : public Copy,
 
   // The chunks must be ready.
   uint64_t GetChunkChecksum(uint32_t index) const;
-  std::vector<uint64_t> GetChunkChecksums() const;
+  std::vector<uint64_t> GetChunkChecksums() const override;
 
   bool IsInMemory() const;
   bool IsOnDisk() const;

@@ -86,7 +86,7 @@ class ObjectEncodingTest : public testing::Test {
 
 TEST_F(ObjectEncodingTest, MatchesTheDocumentedFormat) {
   using std::string_view_literals::operator""sv;
-  Bytes expected = CopyBytes(AsBytes("RSTA\1\0\0\0\x1b\0\0\0\0\0\0\0\1\4\0\3<f4\4\2\2\3"sv));
+  Bytes expected = CopyBytes(AsBytes("RSTA\1\0\0\0\x1c\0\0\0\0\0\0\0\1\5\0\3<f4\4\2\2\3\0"sv));
   expected.resize(kArrayAlignment);
   std::ranges::copy(elements_, std::back_inserter(expected));
   EXPECT_EQ(ReadStoredBytes(*EncodePayload(arrays_[0])), expected);

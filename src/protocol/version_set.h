@@ -23,6 +23,7 @@ struct VersionSet {
   bool Contains(Version version) const { return FindNextGap(version).first != version; }
   // Returns the first maximal range of absent versions that starts at or after `start`.
   VersionRange FindNextGap(Version start) const;
+  std::vector<VersionRange> ListRanges() const;
   void InsertRange(VersionRange range);
 };
 

@@ -1,4 +1,4 @@
-#include "directory/version_set.h"
+#include "protocol/version_set.h"
 
 #include <algorithm>
 
@@ -9,6 +9,12 @@ VersionRange VersionSet::FindNextGap(Version start) const {
   auto next = std::ranges::lower_bound(ranges, start, {}, &VersionRange::last);
   if (next != ranges.end() && next->first <= start) start = (next++)->last + 1;
   return {start, next == ranges.end() ? kMaxVersion : next->first - 1};
+}
+
+std::vector<VersionRange> VersionSet::ListRanges() const {
+  std::vector<VersionRange> all_ranges = ranges;
+  if (floor > 0) all_ranges.insert(all_ranges.begin(), {1, floor});
+  return all_ranges;
 }
 
 void VersionSet::InsertRange(VersionRange range) {

@@ -1,0 +1,23 @@
+"""Reduces snapshots to training samples. Any number of these processes share the work."""
+
+import contextlib
+import os
+
+import numpy as np
+from features import compute_features
+
+import rostrum
+
+client = rostrum.connect(node=os.environ.get("NODE_FORMAT", "").format(os.environ.get("RANK")))
+with client.subscribe("snapshot/*", group="analysis", copy=False) as subscription:
+    for event in subscription:
+        if snapshot := event.object:
+            sample = {
+                "features": compute_features(snapshot.data["x"], snapshot.attrs["box_length"]),
+                "energy": np.float32([snapshot.attrs["energy"]]),
+            }
+            # The sequence makes the put idempotent if the snapshot is delivered again.
+            with contextlib.suppress(rostrum.AlreadyExistsError, rostrum.StaleSequenceError):
+                name = event.name.replace("snapshot", "reduced")
+                client.put(name, sample, step=snapshot.step, sequence=event.version)
+        event.ack()

@@ -1,0 +1,110 @@
+"""Runs the three stages on a local space, and kills one node with its ranks halfway through."""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import rostrum
+
+RANK_COUNT = 4
+
+
+def start_stage(
+    cleanup: contextlib.ExitStack, *command: object, **variables: object
+) -> subprocess.Popen[bytes]:
+    # NODE_FORMAT attaches rank i to node i. It is unnecessary with one node per host.
+    environment = os.environ | {"NODE_FORMAT": "n{}", "OMP_NUM_THREADS": "1"}
+    environment |= {name: str(value) for name, value in variables.items()}
+    process = subprocess.Popen(list(map(str, command)), cwd=Path(__file__).parent, env=environment)
+    cleanup.enter_context(process)
+    cleanup.callback(process.terminate)
+    return process
+
+
+def wait_for_stage(processes: list[subprocess.Popen[bytes]]) -> None:
+    for process in processes:
+        if process.wait() != 0:
+            sys.exit(f"{process.args!r} exited with {process.returncode}")
+
+
+def run_campaign(cleanup: contextlib.ExitStack, options: argparse.Namespace) -> None:
+    client = rostrum.connect(node="n0")
+    client.create_stream("snapshot", until_consumed=["analysis"], keep_last=3)
+    client.create_stream("reduced", until_consumed=["training"])
+    client.create_stream("model", keep_last=1)
+
+    rendezvous = f"file://{os.environ['ROSTRUM_SPACE']}/rendezvous?world_size=2"
+    trainers = [
+        start_stage(
+            cleanup,
+            sys.executable,
+            "train.py",
+            f"{rendezvous}&rank={rank}",
+            GLOO_SOCKET_IFNAME="lo",
+        )
+        for rank in range(2)
+    ]
+    reducers = [start_stage(cleanup, sys.executable, "reduce.py", RANK=rank) for rank in range(2)]
+    mpirun = [
+        "mpirun",
+        "-n",
+        RANK_COUNT,
+        "--oversubscribe",
+        "--allow-run-as-root",
+        "--mca",
+        "btl",
+        "self,vader",
+    ]
+    simulate = [
+        *mpirun,
+        sys.executable,
+        "simulate.py",
+        options.cells,
+        options.period,
+        options.period * options.periods,
+    ]
+    simulation = start_stage(cleanup, *simulate)
+
+    failure_step = options.period * (options.periods // 2)
+    while (client.find_complete_step("snapshot/1", 1) or 0) < failure_step:
+        if simulation.poll():
+            sys.exit("the simulation failed")
+        time.sleep(0.02)
+    nodes = json.loads(subprocess.check_output(["rostrum", "status", "--json"]))["nodes"]
+    node_pid = next(node["pid"] for node in nodes if node["name"] == "n1")
+    rank_pid = int(subprocess.check_output(["pgrep", "-P", str(simulation.pid)]).split()[1])
+    print("campaign: killing node n1 with its simulation and analysis ranks", flush=True)
+    for pid in (node_pid, rank_pid, reducers.pop().pid):
+        os.kill(pid, signal.SIGKILL)
+    simulation.wait()  # MPI ends the other ranks.
+
+    wait_for_stage([start_stage(cleanup, *simulate)])
+    client.close_stream("snapshot")
+    wait_for_stage(reducers)
+    client.close_stream("reduced")
+    wait_for_stage(trainers)
+    print(f"campaign: finished with model {client.stat('model').version}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cells", type=int, default=20, help="unit cells per edge, 4 atoms each")
+    parser.add_argument("--period", type=int, default=200, help="steps between snapshots")
+    parser.add_argument("--periods", type=int, default=30, help="snapshots per rank")
+    options = parser.parse_args()
+    with contextlib.ExitStack() as cleanup:
+        os.environ["ROSTRUM_SPACE"] = cleanup.enter_context(tempfile.TemporaryDirectory())
+        subprocess.check_call(["rostrum", "up", "--nodes=5", "--ram=128MB", "--disk=1GB"])
+        cleanup.callback(subprocess.check_call, ["rostrum", "down", "--discard"])
+        run_campaign(cleanup, options)
+
+
+if __name__ == "__main__":
+    main()

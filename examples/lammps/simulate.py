@@ -1,0 +1,53 @@
+"""Runs LAMMPS under MPI. Usage: simulate.py CELL_COUNT STEPS_PER_PERIOD LAST_STEP"""
+
+import os
+import sys
+
+import numpy as np
+from features import compute_features
+from lammps import lammps
+from mpi4py.MPI import COMM_WORLD
+
+import rostrum
+
+cell_count, period, last_step = map(int, sys.argv[1:])
+rank = COMM_WORLD.rank
+client = rostrum.connect(node=os.environ.get("NODE_FORMAT", "").format(rank))
+simulation = lammps(cmdargs=["-screen", "none", "-log", "none", "-var", "cells", str(cell_count)])
+simulation.file(os.path.join(os.path.dirname(__file__), "melt.lammps"))
+
+# Resume from the newest step that every rank has published, and retire the partial later ones.
+step = 0
+if rank == 0:
+    step = client.find_complete_step("snapshot/*", COMM_WORLD.size) or 0
+    client.retire_after_step("snapshot/*", step)
+    print(f"simulation: starting after step {step}", flush=True)
+if step := COMM_WORLD.bcast(step):
+    parts = COMM_WORLD.allgather(client.get(f"snapshot/{rank}", step=step).data)
+    order = np.concatenate([part["id"] for part in parts]).argsort()
+    for field in ("x", "v"):
+        values = np.concatenate([part[field] for part in parts])[order]
+        simulation.scatter_atoms(field, 1, 3, np.ctypeslib.as_ctypes(values.ravel()))
+    simulation.command(f"reset_timestep {step}")
+
+pending_put = None
+while step < last_step:
+    simulation.command(f"run {period} post no")
+    step += period
+    atom_count = simulation.extract_global("nlocal")
+    atoms = {field: simulation.numpy.extract_atom(field)[:atom_count] for field in ("id", "x", "v")}
+    attrs = {"energy": simulation.get_thermo("pe"), "box_length": simulation.get_thermo("lx")}
+    if pending_put:
+        pending_put.result()  # With one put in flight, a failure loses at most two periods.
+    pending_put = client.put_async(f"snapshot/{rank}", atoms, step=step, attrs=attrs)
+
+    model = client.get("model", wait=True, timeout=300)
+    prediction = model.data["weight"] @ compute_features(atoms["x"], attrs["box_length"])
+    if rank == 0:
+        print(
+            f"simulation: step {step}, energy {attrs['energy']:.2f}, "
+            f"model {model.version} predicts {prediction.item():.2f}",
+            flush=True,
+        )
+if pending_put:
+    pending_put.result()

@@ -1,0 +1,32 @@
+# Assembles rostrum.f90. Fortran 2008 has neither templates nor assumed rank, so the procedures that
+# take an array are repeated for each type and rank. Module files are specific to a compiler, so the
+# source is installed and each application compiles it.
+
+set(types "integer(int8)" "integer(int16)" "integer(int32)" "integer(int64)" "real(real32)"
+          "real(real64)" "complex(real32)" "complex(real64)")
+set(dtypes "|i1" "<i2" "<i4" "<i8" "<f4" "<f8" "<c8" "<c16")
+
+set(parts c_interface.f90 conversions.inc operations.inc array_procedures.f90.in)
+set(part_variables c_interface conversions operations array_template)
+set_directory_properties(PROPERTIES CMAKE_CONFIGURE_DEPENDS "${parts}")
+foreach(part variable IN ZIP_LISTS parts part_variables)
+  file(READ ${part} ${variable})
+endforeach()
+
+foreach(rank RANGE 1 7)
+  string(JOIN ", " colons ${colons} ":")
+  string(JOIN ", " subscripts ${subscripts} "i(${rank})")
+  foreach(type dtype IN ZIP_LISTS types dtypes)
+    string(SUBSTRING "${dtype}_rank${rank}" 1 -1 suffix)
+    string(CONFIGURE "${array_template}" procedures @ONLY)
+    string(APPEND array_procedures "${procedures}")
+    foreach(generic add put get read)
+      string(APPEND ${generic}_bindings "    procedure, private :: ${generic}_${suffix}\n"
+                                        "    generic :: ${generic} => ${generic}_${suffix}\n")
+    endforeach()
+  endforeach()
+endforeach()
+
+configure_file(rostrum.f90.in rostrum.f90 @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rostrum.f90
+        DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/rostrum)

@@ -1,0 +1,216 @@
+! The declarations of rostrum/c.h that the module `rostrum` uses.
+module rostrum_c_interface
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  type, bind(c) :: c_array
+    type(c_ptr) :: name, dtype
+    integer(c_int64_t) :: item_size, dimension_count
+    type(c_ptr) :: shape, strides, data
+    integer(c_int64_t) :: is_column_major
+  end type
+
+  type, bind(c) :: c_payload
+    integer(c_int64_t) :: kind
+    type(c_ptr) :: bytes
+    integer(c_int64_t) :: byte_count
+    type(c_ptr) :: arrays
+    integer(c_int64_t) :: array_count
+  end type
+
+  type, bind(c) :: c_object
+    integer(c_int64_t) :: event_kind
+    type(c_ptr) :: name
+    integer(c_int64_t) :: version, last_version, step, size, checksum
+    type(c_ptr) :: attributes
+    type(c_payload) :: payload
+  end type
+
+  type, bind(c) :: c_stream_options
+    integer(c_int64_t) :: struct_size
+    type(c_ptr) :: until_consumed
+    integer(c_int64_t) :: group_count, keep_last
+    real(c_double) :: min_age
+    integer(c_int64_t) :: tolerated_failures, is_durable_on_disk, max_bytes
+  end type
+
+  type, bind(c) :: c_put_options
+    integer(c_int64_t) :: struct_size, step, sequence
+    type(c_ptr) :: attributes
+  end type
+
+  type, bind(c) :: c_get_options
+    integer(c_int64_t) :: struct_size, version, step, newer_than, wait, copy
+    type(c_ptr) :: out, array
+  end type
+
+  type, bind(c) :: c_subscribe_options
+    integer(c_int64_t) :: struct_size
+    type(c_ptr) :: group
+    integer(c_int64_t) :: start_at_latest, copy
+  end type
+
+  interface
+    integer(c_size_t) function strlen(text) bind(c)
+      import
+      type(c_ptr), value :: text
+    end function
+
+    type(c_ptr) function get_c_error_message() bind(c, name="rostrum_get_error_message")
+      import
+    end function
+
+    integer(c_int) function rostrum_connect(space, node, timeout, client) bind(c)
+      import
+      character(kind=c_char), intent(in) :: space(*), node(*)
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: client
+    end function
+
+    subroutine rostrum_close_client(client) bind(c)
+      import
+      type(c_ptr), value :: client
+    end subroutine
+
+    integer(c_int) function rostrum_create_stream(client, stream, options, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: stream(*)
+      type(c_stream_options), intent(in) :: options
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_close_stream(client, stream, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: stream(*)
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_put(client, name, payload, options, timeout, version) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_payload), intent(in) :: payload
+      type(c_put_options), intent(in) :: options
+      real(c_double), value :: timeout
+      integer(c_int64_t), intent(inout) :: version
+    end function
+
+    integer(c_int) function rostrum_put_async(client, name, payload, options, timeout, future) &
+        bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_payload), intent(in) :: payload
+      type(c_put_options), intent(in) :: options
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: future
+    end function
+
+    integer(c_int) function rostrum_wait_for_future(future, timeout, version) bind(c)
+      import
+      type(c_ptr), value :: future
+      real(c_double), value :: timeout
+      integer(c_int64_t), intent(inout) :: version
+    end function
+
+    subroutine rostrum_free_future(future) bind(c)
+      import
+      type(c_ptr), value :: future
+    end subroutine
+
+    integer(c_int) function rostrum_get(client, name, options, timeout, object) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_get_options), intent(in) :: options
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: object
+    end function
+
+    integer(c_int) function rostrum_find_array(object, name, array) bind(c)
+      import
+      type(c_ptr), value :: object
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_ptr), intent(inout) :: array
+    end function
+
+    integer(c_int) function rostrum_copy_array(array, out) bind(c)
+      import
+      type(c_ptr), value :: array, out
+    end function
+
+    subroutine rostrum_free_object(object) bind(c)
+      import
+      type(c_ptr), value :: object
+    end subroutine
+
+    integer(c_int) function rostrum_subscribe(client, patterns, pattern_count, options, timeout, handle) &
+        bind(c)
+      import
+      type(c_ptr), value :: client, patterns
+      integer(c_int64_t), value :: pattern_count
+      type(c_subscribe_options), intent(in) :: options
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: handle
+    end function
+
+    integer(c_int) function rostrum_poll_event(subscription, timeout, event) bind(c)
+      import
+      type(c_ptr), value :: subscription
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: event
+    end function
+
+    integer(c_int) function rostrum_has_subscription_ended(subscription) bind(c)
+      import
+      type(c_ptr), value :: subscription
+    end function
+
+    integer(c_int) function rostrum_ack_event(subscription, event, timeout) bind(c)
+      import
+      type(c_ptr), value :: subscription, event
+      real(c_double), value :: timeout
+    end function
+
+    subroutine rostrum_close_subscription(subscription) bind(c)
+      import
+      type(c_ptr), value :: subscription
+    end subroutine
+
+    integer(c_int) function rostrum_ack(client, name, version, group, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*), group(*)
+      integer(c_int64_t), value :: version
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_retire(client, name, version, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int64_t), value :: version
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_find_complete_step(client, pattern, name_count, timeout, step) &
+        bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: pattern(*)
+      integer(c_int64_t), value :: name_count
+      real(c_double), value :: timeout
+      integer(c_int64_t), intent(inout) :: step
+    end function
+
+    integer(c_int) function rostrum_retire_after_step(client, pattern, step, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: pattern(*)
+      integer(c_int64_t), value :: step
+      real(c_double), value :: timeout
+    end function
+  end interface
+end module

@@ -1,0 +1,143 @@
+  ! Returns a NUL-terminated string, which is empty if `text` is absent.
+  pure function to_c_text(text) result(characters)
+    character(*), intent(in), optional :: text
+    character(kind=c_char), allocatable :: characters(:)
+
+    if (present(text)) then
+      allocate (characters, source=transfer(trim(text)//achar(0), [achar(0)]))
+    else
+      allocate (characters, source=[achar(0)])
+    end if
+  end function
+
+  subroutine read_c_text(address, text)
+    type(c_ptr), intent(in) :: address
+    character(:), allocatable, intent(out) :: text
+    character(kind=c_char), pointer :: characters(:)
+
+    call c_f_pointer(address, characters, [strlen(address)])
+    allocate (character(size(characters)) :: text)
+    if (len(text) > 0) text(:) = transfer(characters, text)
+  end subroutine
+
+  pure integer(int64) function to_c_integer(value)
+    integer(int64), intent(in), optional :: value
+
+    to_c_integer = rostrum_none
+    if (present(value)) to_c_integer = value
+  end function
+
+  pure integer(int64) function to_c_flag(value)
+    logical, intent(in), optional :: value
+
+    to_c_flag = 0
+    if (present(value)) to_c_flag = merge(1, 0, value)
+  end function
+
+  pure real(c_double) function to_c_timeout(timeout)
+    real(real64), intent(in), optional :: timeout
+
+    to_c_timeout = 60
+    if (present(timeout)) to_c_timeout = timeout
+  end function
+
+  ! Returns the index of the first element, moved by one along `axis` if that exists.
+  pure function get_neighbor_index(lower_bounds, upper_bounds, axis) result(neighbor)
+    integer(int64), intent(in) :: lower_bounds(:), upper_bounds(:)
+    integer, intent(in) :: axis
+    integer(int64) :: neighbor(size(lower_bounds))
+
+    neighbor = lower_bounds
+    if (axis > 0) neighbor(axis) = min(lower_bounds(axis) + 1, upper_bounds(axis))
+  end function
+
+  ! `addresses` locates the first element and its neighbors. Their distances are the strides, so an
+  ! array section needs no temporary copy.
+  subroutine append_entry(arrays, name, dtype, item_size, lengths, addresses)
+    type(rostrum_arrays), intent(inout) :: arrays
+    character(*), intent(in) :: name, dtype
+    integer, intent(in) :: item_size
+    integer(int64), intent(in) :: lengths(:)
+    type(c_ptr), intent(in) :: addresses(0:)
+    type(array_entry) :: entry
+
+    allocate (entry%name, source=to_c_text(name))
+    allocate (entry%dtype, source=to_c_text(dtype))
+    allocate (entry%shape, source=lengths)
+    allocate (entry%strides, source=transfer(addresses(1:), lengths) - transfer(addresses(0), 0_int64))
+    entry%item_size = item_size
+    entry%data = addresses(0)
+    if (.not. allocated(arrays%entries)) allocate (arrays%entries(0))
+    arrays%entries = [arrays%entries, entry]
+  end subroutine
+
+  ! `payload` points to `descriptors`, which point into `arrays`.
+  subroutine describe_arrays(arrays, descriptors, payload)
+    type(rostrum_arrays), target, intent(in) :: arrays
+    type(c_array), allocatable, target, intent(out) :: descriptors(:)
+    type(c_payload), intent(out) :: payload
+    type(array_entry), pointer :: entry
+    integer :: i
+
+    payload = c_payload(arrays%payload_kind, c_null_ptr, 0, c_null_ptr, 0)
+    if (.not. allocated(arrays%entries)) return
+    allocate (descriptors(size(arrays%entries)))
+    do i = 1, size(descriptors)
+      entry => arrays%entries(i)
+      descriptors(i) = c_array(c_loc(entry%name), c_loc(entry%dtype), entry%item_size, &
+        size(entry%shape), c_loc(entry%shape), c_loc(entry%strides), entry%data, is_column_major=1)
+    end do
+    payload%arrays = c_loc(descriptors)
+    payload%array_count = size(descriptors)
+  end subroutine
+
+  ! Replaces the contents of `object` with `handle`, which may be null.
+  subroutine assign_object(object, handle)
+    type(rostrum_object), intent(inout) :: object
+    type(c_ptr), intent(in) :: handle
+    type(c_object), pointer :: fields
+
+    call free_object(object)
+    if (.not. c_associated(handle)) return
+    call c_f_pointer(handle, fields)
+    object%handle = handle
+    object%event_kind = int(fields%event_kind)
+    object%version = fields%version
+    object%last_version = fields%last_version
+    object%step = fields%step
+    object%size = fields%size
+    object%checksum = fields%checksum
+    call read_c_text(fields%name, object%name)
+    call read_c_text(fields%attributes, object%attrs)
+  end subroutine
+
+  ! If the array has another rank, `lengths` is zero, and copy_array reports the two shapes.
+  subroutine find_array(object, name, array, lengths, status)
+    type(rostrum_object), intent(in) :: object
+    character(*), intent(in), optional :: name
+    type(c_ptr), intent(out) :: array
+    integer(int64), intent(out) :: lengths(:)
+    integer, intent(out) :: status
+    type(c_array), pointer :: fields
+    integer(c_int64_t), pointer :: stored_lengths(:)
+
+    lengths = 0
+    array = c_null_ptr
+    status = rostrum_find_array(object%handle, to_c_text(name), array)
+    if (status /= rostrum_ok) return
+    call c_f_pointer(array, fields)
+    if (fields%dimension_count /= size(lengths)) return
+    call c_f_pointer(fields%shape, stored_lengths, shape(lengths))
+    lengths = stored_lengths
+  end subroutine
+
+  subroutine copy_array(source, destination, status)
+    type(c_ptr), intent(in) :: source
+    type(rostrum_arrays), target, intent(in) :: destination
+    integer, intent(out) :: status
+    type(c_array), allocatable, target :: descriptors(:)
+    type(c_payload) :: payload
+
+    call describe_arrays(destination, descriptors, payload)
+    status = rostrum_copy_array(source, payload%arrays)
+  end subroutine

@@ -1,0 +1,284 @@
+  function rostrum_get_error_message() result(message)
+    character(:), allocatable :: message
+
+    call read_c_text(get_c_error_message(), message)
+  end function
+
+  subroutine connect_client(self, status, space, node, timeout)
+    class(rostrum_client), intent(inout) :: self
+    integer, intent(out) :: status
+    character(*), intent(in), optional :: space, node
+    real(real64), intent(in), optional :: timeout
+
+    call close_client(self)
+    status = rostrum_connect(to_c_text(space), to_c_text(node), to_c_timeout(timeout), self%handle)
+  end subroutine
+
+  subroutine close_client(self)
+    class(rostrum_client), intent(inout) :: self
+
+    call rostrum_close_client(self%handle)
+    self%handle = c_null_ptr
+  end subroutine
+
+  subroutine create_stream(self, stream, status, until_consumed, keep_last, min_age, &
+      tolerated_failures, durable_on_disk, max_bytes, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: stream
+    integer, intent(out) :: status
+    character(*), intent(in), optional :: until_consumed(:)
+    integer(int64), intent(in), optional :: keep_last, tolerated_failures, max_bytes
+    real(real64), intent(in), optional :: min_age, timeout
+    logical, intent(in), optional :: durable_on_disk
+    character(kind=c_char), allocatable, target :: groups(:, :)
+    type(c_ptr), allocatable, target :: addresses(:)
+    type(c_stream_options) :: options
+    integer(int64) :: i
+
+    options = c_stream_options(c_sizeof(options), c_null_ptr, 0, to_c_integer(keep_last), -1, &
+      to_c_integer(tolerated_failures), to_c_flag(durable_on_disk), to_c_integer(max_bytes))
+    if (present(min_age)) options%min_age = min_age
+    if (present(until_consumed)) options%group_count = size(until_consumed)
+    if (options%group_count > 0) then
+      allocate (groups(len(until_consumed) + 1, options%group_count), addresses(options%group_count))
+      do i = 1, options%group_count
+        groups(:len_trim(until_consumed(i)) + 1, i) = to_c_text(until_consumed(i))
+        addresses(i) = c_loc(groups(1, i))
+      end do
+      options%until_consumed = c_loc(addresses)
+    end if
+    status = rostrum_create_stream(self%handle, to_c_text(stream), options, to_c_timeout(timeout))
+  end subroutine
+
+  subroutine close_stream(self, stream, status, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: stream
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+
+    status = rostrum_close_stream(self%handle, to_c_text(stream), to_c_timeout(timeout))
+  end subroutine
+
+  ! With `future`, returns once the arrays are reusable. If `future` is still pending, waits for it
+  ! first, and returns its error without starting this put.
+  subroutine put_arrays(self, name, values, status, step, attrs, sequence, version, future, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: name
+    type(rostrum_arrays), target, intent(in) :: values
+    integer, intent(out) :: status
+    integer(int64), intent(in), optional :: step, sequence
+    character(*), intent(in), optional :: attrs
+    integer(int64), intent(out), optional :: version
+    type(rostrum_future), intent(inout), optional :: future
+    real(real64), intent(in), optional :: timeout
+    character(kind=c_char), allocatable, target :: attributes(:)
+    type(c_array), allocatable, target :: descriptors(:)
+    type(c_payload) :: payload
+    type(c_put_options) :: options
+    integer(int64) :: committed_version
+
+    call describe_arrays(values, descriptors, payload)
+    allocate (attributes, source=to_c_text(attrs))
+    options = c_put_options(c_sizeof(options), to_c_integer(step), to_c_integer(sequence), &
+      c_loc(attributes))
+    committed_version = 0
+    if (present(future)) then
+      call wait_for_future(future, status)
+      if (status == rostrum_ok) status = rostrum_put_async(self%handle, to_c_text(name), payload, &
+        options, to_c_timeout(timeout), future%handle)
+    else
+      status = rostrum_put(self%handle, to_c_text(name), payload, options, to_c_timeout(timeout), &
+        committed_version)
+    end if
+    if (present(version)) version = committed_version
+  end subroutine
+
+  ! Waits until the put ends, at the latest at its timeout, and frees the future. Succeeds with
+  ! version 0 if no put is pending.
+  subroutine wait_for_future(self, status, version)
+    class(rostrum_future), intent(inout) :: self
+    integer, intent(out) :: status
+    integer(int64), intent(out), optional :: version
+    integer(int64) :: committed_version
+
+    status = rostrum_ok
+    committed_version = 0
+    if (c_associated(self%handle)) then
+      status = rostrum_wait_for_future(self%handle, -1.0_c_double, committed_version)
+    end if
+    call rostrum_free_future(self%handle)
+    self%handle = c_null_ptr
+    if (present(version)) version = committed_version
+  end subroutine
+
+  subroutine request_object(client, name, out, object, status, version, step, newer_than, wait, &
+      array, timeout)
+    type(rostrum_client), intent(in) :: client
+    character(*), intent(in) :: name
+    type(c_ptr), intent(in) :: out
+    type(rostrum_object), intent(inout) :: object
+    integer, intent(out) :: status
+    integer(int64), intent(in), optional :: version, step, newer_than
+    logical, intent(in), optional :: wait
+    character(*), intent(in), optional :: array
+    real(real64), intent(in), optional :: timeout
+    character(kind=c_char), allocatable, target :: array_name(:)
+    type(c_get_options) :: options
+    type(c_ptr) :: handle
+
+    allocate (array_name, source=to_c_text(array))
+    options = c_get_options(c_sizeof(options), to_c_integer(version), to_c_integer(step), &
+      to_c_integer(newer_than), to_c_flag(wait), copy=0, out=out, array=c_null_ptr)
+    if (present(array)) options%array = c_loc(array_name)
+    call free_object(object)
+    handle = c_null_ptr
+    status = rostrum_get(client%handle, to_c_text(name), options, to_c_timeout(timeout), handle)
+    call assign_object(object, handle)
+  end subroutine
+
+  subroutine get_object(self, name, values, status, version, step, newer_than, wait, array, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: name
+    type(rostrum_object), intent(inout) :: values
+    integer, intent(out) :: status
+    integer(int64), intent(in), optional :: version, step, newer_than
+    logical, intent(in), optional :: wait
+    character(*), intent(in), optional :: array
+    real(real64), intent(in), optional :: timeout
+
+    call request_object(self, name, c_null_ptr, values, status, version, step, newer_than, wait, &
+      array, timeout)
+  end subroutine
+
+  subroutine get_arrays(self, name, values, status, version, step, newer_than, wait, array, info, &
+      timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: name
+    type(rostrum_arrays), target, intent(inout) :: values
+    integer, intent(out) :: status
+    integer(int64), intent(in), optional :: version, step, newer_than
+    logical, intent(in), optional :: wait
+    character(*), intent(in), optional :: array
+    type(rostrum_info), intent(out), optional :: info
+    real(real64), intent(in), optional :: timeout
+    type(c_array), allocatable, target :: descriptors(:)
+    type(c_payload), target :: payload
+    type(rostrum_object) :: object
+
+    call describe_arrays(values, descriptors, payload)
+    call request_object(self, name, c_loc(payload), object, status, version, step, newer_than, &
+      wait, array, timeout)
+    if (present(info)) info = object%rostrum_info
+    call free_object(object)
+  end subroutine
+
+  subroutine free_object(self)
+    class(rostrum_object), intent(inout) :: self
+
+    call rostrum_free_object(self%handle)
+    self%handle = c_null_ptr
+    self%event_kind = rostrum_no_event
+  end subroutine
+
+  subroutine open_subscription(self, pattern, subscription, status, group, start_at_latest, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: pattern
+    type(rostrum_subscription), intent(inout) :: subscription
+    integer, intent(out) :: status
+    character(*), intent(in), optional :: group
+    logical, intent(in), optional :: start_at_latest
+    real(real64), intent(in), optional :: timeout
+    character(kind=c_char), allocatable, target :: pattern_text(:), group_text(:)
+    type(c_ptr), target :: patterns(1)
+    type(c_subscribe_options) :: options
+
+    allocate (pattern_text, source=to_c_text(pattern))
+    allocate (group_text, source=to_c_text(group))
+    patterns(1) = c_loc(pattern_text)
+    options = c_subscribe_options(c_sizeof(options), c_loc(group_text), &
+      to_c_flag(start_at_latest), copy=0)
+    call close_subscription(subscription)
+    status = rostrum_subscribe(self%handle, c_loc(patterns), 1_int64, options, &
+      to_c_timeout(timeout), subscription%handle)
+  end subroutine
+
+  ! At the timeout, or once the subscription has ended, `event_kind` is rostrum_no_event.
+  subroutine poll_event(self, event, status, timeout)
+    class(rostrum_subscription), intent(in) :: self
+    type(rostrum_object), intent(inout) :: event
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+    type(c_ptr) :: handle
+
+    call free_object(event)
+    handle = c_null_ptr
+    status = rostrum_poll_event(self%handle, to_c_timeout(timeout), handle)
+    call assign_object(event, handle)
+  end subroutine
+
+  subroutine ack_event(self, event, status, timeout)
+    class(rostrum_subscription), intent(in) :: self
+    type(rostrum_object), intent(in) :: event
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+
+    status = rostrum_ack_event(self%handle, event%handle, to_c_timeout(timeout))
+  end subroutine
+
+  logical function has_ended(self)
+    class(rostrum_subscription), intent(in) :: self
+
+    has_ended = rostrum_has_subscription_ended(self%handle) /= 0
+  end function
+
+  subroutine close_subscription(self)
+    class(rostrum_subscription), intent(inout) :: self
+
+    call rostrum_close_subscription(self%handle)
+    self%handle = c_null_ptr
+  end subroutine
+
+  subroutine ack_version(self, name, version, group, status, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: name, group
+    integer(int64), intent(in) :: version
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+
+    status = rostrum_ack(self%handle, to_c_text(name), version, to_c_text(group), &
+      to_c_timeout(timeout))
+  end subroutine
+
+  subroutine retire_version(self, name, version, status, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: name
+    integer(int64), intent(in) :: version
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+
+    status = rostrum_retire(self%handle, to_c_text(name), version, to_c_timeout(timeout))
+  end subroutine
+
+  ! `step` is rostrum_none if no step is complete.
+  subroutine find_complete_step(self, pattern, name_count, step, status, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: pattern
+    integer, intent(in) :: name_count
+    integer(int64), intent(out) :: step
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+
+    step = rostrum_none
+    status = rostrum_find_complete_step(self%handle, to_c_text(pattern), int(name_count, int64), &
+      to_c_timeout(timeout), step)
+  end subroutine
+
+  subroutine retire_after_step(self, pattern, step, status, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: pattern
+    integer(int64), intent(in) :: step
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+
+    status = rostrum_retire_after_step(self%handle, to_c_text(pattern), step, to_c_timeout(timeout))
+  end subroutine

@@ -1,0 +1,211 @@
+/* The C API of Rostrum, over the client of rostrum/client.h, which documents the operations.
+ *
+ * Functions are thread-safe. They never abort, print, install signal handlers or call MPI. On
+ * failure they return an error code and leave their results unchanged. A pointer may be NULL only
+ * where that is stated; NULL options select the defaults. Timeouts are in seconds.
+ *
+ * The ABI is stable: handles are opaque, and structs that begin with struct_size only grow at their
+ * end. Initialize those with their _INIT macro. */
+#pragma once
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+/* The value of an absent int64_t field. */
+#define ROSTRUM_NONE INT64_MIN
+#define ROSTRUM_NO_TIMEOUT (-1.0)
+
+typedef enum rostrum_status {
+  ROSTRUM_OK = 0,
+  ROSTRUM_NOT_FOUND = 1,
+  ROSTRUM_RETIRED = 2,
+  ROSTRUM_LOST = 3,
+  ROSTRUM_BACKPRESSURE = 4,
+  ROSTRUM_UNAVAILABLE = 5,
+  ROSTRUM_OUTCOME_UNKNOWN = 6,
+  ROSTRUM_ALREADY_EXISTS = 7,
+  ROSTRUM_STALE_SEQUENCE = 8,
+  ROSTRUM_INVALID_ARGUMENT = 9,
+  ROSTRUM_PERMISSION_DENIED = 10,
+  ROSTRUM_CANCELLED = 11,
+  ROSTRUM_IO_ERROR = 12
+} rostrum_status;
+
+enum rostrum_payload_kind { ROSTRUM_BYTES, ROSTRUM_ARRAY, ROSTRUM_NAMED_ARRAYS };
+enum rostrum_event_kind { ROSTRUM_EVENT_DATA, ROSTRUM_EVENT_RETIRED, ROSTRUM_EVENT_LOST };
+
+typedef struct rostrum_client rostrum_client;
+typedef struct rostrum_future rostrum_future;
+typedef struct rostrum_writer rostrum_writer;
+typedef struct rostrum_subscription rostrum_subscription;
+typedef struct rostrum_name_iterator rostrum_name_iterator;
+
+typedef struct rostrum_array {
+  const char* name;  /* May be NULL unless the array is one of several named arrays. */
+  const char* dtype; /* A NumPy type string, such as "<f8". */
+  uint64_t item_size;
+  uint64_t dimension_count;
+  const uint64_t* shape;
+  const int64_t* strides; /* In bytes. NULL means contiguous in the storage order. */
+  const void* data;
+  int64_t is_column_major; /* The storage order: if not 0, the first index varies fastest. */
+} rostrum_array;
+
+typedef struct rostrum_payload {
+  int64_t kind; /* A rostrum_payload_kind. */
+  const void* bytes;
+  uint64_t byte_count;
+  const rostrum_array* arrays;
+  uint64_t array_count;
+} rostrum_payload;
+
+/* A version, or a subscription's event. Only the library allocates it. Its pointers are valid until
+ * rostrum_free_object. */
+typedef struct rostrum_object {
+  int64_t event_kind; /* A rostrum_event_kind. Retired and lost events have no payload. */
+  const char* name;
+  int64_t version;
+  int64_t last_version; /* An event covers version..last_version. */
+  int64_t step;
+  uint64_t size;
+  uint64_t checksum;
+  const char* attributes;  /* A JSON object, or "". */
+  rostrum_payload payload; /* Empty after rostrum_stat and rostrum_get_next_name. */
+} rostrum_object;
+
+typedef struct rostrum_stream_options {
+  uint64_t struct_size;
+  const char* const* until_consumed;
+  uint64_t group_count;
+  int64_t keep_last;
+  double min_age; /* In seconds. Negative if absent. */
+  int64_t tolerated_failures;
+  int64_t is_durable_on_disk;
+  int64_t max_bytes;
+} rostrum_stream_options;
+#define ROSTRUM_STREAM_OPTIONS_INIT \
+  { sizeof(rostrum_stream_options), NULL, 0, ROSTRUM_NONE, -1.0, ROSTRUM_NONE, 0, ROSTRUM_NONE }
+
+typedef struct rostrum_put_options {
+  uint64_t struct_size;
+  int64_t step;
+  int64_t sequence;
+  const char* attributes; /* A JSON object, or NULL. */
+} rostrum_put_options;
+#define ROSTRUM_PUT_OPTIONS_INIT \
+  { sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL }
+
+typedef struct rostrum_get_options {
+  uint64_t struct_size;
+  int64_t version;
+  int64_t step;
+  int64_t newer_than;
+  int64_t wait;
+  int64_t copy;               /* If 0, the payload is a read-only view of shared memory. */
+  const rostrum_payload* out; /* Writable memory that receives the payload, or NULL. */
+  const char* array;          /* Reads only this one of the named arrays, unless NULL. */
+  int64_t offset;             /* Reads only a range of a bytes object, unless both are absent. */
+  int64_t length;
+} rostrum_get_options;
+#define ROSTRUM_GET_OPTIONS_INIT                                                             \
+  {                                                                                          \
+    sizeof(rostrum_get_options), ROSTRUM_NONE, ROSTRUM_NONE, ROSTRUM_NONE, 0, 1, NULL, NULL, \
+        ROSTRUM_NONE, ROSTRUM_NONE                                                           \
+  }
+
+typedef struct rostrum_subscribe_options {
+  uint64_t struct_size;
+  const char* group; /* May be NULL. */
+  int64_t start_at_latest;
+  int64_t copy;
+} rostrum_subscribe_options;
+#define ROSTRUM_SUBSCRIBE_OPTIONS_INIT \
+  { sizeof(rostrum_subscribe_options), NULL, 0, 1 }
+
+/* Describes this thread's last error. Valid until its next error. */
+const char* rostrum_get_error_message(void);
+
+/* `space` and `node` may be NULL. */
+rostrum_status rostrum_connect(const char* space, const char* node, double timeout,
+                               rostrum_client** client);
+/* Waits for asynchronous puts and frees the client. Like every function that frees, it ignores NULL
+ * and must not overlap another call on the same handle. */
+void rostrum_close_client(rostrum_client* client);
+
+rostrum_status rostrum_create_stream(rostrum_client* client, const char* stream,
+                                     const rostrum_stream_options* options, double timeout);
+/* Replaces all options of the stream. */
+rostrum_status rostrum_update_stream(rostrum_client* client, const char* stream,
+                                     const rostrum_stream_options* options, double timeout);
+rostrum_status rostrum_close_stream(rostrum_client* client, const char* stream, double timeout);
+rostrum_status rostrum_delete_stream(rostrum_client* client, const char* stream, double timeout);
+
+/* In the functions that commit, `version` may be NULL. */
+rostrum_status rostrum_put(rostrum_client* client, const char* name, const rostrum_payload* payload,
+                           const rostrum_put_options* options, double timeout, int64_t* version);
+rostrum_status rostrum_put_async(rostrum_client* client, const char* name,
+                                 const rostrum_payload* payload, const rostrum_put_options* options,
+                                 double timeout, rostrum_future** future);
+rostrum_status rostrum_wait_for_future(rostrum_future* future, double timeout, int64_t* version);
+void rostrum_free_future(rostrum_future* future);
+
+/* Reserves a contiguous array in shared memory. `data` is valid until rostrum_free_writer, which
+ * aborts an uncommitted put. */
+rostrum_status rostrum_allocate(rostrum_client* client, const char* name,
+                                const rostrum_array* layout, const rostrum_put_options* options,
+                                double timeout, rostrum_writer** writer, void** data);
+rostrum_status rostrum_commit_writer(rostrum_writer* writer, double timeout, int64_t* version);
+void rostrum_free_writer(rostrum_writer* writer);
+
+rostrum_status rostrum_get(rostrum_client* client, const char* name,
+                           const rostrum_get_options* options, double timeout,
+                           rostrum_object** object);
+/* Uses only the version, step and newer_than of `options`. */
+rostrum_status rostrum_stat(rostrum_client* client, const char* name,
+                            const rostrum_get_options* options, double timeout,
+                            rostrum_object** object);
+/* `name` is NULL for the array of a ROSTRUM_ARRAY payload. */
+rostrum_status rostrum_find_array(const rostrum_object* object, const char* name,
+                                  const rostrum_array** array);
+/* Copies an array of an object that was not read into `options.out` to writable memory with the
+ * same dtype and shape, and any strides. */
+rostrum_status rostrum_copy_array(const rostrum_array* array, const rostrum_array* out);
+void rostrum_free_object(rostrum_object* object);
+
+rostrum_status rostrum_list(rostrum_client* client, const char* pattern,
+                            rostrum_name_iterator** iterator);
+/* Sets `object` to NULL after the last name. */
+rostrum_status rostrum_get_next_name(rostrum_name_iterator* iterator, double timeout,
+                                     rostrum_object** object);
+void rostrum_free_name_iterator(rostrum_name_iterator* iterator);
+
+rostrum_status rostrum_subscribe(rostrum_client* client, const char* const* patterns,
+                                 uint64_t pattern_count, const rostrum_subscribe_options* options,
+                                 double timeout, rostrum_subscription** subscription);
+/* Sets `event` to NULL at the timeout, and once the subscription has ended. */
+rostrum_status rostrum_poll_event(rostrum_subscription* subscription, double timeout,
+                                  rostrum_object** event);
+int rostrum_has_subscription_ended(const rostrum_subscription* subscription);
+rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostrum_object* event,
+                                 double timeout);
+void rostrum_close_subscription(rostrum_subscription* subscription);
+
+rostrum_status rostrum_ack(rostrum_client* client, const char* name, int64_t version,
+                           const char* group, double timeout);
+rostrum_status rostrum_retire(rostrum_client* client, const char* name, int64_t version,
+                              double timeout);
+/* Sets `step` to ROSTRUM_NONE if no step is complete. */
+rostrum_status rostrum_find_complete_step(rostrum_client* client, const char* pattern,
+                                          int64_t name_count, double timeout, int64_t* step);
+rostrum_status rostrum_retire_after_step(rostrum_client* client, const char* pattern, int64_t step,
+                                         double timeout);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif

@@ -1,0 +1,127 @@
+#include "archive/archive_file.h"
+
+#include <fcntl.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "base/checksum.h"
+#include "base/errors.h"
+#include "base/file.h"
+#include "client/object_encoding.h"
+#include "protocol/codec.h"
+
+namespace rostrum {
+namespace {
+
+constexpr std::array<char, 4> kMagic = {'R', 'S', 'T', 'X'};
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint64_t kWriteBytes = 4 * kMiB;
+
+struct Header {
+  std::array<char, 4> magic;
+  uint32_t format_version;
+  uint64_t manifest_offset;
+  uint64_t manifest_size;
+  uint64_t manifest_checksum;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ArchiveWriter>> ArchiveWriter::Create(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::exists(path, error) && !std::filesystem::is_regular_file(path, error)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a regular file", path.string());
+  }
+  std::unique_ptr<ArchiveWriter> writer(new ArchiveWriter());
+  writer->path_ = path;
+  writer->temporary_path_ = path.string() + ".tmp-XXXXXX";
+  writer->end_offset_ = sizeof(Header);
+  writer->file_ = FileDescriptor(mkostemp(writer->temporary_path_.data(), O_CLOEXEC));
+  if (!writer->file_.IsOpen()) return MakeSystemError("create " + path.string());
+  return writer;
+}
+
+ArchiveWriter::~ArchiveWriter() {
+  if (file_.IsOpen()) unlink(temporary_path_.c_str());
+}
+
+Result<ArchivedVersion> ArchiveWriter::AppendObject(const Object& object) {
+  const VersionInfo& info = object.info;
+  const Result<client::EncodedPayload> encoded = client::EncodePayload(object.GetPayload());
+  ROSTRUM_RETURN_IF_ERROR(encoded);
+  const uint64_t start = end_offset_.fetch_add(info.size);
+  Bytes block;
+  std::vector<uint64_t> checksums;
+  for (uint64_t offset = 0; offset < info.size; offset += block.size()) {
+    block.resize(std::min(kWriteBytes, info.size - offset));
+    checksums.push_back(encoded->memory.ReadWithChecksum(offset, block));
+    ROSTRUM_RETURN_IF_ERROR(WriteAt(file_, start + offset, block));
+  }
+  // The import would detect this too, but only after the source has gone.
+  if (CombineChecksums(checksums, kWriteBytes, info.size) != info.checksum) {
+    return MakeError(ErrorCode::kCorruption, "version {} of {:?} failed its checksum", info.version,
+                     info.name);
+  }
+  return ArchivedVersion{
+      info.version, {object.kind, info.step, info.attributes}, start, info.size, info.checksum};
+}
+
+Status ArchiveWriter::Finish(const ArchiveManifest& manifest) {
+  const Bytes encoded = Encode(manifest);
+  const Header header{kMagic, kFormatVersion, end_offset_, encoded.size(),
+                      ComputeChecksum(encoded)};
+  ROSTRUM_RETURN_IF_ERROR(WriteAt(file_, header.manifest_offset, encoded));
+  ROSTRUM_RETURN_IF_ERROR(WriteAt(file_, 0, std::as_bytes(std::span(&header, 1))));
+  if (fsync(file_.get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+    return MakeSystemError("write " + path_.string());
+  }
+  file_ = {};
+  return SyncDirectory(std::filesystem::absolute(path_).parent_path());
+}
+
+Result<ArchiveReader> ArchiveReader::Open(const std::filesystem::path& path) {
+  Result<FileDescriptor> file = OpenFile(path, O_RDONLY);
+  if (!file.ok()) return Status(ErrorCode::kIoError, file.status().message());
+  ArchiveReader reader;
+  reader.file_ = *std::move(file);
+  Header header{};
+  if (!ReadAt(reader.file_, 0, std::as_writable_bytes(std::span(&header, 1))).ok() ||
+      header.magic != kMagic) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not an archive from `rostrum export`",
+                     path.string());
+  }
+  if (header.format_version != kFormatVersion) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} has format version {}; expected {}",
+                     path.string(), header.format_version, kFormatVersion);
+  }
+  reader.file_size_ = lseek(reader.file_.get(), 0, SEEK_END);
+  Bytes encoded;
+  ROSTRUM_RETURN_IF_ERROR(reader.ReadVerified(header.manifest_offset, header.manifest_size,
+                                              header.manifest_checksum, encoded));
+  Result<ArchiveManifest> manifest = Decode<ArchiveManifest>(encoded);
+  ROSTRUM_RETURN_IF_ERROR(manifest);
+  reader.manifest_ = *std::move(manifest);
+  return reader;
+}
+
+Result<Payload> ArchiveReader::ReadPayload(const ArchivedVersion& version, Bytes& buffer) const {
+  ROSTRUM_RETURN_IF_ERROR(ReadVerified(version.offset, version.size, version.checksum, buffer));
+  Object object{.kind = version.metadata.kind};
+  ROSTRUM_RETURN_IF_ERROR(client::DecodeStoredBytes(buffer, object));
+  return object.GetPayload();
+}
+
+Status ArchiveReader::ReadVerified(uint64_t offset, uint64_t size, uint64_t checksum,
+                                   Bytes& buffer) const {
+  if (offset > file_size_ || size > file_size_ - offset) {
+    return MakeError(ErrorCode::kCorruption, "the archive is truncated at {} bytes", file_size_);
+  }
+  buffer.resize(size);
+  ROSTRUM_RETURN_IF_ERROR(ReadAt(file_, offset, buffer));
+  if (ComputeChecksum(buffer) == checksum) return {};
+  return MakeError(ErrorCode::kCorruption,
+                   "the {} bytes at offset {} of the archive fail their checksum", size, offset);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,72 @@
+// The file that carries a stream from one space to another. See docs/formats/archive.md.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "protocol/name_state_messages.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+struct ArchivedVersion {
+  Version version = 0;
+  VersionMetadata metadata;
+  uint64_t offset = 0;  // Of the stored bytes in the file.
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+};
+
+struct ArchivedName {
+  NameState state;
+  std::vector<ArchivedVersion> versions;  // In increasing order.
+};
+
+struct ArchiveManifest {
+  std::string stream_name;
+  StreamEntry stream;
+  std::vector<ArchivedName> names;
+};
+
+// Writes to a temporary file, which the destructor deletes unless Finish has renamed it.
+class ArchiveWriter {
+ public:
+  static Result<std::unique_ptr<ArchiveWriter>> Create(const std::filesystem::path& path);
+  ~ArchiveWriter();
+
+  // Thread-safe.
+  Result<ArchivedVersion> AppendObject(const Object& object);
+  // Makes the archive durable, and replaces any previous file at its path.
+  Status Finish(const ArchiveManifest& manifest);
+
+ private:
+  ArchiveWriter() = default;
+
+  std::filesystem::path path_;
+  std::string temporary_path_;
+  FileDescriptor file_;
+  std::atomic<uint64_t> end_offset_ = 0;
+};
+
+class ArchiveReader {
+ public:
+  static Result<ArchiveReader> Open(const std::filesystem::path& path);
+
+  const ArchiveManifest& manifest() const { return manifest_; }
+  // Reads and verifies a version. The payload points into `buffer`. Thread-safe.
+  Result<Payload> ReadPayload(const ArchivedVersion& version, Bytes& buffer) const;
+
+ private:
+  Status ReadVerified(uint64_t offset, uint64_t size, uint64_t checksum, Bytes& buffer) const;
+
+  FileDescriptor file_;
+  uint64_t file_size_ = 0;
+  ArchiveManifest manifest_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,269 @@
+#include <algorithm>
+#include <array>
+#include <cstdio>
+
+#include "c_api/conversions.h"
+#include "client/output_binding.h"
+#include "rostrum/c.h"
+
+struct rostrum_client : rostrum::Client {};
+struct rostrum_future : rostrum::PutFuture {};
+struct rostrum_writer : rostrum::Writer {};
+struct rostrum_subscription : rostrum::Subscription {};
+struct rostrum_name_iterator : rostrum::NameIterator {};
+
+namespace rostrum::c_api {
+namespace {
+
+static_assert(ROSTRUM_IO_ERROR == static_cast<int>(ErrorCode::kIoError));
+
+// A fixed buffer, so that reporting std::bad_alloc does not allocate.
+thread_local std::array<char, 2048> error_message;
+
+// No exception may reach a C or Fortran caller.
+template <typename Function>
+rostrum_status RunCall(const Function& function) {
+  try {
+    function();
+    return ROSTRUM_OK;
+  } catch (const std::exception& error) {
+    std::snprintf(error_message.data(), error_message.size(), "%s", error.what());
+    const auto* call_error = dynamic_cast<const CallError*>(&error);
+    return call_error == nullptr ? ROSTRUM_IO_ERROR : static_cast<rostrum_status>(call_error->code);
+  }
+}
+
+void StoreVersion(Result<VersionInfo> info, int64_t* version) {
+  Unwrap(info.status());
+  if (version != nullptr) *version = info->version;
+}
+
+}  // namespace
+
+#define REQUIRE(parameter) RequirePointer(#parameter, parameter)
+
+// Functions with C linkage are the same in every namespace.
+extern "C" {
+#pragma GCC visibility push(default)
+
+const char* rostrum_get_error_message() { return error_message.data(); }
+
+rostrum_status rostrum_connect(const char* space, const char* node, double timeout,
+                               rostrum_client** client) {
+  return RunCall([&] {
+    REQUIRE(client);
+    *client = new rostrum_client{Unwrap(
+        Client::Connect({ToOptionalText(space), ToOptionalText(node)}, ToCallOptions(timeout)))};
+  });
+}
+
+void rostrum_close_client(rostrum_client* client) {
+  if (client != nullptr) RunCall([&] { client->Close(); });
+  delete client;
+}
+
+rostrum_status rostrum_create_stream(rostrum_client* client, const char* stream,
+                                     const rostrum_stream_options* options, double timeout) {
+  return RunCall([&] {
+    Unwrap(REQUIRE(client)->CreateStream(REQUIRE(stream), ToStreamOptions(options),
+                                         ToCallOptions(timeout)));
+  });
+}
+
+rostrum_status rostrum_update_stream(rostrum_client* client, const char* stream,
+                                     const rostrum_stream_options* options, double timeout) {
+  return RunCall([&] {
+    // The decomposition fails to compile if StreamOptions gains a field.
+    const auto [groups, keep_last, min_age, failures, durability, max_bytes] =
+        ToStreamOptions(options);
+    const StreamUpdate update{groups, keep_last, min_age, failures, durability, max_bytes};
+    Unwrap(REQUIRE(client)->UpdateStream(REQUIRE(stream), update, ToCallOptions(timeout)));
+  });
+}
+
+rostrum_status rostrum_close_stream(rostrum_client* client, const char* stream, double timeout) {
+  return RunCall(
+      [&] { Unwrap(REQUIRE(client)->CloseStream(REQUIRE(stream), ToCallOptions(timeout))); });
+}
+
+rostrum_status rostrum_delete_stream(rostrum_client* client, const char* stream, double timeout) {
+  return RunCall(
+      [&] { Unwrap(REQUIRE(client)->DeleteStream(REQUIRE(stream), ToCallOptions(timeout))); });
+}
+
+rostrum_status rostrum_put(rostrum_client* client, const char* name, const rostrum_payload* payload,
+                           const rostrum_put_options* options, double timeout, int64_t* version) {
+  return RunCall([&] {
+    StoreVersion(REQUIRE(client)->Put(REQUIRE(name), ToPayload(payload), ToPutOptions(options),
+                                      ToCallOptions(timeout)),
+                 version);
+  });
+}
+
+rostrum_status rostrum_put_async(rostrum_client* client, const char* name,
+                                 const rostrum_payload* payload, const rostrum_put_options* options,
+                                 double timeout, rostrum_future** future) {
+  return RunCall([&] {
+    REQUIRE(future);
+    *future = new rostrum_future{Unwrap(REQUIRE(client)->PutAsync(
+        REQUIRE(name), ToPayload(payload), ToPutOptions(options), ToCallOptions(timeout)))};
+  });
+}
+
+rostrum_status rostrum_wait_for_future(rostrum_future* future, double timeout, int64_t* version) {
+  return RunCall([&] { StoreVersion(REQUIRE(future)->Wait(ToCallOptions(timeout)), version); });
+}
+
+void rostrum_free_future(rostrum_future* future) { delete future; }
+
+rostrum_status rostrum_allocate(rostrum_client* client, const char* name,
+                                const rostrum_array* layout, const rostrum_put_options* options,
+                                double timeout, rostrum_writer** writer, void** data) {
+  return RunCall([&] {
+    REQUIRE(writer);
+    REQUIRE(data);
+    *writer = new rostrum_writer{Unwrap(REQUIRE(client)->Allocate(
+        REQUIRE(name), ToArrayView(layout), ToPutOptions(options), ToCallOptions(timeout)))};
+    *data = (*writer)->GetData().data();
+  });
+}
+
+rostrum_status rostrum_commit_writer(rostrum_writer* writer, double timeout, int64_t* version) {
+  return RunCall([&] { StoreVersion(REQUIRE(writer)->Commit(ToCallOptions(timeout)), version); });
+}
+
+void rostrum_free_writer(rostrum_writer* writer) { delete writer; }
+
+rostrum_status rostrum_get(rostrum_client* client, const char* name,
+                           const rostrum_get_options* options, double timeout,
+                           rostrum_object** object) {
+  return RunCall([&] {
+    REQUIRE(object);
+    *object = new OwnedObject(
+        Unwrap(REQUIRE(client)->Get(REQUIRE(name), ToGetOptions(options), ToCallOptions(timeout))));
+  });
+}
+
+rostrum_status rostrum_stat(rostrum_client* client, const char* name,
+                            const rostrum_get_options* options, double timeout,
+                            rostrum_object** object) {
+  return RunCall([&] {
+    REQUIRE(object);
+    *object = new OwnedObject(Object{Unwrap(REQUIRE(client)->Stat(
+        REQUIRE(name), ToGetOptions(options).selector, ToCallOptions(timeout)))});
+  });
+}
+
+rostrum_status rostrum_find_array(const rostrum_object* object, const char* name,
+                                  const rostrum_array** array) {
+  return RunCall([&] {
+    const rostrum_payload& payload = REQUIRE(object)->payload;
+    const std::span arrays(payload.arrays, payload.array_count);
+    const auto match = std::ranges::find(arrays, ToOptionalText(name), &rostrum_array::name);
+    if (match == arrays.end()) {
+      throw CallError(MakeError(ErrorCode::kInvalidArgument, "{:?} has no array named {:?}",
+                                std::string_view(object->name), ToOptionalText(name)));
+    }
+    *REQUIRE(array) = &*match;
+  });
+}
+
+rostrum_status rostrum_copy_array(const rostrum_array* array, const rostrum_array* out) {
+  return RunCall([&] { Unwrap(client::CopyArray(ToArrayView(array), ToArrayView(REQUIRE(out)))); });
+}
+
+void rostrum_free_object(rostrum_object* object) { delete static_cast<OwnedObject*>(object); }
+
+rostrum_status rostrum_list(rostrum_client* client, const char* pattern,
+                            rostrum_name_iterator** iterator) {
+  return RunCall([&] {
+    REQUIRE(iterator);
+    *iterator = new rostrum_name_iterator{Unwrap(REQUIRE(client)->List(REQUIRE(pattern)))};
+  });
+}
+
+rostrum_status rostrum_get_next_name(rostrum_name_iterator* iterator, double timeout,
+                                     rostrum_object** object) {
+  return RunCall([&] {
+    REQUIRE(object);
+    const std::optional<VersionInfo> info =
+        Unwrap(REQUIRE(iterator)->GetNext(ToCallOptions(timeout)));
+    *object = info ? new OwnedObject(Object{*info}) : nullptr;
+  });
+}
+
+void rostrum_free_name_iterator(rostrum_name_iterator* iterator) { delete iterator; }
+
+rostrum_status rostrum_subscribe(rostrum_client* client, const char* const* patterns,
+                                 uint64_t pattern_count, const rostrum_subscribe_options* options,
+                                 double timeout, rostrum_subscription** subscription) {
+  return RunCall([&] {
+    REQUIRE(subscription);
+    *subscription = new rostrum_subscription{
+        Unwrap(REQUIRE(client)->Subscribe(ToTexts("patterns", patterns, pattern_count),
+                                          ToSubscribeOptions(options), ToCallOptions(timeout)))};
+  });
+}
+
+rostrum_status rostrum_poll_event(rostrum_subscription* subscription, double timeout,
+                                  rostrum_object** event) {
+  return RunCall([&] {
+    REQUIRE(event);
+    std::optional<Event> next = Unwrap(REQUIRE(subscription)->Poll(ToCallOptions(timeout)));
+    *event = next ? new OwnedObject(*std::move(next)) : nullptr;
+  });
+}
+
+int rostrum_has_subscription_ended(const rostrum_subscription* subscription) {
+  return subscription == nullptr || subscription->HasEnded() ? 1 : 0;
+}
+
+rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostrum_object* event,
+                                 double timeout) {
+  return RunCall([&] {
+    const auto* owned = static_cast<const OwnedObject*>(REQUIRE(event));
+    Unwrap(REQUIRE(subscription)->Ack(owned->event(), ToCallOptions(timeout)));
+  });
+}
+
+void rostrum_close_subscription(rostrum_subscription* subscription) {
+  if (subscription != nullptr) RunCall([&] { subscription->Close(); });
+  delete subscription;
+}
+
+rostrum_status rostrum_ack(rostrum_client* client, const char* name, int64_t version,
+                           const char* group, double timeout) {
+  return RunCall([&] {
+    Unwrap(REQUIRE(client)->Ack(REQUIRE(name), NarrowInteger<Version>("version", version),
+                                REQUIRE(group), ToCallOptions(timeout)));
+  });
+}
+
+rostrum_status rostrum_retire(rostrum_client* client, const char* name, int64_t version,
+                              double timeout) {
+  return RunCall([&] {
+    Unwrap(REQUIRE(client)->Retire(REQUIRE(name), NarrowInteger<Version>("version", version),
+                                   ToCallOptions(timeout)));
+  });
+}
+
+rostrum_status rostrum_find_complete_step(rostrum_client* client, const char* pattern,
+                                          int64_t name_count, double timeout, int64_t* step) {
+  return RunCall([&] {
+    *REQUIRE(step) = Unwrap(REQUIRE(client)->FindCompleteStep(
+                                REQUIRE(pattern), NarrowInteger<uint64_t>("name_count", name_count),
+                                ToCallOptions(timeout)))
+                         .value_or(ROSTRUM_NONE);
+  });
+}
+
+rostrum_status rostrum_retire_after_step(rostrum_client* client, const char* pattern, int64_t step,
+                                         double timeout) {
+  return RunCall([&] {
+    Unwrap(REQUIRE(client)->RetireAfterStep(REQUIRE(pattern), step, ToCallOptions(timeout)));
+  });
+}
+
+#pragma GCC visibility pop
+}  // extern "C"
+}  // namespace rostrum::c_api

@@ -1,0 +1,156 @@
+#include "c_api/conversions.h"
+
+#include <cmath>
+#include <cstring>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+
+namespace rostrum::c_api {
+namespace {
+
+template <typename T>
+std::span<const T> ToSpan(const char* parameter, const T* elements, uint64_t count) {
+  return {count == 0 ? elements : RequirePointer(parameter, elements), count};
+}
+
+template <typename Integer>
+std::optional<Integer> ToOptional(const char* parameter, int64_t value) {
+  return value == ROSTRUM_NONE ? std::nullopt
+                               : std::optional(NarrowInteger<Integer>(parameter, value));
+}
+
+// The fields that a caller with an older header lacks keep their values from `defaults`.
+template <typename Options>
+Options CompleteOptions(const Options* given, Options defaults) {
+  if (given == nullptr) return defaults;
+  if (given->struct_size == 0 || given->struct_size > sizeof(Options)) {
+    throw CallError(MakeError(ErrorCode::kInvalidArgument,
+                              "options.struct_size is {}, but this library has {}; initialize the "
+                              "options with their _INIT macro",
+                              given->struct_size, sizeof(Options)));
+  }
+  std::memcpy(&defaults, given, given->struct_size);
+  return defaults;
+}
+
+std::optional<Duration> ToOptionalDuration(const char* parameter, double seconds) {
+  if (std::isnan(seconds))
+    throw CallError(MakeError(ErrorCode::kInvalidArgument, "{} is NaN", parameter));
+  return seconds < 0 ? std::nullopt : std::optional(FromSeconds(seconds));
+}
+
+}  // namespace
+
+std::vector<std::string> ToTexts(const char* parameter, const char* const* texts, uint64_t count) {
+  std::vector<std::string> result;
+  for (const char* text : ToSpan(parameter, texts, count))
+    result.emplace_back(RequirePointer(parameter, text));
+  return result;
+}
+
+CallOptions ToCallOptions(double timeout) {
+  return {ToOptionalDuration("timeout", timeout).value_or(kNoTimeout)};
+}
+
+ArrayView ToArrayView(const rostrum_array* array) {
+  const uint64_t dimension_count = RequirePointer("array", array)->dimension_count;
+  const std::span shape = ToSpan("shape", array->shape, dimension_count);
+  const std::span strides(array->strides, array->strides == nullptr ? 0 : dimension_count);
+  return {.name = ToOptionalText(array->name),
+          .dtype = RequirePointer("dtype", array->dtype),
+          .item_size = array->item_size,
+          .shape = {shape.begin(), shape.end()},
+          .strides = {strides.begin(), strides.end()},
+          .data = array->data,
+          .is_column_major = array->is_column_major != 0};
+}
+
+Payload ToPayload(const rostrum_payload* payload) {
+  if (RequirePointer("payload", payload)->kind == ROSTRUM_BYTES && payload->array_count == 0) {
+    return ToSpan("bytes", static_cast<const std::byte*>(payload->bytes), payload->byte_count);
+  }
+  if (payload->kind == ROSTRUM_ARRAY && payload->array_count == 1)
+    return ToArrayView(payload->arrays);
+  if (payload->kind != ROSTRUM_NAMED_ARRAYS) {
+    throw CallError(MakeError(ErrorCode::kInvalidArgument, "payload has kind {} and array_count {}",
+                              payload->kind, payload->array_count));
+  }
+  std::vector<ArrayView> arrays;
+  for (const rostrum_array& array : ToSpan("arrays", payload->arrays, payload->array_count))
+    arrays.push_back(ToArrayView(&array));
+  return arrays;
+}
+
+StreamOptions ToStreamOptions(const rostrum_stream_options* given) {
+  const auto options = CompleteOptions(given, ROSTRUM_STREAM_OPTIONS_INIT);
+  return {
+      .until_consumed = ToTexts("until_consumed", options.until_consumed, options.group_count),
+      .keep_last = ToOptional<uint64_t>("keep_last", options.keep_last),
+      .min_age = ToOptionalDuration("min_age", options.min_age),
+      .tolerated_failures = ToOptional<uint32_t>("tolerated_failures", options.tolerated_failures),
+      .durability = options.is_durable_on_disk != 0 ? Durability::kDisk : Durability::kMemory,
+      .max_bytes = ToOptional<uint64_t>("max_bytes", options.max_bytes)};
+}
+
+PutOptions ToPutOptions(const rostrum_put_options* given) {
+  const auto options = CompleteOptions(given, ROSTRUM_PUT_OPTIONS_INIT);
+  return {.step = ToOptional<int64_t>("step", options.step),
+          .attributes = ToOptionalText(options.attributes),
+          .sequence = ToOptional<uint64_t>("sequence", options.sequence)};
+}
+
+GetOptions ToGetOptions(const rostrum_get_options* given) {
+  const auto options = CompleteOptions(given, ROSTRUM_GET_OPTIONS_INIT);
+  return {.selector = {.version = ToOptional<Version>("version", options.version),
+                       .step = ToOptional<int64_t>("step", options.step),
+                       .newer_than = ToOptional<Version>("newer_than", options.newer_than)},
+          .wait = options.wait != 0,
+          .copy = options.copy != 0,
+          .out = options.out == nullptr ? std::nullopt : std::optional(ToPayload(options.out)),
+          .part = {.array = options.array == nullptr ? std::nullopt
+                                                     : std::optional<std::string>(options.array),
+                   .offset = ToOptional<uint64_t>("offset", options.offset),
+                   .length = ToOptional<uint64_t>("length", options.length)}};
+}
+
+SubscribeOptions ToSubscribeOptions(const rostrum_subscribe_options* given) {
+  const auto options = CompleteOptions(given, ROSTRUM_SUBSCRIBE_OPTIONS_INIT);
+  return {.group = ToOptionalText(options.group),
+          .start = options.start_at_latest != 0 ? StartPosition::kLatest : StartPosition::kEarliest,
+          .copy = options.copy != 0};
+}
+
+OwnedObject::OwnedObject(const Object& object)
+    : OwnedObject(Event{.name = object.info.name,
+                        .version = object.info.version,
+                        .last_version = object.info.version,
+                        .object = object}) {}
+
+OwnedObject::OwnedObject(Event event)
+    : rostrum_object{.step = ROSTRUM_NONE, .attributes = ""}, event_(std::move(event)) {
+  event_kind = static_cast<int64_t>(event_.kind);
+  name = event_.name.c_str();
+  version = event_.version;
+  last_version = event_.last_version;
+  if (!event_.object) return;
+  const Object& object = *event_.object;
+  step = object.info.step.value_or(ROSTRUM_NONE);
+  size = object.info.size;
+  checksum = object.info.checksum;
+  attributes = object.info.attributes.c_str();
+  for (const ArrayView& array : object.arrays) {
+    arrays_.push_back({.name = array.name.c_str(),
+                       .dtype = array.dtype.c_str(),
+                       .item_size = array.item_size,
+                       .dimension_count = array.shape.size(),
+                       .shape = array.shape.data(),
+                       .strides = array.strides.empty() ? nullptr : array.strides.data(),
+                       .data = array.data,
+                       .is_column_major = array.is_column_major ? 1 : 0});
+  }
+  payload = {static_cast<int64_t>(object.kind), object.bytes.data(), object.bytes.size(),
+             arrays_.data(), arrays_.size()};
+}
+
+}  // namespace rostrum::c_api

@@ -1,0 +1,73 @@
+// Converts between the types of the C API and those of the C++ client. Within this module, a failed
+// conversion or call throws CallError, which the entry point turns into its return value.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "rostrum/c.h"
+#include "rostrum/client.h"
+
+namespace rostrum::c_api {
+
+struct CallError : std::runtime_error {
+  explicit CallError(const Status& status) : runtime_error(status.message()), code(status.code()) {}
+
+  ErrorCode code;
+};
+
+inline void Unwrap(const Status& status) {
+  if (!status.ok()) throw CallError(status);
+}
+
+template <typename T>
+T Unwrap(Result<T> result) {
+  Unwrap(result.status());
+  return *std::move(result);
+}
+
+template <typename T>
+T* RequirePointer(const char* parameter, T* pointer) {
+  if (pointer != nullptr) return pointer;
+  throw CallError(MakeError(ErrorCode::kInvalidArgument, "{} is NULL", parameter));
+}
+
+template <typename Integer>
+Integer NarrowInteger(const char* parameter, int64_t value) {
+  if (std::in_range<Integer>(value)) return value;
+  throw CallError(
+      MakeError(ErrorCode::kInvalidArgument, "{} is {}, which is out of range", parameter, value));
+}
+
+inline std::string ToOptionalText(const char* text) { return text == nullptr ? "" : text; }
+std::vector<std::string> ToTexts(const char* parameter, const char* const* texts, uint64_t count);
+
+CallOptions ToCallOptions(double timeout);
+ArrayView ToArrayView(const rostrum_array* array);
+Payload ToPayload(const rostrum_payload* payload);
+StreamOptions ToStreamOptions(const rostrum_stream_options* given);
+PutOptions ToPutOptions(const rostrum_put_options* given);
+GetOptions ToGetOptions(const rostrum_get_options* given);
+SubscribeOptions ToSubscribeOptions(const rostrum_subscribe_options* given);
+
+// A rostrum_object with the memory that it points to.
+class OwnedObject : public rostrum_object {
+ public:
+  explicit OwnedObject(Event event);
+  explicit OwnedObject(const Object& object);
+  OwnedObject(const OwnedObject&) = delete;
+  OwnedObject& operator=(const OwnedObject&) = delete;
+
+  const Event& event() const { return event_; }
+
+ private:
+  Event event_;
+  std::vector<rostrum_array> arrays_;
+};
+
+}  // namespace rostrum::c_api

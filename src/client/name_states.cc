@@ -1,0 +1,71 @@
+#include "client/name_states.h"
+
+#include <algorithm>
+
+#include "client/client_impl.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace client {
+
+Result<StreamSnapshot> NameStateAccess::ListNameStates(Client& client, std::string_view pattern,
+                                                       const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
+  CallContext context(call);
+  StreamSnapshot snapshot;
+  ListNameStatesRequest request{.pattern = std::string(pattern)};
+  for (uint32_t shard_count = 1; ToInteger(request.shard) < shard_count;) {
+    Result<NameStatePage> page =
+        client.impl_->Call(session::ListNameStatesRequest{request}, context);
+    ROSTRUM_RETURN_IF_ERROR(page);
+    if (snapshot.epoch == Epoch{} || page->epoch < snapshot.epoch) {
+      snapshot.epoch = page->epoch;
+      snapshot.stream = page->stream;
+    }
+    shard_count = page->shard_count;
+    request.start_after = page->has_more ? page->names.back().name : "";
+    if (!page->has_more) request.shard = GetSuccessor(request.shard);
+    std::ranges::move(page->names, std::back_inserter(snapshot.names));
+  }
+  std::ranges::sort(snapshot.names, {}, &NameState::name);
+  return snapshot;
+}
+
+Status NameStateAccess::RestoreName(Client& client, const RestoreNameRequest& request,
+                                    const CallOptions& call) {
+  CallContext context(call);
+  return client.impl_->Call(session::RestoreNameRequest{request}, context).status();
+}
+
+Status NameStateAccess::AckRange(Client& client, const std::string& name, const std::string& group,
+                                 VersionRange range, Epoch call_epoch, const CallOptions& call) {
+  CallContext context(call);
+  const session::AckRequest request{.name = name,
+                                    .group = group,
+                                    .first_version = range.first,
+                                    .last_version = range.last,
+                                    .call_epoch = call_epoch};
+  return client.impl_->Call(request, context).status();
+}
+
+}  // namespace client
+
+Result<Backlog> Client::ListUnacknowledged(std::string_view pattern, std::string_view group,
+                                           const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(group));
+  auto snapshot = client::NameStateAccess::ListNameStates(*this, pattern, call);
+  ROSTRUM_RETURN_IF_ERROR(snapshot);
+  Backlog backlog{.is_stream_closed = snapshot->stream.state == StreamState::kClosed};
+  for (NameState& name : snapshot->names) {
+    const VersionSet& acknowledged = name.acknowledgements[std::string(group)];
+    for (const VersionRange live : name.live_versions.ListRanges()) {
+      for (VersionRange gap = acknowledged.FindNextGap(live.first); gap.first <= live.last;
+           gap = acknowledged.FindNextGap(std::min(gap.last, live.last) + 1)) {
+        backlog.ranges.push_back({name.name, gap.first, std::min(gap.last, live.last)});
+      }
+    }
+  }
+  return backlog;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "protocol/name_state_messages.h"
+#include "rostrum/client.h"
+
+namespace rostrum::client {
+
+struct StreamSnapshot {
+  // The oldest view among the shards. If it shows a closed stream, `names` has all its versions.
+  Epoch epoch{};
+  StreamEntry stream;
+  std::vector<NameState> names;  // Each name is read atomically, at its own time.
+};
+
+// Directory access for the library's and the command line's own use.
+struct NameStateAccess {
+  static Result<StreamSnapshot> ListNameStates(Client& client, std::string_view pattern,
+                                               const CallOptions& call);
+  static Status RestoreName(Client& client, const RestoreNameRequest& request,
+                            const CallOptions& call);
+  static Status AckRange(Client& client, const std::string& name, const std::string& group,
+                         VersionRange range, Epoch call_epoch, const CallOptions& call);
+};
+
+}  // namespace rostrum::client

@@ -1,0 +1,77 @@
+// Requests that read and restore all that the directory knows about a name, apart from the records
+// of its versions. They serve export, import and Client::ListUnacknowledged.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "protocol/cluster_map.h"
+#include "protocol/message.h"
+#include "protocol/version_set.h"
+
+namespace rostrum {
+
+// Archives store this struct, so only append to it.
+struct NameState {
+  std::string name;
+  Version latest_version = 0;
+  VersionSet live_versions;                            // Includes the lost ones.
+  std::map<std::string, VersionSet> acknowledgements;  // By group.
+  Bytes history;  // Past steps and sequences. Only the directory decodes it.
+};
+
+struct NameStatePage {
+  Epoch epoch{};
+  uint32_t shard_count = 0;
+  StreamEntry stream;
+  std::vector<NameState> names;
+  bool has_more = false;
+};
+
+// A linearizable read of one shard's next matching names after `start_after`.
+struct ListNameStatesRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ListNameStates"};
+  using Reply = NameStatePage;
+
+  GroupId shard{};
+  std::string pattern;
+  std::string start_after;
+};
+
+// Advances a name from `expected_version` to `latest_version`. The versions in between count as
+// retired. Fails with kAlreadyExists if the name's latest version is neither of the two.
+struct RestoreNameRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RestoreName"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string name;
+  Version expected_version = 0;
+  Version latest_version = 0;
+  Bytes history;       // Replaces the name's history, unless it is empty.
+  Epoch call_epoch{};  // The request fails if the stream was deleted after this epoch.
+};
+
+namespace session {
+
+struct ListNameStatesRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ListNameStates"};
+  using Reply = NameStatePage;
+
+  rostrum::ListNameStatesRequest shard_request;
+  Duration timeout{};
+};
+
+struct RestoreNameRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.RestoreName"};
+  using Reply = EmptyReply;
+
+  rostrum::RestoreNameRequest shard_request;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

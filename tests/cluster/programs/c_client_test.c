@@ -1,0 +1,133 @@
+/* Calls every function of the C API. test_native_clients.py supplies and checks the objects. */
+#include <rostrum/c.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define EXPECT(condition) check_condition(condition, #condition, __LINE__)
+#define EXPECT_OK(call) EXPECT((call) == ROSTRUM_OK)
+
+static const double kTimeout = 60;
+
+static void check_condition(int condition, const char* text, int line) {
+  if (condition) return;
+  fprintf(stderr, "line %d: %s: %s\n", line, text, rostrum_get_error_message());
+  exit(1);
+}
+
+static void test_errors(rostrum_client* client) {
+  rostrum_object* object = NULL;
+  EXPECT(rostrum_get(client, "c/missing", NULL, kTimeout, &object) == ROSTRUM_NOT_FOUND);
+  EXPECT(object == NULL && strstr(rostrum_get_error_message(), "c/missing") != NULL);
+  EXPECT(rostrum_get(NULL, "c/a", NULL, kTimeout, &object) == ROSTRUM_INVALID_ARGUMENT);
+  EXPECT(rostrum_put(client, "c/a", NULL, NULL, kTimeout, NULL) == ROSTRUM_INVALID_ARGUMENT);
+  EXPECT(rostrum_retire(client, "c/a", -1, kTimeout) == ROSTRUM_INVALID_ARGUMENT);
+  const rostrum_get_options uninitialized = {0};
+  EXPECT(rostrum_get(client, "c/a", &uninitialized, kTimeout, &object) == ROSTRUM_INVALID_ARGUMENT);
+}
+
+static void test_puts(rostrum_client* client) {
+  const rostrum_payload bytes = {.kind = ROSTRUM_BYTES, .bytes = "123456789", .byte_count = 9};
+  rostrum_put_options options = ROSTRUM_PUT_OPTIONS_INIT;
+  options.step = 10;
+  options.attributes = "{\"a\":1}";
+  int64_t version = 0;
+  EXPECT_OK(rostrum_put(client, "c/a", &bytes, &options, kTimeout, &version));
+  EXPECT(version == 1);
+
+  /* A program that was built with a shorter struct. */
+  options.struct_size = offsetof(rostrum_put_options, attributes);
+  options.attributes = "not read";
+  options.step = 20;
+  rostrum_future* future = NULL;
+  EXPECT_OK(rostrum_put_async(client, "c/a", &bytes, &options, kTimeout, &future));
+  EXPECT_OK(rostrum_wait_for_future(future, ROSTRUM_NO_TIMEOUT, &version));
+  rostrum_free_future(future);
+  EXPECT(version == 2);
+
+  const uint64_t shape[] = {200, 300};
+  const rostrum_array layout = {
+      .dtype = "<i4", .item_size = 4, .dimension_count = 2, .shape = shape, .is_column_major = 1};
+  rostrum_writer* writer = NULL;
+  void* data = NULL;
+  EXPECT_OK(rostrum_allocate(client, "from_c", &layout, NULL, kTimeout, &writer, &data));
+  for (int32_t index = 0; index < 200 * 300; ++index) ((int32_t*)data)[index] = index;
+  EXPECT_OK(rostrum_commit_writer(writer, kTimeout, NULL));
+  rostrum_free_writer(writer);
+}
+
+static void test_reads(rostrum_client* client) {
+  char buffer[4] = "";
+  const rostrum_payload out = {.kind = ROSTRUM_BYTES, .bytes = buffer, .byte_count = 3};
+  rostrum_get_options options = ROSTRUM_GET_OPTIONS_INIT;
+  options.step = 10;
+  options.out = &out;
+  options.offset = 6;
+  rostrum_object* object = NULL;
+  EXPECT_OK(rostrum_get(client, "c/a", &options, kTimeout, &object));
+  EXPECT(strcmp(buffer, "789") == 0 && strcmp(object->attributes, "{\"a\":1}") == 0);
+  rostrum_free_object(object);
+  EXPECT_OK(rostrum_stat(client, "c/a", NULL, kTimeout, &object));
+  EXPECT(object->step == 20 && object->checksum == 0x995dc9bbdf1939faU);
+  rostrum_free_object(object);
+
+  rostrum_name_iterator* names = NULL;
+  EXPECT_OK(rostrum_list(client, "c/*", &names));
+  EXPECT_OK(rostrum_get_next_name(names, kTimeout, &object));
+  EXPECT(strcmp(object->name, "c/a") == 0);
+  rostrum_free_object(object);
+  EXPECT_OK(rostrum_get_next_name(names, kTimeout, &object));
+  EXPECT(object == NULL);
+  rostrum_free_name_iterator(names);
+
+  int64_t step = 0;
+  EXPECT_OK(rostrum_retire_after_step(client, "c/*", 10, kTimeout));
+  EXPECT_OK(rostrum_find_complete_step(client, "c/*", 1, kTimeout, &step));
+  EXPECT(step == 10);
+}
+
+static void test_subscription(rostrum_client* client) {
+  const char* pattern = "c/*";
+  rostrum_subscribe_options options = ROSTRUM_SUBSCRIBE_OPTIONS_INIT;
+  options.group = "first";
+  rostrum_subscription* subscription = NULL;
+  rostrum_object* event = NULL;
+  EXPECT_OK(rostrum_close_stream(client, "c", kTimeout));
+  EXPECT_OK(rostrum_subscribe(client, &pattern, 1, &options, kTimeout, &subscription));
+  for (int64_t version = 1; version <= 2; ++version) {
+    EXPECT_OK(rostrum_poll_event(subscription, kTimeout, &event));
+    EXPECT(event->version == version);
+    EXPECT(event->event_kind == (version == 1 ? ROSTRUM_EVENT_DATA : ROSTRUM_EVENT_RETIRED));
+    EXPECT_OK(rostrum_ack_event(subscription, event, kTimeout));
+    rostrum_free_object(event);
+  }
+  EXPECT_OK(rostrum_poll_event(subscription, kTimeout, &event));
+  EXPECT(event == NULL && rostrum_has_subscription_ended(subscription));
+  rostrum_close_subscription(subscription);
+  EXPECT_OK(rostrum_ack(client, "c/a", 1, "second", kTimeout));
+  EXPECT(rostrum_retire(client, "c/a", 3, kTimeout) == ROSTRUM_NOT_FOUND);
+  int64_t step = 0;
+  EXPECT_OK(rostrum_find_complete_step(client, "c/*", 1, kTimeout, &step));
+  EXPECT(step == ROSTRUM_NONE);
+}
+
+int main(void) {
+  signal(SIGINT, SIG_DFL);
+  rostrum_client* client = NULL;
+  EXPECT_OK(rostrum_connect(NULL, "n0", kTimeout, &client));
+  const char* groups[] = {"first", "second"};
+  rostrum_stream_options options = ROSTRUM_STREAM_OPTIONS_INIT;
+  options.until_consumed = groups;
+  options.group_count = 2;
+  EXPECT_OK(rostrum_create_stream(client, "c", NULL, kTimeout));
+  EXPECT_OK(rostrum_update_stream(client, "c", &options, kTimeout));
+  test_errors(client);
+  test_puts(client);
+  test_reads(client);
+  test_subscription(client);
+  EXPECT_OK(rostrum_delete_stream(client, "c", kTimeout));
+  EXPECT(signal(SIGINT, SIG_DFL) == SIG_DFL && signal(SIGPIPE, SIG_DFL) == SIG_DFL);
+  rostrum_close_client(client);
+  return 0;
+}

@@ -1,0 +1,90 @@
+! Calls every procedure of the Fortran module. test_native_clients.py supplies and checks the objects.
+program fortran_client_test
+  use, intrinsic :: iso_fortran_env
+  use rostrum
+  implicit none
+  type(rostrum_client) :: client
+  type(rostrum_arrays) :: arrays
+  type(rostrum_future) :: future
+  type(rostrum_info) :: info
+  type(rostrum_object) :: object
+  type(rostrum_subscription) :: subscription
+  real(real64), target :: field(3, 5, 7), padded(0:6, -1:3, 7)
+  integer(int8), target :: empty(0, 2)
+  complex(real32), target :: waves(2) = [(1, 2), (3, 4)]
+  real(real64), allocatable :: copy(:, :, :), wrong_rank(:)
+  character(32) :: padded_name = "fortran/field"
+  integer(int64) :: version, step
+  integer :: i, status
+
+  field = reshape([(i, i = 0, 104)], shape(field))
+  call client%put(padded_name, field, status)
+  call expect_status("put before connect", rostrum_invalid_argument)
+  call client%connect(status, node="n0")
+  call expect_status("connect")
+  call client%create_stream("fortran", status, until_consumed=["a  ", "bcd"], keep_last=1_int64)
+  call expect_status("create_stream")
+
+  call client%put(padded_name, field, status, step=5_int64, attrs='{"a": 1}', version=version)
+  call expect_true("put", version == 1)
+  call client%put("fortran/section", field(3:1:-2, 2:, ::3), status, future=future)
+  call expect_status("asynchronous put")
+  call future%wait(status, version)
+  call expect_true("wait", version == 1)
+  call arrays%add("plane", field(:, 2, :))
+  call arrays%add("empty", empty)
+  call arrays%add("waves", waves)
+  call client%put("fortran/named", arrays, status)
+  call expect_status("put of named arrays")
+
+  padded = -1
+  call client%get("from_numpy", padded(1::2, :, :), status, array="field", info=info)
+  call expect_true("get into a section", count(nint(padded(1::2, :, :) - field) == 0) == 105 &
+    .and. all(padded(::2, :, :) < 0) .and. info%step == 9 .and. info%name == "from_numpy")
+  call client%get("from_numpy", object, status)
+  call object%read(copy, status, "field")
+  call expect_true("read", all(nint(copy - field) == 0))
+  call object%read(wrong_rank, status, "field")
+  call expect_status("read with another rank", rostrum_invalid_argument)
+
+  call client%find_complete_step("fortran/*", 1, step, status)
+  call expect_true("find_complete_step", step == 5)
+  call client%retire_after_step("fortran/*", step, status)
+  call expect_status("retire_after_step")
+  call client%retire(padded_name, 2_int64, status)
+  call expect_status("retire", rostrum_not_found)
+  call client%ack(padded_name, 1_int64, "bcd", status)
+  call expect_status("ack")
+
+  call client%close_stream("fortran", status)
+  call client%subscribe(padded_name, subscription, status, group="a")
+  call subscription%poll(object, status)
+  call object%read(copy, status)
+  call expect_true("poll", all(nint(copy - field) == 0) .and. object%attrs == '{"a": 1}')
+  call subscription%ack(object, status)
+  call expect_status("ack of an event")
+  call subscription%poll(object, status)
+  call expect_true("last poll", object%event_kind == rostrum_no_event)
+  call expect_true("has_ended", subscription%has_ended())
+  call subscription%close()
+  call client%close()
+
+contains
+
+  subroutine expect_status(operation, expected)
+    character(*), intent(in) :: operation
+    integer, intent(in), optional :: expected
+
+    if (present(expected)) status = merge(rostrum_ok, -1, status == expected)
+    call expect_true(operation, .true.)
+  end subroutine
+
+  subroutine expect_true(operation, condition)
+    character(*), intent(in) :: operation
+    logical, intent(in) :: condition
+
+    if (status == rostrum_ok .and. condition) return
+    write (error_unit, *) operation, " failed: ", status, rostrum_get_error_message()
+    error stop 1
+  end subroutine
+end program

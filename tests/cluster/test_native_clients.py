@@ -1,0 +1,106 @@
+"""C, C++ and Fortran programs that are built against an installation."""
+
+import os
+import re
+import shlex
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from harness import SOURCE_DIRECTORY, make_environment, run_program
+
+PROGRAMS = Path(__file__).parent / "programs"
+WARNINGS = ["-Wall", "-Wextra", "-pedantic", "-Werror"]
+
+
+@pytest.fixture(scope="module")
+def prefix(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("prefix")
+    run_program("cmake", "--install", SOURCE_DIRECTORY / "build/release", "--prefix", directory)
+    return directory
+
+
+def query_pkg_config(prefix, *options):
+    environment = os.environ | {"PKG_CONFIG_PATH": str(next(prefix.rglob("pkgconfig")))}
+    return shlex.split(run_program("pkg-config", *options, "rostrum", env=environment).stdout)
+
+
+def build_and_run(cluster, prefix, directory, *compile_command):
+    run_program(
+        *compile_command, *WARNINGS, *query_pkg_config(prefix, "--cflags", "--libs"), cwd=directory
+    )
+    result = run_program(directory / "a.out", env=make_environment(cluster.space))
+    assert (result.stdout, result.stderr) == ("", "")
+
+
+def test_c_api(shared_cluster, prefix, tmp_path):
+    build_and_run(shared_cluster, prefix, tmp_path, "gcc", "-std=c99", PROGRAMS / "c_client_test.c")
+    expected = np.arange(60_000, dtype="i4").reshape((200, 300), order="F")
+    np.testing.assert_array_equal(
+        shared_cluster.connect().get("from_c").data, expected, strict=True
+    )
+
+
+def test_fortran_and_numpy_see_the_same_elements(shared_cluster, prefix, tmp_path):
+    field = np.ascontiguousarray(np.arange(105.0).reshape((3, 5, 7), order="F"))
+    client = shared_cluster.connect()
+    client.put("from_numpy", {"other": np.ones(3), "field": field}, step=9)
+    sources = [
+        *query_pkg_config(prefix, "--variable=fortran_source"),
+        PROGRAMS / "fortran_client_test.f90",
+    ]
+    build_and_run(
+        shared_cluster,
+        prefix,
+        tmp_path,
+        "gfortran",
+        "-std=f2008",
+        "-fcheck=all,no-array-temps",
+        *sources,
+    )
+
+    shared_cluster.run_cli("get", "fortran/field", "-o", tmp_path / "field.npy")
+    named = client.get("fortran/named").data
+    for actual, expected in [
+        (client.get("fortran/field", step=5).data, field),
+        (client.get("fortran/field", out=np.zeros((3, 5, 7))).data, field),
+        (np.load(tmp_path / "field.npy"), field),
+        (client.get("fortran/section").data, field[::-2, 1:, ::3]),
+        (client.get("fortran/named", array="plane").data, field[:, 1]),
+        (named["empty"], np.empty((0, 2), "i1")),
+        (named["waves"], np.complex64([1 + 2j, 3 + 4j])),
+    ]:
+        np.testing.assert_array_equal(actual, expected, strict=True)
+    groups = shared_cluster.get_status()["streams"]["fortran"]["groups"]
+    assert {name: lag["unacknowledged"] for name, lag in groups.items()} == {"a": 2, "bcd": 2}
+
+
+def test_examples_build_with_find_package(shared_cluster, prefix, tmp_path):
+    run_program(
+        "cmake",
+        "-GNinja",
+        "-S",
+        SOURCE_DIRECTORY / "examples",
+        "-B",
+        tmp_path,
+        f"-DCMAKE_PREFIX_PATH={prefix}",
+    )
+    run_program("cmake", "--build", tmp_path)
+    for language in ("c", "cpp", "fortran"):
+        result = run_program(
+            tmp_path / f"{language}_example", env=make_environment(shared_cluster.space)
+        )
+        assert result.stdout == "step 500: last element 6.0\n"
+        positions = shared_cluster.connect().get(f"example/{language}").data["x"]
+        assert positions.tolist() == [[1, 2, 3], [4, 5, 6]]
+
+
+def test_library_exports_only_its_api(prefix):
+    library = next(prefix.rglob("librostrum.so"))
+    symbols = run_program("nm", "-DCj", "--defined-only", library).stdout.splitlines()
+    assert [symbol for symbol in symbols if not re.match("rostrum(_|::[A-Z])", symbol)] == []
+    header = (prefix / "include/rostrum/c.h").read_text()
+    assert set(re.findall(r"(rostrum_\w+)\(", header)) == {
+        symbol for symbol in symbols if "::" not in symbol
+    }

@@ -1,0 +1,108 @@
+"""rostrum.torch and the LAMMPS example, with Debian's Python, PyTorch and LAMMPS."""
+
+import concurrent.futures
+import json
+import os
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import SOURCE_DIRECTORY, make_environment, run_program
+
+PYTHON = os.environ.get("ROSTRUM_TEST_TORCH_PYTHON", "/usr/bin/python3")
+
+
+def require_modules(modules):
+    result = run_program(PYTHON, "-c", f"import {modules}", env=make_environment(""), check=False)
+    if result.returncode != 0:
+        pytest.skip(f"needs {modules} in {PYTHON}: {result.stderr.splitlines()[-1]}")
+
+
+@pytest.fixture
+def client(shared_cluster, stream):
+    """A client of a closed stream with 101 samples, most of them under one name."""
+    require_modules("rostrum, torch")
+    client = shared_cluster.connect()
+    client.create_stream(stream, until_consumed=["training"])
+    for index in range(101):
+        client.put(f"{stream}/{max(index - 80, 0) // 7}", bytes(index * 1000), step=index)
+    client.close_stream(stream)
+    return client
+
+
+def train(cluster, rank_count, dataset_options, loader_options, step_limit=None):
+    """Return each rank's batches of sample ids."""
+    rendezvous = f"file://{cluster.directory}/{os.urandom(8).hex()}?world_size={rank_count}"
+    environment = make_environment(cluster.space) | {
+        "GLOO_SOCKET_IFNAME": "lo",
+        "OMP_NUM_THREADS": "1",
+    }
+
+    def run_rank(rank):
+        arguments = json.dumps(
+            [f"{rendezvous}&rank={rank}", dataset_options, loader_options, step_limit]
+        )
+        program = Path(__file__).parent / "programs/train_rank.py"
+        return json.loads(run_program(PYTHON, program, arguments, env=environment).stdout)
+
+    with concurrent.futures.ThreadPoolExecutor(rank_count) as pool:
+        return list(pool.map(run_rank, range(rank_count)))
+
+
+def list_samples(ranks):
+    return [sample for batches in ranks for batch in batches for sample in batch]
+
+
+def list_unacknowledged(client, stream):
+    ranges = client.list_unacknowledged(f"{stream}/*", "training").ranges
+    return [client.stat(name, version).step for name, versions in ranges for version in versions]
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_ranks_take_equal_steps_and_leftovers_stay(shared_cluster, client, stream, start_method):
+    loader_options = {"batch_size": 2, "num_workers": 2, "multiprocessing_context": start_method}
+    ranks = train(shared_cluster, 4, {"pattern": f"{stream}/*"}, loader_options)
+    assert [len(batches) for batches in ranks] == [12] * 4
+    assert sorted(list_samples(ranks) + list_unacknowledged(client, stream)) == list(range(101))
+
+
+def test_commit_omits_prefetched_samples_and_a_restart_gets_them(shared_cluster, client, stream):
+    options = {"pattern": f"{stream}/*"}, {"num_workers": 2, "prefetch_factor": 8}
+    first_run = list_samples(train(shared_cluster, 2, *options, step_limit=3))
+    assert len(list_unacknowledged(client, stream)) == 101 - 6
+    assert sorted(first_run + list_samples(train(shared_cluster, 1, *options))) == list(range(101))
+
+
+def test_replays_come_from_the_window_although_commits_retire_samples(
+    shared_cluster, client, stream
+):
+    samples = list_samples(train(shared_cluster, 1, {"pattern": f"{stream}/*", "window": 10}, {}))
+    new_samples, replays = samples[::2], samples[1::2]
+    assert sorted(new_samples) == list(range(101))
+    ages = {index - new_samples.index(sample) for index, sample in enumerate(replays)}
+    assert ages == set(range(10))
+    assert list_unacknowledged(client, stream) == []
+
+
+def test_package_does_not_import_torch():
+    script = "import sys, rostrum; print('torch' in sys.modules)"
+    assert run_program(sys.executable, "-c", script, env=make_environment("")).stdout == "False\n"
+
+
+def test_lammps_campaign_loses_at_most_two_periods():
+    require_modules("rostrum, torch, lammps, mpi4py")
+    program = SOURCE_DIRECTORY / "examples/lammps/run_campaign.py"
+    options = ["--cells=8", "--period=100", "--periods=20"]
+    # After SIGINT, the program stops its stages and its space.
+    command = ["timeout", "--foreground", "--signal=INT", 240, PYTHON, program, *options]
+    output = run_program(*command, env=make_environment("")).stdout
+    _, before_failure, after_failure = output.split("starting after step ")
+    progress = re.compile(r"step (\d+), energy (\S+), model (\d+)")
+    first_run, second_run = progress.findall(before_failure), progress.findall(after_failure)
+    resumed_step = int(after_failure.split()[0])
+    assert resumed_step >= int(first_run[-1][0]) - 100  # One more period may have been under way.
+    assert [int(step) for step, _, _ in second_run] == list(range(resumed_step + 100, 2001, 100))
+    assert int(second_run[-1][2]) > int(first_run[0][2])
+    assert "campaign: finished" in output
