@@ -61,6 +61,13 @@ fuzz: build-deps
 	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 	printf '%s\n' build/fuzz/bin/*_fuzzer | xargs -P $(JOBS) -n 1 scripts/fuzz.sh $(FUZZ_SECONDS)
 
+wheel: .venv/requirements-dev.txt
+	rm -rf dist
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) .venv/bin/pip wheel --quiet --wheel-dir dist .
+
+test-wheel: wheel build
+	.venv/bin/pytest tests/cluster/test_wheel.py
+
 lint: deps
 	cmake --preset release --log-level=WARNING
 	scripts/lint.py --jobs $(JOBS) $(FILES)

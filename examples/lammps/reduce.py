@@ -1,14 +1,14 @@
-"""Reduces snapshots to training samples. Any number of these processes share the work."""
+"""Reduces snapshots to training samples, as one member of a group. Usage: reduce.py [NODE]"""
 
 import contextlib
-import os
+import sys
 
 import numpy as np
 from features import compute_features
 
 import rostrum
 
-client = rostrum.connect(node=os.environ.get("NODE_FORMAT", "").format(os.environ.get("RANK")))
+client = rostrum.connect(node=sys.argv[1] if sys.argv[1:] else None)
 with client.subscribe("snapshot/*", group="analysis", copy=False) as subscription:
     for event in subscription:
         if snapshot := event.object:

@@ -13,15 +13,17 @@ from pathlib import Path
 
 import rostrum
 
-RANK_COUNT = 4
+# The stages share this host's cores, and communicate over loopback only.
+STAGE_VARIABLES = {
+    "OMP_NUM_THREADS": "1",
+    "GLOO_SOCKET_IFNAME": "lo",
+    "OMPI_MCA_btl": "self,vader",
+    "OMPI_MCA_oob_tcp_if_include": "lo",
+}
 
 
-def start_stage(
-    cleanup: contextlib.ExitStack, *command: object, **variables: object
-) -> subprocess.Popen[bytes]:
-    # NODE_FORMAT attaches rank i to node i. It is unnecessary with one node per host.
-    environment = os.environ | {"NODE_FORMAT": "n{}", "OMP_NUM_THREADS": "1"}
-    environment |= {name: str(value) for name, value in variables.items()}
+def start_stage(cleanup: contextlib.ExitStack, *command: object) -> subprocess.Popen[bytes]:
+    environment = os.environ | STAGE_VARIABLES
     process = subprocess.Popen(list(map(str, command)), cwd=Path(__file__).parent, env=environment)
     cleanup.enter_context(process)
     cleanup.callback(process.terminate)
@@ -41,36 +43,12 @@ def run_campaign(cleanup: contextlib.ExitStack, options: argparse.Namespace) -> 
     client.create_stream("model", keep_last=1)
 
     rendezvous = f"file://{os.environ['ROSTRUM_SPACE']}/rendezvous?world_size=2"
-    trainers = [
-        start_stage(
-            cleanup,
-            sys.executable,
-            "train.py",
-            f"{rendezvous}&rank={rank}",
-            GLOO_SOCKET_IFNAME="lo",
-        )
-        for rank in range(2)
-    ]
-    reducers = [start_stage(cleanup, sys.executable, "reduce.py", RANK=rank) for rank in range(2)]
-    mpirun = [
-        "mpirun",
-        "-n",
-        RANK_COUNT,
-        "--oversubscribe",
-        "--allow-run-as-root",
-        "--mca",
-        "btl",
-        "self,vader",
-    ]
-    simulate = [
-        *mpirun,
-        sys.executable,
-        "simulate.py",
-        options.cells,
-        options.period,
-        options.period * options.periods,
-    ]
-    simulation = start_stage(cleanup, *simulate)
+    python = sys.executable
+    trainers = [start_stage(cleanup, python, "train.py", f"{rendezvous}&rank={i}") for i in (0, 1)]
+    reducers = [start_stage(cleanup, python, "reduce.py", node) for node in ("n0", "n1")]
+    simulate = ["mpirun", "-n", 4, "--oversubscribe", "--allow-run-as-root", python, "simulate.py"]
+    simulate += [options.cells, options.period, options.period * options.periods]
+    simulation = start_stage(cleanup, *simulate, "n0", "n1", "n2", "n3")
 
     failure_step = options.period * (options.periods // 2)
     while (client.find_complete_step("snapshot/1", 1) or 0) < failure_step:
@@ -85,7 +63,7 @@ def run_campaign(cleanup: contextlib.ExitStack, options: argparse.Namespace) -> 
         os.kill(pid, signal.SIGKILL)
     simulation.wait()  # MPI ends the other ranks.
 
-    wait_for_stage([start_stage(cleanup, *simulate)])
+    wait_for_stage([start_stage(cleanup, *simulate, "n0", "n4", "n2", "n3")])
     client.close_stream("snapshot")
     wait_for_stage(reducers)
     client.close_stream("reduced")

@@ -1,4 +1,7 @@
-"""Runs LAMMPS under MPI. Usage: simulate.py CELL_COUNT STEPS_PER_PERIOD LAST_STEP"""
+"""Runs LAMMPS under MPI. Usage: simulate.py CELL_COUNT STEPS_PER_PERIOD LAST_STEP [NODE...]
+
+The NODE of each rank is needed only if a host has several nodes.
+"""
 
 import os
 import sys
@@ -10,9 +13,9 @@ from mpi4py.MPI import COMM_WORLD
 
 import rostrum
 
-cell_count, period, last_step = map(int, sys.argv[1:])
+cell_count, period, last_step = map(int, sys.argv[1:4])
 rank = COMM_WORLD.rank
-client = rostrum.connect(node=os.environ.get("NODE_FORMAT", "").format(rank))
+client = rostrum.connect(node=sys.argv[4 + rank] if sys.argv[4:] else None)
 simulation = lammps(cmdargs=["-screen", "none", "-log", "none", "-var", "cells", str(cell_count)])
 simulation.file(os.path.join(os.path.dirname(__file__), "melt.lammps"))
 
@@ -43,10 +46,11 @@ while step < last_step:
 
     model = client.get("model", wait=True, timeout=300)
     prediction = model.data["weight"] @ compute_features(atoms["x"], attrs["box_length"])
+    prediction = COMM_WORLD.allreduce(prediction.item()) / COMM_WORLD.size
     if rank == 0:
         print(
             f"simulation: step {step}, energy {attrs['energy']:.2f}, "
-            f"model {model.version} predicts {prediction.item():.2f}",
+            f"model {model.version} predicts {prediction:.2f}",
             flush=True,
         )
 if pending_put:
