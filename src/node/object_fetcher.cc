@@ -102,6 +102,15 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
                       status.ok() ? "the checksum differs from the record" : status.message());
 }
 
+Task<> ObjectFetcher::FetchIfPopular(const VersionRecord& record) {
+  if (record.object.size < kMinRelayedBytes) co_return;
+  if (!store_.FindCopy(record.object.id)) {
+    const Result<ReaderList> list = co_await RegisterReader(record.object, /*sample_size=*/0);
+    if (!list.ok() || list->reader_count <= record.replicas.size()) co_return;
+  }
+  std::ignore = co_await Fetch(record, CopyPurpose::kRead, loop_.GetTime());
+}
+
 Task<Status> ObjectFetcher::FetchChunks(const std::shared_ptr<Copy>& copy,
                                         const VersionRecord& record, CopyPurpose purpose) {
   const bool is_for_reader = purpose == CopyPurpose::kRead || purpose == CopyPurpose::kPrefetch;

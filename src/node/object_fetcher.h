@@ -28,6 +28,10 @@ class ObjectFetcher {
   Task<Result<std::shared_ptr<Copy>>> Fetch(VersionRecord record, CopyPurpose purpose,
                                             TimePoint admission_deadline);
 
+  // For a client that downloads over TCP. If the version has more readers than holders, tries to
+  // fetch it, so that the client can use this node's copy and leave the holders to the relays.
+  Task<> FetchIfPopular(const VersionRecord& record);
+
   bool IsFetching(ObjectId object) const { return fetches_.contains(object); }
 
   // Returns the verified bytes of an inline object from another holder, without storing them.

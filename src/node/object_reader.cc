@@ -36,6 +36,7 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record,
     } else if (is_local_client) {
       data = co_await LoadIntoArena(record);
     } else {
+      co_await fetcher_.FetchIfPopular(record);
       data = LocateHolders(record);
     }
     if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
@@ -72,13 +73,6 @@ Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& r
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::LoadIntoArena(const VersionRecord& record) {
-  // A listed holder without a copy has dropped it. If it began to fetch one, the other readers
-  // would
-  // take that incomplete copy for a source, and two such holders would wait for each other forever.
-  if (std::ranges::count(record.replicas, view_.local_node(), &ReplicaId::node) > 0 &&
-      !store_.FindCopy(record.object.id)) {
-    co_return LocateHolders(record);
-  }
   const TimePoint admission_deadline = loop_.MakeDeadline(kAdmissionTimeout);
   const auto copy = co_await fetcher_.Fetch(record, CopyPurpose::kRead, admission_deadline);
   if (copy.code() == ErrorCode::kUnavailable) co_return copy.status();

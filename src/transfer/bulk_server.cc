@@ -108,11 +108,14 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
                   end_index - 1, count);
     co_return co_await stream.SendStatus(error);
   }
-  if (request.is_background == 0) read.foreground = gate_.BeginForeground(stream.loop().GetTime());
+  // One direct reader of an object must not hold up the pieces that all its other readers need.
+  if (request.is_background == 0 && !copies_.IsKept(request.object)) {
+    read.foreground = gate_.BeginForeground(stream.loop().GetTime());
+  }
   if (!read.sender) read.sender = ChunkSender::Create(options_.send_method, arena_descriptor_);
   for (uint32_t index = request.chunk_index; index < end_index; ++index) {
     const uint64_t size = copy->GetDescriptor().GetChunkLength(index);
-    if (!read.foreground) {
+    if (request.is_background != 0) {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForBackgroundAdmission(stream, size));
     }
     const Future<Result<ChunkBuffer>> future(stream.loop());

@@ -21,6 +21,11 @@ class ServedCopies {
     return entry == kept_copies_.end() ? nullptr : entry->second.lock();
   }
 
+  bool IsKept(ObjectId object) const {
+    const std::lock_guard lock(mutex_);
+    return kept_copies_.contains(object);
+  }
+
   // See BulkTransfer::KeepServing.
   std::shared_ptr<void> KeepCopy(const std::shared_ptr<Copy>& copy) {
     const std::lock_guard lock(mutex_);

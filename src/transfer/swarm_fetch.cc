@@ -162,6 +162,8 @@ Task<bool> SwarmFetch::TransferPiece(Peer& peer, PieceIndex piece) {
   const Future<Status> outcome(loop_);
   TaskGroup task;
   task.Spawn(ResolveFuture(transfer_.Fetch(copy_, options), outcome));
+  // A holder's piece may exist nowhere else. Abandoning each one would stall the whole swarm.
+  if (peer.is_holder) co_await outcome.Wait();
   while (!outcome.IsReady() && !timer_.IsOutlier(loop_.GetTime() - start_time, kOverdueFactor)) {
     co_await outcome.Wait(
         loop_.MakeDeadline(timer_.GetMedian().value_or(silence_timeout_ / 8) + kMinRetryInterval));
@@ -188,7 +190,8 @@ Task<bool> SwarmFetch::TransferPiece(Peer& peer, PieceIndex piece) {
   timer_.RecordDuration(elapsed);
   peer.has_failed = false;
   if (is_slow)
-    peer.retry_time = loop_.MakeDeadline((peer.is_holder ? 1 : kSlowBackoffFactor) * elapsed);
+    peer.retry_time =
+        loop_.MakeDeadline(peer.is_holder ? GetRetryInterval() : kSlowBackoffFactor * elapsed);
   co_return !is_slow;
 }
 

@@ -143,6 +143,13 @@ TEST_F(SwarmRelayTest, SlowReadersDoNotDelayTheOthers) {
   ExpectHoldersSentAtMostTwoCopies();
 }
 
+TEST_F(SwarmRelayTest, FinishesWhenTheHoldersBecomeMuchSlowerThanTheRelays) {
+  StartReaders();
+  loop_.RunFor(kTransferTime / 4);
+  for (uint32_t i = 0; i < kHolderCount; ++i) nodes_[i].transfer.SetLinkRate(kLinkRate / 10);
+  EXPECT_EQ(RunAndCountOthers(10 * kTransferTime), 0);
+}
+
 TEST_F(SwarmRelayTest, LateReadersUseTheEarlierOnes) {
   StartReaders(kTransferTime / 4);
   EXPECT_EQ(RunAndCountOthers(kTransferTime), 0);
