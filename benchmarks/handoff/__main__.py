@@ -46,7 +46,7 @@ def run_measurement(variant: str, case: str, link_rate: str | None) -> dict[str,
             env=environment,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            text=True,
+            errors="replace",
             check=False,
         )
         if process.returncode != 0:
