@@ -37,6 +37,7 @@ Status EventStream::Subscribe(CallContext& call) {
     if (is_subscribed_ && *connection == connection_) return {};
     Unsubscribe();
     connection_ = std::move(*connection);
+    if (!copy_) arrivals_.emplace(connection_, *session_->workers);
 
     CallContext subscribe_call = ExtendForRecovery(call);
     request_.timeout = subscribe_call.GetRemainingTime();
@@ -91,6 +92,10 @@ Status EventStream::ReceiveEvents(CallContext& call) {
     poll_ = std::move(*poll);
     poll_deadline_ = Clock::now() + request.timeout;
   }
+  if (arrivals_) {
+    ROSTRUM_RETURN_IF_ERROR(
+        arrivals_->RunUntil([&poll = *poll_] { return poll.HasReply(); }, call));
+  }
   // The node does not answer the poll of an interrupted call by this call's deadline.
   const bool outlasts_call = poll_deadline_ > AddTimeout(call.deadline(), kCheckInterval);
   CallContext wait_call =
@@ -118,6 +123,7 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
     if (const auto* shared = std::get_if<session::SharedLocation>(&location.message.location)) {
       location.pins.insert(reply.pins.extract(shared->pin));
     }
+    if (arrivals_) location.known_checksums = arrivals_->TakeChecksums(location.message);
     buffered.location = std::move(location);
   }
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/arrival_checksummer.h"
 #include "client/object_source.h"
 #include "client/session.h"
 #include "rostrum/client.h"
@@ -43,7 +44,8 @@ class EventStream {
   const std::shared_ptr<Session> session_;
   const bool copy_;
   session::SubscribeRequest request_;
-  std::shared_ptr<Connection> connection_;  // Where the latest SubscribeRequest was sent.
+  std::shared_ptr<Connection> connection_;      // Where the latest SubscribeRequest was sent.
+  std::optional<ArrivalChecksummer> arrivals_;  // For views on that connection.
   bool is_subscribed_ = false;
   std::optional<PendingReply<session::PollReply>> poll_;
   TimePoint poll_deadline_;

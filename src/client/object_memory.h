@@ -24,6 +24,7 @@ class ObjectMemory {
   // Keeps `owner` alive as long as any copy of this object.
   void SetOwner(std::shared_ptr<const void> owner) { owner_ = std::move(owner); }
 
+  bool IsEmpty() const { return segments_.empty(); }
   // The largest StridedArray::GetEfficientReadSize of the segments.
   uint64_t GetEfficientReadSize() const;
 

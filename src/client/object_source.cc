@@ -90,9 +90,13 @@ Status ObjectSource::VerifyChecksums(std::span<const uint64_t> checksums) {
 Result<std::vector<uint64_t>> ObjectSource::CopyChunks(const ObjectMemory& source,
                                                        const ObjectMemory& destination) {
   const ObjectDescriptor& object = reply_.message.object;
-  std::vector<uint64_t> checksums(object.GetChunkCount());
+  std::vector<uint64_t> checksums;
+  if (destination.IsEmpty()) checksums = reply_.known_checksums;
+  const uint32_t first_index = checksums.size();
+  checksums.resize(object.GetChunkCount());
   const StoreMode mode = ChooseStoreMode(object.size);
-  const auto copy_chunk = [&](uint32_t index, CallContext& /*call*/) {
+  const auto copy_chunk = [&](uint32_t position, CallContext& /*call*/) {
+    const uint32_t index = first_index + position;
     const uint64_t offset = object.GetChunkOffset(index);
     const ByteView chunk = source.FindContiguousRange(offset, object.GetChunkLength(index));
     const MutableByteView target = destination.FindContiguousRange(offset, chunk.size());
@@ -105,8 +109,10 @@ Result<std::vector<uint64_t>> ObjectSource::CopyChunks(const ObjectMemory& sourc
     call_.AddProgress(chunk.size(), object.size);
     return Status();
   };
+  const uint64_t chunk_count = checksums.size() - first_index;
   ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
-      checksums.size(), WorkerPool::ChooseThreadCount(object.size), call_, copy_chunk));
+      chunk_count, WorkerPool::ChooseThreadCount(chunk_count * object.chunk_size), call_,
+      copy_chunk));
   return checksums;
 }
 

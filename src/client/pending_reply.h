@@ -22,6 +22,8 @@ struct Received {
   Reply message;
   std::shared_ptr<Connection> connection;
   std::map<PinId, Pin> pins;
+  // Of the first chunks of a shared location, if this process has computed them already.
+  std::vector<uint64_t> known_checksums;
 };
 
 // A request that was sent. If nobody takes the reply, the pins in it are released.

@@ -1,17 +1,27 @@
 #include "client/put_reservation.h"
 
 #include "base/checksum.h"
+#include "base/tuning.h"
 
 namespace rostrum::client {
 
 namespace {
+
+// A thread writes a batch and then announces it. Each notice wakes two threads of the node, but the
+// first one should not delay the transfer.
+uint32_t ChooseBatchChunkCount(const ObjectDescriptor& object, const ObjectMemory& source) {
+  static const uint64_t kMaxBatchBytes = GetTuningValue("ROSTRUM_BATCH_BYTES", 4 * kMiB);
+  const uint64_t batch_bytes = std::max(std::min(kMaxBatchBytes, object.size / 32),
+                                        std::min(source.GetEfficientReadSize(), object.size / 16));
+  return std::max<uint64_t>(1, batch_bytes / object.chunk_size);
+}
 
 // Copies the chunks from `first_index` up to `end_index`, and returns their checksums.
 std::vector<uint64_t> WriteChunks(const ObjectDescriptor& object, uint32_t first_index,
                                   uint32_t end_index, const ObjectMemory& source,
                                   const ObjectMemory& destination) {
   MutableByteView batch;
-  if (end_index - first_index > 1) {
+  if (source.GetEfficientReadSize() > object.chunk_size) {
     const uint64_t offset = object.GetChunkOffset(first_index);
     batch = destination.FindContiguousRange(
         offset, std::min(object.GetChunkOffset(end_index), object.size) - offset);
@@ -90,9 +100,7 @@ Result<uint64_t> PutReservation::WriteSharedMemory(const ObjectMemory& source,
                                                    WorkerPool& workers, CallContext& call) {
   const ObjectDescriptor& object = reply_.object;
   std::vector<uint64_t> checksums(object.GetChunkCount());
-  // A batch has several chunks only for a transposed array.
-  const uint32_t batch_size =
-      std::min(source.GetEfficientReadSize(), object.size / 16) / object.chunk_size + 1;
+  const uint32_t batch_size = ChooseBatchChunkCount(object, source);
   const auto write_batch = [&](uint32_t batch_index, CallContext& /*call*/) {
     session::ChunksWrittenNotice notice{abort_guard_->put, batch_index * batch_size};
     const uint32_t end_index = std::min(notice.first_index + batch_size, object.GetChunkCount());

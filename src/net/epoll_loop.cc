@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "base/tuning.h"
 
 namespace rostrum {
 namespace {
@@ -112,9 +113,16 @@ bool EpollLoop::IsCurrentThread() const { return current_loop == this; }
 
 void EpollLoop::Run() {
   std::array<epoll_event, kMaxEventsPerIteration> events{};
+  // Polling after an event saves the wakeup for a prompt reply. It is off because it takes CPU time
+  // from the application; turn it on for small objects if the node has cores of its own
+  // (journal/small-object-latency.md).
+  const std::chrono::microseconds poll_time(GetTuningValue("ROSTRUM_BUSY_POLL_MICROSECONDS", 0));
+  TimePoint poll_deadline;
   while (true) {
-    const int event_count =
-        epoll_wait(epoll_.get(), events.data(), events.size(), PrepareToSleep() ? -1 : 0);
+    const bool is_polling = poll_time.count() > 0 && GetTime() < poll_deadline;
+    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(),
+                                       !is_polling && PrepareToSleep() ? -1 : 0);
+    if (poll_time.count() > 0 && event_count > 0) poll_deadline = GetTime() + poll_time;
     if (!TakeRemoteCallbacks()) return;
     for (int i = 0; i < event_count; ++i) {
       const auto entry = watches_.find(uint64_t{events[i].data.u64});

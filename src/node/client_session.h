@@ -6,6 +6,7 @@
 
 #include "net/node_network.h"
 #include "node/admin_service.h"
+#include "node/arrival_handlers.h"
 #include "node/get_handlers.h"
 #include "node/metadata_handlers.h"
 #include "node/put_handlers.h"
@@ -29,12 +30,14 @@ class ClientSession {
     Operations(SessionContext& context, PutServices& services)
         : puts(context, services),
           gets(context, services.holder),
+          arrivals(context, services.holder),
           metadata(context),
           workers(context),
           subscriptions(context) {}
 
     PutHandlers puts;
     GetHandlers gets;
+    ArrivalHandlers arrivals;
     MetadataHandlers metadata;
     WorkerHandlers workers;
     SubscriptionHandlers subscriptions;

@@ -111,7 +111,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   ROSTRUM_RETURN_IF_ERROR(
       Assign(store_, Store::Open(network_->GetRpc(Plane::kData).loop(), store_options)));
   // The node shares its cores with the application.
-  const uint32_t default_thread_count = std::clamp(GetUsableCoreCount() / 2, 1U, 4U);
+  const uint32_t default_thread_count = std::clamp(GetUsableCoreCount() / 2, 1U, 16U);
   transfer_ = TcpTransfer::Create(
       *network_, *store_,
       {.max_thread_count = options_.thread_count > 0 ? options_.thread_count : default_thread_count,

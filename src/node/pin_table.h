@@ -14,7 +14,8 @@ class PinTable {
  public:
   session::SharedLocation AddPin(std::shared_ptr<ArenaBuffer> buffer) {
     last_pin_ = GetSuccessor(last_pin_);
-    session::SharedLocation location{last_pin_, buffer->GetExtents()};
+    session::SharedLocation location{last_pin_, buffer->GetExtents(),
+                                     buffer->GetAllocationNumber()};
     buffers_.emplace(last_pin_, std::move(buffer));
     return location;
   }

@@ -39,6 +39,12 @@ class ReplicaService final : public ReplicaHolder {
 
   void EndPut(const PutEndedNotice& notice) override { receiver_.EndPut(notice); }
 
+  std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const override {
+    return receiver_.ListArrivingCopies();
+  }
+
+  Notifier& GetArrivalNotifier() override { return receiver_.arrival_notifier(); }
+
   Task<> VerifyCopy(ObjectId object) override {
     std::ignore = co_await AwaitValue(verifier_.VerifyCopy(object));
   }

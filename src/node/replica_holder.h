@@ -28,6 +28,11 @@ class ReplicaHolder {
   // Handles `notice` for the first copy, claimed or not, of a put that this node coordinates.
   virtual void EndPut(const PutEndedNotice& notice) = 0;
 
+  // The copies of at least kMinArrivalBytes that other nodes' unfinished puts have placed here.
+  virtual std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const = 0;
+  // Notified when such a copy is created.
+  virtual Notifier& GetArrivalNotifier() = 0;
+
   // Re-reads the copy of `object`. If it is corrupt, removes it and reports it to its shard.
   virtual Task<> VerifyCopy(ObjectId object) = 0;
 

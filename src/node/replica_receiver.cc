@@ -1,6 +1,7 @@
 #include "node/replica_receiver.h"
 
 #include "base/errors.h"
+#include "protocol/arrival_messages.h"
 #include "store/copy_completion.h"
 
 namespace rostrum {
@@ -8,6 +9,8 @@ namespace rostrum {
 // A copy that a remote coordinator has reserved.
 struct ReplicaReceiver::Lease {
   Lease(EventLoop& loop, std::shared_ptr<Copy> copy) : copy(std::move(copy)), changed(loop) {}
+
+  bool IsLarge() const { return copy->GetDescriptor().size >= session::kMinArrivalBytes; }
 
   std::shared_ptr<Copy> copy;
   NodeId coordinator{};
@@ -52,6 +55,14 @@ void ReplicaReceiver::EndPut(const PutEndedNotice& notice) {
   }
   if (replica->claim.id == notice.committed_replica) claims_.MarkListed(*replica, notice.version);
   verifier_.ResolveClaim(*replica);
+}
+
+std::vector<std::shared_ptr<Copy>> ReplicaReceiver::ListArrivingCopies() const {
+  std::vector<std::shared_ptr<Copy>> copies;
+  for (const auto& [object, lease] : leases_) {
+    if (lease->IsLarge()) copies.push_back(lease->copy);
+  }
+  return copies;
 }
 
 Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplicaRequest request) {
@@ -117,6 +128,7 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
   ROSTRUM_CO_RETURN_IF_ERROR(copy);
   auto lease = std::make_shared<Lease>(loop_, *copy);
   leases_.emplace((*copy)->GetDescriptor().id, lease);
+  if (lease->IsLarge()) arrival_notifier_.NotifyAll();
   if (expiry_.GetTaskCount() == 0) expiry_.Spawn(ExpireLeases());
   co_return lease;
 }

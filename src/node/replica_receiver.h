@@ -20,6 +20,8 @@ class ReplicaReceiver {
   // See ReplicaHolder.
   Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability);
   void EndPut(const PutEndedNotice& notice);
+  std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const;
+  Notifier& arrival_notifier() { return arrival_notifier_; }
 
  private:
   struct Lease;
@@ -41,6 +43,7 @@ class ReplicaReceiver {
   ReplicaVerifier& verifier_;
   TransferCounters& inline_counters_;
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
+  Notifier arrival_notifier_{loop_};
   TaskGroup expiry_;
   RpcHandlers handlers_;
 };

@@ -10,7 +10,8 @@ namespace rostrum {
 
 uint32_t ChooseChunkSize(uint64_t object_size) {
   // Enough chunks to overlap the pipeline's stages, each large enough to amortize its system calls.
-  constexpr uint64_t kTargetChunkCount = 64;
+  static const uint64_t kTargetChunkCount =
+      std::max<uint64_t>(1, GetTuningValue("ROSTRUM_CHUNK_COUNT", 64));
   static const uint64_t kChunkSizeLimit = std::clamp(
       GetTuningValue("ROSTRUM_MAX_CHUNK_BYTES", kMaxChunkBytes), kMinChunkBytes, kMaxChunkBytes);
   return std::bit_floor(

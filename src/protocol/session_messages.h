@@ -20,6 +20,7 @@ namespace rostrum::session {
 struct SharedLocation {
   PinId pin{};
   std::vector<Extent> extents;
+  uint64_t allocation = 0;  // Equal in two locations only if the memory was not reused in between.
 };
 
 // The client transfers the object on the bulk plane, with any of `nodes` in order of preference.

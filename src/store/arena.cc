@@ -32,11 +32,13 @@ class Arena::Buffer final : public ArenaBuffer {
   Buffer(std::shared_ptr<Arena> arena, const ObjectDescriptor& object, std::vector<Extent> extents)
       : arena_(std::move(arena)),
         extents_(std::move(extents)),
+        allocation_number_(++arena_->allocation_count_),
         size_(object.size),
         chunk_size_(object.chunk_size),
         is_in_slab_(object.IsInline()) {}
   ~Buffer() override { arena_->Free(extents_, is_in_slab_); }
 
+  uint64_t GetAllocationNumber() const override { return allocation_number_; }
   const std::vector<Extent>& GetExtents() const override { return extents_; }
 
   MutableByteView GetChunk(uint32_t index) const override {
@@ -60,6 +62,7 @@ class Arena::Buffer final : public ArenaBuffer {
 
   std::shared_ptr<Arena> arena_;
   std::vector<Extent> extents_;
+  uint64_t allocation_number_;
   uint64_t size_;
   uint32_t chunk_size_;
   bool is_in_slab_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -45,6 +46,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
 
   AlignedMemory memory_;
   FileDescriptor file_;
+  std::atomic<uint64_t> allocation_count_ = 0;
   mutable std::mutex mutex_;
   RangeAllocator pages_;
   RangeAllocator slab_space_;

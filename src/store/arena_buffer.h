@@ -13,6 +13,8 @@ class ArenaBuffer {
  public:
   virtual ~ArenaBuffer() = default;
 
+  // Differs between any two buffers of one arena, also if they have the same extents.
+  virtual uint64_t GetAllocationNumber() const = 0;
   // The object is the concatenation of the extents, and no chunk spans two of them.
   virtual const std::vector<Extent>& GetExtents() const = 0;
   virtual MutableByteView GetChunk(uint32_t index) const = 0;

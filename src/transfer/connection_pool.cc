@@ -7,8 +7,8 @@
 namespace rostrum {
 namespace {
 
-// Four streams to each node of a peer set of 32.
-constexpr size_t kMaxConnectionCount = 128;
+// Eight streams to each node of a peer set of 32.
+constexpr size_t kMaxConnectionCount = 256;
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
 }  // namespace

@@ -14,7 +14,7 @@ namespace rostrum {
 struct TcpTransferOptions {
   uint32_t max_thread_count = 1;
   Duration silence_timeout{};  // After this long without a frame, a source is replaced.
-  uint64_t max_stream_count = GetTuningValue("ROSTRUM_STREAMS", 4);  // Per fetch.
+  uint64_t max_stream_count = GetTuningValue("ROSTRUM_STREAMS", 8);  // Per fetch.
   SendMethod send_method = static_cast<SendMethod>(
       GetTuningValue("ROSTRUM_SEND_METHOD", ToInteger(SendMethod::kSendfile)));
   // Lowers the mean hand-off time of a burst that saturates the uplink. Off because a slow reader

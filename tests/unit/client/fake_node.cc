@@ -36,6 +36,8 @@ class FakeNode::Session {
     handlers_.Register(this, &Session::ReportCorruption);
     handlers_.Register(this, &Session::Subscribe);
     handlers_.Register(this, &Session::Poll);
+    handlers_.Register(this, &Session::AwaitArrival);
+    handlers_.Register(this, &Session::OpenArrival);
     channel_->Start(dispatcher_, [this] { pins_.clear(); });
   }
 
@@ -97,6 +99,17 @@ class FakeNode::Session {
       reply.events.push_back({EventKind::kData, object.info.name, position_, position_, object});
     }
     co_return reply;
+  }
+
+  Task<Result<std::optional<ObjectId>>> AwaitArrival(session::AwaitArrivalRequest /*request*/) {
+    while (!node_.state_.arrival) co_await node_.state_changed_.Wait(kNoDeadline);
+    co_return std::optional(ObjectId{});
+  }
+
+  Result<session::OpenArrivalReply> OpenArrival(session::OpenArrivalRequest /*request*/) {
+    session::OpenArrivalReply reply = std::exchange(node_.state_.arrival, std::nullopt).value();
+    reply.location = PinLocation(reply.location);
+    return reply;
   }
 
   session::DataLocation PinLocation(session::DataLocation location) {

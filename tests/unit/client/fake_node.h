@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/notifier.h"
-#include "protocol/session_messages.h"
+#include "protocol/arrival_messages.h"
 #include "protocol/space_directory.h"
 #include "support/loopback_node.h"
 
@@ -30,6 +30,7 @@ class FakeNode {
     Status commit_error;               // If set, commits fail with it.
     uint64_t min_timestamp = 0;        // Older PutIds have expired.
     uint32_t corrupt_reply_count = 0;  // The next replies with an object get a wrong checksum.
+    std::optional<session::OpenArrivalReply> arrival;  // Reset when a client opens it.
   };
 
   FakeNode(const SpaceDirectory& space, const std::string& name);
