@@ -12,17 +12,24 @@ constexpr uint64_t kMinRefreshBytes = 64 * kMiB;
 }  // namespace
 
 Task<std::vector<NodeId>> ConsumerHints::FindConsumers(const ObjectDescriptor& object) {
-  const uint64_t name_hash = HashText(object.name);
-  if (object.size >= kMinRefreshBytes ||
-      (!object.IsInline() && !nodes_by_name_hash_.contains(name_hash))) {
+  const bool is_hint_sufficient =
+      object.IsInline() ||
+      (object.size < kMinRefreshBytes && nodes_by_name_hash_.contains(HashText(object.name)));
+  // The transfer should overlap an election, so it does not wait for a silent leader.
+  return RefreshConsumers(
+      object, is_hint_sufficient ? Duration::zero() : view_.settings().GetSuspicionTimeout() / 8);
+}
+
+Task<std::vector<NodeId>> ConsumerHints::RefreshConsumers(const ObjectDescriptor& object,
+                                                          Duration timeout) {
+  if (timeout > Duration::zero()) {
     FindConsumersRequest request{
         .name = object.name, .size = object.size, .producer = view_.local_node()};
-    // The transfer should overlap an election, so it does not wait for a silent leader.
-    const TimePoint deadline = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 8);
-    Result<std::vector<NodeId>> nodes = co_await leaders_.CallShard(request, deadline);
+    Result<std::vector<NodeId>> nodes =
+        co_await leaders_.CallShard(request, loop_.MakeDeadline(timeout));
     if (nodes.ok()) RecordConsumers(object.name, std::move(*nodes));
   }
-  const auto entry = nodes_by_name_hash_.find(name_hash);
+  const auto entry = nodes_by_name_hash_.find(HashText(object.name));
   co_return entry == nodes_by_name_hash_.end() ? std::vector<NodeId>() : entry->second;
 }
 

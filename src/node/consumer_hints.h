@@ -19,6 +19,8 @@ class ConsumerHints {
 
   // Asks the shard when a round trip is cheap beside a misplaced transfer of `object`.
   Task<std::vector<NodeId>> FindConsumers(const ObjectDescriptor& object);
+  // Asks the shard. Returns the remembered nodes if it does not answer within `timeout`.
+  Task<std::vector<NodeId>> RefreshConsumers(const ObjectDescriptor& object, Duration timeout);
   void RecordConsumers(std::string_view name, std::vector<NodeId> nodes);
 
  private:

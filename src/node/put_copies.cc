@@ -57,6 +57,9 @@ Task<> PutCopies::Start(bool may_forward) {
     }
   }
   maintenance_.Spawn(MaintainTargets());
+  if (!object_.IsInline() && !services_.use_idle_peer_placement) {
+    maintenance_.Spawn(FollowConsumers());
+  }
 }
 
 Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
@@ -196,7 +199,6 @@ void PutCopies::RemoveFailedTargets() {
 
 void PutCopies::RecordFailure(const Target& target) {
   services_.placer.RecordFailure(target.node);
-  std::erase(consumer_nodes_, target.node);
   if (target.node == entry_node_) entry_failure_ = target.failure;
   if (target.failure.code() == ErrorCode::kBackpressure) {
     // A consumer's node that declines a delivery can still take a standby replica.
@@ -209,8 +211,9 @@ void PutCopies::RecordFailure(const Target& target) {
 // When a hedged target recovers, the less advanced transfer would only compete with it.
 void PutCopies::RemoveRedundantTargets() {
   if (object_.IsInline() || targets_.size() < 2) return;
-  const auto least_advanced = std::ranges::min_element(
-      targets_, {}, [](const Target& target) { return target.state.received_bytes; });
+  const auto least_advanced = std::ranges::min_element(targets_, {}, [this](const Target& target) {
+    return target.state.received_bytes + (target.is_for_consumer ? GetMaxRestartBytes() : 0);
+  });
   if (least_advanced->state.claim || least_advanced->node == entry_node_) return;
   const auto successor = std::next(least_advanced);
   std::list<Target> removed;
@@ -230,7 +233,7 @@ void PutCopies::AddTargets() {
     if (awaits_source && !object_.IsInline()) return;
     // Congestion at this node stalls every target, and more hedges would make it worse.
     if (targets_.size() > GetProtection().replica_count) return;
-    if (!AddTarget()) {
+    if (!AddConsumerTarget() && !AddStandbyTarget()) {
       retry_time_ =
           std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
       return;
@@ -239,25 +242,55 @@ void PutCopies::AddTargets() {
   retry_time_ = kNoDeadline;
 }
 
-bool PutCopies::AddTarget() {
-  if (failed_nodes_.size() >= kMaxFailedNodeCount) return false;
-  const ReplicaPlacer::NodeFilter is_allowed = [this](NodeId node, DomainId domain) {
-    return !IsDomainCovered(domain) && !Contains(failed_nodes_, node) &&
-           std::ranges::find(targets_, node, &Target::node) == targets_.end();
-  };
-  const auto consumer = std::ranges::find_if(
-      consumer_nodes_, [&](NodeId node) { return services_.placer.IsEligible(node, is_allowed); });
-  const bool is_for_consumer = consumer != consumer_nodes_.end();
-  const std::optional<NodeId> node =
-      is_for_consumer ? *consumer : services_.placer.ChooseTarget(object_.size, is_allowed);
-  if (!node) return false;
+bool PutCopies::IsCandidate(NodeId node, DomainId domain) const {
+  return !IsDomainCovered(domain) && !Contains(failed_nodes_, node) &&
+         std::ranges::find(targets_, node, &Target::node) == targets_.end();
+}
 
+bool PutCopies::AddConsumerTarget() {
+  const auto consumer = std::ranges::find_if(consumer_nodes_, [&](NodeId node) {
+    return !Contains(tried_consumer_nodes_, node) &&
+           services_.placer.IsEligible(node, std::bind_front(&PutCopies::IsCandidate, this));
+  });
+  if (consumer == consumer_nodes_.end()) return false;
+  tried_consumer_nodes_.push_back(*consumer);
+  AddTarget(*consumer, /*is_for_consumer=*/true);
+  return true;
+}
+
+bool PutCopies::AddStandbyTarget() {
+  if (failed_nodes_.size() >= kMaxFailedNodeCount) return false;
+  const std::optional<NodeId> node =
+      services_.placer.ChooseTarget(object_.size, std::bind_front(&PutCopies::IsCandidate, this));
+  if (node) AddTarget(*node, /*is_for_consumer=*/false);
+  return node.has_value();
+}
+
+void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
   Target& target = targets_.emplace_back();
-  target.node = *node;
-  target.domain = services_.view.map().FindNode(*node)->domain;
+  target.node = node;
+  target.domain = services_.view.map().FindNode(node)->domain;
   target.is_for_consumer = is_for_consumer;
   target.driver.Spawn(DriveTarget(target));
-  return true;
+}
+
+// A hedge starts before the shard has moved a failed consumer's name, and the new consumer could
+// fetch only after the commit. On a slow link, restarting the transfer towards it is faster.
+Task<> PutCopies::FollowConsumers() {
+  const Duration interval = services_.view.settings().GetSuspicionTimeout() / 2;
+  const auto is_worth_restarting = [this] {
+    return std::ranges::none_of(targets_, &Target::is_for_consumer) &&
+           std::ranges::any_of(targets_, [this](const Target& target) {
+             return IsReserved(target) && target.node != entry_node_ &&
+                    target.state.received_bytes < GetMaxRestartBytes();
+           });
+  };
+  while (true) {
+    co_await Sleep(services_.loop, interval);
+    if (!is_worth_restarting()) continue;
+    consumer_nodes_ = co_await services_.hints.RefreshConsumers(object_, 4 * interval);
+    if (is_worth_restarting() && AddConsumerTarget()) target_changed_.NotifyAll();
+  }
 }
 
 Task<> PutCopies::DriveTarget(Target& target) {

@@ -74,6 +74,8 @@ class PutCopies {
     if (relies_on_lineage_) protection.replica_count = 1;
     return protection;
   }
+  // The progress of a standby replica that is given up for a replica on the consumer's node.
+  uint64_t GetMaxRestartBytes() const { return object_.size / 2; }
   bool IsDomainCovered(DomainId domain) const;
   bool CoversEnoughDomains(TargetFilter filter) const;
 
@@ -84,7 +86,11 @@ class PutCopies {
   void RecordFailure(const Target& target);
   void RemoveRedundantTargets();
   void AddTargets();
-  bool AddTarget();
+  bool IsCandidate(NodeId node, DomainId domain) const;
+  bool AddConsumerTarget();
+  bool AddStandbyTarget();
+  void AddTarget(NodeId node, bool is_for_consumer);
+  Task<> FollowConsumers();
   Task<> DriveTarget(Target& target);
   std::vector<NodeId> ListSources(const Target& target) const;
   void FailTarget(Target& target, Status failure);
@@ -99,6 +105,7 @@ class PutCopies {
   const ByteView inline_data_;
   bool relies_on_lineage_ = false;
   std::vector<NodeId> consumer_nodes_;
+  std::vector<NodeId> tried_consumer_nodes_;
   std::shared_ptr<Copy> local_copy_;
   std::optional<DomainId> local_domain_;  // Set while the local copy counts as protection.
   std::optional<NodeId> entry_node_;

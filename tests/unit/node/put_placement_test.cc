@@ -1,0 +1,84 @@
+// Where a large put's replica goes on slow links, with whole nodes in simulated time.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "support/simulated_session.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr uint64_t kObjectBytes = 2 * kMiB;
+constexpr Duration kTimeout = 60s;
+
+class PutPlacementTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(space_.Initialize().ok());
+    for (const SimulatedHost& host : space_.hosts())
+      host.process->transfer->SetLinkRate(kObjectBytes / 4);
+    producer_ = &OpenSession(0);
+  }
+
+  SimulatedSession& OpenSession(size_t host_index) {
+    SimulatedSession& session = sessions_.emplace_back(loop_, space_.hosts()[host_index]);
+    EXPECT_TRUE(loop_.RunTask(session.SendHello()).ok());
+    return session;
+  }
+
+  void JoinGroup(size_t host_index) {
+    const session::SubscribeRequest request{.subscription = SubscriptionId{host_index},
+                                            .patterns = {"snapshot/*"},
+                                            .group = "analysis",
+                                            .timeout = kTimeout};
+    ASSERT_TRUE(loop_.RunTask(OpenSession(host_index).Call(request, kTimeout)).ok());
+  }
+
+  void WriteObject() {
+    const session::BeginPutRequest request{{put_, "snapshot/0", kObjectBytes}, kTimeout};
+    const ObjectDescriptor object = loop_.RunTask(producer_->Call(request, kTimeout))->object;
+    const auto memory = producer_->host().process->store->FindCopy(object.id)->PinMemory();
+    session::ChunksWrittenNotice notice{.put = put_};
+    for (uint32_t index = 0; index < object.GetChunkCount(); ++index) {
+      notice.checksums.push_back(ComputeChecksum(memory->GetChunk(index)));
+    }
+    producer_->Send(notice);
+    checksum_ = CombineChecksums(notice.checksums, object.chunk_size, object.size);
+  }
+
+  std::vector<std::string> CommitAndListHolders() {
+    const session::CommitPutRequest request{
+        .put = put_, .checksum = checksum_, .timeout = kTimeout, .final_id = put_};
+    const auto reply = loop_.RunTask(producer_->Call(request, kTimeout));
+    std::vector<std::string> holders;
+    for (const ReplicaInfo& replica : reply->info.value().replicas) holders.push_back(replica.node);
+    return holders;
+  }
+
+  SimulatedLoop loop_;
+  SimulatedSpace space_{loop_, {.node_count = 24, .rack_count = 24}};
+  std::deque<SimulatedSession> sessions_;
+  SimulatedSession* producer_ = nullptr;
+  PutId put_{ClientId{1}, 1};
+  uint64_t checksum_ = 0;
+};
+
+TEST_F(PutPlacementTest, ReplicaGoesToTheConsumer) {
+  JoinGroup(1);
+  WriteObject();
+  EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
+}
+
+TEST_F(PutPlacementTest, TransferFollowsTheNameOfAFailedConsumer) {
+  JoinGroup(1);
+  WriteObject();
+  JoinGroup(2);
+  space_.CrashNode(space_.hosts()[1], SimulatedNetwork::FailureMode::kSilent);
+  EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n2"));
+}
+
+}  // namespace
+}  // namespace rostrum
