@@ -14,7 +14,7 @@ TEST_PACKAGES = iproute2 procps openssh-client libwrap0 slurm-client slurmctld s
 FUZZ_PACKAGES = clang-16 libclang-rt-16-dev
 LINT_PACKAGES = clang-format-16 clang-tidy-16 clang-tools-16
 
-.PHONY: build build-deps deps demo test test-unit test-cluster fuzz lint format clean
+.PHONY: build build-deps deps demo test test-unit test-cluster fuzz lint format clean wheel test-wheel
 .NOTPARALLEL:
 
 build: build-deps

@@ -48,10 +48,10 @@ class StreamCopier {
       for (Version version = range.first; version <= range.last; ++version) {
         const Result<Object> object =
             client_.Get(name.state.name, {.selector = {version}, .copy = false}, options_.call);
-        if (object.code() == ErrorCode::kRetired) continue;
-        if (object.code() == ErrorCode::kLost && options_.skip_lost) {
+        const bool is_retired = object.code() == ErrorCode::kRetired;
+        if (is_retired || (object.code() == ErrorCode::kLost && options_.skip_lost)) {
           const std::lock_guard lock(mutex_);
-          ++progress_.lost_count;
+          ++(is_retired ? progress_.retired_count : progress_.lost_count);
           continue;
         }
         ROSTRUM_RETURN_IF_ERROR(object);

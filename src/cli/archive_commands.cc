@@ -37,6 +37,9 @@ void SetCopyAction(CLI::App& command, const std::shared_ptr<ArchiveOptions>& opt
     fmt::print("Copied {} versions ({}).\n", progress->version_count,
                FormatSize(progress->byte_count));
     if (progress->lost_count > 0) fmt::print("Skipped {} lost versions.\n", progress->lost_count);
+    if (progress->retired_count > 0) {
+      fmt::print("Skipped {} versions that retired during the export.\n", progress->retired_count);
+    }
     return {};
   });
 }
