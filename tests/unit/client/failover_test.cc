@@ -48,6 +48,15 @@ TEST_F(FailoverTest, ARefusalAfterAnUnansweredCommitIsAnUnknownOutcome) {
   EXPECT_EQ(client_.Put("name", small_data_).code(), ErrorCode::kBackpressure);
 }
 
+TEST_F(FailoverTest, AStaleSequenceAfterAnUnansweredCommitIsFinal) {
+  other_node_.Access([](FakeNode::State& state) {
+    state.commit_error = {ErrorCode::kStaleSequence, "stale"};
+  });
+  std::optional<PutFuture> future;
+  CrashDuringCommit(future);
+  EXPECT_EQ(future.value().Wait().code(), ErrorCode::kStaleSequence);
+}
+
 TEST_F(FailoverTest, APutThatMayHaveCommittedNeverGetsANewId) {
   other_node_.Access([](FakeNode::State& state) { state.min_timestamp = uint64_t{1} << 63; });
   std::optional<PutFuture> future;
