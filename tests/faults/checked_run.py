@@ -40,7 +40,7 @@ class CheckedRun:
         self.workers = {}
         self._indexes = itertools.count(1)
         self._config = {"seed": seed, "call_rate": call_rate, "timeout": call_timeout}
-        self._faults = {}
+        self.faults = {}
         self._disk_snapshots = {}
         self._initial_status = cluster.get_status()
         self.client = self.connect(cluster.nodes[0])
@@ -105,7 +105,7 @@ class CheckedRun:
         }
         self.client.history.record_note("fault", kind=kind, details=details)
         for node in nodes:
-            self._faults[node] = kind
+            self.faults[node] = kind
             if kind == "freeze":
                 node.freeze()
             elif kind == "terminate":
@@ -113,10 +113,19 @@ class CheckedRun:
             elif kind != "partition":
                 node.kill()
 
+    def stop_nodes_cleanly(self, node=None):
+        """Drain `node` and wipe its disk, or else stop the space. Neither counts as a failure."""
+        command = ["drain", node.name] if node else ["down"]
+        self.client.history.record_note("fault", kind=command[0], details={"domains": []})
+        self.cluster.run_cli(*command)
+        for stopped_node in [node] if node else self.cluster.nodes:
+            assert stopped_node.wait_for_exit() == 0
+            self.faults[stopped_node] = "wipe" if node else "terminate"
+
     def end_faults(self):
         """Resume or restart the failed nodes, without waiting for them."""
-        while self._faults:
-            node, kind = self._faults.popitem()
+        while self.faults:
+            node, kind = self.faults.popitem()
             if kind == "freeze":
                 node.resume()
             elif kind == "roll_back":
@@ -132,7 +141,7 @@ class CheckedRun:
     def wait_for_repair(self, allow_loss=False):
         """Wait until failed nodes are dead, the rest up, and every replica and voter restored."""
         statuses = [None]
-        observer = next(node for node in self.cluster.nodes if node not in self._faults)
+        observer = next(node for node in self.cluster.nodes if node not in self.faults)
 
         def is_repaired():
             statuses[0] = self.cluster.get_status(observer.name, check=False)
@@ -142,7 +151,7 @@ class CheckedRun:
             self._wait_until(is_repaired, "the repair")
         except AssertionError as error:
             raise AssertionError(f"{error}; the last status: {statuses[0]}") from None
-        self.client.history.record_note("repair" if self._faults else "recovery")
+        self.client.history.record_note("repair" if self.faults else "recovery")
 
     def finish_and_check(self, allow_unavailable=False):
         """Stop the load, read every version, and check the history. Return its records.
@@ -180,7 +189,7 @@ class CheckedRun:
         return records, check_history(records, options)
 
     def _is_repaired(self, status, allow_loss):
-        failed_names = {node.name for node in self._faults}
+        failed_names = {node.name for node in self.faults}
         voter_count = len(self._initial_status["controller"]["voters"])
         return (
             all(

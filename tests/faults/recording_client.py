@@ -100,14 +100,14 @@ class RecordingClient:
             self.client.close_stream(stream, timeout=self.timeout)
         return record
 
-    def start_put(self, name, step, method="bytes", has_sequence=False):
+    def start_put(self, name, step, method="bytes", has_sequence=False, lineage=None):
         """Return a function that completes the put.
 
         Until then, method "async" runs in the background, and "allocate" holds its filled memory.
         """
         payload = generate_payload(name, step)
         options = {"step": step, "attrs": {"step": step}, "timeout": self.timeout}
-        options["sequence"] = step if has_sequence else None
+        options |= {"sequence": step if has_sequence else None, "lineage": lineage}
         details = self._add_timeout({"method": method, "has_sequence": has_sequence})
         record = self.history.record_call("put", name=name, step=step, details=details)
         with self.history.record_error(record):
@@ -121,7 +121,10 @@ class RecordingClient:
                     info = wait_for_commit()
                     record.update(describe_version(info))
                     details["nodes"] = [replica.node for replica in info.replicas]
-                    details["domains"] = [replica.rack or replica.node for replica in info.replicas]
+                    if info.protection == "lineage":
+                        record["kind"] = "lineage"
+                    else:
+                        details["domains"] = [copy.rack or copy.node for copy in info.replicas]
                     self.history.record_return(record)
             return record
 

@@ -21,12 +21,13 @@ from pathlib import Path
 import numpy as np
 
 import rostrum
-from recording_client import HistoryWriter, RecordingClient
+from recording_client import HistoryWriter, RecordingClient, generate_payload
 
 STREAMS = {
     "archive": {},
     "model": {"keep_last": 1},
     "frame": {"keep_last": 30},
+    "feature": {"keep_last": 20},
     "checkpoint": {"keep_last": 30, "durability": "disk"},
     "recent": {"keep_last": 2, "min_age": 3.0},
     "scratch": {"keep_last": 10, "tolerated_failures": 0},
@@ -35,6 +36,7 @@ STREAMS = {
 }
 GROUP_PATTERNS = {"analysis": ["task/*", "snapshot/*"], "training": ["snapshot/*"]}
 SEQUENCED_STREAM = "snapshot"
+LINEAGE_STREAM = "feature"
 NAMES_PER_STREAM = 8
 ARCHIVED_VERSION_COUNT = 50
 PUT_METHODS = ["bytes", "dict", "async", "allocate"]
@@ -84,7 +86,7 @@ def write_versions(role, stopped):
     """Put to names that every other writer also uses."""
     steps = itertools.count((role.config["index"] << 32) + 1)
     for _ in role.iterate_until(stopped):
-        name = role.choose_name(STREAMS.keys() - {SEQUENCED_STREAM})
+        name = role.choose_name(STREAMS.keys() - {SEQUENCED_STREAM, LINEAGE_STREAM})
         methods = ["async"] * role.random.choice([0, 0, 0, 3]) + [role.random.choice(PUT_METHODS)]
         completions = [role.client.start_put(name, next(steps), method) for method in methods]
         for record in [complete_put() for complete_put in reversed(completions)]:
@@ -102,6 +104,29 @@ def write_sequences(role, stopped):
             if result not in ("unavailable", "outcome_unknown") and role.random.random() < 0.9:
                 break
             role.choose_timeout()
+
+
+def write_derived_versions(role, stopped):
+    """Serve a recipe, and put its outputs. Their inputs retire before or after them."""
+
+    def regenerate_payload(inputs, parameters):
+        for item in inputs:
+            role.client.verify_object(item.name, item)
+        return generate_payload(**parameters).data
+
+    # Only a worker with shared memory counts as being in a failure domain.
+    recipe_client = rostrum.connect(role.config["space"], role.config["node"], timeout=300)
+    recipe_client.register_recipe("regenerate", regenerate_payload)
+    steps = itertools.count((role.config["index"] << 32) + (1 << 31))
+    for _ in itertools.islice(role.iterate_until(stopped), 0, None, 2):
+        record = role.client.put(role.choose_name(["archive", "frame", "recent"]), next(steps))
+        for step in itertools.islice(steps, role.random.choice([1, 1, 2])):
+            if record["result"] == "ok":
+                parameters = {"name": role.choose_name([LINEAGE_STREAM]), "step": step}
+                inputs = [(record["name"], record["version"])]
+                lineage = rostrum.Lineage("regenerate", inputs, parameters)
+                record = role.client.put(**parameters, lineage=lineage)
+    recipe_client.close()
 
 
 def read_versions(role, stopped):
@@ -186,6 +211,7 @@ def main():
     threads = [
         start_role("writer", write_versions),
         start_role("sequencer", write_sequences),
+        start_role("deriver", write_derived_versions),
         start_role("reader", read_versions),
     ]
     sys.stdin.read()
