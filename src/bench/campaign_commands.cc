@@ -5,6 +5,7 @@
 #include "bench/campaign_driver.h"
 #include "bench/campaign_report.h"
 #include "bench/fault_injector.h"
+#include "bench/repair_benchmark.h"
 #include "bench/spill_benchmark.h"
 
 namespace rostrum {
@@ -126,6 +127,18 @@ void AddSpillCommand(CLI::App& bench) {
   SetAction(command, [options] { return RunSpillBenchmark(*options); });
 }
 
+void AddRepairCommand(CLI::App& bench) {
+  CLI::App& command =
+      *bench.add_subcommand("repair", "Fail a rack during the campaign, on rate-limited links");
+  const auto options = std::make_shared<RepairOptions>();
+  AddSizeOption(command, "--link-rate", options->link_bytes_per_second,
+                "Bytes per second of each node's link, in each direction");
+  AddCountOption(command, "--retained", options->retained_count, 0, kMaxPeriodCount,
+                 "Snapshots that each node puts beforehand");
+  AddCampaignOptions(command, options->campaign);
+  SetAction(command, [options] { return RunRepairBenchmark(*options); });
+}
+
 void AddHandoffCommand(CLI::App& bench) {
   CLI::App& command = *bench.add_subcommand("handoff", "Time puts to a subscriber on another node");
   const auto options = std::make_shared<CampaignOptions>();
@@ -171,6 +184,7 @@ void AddCampaignCommands(CLI::App& bench) {
   AddCampaignCommand(bench);
   AddHandoffCommand(bench);
   AddSpillCommand(bench);
+  AddRepairCommand(bench);
   AddMergeCommand(bench);
 }
 

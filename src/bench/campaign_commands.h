@@ -4,7 +4,7 @@
 
 namespace rostrum {
 
-// Adds `campaign`, `handoff`, `spill` and `merge` to the `bench` command.
+// Adds `campaign`, `handoff`, `spill`, `repair` and `merge` to the `bench` command.
 void AddCampaignCommands(CLI::App& bench);
 
 }  // namespace rostrum

@@ -64,7 +64,7 @@ class CampaignDriver {
   RecordingClient recording_client_;
   Barrier barrier_;
   std::vector<NodeContact> nodes_;  // This host's nodes, in the order of placement.
-  RankProcesses ranks_;
+  RankProcesses ranks_{options_.edit_rank_command};
   std::unique_ptr<StatusSampler> sampler_;
 
   WallTime start_time_ = GetWallTime();
@@ -76,6 +76,7 @@ class CampaignDriver {
 Status CampaignDriver::Run() {
   const bool is_coordinator =
       options_.role.empty() || (options_.role == kSimulationRole && options_.first_rank == 0);
+  if (options_.before_run) ROSTRUM_RETURN_IF_ERROR(options_.before_run(space_));
   if (is_coordinator) ROSTRUM_RETURN_IF_ERROR(CreateStreams());
   ROSTRUM_RETURN_IF_ERROR(SpawnRanks());
   if (is_coordinator) ROSTRUM_RETURN_IF_ERROR(CoordinateRun());
@@ -85,6 +86,7 @@ Status CampaignDriver::Run() {
     return *running_count == 0;
   }));
   sampler_.reset();
+  if (options_.after_run) ROSTRUM_RETURN_IF_ERROR(options_.after_run(space_));
   return is_coordinator && space_.local_space() == nullptr ? DeleteStreams() : Status();
 }
 

@@ -7,6 +7,7 @@
 #include "bench/bench_space.h"
 #include "bench/campaign_config.h"
 #include "bench/campaign_report.h"
+#include "bench/rank_processes.h"
 #include "bench/shared_directory.h"
 
 namespace rostrum {
@@ -24,6 +25,11 @@ struct CampaignOptions {
   std::string node;  // The node of all these ranks. If it is empty, they spread over this host's.
   Duration progress_timeout = std::chrono::seconds(120);
   bool print_json = false;
+
+  // Optional hooks for benchmarks that are built on the campaign.
+  RankCommandEditor edit_rank_command;
+  std::function<Status(BenchSpace&)> before_run;
+  std::function<Status(BenchSpace&)> after_run;
 };
 
 // Runs the selected ranks to their end. If that is every rank, also prints the report.

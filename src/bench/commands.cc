@@ -7,6 +7,7 @@
 #include "bench/campaign_config.h"
 #include "bench/campaign_ranks.h"
 #include "bench/fan_in.h"
+#include "bench/metadata_benchmark.h"
 #include "bench/put_rate.h"
 
 namespace rostrum {
@@ -33,6 +34,7 @@ void AddBenchCommands(CLI::App& app) {
   AddCampaignCommands(bench);
   AddFanInCommand(bench);
   AddPutRateCommand(bench);
+  AddMetadataCommand(bench);
   AddRankCommand(bench);
 }
 

@@ -34,8 +34,10 @@ Status RunRank(const RankSpec& spec, const RoleFunction& run_role) {
 }
 
 Status RankProcesses::SpawnRank(const RankSpec& spec) {
-  Result<Process> process = Process::Spawn(
-      {.arguments = {GetExecutablePath(), "bench", "rank", nlohmann::json(spec).dump()}});
+  std::vector<std::string> arguments = {GetExecutablePath(), "bench", "rank",
+                                        nlohmann::json(spec).dump()};
+  if (edit_command_) edit_command_(spec, arguments);
+  Result<Process> process = Process::Spawn({.arguments = std::move(arguments)});
   ROSTRUM_RETURN_IF_ERROR(process);
   entries_.push_back({spec, std::move(*process)});
   return {};

@@ -54,9 +54,15 @@ inline constexpr const char* kDonePhase = "done";
 // The body of a rank process.
 Status RunRank(const RankSpec& spec, const RoleFunction& run_role);
 
+// Edits the complete command line of a rank, for example to enter a network namespace.
+using RankCommandEditor = std::function<void(const RankSpec&, std::vector<std::string>& arguments)>;
+
 // The driver's side. Use it on the main thread: the kernel kills the ranks when that thread ends.
 class RankProcesses {
  public:
+  explicit RankProcesses(RankCommandEditor edit_command = nullptr)
+      : edit_command_(std::move(edit_command)) {}
+
   Status SpawnRank(const RankSpec& spec);
   // Fails if a rank has exited with an error. Ranks passed to FailRanks do not count.
   Result<size_t> CountRunningRanks();
@@ -71,6 +77,7 @@ class RankProcesses {
     bool is_failed = false;
   };
 
+  RankCommandEditor edit_command_;
   std::list<Entry> entries_;
 };
 

@@ -27,12 +27,14 @@ struct StatusSample {
   std::map<std::string, uint64_t> node_written_bytes;  // Omits the nodes with 0.
   std::map<std::string, uint64_t> node_read_bytes;
 
+  bool AreDead(const std::vector<std::string>& nodes) const {
+    return std::ranges::all_of(
+        nodes, [&](const std::string& node) { return std::ranges::count(dead_nodes, node) > 0; });
+  }
+
   // True if `failed_nodes` are declared dead and every version is protected again.
   bool IsRepaired(const std::vector<std::string>& failed_nodes) const {
-    const auto is_dead = [&](const std::string& node) {
-      return std::ranges::count(dead_nodes, node) > 0;
-    };
-    return std::ranges::all_of(failed_nodes, is_dead) && under_protected_count == 0 &&
+    return AreDead(failed_nodes) && under_protected_count == 0 &&
            std::ranges::count(shard_leaders, "") == 0;
   }
 };

@@ -19,6 +19,8 @@ void AddSettingsOptions(CLI::App& command, SpaceSettings& settings) {
                     "Silence after which a node is declared dead");
   command.add_option("--shards", settings.shard_count,
                      "Directory shard count (default: derived from the node count)");
+  AddSizeOption(command, "--shard-memory", settings.shard_memory_bytes,
+                "Memory budget of each directory shard");
 }
 
 void AddSharedNodeOptions(CLI::App& command, NodeOptions& options) {

@@ -50,6 +50,8 @@ VersionRecord Catalog::MakeRecord(VersionId id) const {
 }
 
 std::optional<NameId> Catalog::FindName(std::string_view name) const {
+  const auto hashed = hashed_names_.find(HashText(name));
+  if (hashed != hashed_names_.end() && GetName(hashed->second).name == name) return hashed->second;
   const auto entry = sorted_names_.find(name);
   return entry == sorted_names_.end() ? std::nullopt : std::optional(*entry);
 }
@@ -124,6 +126,7 @@ NameId Catalog::AddName(std::string name) {
 void Catalog::MarkNameDeleted(NameId id) {
   const uint64_t number = deleted_names_.empty() ? 1 : deleted_names_.rbegin()->first + 1;
   sorted_names_.erase(id);
+  hashed_names_.erase(HashText(GetName(id).name));
   GetMutableName(id).deletion_number = number;
   deleted_names_.emplace_hint(deleted_names_.end(), number, id);
 }
@@ -225,8 +228,9 @@ bool Catalog::IndexName(NameId id) {
   memory_bytes_ += EstimateMemory(GetName(id));
   if (GetName(id).is_detached) return true;
   const uint64_t deletion_number = GetName(id).deletion_number;
-  return deletion_number == 0 ? sorted_names_.insert(id).second
-                              : deleted_names_.emplace(deletion_number, id).second;
+  if (deletion_number != 0) return deleted_names_.emplace(deletion_number, id).second;
+  hashed_names_.emplace(HashText(GetName(id).name), id);
+  return sorted_names_.insert(id).second;
 }
 
 bool Catalog::IndexVersion(VersionId id) {

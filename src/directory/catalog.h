@@ -157,6 +157,8 @@ class Catalog {
   NameTable names_;
   VersionTable versions_;
   std::set<NameId, NameOrder> sorted_names_{NameOrder{&names_}};
+  // By HashText. Of names with the same hash, the others are only in `sorted_names_`.
+  boost::unordered_flat_map<uint64_t, NameId> hashed_names_;
   std::map<uint64_t, NameId> deleted_names_;  // By deletion number.
   std::deque<NameIndex> name_indexes_;        // Indexed by NameId.
   std::array<boost::unordered_flat_map<ObjectId, VersionId>, kObjectPartitionCount> objects_;

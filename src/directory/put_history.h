@@ -1,9 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <chrono>
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
 #include <string_view>
 #include <utility>
@@ -18,7 +18,7 @@ class PutHistory {
   // A put is evicted once it is older than kMinAge and not among the newest kMinPutCount.
   static constexpr size_t kMinPutCount = 16384;
   static constexpr Duration kMinAge = std::chrono::seconds(20);
-  // 10 s at 50,000 commits per second, which is ten failovers, in about 60 MB.
+  // 10 s at 50,000 commits per second, which is ten failovers, in about 30 MB.
   static constexpr size_t kMaxPutCount = 500'000;
 
   enum class RowId : uint32_t {};
@@ -31,6 +31,8 @@ class PutHistory {
     Version version = 0;
     Duration commit_time{};
     NameId name{};
+    // The distance, in serial numbers, to the client's previous put of the name. 0 without one.
+    uint32_t predecessor_distance = 0;
   };
   using Table = SnapshotTable<RowId, Row>;
 
@@ -63,13 +65,17 @@ class PutHistory {
   bool RestoreRow(RowId id, const Row& row);
 
  private:
-  using Key = std::pair<uint64_t, PutId>;  // The name's hash comes first.
+  using Key = std::pair<uint64_t, ClientId>;  // The name's hash comes first.
+
+  // These return null if there is no such put, or it has been evicted.
+  const Row* FindRow(uint64_t serial_number) const;
+  const Row* FindNewestPut(const Key& key) const;
 
   Catalog& catalog_;
   Header header_;
   Table table_;
   std::deque<RowId> commit_order_;
-  std::map<Key, Version> versions_;
+  boost::unordered_flat_map<Key, uint64_t> newest_serial_numbers_;
 };
 
 }  // namespace rostrum

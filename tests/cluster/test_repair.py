@@ -1,10 +1,12 @@
 """Repair, loss and the directory's memory budget, on real nodes."""
 
+import json
 import random
 
 import pytest
 
 import rostrum
+from harness import format_options, run_cli
 
 FAILURE_TIMEOUT = "2s"
 SIZES = [0, 100, 60_000, 700_000]
@@ -109,3 +111,32 @@ def test_lost_version_is_reported_and_restored_by_its_holder(start_cluster):
     holder.resume()
     wait_for_repair(cluster)
     assert bytes(client.get("data/0", version=1).data) == b"first"
+
+
+def test_full_shard_answers_with_backpressure_until_versions_retire(start_cluster):
+    cluster = start_cluster(3, shards=1, shard_memory="100kB")
+    client = cluster.connect()
+    with pytest.raises(rostrum.BackpressureError, match="memory budget"):
+        for _ in range(1000):
+            client.put("data/0", b"x", timeout=2)
+    assert bytes(client.get("data/0", version=1).data) == b"x"
+    client.retire("data/0", 1)
+    client.put("data/0", b"x")
+
+
+def test_bench_repair_restores_and_verifies_the_retained_versions(disk_directory):
+    space = {"nodes": 8, "racks": 4, "link_rate": "50MB", "data_dir": disk_directory}
+    ranks = {"simulation_ranks": 3, "analysis_ranks": 2, "training_ranks": 1}
+    options = format_options(retained=5, period="500ms", json=True, **space, **ranks)
+    result = run_cli("bench", "repair", *options, check=False)
+    if "create a network namespace" in result.stderr:
+        pytest.skip(result.stderr)
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["repaired_bytes"] > 0
+
+
+def test_bench_metadata_reads_back_its_versions(disk_directory):
+    options = format_options(versions=3000, names=300, round_time="100ms", data_dir=disk_directory)
+    report = json.loads(run_cli("bench", "metadata", "--json", *options).stdout)
+    assert report["live_version_count"] == 3000
+    assert report["full_get_seconds"]["count"] > 0
