@@ -32,8 +32,8 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
 
     `transform` converts an Object to a sample in a DataLoader worker; the default is its `data`.
     Under torch.distributed, every rank of `process_group` creates a dataset and iterates over
-    `load_batches`. Rank 0 divides the unacknowledged versions, so that all ranks get the same number
-    of batches however uneven the names are. The group must have no other consumer.
+    `load_batches`. Rank 0 divides the unacknowledged versions, so that all ranks get the same
+    number of batches however uneven the names are. The group must have no other consumer.
 
     After each batch of new samples come `replay_count` batches that are drawn at random from the
     rank's last `window` samples. A lost version raises LostError, unless `skip_lost` is set.
@@ -79,8 +79,8 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
     ) -> Iterator[Any]:
         """Yield batches from a DataLoader with `loader_options`, such as `num_workers`.
 
-        Ends on all ranks together, when the remaining versions cannot fill a batch on every rank and
-        the stream is closed or `idle_timeout` seconds have passed. Those stay unacknowledged.
+        Ends on all ranks together, when the remaining versions cannot fill a batch on every rank
+        and the stream is closed or `idle_timeout` seconds have passed. Those stay unacknowledged.
         """
         if batch_size < 1:
             raise InvalidArgumentError(f"batch_size is {batch_size}; it must be at least 1")

@@ -6,13 +6,14 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/memory_advice.h"
 
 namespace rostrum::client {
 
 void PopulateSharedPages(MutableByteView range) {
   // Read faults map 16 pages at a time, and shared memory needs no second fault for a write. The
   // advice fails before Linux 5.14, where the pages are faulted in on first access.
-  madvise(range.data(), range.size(), MADV_POPULATE_READ);
+  madvise(range.data(), range.size(), kAdvicePopulateRead);
 }
 
 Result<std::unique_ptr<ArenaMapping>> ArenaMapping::Create(FileDescriptor arena) {

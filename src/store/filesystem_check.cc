@@ -12,14 +12,14 @@
 namespace rostrum {
 
 Status CheckIsOnLocalDisk(const std::filesystem::path& directory) {
-  // The literal numbers are of filesystems outside the kernel's source tree.
+  // The literal numbers are those that the headers of Linux 4.18 lack.
   static constexpr auto kRefusedTypes = std::to_array<std::pair<uint32_t, std::string_view>>({
       {TMPFS_MAGIC, "tmpfs"},
       {RAMFS_MAGIC, "ramfs"},
       {NFS_SUPER_MAGIC, "NFS"},
-      {CIFS_SUPER_MAGIC, "CIFS"},
-      {SMB2_SUPER_MAGIC, "SMB"},
-      {CEPH_SUPER_MAGIC, "CephFS"},
+      {0xff534d42, "CIFS"},
+      {0xfe534d42, "SMB"},
+      {0x00c36400, "CephFS"},
       {AFS_SUPER_MAGIC, "AFS"},
       {AFS_FS_MAGIC, "AFS"},
       {0x0bd00bd0, "Lustre"},

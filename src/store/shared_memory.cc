@@ -1,7 +1,6 @@
 #include "store/shared_memory.h"
 
 #include <fcntl.h>
-#include <linux/mman.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/memory_advice.h"
 
 namespace rostrum {
 namespace {
@@ -29,7 +29,7 @@ Status PopulateSlice(const FileDescriptor& file, MutableByteView memory, uint64_
     for (uint64_t offset = start; offset < end; offset += kHugePageBytes) {
       ROSTRUM_RETURN_IF_ERROR(AllocatePages(file, offset, page_size));
     }
-    madvise(&memory[start], end - start, MADV_COLLAPSE);
+    madvise(&memory[start], end - start, kAdviceCollapse);
   }
   ROSTRUM_RETURN_IF_ERROR(AllocatePages(file, start, end - start));
   for (uint64_t offset = start; offset < end; offset += page_size) memory[offset] = std::byte{};

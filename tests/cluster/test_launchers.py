@@ -123,7 +123,7 @@ def test_batch_script_resumes_after_a_host_failure(site):
           if ((SLURM_PROCID == 0)); then put 3; fi
           touch waiting-$SLURM_PROCID; sleep infinity
         fi
-        until [ "$(rostrum find-complete-step 'snapshot/*' --name-count 4)" = 4 ]; do sleep 0.1; done
+        until [ "$(rostrum find-complete-step 'snapshot/*' --name-count 4)" = 4 ]; do sleep 1; done
         rostrum get snapshot/$SLURM_PROCID --step 3 -o result-$SLURM_PROCID""")
     script = SOURCE_DIRECTORY / "examples/slurm/campaign.sbatch"
     site.login.run_script(

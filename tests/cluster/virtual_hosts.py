@@ -88,9 +88,8 @@ class VirtualSite:
                 command = f"ip link add {link} peer name {interface} netns {host.pid}"
                 run_program("nsenter", f"--target={self.login.pid}", "--net", *command.split())
             for index, host in enumerate([self.login, *self.hosts]):
-                host.run_script(
-                    f"ip address add {subnet}.{index + 1}/24 dev {interface}; ip link set {interface} up"
-                )
+                host.run_script(f"ip address add {subnet}.{index + 1}/24 dev {interface}")
+                host.run_script(f"ip link set {interface} up")
 
     def start_ssh(self):
         """Start sshd on the compute hosts with a new key, and return the client's command."""
@@ -106,7 +105,8 @@ class VirtualSite:
             "-oStrictModes=no",
             "-oPasswordAuthentication=no",
         ]
-        command = f"ssh -Fnone -i{key} -oIdentitiesOnly=yes -oBatchMode=yes -oUserKnownHostsFile={self.directory}/known_hosts"
+        command = f"ssh -Fnone -i{key} -oIdentitiesOnly=yes -oBatchMode=yes"
+        command += f" -oUserKnownHostsFile={self.directory}/known_hosts"
         for host in self.hosts:
             host.run("mount", "--bind", "passwd", "/etc/passwd")
             host.start_daemon(SSHD, "-De", "-f/dev/null", f"-h{key}", *settings)
