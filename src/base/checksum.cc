@@ -3,10 +3,16 @@
 #include <isa-l/crc64.h>
 
 #include "base/crc_polynomial.h"
+#include "base/vector_checksum.h"
 
 namespace rostrum {
 
 uint64_t ComputeChecksum(ByteView data, uint64_t prefix_checksum) {
+  if (const size_t size = crc::GetVectorizableSize(data.size());
+      size > 0 && crc::IsFasterThanLibrary()) {
+    prefix_checksum = crc::ChecksumVectors(data.first(size), prefix_checksum);
+    data = data.subspan(size);
+  }
   return crc64_ecma_refl(prefix_checksum, reinterpret_cast<const unsigned char*>(data.data()),
                          data.size());
 }

@@ -113,9 +113,9 @@ bool EpollLoop::IsCurrentThread() const { return current_loop == this; }
 
 void EpollLoop::Run() {
   std::array<epoll_event, kMaxEventsPerIteration> events{};
-  // Polling after an event saves the wakeup for a prompt reply. It is off because it takes CPU time
-  // from the application; turn it on for small objects if the node has cores of its own
-  // (journal/small-object-latency.md).
+  // Polling after an event saves the wakeup for a prompt reply. It is off because in a virtual
+  // machine it delayed the threads that it had woken; try it on bare metal with cores reserved for
+  // the node (journal/small-object-latency.md).
   const std::chrono::microseconds poll_time(GetTuningValue("ROSTRUM_BUSY_POLL_MICROSECONDS", 0));
   TimePoint poll_deadline;
   while (true) {

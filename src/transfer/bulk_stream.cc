@@ -3,13 +3,20 @@
 #include <poll.h>
 
 #include "base/checksum.h"
+#include "base/checksum_copy.h"
 #include "base/errors.h"
+#include "base/tuning.h"
+#include "base/vector_checksum.h"
 
 namespace rostrum {
 namespace {
 
-// Small enough to be in the core's L2 cache when it is checksummed.
-constexpr size_t kReceiveSegmentBytes = 256 * kKiB;
+// The kernel's copy reads each line of its destination first. For the chunks of a large object, it
+// is cheaper to receive into a cached buffer and to store the bytes while checksumming them.
+bool ShouldBypassCaches(size_t payload_size) {
+  static const bool kIsEnabled = GetTuningValue("ROSTRUM_NON_TEMPORAL_RECEIVE", 1) != 0;
+  return kIsEnabled && payload_size == kMaxChunkBytes && crc::GetVectorizableSize(payload_size) > 0;
+}
 
 }  // namespace
 
@@ -37,12 +44,19 @@ Task<Result<BulkHeader>> BulkStream::ReceiveHeader() {
 }
 
 Task<Result<uint64_t>> BulkStream::ReceivePayload(MutableByteView buffer) {
+  const bool is_staged = ShouldBypassCaches(buffer.size());
+  if (is_staged && !segment_buffer_) {
+    segment_buffer_ = std::make_unique_for_overwrite<std::array<std::byte, kReceiveSegmentBytes>>();
+  }
   uint64_t checksum = 0;
   while (!buffer.empty()) {
-    const MutableByteView segment = buffer.first(std::min(buffer.size(), kReceiveSegmentBytes));
+    const MutableByteView segment(is_staged ? segment_buffer_->data() : buffer.data(),
+                                  std::min(buffer.size(), kReceiveSegmentBytes));
     const Result<size_t> size = co_await ReceiveSegment(segment);
     ROSTRUM_CO_RETURN_IF_ERROR(size);
-    checksum = ComputeChecksum(buffer.first(*size), checksum);
+    checksum = is_staged ? CopyWithChecksum(segment.first(*size), buffer.first(*size),
+                                            StoreMode::kNonTemporal, checksum)
+                         : ComputeChecksum(buffer.first(*size), checksum);
     buffer = buffer.subspan(*size);
   }
   co_return checksum;

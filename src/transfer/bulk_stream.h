@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 
@@ -45,6 +46,9 @@ class BulkStream {
   Task<Status> SendStatus(Status status);
 
  private:
+  // Small enough to be in the core's L2 cache when it is checksummed.
+  static constexpr size_t kReceiveSegmentBytes = 256 * kKiB;
+
   using SendFunction = std::function<Result<size_t>(const FileDescriptor&, SendBuffers&)>;
 
   TimePoint GetReceiveDeadline(TimePoint start_time) const;
@@ -57,6 +61,7 @@ class BulkStream {
   AsyncSocket socket_;
   Duration silence_timeout_;
   std::atomic<TimePoint>* last_receive_time_;
+  std::unique_ptr<std::array<std::byte, kReceiveSegmentBytes>> segment_buffer_;
   bool has_received_ = false;
   bool has_timed_out_ = false;
 };

@@ -1,11 +1,13 @@
 #include "base/checksum_copy.h"
 
 #include <gtest/gtest.h>
+#include <isa-l/crc64.h>
 
 #include <algorithm>
 #include <random>
 
 #include "base/checksum.h"
+#include "base/vector_checksum.h"
 
 namespace rostrum {
 namespace {
@@ -21,10 +23,17 @@ TEST(CopyWithChecksumTest, MatchesACopyAndAChecksumAtAnySizeAndAlignment) {
     Bytes expected(size + 128);
     std::ranges::copy(source, &expected[offset]);
     const uint64_t prefix_checksum = random();
+    const uint64_t expected_checksum = crc64_ecma_refl(
+        prefix_checksum, reinterpret_cast<const unsigned char*>(source.data()), size);
+    ASSERT_EQ(ComputeChecksum(source, prefix_checksum), expected_checksum);
+    if (const size_t vector_size = crc::GetVectorizableSize(size); vector_size > 0) {
+      const uint64_t checksum = crc::ChecksumVectors(source.first(vector_size), prefix_checksum);
+      ASSERT_EQ(ComputeChecksum(source.subspan(vector_size), checksum), expected_checksum);
+    }
     for (const StoreMode mode : {StoreMode::kCached, StoreMode::kNonTemporal}) {
       Bytes output(expected.size());
       ASSERT_EQ(CopyWithChecksum(source, {&output[offset], size}, mode, prefix_checksum),
-                ComputeChecksum(source, prefix_checksum));
+                expected_checksum);
       ASSERT_EQ(output, expected);
     }
   }
