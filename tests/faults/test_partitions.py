@@ -1,5 +1,7 @@
 """Links drop packets while clients on both sides continue. These tests need network namespaces."""
 
+import threading
+
 import pytest
 
 
@@ -50,4 +52,26 @@ def test_two_racks_reach_each_other_only_through_a_third(create_cluster, shape_n
     network.heal_partitions()
     run.recover_space()
     run.wait_for_progress()
+    run.finish_and_check()
+
+
+def test_deposed_leader_resumes_behind_a_partition(create_cluster, shape_network, start_run):
+    """Its queued reads run before it can learn of its successor or of its lost quorum."""
+    cluster = create_cluster(3, rack_count=3, shards=1)
+    network = shape_network(cluster)
+    run = start_run(cluster.start())
+    for step in (1, 3, 5):
+        leader = run.find_leader()
+        writer = run.connect(next(node for node in cluster.nodes if node != leader))
+        with network.enter_host(leader):
+            reader = run.connect(leader)
+        assert reader.put("single", step)["result"] == "ok"
+        run.inject_fault("freeze", [leader])
+        network.isolate_nodes([leader])
+        assert writer.put("single", step + 1)["result"] == "ok"
+        threading.Timer(0.02, leader.resume).start()
+        reader.timeout = 0.3
+        assert reader.stat("single").get("step") != step
+        network.heal_partitions()
+        run.recover_space()
     run.finish_and_check()
