@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "base/tuning.h"
 
 namespace rostrum {
 namespace {
@@ -22,7 +23,8 @@ constexpr int kKeepaliveIntervalSeconds = 15;
 constexpr int kKeepaliveProbeCount = 4;
 
 // Every kernel allows it to unprivileged users. BBR, a common default, paces with a timer per
-// packet, which costs throughput at these rates (journal/bulk-transfer.md).
+// packet, which costs throughput at these rates (journal/bulk-transfer.md). Set
+// ROSTRUM_HOST_CONGESTION_CONTROL=1 to keep a default that the site has tuned, such as DCTCP.
 constexpr std::string_view kCongestionControl = "reno";
 
 struct SocketAddress {
@@ -77,6 +79,7 @@ Result<FileDescriptor> CreateSocket(const SocketAddress& address) {
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  if (GetTuningValue("ROSTRUM_HOST_CONGESTION_CONTROL", 0) != 0) return socket;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
   return socket;
