@@ -318,6 +318,8 @@ void AddFanInCommand(CLI::App& bench) {
   AddSizeOption(command, "--link-rate", config.link_rate, "Bytes per second in each direction");
   AddSizeOption(command, "--ram", local.ram_bytes, "Arena per node (default: from the load)");
   command.add_option("--node-argument", local.node_arguments, "Further option of `rostrum node`");
+  AddDurationOption(command, "--failure-timeout", arguments->space.settings.failure_timeout,
+                    "Silence after which a node is dead");
   AddScenarioOptions(command, config);
   command.add_flag("--json", arguments->print_json, "Print the figures as JSON");
   SetAction(command, [arguments] {

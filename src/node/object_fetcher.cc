@@ -62,6 +62,9 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyP
       fetches_[object] = fetch;
       fetch->task.Spawn(
           ResolveFuture(FetchCopy(record, purpose, admission_deadline), fetch->result));
+      if (purpose == CopyPurpose::kRead && record.object.size >= kMinRelayedBytes) {
+        relayed_fetches_.Spawn(KeepUntilFinished(fetch));
+      }
     }
     co_await fetch->result.Wait();
     // A refusal of the initiator's purpose and deadline does not apply to this caller's.
@@ -100,6 +103,11 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
   co_return MakeError(ErrorCode::kUnavailable, "no holder sent version {} of {:?}: {}",
                       record.version, object.name,
                       status.ok() ? "the checksum differs from the record" : status.message());
+}
+
+// A client that times out or fails over must not discard the pieces that its node is relaying.
+Task<> ObjectFetcher::KeepUntilFinished(std::shared_ptr<SharedFetch> fetch) {
+  co_await fetch->result.Wait();
 }
 
 Task<> ObjectFetcher::FetchIfPopular(const VersionRecord& record) {

@@ -16,7 +16,7 @@
 namespace rostrum {
 
 // Brings committed versions into the local Store. Concurrent callers share one transfer, which ends
-// when the last of them is cancelled.
+// when the last of them is cancelled, unless it is a read that other nodes may be relaying from.
 class ObjectFetcher {
  public:
   ObjectFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
@@ -49,6 +49,7 @@ class ObjectFetcher {
 
   // Nodes that pass the same `rotation` get the same order.
   std::vector<NodeId> ListSources(const VersionRecord& record, uint64_t rotation) const;
+  static Task<> KeepUntilFinished(std::shared_ptr<SharedFetch> fetch);
   Task<CopyResult> FetchCopy(VersionRecord record, CopyPurpose purpose,
                              TimePoint admission_deadline);
   Task<Status> FetchChunks(const std::shared_ptr<Copy>& copy, const VersionRecord& record,
@@ -66,6 +67,7 @@ class ObjectFetcher {
   ReaderTracker tracker_;
   std::unique_ptr<Relay> relay_;
   std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
+  TaskGroup relayed_fetches_;
 };
 
 }  // namespace rostrum
