@@ -94,23 +94,30 @@ void InvariantChecker::CheckPins(const ShardState& state, const VersionRow& row)
 }
 
 std::string InvariantChecker::DescribePendingRepair() {
-  std::string description;
-  for (const auto& entry : groups_) {
-    if (entry.first == kControllerGroup) continue;
-    const ClusterMap& map = entry.second.state.map();
+  for (const auto& [id, group] : groups_) {
+    if (id == kControllerGroup) continue;
     for (const SimulatedHost& host : space_.hosts()) {
-      const std::string_view problem = DescribeMembershipProblem(host, map);
+      const std::string_view problem = DescribeMembershipProblem(host, group.state.map());
       if (!problem.empty()) return fmt::format("{} {}", host.contact.name, problem);
     }
-    ForEachVersion(entry.second.state, [&](const std::string& name, const VersionRow& row) {
-      if (row.is_lost || IsProtected(entry.second.state, name, row)) return;
-      description =
-          fmt::format("version {} of {} is neither protected nor lost", row.version, name);
-      for (const Replica& replica : row.replicas) {
-        description +=
-            fmt::format("; listed on {} incarnation {}", space_.GetHost(replica.node).contact.name,
-                        ToInteger(replica.incarnation));
+  }
+  return DescribeUnprotectedVersion();
+}
+
+std::string InvariantChecker::DescribeUnprotectedVersion() {
+  std::string description;
+  for (const auto& entry : groups_) {
+    const ShardState& state = entry.second.state;
+    ForEachVersion(state, [&](const std::string& name, VersionRow row) {
+      std::string holders;
+      for (const Replica& replica : std::exchange(row.replicas, {})) {
+        const SimulatedHost& host = space_.GetHost(replica.node);
+        if (host.process && !space_.network().IsPaused(host.id)) row.replicas.push_back(replica);
+        holders += fmt::format(" {}.{}", host.contact.name, ToInteger(replica.incarnation));
       }
+      if (row.is_lost || IsProtected(state, name, row)) return;
+      description = fmt::format("version {} of {} is neither protected nor lost; its holders are{}",
+                                row.version, name, holders);
     });
   }
   return description;

@@ -18,7 +18,9 @@ class InvariantChecker {
   void ObserveCommand(const AppliedCommand& applied);
   // Call it regularly.
   void CheckNodes();
-  // Returns why the space is not fully repaired, or an empty string.
+  // These return why the space is not fully repaired, or an empty string. Only the second requires
+  // every node to be a member.
+  std::string DescribeUnprotectedVersion();
   std::string DescribePendingRepair();
 
  private:

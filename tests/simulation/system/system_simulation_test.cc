@@ -227,7 +227,7 @@ class SystemSimulator {
     return invariants_.DescribePendingRepair();
   }
 
-  // With the tolerated racks still stopped, the others serve every name.
+  // With the tolerated racks still stopped, the others serve every name and restore protection.
   void CheckAvailability() {
     faults_.RepairNetwork();
     RunChecked(2 * space_.options().settings.failure_timeout);
@@ -239,6 +239,7 @@ class SystemSimulator {
       const Status status = loop_.RunTask(auditor_.PutObject(name, 10));
       ASSERT_TRUE(status.ok()) << "a put failed within the tolerance: " << status.message();
     }
+    WaitUntilResolved(seconds(12), [this] { return invariants_.DescribeUnprotectedVersion(); });
   }
 
   void CheckEveryVersion() {
