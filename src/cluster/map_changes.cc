@@ -109,8 +109,11 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request) {
   }
   const Incarnation current = entry == nullptr ? Incarnation{} : entry->incarnation;
   if (request.previous_incarnation != current) return {};
-  map.nodes[contact.GetId()] = {contact, DomainId{HashText(domain_name)}, GetSuccessor(current),
-                                NodeState::kUp, request.process};
+  map.nodes[contact.GetId()] = {.contact = contact,
+                                .domain = DomainId{HashText(domain_name)},
+                                .incarnation = GetSuccessor(current),
+                                .process = request.process,
+                                .join_epoch = map.epoch};
   return {};
 }
 

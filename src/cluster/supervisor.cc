@@ -55,6 +55,16 @@ GroupPlacement RecordSilence(const ClusterMap& map, GroupId group) {
   return placement;
 }
 
+// True if most of the controller's voters have run since before the current phase. A partition then
+// made a restarted leader assume a cold start, and waiting would only delay repair.
+bool HasSurvivingMajority(const ClusterMap& map, const std::vector<NodeId>& absent_nodes) {
+  const auto survivor_count = std::ranges::count_if(map.controller.voters, [&](NodeId voter) {
+    return !map.IsDead(voter) && map.nodes.at(voter).join_epoch < map.phase_epoch &&
+           std::ranges::count(absent_nodes, voter) == 0;
+  });
+  return 2 * survivor_count > std::ssize(map.controller.voters);
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer)
@@ -161,6 +171,7 @@ Task<> Supervisor::AwaitRestartedNodes() {
     auto probe = FindSilentNodes(rpc_, map(), std::exchange(absent_nodes, {}), suspicion_timeout_);
     const std::vector<NodeEntry> silent_entries = co_await probe;
     for (const NodeEntry& entry : silent_entries) absent_nodes.push_back(entry.contact.GetId());
+    if (HasSurvivingMajority(map(), absent_nodes)) co_return;
     if (absent_nodes.size() < previous_count)
       deadline = loop_.MakeDeadline(kRestartGraceTimeouts * failure_timeout_);
   }

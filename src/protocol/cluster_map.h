@@ -35,6 +35,7 @@ struct NodeEntry {
   NodeState state = NodeState::kUp;
   ProcessId process{};       // The process that joined as `incarnation`.
   bool was_drained = false;  // It is dead because `rostrum drain` removed it.
+  Epoch join_epoch{};
 
   bool operator==(const NodeEntry&) const = default;
 };
