@@ -47,7 +47,8 @@ OptionValues GetPortableValues(const CLI::App& group) {
   return values;
 }
 
-void ApplySavedValues(CLI::App& group, const OptionValues& values) {
+void ApplyDefaultValues(CLI::App& group, const OptionValues& values) {
+  for (CLI::App* subgroup : group.get_subcommands({})) ApplyDefaultValues(*subgroup, values);
   for (CLI::Option* option : group.get_options()) {
     const auto value = values.find(option->get_name());
     const bool is_overridden =
@@ -57,14 +58,12 @@ void ApplySavedValues(CLI::App& group, const OptionValues& values) {
 }
 
 Status CheckSettingsAreUnchanged(const UpArguments& arguments, const SpaceDirectory& space) {
-  const SpaceSettings& given = arguments.settings;
-  const SpaceSettings& stored = space.settings();
-  for (const auto& [name, is_equal] :
-       {std::pair{"--tolerated-failures", given.tolerated_failures == stored.tolerated_failures},
-        std::pair{"--failure-domain", given.failure_domain == stored.failure_domain},
-        std::pair{"--failure-timeout", given.failure_timeout == stored.failure_timeout},
-        std::pair{"--shards", given.shard_count == stored.shard_count}}) {
-    if (is_equal || arguments.settings_group->count(name) == 0) continue;
+  for (const auto& [name, value] : GetGivenValues(*arguments.settings_group)) {
+    SpaceSettings settings = space.settings();
+    CLI::App parser;
+    AddSettingsOptions(parser, settings);
+    ApplyDefaultValues(parser, {{name, value}});
+    if (settings == space.settings()) continue;
     return MakeError(ErrorCode::kAlreadyExists,
                      "space {:?} exists with another value of {}; omit the option to resume it, or "
                      "delete it with `rostrum down --discard`",
@@ -126,8 +125,8 @@ Result<SpaceStatus> ResumeSpace(const UpArguments& arguments, const SpaceDirecto
   const auto saved_values = ReadJsonFile<OptionValues>(space.path() / kSavedOptionsFile);
   if (saved_values.code() != ErrorCode::kNotFound) {
     ROSTRUM_RETURN_IF_ERROR(saved_values);
-    ApplySavedValues(*arguments.placement_group, *saved_values);
-    ApplySavedValues(*arguments.node_group, *saved_values);
+    ApplyDefaultValues(*arguments.placement_group, *saved_values);
+    ApplyDefaultValues(*arguments.node_group, *saved_values);
   }
   return StartNodes(arguments, space);
 }

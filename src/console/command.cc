@@ -29,6 +29,10 @@ std::string NormalizeInteger(std::string& text) {
 
 OptionValues GetGivenValues(const CLI::App& command) {
   OptionValues values;
+  // An option group is a subcommand without a name.
+  for (const CLI::App* group : command.get_subcommands({})) {
+    if (group->get_name().empty()) values.merge(GetGivenValues(*group));
+  }
   for (const CLI::Option* option : command.get_options()) {
     if (option->count() > 0)
       values[option->get_name()] = fmt::to_string(fmt::join(option->reduced_results(), ","));

@@ -35,7 +35,8 @@ CLI::Option* AddSpaceOption(CLI::App& command, std::string& path);
 // The text of options, by their names with the leading dashes.
 using OptionValues = std::map<std::string, std::string>;
 
-// Returns the options of `command` that were given. Several values are joined with commas.
+// Returns the options of `command` and its groups that were given. Several values are joined with
+// commas.
 OptionValues GetGivenValues(const CLI::App& command);
 // Returns arguments of the form --name=value, for the values that are not empty.
 std::vector<std::string> FormatOptionValues(const OptionValues& values);

@@ -52,7 +52,8 @@ def space(disk_directory):
 
 def test_up_resumes_with_the_previous_options_and_data(space):
     assert (
-        "4 nodes in 3 racks; survives the failure of any 1 rack" in space.start("--racks", 3).stdout
+        "4 nodes in 3 racks; survives the failure of any 1 rack"
+        in space.start("--racks", 3, "--lru-eviction").stdout
     )
     space.put_object()
     space.run("down")
@@ -67,6 +68,7 @@ def test_up_resumes_with_the_previous_options_and_data(space):
         "n2": "r2",
         "n3": "r0",
     }
+    assert set(space.find_processes()) <= set(find_processes("--lru-eviction=true"))
     assert {node["address"] for node in nodes.values()} == {"127.0.0.1"}
     assert space.read_object() == DATA
 
