@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <string>
 #include <unordered_map>
 
@@ -7,8 +9,9 @@
 
 namespace rostrum {
 
-// Prefetches the next versions of each name that one session gets in order, so that a consumer that
-// pulls a backlog keeps the holders' disks busy. Subscriptions prefetch by themselves.
+// Reads ahead of each name that one session gets in order. The next versions come to this node.
+// Those after them go from disk to their holders' RAM, because one arena cannot take enough of them
+// to keep every disk busy.
 class ReadAhead {
  public:
   explicit ReadAhead(SessionContext& context) : context_(context) {}
@@ -25,9 +28,16 @@ class ReadAhead {
   };
 
   Task<> PrefetchVersion(std::string name, Version version);
+  bool IsBeyondLocalWindow(const VersionRecord& record) const;
+  uint64_t GetLocalWindow(uint64_t object_size) const;
+  std::optional<ReplicaId> ChooseHolder(const VersionRecord& record);
+  Task<Result<bool>> LoadAtHolder(NodeId holder, const VersionRecord& record);
 
   SessionContext& context_;
+  const uint64_t arena_bytes_ = context_.store.GetUsage().ram_capacity_bytes;
   std::unordered_map<std::string, Position> positions_;
+  std::map<NodeId, size_t> load_counts_;  // Unanswered LoadCopyRequests.
+  Notifier advanced_{context_.loop};
   TaskGroup prefetches_;
 };
 

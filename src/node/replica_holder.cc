@@ -5,6 +5,7 @@
 #include "base/scope_exit.h"
 #include "node/replica_overflow.h"
 #include "node/replica_receiver.h"
+#include "protocol/read_ahead_messages.h"
 
 namespace rostrum {
 namespace {
@@ -27,6 +28,8 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleDropReplicas);
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleReadInline);
+    handlers_.Register(this, &ReplicaService::HandleLoadCopy);
+    handlers_.Register(this, &ReplicaService::HandleMarkCopyRead);
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
     handlers_.Register(this, &ReplicaService::HandleListChunkChecksums);
     handlers_.Register<VerifyCopyNotice>(
@@ -120,6 +123,23 @@ class ReplicaService final : public ReplicaHolder {
     Result<Bytes> data = co_await store_.ReadInlineCopy(copy);
     if (data.ok()) inline_counters_.sent_bytes += data->size();
     co_return data;
+  }
+
+  Task<Result<bool>> HandleLoadCopy(LoadCopyRequest request) {
+    const std::shared_ptr<Copy> copy = FindCompleteCopy(request.object);
+    if (!copy)
+      co_return Status(ErrorCode::kNotFound, "the node has no complete copy of the object");
+    if (copy->PinMemory()) co_return false;
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        co_await store_.LoadCopy(copy, CopyPurpose::kPrefetch, loop_.GetTime()));
+    co_return true;
+  }
+
+  Task<Result<EmptyReply>> HandleMarkCopyRead(MarkCopyReadRequest request) {
+    if (const auto copy = FindCompleteCopy(request.object); copy && copy->PinMemory()) {
+      std::ignore = co_await store_.LoadCopy(copy, CopyPurpose::kRead, loop_.GetTime());
+    }
+    co_return EmptyReply{};
   }
 
   Result<std::vector<ObjectId>> HandleProbeCopies(ProbeCopiesRequest request) {

@@ -209,6 +209,9 @@ Task<Result<ChunkBuffer>> DiskTier::ReadChunk(const StoredCopy& copy, const Disk
 
 Task<> DiskTier::ServeChunkRead(std::shared_ptr<StoredCopy> copy, DiskLocation location,
                                 uint32_t index, Copy::ChunkCallback on_chunk) {
+  // A load that is in progress will have the chunk.
+  if (copy->disk_operation) co_await copy->disk_operation->Wait();
+  if (copy->IsInMemory()) co_return copy->ReadChunk(index, std::move(on_chunk));
   const StagingPool::Buffer buffer = co_await send_buffers_.Acquire();
   auto chunk = co_await ReadChunk(*copy, location, index, buffer->bytes().data(), buffer);
   on_chunk(std::move(chunk));

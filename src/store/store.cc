@@ -1,6 +1,7 @@
 #include "store/store.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/checksum.h"
 #include "base/errors.h"
@@ -121,7 +122,7 @@ class TieredStore final : public Store {
     while (!copy->IsInMemory()) {
       if (!copy->disk_operation) {
         memory = capacity_.AllocateMemory(object, purpose);
-        if (memory) tasks_.Spawn(RunLoad(copy, memory));
+        if (memory) tasks_.Spawn(RunLoad(copy, memory, purpose));
       }
       if (copy->disk_operation) {
         ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(*copy->disk_operation));
@@ -278,8 +279,15 @@ class TieredStore final : public Store {
     std::ignore = co_await spiller_.WriteCopy(copy);
   }
 
-  Task<> RunLoad(std::shared_ptr<StoredCopy> copy, std::shared_ptr<ArenaBuffer> memory) {
-    copy->disk_operation.emplace(loop_);
+  Task<> RunLoad(std::shared_ptr<StoredCopy> copy, std::shared_ptr<ArenaBuffer> memory,
+                 CopyPurpose purpose) {
+    const Future<Status> result = copy->disk_operation.emplace(loop_);
+    if (purpose == CopyPurpose::kPrefetch && copy->GetDescriptor().size >= kMiB) {
+      // Prefetches are needed in order, and two large ones keep the disk busy.
+      const auto predecessor =
+          std::exchange(last_prefetches_[0], std::exchange(last_prefetches_[1], result));
+      if (predecessor) co_await predecessor->Wait();
+    }
     const Status status = co_await disk_.ReadCopy(copy, memory);
     if (status.ok()) copy->SetMemory(std::move(memory));
     table_.FinishDiskOperation(*copy, status);
@@ -306,6 +314,7 @@ class TieredStore final : public Store {
   CapacityManager capacity_;
   Notifier capacity_changed_;
   Future<std::vector<std::shared_ptr<Copy>>> recovered_copies_;
+  std::array<std::optional<Future<Status>>, 2> last_prefetches_;
   TaskGroup tasks_;
 };
 
