@@ -41,7 +41,7 @@ struct WorkerPool::Job {
 
 uint32_t WorkerPool::ChooseThreadCount(uint64_t byte_count) {
   // More threads shorten the producer's blocking time, until the memory bandwidth is saturated.
-  static const uint64_t kMaxThreadCount = GetTuningValue("ROSTRUM_CLIENT_THREADS", 8);
+  static const uint64_t kMaxThreadCount = GetTuningValue("ROSTRUM_CLIENT_THREADS", 4);
   const uint64_t useful_count = std::min(byte_count / kMinBytesPerThread, kMaxThreadCount);
   return useful_count <= 1 ? 1 : std::min<uint64_t>(useful_count, GetUsableCoreCount());
 }
