@@ -22,8 +22,9 @@ void SwarmPeers::AddReader(NodeId node) {
     peers_.push_back({.node = node});
     return;
   }
-  const auto failed = std::ranges::find_if(
-      peers_, [](const Peer& peer) { return peer.has_failed && !peer.is_holder && !peer.is_in_use; });
+  const auto failed = std::ranges::find_if(peers_, [](const Peer& peer) {
+    return peer.has_failed && !peer.is_holder && !peer.is_in_use;
+  });
   if (failed != peers_.end()) *failed = {.node = node};
 }
 

@@ -37,6 +37,12 @@ TEST(ShapedNetworkTest, RpcFailsAcrossEachPartitionAndRecovers) {
     EXPECT_TRUE(network.HealPartitions().ok());
   }
   EXPECT_TRUE(is_reachable(std::chrono::seconds(30)));
+
+  // The connection is given up, so no retransmission backoff outlasts a long partition.
+  EXPECT_TRUE(network.IsolateHosts({1}).ok());
+  EXPECT_FALSE(is_reachable(std::chrono::hours(1)));
+  EXPECT_TRUE(network.HealPartitions().ok());
+  EXPECT_TRUE(is_reachable(std::chrono::seconds(30)));
   server.Stop();
 }
 
