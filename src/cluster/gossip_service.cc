@@ -75,7 +75,10 @@ Task<> GossipService::RunHeartbeats() {
     for (const auto& [node, link] : detector_.links()) {
       SendHeartbeat(node, !loop_.HasPassed(link.receive_deadline), /*is_reply=*/false);
     }
-    send_time = loop_.MakeDeadline(detector_.GetHeartbeatInterval());
+    // Idle cost is mostly wake-ups. Nodes whose clocks agree send at the same instant, so that one
+    // wake-up serves several heartbeats.
+    const Duration interval = detector_.GetHeartbeatInterval();
+    send_time = loop_.MakeDeadline(interval - loop_.GetWallTime() % interval);
   }
 }
 

@@ -93,6 +93,26 @@ TEST(ControllerTest, SurvivesTheSuccessiveDeathsOfAllInitialVoters) {
   });
 }
 
+TEST(ControllerTest, TwoRemainingRacksSurviveFurtherNodeFailures) {
+  ForEachSeed(3, [](uint64_t seed) {
+    TestSpace test(seed, 18, 3);
+    std::vector<NodeId> failed_nodes = test.ListRack(fmt::format("r{}", seed % 3));
+    for (int round = 0; round < 3; ++round) {
+      for (const NodeId node : failed_nodes) test.space().CrashNode(test.space().GetHost(node));
+      test.loop().RunFor(10s);
+      const ClusterMap& map = test.GetView(test.ListNodes(failed_nodes).front()).map();
+      for (const GroupId group : map.ListGroups()) {
+        EXPECT_EQ(map.GetPlacement(group).active_voters.size(), 5);
+        for (const NodeId node : failed_nodes)
+          ASSERT_FALSE(map.GetPlacement(group).active_voters.contains(node));
+      }
+      failed_nodes.push_back(map.controller.voters.front());
+    }
+    for (const NodeId node : failed_nodes) test.space().StartNode(test.space().GetHost(node));
+    EXPECT_TRUE(test.space().Initialize().ok());
+  });
+}
+
 TEST(ControllerTest, AShardWhoseMajorityReturnsWithEmptyDisksIsLost) {
   TestSpace test(1, 20, 5);
   const ClusterMap map = test.GetView(kFirstNode).map();
