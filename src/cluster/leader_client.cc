@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
+#include "cluster/request_forwarder.h"
 
 namespace rostrum {
 namespace {
@@ -60,6 +61,9 @@ class LeaderCall {
   TimePoint SendIfDue(Target& target);
   TimePoint SendToVoters();
   Task<> RunAttempt(NodeId node);
+  Task<> ForwardThroughFollowers();
+  // Returns true if `reply`, the outcome of one attempt, ends the call.
+  bool RecordReply(Result<Bytes> reply);
   Task<> WatchView();
 
   Rpc& rpc_;
@@ -73,6 +77,7 @@ class LeaderCall {
   std::optional<NodeId> announced_leader_;
   boost::container::small_vector<Target, 2> targets_;
   uint32_t unanswered_count_ = 0;  // Attempts that may have taken effect without a reply.
+  bool is_forwarding_ = false;
   std::optional<Result<Bytes>> result_;
   Notifier changed_;
   TaskGroup tasks_;
@@ -87,6 +92,7 @@ TimePoint LeaderCall::SendNextAttempt() {
     const TimePoint retry_time = SendIfDue(target);
     // After a resend, the other voters are tried too, in case an announcement was missed.
     if (target.is_pending && target.resend_count == 0) return retry_time;
+    if (!std::exchange(is_forwarding_, true)) tasks_.Spawn(ForwardThroughFollowers());
   }
   if (!view_.map().HasGroup(group_)) return kNoDeadline;
   const bool is_leader_pending =
@@ -138,17 +144,48 @@ TimePoint LeaderCall::SendIfDue(Target& target) {
 Task<> LeaderCall::RunAttempt(NodeId node) {
   ++unanswered_count_;
   Result<Bytes> reply = co_await rpc_.CallEncoded(node, type_, payload_, kNoDeadline);
-  const ErrorCode code = reply.ok() ? Decoder(*reply).ReadValue<ErrorCode>() : reply.code();
-  if (code != ErrorCode::kOutcomeUnknown && !result_) --unanswered_count_;
-  if (reply.ok() && code != ErrorCode::kNotLeader && code != ErrorCode::kOutcomeUnknown) {
-    if (!result_) result_ = std::move(reply);
-  } else {
+  if (!RecordReply(std::move(reply))) {
     Target& target = GetTarget(node);
     target.is_pending = false;
     const Duration backoff = suspicion_timeout_ * (1 << std::min(target.refusal_count++, 5U)) / 64;
     target.retry_time = rpc_.loop().MakeDeadline(backoff);
   }
   changed_.NotifyAll();
+}
+
+Task<> LeaderCall::ForwardThroughFollowers() {
+  EventLoop& loop = rpc_.loop();
+  // The first delay lets the failure detector report a leader that has failed for everyone.
+  for (Duration delay = suspicion_timeout_;; delay = std::min(2 * delay, 8 * suspicion_timeout_)) {
+    co_await Sleep(loop, delay);
+    const std::optional<NodeId> leader = view_.FindLeader(group_);
+    if (!leader || !view_.IsResponsive(*leader)) continue;
+    boost::container::small_vector<NodeId, 4> followers;
+    for (const Target& target : targets_) {
+      if (target.node != leader && target.node != rpc_.local_node() && target.refusal_count > 0) {
+        followers.push_back(target.node);
+      }
+    }
+    if (followers.empty()) continue;
+
+    const TimePoint deadline = AddTimeout(loop.MakeDeadline(2 * delay), wait_time_);
+    const ForwardRequest request{*leader, std::string(type_.name), payload_,
+                                 loop.GetTimeUntil(deadline)};
+    ++unanswered_count_;
+    Result<Bytes> reply =
+        co_await rpc_.Call(followers[loop.GenerateRandom() % followers.size()], request, deadline);
+    if (RecordReply(std::move(reply))) changed_.NotifyAll();
+  }
+}
+
+bool LeaderCall::RecordReply(Result<Bytes> reply) {
+  const ErrorCode code = reply.ok() ? Decoder(*reply).ReadValue<ErrorCode>() : reply.code();
+  if (code != ErrorCode::kOutcomeUnknown && !result_) --unanswered_count_;
+  if (!reply.ok() || code == ErrorCode::kNotLeader || code == ErrorCode::kOutcomeUnknown) {
+    return false;
+  }
+  if (!result_) result_ = std::move(reply);
+  return true;
 }
 
 Task<> LeaderCall::WatchView() {

@@ -6,6 +6,7 @@
 
 #include "cluster/controller_service.h"
 #include "cluster/membership.h"
+#include "cluster/request_forwarder.h"
 #include "directory/directory_service.h"
 #include "node/client_session.h"
 #include "raft/host.h"
@@ -62,6 +63,7 @@ class Node {
 
   // The consensus plane.
   ClusterView consensus_view_;
+  RequestForwarder forwarder_{environment_.consensus_rpc};
   std::unique_ptr<ControllerService> controller_;
   std::unique_ptr<DirectoryService> directory_;
 

@@ -1,4 +1,4 @@
-// Where a large put's replica goes on slow links, with whole nodes in simulated time.
+// Large puts on slow or broken links, with whole nodes in simulated time.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -14,7 +14,7 @@ using testing::ElementsAre;
 constexpr uint64_t kObjectBytes = 2 * kMiB;
 constexpr Duration kTimeout = 60s;
 
-class PutPlacementTest : public testing::Test {
+class LargePutTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(space_.Initialize().ok());
@@ -66,13 +66,27 @@ class PutPlacementTest : public testing::Test {
   uint64_t checksum_ = 0;
 };
 
-TEST_F(PutPlacementTest, ReplicaGoesToTheConsumer) {
+TEST_F(LargePutTest, ReplicaGoesToTheConsumer) {
   JoinGroup(1);
   WriteObject();
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
 }
 
-TEST_F(PutPlacementTest, TransferFollowsTheNameOfAFailedConsumer) {
+TEST_F(LargePutTest, CommitsWithoutALinkToTheLeader) {
+  loop_.RunFor(1s);
+  const ClusterView& view = producer_->host().process->node->view();
+  const NodeId leader = view.FindLeader(view.map().GetShard("snapshot/0")).value();
+  const auto host = std::ranges::find_if(space_.hosts(), [&](const SimulatedHost& candidate) {
+    return std::ranges::count(view.map().GetPlacement(view.map().GetShard("snapshot/0")).voters,
+                              candidate.id) == 0;
+  });
+  producer_ = &OpenSession(host - space_.hosts().begin());
+  space_.network().PartitionNodes({host->id}, {leader});
+  WriteObject();
+  EXPECT_EQ(CommitAndListHolders().size(), 2U);
+}
+
+TEST_F(LargePutTest, TransferFollowsTheNameOfAFailedConsumer) {
   JoinGroup(1);
   WriteObject();
   JoinGroup(2);

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "net/rpc.h"
+
+namespace rostrum {
+
+// Has the receiver pass an encoded request to the consensus plane of `destination`.
+struct ForwardRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "Forward"};
+  using Reply = Bytes;  // The encoded reply of `destination`.
+
+  NodeId destination{};
+  std::string type_name;
+  Bytes payload;
+  Duration timeout{};
+};
+
+// Keeps a group usable from a node that cannot reach its leader. The failure detector does not
+// notice such a fault, because the leader still reaches its observers and its followers.
+class RequestForwarder {
+ public:
+  explicit RequestForwarder(Rpc& rpc) : rpc_(rpc), handlers_(rpc.dispatcher()) {
+    handlers_.Register(this, &RequestForwarder::ForwardCall);
+  }
+
+ private:
+  Task<Result<Bytes>> ForwardCall(ForwardRequest request) {
+    const MessageType type(Plane::kConsensus, request.type_name);
+    co_return co_await rpc_.CallEncoded(request.destination, type, std::move(request.payload),
+                                        rpc_.loop().MakeDeadline(request.timeout));
+  }
+
+  Rpc& rpc_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum
