@@ -8,11 +8,6 @@
 namespace rostrum {
 namespace {
 
-// A source's window holds 64 small objects, or two large ones so that its link stays busy while
-// the shard decides on the first.
-constexpr uint64_t kSourceWindowCost = 16 * kMiB;
-constexpr uint64_t kMinTransferCost = kSourceWindowCost / 64;
-constexpr size_t kMinTransfersPerSource = 2;
 constexpr int kTargetSampleCount = 3;
 // Bounds the time for which scheduling delays commits.
 constexpr int kMaxStepsPerCallback = 256;
@@ -70,7 +65,7 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   for (int sample_index = 0; sample_index < kTargetSampleCount; ++sample_index) {
     const std::optional<NodeId> node = SampleTarget(covered_domains);
     if (!node) break;
-    if (!best_node || targets_[*node].active_cost < targets_[*best_node].active_cost) {
+    if (!best_node || targets_[*node].active_bytes < targets_[*best_node].active_bytes) {
       best_node = node;
     }
   }
@@ -135,9 +130,7 @@ void RepairScheduler::AssignSource(VersionId id) {
 
 bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   Source& source = sources_[source_node];
-  const bool is_window_full =
-      source.active_count >= kMinTransfersPerSource && source.active_cost >= kSourceWindowCost;
-  if (source.queues.empty() || is_window_full) return false;
+  if (source.queues.empty() || source.window.IsFull()) return false;
   std::deque<VersionId>& queue = source.queues.begin()->second;
   const VersionId id = queue.front();
   queue.pop_front();
@@ -150,11 +143,10 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   if (replica == row.replicas.end() || !IsUsableSource(*replica)) {
     AssignSource(id);
   } else if (const std::optional<NodeId> target = ChooseTarget(id)) {
-    const Transfer transfer{id, source_node, *target, std::max(row.size, kMinTransferCost)};
+    const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};
     active_transfers_.emplace(id, transfer);
-    ++source.active_count;
-    source.active_cost += transfer.cost;
-    targets_[*target].active_cost += transfer.cost;
+    source.window.StartTransfer(transfer.size);
+    targets_[*target].active_bytes += transfer.size;
     targets_[*target].transfers.Spawn(RunTransfer(transfer));
   } else {
     DeferVersion(id);
@@ -188,10 +180,9 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
 
 void RepairScheduler::FinishTransfer(const Transfer& transfer) {
   active_transfers_.erase(transfer.version);
-  Source& source = sources_[transfer.source];
-  --source.active_count;
-  source.active_cost -= transfer.cost;
-  targets_[transfer.target].active_cost -= transfer.cost;
+  sources_[transfer.source].window.FinishTransfer(transfer.size,
+                                                  context_.loop().GetTime() - transfer.start_time);
+  targets_[transfer.target].active_bytes -= transfer.size;
   ready_sources_.insert(transfer.source);
   work_added_.NotifyAll();
 }

@@ -7,8 +7,11 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <type_traits>
 
+#include "directory/fixed_repair_window.h"
 #include "directory/leader_context.h"
+#include "directory/repair_window.h"
 
 namespace rostrum {
 
@@ -23,16 +26,20 @@ class RepairScheduler {
   void EnqueueVersion(VersionId id);
 
  private:
+  // The fixed window needs no ramp-up, and overlaps a large transfer with the previous one's
+  // commit. It is off because on slow links it delays foreground transfers by seconds. Try it on
+  // fast links with few shards. See journal/repair-scheduling.md.
+  static constexpr bool kUsesFixedWindow = false;
+
   struct Source {
     // By the number of domains that have a replica, so the most endangered versions come first.
     std::map<size_t, std::deque<VersionId>> queues;
     size_t queued_count = 0;
-    size_t active_count = 0;
-    uint64_t active_cost = 0;
+    std::conditional_t<kUsesFixedWindow, FixedRepairWindow, AdaptiveRepairWindow> window;
   };
 
   struct Target {
-    uint64_t active_cost = 0;
+    uint64_t active_bytes = 0;
     TimePoint demoted_until;
     TimePoint excluded_until;  // Set when a request fails.
     TaskGroup transfers;
@@ -42,7 +49,8 @@ class RepairScheduler {
     VersionId version{};
     NodeId source{};
     NodeId target{};
-    uint64_t cost = 0;
+    uint64_t size = 0;
+    TimePoint start_time;
   };
 
   bool NeedsRepair(VersionId id) const;

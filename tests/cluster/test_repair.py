@@ -90,6 +90,9 @@ def test_changed_protection_applies_to_existing_versions(start_cluster):
     for node in cluster.nodes:
         node.start(wait=False)
     cluster.wait_until_ready()
+    # Reads must work at once, but `stat` lists a replica only after its holder has offered it.
+    check_objects(cluster.connect(), payloads, domain_count=0)
+    wait_for_repair(cluster)
     check_objects(cluster.connect(), payloads, domain_count=2)
 
 

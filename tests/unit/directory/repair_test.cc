@@ -39,7 +39,7 @@ class RepairTest : public DirectoryClusterTest {
 TEST_F(RepairTest, EverySurvivingHolderSendsAtOnceToManyTargets) {
   for (const uint64_t node : {6, 7, 8, 10, 11}) PutVersions(20, {5, node});
   KillNode(5);
-  // Each holder has 20 transfers of 10 ms, two at a time.
+  // Each holder has 20 transfers of 10 ms.
   loop_.RunFor(milliseconds(150));
   EXPECT_EQ(CountUnderProtected(), 0);
   EXPECT_EQ(ListRepairedVersions().size(), 100);
@@ -57,7 +57,7 @@ TEST_F(RepairTest, VersionWithFewestReplicasComesFirst) {
   KillNode(5);
   KillNode(8);
   loop_.RunFor(milliseconds(8));
-  EXPECT_THAT(ListRepairedVersions(), testing::AllOf(testing::SizeIs(4), testing::Contains(21)));
+  EXPECT_THAT(ListRepairedVersions(), testing::AllOf(testing::SizeIs(2), testing::Contains(21)));
   loop_.RunFor(seconds(1));
   EXPECT_EQ(CountUnderProtected(), 0);
 }
@@ -69,7 +69,7 @@ TEST_F(RepairTest, SkipsVersionsThatRetireInTheQueue) {
   loop_.RunFor(milliseconds(3));
   ASSERT_TRUE(CallShard(AckRequest{{}, "s/a", "g", 1, 20}).ok());
   loop_.RunFor(seconds(1));
-  EXPECT_EQ(ListRepairedVersions().size(), 2);
+  EXPECT_EQ(ListRepairedVersions().size(), 1);
   for (const auto& [node, process] : processes_) EXPECT_THAT(process->holder.copies, IsEmpty());
 }
 

@@ -1,0 +1,50 @@
+# Lineage: who holds what, and how it fails safely
+
+## Problem
+
+A version with one replica is safe only while three facts hold on up to three kinds of shard: its inputs
+exist, its recipe is deterministic, and workers survive the failure. There are no transactions across
+shards, and any coordinator or worker can crash between two steps.
+
+## Decisions
+
+**Who releases a pin.** The obvious design has the output's shard send a release when the output retires.
+That needs a replicated outbox, and a second mechanism for pins whose put never committed. Instead the
+input's shard asks: at once when the input retires, and periodically otherwise. The output's shard answers
+from its log, and fences the claim of an output that it does not know. One path covers retirement,
+conversion and crashes. It costs a stale pin row for up to one `failure_timeout`.
+
+**What a pin holds.** Delaying the input's retirement would be simpler, but `retire` and `delete_stream`
+would block on another shard's replication, and `keep_last` would stop being exact. A pinned input is
+retired for clients on time, and only its row and replicas stay, reachable by object id.
+`test_deleted_input_still_regenerates_its_output` covers the window in which this matters.
+
+**The id of a regenerated copy.** The first plan kept the object id and returned the copy as an offer. But
+waiting readers already have incomplete cache copies under that id on several nodes, and the put path
+assumes a new id for each attempt. A regeneration is now an ordinary put with a new id, whose commit
+replaces the record's object after comparing the checksum. It reuses placement, hedging and failover, and the
+result has full replicas. Pins name the original id.
+
+**Pull, not push.** Workers long-poll the recipe's shard, and the same message is their heartbeat. A
+registration held by the node's session would have kept counting a frozen worker. The native API is also
+pull-style, so no C++ thread ever takes Python's GIL, which can abort a process during interpreter exit.
+
+**Chains.** If all of a chain is on the failed node, a worker that takes the last link first blocks on an
+input that only it could regenerate. The output's shard therefore submits a job only when every input has
+a live replica.
+
+**Leaving.** Converting outputs after their workers have left leaves a window in which one failure loses
+data, at the end of every normal run. `close` keeps serving until no version relies on the worker.
+
+## Measurement
+
+The figures are in [performance.md](../docs/performance.md#lineage). The first run read the newest of six
+lost outputs 1.9 s after the holder was declared dead, with a recipe of 0.2 s. The guess was that the reader
+was stuck in a fetch from the frozen holder. Skipping that fetch changed nothing (2.0 s) and was removed.
+Timestamps in the recipe showed the cause: two workers ran six jobs, oldest first, and the first began 1 ms
+after the declaration. A version that a reader waits for has no priority, which is the next thing to try.
+
+## What is not covered
+
+Samples are per recipe, not per worker, so one worker with different code is found only when a sample or a
+regeneration happens to run on it. A consumer's cache copy of the output is not used for recovery.

@@ -1,0 +1,96 @@
+// The lineage commands of the shard state machine. One shard has the input and the output.
+#include <gmock/gmock.h>
+
+#include "support/shard_state_driver.h"
+
+namespace rostrum {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ShardLineageTest : public testing::Test, public ShardStateDriver {
+ protected:
+  ShardLineageTest() {
+    output_.lineage = {"recipe", {{"in/a", 1}}};
+    output_.pins = {{Apply(PinInputRequest{.input = {"in/a", 1}, .owner = owner_})->input}, 2, 1};
+  }
+
+  // Returns whether the pin was released.
+  bool ResolvePin(bool requires_release) {
+    if (Apply(ResolvePinsRequest{.queries = {{owner_, requires_release}}})->empty()) return false;
+    return Apply(ReleasePinsCommand{{{input_.object.id, 2, owner_.output}}}).ok();
+  }
+
+  ErrorCode LookUpPinnedInput(const ShardState& shard_state) const {
+    return ShardReader(shard_state).Read(LookupRequest{.pinned_input = input_.object.id}).code();
+  }
+
+  CommitRequest input_ = PutVersion("in/a", 7);
+  CommitRequest output_ = MakeCommit("out/a", {2});
+  PinOwner owner_{output_.object.id, {}, output_.claims[0].id, 2};
+};
+
+TEST_F(ShardLineageTest, PinOfACrashedCoordinatorIsReleasedAndFencesItsCommit) {
+  EXPECT_TRUE(ResolvePin(false));
+  EXPECT_EQ(state.lineage().memory_bytes(), 0);
+  EXPECT_EQ(Apply(output_)->outcome, CommitOutcome::kUnprotected);
+}
+
+TEST_F(ShardLineageTest, DeletedInputKeepsItsReplicasUntilTheOutputHasItsOwn) {
+  ASSERT_EQ(Apply(output_)->version, 1);
+  EXPECT_FALSE(ResolvePin(false));
+  EXPECT_EQ(GetTotals("out").under_protected_count, 0);
+  DeleteStream("in");
+  EXPECT_EQ(LookUp("in/a").code(), ErrorCode::kNotFound);
+  EXPECT_FALSE(ResolvePin(true));
+  EXPECT_EQ(GetTotals("out").under_protected_count, 1);
+  EXPECT_THAT(ListPendingDrops(), IsEmpty());
+
+  ShardSnapshotSource source(state);
+  ShardState restored_state;
+  while (const std::optional<Bytes> part = source.ReadNextPart()) {
+    ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored_state).ok());
+  }
+  EXPECT_EQ(LookUpPinnedInput(restored_state), ErrorCode::kOk);
+  const size_t snapshot_index = log.size();
+  EXPECT_EQ(OfferReplica(output_, MakeClaim(3)), 1);
+  EXPECT_TRUE(ResolvePin(true));
+  EXPECT_THAT(ListPendingDrops(), ElementsAre(input_.claims[0].id, input_.claims[1].id));
+  for (size_t index = snapshot_index; index < log.size(); ++index) {
+    ASSERT_EQ(restored_state.ApplyEntry(log[index]), replies[index]);
+  }
+  EXPECT_EQ(LookUpPinnedInput(restored_state), ErrorCode::kRetired);
+  EXPECT_EQ(restored_state.catalog().names().GetRowCount(), 1);
+}
+
+TEST_F(ShardLineageTest, PinKeepsTheProtectionOfItsInput) {
+  DeclareStream("in", {.tolerated_failures = 0});
+  EXPECT_THAT(ListHolders("in/a"), ElementsAre(0, 1));
+  PutVersion("in/b");
+  EXPECT_FALSE(Apply(PinInputRequest{.input = {"in/b", 1}, .owner = owner_}).ok());
+}
+
+TEST_F(ShardLineageTest, PinsDoNotStandForARaisedProtection) {
+  ASSERT_EQ(Apply(output_)->version, 1);
+  DeclareStream("out", {.tolerated_failures = 2});
+  EXPECT_EQ(GetTotals("out").under_protected_count, 1);
+}
+
+TEST_F(ShardLineageTest, RegenerationKeepsTheVersionAndRequiresItsChecksum) {
+  ASSERT_EQ(Apply(output_)->version, 1);
+  CommitRequest regeneration = MakeCommit("out/a", {4, 5});
+  regeneration.regenerated_object = output_.object.id;
+  EXPECT_EQ(Apply(regeneration).code(), ErrorCode::kAlreadyExists);
+  SetNodeState(2, NodeState::kDead);
+  EXPECT_EQ(Apply(regeneration).code(), ErrorCode::kInvalidArgument);
+  regeneration.checksum = output_.checksum;
+  EXPECT_EQ(Apply(regeneration)->version, 1);
+  EXPECT_EQ(Apply(regeneration)->version, 1);
+  EXPECT_THAT(ListHolders("out/a"), ElementsAre(4, 5));
+  EXPECT_EQ(GetTotals("out").live.version_count, 1);
+  EXPECT_TRUE(ResolvePin(false));
+}
+
+}  // namespace
+}  // namespace rostrum
