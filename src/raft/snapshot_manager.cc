@@ -13,9 +13,8 @@
 namespace rostrum::raft {
 namespace {
 
-// In election timeouts. The last request includes the sync of the whole snapshot.
+// In election timeouts. A commit that takes longer still finishes.
 constexpr int kPartTimeoutFactor = 5;
-constexpr int kCommitTimeoutFactor = 25;
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(5);
 
 }  // namespace
@@ -151,17 +150,15 @@ Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata sna
   EventLoop& loop = context_.rpc.loop();
   SnapshotPartRequest request{context_.group, recipient, loop.GenerateRandom(), snapshot};
   for (; request.part_index <= snapshot.part_count; ++request.part_index) {
-    const bool is_commit = request.part_index == snapshot.part_count;
     request.data.clear();
-    if (!is_commit) {
+    if (request.part_index < snapshot.part_count) {
       Result<Bytes> part = co_await ReadPart(snapshot.position, request.part_index);
       ROSTRUM_CO_RETURN_IF_ERROR(part);
       request.data = std::move(*part);
     }
     request.checksum = ComputeChecksum(request.data);
     const TimePoint deadline =
-        loop.MakeDeadline(context_.options.election_timeout *
-                          (is_commit ? kCommitTimeoutFactor : kPartTimeoutFactor));
+        loop.MakeDeadline(kPartTimeoutFactor * context_.options.election_timeout);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(recipient.node, request, deadline));
   }
   co_return Status();

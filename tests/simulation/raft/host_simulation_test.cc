@@ -172,7 +172,10 @@ class HostSimulator {
       ASSERT_TRUE(excluded_values.insert(value).second) << "a refused or repeated value committed";
     }
     for (const NodeId node : cluster_.placement()) {
-      ASSERT_EQ(cluster_.GetProcess(node).state_machine.values(), values);
+      const std::vector<uint64_t>& applied = cluster_.GetProcess(node).state_machine.values();
+      ASSERT_TRUE(std::ranges::mismatch(applied, values).in1 == applied.end())
+          << "a voter has diverged";
+      ASSERT_EQ(applied.size(), values.size()) << "a voter has not caught up";
     }
   }
 
