@@ -81,6 +81,8 @@ void Core::Tick(TimePoint now) {
     // This member's own loop was stalled, so the leader's heartbeats may be waiting to be read.
     has_postponed_attempt_ = true;
     deadline_ = now + GetHeartbeatInterval() + GetCandidacyDelay();
+  } else if (CanAttemptRecovery()) {
+    StartElection(ElectionKind::kRecovery);
   } else if (can_lead_ && (HasLog() || founding_configuration_)) {
     StartPreVote();
   } else {
@@ -243,7 +245,7 @@ void Core::HandleMessage(MemberId sender, const AppendRejection& rejection) {
 }
 
 void Core::HandleMessage(MemberId /*sender*/, const TimeoutNow& /*request*/) {
-  if (can_lead_ && HasLog()) StartElection();
+  if (can_lead_ && HasLog()) StartElection(ElectionKind::kOrdinary);
 }
 
 void Core::HandleMessage(MemberId /*sender*/, const RemovalNotice& notice) {
@@ -306,7 +308,8 @@ void Core::StartPreVote() {
   CountVotes();
 }
 
-void Core::StartElection() {
+void Core::StartElection(ElectionKind kind) {
+  election_kind_ = kind;
   EnterTerm(GetSuccessor(term()));
   state_.hard_state.vote = self();
   deadline_ = now_ + GetHeartbeatInterval() + GetCandidacyDelay();
@@ -331,21 +334,27 @@ void Core::CountVotes() {
   // The sync of the candidate's own vote includes its whole log.
   if (!IsHardStateDurable()) return;
   const uint32_t failures = state_.options.tolerated_failures;
+  const bool counts_restarted_members = votes_ && election_kind_ == ElectionKind::kRecovery;
   if (votes_ && votes_->HasQuorum(GetElectorate(), failures)) {
     BecomeLeader(NoOperation{});
-  } else if (auto recovery = votes_ ? FindRecoveryConfiguration(*votes_) : std::nullopt) {
+  } else if (auto recovery =
+                 counts_restarted_members ? FindRecoveryConfiguration(*votes_) : std::nullopt) {
     BecomeLeader(std::move(*recovery));
-  } else if (pre_votes_ && (pre_votes_->HasQuorum(GetElectorate(), failures) ||
-                            CanAttemptRecovery(*pre_votes_))) {
-    StartElection();
+  } else if (pre_votes_ && pre_votes_->HasQuorum(GetElectorate(), failures)) {
+    StartElection(ElectionKind::kOrdinary);
+  } else if (CanAttemptRecovery()) {
+    // Unless every voter has answered, the remaining replies get one interval to arrive.
+    deadline_ = std::min(deadline_, now_ + GetHeartbeatInterval());
+    if (pre_votes_->IsUnanimous(GetElectorate())) StartElection(ElectionKind::kRecovery);
   }
 }
 
-// An ordinary election is safe with any number of stale disks, and a unanimous recovery finds the
-// longest log. Both get a head start, so a rack of rolled-back voters normally loses nothing.
-bool Core::CanAttemptRecovery(const VoteTally& pre_votes) const {
-  return (attempt_count_ >= kMinRecoveryAttemptCount || pre_votes.IsUnanimous(GetElectorate())) &&
-         FindRecoveryConfiguration(pre_votes);
+// A recovery is the last resort. An ordinary election is safe with any number of stale disks, and
+// does not enlarge the quorum even briefly. A unanimous recovery at least finds the longest log.
+bool Core::CanAttemptRecovery() const {
+  return pre_votes_ &&
+         (attempt_count_ >= kMinRecoveryAttemptCount || pre_votes_->IsUnanimous(GetElectorate())) &&
+         FindRecoveryConfiguration(*pre_votes_);
 }
 
 std::optional<Configuration> Core::FindRecoveryConfiguration(const VoteTally& tally) const {

@@ -58,6 +58,8 @@ class Core {
   bool IsSynced() const;
 
  private:
+  enum class ElectionKind : uint8_t { kOrdinary, kRecovery };
+
   void HandlePreVoteRequest(const Message& message, const VoteRequest& request);
   void HandleMessage(MemberId sender, const VoteRequest& request);
   void HandleMessage(MemberId sender, const VoteReply& reply);
@@ -73,10 +75,10 @@ class Core {
   void EnterTerm(Term term);
   void BecomeFollower();
   void StartPreVote();
-  void StartElection();
+  void StartElection(ElectionKind kind);
   void RequestVotes(bool is_pre_vote);
   void CountVotes();
-  bool CanAttemptRecovery(const VoteTally& pre_votes) const;
+  bool CanAttemptRecovery() const;
   std::optional<Configuration> FindRecoveryConfiguration(const VoteTally& tally) const;
   const Configuration& GetElectorate() const;
   void BecomeLeader(Entry::Payload first_payload);
@@ -111,6 +113,7 @@ class Core {
   std::optional<VoteTally> pre_votes_;
   std::optional<VoteTally> votes_;
   std::optional<Configuration> founding_configuration_;  // Its members have no nonce.
+  ElectionKind election_kind_ = ElectionKind::kOrdinary;
   uint32_t attempt_count_ = 0;
   bool has_postponed_attempt_ = false;
 

@@ -12,9 +12,9 @@ namespace rostrum::raft {
 namespace {
 
 // Between batches, the loop handles heartbeats and other groups.
-constexpr uint64_t kMaxApplyBatchSize = 1024;
+constexpr uint64_t kMaxApplyBatchSize = 64;
 // A member with more unapplied entries would delay requests noticeably if it became the leader.
-constexpr uint64_t kMaxLeaderBacklog = 16 * kMaxApplyBatchSize;
+constexpr uint64_t kMaxLeaderBacklog = 16384;
 constexpr Duration kFullDiskRetryDelay = std::chrono::milliseconds(100);
 
 Status MakeNotLeaderError(GroupId group) {

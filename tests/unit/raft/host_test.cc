@@ -256,6 +256,26 @@ TEST_F(HostTest, CommitWaitsWhileTheDisksAreFull) {
   EXPECT_EQ(failure_count_, 0);
 }
 
+TEST(FailoverTest, MajoritySurvivesAMinorityThatRestartsAndFailsDuringTheElection) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    RaftCluster cluster(seed, {});
+    cluster.Bootstrap(MakeNodes(1, 5));
+    cluster.loop().RunFor(milliseconds(200));
+    for (const NodeId node : MakeNodes(1, 2)) {
+      cluster.CrashNode(node);
+      cluster.StartNode(node);
+    }
+    const Group& survivor = *cluster.GetProcess(NodeId{5}).group;
+    const Term term = survivor.GetStatus().term;
+    ASSERT_TRUE(cluster.loop().RunUntil(
+        [&] { return survivor.GetStatus().term > term && survivor.GetStatus().leader; },
+        seconds(2)));
+    for (const NodeId node : MakeNodes(1, 2)) cluster.CrashNode(node);
+    cluster.loop().RunFor(seconds(3));
+    ASSERT_TRUE(cluster.FindLeader()) << "seed " << seed;
+  }
+}
+
 TEST(FailoverTest, FirstElectionSucceedsWithin600SimulatedMilliseconds) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     RaftCluster cluster(seed, {});
