@@ -80,7 +80,9 @@ void SafetyChecker::CheckVote(MemberId voter, Term term, MemberId candidate,
 }
 
 void SafetyChecker::CheckAcknowledgement(Term term, LogIndex index, const StoredGroup& disk) {
-  ASSERT_TRUE(disk.hard_state.term >= term) << "a reply left before the sync of its term";
+  // A restart raises the term to the snapshot's.
+  ASSERT_TRUE(std::max(disk.hard_state.term, disk.snapshot.position.term) >= term)
+      << "a reply left before the sync of its term";
   // A reply that waited for a sync can be older than the disk.
   if (disk.hard_state.term > term || index <= disk.hard_state.vote_floor.index) return;
   if (index <= disk.snapshot.position.index) return;
