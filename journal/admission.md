@@ -1,0 +1,33 @@
+# Admission that lets a full space drain
+
+## Problem
+
+Analysis puts its output before it acknowledges its input. If snapshots take all the capacity, no
+stage can continue. A consumer that needs one step from every rank deadlocks in the same way when
+the fast ranks fill the space.
+
+## Steps
+
+1. **A fixed reserve** does not say who may use it, and a chain of stages needs one for each.
+2. **Dynamic thresholds**: a stream that holds S bytes on a node leaves S/8 free. That needs no
+   setting and serves a chain. It fails on a node that holds a few dozen objects, because S/8 is
+   split between RAM and disk, and may fit an object in neither. So the stream also leaves three
+   objects of its size.
+3. Those three objects would block a small stream, such as a model with `keep_last=1`, that has to
+   put before its old version retires. Capping the term at S/3 makes it vanish for such a stream.
+4. **Lagging names.** The first idea was local: a name with no copy on this node lags. In a large
+   space that is true of nearly every name. The shard knows whether a group has acknowledged all
+   of a name's versions, so the coordinator asks it, but only after a node has refused a put.
+5. Lagging names first had to leave a quarter of the reserve. But if each object has a new name,
+   all of them lag, and a quarter is less than one object. They now leave two.
+   `test_full_pipeline_drains_once_training_resumes` runs with both kinds of name.
+
+The cost is that one stream fills 75% to 89% of the capacity. No reserve helps if one step of all the
+lagging ranks is larger than it.
+
+## Quotas
+
+A stream's names hash to all shards. Giving each shard an equal part of the quota would leave a
+stream with one name a quarter of it or less, and an exact quota needs a transaction across shards
+for every put. The coordinator instead reads the shards' totals and adds its own running puts. That is
+exact for one node, and can be exceeded by the puts that other nodes run at that moment.
