@@ -25,6 +25,11 @@ the fast ranks fill the space.
 The cost is that one stream fills 75% to 89% of the capacity. No reserve helps if one step of all the
 lagging ranks is larger than it.
 
+The promise check showed another cost: after a node of a full space returns with an empty disk, a few
+versions of the largest stream stay under-protected until something retires. Letting repair ignore
+the reserve would replace that with a permanent deadlock. The next step is to refuse a stream's puts
+while one of its repairs is refused.
+
 ## Quotas
 
 A stream's names hash to all shards. Giving each shard an equal part of the quota would leave a
