@@ -42,6 +42,8 @@ gate counts bytes: while a foreground transfer is active in one direction, backg
 and otherwise everything. A background fetch has one stream and one requested chunk, because a chunk that has been
 requested can no longer yield. So a hand-off pays 10%, plus the up to four chunks in flight when it starts, plus the
 queueing of its own messages. The fixed part matters for small snapshots on slow links; `fan-in.md` has the figures.
+Between virtual machines 2 ms apart, a 2 GB read was reported to run at 46 to 60 MB/s on links of 100 to 170 MB/s. A
+round trip per chunk is one suspect, so objects over 512 MiB now have two chunks requested. That gain is not measured.
 
 ## Congestion control
 

@@ -7,6 +7,7 @@ namespace {
 
 // What a stream requests ahead: 3 GB/s over a round trip of 0.3 ms, besides the chunk in transit.
 constexpr uint64_t kRequestWindowBytes = 2 * kMiB;
+constexpr uint64_t kBackgroundWindowDivisor = 512;
 
 }  // namespace
 
@@ -55,9 +56,12 @@ Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
 }
 
 void SourceFetch::TakeChunks(std::deque<uint32_t>& requested_chunks) {
-  // A requested chunk cannot yield to the foreground, so a background stream requests one at a
-  // time.
-  const uint64_t window_bytes = IsBackground() ? 1 : kRequestWindowBytes;
+  // A requested chunk cannot yield to the foreground, so a background stream requests ahead only
+  // a negligible part of its object.
+  const uint64_t window_bytes =
+      IsBackground() ? std::min(copy_->GetDescriptor().size / kBackgroundWindowDivisor + 1,
+                                kRequestWindowBytes)
+                     : kRequestWindowBytes;
   while (requested_chunks.size() * copy_->GetDescriptor().chunk_size < window_bytes) {
     const size_t position = next_position_++;
     if (position >= chunk_indexes_.size()) return;
