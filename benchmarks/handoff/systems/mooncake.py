@@ -12,8 +12,14 @@ from handoff.systems import Array, BaseConsumer, BaseProducer, Setup
 MASTER_PORT = 50051
 LOCAL_BUFFER_BYTES = 16 << 20
 
-os.environ.setdefault("MC_STORE_MEMCPY", "1")
-os.environ.setdefault("MC_TCP_ENABLE_CONNECTION_POOL", "1")
+SETTINGS = {
+    "MC_STORE_MEMCPY": "1",
+    "MC_TCP_ENABLE_CONNECTION_POOL": "1",
+    "MC_TCP_LANES_PER_PEER": "8",
+    "MC_NUM_TCP_IO_THREADS": "8",
+    "MC_TCP_SLICE_SIZE": str(1 << 20),
+}
+os.environ.update(SETTINGS | os.environ)
 
 
 def start_servers(setup: Setup) -> None:
