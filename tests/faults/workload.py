@@ -126,7 +126,7 @@ def write_derived_versions(role, stopped):
                 inputs = [(record["name"], record["version"])]
                 lineage = rostrum.Lineage("regenerate", inputs, parameters)
                 record = role.client.put(**parameters, lineage=lineage)
-    recipe_client.close()
+    recipe_client.close(timeout=3)  # It would otherwise wait 60 s for the replicas of lost outputs.
 
 
 def read_versions(role, stopped):
