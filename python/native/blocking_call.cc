@@ -1,6 +1,7 @@
 #include "blocking_call.h"
 
 #include <cxxabi.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 namespace rostrum::python {
@@ -16,7 +17,7 @@ void RaiseError(const Status& status) {
 
 bool GilRelease::CheckSignals() {
   // Python runs signal handlers in the main thread only.
-  if (has_exception_ || gettid() != getpid()) return has_exception_;
+  if (has_exception_ || syscall(SYS_gettid) != getpid()) return has_exception_;
   AcquireGil();
   has_exception_ = PyErr_CheckSignals() != 0;
   thread_state_ = PyEval_SaveThread();

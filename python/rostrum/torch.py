@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
 
+import numpy as np
 import torch.distributed
 import torch.utils.data
 
@@ -136,7 +137,7 @@ class _SampleReader:
         self, client: Client, transform: Callable[[Object], Any] | None, skip_lost: bool
     ) -> None:
         self._client = client
-        self._transform = transform
+        self._transform = transform or _get_arrays
         self._skipped_errors = (RetiredError, LostError) if skip_lost else (RetiredError,)
 
     def __getitem__(self, key: _Key) -> Any:
@@ -144,7 +145,11 @@ class _SampleReader:
             version = self._client.get(*key)
         except self._skipped_errors:
             return None
-        return version.data if self._transform is None else self._transform(version)
+        return self._transform(version)
+
+
+def _get_arrays(version: Object) -> Any:
+    return np.asarray(version.data) if isinstance(version.data, memoryview) else version.data
 
 
 def _collate_available_samples(collate: Callable[[list[Any]], Any], samples: list[Any]) -> Any:
