@@ -13,6 +13,7 @@ COMPILE_COMMANDS = {
     "C++": ["g++", "-std=c++20", SOURCES / "handoff.cc"],
     "C": ["gcc", SOURCES / "handoff.c"],
     "Fortran": ["gfortran", BUILD / "fortran/rostrum.f90", SOURCES / "handoff.f90"],
+    "transposed": ["g++", "-std=c++20", "-DTRANSPOSE", SOURCES / "handoff.cc"],
 }
 LIBRARY_OPTIONS = [
     f"-I{SOURCES.parents[1]}/include",
@@ -36,7 +37,7 @@ def measure_median_time(language: str) -> float:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rounds", type=int, default=21)
+    parser.add_argument("--rounds", type=int, default=20)
     round_count = parser.parse_args().rounds
     languages = list(COMPILE_COMMANDS)
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
@@ -47,7 +48,7 @@ def main() -> None:
         run_cli("up", "--nodes=3", "--ram=512MB", "--data-dir=data")
         try:
             orders = [
-                languages[index % 3 :] + languages[: index % 3] for index in range(round_count)
+                languages[index % 4 :] + languages[: index % 4] for index in range(round_count)
             ]
             rounds = [
                 {language: measure_median_time(language) for language in order} for order in orders
@@ -58,7 +59,7 @@ def main() -> None:
         milliseconds = [1000 * times[language] for times in rounds]
         ratio = statistics.median(times[language] / times["C++"] for times in rounds)
         print(
-            f"{language:8} median {statistics.median(milliseconds):.2f} ms, "
+            f"{language:10} median {statistics.median(milliseconds):.2f} ms, "
             f"worst round {max(milliseconds):.2f} ms, median ratio to C++ {ratio:.3f}"
         )
 

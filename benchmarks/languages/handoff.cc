@@ -9,7 +9,10 @@ int main() {
   using Clock = std::chrono::steady_clock;
   std::vector<uint64_t> field(150 * 125 * 200);
   std::ranges::generate(field, std::mt19937_64());
-  const rostrum::ArrayView array{"", "<f8", sizeof(double), {150, 125, 200}, {}, field.data()};
+  rostrum::ArrayView array{"", "<f8", sizeof(double), {150, 125, 200}, {}, field.data()};
+#ifdef TRANSPOSE  // A column-major array that the put converts to row-major order.
+  array.strides = {8, 8 * 150, 8 * 150 * 125};
+#endif
   auto producer = rostrum::Client::Connect({.node = "n0"});
   auto consumer = rostrum::Client::Connect({.node = "n1"});
   auto subscription = consumer->Subscribe({"field"}, {.copy = false});

@@ -25,7 +25,7 @@ Array = NDArray[np.float32]
 
 
 def compute_distances(inputs: list[rostrum.Object], parameters: dict[str, Any]) -> Array:
-    """Return the minimum-image distances. Every operation is correctly rounded, so deterministic."""
+    """Return the minimum-image distances. Each operation is correctly rounded, so deterministic."""
     box_length = np.float32(parameters["box_length"])
     squares = np.zeros((ATOM_COUNT, ATOM_COUNT), np.float32)
     for coordinates in inputs[0].data.T:

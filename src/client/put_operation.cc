@@ -205,10 +205,9 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
 Status PutOperation::MakeFinalError(const Status& error) const {
   // The shard checks the sequence only of a put that has not committed, and would refuse a delayed
   // attempt in the same way. The other two codes do not state that the put has not committed.
-  const bool is_accurate = error.code() == ErrorCode::kAlreadyExists ||
-                           error.code() == ErrorCode::kStaleSequence ||
-                           error.code() == ErrorCode::kCancelled ||
-                           error.code() == ErrorCode::kOutcomeUnknown;
+  const bool is_accurate =
+      error.code() == ErrorCode::kAlreadyExists || error.code() == ErrorCode::kStaleSequence ||
+      error.code() == ErrorCode::kCancelled || error.code() == ErrorCode::kOutcomeUnknown;
   if (is_accurate || !may_have_committed_) return error;
   return MakeError(ErrorCode::kOutcomeUnknown, "the put of {:?} may have committed: {}",
                    header_.name, error.message());

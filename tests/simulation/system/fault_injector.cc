@@ -57,7 +57,8 @@ void FaultInjector::InjectFault() {
   if (DrawBelow(2) == 0) backups_[target->id] = {target->raft_disk, target->object_disk.files};
   if (DrawBelow(8) == 0) {
     const auto offset = std::chrono::seconds(DrawBelow(3600)) - std::chrono::minutes(30);
-    Log(LogLevel::kWarning, "fault: move the clock of {} by {} s", target->contact.name, offset.count());
+    Log(LogLevel::kWarning, "fault: move the clock of {} by {} s", target->contact.name,
+        offset.count());
     network_.SetWallClockOffset(target->id, offset);
   }
   if (racks_.empty()) return;
