@@ -56,6 +56,10 @@ const Configuration& EntryLog::GetConfigurationAt(LogIndex index) const {
 }
 
 void EntryLog::Append(Entry entry) {
+  constexpr int kFreedSlotsPerAppend = 64;
+  for (int count = 0; count < kFreedSlotsPerAppend && !compacted_slots_.empty(); ++count) {
+    compacted_slots_.pop_front();
+  }
   if (const auto* configuration = std::get_if<Configuration>(&entry.payload)) {
     configurations_.emplace(GetLastIndex() + 1, *configuration);
   }
@@ -84,7 +88,9 @@ void EntryLog::CompactThrough(LogIndex index) {
   const auto end = slots_.begin() + static_cast<ptrdiff_t>(index - base_.index);
   base_offset_ = GetEndOffset(index);
   base_ = GetPosition(index);
-  slots_.erase(slots_.begin(), end);
+  std::deque<Slot> remaining_slots(std::make_move_iterator(end),
+                                   std::make_move_iterator(slots_.end()));
+  compacted_slots_ = std::exchange(slots_, std::move(remaining_slots));
   configurations_.erase(configurations_.begin(), std::prev(configurations_.upper_bound(index)));
   written_index_ = std::max(written_index_, index);
   durable_index_ = std::max(durable_index_, index);

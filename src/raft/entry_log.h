@@ -62,6 +62,8 @@ class EntryLog {
   LogPosition base_;
   uint64_t base_offset_ = 0;
   std::deque<Slot> slots_;
+  // Append frees these gradually. A million at once would pause the group for tens of milliseconds.
+  std::deque<Slot> compacted_slots_;
   std::map<LogIndex, Configuration> configurations_;  // The first is in effect at `base_`.
   LogIndex commit_index_;
   LogIndex written_index_{};  // Entries up to this one have been passed to the storage.

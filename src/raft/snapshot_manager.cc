@@ -15,6 +15,9 @@ namespace {
 
 // In election timeouts. A commit that takes longer still finishes.
 constexpr int kPartTimeoutFactor = 5;
+// Leaves the disk and the event loop to commits for most of a snapshot's duration.
+constexpr Duration kPausePerPart = std::chrono::milliseconds(2);
+constexpr uint32_t kUnpacedPartCount = 16;
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(5);
 
 }  // namespace
@@ -112,7 +115,8 @@ Task<> SnapshotManager::TakeSnapshot() {
       retry_time_ = context_.GetTime() + kWriteRetryDelay;
       co_return;
     }
-    ++snapshot.part_count;
+    if (++snapshot.part_count > kUnpacedPartCount)
+      co_await Sleep(context_.rpc.loop(), kPausePerPart);
   }
   StartCommit(std::move(snapshot));
 }
@@ -160,6 +164,7 @@ Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata sna
     const TimePoint deadline =
         loop.MakeDeadline(kPartTimeoutFactor * context_.options.election_timeout);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(recipient.node, request, deadline));
+    if (request.part_index >= kUnpacedPartCount) co_await Sleep(loop, kPausePerPart);
   }
   co_return Status();
 }
