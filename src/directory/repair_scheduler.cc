@@ -171,7 +171,8 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
       co_await context_.rpc().Call(transfer.target, request, loop.MakeDeadline(timeout));
   FinishTransfer(transfer);
   if (!NeedsRepair(transfer.version)) co_return;
-  if (!reply.ok()) {
+  // kAlreadyExists means that the target may still find the copy on its disk.
+  if (!reply.ok() && reply.code() != ErrorCode::kAlreadyExists) {
     targets_[transfer.target].demoted_until = loop.MakeDeadline(4 * context_.GetFailureTimeout());
     targets_[transfer.target].excluded_until = loop.MakeDeadline(4 * context_.GetRetryDelay());
   }

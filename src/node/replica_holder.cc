@@ -94,6 +94,7 @@ class ReplicaService final : public ReplicaHolder {
   Task<Result<LoadReport>> HandleReplicateVersion(ReplicateVersionRequest request) {
     const ObjectId object = request.record.object.id;
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.record.object));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
     if (claims_.Find(object) == nullptr) {
       ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
       co_await VerifyCopy(object);  // The scrub does not cover cache copies.

@@ -104,12 +104,21 @@ void ReplicaVerifier::ResolveClaim(const HeldReplica& replica) {
   }
 }
 
+Task<Status> ReplicaVerifier::AwaitRecovery() {
+  if (!has_recovered_) {
+    co_await recovery_finished_.Wait(loop_.MakeDeadline(view_.settings().failure_timeout));
+  }
+  if (has_recovered_) co_return Status();
+  co_return Status(ErrorCode::kAlreadyExists, "the node is still scanning its disk for copies");
+}
+
 Task<> ReplicaVerifier::RecoverCopies() {
   const std::vector<std::shared_ptr<Copy>> copies = co_await store_.TakeRecoveredCopies();
   for (const std::shared_ptr<Copy>& copy : copies) {
     if (store_.FindCopy(copy->GetDescriptor().id) == copy) ResolveClaim(claims_.Add(copy));
   }
   has_recovered_ = true;
+  recovery_finished_.NotifyAll();
   if (!copies.empty()) Log(LogLevel::kInfo, "found {} copies on disk", copies.size());
 }
 

@@ -28,6 +28,8 @@ class ReplicaVerifier {
   void ResolveClaim(const HeldReplica& replica);
 
   bool has_recovered() const { return has_recovered_; }
+  // Fails with kAlreadyExists if the disk is still being scanned after failure_timeout.
+  Task<Status> AwaitRecovery();
 
  private:
   Task<> RunVerification(ObjectId object);
@@ -48,6 +50,7 @@ class ReplicaVerifier {
   std::map<ObjectId, Future<Status>> verifications_;
   std::vector<ObjectId> stale_objects_;
   bool has_recovered_ = false;
+  Notifier recovery_finished_{loop_};
   uint64_t bad_copy_count_ = 0;
   TaskGroup renewal_;
   TaskGroup tasks_;

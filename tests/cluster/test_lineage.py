@@ -250,6 +250,7 @@ def test_lost_input_is_the_reason_for_a_lost_output(space):
         node.kill()
     with pytest.raises(rostrum.LostError, match="input/local"):
         space.check_readable(info)
+    assert space.get_recipe_status()["dependent_versions"] == 0
 
 
 def test_arrays_regenerate(space):

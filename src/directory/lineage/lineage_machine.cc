@@ -50,6 +50,7 @@ Result<EmptyReply> LineageMachine::Apply(const FailRegenerationCommand& command)
   if (!id || replicas_.GetHealth(*id) < Health::kUnavailable) return EmptyReply{};
   table_.UpdateOutput(command.object, [&](OutputRow& row) {
     row.failure = command.reason;
+    if (row.state == OutputState::kDependent) row.state = OutputState::kConverting;
     if (command.is_final) row.state = OutputState::kIndependent;
   });
   return EmptyReply{};

@@ -13,6 +13,10 @@ uint64_t EstimateMemory(const OutputRow& row) {
   return byte_count;
 }
 
+bool ReliesOnWorkers(const OutputRow& row) {
+  return row.state != OutputState::kIndependent && row.failure.empty();
+}
+
 }  // namespace
 
 const OutputRow* LineageTable::FindOutput(ObjectId object) const {
@@ -59,7 +63,7 @@ void LineageTable::EraseOutput(ObjectId object) {
   output_ids_.erase(row.original_object);
   output_ids_.erase(row.object);
   memory_bytes_ -= EstimateMemory(row);
-  if (row.state == OutputState::kIndependent) return;
+  if (!ReliesOnWorkers(row)) return;
   OutputGroups& groups = dependents_[row.lineage.recipe];
   groups[{row.pins.replica_count, row.state}].erase(row.object);
   std::erase_if(groups, [](const auto& group) { return group.second.empty(); });
@@ -96,7 +100,7 @@ void LineageTable::IndexOutput(RowId id) {
   output_ids_[row.original_object] = id;
   output_ids_[row.object] = id;
   memory_bytes_ += EstimateMemory(row);
-  if (row.state != OutputState::kIndependent) {
+  if (ReliesOnWorkers(row)) {
     dependents_[row.lineage.recipe][{row.pins.replica_count, row.state}].insert(row.object);
   }
 }

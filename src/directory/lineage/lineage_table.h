@@ -67,7 +67,7 @@ class LineageTable {
   const OutputTable& outputs() const { return outputs_; }
   const PinTable& pins() const { return pins_; }
   const std::map<PinKey, RowId>& pin_index() const { return pin_index_; }
-  // By recipe. Omits independent outputs.
+  // By recipe. Omits independent outputs, and those whose regeneration has failed.
   const std::map<std::string, OutputGroups>& dependents() const { return dependents_; }
   const RecipeMap& recipes() const { return recipes_; }
   RecipeMap& recipes() { return recipes_; }
