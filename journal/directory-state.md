@@ -53,6 +53,18 @@ chain to older ones, answers both the duplicate check and the call order check w
 hash index beside the sorted one. Together they took 400,000 commits, with their encoding, from 2.08, 2.04 and 1.67 s
 to 1.37, 1.06 and 1.08 s in alternating runs. They were not measured separately.
 
+## Latency during snapshots and voter changes
+
+Short parts were not enough. On a live cluster, `bench metadata` showed a put p99 of 2 to 5 times that of an empty
+space during a snapshot, and 18 to 154 times while a voter was added. Reading the code gave three suspects, and all
+three were changed: parts were written and sent without a pause; compaction freed a million log entries in one
+call; and a new voter that already led one shard replayed the other shards' logs 1,024 entries at a time. None of
+the changes has been measured, so they are still guesses. A timeline of the slow calls should come next, because the
+transfer of leadership to the new voter may be the larger part.
+
+The one attempt at ten million versions stopped at four million with backpressure: four holders with small arenas
+may each have only two million copies. The benchmark now sizes its arenas for that, and has not been run again.
+
 ## Time
 
 `min_age` first looked like a job for the leader's wall clock. One leader with a clock a day ahead would

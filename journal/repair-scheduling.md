@@ -21,7 +21,14 @@ foreground transfer starts, about twenty repair flows have already queued their 
 starts at one transfer, and grows only while transfers take under 100 ms. It always allows 64 small objects,
 because slow log syncs would otherwise look like a full link.
 
-WINDOW_TABLE
+| Window | Machine | Worst hand-off during repair | Repair time | Network bytes per delivered byte |
+| --- | --- | --- | --- | --- |
+| Fixed | Quiet 8-core VM | 3.82, 4.73, 3.98 s | 7.3, 7.1, 11.3 s | 6.8, 6.7, 7.3 |
+| Fixed | Shared 32-core VM | 4.35 s | 8.6 s | 6.9 |
+| Adaptive | Shared 32-core VM | 2.44, 2.25 s | 7.2, 6.9 s | 5.0, 5.2 |
+
+The runs did not alternate, and the adaptive window has only two. The fixed window also sent about a third more
+bytes, presumably in transfers that timed out and were repeated.
 
 The adaptive window is the default. `FixedRepairWindow` stays behind `kUsesFixedWindow`, because it may win
 on fast links with few shards, which was not measured.
@@ -31,6 +38,9 @@ on fast links with few shards, which was not measured.
 The busiest source has 1.7 to 2.1 times the mean number of bytes to send, and nobody else has those bytes. So
 "twice the limit set by all spare bandwidth" is about what that one link needs at full rate. Placement would
 have to cap the bytes that a node shares with one rack, or the bound should be the busiest link.
+
+The remaining delay of hand-offs probably comes from the four shards, each of which keeps one transfer on every
+source. The next step is a limit at the source itself.
 
 ## Not built
 
