@@ -62,3 +62,8 @@ instead, and back when the third returns.
   it; the node now exits by itself.
 - **One transient disk error failed the next `down` too**, because the store suspends writes for a
   second. The flush now retries.
+- **A repair storm after all.** The phase ends when the last node answers, but that node may still be
+  scanning its disk. It fetched what it already had, and after one failed request its versions were
+  copied to other nodes. Release builds hid it; the restart test failed under ThreadSanitizer, and a
+  slow simulated disk reproduced it. For 30 failure timeouts after a cold start, repair now waits for
+  a holder that has rejoined. A disk that takes longer than that to re-read still causes copying.

@@ -37,12 +37,14 @@ bool RepairScheduler::IsUsableSource(const Replica& replica) const {
   return replica.IsLive(state_.map()) && context_.view().IsResponsive(replica.node);
 }
 
-bool RepairScheduler::IsUsableTarget(NodeId node, const DomainList& covered_domains) const {
+bool RepairScheduler::CanAddProtection(NodeId node, const DomainList& covered_domains) const {
   const NodeEntry* entry = state_.map().FindNode(node);
-  if (entry == nullptr || entry->state != NodeState::kUp || !context_.view().IsResponsive(node) ||
-      std::ranges::count(covered_domains, entry->domain) > 0) {
-    return false;
-  }
+  return entry != nullptr && entry->state == NodeState::kUp &&
+         std::ranges::count(covered_domains, entry->domain) == 0;
+}
+
+bool RepairScheduler::IsUsableTarget(NodeId node, const DomainList& covered_domains) const {
+  if (!CanAddProtection(node, covered_domains) || !context_.view().IsResponsive(node)) return false;
   const auto target = targets_.find(node);
   return target == targets_.end() || context_.loop().HasPassed(target->second.excluded_until);
 }
@@ -53,14 +55,20 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   const DomainList covered_domains =
       ListCoveredDomains(replicas, state_.map(), durability, DrainingNodes::kExcluded);
   // No bytes move if a live holder only has to sync its copy, or if a holder is still reading its
-  // disk after a cold start. Holders that keep failing would take turns for ever, so after a
-  // failure a holder has no priority for a long time.
+  // disk after a cold start. The latter is awaited however slow it is. Live holders that keep
+  // failing would take turns for ever, so after a failure one has no priority for a long time.
+  bool awaits_holder = false;
   for (const Replica& replica : replicas) {
-    const bool has_copy = context_.IsColdStart() || replica.IsLive(state_.map());
-    const bool has_priority = context_.loop().HasPassed(targets_[replica.node].demoted_until);
-    if (has_copy && has_priority && IsUsableTarget(replica.node, covered_domains))
-      return replica.node;
+    const bool is_live = replica.IsLive(state_.map());
+    const bool is_rereading =
+        !is_live && context_.IsColdStart() && CanAddProtection(replica.node, covered_domains);
+    const bool has_priority =
+        is_rereading ||
+        (is_live && context_.loop().HasPassed(targets_[replica.node].demoted_until));
+    if (has_priority && IsUsableTarget(replica.node, covered_domains)) return replica.node;
+    awaits_holder |= is_rereading;
   }
+  if (awaits_holder) return std::nullopt;
   std::optional<NodeId> best_node;
   for (int sample_index = 0; sample_index < kTargetSampleCount; ++sample_index) {
     const std::optional<NodeId> node = SampleTarget(covered_domains);

@@ -55,6 +55,7 @@ class RepairScheduler {
 
   bool NeedsRepair(VersionId id) const;
   bool IsUsableSource(const Replica& replica) const;
+  bool CanAddProtection(NodeId node, const DomainList& covered_domains) const;
   bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
   std::optional<NodeId> ChooseTarget(VersionId id);
   std::optional<NodeId> SampleTarget(const DomainList& covered_domains);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/checksum.h"
 #include "support/seeds.h"
 #include "unit/cluster/test_space.h"
 
@@ -139,6 +140,36 @@ TEST(ControllerTest, AColdStartWaitsForAnAbsentNodeBeforeDeclaringItDead) {
     const auto is_dead = [](const ClusterView& view) { return view.map().IsDead(kFirstNode); };
     EXPECT_FALSE(test.RunUntilAll(others, is_dead, 20s));
     EXPECT_TRUE(test.RunUntilAll(others, is_dead, 20s));
+  });
+}
+
+TEST(ControllerTest, NoBytesMoveWhileTheLastNodeOfAColdStartReadsASlowDisk) {
+  ForEachSeed(10, [](uint64_t seed) {
+    TestSpace test(seed, 6, 3);
+    SimulatedHost& slow_host = test.space().GetHost(kFirstNode);
+    SimulatedSession session(test.loop(), slow_host);
+    ASSERT_TRUE(test.loop().RunTask(session.SendHello()).ok());
+    const Bytes data(100);
+    for (uint64_t index = 0; index < 16; ++index) {
+      const PutId id{ClientId{index}, static_cast<uint64_t>(test.loop().GetWallTime().count())};
+      const session::PutInlineRequest put{
+          {id, fmt::format("a/{}", index), data.size()}, data, ComputeChecksum(data), 5s};
+      ASSERT_TRUE(test.loop().RunTask(session.Call(put, put.timeout)).ok());
+    }
+    ASSERT_TRUE(test.CallNode(kFirstNode, session::ShutdownRequest{.timeout = 10s}).ok());
+    test.loop().RunFor(1s);
+    for (const NodeId node : test.ListNodes({kFirstNode}))
+      test.space().StartNode(test.space().GetHost(node));
+    test.loop().RunFor(5s);
+    slow_host.object_disk.conditions.max_delay = 2s;
+    test.space().StartNode(slow_host);
+    test.loop().RunFor(60s);
+
+    const SpaceStatus status = *test.CallNode(kFirstNode, session::StatusRequest{5s});
+    EXPECT_EQ(status.streams.at("a").live.version_count, 16);
+    EXPECT_THAT(status.problems, ::testing::IsEmpty());
+    for (const NodeStatus& node : status.nodes)
+      EXPECT_EQ(node.usage.received_bytes, 0) << node.entry.contact.name;
   });
 }
 
