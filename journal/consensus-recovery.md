@@ -81,6 +81,12 @@ three are running, an ordinary election is safe, but a recovery election could o
 rolled-back and two lagging nodes are four votes. A candidate therefore tries a recovery that is not
 unanimous only from its third attempt, at least 300 ms later. This is timing and not a guarantee.
 
+The same preference protects availability. At first a candidate took whichever quorum completed first.
+After one rack restarted, that could be four votes including its two voters, and rule 4 then required
+four of five until the next entry committed. One seed in 101,500 killed the rack in that millisecond,
+and the three healthy voters could not elect. An election now counts restarted members only if its
+pre-vote, with time for every reply, found no ordinary majority.
+
 A member that sees a leader contradict one of its committed entries stops with an error.
 
 ## A clean stop

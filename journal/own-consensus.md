@@ -58,3 +58,13 @@ slow sync delays commits and deposes nobody.
 **A full disk is not a failed sync.** Spill files share the log's disk. If `ENOSPC` stopped a member,
 filling that disk would stop every member on it for good. A write that fails before its sync is
 repeated; a failed sync is final.
+
+**Zeroed, not recycled, segments.** A 200-byte write and `fdatasync` took a median of 0.23 to 0.31 ms in a
+growing file, and 0.17 to 0.22 ms in one already filled with zeros, in five of six runs. In the sixth,
+the zeroed file took 2.1 ms; the disk was shared. The log writes zeros only 64 KiB ahead, so an idle group
+occupies 64 KiB and starts at once. Recycling would save those zeros, but needs a generation in every
+record to tell old records from new; I did not build it.
+
+A one-voter commit took 0.23 to 0.26 ms in the same runs, 1.1 to 1.6 times the bare sync. Five voters on
+one disk took 0.52 to 0.55 ms. The campaign needs 120 commits a second and a group delivered over
+170,000, so I stopped there.
