@@ -25,10 +25,14 @@ the fast ranks fill the space.
 The cost is that one stream fills 75% to 89% of the capacity. No reserve helps if one step of all the
 lagging ranks is larger than it.
 
-The promise check showed another cost: after a node of a full space returns with an empty disk, a few
-versions of the largest stream stay under-protected until something retires. Letting repair ignore
-the reserve would replace that with a permanent deadlock. The next step is to refuse a stream's puts
-while one of its repairs is refused.
+The promise check found that repair could stall for good after a node of a full space returned with an
+empty disk. The reserve depended on the order of arrival: small streams had filled what the large one
+left, and were now repaired first, so the large one's reserve was never free. Letting repair ignore
+the reserve would deadlock a pipeline whose space has lost a node. Repair now subtracts what the
+smaller streams' puts could have taken, so it reaches the states that puts can, in any order. A test
+with new names then failed again, because those had been admitted as lagging; the repair of a first
+version has a lower threshold for that reason. Repair still waits for retirements if the surviving
+nodes lack the capacity, or if new puts take the returned capacity before repair does.
 
 ## Quotas
 

@@ -99,7 +99,10 @@ class ReplicaService final : public ReplicaHolder {
       ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
       co_await VerifyCopy(object);  // The scrub does not cover cache copies.
     }
-    const CopyPurpose purpose = request.is_overflow ? CopyPurpose::kOverflow : CopyPurpose::kRepair;
+    // A name without versions counts as lagging.
+    CopyPurpose purpose =
+        request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
+    if (request.is_overflow) purpose = CopyPurpose::kOverflow;
     const auto copy = co_await fetcher_.Fetch(request.record, purpose, loop_.GetTime());
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, purpose));

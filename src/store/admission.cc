@@ -17,9 +17,23 @@ uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_
       return min_reserve;
     case CopyPurpose::kRepair:
       return std::midpoint(min_reserve, reserve);
+    case CopyPurpose::kLaggingRepair:
+      return min_reserve - min_reserve / 4;
     default:
       return reserve;
   }
+}
+
+uint64_t GetRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
+                          std::vector<uint64_t> all_stream_bytes) {
+  std::ranges::sort(all_stream_bytes, std::greater());
+  uint64_t reserve = GetRequiredReserve(purpose, size, stream_bytes);
+  for (const uint64_t other_bytes : all_stream_bytes) {
+    if (other_bytes >= stream_bytes) continue;
+    reserve = std::max(SubtractSaturating(reserve, other_bytes),
+                       GetRequiredReserve(purpose, size, SubtractSaturating(other_bytes, size)));
+  }
+  return reserve;
 }
 
 }  // namespace rostrum

@@ -4,13 +4,24 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "store/store.h"
 
 namespace rostrum {
 
+constexpr bool IsRepairPurpose(CopyPurpose purpose) {
+  return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kLaggingRepair;
+}
+
 // Returns the capacity that must remain free after a replica of `size` bytes is admitted for a
 // stream that already has `stream_bytes` on the node.
 uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes);
+
+// GetRequiredReserve for a repair, less what the puts of the node's smaller streams could have
+// taken from it. Repair can thus restore a full node in any order, but leaves what those puts would
+// leave.
+uint64_t GetRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
+                          std::vector<uint64_t> all_stream_bytes);
 
 }  // namespace rostrum

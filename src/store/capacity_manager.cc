@@ -14,7 +14,7 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, Cop
     return Reservation{.memory = std::move(memory)};
 
   const bool may_use_disk = purpose == CopyPurpose::kPut || purpose == CopyPurpose::kLaggingPut ||
-                            purpose == CopyPurpose::kRepair;
+                            IsRepairPurpose(purpose);
   if (may_use_disk) {
     space_.RefreshFreeSpace();
     DiskLocation location = disk_.AllocateFile(object);
@@ -40,6 +40,11 @@ Status CapacityManager::AdmitReplica(const ObjectDescriptor& object, CopyPurpose
   const uint64_t stream_bytes = table_.GetStreamBytes(stream);
   const uint64_t free_capacity = GetFreeCapacity();
   if (size + GetRequiredReserve(purpose, size, stream_bytes) <= free_capacity) return {};
+  if (IsRepairPurpose(purpose) &&
+      size + GetRepairReserve(purpose, size, stream_bytes, table_.ListStreamBytes()) <=
+          free_capacity) {
+    return {};
+  }
   space_.RefreshFreeSpace();
   const std::string disk_error = space_.DescribeError();
   return MakeError(ErrorCode::kBackpressure,

@@ -198,6 +198,13 @@ uint64_t CopyTable::GetStreamBytes(std::string_view stream) const {
   return entry == stream_bytes_.end() ? 0 : entry->second;
 }
 
+std::vector<uint64_t> CopyTable::ListStreamBytes() const {
+  std::vector<uint64_t> byte_counts;
+  byte_counts.reserve(stream_bytes_.size());
+  for (const auto& [stream, byte_count] : stream_bytes_) byte_counts.push_back(byte_count);
+  return byte_counts;
+}
+
 size_t CopyTable::GetBacklogLength(std::string_view name) const {
   const auto entry = backlogs_.find(HashText(name));
   return entry == backlogs_.end() ? 0 : entry->second.copies.size();

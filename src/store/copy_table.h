@@ -58,6 +58,7 @@ class CopyTable {
   uint64_t GetResidentBytes(Residency residency) const;
   // The size of the stream's replicas in both tiers.
   uint64_t GetStreamBytes(std::string_view stream) const;
+  std::vector<uint64_t> ListStreamBytes() const;
   size_t GetBacklogLength(std::string_view name) const;
   uint64_t incoming_bytes() const { return incoming_bytes_; }
 

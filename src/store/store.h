@@ -23,9 +23,10 @@ enum class CopyPurpose : uint8_t {
   // they can release any other.
   kLaggingPut,
   kRepair,
-  kOverflow,  // A replica that another node has no RAM for.
-  kRead,      // Cache for a waiting reader.
-  kPrefetch,  // Cache for a reader that has not asked yet.
+  kLaggingRepair,  // kRepair of a version that kLaggingPut may have admitted.
+  kOverflow,       // A replica that another node has no RAM for.
+  kRead,           // Cache for a waiting reader.
+  kPrefetch,       // Cache for a reader that has not asked yet.
 };
 
 struct StoreOptions {

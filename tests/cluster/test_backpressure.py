@@ -80,6 +80,28 @@ def test_lagging_rank_can_put_the_step_that_its_consumer_needs(start_cluster):
     check_payload(consumer, put_payload(slow_rank, "snapshot/slow", 2, MIB))
 
 
+@pytest.mark.parametrize("until_consumed", [[], ["analysis"]])
+def test_full_space_is_repaired_once_its_capacity_is_back(start_cluster, until_consumed):
+    cluster = start_cluster(3, 3, ram="16MB", disk="20MB")
+    client = cluster.connect("n0")
+    for stream in ("a", "b", "c"):
+        client.create_stream(stream, until_consumed=until_consumed)
+        put_until_backpressure(client, stream + "/{}", 200_000)
+    cluster.nodes[1].restart("empty")
+    cluster.wait_for_status(lambda status: status["versions"]["under_protected"] == 0, timeout=30)
+
+
+def test_repair_that_cannot_finish_leaves_room_for_the_next_stage(start_cluster):
+    cluster = start_cluster(4, failure_timeout="2s", **SMALL_NODE)
+    client = cluster.connect("n0")
+    client.put("model", b"x")
+    put_until_backpressure(client, "snapshot/0", MIB)
+    cluster.nodes[3].kill()
+    cluster.nodes[3].wait_for_state("dead")
+    assert put_until_backpressure(client, "snapshot/0", MIB)[0] == []
+    check_payload(client, put_payload(client, "reduced/0", 1, MIB))
+
+
 def test_quota_limits_one_stream_across_shards_and_nodes(start_cluster):
     cluster = start_cluster(3)
     first, second = cluster.connect("n0"), cluster.connect("n1")

@@ -10,7 +10,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import workload
@@ -34,9 +33,8 @@ _ERASED_TIERS = {
 class CheckedRun:
     """`client` is for the test's own calls, which become part of the history."""
 
-    def __init__(self, cluster, seed=0, call_rate=20, call_timeout=CALL_TIMEOUT, is_full=False):
+    def __init__(self, cluster, seed=0, call_rate=20, call_timeout=CALL_TIMEOUT):
         self.cluster = cluster
-        self._is_full = is_full
         self.directory = cluster.directory / "history"
         self.directory.mkdir()
         self.workers = {}
@@ -142,25 +140,17 @@ class CheckedRun:
 
     def wait_for_repair(self, allow_loss=False):
         """Wait until failed nodes are dead, the rest up, and every replica and voter restored."""
-        status = None
+        statuses = [None]
         observer = next(node for node in self.cluster.nodes if node not in self.faults)
 
-        release_time = time.monotonic() + CALL_TIMEOUT / 2
-
         def is_repaired():
-            nonlocal status, release_time
-            status = self.cluster.get_status(observer.name, check=False)
-            if self._is_full and time.monotonic() > release_time:
-                # Repair never takes the capacity that a full space needs in order to drain.
-                print("Releasing capacity for", status and status["problems"])
-                self._retire_archive()
-                release_time += _RECOVERY_TIMEOUT
-            return status and self._is_repaired(status, allow_loss)
+            statuses[0] = self.cluster.get_status(observer.name, check=False)
+            return statuses[0] and self._is_repaired(statuses[0], allow_loss)
 
         try:
             self._wait_until(is_repaired, "the repair")
         except AssertionError as error:
-            raise AssertionError(f"{error}; the last status: {status}") from None
+            raise AssertionError(f"{error}; the last status: {statuses[0]}") from None
         self.client.history.record_note("repair" if self.faults else "recovery")
 
     def finish_and_check(self, allow_unavailable=False):
@@ -192,11 +182,6 @@ class CheckedRun:
             ignore = shutil.ignore_patterns("data", "space", "*-snapshot-*")
             shutil.copytree(self.cluster.directory, destination, ignore=ignore)
             print(f"The history and the logs are in {destination}")
-
-    def _retire_archive(self):
-        for info in self.client.client.list("archive/*"):
-            for version in range(1, info.version):
-                self.client.retire(info.name, version)
 
     def _check_history(self):
         records = read_history([self.directory])

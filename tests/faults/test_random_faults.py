@@ -131,7 +131,7 @@ def test_tolerated_faults_between_drains_and_shutdowns(run_rounds):
 
 
 def test_tolerated_faults_in_a_full_space(run_rounds):
-    run_rounds([run_tolerated_round], ram="16MB", disk="20MB", call_timeout=0.5, is_full=True)
+    run_rounds([run_tolerated_round], ram="16MB", disk="20MB", call_timeout=0.5)
 
 
 def test_faults_beyond_the_protection_level(run_rounds):
