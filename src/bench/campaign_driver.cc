@@ -40,6 +40,7 @@ class CampaignDriver {
 
  private:
   Status CreateStreams();
+  Status ListLocalNodes();
   Status SpawnRanks();
   std::string ChooseNode(const std::string& role, uint32_t index) const;
   Status CoordinateRun();
@@ -108,7 +109,7 @@ Status CampaignDriver::CreateStreams() {
   return {};
 }
 
-Status CampaignDriver::SpawnRanks() {
+Status CampaignDriver::ListLocalNodes() {
   const Result<SpaceStatus> status = space_.FetchStatus();
   ROSTRUM_RETURN_IF_ERROR(status);
   nodes_ = ListUpNodes(*status);
@@ -119,6 +120,13 @@ Status CampaignDriver::SpawnRanks() {
     std::ranges::stable_sort(
         nodes_, {}, [&](const NodeContact& node) { return !LeadsShard(*status, node.name); });
   }
+  return {};
+}
+
+Status CampaignDriver::SpawnRanks() {
+  // A status request reaches every node, so one from each host would cost the square of their
+  // number.
+  if (options_.node.empty() && options_.rank_count > 1) ROSTRUM_RETURN_IF_ERROR(ListLocalNodes());
   RankSpec spec{space_.path(), space_.history_directory(), config_.GetStream("barrier"), config_};
   spec.shared_directory = options_.shared_directory;
   for (const char* role : {kAnalysisRole, kTrainingRole, kSimulationRole}) {
