@@ -58,8 +58,10 @@ to 1.37, 1.06 and 1.08 s in alternating runs. They were not measured separately.
 Short parts were not enough. On a live cluster, `bench metadata` showed a put p99 of 2 to 5 times that of an empty
 space during a snapshot, and 18 to 154 times while a voter was added. Reading the code gave three suspects, and all
 three were changed: parts were written and sent without a pause; compaction freed a million log entries in one
-call; and a new voter that already led one shard replayed the other shards' logs 1,024 entries at a time. None of
-the changes has been measured, so they are still guesses. A timeline of the slow calls should come next, because the
+call; and a new voter that already led one shard replayed the other shards' logs 1,024 entries at a time. They are
+still guesses. The one run with them was on a busy machine, where even the empty space had a put p99 of 236 ms. While
+a voter was added, its put p99 was 124 ms, and its get p99 was 37 ms, or 6.2 times that of the empty space.
+A timeline of the slow calls should come next, because the
 transfer of leadership to the new voter may be the larger part.
 
 The one attempt at ten million versions stopped at four million with backpressure: four holders with small arenas
