@@ -52,3 +52,6 @@ exceptions passing between them.
   used newer names.
 - Installing Debian's openssh-server for a test would open port 22 on the developer's machine, so the
   Makefile only unpacks it.
+- An unoptimized build crashed on the README's example, while the optimized one passed every test.
+  Two modules defined `rostrum::Backlog`, and the linker merged their destructors wherever they were
+  not inlined. The linter now rejects duplicate type names, and found a second pair at once.

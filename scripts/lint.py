@@ -13,6 +13,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = "build/release"
 CLANG_OPTIONS = ["-p", BUILD_DIRECTORY, "--extra-arg=-w"]  # g++ reports the compiler warnings.
+TYPE_DEFINITION = re.compile(
+    r"(?:class|struct|enum class) (?:ROSTRUM_EXPORT )?(\w+) (?:final|:|\{)"
+)
 DIAGNOSTIC = re.compile(r"^\S*\s?(?:error: .*|note: \".*\" binds here)$", re.MULTILINE)
 
 
@@ -62,6 +65,24 @@ def plan_commands(files: list[str], fix: bool) -> list[list[str]]:
     return commands
 
 
+def find_duplicate_types() -> list[str]:
+    """Find types with the same qualified name, whose inline members the linker would merge."""
+    first_files: dict[str, str] = {}
+    findings = []
+    for file in list_git_files("ls-files", "*.cc", "*.h"):
+        namespaces: list[str] = []
+        for line in Path(file).read_text().splitlines() if Path(file).exists() else []:
+            if match := re.fullmatch(r"namespace ([\w:]*) ?\{", line):
+                namespaces.append(match[1])
+            elif line.startswith("}  // namespace"):
+                del namespaces[-1:]
+            elif all(namespaces) and (match := TYPE_DEFINITION.match(line)):
+                name = "::".join([*namespaces, match[1]])
+                if first_files.setdefault(name, file) != file:
+                    findings.append(f"{file}: error: {name} is also defined in {first_files[name]}")
+    return findings
+
+
 def collect_findings(command: list[str]) -> list[str]:
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     output = (result.stdout + result.stderr).replace(f"{ROOT}/", "")
@@ -94,7 +115,9 @@ def main() -> int:
     files += list_git_files("ls-files", "--others", "--exclude-standard", "--", *arguments.paths)
     commands = plan_commands([file for file in files if Path(file).is_file()], arguments.fix)
 
-    reported: set[str] = set()
+    reported = set() if arguments.fix else set(find_duplicate_types())
+    for finding in sorted(reported):
+        print(finding)
     with concurrent.futures.ThreadPoolExecutor(1 if arguments.fix else arguments.jobs) as pool:
         for findings in pool.map(collect_findings, commands):
             for finding in sorted(set(findings) - reported):

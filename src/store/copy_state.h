@@ -21,14 +21,14 @@ enum class Residency : uint8_t {
 };
 inline constexpr size_t kResidencyCount = 7;
 
-struct Backlog;
+struct NameBacklog;
 
 // The store's bookkeeping for one copy. Only the store's loop uses it. The list hook links a
 // replica into its backlog, and a cache copy into the expiry order.
 struct CopyState : boost::intrusive::list_base_hook<> {
   TimePoint arrival_time;
   TimePoint access_time;
-  Backlog* backlog = nullptr;  // Set until the consumer that the replica waits for has read it.
+  NameBacklog* backlog = nullptr;  // Set until the consumer that the replica waits for has read it.
   std::optional<Future<Status>> disk_operation;  // The write or load in progress.
   uint32_t set_index = 0;                        // Its index among the copies of its residency.
   uint32_t read_count = 0;                       // By this node's clients, since the last prefetch.
@@ -42,7 +42,7 @@ struct CopyState : boost::intrusive::list_base_hook<> {
 };
 
 // This node's unconsumed replicas of one name, in order of their commits.
-struct Backlog {
+struct NameBacklog {
   boost::intrusive::list<CopyState> copies;
   TimePoint progress_time;  // When the first copy became the first.
 };

@@ -118,7 +118,7 @@ void CopyTable::AppendToBacklog(StoredCopy& copy) {
 }
 
 void CopyTable::RemoveFromBacklog(StoredCopy& copy) {
-  Backlog* backlog = std::exchange(copy.backlog, nullptr);
+  NameBacklog* backlog = std::exchange(copy.backlog, nullptr);
   if (backlog == nullptr) return;
   if (&backlog->copies.front() == &copy) backlog->progress_time = loop_.GetTime();
   backlog->copies.erase(backlog->copies.iterator_to(copy));

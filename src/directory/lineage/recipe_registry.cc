@@ -7,7 +7,8 @@ namespace rostrum {
 
 RecipeRegistry::RecipeRegistry(const LeaderContext& context)
     : context_(context),
-      discovery_end_time_(context.loop().MakeDeadline(WorkerPool::GetWorkerTimeout(context))) {}
+      discovery_end_time_(
+          context.loop().MakeDeadline(RecipeWorkerPool::GetWorkerTimeout(context))) {}
 
 std::map<std::string, RecipeStatus> RecipeRegistry::ListRecipes() const {
   std::map<std::string, RecipeStatus> statuses;
@@ -42,7 +43,8 @@ Task<Result<WorkerInstruction>> RecipeRegistry::Serve(ReportWorkerRequest reques
   }
   const Result<bool> waits_for_job = (*pool)->AcceptReport(request.report, request.node);
   ROSTRUM_CO_RETURN_IF_ERROR(waits_for_job);
-  const TimePoint deadline = context_.loop().MakeDeadline(WorkerPool::GetReportInterval(context_));
+  const TimePoint deadline =
+      context_.loop().MakeDeadline(RecipeWorkerPool::GetReportInterval(context_));
   while (true) {
     WorkerInstruction instruction = (*pool)->InstructWorker(request.report);
     if (instruction.job || !*waits_for_job || context_.loop().HasPassed(deadline)) {
@@ -55,7 +57,8 @@ Task<Result<WorkerInstruction>> RecipeRegistry::Serve(ReportWorkerRequest reques
 Task<Result<JobResult>> RecipeRegistry::Serve(RegenerateRequest request) {
   const auto pool = OpenPool(request.job.lineage.recipe);
   ROSTRUM_CO_RETURN_IF_ERROR(pool);
-  const TimePoint deadline = context_.loop().MakeDeadline(WorkerPool::GetReportInterval(context_));
+  const TimePoint deadline =
+      context_.loop().MakeDeadline(RecipeWorkerPool::GetReportInterval(context_));
   while (true) {
     JobResult result =
         (*pool)->PollRegeneration(request.job, IsDiscoveringWorkers() || context_.IsColdStart());
@@ -89,13 +92,13 @@ RecipeStatus RecipeRegistry::DescribeRecipe(const std::string& recipe) const {
   return status;
 }
 
-Result<std::shared_ptr<WorkerPool>> RecipeRegistry::OpenPool(const std::string& recipe) {
+Result<std::shared_ptr<RecipeWorkerPool>> RecipeRegistry::OpenPool(const std::string& recipe) {
   if (const auto pool = pools_.find(recipe); pool != pools_.end()) return pool->second;
   if (pools_.size() >= LineageTable::kMaxRecipeCount) {
     return MakeError(ErrorCode::kBackpressure, "recipe {:?} exceeds the limit of {} per shard",
                      recipe, LineageTable::kMaxRecipeCount);
   }
-  const auto pool = pools_[recipe] = std::make_shared<WorkerPool>(context_, recipe);
+  const auto pool = pools_[recipe] = std::make_shared<RecipeWorkerPool>(context_, recipe);
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RemoveExpiredEntries());
   return pool;
 }

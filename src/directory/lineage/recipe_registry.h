@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "directory/lineage/worker_pool.h"
+#include "directory/lineage/recipe_worker_pool.h"
 
 namespace rostrum {
 
@@ -25,13 +25,13 @@ class RecipeRegistry {
   bool IsDiscoveringWorkers() const { return !context_.loop().HasPassed(discovery_end_time_); }
   RecipeStatus DescribeRecipe(const std::string& recipe) const;
   // The pool stays registered while the caller keeps the pointer.
-  Result<std::shared_ptr<WorkerPool>> OpenPool(const std::string& recipe);
+  Result<std::shared_ptr<RecipeWorkerPool>> OpenPool(const std::string& recipe);
   Task<> RemoveExpiredEntries();
 
   const LeaderContext& context_;
   // Until then, workers that reported to the previous leader may not have found this one.
   TimePoint discovery_end_time_;
-  std::map<std::string, std::shared_ptr<WorkerPool>> pools_;
+  std::map<std::string, std::shared_ptr<RecipeWorkerPool>> pools_;
   TaskGroup tasks_;
 };
 

@@ -1,4 +1,4 @@
-#include "directory/lineage/worker_pool.h"
+#include "directory/lineage/recipe_worker_pool.h"
 
 #include <algorithm>
 #include <utility>
@@ -20,7 +20,7 @@ bool IsFinal(JobOutcome outcome) {
 
 }  // namespace
 
-bool WorkerPool::RemoveExpiredEntries() {
+bool RecipeWorkerPool::RemoveExpiredEntries() {
   const EventLoop& loop = context_.loop();
   std::erase_if(workers_, [&](const auto& entry) { return loop.HasPassed(entry.second.expiry); });
   std::erase_if(jobs_, [&](const Job& job) {
@@ -30,7 +30,7 @@ bool WorkerPool::RemoveExpiredEntries() {
   return workers_.empty() && jobs_.empty();
 }
 
-void WorkerPool::CountWorkers(RecipeStatus& status) const {
+void RecipeWorkerPool::CountWorkers(RecipeStatus& status) const {
   std::set<DomainId> domains;
   for (const auto& [id, worker] : workers_) {
     if (!IsAlive(worker) || worker.is_leaving) continue;
@@ -42,7 +42,7 @@ void WorkerPool::CountWorkers(RecipeStatus& status) const {
   status.worker_domain_count = domains.size();
 }
 
-std::optional<RecordTrustCommand> WorkerPool::AssessReport(const WorkerReport& report) const {
+std::optional<RecordTrustCommand> RecipeWorkerPool::AssessReport(const WorkerReport& report) const {
   RecordTrustCommand command{recipe_};
   if (report.result.outcome == JobOutcome::kMismatch) {
     command.trust = RecipeTrust::kMismatched;
@@ -57,7 +57,8 @@ std::optional<RecordTrustCommand> WorkerPool::AssessReport(const WorkerReport& r
   return command.trust > GetRecipeRow().trust ? std::optional(command) : std::nullopt;
 }
 
-Result<bool> WorkerPool::AcceptReport(const WorkerReport& report, std::optional<NodeId> node) {
+Result<bool> RecipeWorkerPool::AcceptReport(const WorkerReport& report,
+                                            std::optional<NodeId> node) {
   const bool is_known = workers_.contains(report.worker);
   if (!is_known && workers_.size() >= kMaxWorkerCount) {
     return MakeError(ErrorCode::kBackpressure, "recipe {:?} is at its limit of {} workers", recipe_,
@@ -78,7 +79,7 @@ Result<bool> WorkerPool::AcceptReport(const WorkerReport& report, std::optional<
   return is_known && !report.IsBusy() && !worker.is_leaving;
 }
 
-WorkerInstruction WorkerPool::InstructWorker(const WorkerReport& report) {
+WorkerInstruction RecipeWorkerPool::InstructWorker(const WorkerReport& report) {
   WorkerInstruction instruction{.report_interval = GetReportInterval(context_)};
   const auto worker = workers_.find(report.worker);
   if (worker == workers_.end() || report.IsBusy()) return instruction;
@@ -99,7 +100,8 @@ WorkerInstruction WorkerPool::InstructWorker(const WorkerReport& report) {
   return instruction;
 }
 
-JobResult WorkerPool::PollRegeneration(const RecipeJob& description, bool is_discovering_workers) {
+JobResult RecipeWorkerPool::PollRegeneration(const RecipeJob& description,
+                                             bool is_discovering_workers) {
   auto job = FindJob(description.output.id, false);
   if (job == jobs_.end()) {
     if (jobs_.size() >= kMaxJobCount) return {};
@@ -122,7 +124,7 @@ JobResult WorkerPool::PollRegeneration(const RecipeJob& description, bool is_dis
   return result;
 }
 
-void WorkerPool::OfferSample(const RecipeJob& job, NodeId producer) {
+void RecipeWorkerPool::OfferSample(const RecipeJob& job, NodeId producer) {
   if (GetRecipeRow().trust == RecipeTrust::kMismatched ||
       !context_.loop().HasPassed(next_sample_time_)) {
     return;
@@ -136,25 +138,25 @@ void WorkerPool::OfferSample(const RecipeJob& job, NodeId producer) {
   changed_.NotifyAll();
 }
 
-RecipeRow WorkerPool::GetRecipeRow() const {
+RecipeRow RecipeWorkerPool::GetRecipeRow() const {
   const LineageTable::RecipeMap& recipes = context_.state().lineage().recipes();
   const auto entry = recipes.find(recipe_);
   return entry == recipes.end() ? RecipeRow() : entry->second;
 }
 
-bool WorkerPool::IsAlive(const Worker& worker) const {
+bool RecipeWorkerPool::IsAlive(const Worker& worker) const {
   return !context_.loop().HasPassed(worker.expiry) &&
          (!worker.node || !context_.view().map().IsDead(*worker.node));
 }
 
-bool WorkerPool::IsOverdue(const Worker& worker) const {
+bool RecipeWorkerPool::IsOverdue(const Worker& worker) const {
   if (!worker.assignment) return false;
   const Duration run_time = std::max(longest_run_time_, GetRecipeRow().run_time);
   return context_.loop().HasPassed(worker.assignment->start_time + context_.GetFailureTimeout() +
                                    kOverdueFactor * run_time);
 }
 
-const WorkerPool::Worker* WorkerPool::FindExecutor(const Job& job) const {
+const RecipeWorkerPool::Worker* RecipeWorkerPool::FindExecutor(const Job& job) const {
   const Worker* executor = nullptr;
   for (const WorkerId id : job.tried_workers) {
     const auto entry = workers_.find(id);
@@ -169,7 +171,7 @@ const WorkerPool::Worker* WorkerPool::FindExecutor(const Job& job) const {
   return executor;
 }
 
-bool WorkerPool::CanAssign(const Job& job, WorkerId worker_id) const {
+bool RecipeWorkerPool::CanAssign(const Job& job, WorkerId worker_id) const {
   if (IsFinal(job.last_result.outcome) || job.tried_workers.contains(worker_id)) return false;
   if (job.producer && workers_.at(worker_id).node.value_or(*job.producer) == *job.producer) {
     return false;
@@ -178,13 +180,14 @@ bool WorkerPool::CanAssign(const Job& job, WorkerId worker_id) const {
   return executor == nullptr || IsOverdue(*executor);
 }
 
-std::list<WorkerPool::Job>::iterator WorkerPool::FindJob(ObjectId output, bool is_sample) {
+std::list<RecipeWorkerPool::Job>::iterator RecipeWorkerPool::FindJob(ObjectId output,
+                                                                     bool is_sample) {
   return std::ranges::find_if(jobs_, [&](const Job& job) {
     return job.description.output.id == output && job.producer.has_value() == is_sample;
   });
 }
 
-void WorkerPool::FinishAssignment(Worker& worker, const JobResult& result) {
+void RecipeWorkerPool::FinishAssignment(Worker& worker, const JobResult& result) {
   const Assignment assignment = std::exchange(worker.assignment, std::nullopt).value();
   if (result.outcome != JobOutcome::kAborted)
     worker.has_failed = result.outcome == JobOutcome::kFailed;

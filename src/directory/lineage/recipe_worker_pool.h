@@ -12,9 +12,9 @@ namespace rostrum {
 
 // The workers and jobs of one recipe, as soft state on the leader of the recipe's shard. Idle
 // workers pull jobs. A job goes to another worker when its worker fails, is silent or is overdue.
-class WorkerPool {
+class RecipeWorkerPool {
  public:
-  WorkerPool(const LeaderContext& context, std::string recipe)
+  RecipeWorkerPool(const LeaderContext& context, std::string recipe)
       : context_(context), recipe_(std::move(recipe)), changed_(context.loop()) {}
 
   // Workers report at this interval, and no request waits for longer.
