@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
-#include "store/worker_pool.h"
+#include "store/thread_pool.h"
 
 namespace rostrum {
 namespace {
@@ -37,7 +37,7 @@ class FileDisk final : public Disk {
   explicit FileDisk(const std::filesystem::path& directory)
       : directory_(directory), open_flags_(SupportsDirectIo(directory) ? O_DIRECT : 0) {}
 
-  void RunInBackground(std::function<void()> job) override { workers_.Submit(std::move(job)); }
+  void RunInBackground(std::function<void()> job) override { thread_pool_.Submit(std::move(job)); }
 
   Result<std::vector<SpillFileInfo>> ListFiles() override {
     std::vector<SpillFileInfo> files;
@@ -124,7 +124,7 @@ class FileDisk final : public Disk {
 
   const std::filesystem::path directory_;
   const int open_flags_;
-  WorkerPool workers_;
+  ThreadPool thread_pool_;
 };
 
 }  // namespace

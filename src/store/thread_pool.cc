@@ -1,10 +1,10 @@
-#include "store/worker_pool.h"
+#include "store/thread_pool.h"
 
 #include <pthread.h>
 
 namespace rostrum {
 
-WorkerPool::~WorkerPool() {
+ThreadPool::~ThreadPool() {
   {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
@@ -13,20 +13,20 @@ WorkerPool::~WorkerPool() {
   for (std::thread& thread : threads_) thread.join();
 }
 
-void WorkerPool::Submit(std::function<void()> job) {
+void ThreadPool::Submit(std::function<void()> job) {
   constexpr size_t kMaxThreadCount = 24;
   {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back(std::move(job));
     if (jobs_.size() > idle_thread_count_ && threads_.size() < kMaxThreadCount) {
       ++idle_thread_count_;
-      threads_.emplace_back(&WorkerPool::RunJobs, this);
+      threads_.emplace_back(&ThreadPool::RunJobs, this);
     }
   }
   changed_.notify_one();
 }
 
-void WorkerPool::RunJobs() {
+void ThreadPool::RunJobs() {
   pthread_setname_np(pthread_self(), "disk");
   std::unique_lock lock(mutex_);
   while (true) {

@@ -11,9 +11,9 @@ namespace rostrum {
 
 // Runs blocking jobs, and starts a thread whenever a job finds none idle. The destructor waits for
 // the running jobs and discards the others. Thread-safe.
-class WorkerPool {
+class ThreadPool {
  public:
-  ~WorkerPool();
+  ~ThreadPool();
 
   void Submit(std::function<void()> job);
 
