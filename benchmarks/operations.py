@@ -21,7 +21,7 @@ import numpy as np
 
 import rostrum
 
-NODE_COUNT = 5
+LOCAL_NODES = [f"n{index}" for index in range(5)]  # As `rostrum up --nodes` names them.
 # Yields the name and the median time of each operation.
 Timings = Iterator[tuple[str, float]]
 
@@ -36,7 +36,7 @@ def start_space(ram_bytes: int) -> Iterator[Path]:
     with tempfile.TemporaryDirectory() as directory:
         space = Path(directory, "space")
         sizes = "--ram", ram_bytes, "--disk", ram_bytes
-        run_cli(space, "up", "--nodes", NODE_COUNT, "--tolerated-failures", 2, *sizes)
+        run_cli(space, "up", "--nodes", len(LOCAL_NODES), "--tolerated-failures", 2, *sizes)
         try:
             with rostrum.connect(space) as client:
                 client.create_stream("memory", tolerated_failures=1)
@@ -49,7 +49,7 @@ def start_space(ram_bytes: int) -> Iterator[Path]:
 class OperationTimer:
     def __init__(self, space: Path, object_bytes: int) -> None:
         self.space = space
-        self.clients = {f"n{i}": rostrum.connect(space, f"n{i}") for i in range(NODE_COUNT)}
+        self.clients = {node: rostrum.connect(space, node) for node in LOCAL_NODES}
         self.client = self.clients["n0"]
         self.tcp_client = rostrum.connect(space, "n0", shared_memory=False)
         side = math.isqrt(object_bytes // 4)

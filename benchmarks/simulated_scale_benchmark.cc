@@ -105,21 +105,21 @@ void MeasureRackFailure(SimulatedSpace& space) {
       views.push_back(&host.process->node->view());
     }
   }
-  const auto holds_everywhere = [&](bool (*predicate)(const ClusterView&, NodeId)) {
+  const auto make_cluster_predicate = [&](bool (*predicate)(const ClusterView&, NodeId)) {
     return [&, predicate] {
       return std::ranges::all_of(views, [&](const ClusterView* view) {
         return std::ranges::all_of(failed_nodes, std::bind_front(predicate, std::cref(*view)));
       });
     };
   };
-  const auto are_dead = holds_everywhere(
+  const auto are_dead = make_cluster_predicate(
       [](const ClusterView& view, NodeId node) { return view.map().IsDead(node); });
   std::list<std::pair<const char*, std::function<bool()>>> stages{
       {"every node suspects the whole rack",
-       holds_everywhere(
+       make_cluster_predicate(
            [](const ClusterView& view, NodeId node) { return !view.IsResponsive(node); })},
       {"every node knows the new leaders",
-       holds_everywhere([](const ClusterView& view, NodeId node) {
+       make_cluster_predicate([](const ClusterView& view, NodeId node) {
          return std::ranges::none_of(view.snapshot().leaders,
                                      [node](const auto& entry) { return entry.second == node; });
        })},

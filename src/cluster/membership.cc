@@ -31,7 +31,7 @@ class MembershipImpl final : public Membership {
                    {options_.contact, process_, !options_.stored_groups.empty()}),
         gossip_(rpc, view_, discovery_, options_.publish_snapshot),
         initializer_(rpc, seeds, view_, discovery_) {
-    tasks_.Spawn(StayJoined());
+    tasks_.Spawn(MaintainMembership());
   }
 
   void AnnounceLeader(GroupId group, raft::Term term) override {
@@ -44,7 +44,7 @@ class MembershipImpl final : public Membership {
     return options_.settings.failure_timeout / (128 >> std::min<uint64_t>(poll_count / 2, 5));
   }
 
-  Task<> StayJoined();
+  Task<> MaintainMembership();
   Task<> AwaitIncarnationEnd();
   Task<Status> Join();
   Task<Status> TryJoin();
@@ -71,7 +71,7 @@ class MembershipImpl final : public Membership {
 
 // I8 and I9: each process start, and each declared death of a running process, leads to a new
 // incarnation.
-Task<> MembershipImpl::StayJoined() {
+Task<> MembershipImpl::MaintainMembership() {
   co_await Sleep(loop_, Duration());  // The constructor may run on another thread.
   for (bool is_first_join = true;; is_first_join = false) {
     discovery_tasks_.Spawn(PollSeeds());

@@ -38,7 +38,7 @@ ByteRate UpdateRate(ByteRate rate, uint64_t size, Duration interval) {
 }
 
 // The margin keeps assignments sticky under noise in the rates and in the load reports.
-bool IsMoveWorthwhile(ByteRate rate, ByteRate source_load, ByteRate destination_load) {
+bool ShouldMoveName(ByteRate rate, ByteRate source_load, ByteRate destination_load) {
   return destination_load + rate + std::max(rate / 4, source_load / 16) < source_load;
 }
 
@@ -313,7 +313,7 @@ Task<> SubscriberGroup::RebalanceNames() {
       if (entry == assignments_.end() || entry->second.target == nullptr) continue;
       Assignment& assignment = entry->second;
       Member* target = ChooseMember(*entry);
-      if (IsMoveWorthwhile(assignment.rate, assignment.target->GetLoad(), target->GetLoad())) {
+      if (ShouldMoveName(assignment.rate, assignment.target->GetLoad(), target->GetLoad())) {
         SetTarget(assignment, target, assignment.rate);
         TryHandover(*entry, /*may_request_release=*/true);
       }
@@ -327,10 +327,10 @@ std::vector<std::string> SubscriberGroup::ListMovableNames() const {
                             return member.second->GetLoad();
                           }));
   std::vector<std::string> names;
-  if (!IsMoveWorthwhile(0, max_load, min_load)) return names;
+  if (!ShouldMoveName(0, max_load, min_load)) return names;
   for (const auto& [name, assignment] : assignments_) {
     if (assignment.target != nullptr &&
-        IsMoveWorthwhile(assignment.rate, assignment.target->GetLoad(), min_load)) {
+        ShouldMoveName(assignment.rate, assignment.target->GetLoad(), min_load)) {
       names.push_back(name);
     }
   }

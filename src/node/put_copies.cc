@@ -278,7 +278,7 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
 // fetch only after the commit. On a slow link, restarting the transfer towards it is faster.
 Task<> PutCopies::FollowConsumers() {
   const Duration interval = services_.view.settings().GetSuspicionTimeout() / 2;
-  const auto is_worth_restarting = [this] {
+  const auto should_restart_transfer = [this] {
     return std::ranges::none_of(targets_, &Target::is_for_consumer) &&
            std::ranges::any_of(targets_, [this](const Target& target) {
              return IsReserved(target) && target.node != entry_node_ &&
@@ -287,9 +287,9 @@ Task<> PutCopies::FollowConsumers() {
   };
   while (true) {
     co_await Sleep(services_.loop, interval);
-    if (!is_worth_restarting()) continue;
+    if (!should_restart_transfer()) continue;
     consumer_nodes_ = co_await services_.hints.RefreshConsumers(object_, 4 * interval);
-    if (is_worth_restarting() && AddConsumerTarget()) target_changed_.NotifyAll();
+    if (should_restart_transfer() && AddConsumerTarget()) target_changed_.NotifyAll();
   }
 }
 

@@ -58,7 +58,7 @@ def exchange_objects(producer, consumer, name):
 
 
 @pytest.mark.parametrize("link_rate", [None, "5MB"])
-def test_f18_saturation_causes_no_death_and_no_repair(create_cluster, link_rate):
+def test_saturation_causes_no_death_and_no_repair(create_cluster, link_rate):
     cluster = create_cluster(6, rack_count=3, ram="32MB", disk="1GB")
     links = open_shaped_network(cluster, link_rate) if link_rate else contextlib.nullcontext()
     with restrict_to_cores(2), links as network:

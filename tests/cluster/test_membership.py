@@ -144,7 +144,7 @@ def test_drain_loses_no_unreplicated_put_of_a_client_on_the_node(start_cluster):
     check_versions(cluster.connect("n1"), versions)
 
 
-def test_f22_clients_wait_for_the_space_despite_the_contact_files_of_a_killed_run(start_cluster):
+def test_clients_wait_for_the_space_despite_the_contact_files_of_a_killed_run(start_cluster):
     cluster = start_cluster(3)
     port = cluster.nodes[0].wait_for_port()
     for node in cluster.nodes:
@@ -166,7 +166,7 @@ def test_f22_clients_wait_for_the_space_despite_the_contact_files_of_a_killed_ru
         other_cluster.connect().get("a/0")
 
 
-def test_f20_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files(create_cluster):
+def test_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files(create_cluster):
     cluster = create_cluster(3)
     for node in cluster.nodes:
         node.command_prefix = ["prlimit", "--nofile=1024:"]

@@ -25,7 +25,7 @@ def test_arena_beyond_the_memory_limit_is_refused_at_start(start_cluster):
     assert "exceed the memory limit" in node.read_log()
 
 
-def hold_memory_and_die(space):
+def pin_memory_and_crash(space):
     client = rostrum.connect(space, node="n0")
     view = client.get("pinned", copy=False)
     with client.subscribe(["pinned"]), client.allocate("unfinished", view.size, "uint8"):
@@ -40,7 +40,7 @@ def test_killed_clients_leave_no_pins_or_descriptors(start_cluster):
 
     def kill_clients(count):
         for _ in range(count):
-            process = multiprocessing.Process(target=hold_memory_and_die, args=(cluster.space,))
+            process = multiprocessing.Process(target=pin_memory_and_crash, args=(cluster.space,))
             process.start()
             process.join()
             assert process.exitcode == -signal.SIGKILL

@@ -60,7 +60,7 @@ def test_a_paused_node_that_was_declared_dead_returns_with_its_replicas(start_cl
     with pytest.raises(rostrum.LostError):
         reader.get("data/1")
 
-    # Row F21: the status names the node, the cause and the stream.
+    # The status names the node, the cause and the stream.
     status = cluster.wait_for_status(lambda status: status["versions"]["lost"] == len(versions))
     node_problem, stream_problem = status["problems"]
     assert node_problem.startswith('node "n0"')
@@ -73,7 +73,7 @@ def test_a_paused_node_that_was_declared_dead_returns_with_its_replicas(start_cl
     assert get_incarnations(cluster) == [2, 1, 1, 1, 1]
 
 
-def test_f21_the_status_names_a_restarted_node_that_lost_its_replicas(start_cluster):
+def test_the_status_names_a_restarted_node_that_lost_its_replicas(start_cluster):
     cluster = start_cluster(3, tolerated_failures=0, failure_timeout="2s")
     put_versions(cluster.connect("n1"))
     cluster.nodes[1].restart(disk="empty")

@@ -68,7 +68,7 @@ def freeze_writer_halfway(run, node):
     raise AssertionError("no put was frozen halfway")
 
 
-def test_f1_version_outlives_its_producer_and_the_producers_node(start_cluster, start_run):
+def test_version_outlives_its_producer_and_the_producers_node(start_cluster, start_run):
     run = start_run(start_cluster(4))
     node = run.cluster.get_node("n1")
     with contextlib.closing(ClientProcess(run, node, "put", step=1)) as producer:
@@ -80,7 +80,7 @@ def test_f1_version_outlives_its_producer_and_the_producers_node(start_cluster, 
     run.finish_and_check()
 
 
-def test_f2_put_is_refused_when_only_one_failure_domain_has_capacity(create_cluster, start_run):
+def test_put_is_refused_when_only_one_failure_domain_has_capacity(create_cluster, start_run):
     cluster = create_cluster(4, rack_count=3, ram="16MB", disk="4MB")
     for name in ("n0", "n3"):  # Rack r0.
         cluster.get_node(name).options |= {"ram": "128MB", "disk": "256MB"}
@@ -91,7 +91,7 @@ def test_f2_put_is_refused_when_only_one_failure_domain_has_capacity(create_clus
     run.finish_and_check()
 
 
-def test_f6_killed_writer_leaves_no_version_and_no_allocation(start_cluster, start_run):
+def test_killed_writer_leaves_no_version_and_no_allocation(start_cluster, start_run):
     run = start_run(start_cluster(3, ram="128MB"))
     run.client.create_stream("large", keep_last=1)
     run.client.put(LARGE_NAME, step=1)
@@ -104,9 +104,7 @@ def test_f6_killed_writer_leaves_no_version_and_no_allocation(start_cluster, sta
     run.finish_and_check()
 
 
-def test_f7_reader_on_the_node_of_a_paused_writer_gets_the_previous_version(
-    start_cluster, start_run
-):
+def test_reader_on_the_node_of_a_paused_writer_gets_the_previous_version(start_cluster, start_run):
     run = start_run(start_cluster(3, ram="128MB"))
     run.client.create_stream("large", keep_last=1)
     run.client.put(LARGE_NAME, step=1)
@@ -121,7 +119,7 @@ def test_f7_reader_on_the_node_of_a_paused_writer_gets_the_previous_version(
 
 
 @pytest.mark.parametrize("mode", large_object_client.READ_MODES)
-def test_f8_frozen_reader_gets_no_bytes_from_reused_memory(start_cluster, start_run, mode):
+def test_frozen_reader_gets_no_bytes_from_reused_memory(start_cluster, start_run, mode):
     run = start_run(start_cluster(3, ram="64MB"))
     run.client.create_stream("large", keep_last=1)
     steps = itertools.count(1)

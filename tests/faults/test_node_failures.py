@@ -12,7 +12,7 @@ def count_losses(records, stream):
     return sum(loss.name.startswith(stream) and loss.details.get("is_audit", 0) for loss in losses)
 
 
-def test_f3_leaders_restart_with_kept_empty_and_rolled_back_disks(start_cluster, start_run):
+def test_leaders_restart_with_kept_empty_and_rolled_back_disks(start_cluster, start_run):
     cluster = start_cluster(6, rack_count=3, ram="32MB")
     run = start_run(cluster)
     run.start_workers(cluster.nodes[:3])
