@@ -57,7 +57,8 @@ No seed has produced wrong bytes, a stale read, a repeated commit or a lost Raft
 - The simulated client gave up when a version retired between the reply and the read. The real client
   asks again, and now both do.
 - My first limit for repair with a rack down, 20 s, was below the 16 to 24 s after which a lost repair
-  request is repeated. It is 28 s. A shorter retry would need progress reports from the target.
+  request is repeated. Raising the limit to 28 s hid that delay. The scheduler now repeats the
+  request after 2 s without cancelling it, and the limit is 20 s again.
 
 ## Mutations
 

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/future.h"
+
 namespace rostrum {
 namespace {
 
@@ -175,8 +177,18 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
   EventLoop& loop = context_.loop();
   const Duration timeout = 4 * context_.GetFailureTimeout() +
                            std::chrono::seconds(request.record.object.size / kMinBytesPerSecond);
-  const Result<LoadReport> reply =
-      co_await context_.rpc().Call(transfer.target, request, loop.MakeDeadline(timeout));
+  const TimePoint deadline = loop.MakeDeadline(timeout);
+  const Future<Result<LoadReport>> first_reply(loop);
+  TaskGroup attempts;
+  // A repeated request joins the target's running fetch, so a lost one does not cost the whole
+  // timeout.
+  for (Duration interval = context_.GetFailureTimeout() / 2; !first_reply.IsReady();
+       interval *= 2) {
+    attempts.Spawn(
+        ResolveFuture(context_.rpc().Call(transfer.target, request, deadline), first_reply));
+    co_await first_reply.Wait(loop.MakeDeadline(interval));
+  }
+  const Result<LoadReport>& reply = first_reply.GetValue();
   FinishTransfer(transfer);
   if (!NeedsRepair(transfer.version)) co_return;
   // kAlreadyExists means that the target may still find the copy on its disk.

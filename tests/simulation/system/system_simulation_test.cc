@@ -239,9 +239,8 @@ class SystemSimulator {
       const Status status = loop_.RunTask(auditor_.PutObject(name, 10));
       ASSERT_TRUE(status.ok()) << "a put failed within the tolerance: " << status.message();
     }
-    // A lost repair request is repeated after up to 24 s. The total stays below the 32 s for which
-    // a supposed cold start suspends repair.
-    WaitUntilResolved(seconds(20), [this] { return invariants_.DescribeUnprotectedVersion(); });
+    // The total stays below the 32 s for which a supposed cold start suspends repair.
+    WaitUntilResolved(seconds(12), [this] { return invariants_.DescribeUnprotectedVersion(); });
   }
 
   void CheckEveryVersion() {
