@@ -23,7 +23,7 @@ None of the others handles a node that returns with an empty or rolled-back disk
 node-local scratch space. That needs a change in the election rule itself; see
 [consensus-recovery.md](consensus-recovery.md).
 
-The price is paid in tests. The core has no clock, thread or I/O, it landed together with its
+The price is paid in tests. The core has no clock, thread or I/O, it was written together with its
 simulator, and each fault from the survey is a named test and a mutation that the simulator must
 detect; see [simulation.md](simulation.md).
 
