@@ -9,6 +9,8 @@
 namespace rostrum {
 namespace {
 
+// A target reports no progress while it syncs. It is hedged if its disk is slower than this.
+constexpr uint64_t kMinSyncBytesPerSecond = 100 * kMiB;
 // After this many refusals in a row the space counts as full, which bounds the cost of a put in a
 // large, full space.
 constexpr size_t kMaxFailedNodeCount = 2 * kPeerSetSize;
@@ -214,7 +216,10 @@ void PutCopies::RemoveRedundantTargets() {
   const auto least_advanced = std::ranges::min_element(targets_, {}, [this](const Target& target) {
     return target.state.received_bytes + (target.is_for_consumer ? GetMaxRestartBytes() : 0);
   });
-  if (least_advanced->state.claim || least_advanced->node == entry_node_) return;
+  // A complete copy uses no link, and its sync may be the first to finish.
+  if (least_advanced->state.received_bytes == object_.size || least_advanced->node == entry_node_) {
+    return;
+  }
   const auto successor = std::next(least_advanced);
   std::list<Target> removed;
   removed.splice(removed.end(), targets_, least_advanced);
@@ -321,7 +326,10 @@ Task<> PutCopies::DriveTarget(Target& target) {
     services_.placer.RecordLoad(target.node, reply->load);
     const bool awaits_client = !local_copy_ || local_copy_->GetReadyBytes() < object_.size;
     if (awaits_client || reply->received_bytes > target.state.received_bytes) {
-      progress_deadline = loop.MakeDeadline(progress_timeout);
+      const bool is_syncing =
+          request.durability == Durability::kDisk && reply->received_bytes == object_.size;
+      const std::chrono::seconds sync_time(is_syncing ? object_.size / kMinSyncBytesPerSecond : 0);
+      progress_deadline = loop.MakeDeadline(progress_timeout + sync_time);
     }
     if (!entry_node_ && !object_.IsInline()) entry_node_ = target.node;
     if (request.sources.empty() && !object_.IsInline() && target.node != entry_node_) {

@@ -72,6 +72,21 @@ TEST_F(LargePutTest, ReplicaGoesToTheConsumer) {
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
 }
 
+TEST_F(LargePutTest, CommitsIfEveryDiskNeedsSecondsToSync) {
+  const session::ChangeStreamRequest request{
+      .id = {ClientId{2}, 1},
+      .stream = "snapshot",
+      .change = StreamOptions{.durability = Durability::kDisk},
+      .timeout = kTimeout};
+  ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kTimeout)).ok());
+  for (SimulatedHost& host : space_.hosts()) {
+    host.process->transfer->SetLinkRate(10 * kObjectBytes);
+    host.object_disk.conditions = {.min_delay = 2s, .max_delay = 3s};
+  }
+  WriteObject();
+  EXPECT_EQ(CommitAndListHolders().size(), 2U);
+}
+
 TEST_F(LargePutTest, CommitsWithoutALinkToTheLeader) {
   loop_.RunFor(1s);
   const ClusterView& view = producer_->host().process->node->view();
