@@ -24,7 +24,7 @@ COLORS = {"rostrum": "#1f6fb2", "tcp": "#dddddd"}
 PANELS = [
     ("300MB", "p50_ms", "One 300 MB hand-off (ms)"),
     ("aligned", "p99_ms", "8 aligned 300 MB puts, p99 (ms)"),
-    ("saturated", "gb_per_s", "8 saturated pairs (GB/s, higher is better)"),
+    ("saturated", "gb_per_s", "8 saturated pairs (GB/s)"),
     ("30MB", "p50_ms", "30 MB (ms)"),
     ("1MB", "p50_ms", "1 MB (ms)"),
     ("4KiB", "p50_ms", "4 KiB (ms)"),

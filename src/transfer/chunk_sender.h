@@ -10,7 +10,7 @@ namespace rostrum {
 // How chunks in the arena reach a socket; journal/send-path.md compares the methods. The values are
 // those of ROSTRUM_SEND_METHOD.
 enum class SendMethod : uint8_t {
-  // The kernel copies the bytes. Off because the copy doubles the transfer's CPU time; use it if a
+  // The kernel copies the bytes. Off because the copy costs a quarter of the peak rate; use it if a
   // network driver handles page fragments badly.
   kCopy = 0,
   kSendfile = 1,

@@ -1,0 +1,63 @@
+# Hand-off speed: the roofline, and the comparison with the baseline
+
+Unless stated otherwise, this entry, [copy-path](copy-path.md), [send-path](send-path.md) and
+[small-object-latency](small-object-latency.md) use `python -m handoff` on an idle 32-core Zen 3
+virtual machine, and give the median of three alternating rounds with the range.
+
+## Roofline
+
+A delivered byte crosses the memory bus at least five times: the producer reads and writes it, the
+loopback transfer reads and writes it, and the consumer reads it to verify it. An ordinary store
+first reads its cache line, which makes seven. A copy with non-temporal stores on all cores reached
+48 GB/s, or about 95 GB/s of traffic. That predicts 14 GB/s with ordinary stores and 19 GB/s without.
+Eight saturated pairs measured 14.2 GB/s before the non-temporal kernel ran on this machine, and
+20.2 GB/s after.
+
+## Steps, for one 300 MB hand-off
+
+Each row compares variants within one run. Rows come from different runs.
+
+| Change | Without | With |
+| --- | --- | --- |
+| Eight client threads instead of one | 103 ms (99 to 191) | 35 (34 to 38) |
+| `sendfile` | 37 ms; 10.4 GB/s saturated | 35; 14.2 GB/s |
+| Eight streams instead of four | 39 ms (39 to 40) | 30 (29 to 32) |
+| Verification during arrival | 34 ms (34 to 35) | 30 (29 to 32) |
+| Fused non-temporal copy in the producer | 30 ms (30 to 32) | 28 (26 to 29) |
+| The same in the receiving node | 28 ms (26 to 29) | 24 (24 to 25) |
+| Up to 16 transfer threads instead of 4 (one round) | 10.9 GB/s saturated | 15.0 |
+
+## Against the `baseline` tag, alternating in one run
+
+| Case | Baseline | Now | ADIOS2 SST |
+| --- | --- | --- | --- |
+| 4 KiB, ms | 1.23 (1.08 to 1.42) | 1.15 (1.08 to 1.37) | 0.352 (0.341 to 0.388) |
+| 1 MB, ms | 2.54 (2.02 to 2.62) | 2.19 (2.02 to 2.42) | 0.956 (0.954 to 1.07) |
+| 30 MB, ms | 13.2 (12.8 to 13.7) | 6.32 (6 to 6.41) | 18.8 (15.8 to 19.6) |
+| 300 MB, ms | 99.6 (91.8 to 104) | 23.8 (23 to 24.1) | 106 (91.6 to 189) |
+| 8 aligned puts, p99, ms | 414 (360 to 459) | 127 (126 to 134) | 412 (373 to 416) |
+| 8 saturated pairs, GB/s | 7.17 (6.13 to 7.31) | 20.2 (20.1 to 20.4) | 6.79 (6.26 to 7.56) |
+| CPU-s/GB, one pair | 1.04 (0.93 to 1.04) | 0.78 (0.68 to 0.79) | 0.55 (0.46 to 0.82) |
+| CPU-s/GB, saturated | 1.68 (1.62 to 1.87) | 1.30 (1.26 to 1.34) | 1.36 (1.26 to 1.36) |
+
+## Misses
+
+- **CPU per GB.** The aim was to use less than SST. At saturation the two are level; for one pair
+  Rostrum uses 0.78 against 0.55, and raw TCP at the same speed uses 0.72. CPU time here is mostly
+  memory stalls, which grow with parallelism. With one client thread and one stream Rostrum used 0.55
+  (0.53 to 0.60) against SST's 0.52 (0.46 to 0.53), and took 66 ms against 104. The default buys
+  time with that CPU, because a blocked rank idles its cores anyway.
+- **Saturation against Mooncake.** Rostrum has 3.0 times SST's rate, but 1.7 times Mooncake's
+  12 GB/s (one run). Twice that would exceed the roofline and raw TCP.
+- **The worst rounds.** SST's fastest rounds give 3.8 times at 300 MB and 2.5 times at 30 MB.
+
+## What timing every operation found
+
+- A transposed 300 MB matrix took 3.3 times as long to put as a contiguous one, and a Fortran-order
+  cube 3.9 times (on a loaded machine). With tiles they take 1.8 and 2.9 times. The next step would
+  be a vectorized transposition.
+- A 4 GB put with `durability="disk"` failed after 60 s. A replica that was syncing received no
+  bytes, so after 0.8 s the coordinator hedged it. Once the hedge had all its bytes too, the
+  coordinator cancelled the older target as redundant, and the cycle repeated. Now a complete copy is
+  never cancelled as redundant, and its sync gets time in proportion to its size. The failure ended
+  that run, so the table of operations has no 4 GB column.
