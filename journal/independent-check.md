@@ -49,10 +49,13 @@ No wrong byte, stale read, gap, early retirement or loss within the protection l
    before its timeout. Fixed. Both are in the client library, which the simulator does not run.
 3. **Repair stalls in a full space.** With three streams filled to backpressure, one node came back
    empty, and 6 of 248 versions stayed under-protected although they had fit before. Small streams take
-   the free capacity, and the large stream's reserve is then never free. Repair without a reserve could
-   deadlock a pipeline, so this remains a documented limit. The full-space test first required repair to
-   finish by itself; it now retires data after 15 s and requires it to finish then. The next step is to
-   refuse puts while a repair is being refused.
+   the free capacity, and the large stream's reserve is then never free. Relaxing the test was tried and
+   reverted. Repair's reserve now discounts what smaller streams have taken, but **the stall is not fully
+   fixed**: with the first form of that change, 2 of 3 eight-minute runs (seeds 7 and 8) still left one
+   durable version under-protected for 120 s. The unconfirmed cause is that new puts refill the returned
+   node first. The next step is to refuse puts while a repair is being refused.
+4. **A slow node caused needless repair after `down` and `up`**, which showed under TSan. Repair now waits
+   for a holder that is scanning its disk.
 
 Two reported violations were wrong rules. An acknowledged put listed no replicas, because the version had
 been consumed and retired before a failover delivered the reply. And an unreplicated version was lost after
@@ -69,18 +72,23 @@ suspected without any injected fault.
 | 30 minutes, 8 nodes in 4 racks, before fix 2 and without lineage: 187 partitions, 138 freezes, 82 kills, 80 wiped and 50 rolled-back disks, 46 clean stops | No violation in 181,803 acknowledged puts and 345,737 verified reads. The test itself failed on 14 cases of bug 2. Only the stream without replicas reported losses. The longest call took 6.6 s. |
 | 5 minutes, 12 nodes, two racks at once, 141 faults | No violation in 246,639 records |
 | 8 minutes with partitions and lineage, after both fixes | Passed |
+| 7 minutes with 25 drains and 17 shutdowns between faults | No violation in 411,541 records |
+| 7 minutes beyond the protection level, 208 faults | No violation in 291,009 records |
+| The fault and cluster tests under ASan with UBSan, and under TSan | No sanitizer report. The 4 GiB spill test did not finish under TSan. |
 | Six fuzzers, 4 minutes each, 2.2 to 7.6 million inputs each | No failure |
 | Power loss on 64 virtual machines in 16 racks under load: one node, then twice all of them, with unsynced writes dropped | All 7,866 acknowledged disk versions read identically, all 3,759 memory versions were reported lost, and no version number was reused. |
 
 ## Changed tests
 
-Two changes to simulator tests were checked against what they replaced.
+These changes to tests were checked against what they replaced.
 
 - The Raft simulator's progress limit went from 2,000 rounds to 1,000 plus twice the log length. The limit is
   fixed before the loop, so a stall still fails, and it is tighter below 500 entries.
 - The simulated client repeats a get once if every source has dropped the copy. The real client repeats
   until its timeout, and the second answer is checked in full. This exposed a limit of "a get that has
   started finishes", which `docs/guarantees.md` now states.
+- The Raft checker counts a snapshot's term as synced. That is sound, because loading a disk raises its
+  term to the snapshot's.
 
 ## Not covered
 

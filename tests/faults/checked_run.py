@@ -222,8 +222,11 @@ class CheckedRun:
         try:
             self.cluster.wait_until(check_workers_and_condition, _RECOVERY_TIMEOUT, description)
         except AssertionError:
+            # Files that grow while they are read would contradict each other.
             for process in self.workers.values():
-                process.send_signal(signal.SIGUSR1)  # Prints its stacks.
+                process.send_signal(signal.SIGUSR1)  # It prints its stacks, and ends.
+                process.send_signal(signal.SIGCONT)
+                process.wait()
             print(format_report(*self._check_history()))
             raise
 

@@ -196,7 +196,7 @@ def run_role(config, role_name, function, *arguments):
 def main():
     config = json.loads(sys.argv[1])
     faulthandler.enable()
-    faulthandler.register(signal.SIGUSR1)
+    faulthandler.register(signal.SIGUSR1, chain=True)
     stopped = threading.Event()
 
     def start_role(role_name, function, *arguments):
