@@ -16,9 +16,16 @@ import threading
 import time
 from pathlib import Path
 
-import rostrum
 from control_plane import read_process_status
-from local_space import LocalSpace, create_argument_parser, create_local_space, list_dead_nodes, list_rack
+from local_space import (
+    LocalSpace,
+    create_argument_parser,
+    create_local_space,
+    list_dead_nodes,
+    list_rack,
+)
+
+import rostrum
 
 NAMES_PER_CLIENT = 16
 PUT_INTERVAL_SECONDS = 0.005
@@ -32,7 +39,9 @@ def generate_payload(name: str, version: int) -> bytes:
     return hashlib.shake_128(f"{name}@{version}".encode()).digest(size)
 
 
-def run_cycles(space: LocalSpace, node_name: str, latencies: list[float], stopped: threading.Event) -> None:
+def run_cycles(
+    space: LocalSpace, node_name: str, latencies: list[float], stopped: threading.Event
+) -> None:
     """Append the time from each put to its verified delivery to `latencies`."""
     names = [f"soak/{node_name}/{index}" for index in range(NAMES_PER_CLIENT)]
     client = rostrum.connect(space.path, node=node_name)
@@ -85,16 +94,23 @@ def main() -> None:
     parser.add_argument("--minutes", type=float, default=45)
     parser.add_argument("--failures", type=int, default=90)
     arguments = parser.parse_args()
-    with create_local_space(arguments, "--ram=32MB", "--disk=64MB") as space, concurrent.futures.ThreadPoolExecutor(arguments.nodes) as executor:
+    with (
+        create_local_space(arguments, "--ram=32MB", "--disk=64MB") as space,
+        concurrent.futures.ThreadPoolExecutor(arguments.nodes) as executor,
+    ):
         space.start()
         stable_names = list_rack(space.wait_for_status(lambda _: True), "r0")
         other_names = sorted({f"n{index}" for index in range(arguments.nodes)} - stable_names)
         latencies: list[float] = []
         stopped = threading.Event()
-        clients = [executor.submit(run_cycles, space, name, latencies, stopped) for name in stable_names]
+        clients = [
+            executor.submit(run_cycles, space, name, latencies, stopped) for name in stable_names
+        ]
         start_time = time.monotonic()
         try:
-            for count, name in enumerate(random.Random(1).choices(other_names, k=arguments.failures), 1):
+            for count, name in enumerate(
+                random.Random(1).choices(other_names, k=arguments.failures), 1
+            ):
                 fail_and_restore_node(space, name, is_freeze=count % 2 == 1)
                 due_time = start_time + 60 * arguments.minutes * count / arguments.failures
                 for client in concurrent.futures.wait(clients, due_time - time.monotonic()).done:
@@ -102,7 +118,10 @@ def main() -> None:
                 if count % FAILURES_PER_SAMPLE == 0:
                     sample = format_sample(space, stable_names, latencies.copy())
                     latencies.clear()
-                    print(f"{time.monotonic() - start_time:5.0f} s  failures {count}  {sample}", flush=True)
+                    print(
+                        f"{time.monotonic() - start_time:5.0f} s  failures {count}  {sample}",
+                        flush=True,
+                    )
         finally:
             stopped.set()
 
