@@ -1,0 +1,33 @@
+# Reading a backlog back
+
+## Problem
+
+A consumer that gets one version at a time uses one disk of the space. The backlog has to come back
+faster than the 160 MB/s at which it was produced.
+
+## Steps
+
+Twelve disks of 40 MB/s, in `bench spill`; one run each.
+
+| Design | All disks, MB/s | Busiest disk, MB/s |
+| --- | --- | --- |
+| Prefetch into a quarter of the consumer's arena; one consumer, 12 MB objects, 20 s stall | 125 | 26 |
+| The same with two consumers and 4 MB objects | 253 | 32 |
+| Three eighths of the arena; 60 s stall | 232 | 29 |
+| **A quarter, and holders load the versions beyond it**; 60 s stall | **368** | **39** |
+
+The limit was the number of reads in flight. A few dozen, spread at random over twelve disks, leave
+half of them idle, and a larger local window changed nothing. The holders' arenas together are twelve
+times as large, and the reader can choose the holder with the shortest queue.
+
+Letting each holder read ahead by itself was rejected on paper: both holders would read every version,
+and in a large space a holder has too few versions of a name to see its consumer advance.
+
+Two additions were needed. A holder cannot tell that a remote reader has fetched a loaded copy, and
+protected it from the next load, so the reader now tells it. And the window shrinks when a holder
+declines for lack of RAM.
+
+## What limits it now
+
+The consumers' own disks, because a local replica is always read locally. Subscriptions prefetch only
+into their own node; with six subscribers and 64 KiB objects that saturated all six disks.

@@ -1,0 +1,54 @@
+# Pacing spill so that commits stay fast
+
+## Problem
+
+Every put waits for a sync of the consensus log, which shares a disk with spill. The first design
+only limited spill to 2 MiB in flight. A script that syncs a log beside a direct writer showed that
+this is enough for a bare device, and useless under a rate limit. One run each, on a busy machine:
+
+| Disk | Writer | MB/s | Log sync p50 | p99 |
+| --- | --- | --- | --- | --- |
+| Bare | None | 0 | 0.9 ms | 7.3 ms |
+| Bare | 1 MiB in flight | 1,479 | 1.4 ms | 8.6 ms |
+| Bare | **2 MiB in flight** | 2,203 | 2.0 ms | 7.8 ms |
+| Bare | 4 MiB in flight | 2,268 | 432 ms (unexplained) | 558 ms |
+| Bare | 16 MiB in flight | 3,583 | 15.5 ms | 29 ms |
+| 40 MB/s cgroup | 2 MiB in flight | 40 | 197 ms | 208 ms |
+| 40 MB/s cgroup | 128 KiB in flight | 40 | 85 ms | 104 ms |
+| 40 MB/s cgroup | **Paced at 90%** | 36 | 1.3 ms | 6.3 ms |
+| 40 MB/s cgroup | **Paced at 95%** | 38 | 2.7 ms | 8.3 ms |
+
+The limiter grants a budget every 100 ms. Once that is spent everything waits, however short the
+queue. Only a rate below the limit helps, and a node does not know the limit.
+
+## Design
+
+1. Spill runs at the rate that would remove its excess in a second, so a node that keeps up stays
+   below the limit.
+2. A node that does not keep up sees slow writes. It times four of the limiter's periods, and then
+   stays at 93% of that rate. Another process's burst looks the same, so the first ceiling lasts 1
+   to 2 s, and a confirmed one up to 32 s.
+3. A paced write is at most 20 ms of the rate. Its separate gain was not measured.
+
+## Results and wrong guesses
+
+Put p99 before and during the stall, in short runs of `bench spill` at a load average of 70 to 120:
+
+| Variant | p99 before / during, ms | Busiest disk, MB/s |
+| --- | --- | --- |
+| First pacer, 12 MB objects | 30 / 85 | 40.0 |
+| Ignoring slow writes while a ceiling holds | 29 / 36 | 26.6 |
+| Full rate while overflowing, 4 MB objects | 24 / 25 | 37.4 |
+| Final, 2 MB objects, three runs | 105 / 64, 35 / 38, 7 / 16 | 38.1 |
+| `--unpaced-spill`, alternating with those | 6 / 28, 36 / 36, 6 / 19 | 39.6 |
+
+- The first pacer never paced: the second write in flight finished slowly just after the ceiling
+  was set, and started the next measurement.
+- With that fixed, the producers' disks fell to two thirds of their rate, because each overflow
+  lowered the excess from which the rate is computed.
+- The expectation was that `--unpaced-spill` would cost 100 ms per put. In this workload it is within
+  the noise. Only two disks are always saturated, and a commit needs three of five voters. Pacing
+  stays the default for the case in which most voters spill at once, at a price of 4% of the rate.
+  With all six 10 MB/s disks of a space saturated, put p50 was 7.7 ms paced (7.6 ms before the stall)
+  and 32 ms unpaced (4.4 ms before), in one run each. The p99 was 93 ms against 118 ms, probably
+  because the first measurements of the ceilings coincide.
