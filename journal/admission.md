@@ -34,6 +34,11 @@ with new names then failed again, because those had been admitted as lagging; th
 version has a lower threshold for that reason. Repair still waits for retirements if the surviving
 nodes lack the capacity, or if new puts take the returned capacity before repair does.
 
+The latter is unsolved, and long runs of `test_tolerated_faults_in_a_full_space` fail on it. Making a
+node's puts leave what its last refused repair needs was tried, and all four seeds
+still failed: in the three that were examined, every node was nearly full. Puts would have to stop from the
+failure until repair ends. Full disks can also block a `durability="disk"` repair while RAM is free.
+
 ## Quotas
 
 A stream's names hash to all shards. Giving each shard an equal part of the quota would leave a

@@ -49,6 +49,7 @@ Put p99 before and during the stall, in short runs of `bench spill` at a load av
 - The expectation was that `--unpaced-spill` would cost 100 ms per put. In this workload it is within
   the noise. Only two disks are always saturated, and a commit needs three of five voters. Pacing
   stays the default for the case in which most voters spill at once, at a price of 4% of the rate.
-  With all six 10 MB/s disks of a space saturated, put p50 was 7.7 ms paced (7.6 ms before the stall)
-  and 32 ms unpaced (4.4 ms before), in one run each. The p99 was 93 ms against 118 ms, probably
+  With all six 10 MB/s disks of a space saturated, put p50 was 7.7 and 26 ms paced (7.6 and 18 ms before
+  the stall), and 32 and 53 ms unpaced (4.4 and 5.4 ms before). The p99 was no better, 93 and 204 ms
+  against 118 and 123 ms, probably
   because the first measurements of the ceilings coincide.
