@@ -15,7 +15,7 @@ the network could not carry the full rate, and the slowest pair decides when a r
 | --- | --- | --- | --- | --- |
 | 64 | 4.3 to 4.9 s | 5.7 to 6.9 s | 1.47 GB/s | 1.54 GB/s (105%) |
 | 300 | 3.8 to 4.0 s | 4.7 to 5.2 s | 6.05 GB/s | 5.56 GB/s (92%) |
-| 1,000 | 8.5 s, growing by 3.6 s a burst | did not finish | 11.8 GB/s | did not finish |
+| 1,000 | 8.5 s, growing by 3.6 s a burst | 9.5 s (first burst of the stall run) | 11.8 GB/s | not measured |
 
 The two programs pair the machines differently, so the last two columns mostly compare their slowest
 pairs. Per simulation rank, 300 machines gave 78% of the throughput of 64; raw TCP gave 89%.
@@ -54,3 +54,39 @@ On 300 machines, a shard leader's tunnels to many peers stopped answering. Its o
 still reached it, so nobody suspected it, and the rack failure run never started. We added forwarding:
 a node that gets no answer from a responsive leader sends the request through a follower
 (`RequestForwarder`).
+
+## 1,000 machines
+
+600 simulation, 200 analysis and 64 training ranks, 25 racks, 2.7 GB arenas. The network was about half
+as fast as at 300: a typical raw TCP burst took 8.6 s, which is 21 GB/s against the 36 GB/s offered.
+At one point about 50 machines had tunnels that did not answer.
+
+| Run | Target | Result |
+| --- | --- | --- |
+| Full rate | 85% of raw TCP | **Not measured over a sustained run.** In one burst, hand-off p50 was 9.5 s against 8.5 s for raw TCP. |
+| Silent failure, 150 MB snapshots | Steady worst + 1 s + resend | All 6,000 snapshots delivered. The worst hand-off grew by 1 to 4 s with most bursts, because some pairs were too slow even for this rate: 54.6 s before the failure, 56.3 s in its burst, 70.4 s in the last. **There was no steady state to compare with.** |
+| 300 readers of 2 GB | 1.5x one reader | The last took 37.1 s and the median 26.8 s. One reader alone took 66.2 s, so that reference is a slow pair. The fastest of the 300 took 19.8 s. |
+| 60 s stall at full rate | No backpressure, put p99 within 1.2x | All 8,400 snapshots (2.5 TB) acknowledged and delivered, none refused. Disk use peaked at 2.2 TB. Put p99 was 23.3 s against 21.9 s before the stall (1.06x), both set by the network. |
+| A rack of 40 | Protection back in 30 s | **Not run.** |
+
+The history checker found no violation in the 142,848 records of the silent failure and the stall. No
+node other than the frozen one was declared dead during them.
+
+Two of our own mistakes cost the missing rows:
+
+- Every benchmark host asked for the whole space's status at start-up, so 864 nodes each connected to all
+  1,000. Fifteen of those requests timed out and the full-rate run never started. A host that runs one
+  rank no longer asks.
+- The backlog took six minutes to drain. Our 100 s progress timeout ended the coordinator and one
+  waiting training rank, which left 126 reduced objects unread and put the hosts out of step for the
+  rack failure.
+
+The drain ran at about 6 GB/s, far below the network's 21. Over half of the names changed members between
+consecutive versions while it lasted, which discards prefetched copies. That is the first suspect.
+
+## Next
+
+1. Stop rebalancing a group by rate while it has a backlog, and measure the drain on 64 machines.
+2. Have a lone reader fetch from every holder, and move a name away from a slow pair.
+3. Give repair more than a tenth of a saturated link once it is overdue.
+4. Repeat the full-rate and rack runs with a barrier between runs that every host must reach.

@@ -1,0 +1,39 @@
+# The replica on the consumer's node, or on an idle peer
+
+A put needs one remote replica. On the consumer's node, that transfer is also the delivery, but the
+producer then waits for the consumer's link, which other producers share. An idle peer acknowledges
+sooner, and the object crosses the network again. We built both; `--idle-peer-placement` selects the
+second.
+
+## Measurements
+
+Three alternating runs of each on 16 cores of a busy 32-core VM. Cells give the range over the runs.
+The first two cases have 12 producers of 1.5 MB a second on 24 nodes with 25 MB/s links
+(`rostrum bench repair --fault none --retained 0`). The third has 32 producers of 8 MB a second on 12
+nodes over loopback.
+
+| Case | Replica on | Hand-off p50 | Hand-off max | Producer blocking p50 | Network bytes per byte |
+| --- | --- | --- | --- | --- | --- |
+| 3 producers per consumer | consumer | 179-180 ms | 184-195 ms | 178-180 ms | 1.03-1.04 |
+| | idle peer | 204-225 ms | 309-456 ms | 73-85 ms | 1.94-1.98 |
+| 12 producers, one consumer | consumer | 603-622 ms | 726-732 ms | 548-604 ms | 1.00-1.12 |
+| | idle peer | 631-659 ms | 784-798 ms | 66-83 ms | 1.96-1.97 |
+| 32 analysis ranks on one node | consumer | 31-43 ms | 42-54 ms | 29-39 ms | 1.00 |
+| | idle peer | 35-43 ms | 53-81 ms | 21-26 ms | 1.83-1.85 |
+
+Between separate machines (12 pairs, bursts of two 70 MB objects), idle-peer placement took a median
+of 1.53 times the hand-off time (range 0.76 to 1.88) and 1.30 times the CPU, for 0.71 times the blocking.
+
+## Decision
+
+The consumer's node is the default. It has the shorter hand-off and half the traffic in every case.
+We had expected it to lose once many producers share one consumer, but every byte has to cross that
+consumer's link either way. The price is producer blocking, up to nine times longer at 12 to 1, which
+`put_async` hides.
+
+## Hedging
+
+A target is hedged after eight times the mean reply time, clamped to 100 to 400 ms. A put has at most one
+target more than it needs while it has a local copy, since congestion at the producer stalls every
+target alike. [The campaign on separate machines](separate-machines.md) explains why a hedge is later
+redirected to the name's new consumer.
