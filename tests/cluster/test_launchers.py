@@ -10,6 +10,11 @@ from virtual_hosts import SUBNETS, VirtualSite, can_create_hosts
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root, to create namespaces")
 
 SIZES = "--ram 16MB --disk 64MB --data-dir data"
+# The virtual hosts share a few cores, /tmp and /dev/shm. Each has its own /run.
+MPI_VARIABLES = (
+    "OMPI_MCA_mpi_yield_when_idle=1 TMPDIR=/run "
+    "OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_include=ib0"
+)
 
 
 @pytest.fixture
@@ -93,6 +98,11 @@ def test_slurm_space_leaves_the_allocation_usable_and_survives_a_node(site):
     assert [node["rack"] for node in list_nodes(site)] == ["rack0", "rack1", "rack2", "rack0"]
     assert count_nodes(site) == [1, 1, 1, 1]
     assert len(run_in_job("srun --immediate=30 --wait=0 hostname").stdout.split()) == 128
+    site.login.run(
+        "mpicc", "-o", "mpi", SOURCE_DIRECTORY / "tests/cluster/programs/count_mpi_ranks.c"
+    )
+    mpi_step = run_in_job(f"{MPI_VARIABLES} srun --mpi=pmix --immediate=30 --wait=0 ./mpi")
+    assert mpi_step.stdout == "128\n"
 
     site.hosts[1].run("kill", "-KILL", *site.hosts[1].list_node_pids())
     wait_until(lambda: list_nodes(site)[1]["state"] == "dead")

@@ -124,6 +124,7 @@ class VirtualSite:
             CredType=cred/none
             StateSaveLocation={self.directory}/slurm-state
             SlurmdSpoolDir=/run/slurmd
+            TmpFS=/run
             ProctrackType=proctrack/linuxproc
             SelectType=select/cons_tres
             SelectTypeParameters=CR_Core_Memory
