@@ -1,0 +1,158 @@
+"""A space under the recorded workload, with a recipe whose puts and gets are in the history."""
+
+import hashlib
+import itertools
+from typing import NamedTuple
+
+import rostrum
+import workload
+from recording_client import LARGE_NAME, LARGE_SIZE, generate_payload
+
+RECIPE = "expand"
+INPUT_SIZES = range(100, 8_000)
+OUTPUT_SIZES = range(200_000, 400_000)
+
+
+def compute_digest(chunks):
+    return hashlib.sha256(b"|".join(map(bytes, chunks))).hexdigest()
+
+
+def expand_bytes(chunks, parameters):
+    """Reproduce the output only if `chunks` are the bytes of its inputs, in order."""
+    if compute_digest(chunks) != parameters["input_digest"]:
+        return b"incorrect inputs"
+    return generate_payload(parameters["name"], parameters["step"]).tobytes()
+
+
+def expand_inputs(inputs, parameters):
+    return expand_bytes([item.data for item in inputs], parameters)
+
+
+class CommittedPut(NamedTuple):
+    name: str
+    version: int
+    step: int
+    checksum: int
+    protection: str
+    holders: list
+
+
+class LineageSpace:
+    """Inputs are put through n0, and outputs through n6, which holds their only replica."""
+
+    def __init__(self, run):
+        self.run = run
+        self.cluster = run.cluster
+        self.client = run.client
+        self.holder = self.cluster.nodes[6]
+        self.producer = run.connect(self.holder)
+        self._counter = itertools.count(1)
+        run.start_workers(self.cluster.nodes[4:6])
+
+    def start_workers(self, function=expand_inputs, nodes=("n1", "n2")):
+        workers = [self.cluster.connect(node) for node in nodes]
+        for worker in workers:
+            worker.register_recipe(RECIPE, function)
+        return workers
+
+    def get_recipe_status(self):
+        observer = next(node for node in self.cluster.nodes if node not in self.run.faults)
+        return self.cluster.get_status(observer.name)["recipes"].get(RECIPE, {})
+
+    def get_version_info(self, put):
+        return self.client.client.stat(put.name, put.version)
+
+    def wait_for_trust(self, trust):
+        """Put samples until the recipe has `trust`."""
+
+        def put_sample():
+            sample = self.put_output("sample", [self.put_input()])
+            self.retire_version(sample)
+            return self.get_recipe_status().get("trust") == trust
+
+        self.cluster.wait_until(put_sample, description=f"the recipe to be {trust}")
+
+    def choose_step(self, name, sizes):
+        """Return an unused step for which the payload of `name` has a size in `sizes`."""
+        return next(step for step in self._counter if generate_payload(name, step).size in sizes)
+
+    def make_lineage(self, name, inputs):
+        parameters = {
+            "name": name,
+            "step": self.choose_step(name, OUTPUT_SIZES),
+            "input_digest": compute_digest(generate_payload(put.name, put.step) for put in inputs),
+        }
+        return rostrum.Lineage(RECIPE, [(put.name, put.version) for put in inputs], parameters)
+
+    def put_input(self, name=None, client=None):
+        name = name or f"input/{next(self._counter)}"
+        step = self.choose_step(name, [LARGE_SIZE] if name == LARGE_NAME else INPUT_SIZES)
+        return self.parse_put((client or self.client).put(name, step))
+
+    def put_with_lineage(self, lineage):
+        name, step = lineage.parameters["name"], lineage.parameters["step"]
+        return self.parse_put(self.producer.put(name, step, lineage=lineage))
+
+    def put_output(self, name, inputs):
+        return self.put_with_lineage(self.make_lineage(name, inputs))
+
+    def put_dependent_output(self, name, inputs):
+        put = self.put_output(name, inputs)
+        assert (put.protection, put.holders) == ("lineage", [self.holder])
+        return put
+
+    def retire_version(self, put):
+        record = self.client.retire(put.name, put.version)
+        assert record["result"] == "ok", record
+
+    def fail_holder(self, kind):
+        self.run.inject_fault(kind, [self.holder])
+
+    def wait_for_replicas(self, put):
+        def has_replicas():
+            info = self.get_version_info(put)
+            return info.protection == "replicas" and len(info.replicas) == 2
+
+        self.cluster.wait_until(has_replicas, description=f"{put.name} to take replicas")
+
+    def check_readable(self, put):
+        record = self.client.get(put.name, version=put.version)
+        assert record["result"] == "ok", record
+        assert (record["version"], record["checksum"]) == (put.version, put.checksum)
+
+    def check_lost(self, put, reason):
+        record = self.client.get(put.name, version=put.version)
+        assert record["result"] == "lost", record
+        assert reason in record["message"]
+
+    def finish_and_check(self, allow_loss=False):
+        """End the faults and the load, and check the history. Return its records."""
+        self.run.recover_space(allow_loss)
+        self.run.wait_for_progress()
+        return self.run.finish_and_check()
+
+    def finish_and_check_freed(self, large_input):
+        """Also check that no pin keeps the bytes of the retired `large_input`.
+
+        Nodes report only their total usage, so the workload's streams are deleted first.
+        """
+        self.finish_and_check()
+        for stream in workload.STREAMS:
+            self.client.client.delete_stream(stream)
+
+        def is_freed(node):
+            status = node.get_status()
+            return status["ram_used_bytes"] + status["disk_used_bytes"] < LARGE_SIZE
+
+        self.cluster.wait_until(
+            lambda: all(map(is_freed, large_input.holders)),
+            description=f"{large_input.name} to be freed",
+        )
+
+    def parse_put(self, record):
+        assert record["result"] == "ok", record
+        return CommittedPut(
+            *(record[key] for key in ("name", "version", "step", "checksum")),
+            protection=record.get("kind", "replicas"),
+            holders=list(map(self.cluster.get_node, record["details"]["nodes"])),
+        )
