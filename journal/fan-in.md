@@ -4,7 +4,7 @@
 the time of one transfer, also with slow and frozen readers. A binary tree halves the rate, because half the nodes
 upload nothing. A chain uses every uplink, but runs at its slowest member's rate.
 
-All figures are from `rostrum bench fan-in` on 16 cores of a heavily loaded 32-core AMD EPYC VM.
+Unless stated otherwise, figures are from `rostrum bench fan-in` on 16 cores of a heavily loaded 32-core AMD EPYC VM.
 
 ## Two designs
 
@@ -54,12 +54,32 @@ rule for leaving a slow parent; with one, they would become a swarm. **The swarm
   waited for another stripe. The first failure now ends the fetch. The swarm cannot have this fault, because nobody is
   granted a piece that its source lacks.
 
+## 300 readers at the default failure timeout
+
+The expectation was that a 32-core VM with no other work would meet 1.5 T with the defaults: 200 MB, 25 MB/s and a
+failure timeout of 4 s. No run did.
+
+| Options | Result |
+| --- | --- |
+| `--readers 300`, run 1 | Read p50 13.3 s, p99 21.7 s, slowest 28 s (3.50 T); 2.47 copies from a holder; 97 s in all |
+| The same, runs 2 and 3 | Stopped by command timeouts of 100 and 74 s, without figures |
+| `--readers 300 --frozen-percent 5` | Stopped by a command timeout of 90 s, without figures |
+
+The method had two faults. The command timeouts were too short for a run that spends 69 s outside its reads, so they
+do not distinguish a slow start from a stuck broadcast. And the shared host was short of CPU: in the three rounds the
+VM's cores ran for 1,993, 844 and 658 s, and waited for 1,461, 1,243 and 380 s. At the measured 4.0 node CPU-seconds
+per GB, 300 links of 25 MB/s need 30 cores. CPU saturation is thus the likely cause, but was not confirmed, and
+failovers were not counted. The run that took 1.31 T differs in both link rate (8 MB/s) and failure timeout (16 s).
+
 ## Open
 
+- Run `--readers 300 --link-rate 8MB` at the default failure timeout, which separates those two differences.
 - A hand-off beside a broadcast loses 0.2 to 0.4 s at p99 on 25 MB/s links, which made it 1.61 times slower for 15 MB
   in one run. Four chunks in flight account for 0.16 s; the rest is probably a retransmission timeout of a small message
   that a full queue dropped. The next step is to cap the receive window of background connections.
-- 6,000 polls a second slowed a lone put by a third in one noisy run. A node could share one lookup among its clients.
+- 6,000 polls a second slowed a lone put's p50 by 12% and its p99 by 1% in one run on the otherwise idle VM; 600 waiting
+  clients did not slow it (0.99 at p50). On the loaded VM the p50 ratios were 1.33 and 0.77.
+  A node could share one lookup among its clients.
 - A lone reader uses one holder, and so is limited by that pair's path.
 
 ## The test network

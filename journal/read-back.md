@@ -27,6 +27,10 @@ Two additions were needed. A holder cannot tell that a remote reader has fetched
 protected it from the next load, so the reader now tells it. And the window shrinks when a holder
 declines for lack of RAM.
 
+Three runs of the final design on an otherwise idle VM read 350, 367 and 352 MB/s from all disks, with
+the busiest at 95%, 98% and 98% of fio's rate, and drained in 27, 26 and 28 s. On the overloaded VM
+they read 368, 304 and 299 MB/s (busiest disk 39.0, 39.1 and 24.4 MB/s), and drained in 28, 34 and 37 s.
+
 ## What limits it now
 
 The consumers' own disks, because a local replica is always read locally. Subscriptions prefetch only

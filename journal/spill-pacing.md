@@ -53,3 +53,23 @@ Put p99 before and during the stall, in short runs of `bench spill` at a load av
   the stall), and 32 and 53 ms unpaced (4.4 and 5.4 ms before). The p99 was no better, 93 and 204 ms
   against 118 and 123 ms, probably
   because the first measurements of the ceilings coincide.
+
+## The 60 s stall with and without other load
+
+`rostrum bench spill --fio`, three runs each. The overloaded VM had load averages of 127, 52 and 76.
+
+| | 16 cores of an overloaded VM | An otherwise idle 32-core VM |
+| --- | --- | --- |
+| Put p99 before / during, ms | 32 / 56, 17 / 12, 11 / 274 | 5.7 / 7.1, 7.9 / 31.3, 19.4 / 25.9 |
+| Ratio (target 1.2) | 1.78, 0.68, 25 | 1.24, 3.96, 1.34 |
+| Spill, busiest disk, MB/s | 37.4, 37.5, 35.8 | 37.5, 38.0, 37.5 |
+| Writes per replica | 1.00, 0.99, 1.18 | 0.99, 0.99, 1.00 |
+
+The third overloaded run shared the physical disk with four fault-test clusters. It wrote 25 GB
+instead of 18 GB, which suggests that analysis fell behind, so that its input spilled too. That was
+not confirmed, and did not recur on the idle VM.
+
+The p99 misses had been attributed to the load, but all three runs on the idle VM miss too. CPU
+contention on its host does not explain the worst: the VM's cores waited 0.2 s in that run, against
+8.9 and 86 s in the others. The host's disk latency was not recorded. The next step is to record
+log sync times beside the slow puts.
