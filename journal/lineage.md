@@ -48,3 +48,10 @@ after the declaration. A version that a reader waits for has no priority, which 
 
 Samples are per recipe, not per worker, so one worker with different code is found only when a sample or a
 regeneration happens to run on it. A consumer's cache copy of the output is not used for recovery.
+
+## Three later runs of the example
+
+With less competing work, the first of six versions was readable 4.85 to 4.90 s after the freeze and the
+last after 5.28 to 5.33 s, against a target of 5.2 s. The three earlier runs gave 4.7 to 5.3 s and 6.0 to
+6.6 s. The put's advantage mostly disappeared (6.2 to 7.7 ms against 7.4 to 16.5 ms), so on loopback
+lineage saves memory and traffic, and little time.
