@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `52929bbead0237be31d2c83645623edee9544800`, the first that runs the campaign end to
+The tag `baseline` is commit `119d3d7f17445f32e6daecc9aeec360693763cd0`, the first that runs the campaign end to
 end on a replicated space. Later speed claims are ratios against it in alternating runs.
 
 We measured on 16 cores of a 32-core AMD EPYC VM while compilers kept its load average near 70, so

@@ -109,11 +109,11 @@ tests in `tests/unit/raft` cover the classic Raft faults directly.
 
 | Simulator | Commit | Seeds | Failures |
 | --- | --- | --- | --- |
-| Core | 499adbf | 1 to 100,000 | 0, in 4.8 million commits, 251,000 recoveries (each seed's founding is one), 361,000 stale disks and 159,000 snapshot transfers |
-| Host | 499adbf | 1 to 100,000 | 0 |
-| System | 3c2c1af | 1 to 101,500 | 3: the minority's recovery, the open `fsync` case, and a shard without a majority, probably from the slow snapshot retry. Each ended its range of 250 seeds early. |
-| System | 499adbf | 101,501 to 141,500 | 0 |
-| System | 470518e | 1 to 3,621 | 1, still open: in seed 3621 the faults drain both nodes that have a disk, so a durable put is refused. The refusal is right, and the test should restart those nodes first. |
+| Core | 5fe449a | 1 to 100,000 | 0, in 4.8 million commits, 251,000 recoveries (each seed's founding is one), 361,000 stale disks and 159,000 snapshot transfers |
+| Host | 5fe449a | 1 to 100,000 | 0 |
+| System | 5536074 | 1 to 101,500 | 3: the minority's recovery, the open `fsync` case, and a shard without a majority, probably from the slow snapshot retry. Each ended its range of 250 seeds early. |
+| System | 5fe449a | 101,501 to 141,500 | 0 |
+| System | d41e630 | 1 to 3,621 | 1, still open: in seed 3621 the faults drain both nodes that have a disk, so a durable put is refused. The refusal is right, and the test should restart those nodes first. |
 
 ## 10,000 nodes
 
