@@ -182,7 +182,8 @@ class Node:
     def restart(self, disk="kept", wait=True):
         """Kill and start the node. `disk` is "kept", "empty" or a result of snapshot_disk."""
         self.kill()
-        if disk != "kept":
+        # A node that was killed early in a start with an empty disk has no data directory yet.
+        if disk != "kept" and self.data_directory.exists():
             shutil.rmtree(self.data_directory)
         if disk not in ("kept", "empty"):
             run_program("cp", "-a", disk, self.data_directory)
