@@ -94,3 +94,11 @@ These changes to tests were checked against what they replaced.
 
 The checker has no rules for `update_stream`, `delete_stream`, `retire_after_step`, `list` or
 `find_complete_step`. Only direct tests and the simulator exercise those.
+
+## After the last fixes
+
+`tests/faults` passed, and so did 18-minute random runs with drains and shutdowns, and beyond the
+protection level. The run with partitions aborted after 12 minutes, when the harness tried to wipe a data
+directory that a killed node had not yet recreated. Its history was never checked, and its logs report lost
+versions, which we expect from the unprotected stream but did not confirm. With the harness fixed, a
+3-minute run passed. The long run is still to be repeated, as is the one in a full space.
