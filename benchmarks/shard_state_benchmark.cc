@@ -15,9 +15,9 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/units.h"
-#include "directory/map_update.h"
-#include "directory/shard_reader.h"
-#include "directory/shard_snapshot.h"
+#include "directory/state/map_update.h"
+#include "directory/state/shard_reader.h"
+#include "directory/state/shard_snapshot.h"
 
 namespace rostrum {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/file.h"
-#include "client/object_encoding.h"
+#include "client/memory/object_encoding.h"
 #include "protocol/codec.h"
 
 namespace rostrum {

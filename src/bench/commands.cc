@@ -3,11 +3,11 @@
 #include <map>
 #include <memory>
 
-#include "bench/campaign_commands.h"
-#include "bench/campaign_config.h"
-#include "bench/campaign_ranks.h"
-#include "bench/fan_in.h"
-#include "bench/metadata_benchmark.h"
+#include "bench/campaign/campaign_commands.h"
+#include "bench/campaign/campaign_config.h"
+#include "bench/campaign/campaign_ranks.h"
+#include "bench/fan_in/fan_in.h"
+#include "bench/metadata/metadata_benchmark.h"
 #include "bench/put_rate.h"
 
 namespace rostrum {

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "bench/barrier.h"
+#include "bench/campaign/shared_directory.h"
 #include "bench/recording_client.h"
-#include "bench/shared_directory.h"
 #include "launch/process.h"
 
 namespace rostrum {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "bench/campaign/staging_backend.h"
 #include "bench/history.h"
-#include "bench/staging_backend.h"
 
 namespace rostrum {
 

@@ -3,7 +3,7 @@
 #include <cstdio>
 
 #include "c_api/conversions.h"
-#include "client/output_binding.h"
+#include "client/get/output_binding.h"
 #include "rostrum/c.h"
 
 struct rostrum_client : rostrum::Client {};

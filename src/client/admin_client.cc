@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "client/connection_manager.h"
+#include "client/connection/connection_manager.h"
 
 namespace rostrum {
 namespace {

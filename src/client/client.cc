@@ -2,7 +2,7 @@
 #include "rostrum/client.h"
 
 #include "client/client_impl.h"
-#include "client/object_loader.h"
+#include "client/get/object_loader.h"
 #include "protocol/names.h"
 
 namespace rostrum {

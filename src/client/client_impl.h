@@ -5,8 +5,8 @@
 #include <mutex>
 #include <vector>
 
-#include "client/async_put_queue.h"
 #include "client/fork_guard.h"
+#include "client/put/async_put_queue.h"
 #include "client/session.h"
 #include "rostrum/client.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/object_loader.h"
+#include "client/get/object_loader.h"
 
 namespace rostrum::client {
 namespace {

@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
-#include "client/arrival_checksummer.h"
-#include "client/object_source.h"
+#include "client/get/arrival_checksummer.h"
+#include "client/get/object_source.h"
 #include "client/session.h"
 #include "rostrum/client.h"
 

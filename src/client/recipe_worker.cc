@@ -5,7 +5,7 @@
 #include "base/checksum.h"
 #include "client/background_thread.h"
 #include "client/client_impl.h"
-#include "client/object_loader.h"
+#include "client/get/object_loader.h"
 #include "protocol/names.h"
 
 namespace rostrum {

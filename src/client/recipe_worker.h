@@ -6,7 +6,7 @@
 #include <mutex>
 #include <optional>
 
-#include "client/object_encoding.h"
+#include "client/memory/object_encoding.h"
 #include "client/session.h"
 #include "protocol/lineage_messages.h"
 #include "rostrum/client.h"

@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "client/bulk_client.h"
-#include "client/connection_manager.h"
-#include "client/put_sequencer.h"
+#include "client/connection/bulk_client.h"
+#include "client/connection/connection_manager.h"
+#include "client/put/put_sequencer.h"
 #include "client/worker_pool.h"
 
 namespace rostrum::client {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-#include "base/worker_thread.h"
+#include "base/thread_pool.h"
 
 namespace rostrum {
 namespace {
@@ -42,7 +42,7 @@ class SpaceSeedSource final : public SeedSource {
   EventLoop& loop_;
   SpaceDirectory space_;
   std::vector<Endpoint> join_endpoints_;
-  WorkerThread worker_{"seeds"};
+  ThreadPool worker_{"seeds", /*max_thread_count=*/1};
 };
 
 }  // namespace

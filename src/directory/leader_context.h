@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "cluster/cluster_view.h"
-#include "directory/shard_state.h"
+#include "directory/state/shard_state.h"
 #include "net/rpc.h"
 #include "raft/group.h"
 

@@ -1,7 +1,7 @@
 #include "directory/shard.h"
 
 #include "base/scope_exit.h"
-#include "directory/shard_snapshot.h"
+#include "directory/state/shard_snapshot.h"
 
 namespace rostrum {
 namespace {

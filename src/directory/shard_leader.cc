@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
-#include "directory/map_update.h"
+#include "directory/state/map_update.h"
 
 namespace rostrum {
 namespace {

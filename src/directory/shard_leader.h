@@ -9,10 +9,10 @@
 #include "directory/lineage/recipe_monitor.h"
 #include "directory/lineage/recipe_registry.h"
 #include "directory/lineage/regenerator.h"
-#include "directory/loss_detector.h"
-#include "directory/repair_scheduler.h"
-#include "directory/shard_reader.h"
-#include "directory/subscription_service.h"
+#include "directory/repair/loss_detector.h"
+#include "directory/repair/repair_scheduler.h"
+#include "directory/state/shard_reader.h"
+#include "directory/subscription/subscription_service.h"
 
 namespace rostrum {
 

@@ -8,7 +8,7 @@
 #include "cluster/membership.h"
 #include "cluster/request_forwarder.h"
 #include "directory/directory_service.h"
-#include "node/client_session.h"
+#include "node/session/client_session.h"
 #include "raft/host.h"
 
 namespace rostrum {

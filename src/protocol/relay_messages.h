@@ -28,7 +28,7 @@ struct RegisterReaderRequest {
   uint32_t sample_size = 0;
 };
 
-// Numbers the equal runs of chunks that transfer/piece_layout.h defines.
+// Numbers the equal runs of chunks that transfer/relay/piece_layout.h defines.
 using PieceIndex = uint16_t;
 
 struct PieceGrant {

@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
-#include "base/worker_thread.h"
+#include "base/thread_pool.h"
 #include "raft/log_file.h"
 #include "raft/record_file.h"
 #include "raft/snapshot_file.h"
@@ -30,8 +30,8 @@ struct GroupFiles {
 
   LogFile log;
   SnapshotFile snapshot;
-  WorkerThread snapshot_thread{"raft-snapshot"};
-  WorkerThread log_thread{"raft-log"};
+  ThreadPool snapshot_thread{"raft-snapshot", /*max_thread_count=*/1};
+  ThreadPool log_thread{"raft-log", /*max_thread_count=*/1};
 };
 
 class FileStorage : public Storage {

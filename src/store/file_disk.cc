@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
-#include "store/thread_pool.h"
+#include "base/thread_pool.h"
 
 namespace rostrum {
 namespace {
@@ -36,8 +36,9 @@ class FileDisk final : public Disk {
  public:
   explicit FileDisk(const std::filesystem::path& directory)
       : directory_(directory), open_flags_(SupportsDirectIo(directory) ? O_DIRECT : 0) {}
+  ~FileDisk() override { thread_pool_.DiscardQueuedJobs(); }
 
-  void RunInBackground(std::function<void()> job) override { thread_pool_.Submit(std::move(job)); }
+  void RunInBackground(std::function<void()> job) override { thread_pool_.Post(std::move(job)); }
 
   Result<std::vector<SpillFileInfo>> ListFiles() override {
     std::vector<SpillFileInfo> files;
@@ -124,7 +125,7 @@ class FileDisk final : public Disk {
 
   const std::filesystem::path directory_;
   const int open_flags_;
-  ThreadPool thread_pool_;
+  ThreadPool thread_pool_{"disk", /*max_thread_count=*/24};
 };
 
 }  // namespace

@@ -24,7 +24,7 @@ file(CONFIGURE OUTPUT message_types.h
      CONTENT "${includes}#define ROSTRUM_MESSAGE_TYPES ${message_types}\n")
 
 # Only the parsers are compiled, which takes a small fraction of the time of their modules.
-set(parser_sources base/errors.cc base/notifier.cc base/task.cc client/object_encoding.cc
+set(parser_sources base/errors.cc base/notifier.cc base/task.cc client/memory/object_encoding.cc
     net/bulk_frame.cc net/frame_parser.cc net/handshake.cc protocol/codec.cc protocol/names.cc
     protocol/records.cc raft/log_file.cc raft/record_file.cc raft/types.cc store/aligned_memory.cc
     store/spill_format.cc)

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "directory/shard_commands.h"
+#include "directory/state/shard_commands.h"
 #include "fuzz/fuzz_target.h"
 #include "message_types.h"
 #include "protocol/codec.h"

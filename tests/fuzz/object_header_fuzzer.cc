@@ -1,6 +1,6 @@
 // The arrays of an accepted header are aligned, disjoint and within the object.
 
-#include "client/object_encoding.h"
+#include "client/memory/object_encoding.h"
 #include "fuzz/fuzz_target.h"
 
 namespace rostrum {

@@ -8,9 +8,9 @@
 #include <utility>
 #include <vector>
 
-#include "directory/map_update.h"
-#include "directory/shard_reader.h"
-#include "directory/shard_snapshot.h"
+#include "directory/state/map_update.h"
+#include "directory/state/shard_reader.h"
+#include "directory/state/shard_snapshot.h"
 
 namespace rostrum {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "directory/retention.h"
-#include "directory/shard_commands.h"
+#include "directory/state/retention.h"
+#include "directory/state/shard_commands.h"
 
 namespace rostrum {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <utility>
 
-#include "directory/snapshot_table.h"
+#include "directory/state/snapshot_table.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
 

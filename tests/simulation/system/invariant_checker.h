@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "directory/shard_state.h"
+#include "directory/state/shard_state.h"
 #include "support/simulated_space.h"
 
 namespace rostrum::simulation {

@@ -1,8 +1,8 @@
-#include "bench/campaign_report.h"
+#include "bench/campaign/campaign_report.h"
 
 #include <gtest/gtest.h>
 
-#include "bench/campaign_config.h"
+#include "bench/campaign/campaign_config.h"
 #include "bench/run_summary.h"
 #include "bench/statistics.h"
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "client/silence_detector.h"
+#include "client/connection/silence_detector.h"
 #include "unit/client/client_fixture.h"
 
 namespace rostrum {

@@ -1,4 +1,4 @@
-#include "client/object_encoding.h"
+#include "client/memory/object_encoding.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
-#include "client/async_put_queue.h"
+#include "client/put/async_put_queue.h"
 #include "unit/client/client_fixture.h"
 
 namespace rostrum {

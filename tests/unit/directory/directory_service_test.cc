@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "directory/stream_sweeper.h"
+#include "directory/state/stream_sweeper.h"
 #include "unit/directory/directory_cluster.h"
 
 namespace rostrum {

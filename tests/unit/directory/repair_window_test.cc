@@ -1,8 +1,8 @@
-#include "directory/repair_window.h"
+#include "directory/repair/repair_window.h"
 
 #include <gtest/gtest.h>
 
-#include "directory/fixed_repair_window.h"
+#include "directory/repair/fixed_repair_window.h"
 
 namespace rostrum {
 namespace {

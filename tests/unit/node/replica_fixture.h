@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "node/replica_holder.h"
+#include "node/replica/replica_holder.h"
 #include "support/simulated_disk.h"
 #include "support/simulated_transfer.h"
 #include "support/test_objects.h"

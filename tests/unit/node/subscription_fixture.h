@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "directory/subscription_service.h"
-#include "node/subscription_feed.h"
+#include "directory/subscription/subscription_service.h"
+#include "node/subscription/subscription_feed.h"
 #include "support/simulated_network.h"
 
 namespace rostrum {

@@ -1,4 +1,4 @@
-#include "transfer/relay.h"
+#include "transfer/relay/relay.h"
 
 #include <gtest/gtest.h>
 
@@ -8,8 +8,8 @@
 #include "support/simulated_disk.h"
 #include "support/simulated_transfer.h"
 #include "support/test_objects.h"
-#include "transfer/piece_layout.h"
-#include "transfer/reader_tracker.h"
+#include "transfer/relay/piece_layout.h"
+#include "transfer/relay/reader_tracker.h"
 
 namespace rostrum {
 namespace {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
-#include "client/bulk_connection.h"
+#include "client/connection/bulk_connection.h"
 #include "support/loopback_node.h"
 #include "support/simulated_disk.h"
 #include "support/test_objects.h"

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "bench/campaign/campaign_driver.h"
+
+namespace rostrum {
+
+// `bench spill`: a campaign with a long stall, on nodes whose disks and memory are limited.
+struct SpillOptions {
+  SpillOptions();
+
+  CampaignOptions campaign;
+  uint64_t disk_bytes_per_second = 40'000'000;  // For each node. 0 is unlimited.
+  uint64_t memory_overhead_bytes = 128 * kMiB;  // A node's limit beyond its arena. 0 is unlimited.
+  bool runs_fio = false;
+};
+
+Status RunSpillBenchmark(SpillOptions options);
+
+}  // namespace rostrum

@@ -1,0 +1,144 @@
+#include "client/connection/bulk_client.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/checksum.h"
+
+namespace rostrum::client {
+namespace {
+
+constexpr size_t kMaxIdleConnectionCount = 16;
+
+}  // namespace
+
+Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const ObjectMemory& source,
+                                    CallContext& call) {
+  const ObjectDescriptor& object = transfer.object;
+  std::vector<uint64_t> checksums(object.GetChunkCount());
+  // The streams take the chunks in order, which is the order of their replication.
+  std::atomic<uint32_t> next_index = 0;
+  const auto run_stream = [&](uint32_t /*stream_index*/, CallContext& stream_call) -> Status {
+    Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer);
+    ROSTRUM_RETURN_IF_ERROR(connection);
+    const BulkConnection::StallCheck check_stall = MakeStallCheck(transfer, stream_call);
+    Bytes staging_buffer(object.chunk_size);
+    for (uint32_t index = next_index++; index < checksums.size(); index = next_index++) {
+      ROSTRUM_RETURN_IF_ERROR(stream_call.CheckInterruption());
+      const MutableByteView chunk(staging_buffer.data(), object.GetChunkLength(index));
+      checksums[index] = source.ReadWithChecksum(object.GetChunkOffset(index), chunk);
+      ROSTRUM_RETURN_IF_ERROR(
+          (*connection)->UploadChunk(object, index, chunk, checksums[index], check_stall));
+      call.AddProgress(chunk.size(), object.size);
+    }
+    ROSTRUM_RETURN_IF_ERROR((*connection)->FinishUpload(check_stall));
+    ReleaseConnection(transfer.node, std::move(*connection));
+    return {};
+  };
+  const uint32_t stream_count = WorkerPool::ChooseThreadCount(object.size);
+  ROSTRUM_RETURN_IF_ERROR(workers_.ForEachIndex(stream_count, stream_count, call, run_stream));
+  return CombineChecksums(checksums, object.chunk_size, object.size);
+}
+
+std::vector<ChunkRange> BulkClient::PlanDownload(ChunkRange chunks, uint32_t chunk_size) {
+  const uint32_t chunk_count = chunks.end - chunks.begin;
+  const uint32_t stream_count = WorkerPool::ChooseThreadCount(uint64_t{chunk_count} * chunk_size);
+  std::vector<ChunkRange> ranges;
+  for (uint32_t i = 0; i < stream_count; ++i) {
+    ranges.push_back({chunks.begin + chunk_count * i / stream_count,
+                      chunks.begin + chunk_count * (i + 1) / stream_count});
+  }
+  return ranges;
+}
+
+Status BulkClient::Download(const RemoteTransfer& transfer, std::vector<ChunkRange>& ranges,
+                            const ObjectMemory& destination, std::span<uint64_t> checksums,
+                            CallContext& call) {
+  return workers_.ForEachIndex(
+      ranges.size(), ranges.size(), call, [&](uint32_t index, CallContext& stream_call) {
+        return DownloadRange(transfer, ranges[index], destination, checksums, stream_call, call);
+      });
+}
+
+// One request covers the range, so the node keeps its copy even if the version retires meanwhile.
+Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
+                                 const ObjectMemory& destination, std::span<uint64_t> checksums,
+                                 CallContext& call, const CallContext& parent_call) {
+  if (range.begin == range.end) return {};
+  const ObjectDescriptor& object = transfer.object;
+  Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer);
+  ROSTRUM_RETURN_IF_ERROR(connection);
+
+  Bytes staging_buffer;  // For a chunk whose destination is not contiguous.
+  bool is_staged = false;
+  BulkConnection::ChunkReceiver receiver;
+  receiver.get_buffer = [&](uint32_t index) {
+    const uint32_t length = object.GetChunkLength(index);
+    const MutableByteView chunk =
+        destination.FindContiguousRange(object.GetChunkOffset(index), length);
+    is_staged = chunk.empty();
+    if (!is_staged) return chunk;
+    staging_buffer.resize(length);
+    return MutableByteView(staging_buffer);
+  };
+  receiver.on_verified = [&](uint32_t index, uint64_t checksum) {
+    if (is_staged) destination.Write(object.GetChunkOffset(index), staging_buffer);
+    checksums[index] = checksum;
+    ++range.begin;
+    parent_call.AddProgress(object.GetChunkLength(index), object.size);
+    return call.CheckInterruption();
+  };
+  ROSTRUM_RETURN_IF_ERROR((*connection)
+                              ->DownloadChunks(object, range.begin, range.end - range.begin,
+                                               receiver, MakeStallCheck(transfer, call)));
+  ReleaseConnection(transfer.node, std::move(*connection));
+  return {};
+}
+
+BulkConnection::StallCheck BulkClient::MakeStallCheck(const RemoteTransfer& transfer,
+                                                      CallContext& call) {
+  const Duration stall_timeout =
+      connections_.GetSpaceAccess().suspicion_timeout * transfer.stall_factor;
+  return [&transfer, &call, stall_timeout](Duration stall_time) -> Status {
+    ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
+    // Pings tell a slow node from a silent one.
+    if (transfer.node.name == transfer.session.node().name && !call.HasExpired()) {
+      transfer.session.ProcessAvailableReplies();
+      if (!transfer.session.HasFailed()) return {};
+    }
+    if (stall_time < stall_timeout && !call.HasExpired()) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "the transfer of {:?} with node {:?} made no progress for {:.2f} s",
+                     transfer.object.name, transfer.node.name, ToSeconds(stall_time));
+  };
+}
+
+Result<std::unique_ptr<BulkConnection>> BulkClient::AcquireConnection(
+    const RemoteTransfer& transfer) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto idle = std::ranges::find(idle_connections_, transfer.node, &IdleConnection::node);
+    if (idle != idle_connections_.end()) {
+      std::unique_ptr<BulkConnection> connection = std::move(idle->connection);
+      idle_connections_.erase(idle);
+      return connection;
+    }
+  }
+  const SpaceAccess space = connections_.GetSpaceAccess();
+  return BulkConnection::Connect(transfer.node, space.token,
+                                 Clock::now() + space.suspicion_timeout * transfer.stall_factor);
+}
+
+void BulkClient::ReleaseConnection(const NodeContact& node,
+                                   std::unique_ptr<BulkConnection> connection) {
+  const std::lock_guard lock(mutex_);
+  idle_connections_.push_front({node, std::move(connection)});
+  if (idle_connections_.size() > kMaxIdleConnectionCount) idle_connections_.pop_back();
+}
+
+void BulkClient::CloseIdleConnections() {
+  const std::lock_guard lock(mutex_);
+  idle_connections_.clear();
+}
+
+}  // namespace rostrum::client

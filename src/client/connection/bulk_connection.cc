@@ -1,0 +1,83 @@
+#include "client/connection/bulk_connection.h"
+
+#include "base/checksum.h"
+#include "base/errors.h"
+#include "net/blocking_connect.h"
+#include "net/blocking_io.h"
+#include "net/bulk_frame.h"
+
+namespace rostrum {
+namespace {
+
+class TcpBulkConnection : public BulkConnection {
+ public:
+  explicit TcpBulkConnection(FileDescriptor socket) : socket_(std::move(socket)) {}
+
+  Status UploadChunk(const ObjectDescriptor& object, uint32_t index, ByteView data,
+                     uint64_t checksum, const StallCheck& check_stall) override {
+    const BulkHeader header{.type = BulkFrameType::kWriteChunk,
+                            .payload_size = static_cast<uint32_t>(data.size()),
+                            .object = object.id,
+                            .chunk_index = index,
+                            .checksum = checksum};
+    return SendBlocking(socket_, {ViewBytes(header), data}, check_stall);
+  }
+
+  Status FinishUpload(const StallCheck& check_stall) override {
+    const BulkHeader request{.type = BulkFrameType::kFinishWrites};
+    ROSTRUM_RETURN_IF_ERROR(SendBlocking(socket_, {ViewBytes(request)}, check_stall));
+    return ReceiveReply(BulkFrameType::kStatus, check_stall).status();
+  }
+
+  Status DownloadChunks(const ObjectDescriptor& object, uint32_t first_index, uint32_t chunk_count,
+                        const ChunkReceiver& receiver, const StallCheck& check_stall) override {
+    const BulkHeader request{.type = BulkFrameType::kReadChunks,
+                             .object = object.id,
+                             .chunk_index = first_index,
+                             .chunk_count = chunk_count};
+    ROSTRUM_RETURN_IF_ERROR(SendBlocking(socket_, {ViewBytes(request)}, check_stall));
+    for (uint32_t index = first_index; index < first_index + chunk_count; ++index) {
+      const Result<BulkHeader> header = ReceiveReply(BulkFrameType::kChunk, check_stall);
+      ROSTRUM_RETURN_IF_ERROR(header);
+      ROSTRUM_RETURN_IF_ERROR(ValidateChunkHeader(*header, object, index));
+      const MutableByteView buffer = receiver.get_buffer(index);
+      ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, buffer, check_stall));
+      ROSTRUM_RETURN_IF_ERROR(VerifyChunkChecksum(*header, ComputeChecksum(buffer)));
+      ROSTRUM_RETURN_IF_ERROR(receiver.on_verified(index, header->checksum));
+    }
+    const BulkHeader end{.type = BulkFrameType::kEndReads};
+    return SendBlocking(socket_, {ViewBytes(end)}, check_stall);
+  }
+
+ private:
+  // Skips keepalive frames, and returns the error that a kStatus frame carries.
+  Result<BulkHeader> ReceiveReply(BulkFrameType expected_type, const StallCheck& check_stall) {
+    BulkHeader header;
+    do {
+      ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, ViewMutableBytes(header), check_stall));
+      ROSTRUM_RETURN_IF_ERROR(ValidateBulkHeader(header));
+    } while (header.type == BulkFrameType::kKeepalive);
+    if (header.type == BulkFrameType::kStatus) {
+      Bytes payload(header.payload_size);
+      ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, payload, check_stall));
+      ROSTRUM_RETURN_IF_ERROR(DecodeBulkStatus(payload));
+    }
+    if (header.type == expected_type) return header;
+    return MakeError(ErrorCode::kCorruption, "bulk frame has type {}, expected {}",
+                     ToInteger(header.type), ToInteger(expected_type));
+  }
+
+  FileDescriptor socket_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<BulkConnection>> BulkConnection::Connect(const NodeContact& node,
+                                                                const SpaceToken& token,
+                                                                TimePoint deadline) {
+  Result<FileDescriptor> socket = ConnectTcp(node, Plane::kBulk, token, deadline);
+  ROSTRUM_RETURN_IF_ERROR(socket);
+  return {std::make_unique<TcpBulkConnection>(std::move(*socket))};
+}
+
+}  // namespace rostrum

@@ -1,0 +1,262 @@
+#include "client/connection/connection.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/session_messages.h"
+
+namespace rostrum::client {
+namespace {
+
+// Returns false at the timeout.
+bool PollDescriptors(std::span<pollfd> descriptors, Duration timeout) {
+  const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(timeout);
+  const timespec poll_timeout{seconds.count(), (timeout - seconds).count()};
+  return ppoll(descriptors.data(), descriptors.size(), &poll_timeout, nullptr) != 0;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Connection>> Connection::Create(NodeContact node, FileDescriptor socket,
+                                                       FileDescriptor arena,
+                                                       LivenessPolicy liveness) {
+  std::shared_ptr<Connection> connection(
+      new Connection(std::move(node), std::move(socket), liveness));
+  connection->wakeup_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!connection->wakeup_event_.IsOpen()) return MakeSystemError("eventfd");
+  if (arena.IsOpen()) {
+    Result<std::unique_ptr<ArenaMapping>> mapping = ArenaMapping::Create(std::move(arena));
+    ROSTRUM_RETURN_IF_ERROR(mapping);
+    connection->arena_ = std::move(*mapping);
+  }
+  return connection;
+}
+
+Connection::Connection(NodeContact node, FileDescriptor socket, LivenessPolicy liveness)
+    : node_(std::move(node)),
+      liveness_(liveness),
+      socket_(std::move(socket)),
+      silence_detector_(liveness.silence_timeout),
+      fork_guard_(mutex_, {.before_fork = [this] { SharePinsWithChild(); },
+                           .in_parent = [this] { fork_pipe_ = {}; },
+                           .in_child = [this] { DetachFromParent(); }}) {}
+
+Status Connection::StartCall(MessageType type, ByteView payload, ReplyHandler on_reply) {
+  if (payload.size() > kMaxFramePayloadBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "request {} has {} bytes; the limit is {}",
+                     type.name, payload.size(), kMaxFramePayloadBytes);
+  }
+  const std::lock_guard lock(mutex_);
+  ROSTRUM_RETURN_IF_ERROR(GetFailure());
+  SendRequest(type, payload, std::move(on_reply));
+  return {};
+}
+
+void Connection::SendRequest(MessageType type, ByteView payload, ReplyHandler on_reply) {
+  reply_handlers_.emplace(++last_call_id_, std::move(on_reply));
+  SendFrame(type, last_call_id_, payload);
+}
+
+void Connection::SendFrame(MessageType type, uint64_t call_id, ByteView payload) {
+  if (!is_socket_usable_) return;
+  const bool had_queued_bytes = socket_.HasQueuedBytes();
+  socket_.QueueFrame(type.id, call_id, payload);
+  SendQueuedBytes();
+  if (!had_queued_bytes && socket_.HasQueuedBytes()) InterruptReader();
+}
+
+void Connection::SendQueuedBytes() {
+  if (!socket_.HasQueuedBytes()) return;
+  const Result<size_t> byte_count = socket_.SendQueuedBytes();
+  if (!byte_count.ok()) {
+    is_socket_usable_ = false;
+    MarkFailed(byte_count.status().message());
+  } else if (*byte_count > 0) {
+    is_output_stalled_ = false;
+  }
+}
+
+// Nobody waits for a reply to a notice, so its sender has to see it into the socket.
+void Connection::FlushOutput(std::unique_lock<std::mutex>& lock) {
+  while (is_socket_usable_ && socket_.HasQueuedBytes() && !is_output_stalled_) {
+    pollfd descriptor{.fd = socket_.descriptor(), .events = POLLOUT};
+    lock.unlock();
+    const bool is_writable = PollDescriptors({&descriptor, 1}, liveness_.silence_timeout / 4);
+    lock.lock();
+    is_output_stalled_ = !is_writable;
+    SendQueuedBytes();
+  }
+}
+
+void Connection::ProcessReplies(const std::function<bool()>& is_done, Duration max_wait_time) {
+  std::unique_lock lock(mutex_);
+  const auto is_finished = [&] { return HasFailed() || is_done(); };
+  const TimePoint deadline = AddTimeout(Clock::now(), max_wait_time);
+  if (has_reader_) {
+    Waiter waiter{is_done};
+    waiters_.push_back(&waiter);
+    waiter.condition.wait_until(lock, deadline, [&] { return !has_reader_ || is_finished(); });
+    std::erase(waiters_, &waiter);
+    if (has_reader_) return;
+  }
+  while (!is_finished()) {
+    ReadSocket(lock, GetRemainingTime(Clock::now(), deadline));
+    NotifyWaiters();
+    if (Clock::now() >= deadline) break;
+  }
+  if (!waiters_.empty()) waiters_.front()->condition.notify_one();  // The next reader.
+}
+
+void Connection::ProcessAvailableReplies() {
+  std::unique_lock lock(mutex_);
+  if (has_reader_ || !is_socket_usable_) return;
+  ReadSocket(lock, Duration::zero());
+  for (Waiter* waiter : waiters_) waiter->condition.notify_one();
+}
+
+void Connection::ReadSocket(std::unique_lock<std::mutex>& lock, Duration max_wait_time) {
+  const int16_t socket_events = socket_.HasQueuedBytes() ? POLLIN | POLLOUT : POLLIN;
+  std::array<pollfd, 2> descriptors = {{{.fd = socket_.descriptor(), .events = socket_events},
+                                        {.fd = wakeup_event_.get(), .events = POLLIN}}};
+  const Duration timeout = std::min(max_wait_time, silence_detector_.GetCheckInterval());
+  has_reader_ = true;
+  lock.unlock();
+
+  PollDescriptors(descriptors, timeout);
+  if (eventfd_t count = 0; descriptors[1].revents != 0) eventfd_read(wakeup_event_.get(), &count);
+  const Result<size_t> byte_count = socket_.ReceiveFrames(
+      [this](const FrameHeader& header, ByteView payload) { DispatchReply(header, payload); });
+
+  lock.lock();
+  has_reader_ = false;
+  if (!byte_count.ok()) {
+    is_socket_usable_ = false;
+    MarkFailed(byte_count.status().message());
+    return;
+  }
+  SendQueuedBytes();
+  if (*byte_count > 0) {
+    silence_detector_.RecordActivity(Clock::now());
+  } else if (!HasFailed()) {
+    HandleSilence();
+  }
+  ShutDownIfUnused();
+}
+
+void Connection::DispatchReply(const FrameHeader& header, ByteView payload) {
+  std::unique_lock lock(mutex_);
+  const auto entry = reply_handlers_.find(header.call_id);
+  if (header.type_id != kReplyTypeId || entry == reply_handlers_.end()) return;
+  const ReplyHandler on_reply = std::move(entry->second);
+  reply_handlers_.erase(entry);
+  lock.unlock();
+  on_reply(*this, payload);
+}
+
+void Connection::HandleSilence() {
+  const SilenceDetector::Action action = silence_detector_.RecordSilence(Clock::now());
+  if (action == SilenceDetector::Action::kSuspectNode) {
+    MarkFailed(fmt::format("no reply for {} s", ToSeconds(liveness_.silence_timeout)));
+  } else if (action == SilenceDetector::Action::kSendPing) {
+    SendRequest(session::PingRequest::kType, Encode(session::PingRequest{}),
+                [](Connection& connection, ByteView payload) {
+                  const Result<EmptyReply> reply = DecodeResult<EmptyReply>(payload);
+                  if (!reply.ok() && connection.liveness_.requires_space_contact) {
+                    connection.Fail(reply.status().message());
+                  }
+                });
+  }
+}
+
+void Connection::WakeWaiters() {
+  const std::lock_guard lock(mutex_);
+  NotifyWaiters();
+  InterruptReader();
+}
+
+void Connection::NotifyWaiters() {
+  for (Waiter* waiter : waiters_) {
+    if (HasFailed() || waiter->is_done()) waiter->condition.notify_one();
+  }
+}
+
+void Connection::InterruptReader() {
+  if (has_reader_) eventfd_write(wakeup_event_.get(), 1);
+}
+
+void Connection::Fail(std::string_view cause) {
+  const std::lock_guard lock(mutex_);
+  MarkFailed(cause);
+  ShutDownIfUnused();
+}
+
+void Connection::MarkFailed(std::string_view cause) {
+  if (HasFailed()) return;
+  failure_ = MakeError(ErrorCode::kUnavailable, "node {:?}: {}", node_.name, cause);
+  has_failed_ = true;
+  SendFrame(session::CloseNotice::kType, 0, Encode(session::CloseNotice{}));
+  NotifyWaiters();
+  InterruptReader();
+}
+
+void Connection::ShutDownIfUnused() {
+  // A reader may be about to adopt a pin.
+  if (!HasFailed() || live_pin_count_ > 0 || has_reader_) return;
+  inherited_pins_ = {};
+  if (is_socket_usable_ && permanent_pin_count_ == 0) shutdown(socket_.descriptor(), SHUT_RDWR);
+  is_socket_usable_ = false;
+}
+
+Pin Connection::AdoptPin(PinId pin) {
+  const std::lock_guard lock(mutex_);
+  ++live_pin_count_;
+  return {this, [self = shared_from_this(), pin, pin_number = adopted_pin_count_++](const void*) {
+            self->ReleasePin(pin, pin_number);
+          }};
+}
+
+void Connection::ReleasePin(PinId pin, uint64_t pin_number) {
+  const Bytes payload = Encode(session::ReleasePinsNotice{{pin}});
+  std::unique_lock lock(mutex_);
+  --live_pin_count_;
+  ShutDownIfUnused();
+  if (pin_number < permanent_pin_count_) return;
+  SendFrame(session::ReleasePinsNotice::kType, 0, payload);
+  FlushOutput(lock);
+}
+
+void Connection::SharePinsWithChild() {
+  if (live_pin_count_ == 0 || !is_socket_usable_) return;
+  std::array<int, 2> pipe_ends{};
+  if (!socket_.HasQueuedBytes() && pipe2(pipe_ends.data(), O_CLOEXEC) == 0) {
+    const FileDescriptor read_end(pipe_ends[0]);
+    FileDescriptor write_end(pipe_ends[1]);
+    socket_.QueueFrame(session::ForkNotice::kType.id, 0, Encode(session::ForkNotice{}));
+    const Result<size_t> byte_count = socket_.SendQueuedBytes(read_end);
+    if (!socket_.HasQueuedBytes()) {
+      fork_pipe_ = std::move(write_end);
+      return;
+    }
+    if (!byte_count.ok() || *byte_count == 0) socket_.DiscardQueuedBytes();
+  }
+  // A fork can neither fail nor wait here. The child keeps the socket open instead of the pipe.
+  permanent_pin_count_ = adopted_pin_count_;
+}
+
+void Connection::DetachFromParent() {
+  is_socket_usable_ = false;
+  has_reader_ = false;
+  waiters_.clear();
+  MarkFailed("the connection belongs to the parent process");
+  FileDescriptor socket = socket_.ReleaseDescriptor();
+  if (live_pin_count_ > 0 && socket.IsOpen()) {
+    inherited_pins_ = fork_pipe_.IsOpen() ? std::move(fork_pipe_) : std::move(socket);
+  }
+}
+
+}  // namespace rostrum::client

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "client/call_context.h"
+#include "client/connection/node_connector.h"
+#include "client/connection/pending_reply.h"
+
+namespace rostrum::client {
+
+// What a client needs to open further connections to its space.
+struct SpaceAccess {
+  SpaceToken token{};
+  Duration suspicion_timeout{};
+};
+
+// Maintains a client's current connection: it connects on demand, fails over to another node, and
+// returns to the preferred one. A background thread connects, so callers stay interruptible and an
+// unresponsive preferred node delays nobody. An idle client has no thread. Thread-safe.
+class ConnectionManager : public std::enable_shared_from_this<ConnectionManager> {
+ public:
+  // With `waits_for_named_node`, the first connection goes to `options.node` if that is set.
+  ConnectionManager(const ConnectorOptions& options, bool waits_for_named_node);
+
+  // Waits for a connection that has not failed. Fails with kCancelled after Close.
+  Result<std::shared_ptr<Connection>> GetConnection(CallContext& call);
+  // Requires that GetConnection has succeeded.
+  SpaceAccess GetSpaceAccess();
+  void Close();
+
+  // Sends an idempotent request with the remaining time as its `timeout`, and again after each
+  // failover. A repeat is always safe, so an unknown outcome is reported as kUnavailable.
+  template <RequestMessage Request>
+  Result<Received<typename Request::Reply>> Call(Request request, CallContext& call) {
+    while (true) {
+      const Result<std::shared_ptr<Connection>> connection = GetConnection(call);
+      ROSTRUM_RETURN_IF_ERROR(connection);
+      request.timeout = call.GetRemainingTime();
+      if constexpr (requires { request.wait_time; }) {
+        request.wait_time = std::min(request.wait_time, request.timeout);
+      }
+      auto reply = CallNode(*connection, request, call);
+      if (IsConnectionFailure(reply.status(), **connection)) continue;
+      if (reply.code() != ErrorCode::kOutcomeUnknown) return reply;
+      return Status(ErrorCode::kUnavailable, reply.status().message());
+    }
+  }
+
+ private:
+  void RunConnector();
+  // These require `mutex_`.
+  bool IsConnected() const { return connection_ && !connection_->HasFailed(); }
+  Status StartConnector();
+  Status WaitForConnection(std::unique_lock<std::mutex>& lock, CallContext& call);
+  void RunMaintenance(std::unique_lock<std::mutex>& lock);
+  std::vector<std::shared_ptr<Connection>> GetOpenConnections();
+
+  const std::filesystem::path space_path_;
+  NodeConnector connector_;  // Only the background thread uses it.
+
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  std::shared_ptr<Connection> connection_;
+  // Includes earlier connections, which views and running calls keep open.
+  std::vector<std::weak_ptr<Connection>> open_connections_;
+  SpaceAccess space_access_;
+  Status connect_error_;
+  uint32_t waiter_count_ = 0;
+  bool allows_any_node_;
+  bool is_connection_preferred_ = false;
+  bool is_connector_running_ = false;
+  bool is_closed_ = false;
+  TimePoint connect_time_;
+  TimePoint next_maintenance_time_;
+};
+
+}  // namespace rostrum::client

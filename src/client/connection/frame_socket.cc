@@ -1,0 +1,58 @@
+#include "client/connection/frame_socket.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "base/errors.h"
+#include "net/socket.h"
+
+namespace rostrum::client {
+
+void FrameSocket::QueueFrame(uint32_t type_id, uint64_t call_id, ByteView payload) {
+  const FrameHeader header{static_cast<uint32_t>(payload.size()), type_id, call_id};
+  const ByteView header_bytes = ViewBytes(header);
+  output_.insert(output_.end(), header_bytes.begin(), header_bytes.end());
+  output_.insert(output_.end(), payload.begin(), payload.end());
+}
+
+Result<size_t> FrameSocket::SendQueuedBytes(const FileDescriptor& attachment) {
+  iovec buffer{output_.data() + sent_size_, output_.size() - sent_size_};
+  msghdr message{.msg_iov = &buffer, .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  if (attachment.IsOpen()) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof(int));
+    header->cmsg_level = SOL_SOCKET;
+    header->cmsg_type = SCM_RIGHTS;
+    const int descriptor = attachment.get();
+    std::memcpy(CMSG_DATA(header), &descriptor, sizeof(descriptor));
+  }
+  const ssize_t byte_count = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (byte_count < 0) return errno == EAGAIN ? Result<size_t>(0) : MakeSystemError("send");
+  sent_size_ += byte_count;
+  // Compacting at the midpoint moves each byte at most once on average.
+  if (sent_size_ > output_.size() / 2) {
+    output_.erase(output_.begin(), output_.begin() + static_cast<ptrdiff_t>(sent_size_));
+    sent_size_ = 0;
+  }
+  return static_cast<size_t>(byte_count);
+}
+
+void FrameSocket::DiscardQueuedBytes() {
+  output_.clear();
+  sent_size_ = 0;
+}
+
+Result<size_t> FrameSocket::ReceiveFrames(const FrameParser::FrameCallback& on_frame) {
+  Result<size_t> byte_count = ReceiveSome(socket_, input_);
+  ROSTRUM_RETURN_IF_ERROR(byte_count);
+  ROSTRUM_RETURN_IF_ERROR(parser_.Parse(ByteView(input_).first(*byte_count), on_frame));
+  return byte_count;
+}
+
+}  // namespace rostrum::client

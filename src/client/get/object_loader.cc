@@ -1,0 +1,99 @@
+#include "client/get/object_loader.h"
+
+#include "client/get/output_binding.h"
+#include "client/get/partial_read.h"
+#include "client/memory/object_encoding.h"
+
+namespace rostrum::client {
+namespace {
+
+constexpr uint64_t kTypicalHeaderBytes = 4 * kKiB;
+
+// For bytes that match their checksum, so that another copy would not help.
+Status MakeFormatError(const Object& object, const Status& cause) {
+  return MakeError(ErrorCode::kInvalidArgument, "cannot decode version {} of {:?}: {}",
+                   object.info.version, object.info.name, cause.message());
+}
+
+Result<Bytes> ReadHeader(ObjectSource& source) {
+  Result<Bytes> prefix = source.ReadPrefix(kTypicalHeaderBytes);
+  ROSTRUM_RETURN_IF_ERROR(prefix);
+  const Result<uint64_t> header_size = DecodeHeaderSize(*prefix);
+  ROSTRUM_RETURN_IF_ERROR(header_size);
+  return *header_size <= prefix->size() ? prefix : source.ReadPrefix(*header_size);
+}
+
+Result<ObjectMemory> MatchOutput(ObjectSource& source, const Payload& out, Object& object) {
+  if (object.kind == PayloadKind::kBytes) return BindOutput(out, {}, object);
+  const Result<Bytes> header = ReadHeader(source);
+  ROSTRUM_RETURN_IF_ERROR(header);
+  const auto arrays = DecodeHeader(object.kind, *header, object.info.size);
+  ROSTRUM_RETURN_IF_ERROR(arrays);
+  return BindOutput(out, *arrays, object);
+}
+
+Status LoadIntoOutput(ObjectSource& source, const Payload& out, Object& object) {
+  const Result<ObjectMemory> destination = MatchOutput(source, out, object);
+  if (destination.ok()) return source.ReadAndVerify(*destination);
+  const bool is_malformed = destination.code() == ErrorCode::kCorruption;
+  if (object.kind != PayloadKind::kBytes &&
+      (is_malformed || destination.code() == ErrorCode::kInvalidArgument)) {
+    // The header is unverified, so the cause may be a corrupt copy.
+    ROSTRUM_RETURN_IF_ERROR(source.ReadAndVerify({}));
+  }
+  return is_malformed ? MakeFormatError(object, destination.status()) : destination.status();
+}
+
+Status LoadIntoOwnedMemory(ObjectSource& source, bool copy, Object& object) {
+  const std::optional<MemoryRegion> view = copy ? std::nullopt : source.MapView();
+  const Result<MemoryRegion> region = view ? *view : AllocatePrivateMemory(object.info.size);
+  ROSTRUM_RETURN_IF_ERROR(region);
+  ROSTRUM_RETURN_IF_ERROR(
+      source.ReadAndVerify(view ? ObjectMemory() : ObjectMemory(region->bytes)));
+  object.owner = region->owner;
+  object.writable = copy;
+  const Status status = DecodeStoredBytes(region->bytes, object);
+  return status.ok() ? status : MakeFormatError(object, status);
+}
+
+}  // namespace
+
+Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const GetOptions& options,
+                          uint32_t attempt_number, CallContext& call) {
+  Result<ObjectSource> source = ObjectSource::Open(session, reply, attempt_number, call);
+  ROSTRUM_RETURN_IF_ERROR(source);
+  Object object{.info = reply.message.info, .kind = reply.message.kind};
+  if (!options.part.IsWholeObject()) {
+    ROSTRUM_RETURN_IF_ERROR(LoadPart(*source, options, object));
+  } else if (options.out) {
+    ROSTRUM_RETURN_IF_ERROR(LoadIntoOutput(*source, *options.out, object));
+  } else {
+    ROSTRUM_RETURN_IF_ERROR(LoadIntoOwnedMemory(*source, options.copy, object));
+  }
+  return object;
+}
+
+Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
+                         CallContext& call, std::optional<ObjectId> pinned_input) {
+  session::GetRequest request{.name = std::string(name),
+                              .wait_time = options.wait ? kNoTimeout : Duration::zero()};
+  request.pinned_input = pinned_input;
+  request.is_partial = !options.part.IsWholeObject();
+  std::optional<Version> started_version;
+  for (uint32_t attempt_number = 1;; ++attempt_number) {
+    request.selector = started_version ? VersionSelector{started_version} : options.selector;
+    const Result<ReceivedObject> reply = session.connections->Call(request, call);
+    if (reply.code() == ErrorCode::kRetired && started_version) {
+      // Every copy is gone, so the selector's current answer is the only correct one left.
+      started_version.reset();
+      continue;
+    }
+    ROSTRUM_RETURN_IF_ERROR(reply);
+    Result<Object> object = LoadObject(session, *reply, options, attempt_number, call);
+    if (object.code() != ErrorCode::kUnavailable || call.HasExpired()) return object;
+    started_version = reply->message.info.version;
+    ROSTRUM_RETURN_IF_ERROR(call.SleepBeforeRetry(attempt_number));
+  }
+}
+
+}  // namespace rostrum::client

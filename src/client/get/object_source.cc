@@ -1,0 +1,165 @@
+#include "client/get/object_source.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace rostrum::client {
+
+Result<ObjectSource> ObjectSource::Open(Session& session, const ReceivedObject& reply,
+                                        uint32_t attempt_number, CallContext& call) {
+  const session::ObjectReply& message = reply.message;
+  ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(message.object));
+  ObjectSource source(session, reply, attempt_number, call);
+  if (const auto* bytes = std::get_if<Bytes>(&message.location)) {
+    source.memory_ = ObjectMemory(*bytes);
+  } else if (std::holds_alternative<session::SharedLocation>(message.location)) {
+    Result<ObjectMemory> memory = GetSharedMemory(reply, ArenaAccess::kReadOnly);
+    ROSTRUM_RETURN_IF_ERROR(memory);
+    source.memory_ = std::move(*memory);
+  }
+  if (source.memory_) source.source_nodes_.push_back(reply.connection->node().GetId());
+  return source;
+}
+
+Result<Bytes> ObjectSource::ReadPrefix(uint64_t size) {
+  const ObjectDescriptor& object = reply_.message.object;
+  Bytes prefix(std::min(size, object.size));
+  if (memory_) {
+    memory_->ReadWithChecksum(0, prefix);
+  } else {
+    const uint32_t chunk_count = DivideRoundingUp(prefix.size(), object.chunk_size);
+    ROSTRUM_RETURN_IF_ERROR(DownloadChunks({0, chunk_count}, ObjectMemory(prefix)));
+  }
+  return prefix;
+}
+
+Status ObjectSource::ReadAndVerify(const ObjectMemory& destination) {
+  const ObjectDescriptor& object = reply_.message.object;
+  const Result<std::vector<uint64_t>> checksums =
+      memory_ ? CopyChunks(*memory_, destination)
+              : DownloadChunks({0, object.GetChunkCount()}, destination);
+  ROSTRUM_RETURN_IF_ERROR(checksums);
+  return VerifyChecksums(*checksums);
+}
+
+Status ObjectSource::ReadRange(uint64_t offset, uint64_t size, const ObjectMemory& destination) {
+  if (memory_) return ReadAndVerify(destination);
+  if (size == 0) return {};
+  if (chunk_checksums_.empty()) ROSTRUM_RETURN_IF_ERROR(LoadChunkChecksums());
+  const uint32_t chunk_size = reply_.message.object.chunk_size;
+  const ChunkRange chunks{static_cast<uint32_t>(offset / chunk_size),
+                          static_cast<uint32_t>(DivideRoundingUp(offset + size, chunk_size))};
+  const Result<std::vector<uint64_t>> computed = DownloadChunks(chunks, destination);
+  ROSTRUM_RETURN_IF_ERROR(computed);
+  std::vector<uint64_t> checksums = chunk_checksums_;
+  std::copy(computed->begin() + chunks.begin, computed->begin() + chunks.end,
+            &checksums[chunks.begin]);
+  return VerifyChecksums(checksums);
+}
+
+Status ObjectSource::LoadChunkChecksums() {
+  const ObjectDescriptor& object = reply_.message.object;
+  for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
+    const session::ListChunkChecksumsRequest request{object.id, node.GetId(), attempt_number_};
+    auto reply = CallNode(reply_.connection, request, call_);
+    if (reply.code() == ErrorCode::kCancelled) return reply.status();
+    if (!reply.ok() || reply->message.size() != object.GetChunkCount()) continue;
+    if (CombineChecksums(reply->message, object.chunk_size, object.size) ==
+        reply_.message.info.checksum) {
+      chunk_checksums_ = std::move(reply->message);
+      return {};
+    }
+    ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node.GetId()));
+  }
+  return MakeError(ErrorCode::kUnavailable, "no holder sent the chunk checksums of {:?}",
+                   object.name);
+}
+
+Status ObjectSource::VerifyChecksums(std::span<const uint64_t> checksums) {
+  const ObjectDescriptor& object = reply_.message.object;
+  const uint64_t checksum = CombineChecksums(checksums, object.chunk_size, object.size);
+  const VersionInfo& info = reply_.message.info;
+  if (checksum == info.checksum) return {};
+  for (const NodeId node : source_nodes_) ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node));
+  return MakeError(ErrorCode::kUnavailable,
+                   "a copy of version {} of {:?} has checksum {:016x}; expected {:016x}",
+                   info.version, info.name, checksum, info.checksum);
+}
+
+Result<std::vector<uint64_t>> ObjectSource::CopyChunks(const ObjectMemory& source,
+                                                       const ObjectMemory& destination) {
+  const ObjectDescriptor& object = reply_.message.object;
+  std::vector<uint64_t> checksums;
+  if (destination.IsEmpty()) checksums = reply_.known_checksums;
+  const uint32_t first_index = checksums.size();
+  checksums.resize(object.GetChunkCount());
+  const StoreMode mode = ChooseStoreMode(object.size);
+  const auto copy_chunk = [&](uint32_t position, CallContext& /*call*/) {
+    const uint32_t index = first_index + position;
+    const uint64_t offset = object.GetChunkOffset(index);
+    const ByteView chunk = source.FindContiguousRange(offset, object.GetChunkLength(index));
+    const MutableByteView target = destination.FindContiguousRange(offset, chunk.size());
+    if (target.empty()) {
+      checksums[index] = ComputeChecksum(chunk);
+      destination.Write(offset, chunk);
+    } else {
+      checksums[index] = CopyWithChecksum(chunk, target, mode);
+    }
+    call_.AddProgress(chunk.size(), object.size);
+    return Status();
+  };
+  const uint64_t chunk_count = checksums.size() - first_index;
+  ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
+      chunk_count, WorkerPool::ChooseThreadCount(chunk_count * object.chunk_size), call_,
+      copy_chunk));
+  return checksums;
+}
+
+Result<std::vector<uint64_t>> ObjectSource::DownloadChunks(ChunkRange chunks,
+                                                           const ObjectMemory& destination) {
+  const ObjectDescriptor& object = reply_.message.object;
+  std::vector<uint64_t> checksums(object.GetChunkCount());
+  std::vector<ChunkRange> ranges = BulkClient::PlanDownload(chunks, object.chunk_size);
+  Status status(ErrorCode::kUnavailable, "the reply names no node");
+  for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
+    const std::vector<ChunkRange> previous_ranges = ranges;
+    status = session_.bulk_client.Download({object, node, *reply_.connection, attempt_number_},
+                                           ranges, destination, checksums, call_);
+    if (ranges != previous_ranges) source_nodes_.push_back(node.GetId());
+    if (status.ok()) return checksums;
+    if (status.code() == ErrorCode::kCancelled) return status;
+    if (status.code() == ErrorCode::kCorruption) {
+      ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node.GetId()));
+    }
+  }
+  return MakeError(ErrorCode::kUnavailable, "cannot download {:?}: {}", object.name,
+                   status.message());
+}
+
+Status ObjectSource::ReportCorruption(NodeId source) {
+  const session::ReportCorruptionRequest request{reply_.message.object.id, source};
+  const auto reply = CallNode(reply_.connection, request, call_);
+  // If the report is lost, the next attempt reads the same copy and reports it again.
+  return reply.code() == ErrorCode::kCancelled ? reply.status() : Status();
+}
+
+std::optional<MemoryRegion> ObjectSource::MapView() const {
+  const auto* location = std::get_if<session::SharedLocation>(&reply_.message.location);
+  if (location == nullptr || !memory_) return std::nullopt;
+  const uint64_t size = reply_.message.object.size;
+  const Pin& pin = reply_.pins.at(location->pin);
+  if (const MutableByteView bytes = memory_->FindContiguousRange(0, size); !bytes.empty()) {
+    return MemoryRegion{bytes, pin};
+  }
+  // At the process's limit of mappings, the caller gets a copy.
+  const Result<MemoryRegion> region = ReserveAddressSpace(size);
+  if (!region.ok()) return std::nullopt;
+  const ArenaMapping& arena = *reply_.connection->arena();
+  if (!arena.MapExtents(location->extents, ArenaAccess::kReadOnly, region->bytes).ok()) {
+    return std::nullopt;
+  }
+  return MemoryRegion{region->bytes, std::make_shared<std::pair<Pin, MemoryRegion>>(pin, *region)};
+}
+
+}  // namespace rostrum::client

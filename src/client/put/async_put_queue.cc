@@ -1,0 +1,122 @@
+#include "client/put/async_put_queue.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/scope_exit.h"
+#include "client/background_thread.h"
+
+namespace rostrum::client {
+namespace {
+
+constexpr Duration kThreadIdleTimeout = std::chrono::seconds(10);
+// How often to check puts that wait for another thread's put, or that span two connections.
+constexpr Duration kFailoverPollInterval = std::chrono::milliseconds(5);
+
+}  // namespace
+
+Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
+                                        CallContext& call) {
+  ROSTRUM_RETURN_IF_ERROR(AcquireSlot(call));
+  const ScopeExit release_unused_slot([&] {
+    if (operation) ReleaseSlots(1);
+  });
+  ROSTRUM_RETURN_IF_ERROR(operation->SendAttempt(call));
+  auto future = std::make_shared<PutFuture::Impl>();
+  if (!operation->OwnsSource()) {
+    // An uploaded object has no local copy to resend. Its replication overlapped the upload, so
+    // waiting for the commit takes less time than making a copy would.
+    Result<VersionInfo> result = operation->Finish(call);
+    if (result.code() == ErrorCode::kCancelled) return result.status();
+    future->SetResult(std::move(result));
+    return PutFuture(std::move(future));
+  }
+
+  const PendingReply<session::PutReply> commit = operation->commit().value();
+  {
+    const std::lock_guard lock(mutex_);
+    submitted_puts_.push_back({std::move(operation), CallContext(call.deadline(), {}), future});
+    has_submitted_puts_ = true;
+  }
+  put_submitted_.notify_one();
+  // If the thread has read this reply already, no further reply would wake it.
+  if (commit.HasReply()) commit.connection()->WakeWaiters();
+  return PutFuture(std::move(future));
+}
+
+Result<bool> AsyncPutQueue::WaitUntilEmpty(CallContext& call) {
+  std::unique_lock lock(mutex_);
+  return call.WaitUntil(lock, slot_released_, [this] { return used_slot_count_ == 0; });
+}
+
+Status AsyncPutQueue::AcquireSlot(CallContext& call) {
+  std::unique_lock lock(mutex_);
+  const Result<bool> has_slot =
+      call.WaitUntil(lock, slot_released_, [this] { return used_slot_count_ < kMaxPutCount; });
+  ROSTRUM_RETURN_IF_ERROR(has_slot);
+  if (!*has_slot) {
+    return MakeError(ErrorCode::kBackpressure,
+                     "the client still had {} asynchronous puts running at the timeout",
+                     kMaxPutCount);
+  }
+  if (!is_thread_running_) {
+    ROSTRUM_RETURN_IF_ERROR(
+        StartBackgroundThread("rostrum-put", [self = shared_from_this()] { self->RunThread(); }));
+    is_thread_running_ = true;
+  }
+  ++used_slot_count_;
+  return {};
+}
+
+void AsyncPutQueue::ReleaseSlots(size_t count) {
+  const std::lock_guard lock(mutex_);
+  used_slot_count_ -= count;
+  slot_released_.notify_all();
+}
+
+void AsyncPutQueue::RunThread() {
+  std::list<Put> puts;
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      const auto has_work = [&] { return !puts.empty() || has_submitted_puts_; };
+      while (!put_submitted_.wait_for(lock, kThreadIdleTimeout, has_work)) {
+        is_thread_running_ = used_slot_count_ > 0;
+        if (!is_thread_running_) return;
+      }
+      puts.splice(puts.end(), submitted_puts_);
+      has_submitted_puts_ = false;
+    }
+    const size_t finished_count = puts.remove_if([](Put& put) {
+      PutOperation::Outcome outcome = put.operation->Advance(put.call);
+      if (!outcome) return false;
+      put.operation.reset();
+      put.future->SetResult(std::move(*outcome));
+      return true;
+    });
+    if (finished_count > 0) ReleaseSlots(finished_count);
+    if (!puts.empty()) WaitForProgress(puts);
+  }
+}
+
+void AsyncPutQueue::WaitForProgress(const std::list<Put>& puts) {
+  Connection* connection = nullptr;
+  Duration max_wait_time = kCheckInterval;
+  for (const Put& put : puts) {
+    const auto& commit = put.operation->commit();
+    if (commit && connection == nullptr) connection = commit->connection().get();
+    if (commit && connection == commit->connection().get()) continue;
+    max_wait_time = kFailoverPollInterval;
+    if (commit) std::exchange(connection, commit->connection().get())->ProcessAvailableReplies();
+  }
+  if (connection == nullptr) return std::this_thread::sleep_for(max_wait_time);
+
+  const auto has_reply = [](const Put& put) {
+    const auto& commit = put.operation->commit();
+    return commit && commit->HasReply();
+  };
+  connection->ProcessReplies(
+      [&] { return has_submitted_puts_ || std::ranges::any_of(puts, has_reply); }, max_wait_time);
+}
+
+}  // namespace rostrum::client

@@ -1,0 +1,216 @@
+#include "client/put/put_operation.h"
+
+#include <algorithm>
+
+#include "protocol/lineage_messages.h"
+#include "protocol/names.h"
+
+namespace rostrum::client {
+namespace {
+
+// A put that used up its timeout while it waited for capacity still gets this long to commit,
+// which avoids an unknown outcome.
+constexpr Duration kMinCommitTimeout = kReplyMargin / 2;
+
+// An attempt ends early if a node that it cannot do without fails.
+bool CanRetry(const Status& error, const CallContext& call) {
+  return (error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kOutcomeUnknown) &&
+         !call.HasExpired();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Session> session,
+                                                           std::string_view name,
+                                                           const EncodedPayload& payload,
+                                                           const PutOptions& options) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
+  ROSTRUM_RETURN_IF_ERROR(ValidateAttributes(options.attributes));
+  if (options.lineage) ROSTRUM_RETURN_IF_ERROR(ValidateLineage(*options.lineage));
+  if (payload.size > kMaxObjectBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "data has {} bytes; the limit is {}",
+                     payload.size, kMaxObjectBytes);
+  }
+  session::PutHeader header{.name = std::string(name),
+                            .size = payload.size,
+                            .metadata = {payload.kind, options.step, options.attributes},
+                            .sequence = options.sequence,
+                            .lineage = options.lineage};
+  return std::unique_ptr<PutOperation>(
+      new PutOperation(std::move(session), std::move(header), payload.memory));
+}
+
+PutOperation::PutOperation(std::shared_ptr<Session> session, session::PutHeader header,
+                           ObjectMemory source)
+    : session_(std::move(session)), header_(std::move(header)), source_(std::move(source)) {}
+
+template <typename Attempt>
+Status PutOperation::RunWithFailover(CallContext& call, Attempt attempt) {
+  while (true) {
+    const Result<std::shared_ptr<Connection>> connection =
+        reservation_ ? reservation_->connection() : session_->connections->GetConnection(call);
+    if (!connection.ok()) return MakeFinalError(connection.status());
+    const Status status = attempt(*connection);
+    if (status.ok()) return {};
+    if (!AbortAttempt(status, **connection, call)) return MakeFinalError(status);
+  }
+}
+
+Result<const PutReservation*> PutOperation::Reserve(CallContext& call) {
+  if (IsInline()) return nullptr;
+  ROSTRUM_RETURN_IF_ERROR(
+      RunWithFailover(call, [&](const auto& connection) { return ReserveCopy(connection, call); }));
+  return &reservation_.value();
+}
+
+Status PutOperation::SendAttempt(CallContext& call) {
+  if (commit_) return {};
+  return RunWithFailover(
+      call, [&](const auto& connection) { return SendOnConnection(connection, call); });
+}
+
+Result<VersionInfo> PutOperation::Finish(CallContext& call) {
+  while (true) {
+    ROSTRUM_RETURN_IF_ERROR(SendAttempt(call));
+    CallContext commit_call = call.WithDeadline(commit_deadline_);
+    if (Outcome outcome = EndAttempt(commit_.value().Wait(commit_call), call))
+      return std::move(*outcome);
+  }
+}
+
+PutOperation::Outcome PutOperation::Advance(CallContext& call) {
+  if (commit_) {
+    const Status progress = commit_->CheckProgress(commit_deadline_);
+    if (progress.ok() && !commit_->HasReply()) return std::nullopt;
+    if (Outcome outcome = EndAttempt(progress, call)) return outcome;
+  }
+  const Result<std::shared_ptr<Connection>> connection = session_->connections->GetConnection(call);
+  if (!connection.ok()) return MakeFinalError(connection.status());
+  if (!ticket_->CanBeginAttempt(connection->get()) && !call.HasExpired()) return std::nullopt;
+  const Status status = SendOnConnection(*connection, call);
+  if (status.ok() || AbortAttempt(status, **connection, call)) return std::nullopt;
+  return MakeFinalError(status);
+}
+
+Status PutOperation::BeginAttempt(const Connection& connection, CallContext& call) {
+  if (attempt_count_ > 0) ROSTRUM_RETURN_IF_ERROR(call.SleepBeforeRetry(attempt_count_));
+  const Result<PutId> id = ticket_->BeginAttempt(&connection, call);
+  is_refused_by_order_ = !id.ok();
+  ROSTRUM_RETURN_IF_ERROR(id);
+  header_.id = *id;
+  ++attempt_count_;
+  return {};
+}
+
+Status PutOperation::ReserveCopy(const std::shared_ptr<Connection>& connection, CallContext& call) {
+  const bool is_allocation = ticket_ == nullptr;
+  if (is_allocation) {
+    header_.id = session_->put_sequencer.CreateId();
+  } else {
+    ROSTRUM_RETURN_IF_ERROR(BeginAttempt(*connection, call));
+  }
+  Result<PutReservation> reservation =
+      PutReservation::Request(connection, {header_, call.GetRemainingTime(), is_allocation});
+  ROSTRUM_RETURN_IF_ERROR(reservation);
+  if (!is_allocation) ticket_->MarkRequestSent(connection.get());
+  return reservation_.emplace(std::move(*reservation)).Wait(call);
+}
+
+Status PutOperation::SendOnConnection(const std::shared_ptr<Connection>& connection,
+                                      CallContext& call) {
+  if (IsInline()) return SendInline(connection, call);
+  // The first attempt of an allocation has its reservation already.
+  ROSTRUM_RETURN_IF_ERROR(reservation_ ? BeginAttempt(*connection, call)
+                                       : ReserveCopy(connection, call));
+  ROSTRUM_RETURN_IF_ERROR(WriteAndCommit(reservation_.value(), call));
+  reservation_.reset();
+  return {};
+}
+
+Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, CallContext& call) {
+  ROSTRUM_RETURN_IF_ERROR(BeginAttempt(*connection, call));
+  auto request = std::make_shared<session::PutInlineRequest>();
+  request->header = header_;
+  request->data.resize(header_.size);
+  request->checksum = source_.ReadWithChecksum(0, request->data);
+  request->timeout = call.GetRemainingTime();
+  source_ = ObjectMemory(request->data);
+  source_.SetOwner(request);
+  source_checksum_ = request->checksum;
+
+  auto commit = PendingReply<session::PutReply>::Start(connection, *request);
+  ROSTRUM_RETURN_IF_ERROR(commit);
+  ticket_->MarkRequestSent(connection.get());
+  commit_ = std::move(*commit);
+  commit_deadline_ = call.deadline();
+  return {};
+}
+
+Status PutOperation::WriteAndCommit(PutReservation& reservation, CallContext& call) {
+  const Result<uint64_t> checksum =
+      reservation.WriteObject(source_, *session_, attempt_count_, call);
+  ROSTRUM_RETURN_IF_ERROR(checksum);
+  if (source_checksum_.value_or(*checksum) != *checksum) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the copy of {:?} in the failed node's arena does not match its checksum",
+                     header_.name);
+  }
+  if (const std::optional<ObjectMemory>& copy = reservation.shared_memory()) {
+    // The pinned copy stays readable even if its node dies.
+    source_ = *copy;
+    source_checksum_ = *checksum;
+  }
+  const Duration timeout = std::max(call.GetRemainingTime(), kMinCommitTimeout);
+  auto commit = reservation.SendCommit(header_.id, *checksum, timeout);
+  ROSTRUM_RETURN_IF_ERROR(commit);
+  ticket_->MarkRequestSent(reservation.connection().get());
+  commit_ = std::move(*commit);
+  commit_deadline_ = AddTimeout(Clock::now(), timeout);
+  return {};
+}
+
+bool PutOperation::AbortAttempt(const Status& error, const Connection& connection,
+                                const CallContext& call) {
+  reservation_.reset();
+  if (ticket_) ticket_->EndAttempt(false);
+  if (is_refused_by_order_) return false;
+  return IsConnectionFailure(error, connection) || CanRetry(error, call);
+}
+
+PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const CallContext& call) {
+  PendingReply<session::PutReply> commit = std::exchange(commit_, std::nullopt).value();
+  if (!commit.HasReply()) {
+    may_have_committed_ = true;
+    ticket_->EndAttempt(true);
+    if (IsConnectionFailure(wait_status, *commit.connection())) return std::nullopt;
+    return MakeFinalError(wait_status);
+  }
+  Result<Received<session::PutReply>> reply = commit.TakeReply();
+  if (!reply.ok()) {
+    may_have_committed_ |= reply.code() == ErrorCode::kOutcomeUnknown;
+    ticket_->EndAttempt(may_have_committed_);
+    if (CanRetry(reply.status(), call)) return std::nullopt;
+    return MakeFinalError(reply.status());
+  }
+  std::optional<VersionInfo>& info = reply->message.info;
+  ticket_->EndAttempt(info.has_value());
+  if (info) return std::move(*info);
+  if (may_have_committed_) {
+    return MakeFinalError({ErrorCode::kUnavailable, "its id is too old to check"});
+  }
+  ticket_->DiscardTimestamp(reply->message.min_timestamp);
+  return std::nullopt;
+}
+
+Status PutOperation::MakeFinalError(const Status& error) const {
+  // The shard checks the sequence only of a put that has not committed, and would refuse a delayed
+  // attempt in the same way. The other two codes do not state that the put has not committed.
+  const bool is_accurate =
+      error.code() == ErrorCode::kAlreadyExists || error.code() == ErrorCode::kStaleSequence ||
+      error.code() == ErrorCode::kCancelled || error.code() == ErrorCode::kOutcomeUnknown;
+  if (is_accurate || !may_have_committed_) return error;
+  return MakeError(ErrorCode::kOutcomeUnknown, "the put of {:?} may have committed: {}",
+                   header_.name, error.message());
+}
+
+}  // namespace rostrum::client

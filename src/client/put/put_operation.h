@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "client/memory/object_encoding.h"
+#include "client/put/put_reservation.h"
+#include "client/session.h"
+
+namespace rostrum::client {
+
+// One put, through all of its attempts. They share a PutId, so at most one commits (I2).
+// One thread at a time may use it.
+class PutOperation {
+ public:
+  // Empty while the put is unfinished.
+  using Outcome = std::optional<Result<VersionInfo>>;
+
+  // Validates the arguments.
+  static Result<std::unique_ptr<PutOperation>> Create(std::shared_ptr<Session> session,
+                                                      std::string_view name,
+                                                      const EncodedPayload& payload,
+                                                      const PutOptions& options);
+
+  // For an allocation: reserves the first copy before EnterOrder. Returns null if it is inline.
+  Result<const PutReservation*> Reserve(CallContext& call);
+  void SetSource(ObjectMemory source) { source_ = std::move(source); }
+  // Makes the put restore the version of `object` instead of publishing a new one.
+  void SetRegeneratedObject(ObjectId object) { header_.regenerated_object = object; }
+
+  // Fixes the put's position among the puts of its name. The methods below require it.
+  void EnterOrder() {
+    ticket_ = std::make_unique<PutSequencer::Ticket>(session_->put_sequencer, header_.name);
+  }
+
+  // Writes the object and sends its commit, unless that is outstanding. An error ends the put.
+  Status SendAttempt(CallContext& call);
+  // True if further attempts do not need the memory of the payload.
+  bool OwnsSource() const { return source_checksum_.has_value(); }
+
+  // Runs the put to its end.
+  Result<VersionInfo> Finish(CallContext& call);
+  // Like Finish, but waits neither for the reply to a commit nor for other puts.
+  Outcome Advance(CallContext& call);
+
+  // The outstanding commit, if there is one.
+  const std::optional<PendingReply<session::PutReply>>& commit() const { return commit_; }
+
+ private:
+  PutOperation(std::shared_ptr<Session> session, session::PutHeader header, ObjectMemory source);
+
+  bool IsInline() const { return header_.size <= kMaxInlineBytes; }
+  // Runs `attempt` with the current connection until it succeeds or fails permanently.
+  template <typename Attempt>
+  Status RunWithFailover(CallContext& call, Attempt attempt);
+  Status BeginAttempt(const Connection& connection, CallContext& call);
+  Status ReserveCopy(const std::shared_ptr<Connection>& connection, CallContext& call);
+  Status SendOnConnection(const std::shared_ptr<Connection>& connection, CallContext& call);
+  Status SendInline(const std::shared_ptr<Connection>& connection, CallContext& call);
+  Status WriteAndCommit(PutReservation& reservation, CallContext& call);
+  // Ends an attempt that failed before its commit was sent. Returns true if another may follow.
+  bool AbortAttempt(const Status& error, const Connection& connection, const CallContext& call);
+  // Ends the attempt whose commit has a reply, or has none because of `wait_status`.
+  Outcome EndAttempt(const Status& wait_status, const CallContext& call);
+  Status MakeFinalError(const Status& error) const;
+
+  const std::shared_ptr<Session> session_;
+  session::PutHeader header_;
+  ObjectMemory source_;
+  std::optional<uint64_t> source_checksum_;  // Set once `source_` is an immutable copy.
+  std::optional<PutReservation> reservation_;
+  std::optional<PendingReply<session::PutReply>> commit_;
+  TimePoint commit_deadline_;
+  std::unique_ptr<PutSequencer::Ticket> ticket_;
+  uint32_t attempt_count_ = 0;
+  bool is_refused_by_order_ = false;
+  bool may_have_committed_ = false;
+};
+
+}  // namespace rostrum::client

@@ -1,0 +1,240 @@
+#include "directory/repair/repair_scheduler.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+#include <vector>
+
+#include "base/future.h"
+
+namespace rostrum {
+namespace {
+
+constexpr int kTargetSampleCount = 3;
+// Bounds the time for which scheduling delays commits.
+constexpr int kMaxStepsPerCallback = 256;
+// A transfer that is slower than this is given to another target.
+constexpr uint64_t kMinBytesPerSecond = 256 * kKiB;
+
+}  // namespace
+
+RepairScheduler::RepairScheduler(const LeaderContext& context)
+    : context_(context), state_(context.state()), work_added_(context.loop()) {
+  tasks_.Spawn(DispatchRepairs());
+  tasks_.Spawn(CancelTransfersToFailedTargets());
+}
+
+void RepairScheduler::EnqueueVersion(VersionId id) {
+  unassigned_versions_.push_back(id);
+  work_added_.NotifyAll();
+}
+
+bool RepairScheduler::NeedsRepair(VersionId id) const {
+  const Health health = state_.replicas().GetHealth(id);
+  return (health == Health::kUnderProtected || health == Health::kDraining) &&
+         !active_transfers_.contains(id);
+}
+
+bool RepairScheduler::IsUsableSource(const Replica& replica) const {
+  return replica.IsLive(state_.map()) && context_.view().IsResponsive(replica.node);
+}
+
+bool RepairScheduler::CanAddProtection(NodeId node, const DomainList& covered_domains) const {
+  const NodeEntry* entry = state_.map().FindNode(node);
+  return entry != nullptr && entry->state == NodeState::kUp &&
+         std::ranges::count(covered_domains, entry->domain) == 0;
+}
+
+bool RepairScheduler::IsUsableTarget(NodeId node, const DomainList& covered_domains) const {
+  if (!CanAddProtection(node, covered_domains) || !context_.view().IsResponsive(node)) return false;
+  const auto target = targets_.find(node);
+  return target == targets_.end() || context_.loop().HasPassed(target->second.excluded_until);
+}
+
+std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
+  const ReplicaList& replicas = state_.catalog().GetVersion(id).replicas;
+  const Durability durability = state_.replicas().GetRequiredProtection(id).durability;
+  const DomainList covered_domains =
+      ListCoveredDomains(replicas, state_.map(), durability, DrainingNodes::kExcluded);
+  // No bytes move if a live holder only has to sync its copy, or if a holder is still reading its
+  // disk after a cold start. The latter is awaited however slow it is. Live holders that keep
+  // failing would take turns for ever, so after a failure one has no priority for a long time.
+  bool awaits_holder = false;
+  for (const Replica& replica : replicas) {
+    const bool is_live = replica.IsLive(state_.map());
+    const bool is_rereading =
+        !is_live && context_.IsColdStart() && CanAddProtection(replica.node, covered_domains);
+    const bool has_priority =
+        is_rereading ||
+        (is_live && context_.loop().HasPassed(targets_[replica.node].demoted_until));
+    if (has_priority && IsUsableTarget(replica.node, covered_domains)) return replica.node;
+    awaits_holder |= is_rereading;
+  }
+  if (awaits_holder) return std::nullopt;
+  std::optional<NodeId> best_node;
+  for (int sample_index = 0; sample_index < kTargetSampleCount; ++sample_index) {
+    const std::optional<NodeId> node = SampleTarget(covered_domains);
+    if (!node) break;
+    if (!best_node || targets_[*node].active_bytes < targets_[*best_node].active_bytes) {
+      best_node = node;
+    }
+  }
+  return best_node;
+}
+
+std::optional<NodeId> RepairScheduler::SampleTarget(const DomainList& covered_domains) {
+  // A scan alone would favor the nodes that follow unusable ones.
+  constexpr size_t kRandomAttemptCount = 8;
+  const auto& nodes = state_.map().nodes;
+  size_t index = 0;
+  for (size_t attempt = 0; attempt < kRandomAttemptCount + nodes.size(); ++attempt) {
+    index = (attempt < kRandomAttemptCount ? context_.loop().GenerateRandom() : index + 1) %
+            nodes.size();
+    const NodeId node = nodes.nth(index)->first;
+    if (IsUsableTarget(node, covered_domains)) return node;
+  }
+  return std::nullopt;
+}
+
+Task<> RepairScheduler::DispatchRepairs() {
+  while (true) {
+    if (unassigned_versions_.empty() && ready_sources_.empty()) {
+      co_await work_added_.Wait();
+    } else {
+      co_await Sleep(context_.loop(), Duration::zero());
+    }
+    for (int step = 0; step < kMaxStepsPerCallback; ++step) {
+      if (!unassigned_versions_.empty()) {
+        AssignSource(unassigned_versions_.front());
+        unassigned_versions_.pop_front();
+      } else if (ready_sources_.empty()) {
+        break;
+      } else if (const NodeId source = *ready_sources_.begin(); !StartNextTransfer(source)) {
+        ready_sources_.erase(source);
+      }
+    }
+  }
+}
+
+void RepairScheduler::AssignSource(VersionId id) {
+  if (!NeedsRepair(id)) return;
+  const ReplicaList& replicas = state_.catalog().GetVersion(id).replicas;
+  std::optional<NodeId> best_node;
+  for (const Replica& replica : replicas) {
+    if (!IsUsableSource(replica)) continue;
+    if (!best_node || sources_[replica.node].queued_count < sources_[*best_node].queued_count) {
+      best_node = replica.node;
+    }
+  }
+  if (!best_node || state_.map().phase != SpacePhase::kRunning) {
+    DeferVersion(id);
+    return;
+  }
+  const DomainList domains =
+      ListCoveredDomains(replicas, state_.map(), Durability::kMemory, DrainingNodes::kIncluded);
+  Source& source = sources_[*best_node];
+  source.queues[domains.size()].push_back(id);
+  ++source.queued_count;
+  ready_sources_.insert(*best_node);
+}
+
+bool RepairScheduler::StartNextTransfer(NodeId source_node) {
+  Source& source = sources_[source_node];
+  if (source.queues.empty() || source.window.IsFull()) return false;
+  std::deque<VersionId>& queue = source.queues.begin()->second;
+  const VersionId id = queue.front();
+  queue.pop_front();
+  --source.queued_count;
+  if (queue.empty()) source.queues.erase(source.queues.begin());
+  if (!NeedsRepair(id)) return true;
+
+  const VersionRow& row = state_.catalog().GetVersion(id);
+  const auto replica = std::ranges::find(row.replicas, source_node, &Replica::node);
+  if (replica == row.replicas.end() || !IsUsableSource(*replica)) {
+    AssignSource(id);
+  } else if (const std::optional<NodeId> target = ChooseTarget(id)) {
+    const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};
+    active_transfers_.emplace(id, transfer);
+    source.window.StartTransfer(transfer.size);
+    targets_[*target].active_bytes += transfer.size;
+    targets_[*target].transfers.Spawn(RunTransfer(transfer));
+  } else {
+    DeferVersion(id);
+  }
+  return true;
+}
+
+Task<> RepairScheduler::RunTransfer(Transfer transfer) {
+  ReplicateVersionRequest request;
+  request.record = state_.catalog().MakeRecord(transfer.version);
+  request.durability = state_.replicas().GetRequiredProtection(transfer.version).durability;
+  std::vector<ReplicaId>& holders = request.record.replicas;
+  std::erase_if(holders, [this](const ReplicaId& holder) {
+    return !state_.map().IsLive(holder.node, holder.incarnation);
+  });
+  std::iter_swap(holders.begin(), std::ranges::find(holders, transfer.source, &ReplicaId::node));
+
+  EventLoop& loop = context_.loop();
+  const Duration timeout = 4 * context_.GetFailureTimeout() +
+                           std::chrono::seconds(request.record.object.size / kMinBytesPerSecond);
+  const TimePoint deadline = loop.MakeDeadline(timeout);
+  const Future<Result<LoadReport>> first_reply(loop);
+  TaskGroup attempts;
+  // A repeated request joins the target's running fetch, so a lost one does not cost the whole
+  // timeout.
+  for (Duration interval = context_.GetFailureTimeout() / 2; !first_reply.IsReady();
+       interval *= 2) {
+    attempts.Spawn(
+        ResolveFuture(context_.rpc().Call(transfer.target, request, deadline), first_reply));
+    co_await first_reply.Wait(loop.MakeDeadline(interval));
+  }
+  const Result<LoadReport>& reply = first_reply.GetValue();
+  FinishTransfer(transfer);
+  if (!NeedsRepair(transfer.version)) co_return;
+  // kAlreadyExists means that the target may still find the copy on its disk.
+  if (!reply.ok() && reply.code() != ErrorCode::kAlreadyExists) {
+    targets_[transfer.target].demoted_until = loop.MakeDeadline(4 * context_.GetFailureTimeout());
+    targets_[transfer.target].excluded_until = loop.MakeDeadline(4 * context_.GetRetryDelay());
+  }
+  DeferVersion(transfer.version);
+}
+
+void RepairScheduler::FinishTransfer(const Transfer& transfer) {
+  active_transfers_.erase(transfer.version);
+  sources_[transfer.source].window.FinishTransfer(transfer.size,
+                                                  context_.loop().GetTime() - transfer.start_time);
+  targets_[transfer.target].active_bytes -= transfer.size;
+  ready_sources_.insert(transfer.source);
+  work_added_.NotifyAll();
+}
+
+void RepairScheduler::DeferVersion(VersionId id) {
+  const bool is_first = deferred_versions_.empty();
+  deferred_versions_.insert(id);
+  if (is_first) tasks_.Spawn(RetryDeferredVersions());
+}
+
+Task<> RepairScheduler::RetryDeferredVersions() {
+  // Keeps the cost of retrying versions that have no target at a few percent of a core.
+  constexpr Duration kDelayPerVersion = std::chrono::microseconds(10);
+  co_await Sleep(context_.loop(), context_.GetRetryDelay());
+  co_await Sleep(context_.loop(), std::ssize(deferred_versions_) * kDelayPerVersion);
+  for (const VersionId id : std::exchange(deferred_versions_, {})) EnqueueVersion(id);
+}
+
+Task<> RepairScheduler::CancelTransfersToFailedTargets() {
+  while (true) {
+    co_await context_.view().WaitForChange();
+    std::vector<Transfer> cancelled_transfers;
+    for (const auto& [id, transfer] : active_transfers_) {
+      if (!context_.view().IsResponsive(transfer.target)) cancelled_transfers.push_back(transfer);
+    }
+    for (const Transfer& transfer : cancelled_transfers) {
+      targets_[transfer.target].transfers.CancelAll();
+      FinishTransfer(transfer);
+      EnqueueVersion(transfer.version);
+    }
+  }
+}
+
+}  // namespace rostrum

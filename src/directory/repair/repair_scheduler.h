@@ -1,0 +1,88 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <type_traits>
+
+#include "directory/leader_context.h"
+#include "directory/repair/fixed_repair_window.h"
+#include "directory/repair/repair_window.h"
+
+namespace rostrum {
+
+// Restores the protection of a shard's versions, and moves replicas off draining nodes. Each
+// surviving holder has its own queue and window, so all of them send at once, each to many targets.
+// The state is soft: a new leader rebuilds it from the health of the versions.
+class RepairScheduler {
+ public:
+  explicit RepairScheduler(const LeaderContext& context);
+
+  // Repairs the version until it is protected, retired or without a live replica.
+  void EnqueueVersion(VersionId id);
+
+ private:
+  // The fixed window needs no ramp-up, and overlaps a large transfer with the previous one's
+  // commit. It is off because on slow links it delays foreground transfers by seconds. Try it on
+  // fast links with few shards. See journal/repair-scheduling.md.
+  static constexpr bool kUsesFixedWindow = false;
+
+  struct Source {
+    // By the number of domains that have a replica, so the most endangered versions come first.
+    std::map<size_t, std::deque<VersionId>> queues;
+    size_t queued_count = 0;
+    std::conditional_t<kUsesFixedWindow, FixedRepairWindow, AdaptiveRepairWindow> window;
+  };
+
+  struct Target {
+    uint64_t active_bytes = 0;
+    TimePoint demoted_until;
+    TimePoint excluded_until;  // Set when a request fails.
+    TaskGroup transfers;
+  };
+
+  struct Transfer {
+    VersionId version{};
+    NodeId source{};
+    NodeId target{};
+    uint64_t size = 0;
+    TimePoint start_time;
+  };
+
+  bool NeedsRepair(VersionId id) const;
+  bool IsUsableSource(const Replica& replica) const;
+  bool CanAddProtection(NodeId node, const DomainList& covered_domains) const;
+  bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
+  std::optional<NodeId> ChooseTarget(VersionId id);
+  std::optional<NodeId> SampleTarget(const DomainList& covered_domains);
+
+  Task<> DispatchRepairs();
+  void AssignSource(VersionId id);
+  // Returns false if the source has an empty queue or a full window.
+  bool StartNextTransfer(NodeId source_node);
+  Task<> RunTransfer(Transfer transfer);
+  void FinishTransfer(const Transfer& transfer);
+
+  void DeferVersion(VersionId id);
+  Task<> RetryDeferredVersions();
+  Task<> CancelTransfersToFailedTargets();
+
+  const LeaderContext& context_;
+  const ShardState& state_;
+  // Queues may contain an id more than once, or after its version has retired. Each id is checked
+  // when it is taken, and `deferred_versions_` merges the duplicates that remain.
+  std::deque<VersionId> unassigned_versions_;
+  boost::unordered_flat_set<VersionId> deferred_versions_;
+  boost::unordered_flat_map<VersionId, Transfer> active_transfers_;
+  std::map<NodeId, Source> sources_;
+  std::set<NodeId> ready_sources_;  // These may be able to start a transfer.
+  Notifier work_added_;
+  std::map<NodeId, Target> targets_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

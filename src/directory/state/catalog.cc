@@ -1,0 +1,256 @@
+#include "directory/state/catalog.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/errors.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+// Constants instead of sizeof, so that every build makes the same backpressure decisions.
+uint64_t EstimateMemory(const NameRow& row) { return 400 + row.name.size(); }
+uint64_t EstimateMemory(const VersionRow& row) { return 250 + row.attributes.size(); }
+
+// Extracts each key once, because every extraction is a cache miss.
+void SortByKey(boost::container::devector<VersionId>& ids, auto get_key) {
+  std::vector<std::pair<decltype(get_key(VersionId{})), VersionId>> keyed_ids;
+  keyed_ids.reserve(ids.size());
+  for (const VersionId id : ids) keyed_ids.emplace_back(get_key(id), id);
+  std::ranges::sort(keyed_ids);
+  for (size_t index = 0; index < ids.size(); ++index) ids[index] = keyed_ids[index].second;
+}
+
+}  // namespace
+
+const VersionSet& NameRow::GetAcknowledgements(std::string_view group) const {
+  static const VersionSet kEmptySet;
+  const auto entry = acknowledgements.find(group);
+  return entry == acknowledgements.end() ? kEmptySet : entry->second;
+}
+
+bool NameRow::HasConsumed(const std::string& group, Version version) const {
+  const auto entry = lost_acknowledgements.find(version);
+  return GetAcknowledgements(group).Contains(version) &&
+         (entry == lost_acknowledgements.end() || !entry->second.contains(group));
+}
+
+VersionRecord Catalog::MakeRecord(VersionId id) const {
+  const VersionRow& row = GetVersion(id);
+  VersionRecord record{
+      .object = {row.object, GetName(row.name).name, row.size, 1U << row.chunk_size_log2},
+      .version = row.version,
+      .checksum = row.checksum,
+      .metadata = {.kind = row.kind, .attributes = row.attributes}};
+  if (row.step_state != StepState::kAbsent) record.metadata.step = row.step;
+  record.replicas = ListReplicaIds(row.replicas);
+  return record;
+}
+
+std::optional<NameId> Catalog::FindName(std::string_view name) const {
+  const auto hashed = hashed_names_.find(HashText(name));
+  if (hashed != hashed_names_.end() && GetName(hashed->second).name == name) return hashed->second;
+  const auto entry = sorted_names_.find(name);
+  return entry == sorted_names_.end() ? std::nullopt : std::optional(*entry);
+}
+
+void Catalog::VisitNames(std::string_view pattern, std::string_view start_after,
+                         const std::function<bool(NameId)>& visit) const {
+  const std::string_view prefix = GetPatternPrefix(pattern);
+  auto entry = start_after < prefix ? sorted_names_.lower_bound(prefix)
+                                    : sorted_names_.upper_bound(start_after);
+  for (; entry != sorted_names_.end(); ++entry) {
+    if (!MatchesPattern(pattern, GetName(*entry).name) || !visit(*entry)) return;
+  }
+}
+
+std::vector<NameId> Catalog::ListNames(std::string_view pattern) const {
+  std::vector<NameId> ids;
+  VisitNames(pattern, "", [&](NameId id) {
+    ids.push_back(id);
+    return true;
+  });
+  return ids;
+}
+
+std::vector<NameId> Catalog::ListStreamNames(const std::string& stream) const {
+  std::vector<NameId> ids = ListNames(stream + "/*");
+  if (const std::optional<NameId> id = FindName(stream)) ids.push_back(*id);
+  return ids;
+}
+
+std::optional<VersionId> Catalog::FindObject(ObjectId object) const {
+  const auto& partition = objects_[GetPartitionIndex(object)];
+  const auto entry = partition.find(object);
+  return entry == partition.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::optional<VersionId> Catalog::FindVersion(NameId name, Version version) const {
+  const std::span<const VersionId> ids = GetVersions(name, {version, version});
+  return ids.empty() ? std::nullopt : std::optional(ids.front());
+}
+
+std::span<const VersionId> Catalog::GetVersions(NameId name, VersionRange range) const {
+  const std::span<const VersionId> ids = name_indexes_[ToInteger(name)].by_version;
+  if (ids.empty()) return {};
+  const auto get_version = [this](VersionId id) { return GetVersion(id).version; };
+  const Version lowest = get_version(ids.front());
+  const Version highest = get_version(ids.back());
+  // The index of a version is its distance from `lowest`, less the retired versions in between. So
+  // the search is only as wide as their count, which is 0 when versions retire in order.
+  const uint64_t retired_count = highest - lowest + 1 - ids.size();
+  const auto find_lower_bound = [&](Version version) {
+    const uint64_t distance = std::clamp(version, lowest, highest + 1) - lowest;
+    return std::ranges::lower_bound(ids.data() + (distance - std::min(distance, retired_count)),
+                                    ids.data() + std::min(distance, ids.size()), version, {},
+                                    get_version);
+  };
+  return {find_lower_bound(range.first), find_lower_bound(std::min(range.last, highest) + 1)};
+}
+
+std::span<const VersionId> Catalog::GetVersionsByStep(NameId name, int64_t max_step) const {
+  const std::span<const VersionId> ids = name_indexes_[ToInteger(name)].by_step;
+  const auto get_step = [this](VersionId id) { return GetVersion(id).step; };
+  if (ids.empty() || get_step(ids.back()) <= max_step) return ids;
+  return {ids.begin(), std::ranges::upper_bound(ids, max_step, {}, get_step)};
+}
+
+NameId Catalog::AddName(std::string name) {
+  const NameId id = names_.InsertRow({.name = std::move(name)});
+  ROSTRUM_CHECK(IndexName(id));
+  return id;
+}
+
+void Catalog::MarkNameDeleted(NameId id) {
+  const uint64_t number = deleted_names_.empty() ? 1 : deleted_names_.rbegin()->first + 1;
+  sorted_names_.erase(id);
+  hashed_names_.erase(HashText(GetName(id).name));
+  GetMutableName(id).deletion_number = number;
+  deleted_names_.emplace_hint(deleted_names_.end(), number, id);
+}
+
+std::optional<NameId> Catalog::FindOldestDeletedName() const {
+  return deleted_names_.empty() ? std::nullopt : std::optional(deleted_names_.begin()->second);
+}
+
+void Catalog::EraseDeletedName(NameId id) {
+  ROSTRUM_CHECK(GetVersions(id).empty());
+  name_indexes_[ToInteger(id)] = {};
+  deleted_names_.erase(GetName(id).deletion_number);
+  memory_bytes_ -= EstimateMemory(names_.EraseRow(id));
+}
+
+VersionId Catalog::AppendVersion(VersionRow row) {
+  NameRow& name = GetMutableName(row.name);
+  row.version = ++name.latest_version;
+  const bool has_step = row.step_state == StepState::kCurrent;
+  if (has_step) name.steps.Append(row.step);
+  const VersionId id = versions_.InsertRow(std::move(row));
+  ROSTRUM_CHECK(IndexVersion(id));
+  if (has_step) IndexStep(id);
+  return id;
+}
+
+void Catalog::RemoveVersion(VersionId id) {
+  RemoveFromName(id);
+  const VersionRow row = versions_.EraseRow(id);
+  objects_[GetPartitionIndex(row.object)].erase(row.object);
+  memory_bytes_ -= EstimateMemory(row);
+  if (GetName(row.name).is_detached) EraseDeletedName(row.name);
+}
+
+void Catalog::SupersedeStep(VersionId id) {
+  VersionRow& row = GetMutableVersion(id);
+  if (row.step_state != StepState::kCurrent) return;
+  auto& by_step = name_indexes_[ToInteger(row.name)].by_step;
+  by_step.erase(&GetVersionsByStep(row.name, row.step).back());
+  row.step_state = StepState::kSuperseded;
+}
+
+void Catalog::DetachVersion(VersionId id) {
+  RemoveFromName(id);
+  const NameId name = names_.InsertRow({.name = GetNameOf(id).name, .is_detached = true});
+  IndexName(name);
+  name_indexes_[ToInteger(name)].by_version.push_back(id);
+  VersionRow& row = GetMutableVersion(id);
+  row.name = name;
+  if (row.step_state == StepState::kCurrent) row.step_state = StepState::kSuperseded;
+}
+
+void Catalog::ReplaceObject(VersionId id, const ObjectDescriptor& object,
+                            const ReplicaList& replicas) {
+  VersionRow& row = GetMutableVersion(id);
+  objects_[GetPartitionIndex(row.object)].erase(row.object);
+  objects_[GetPartitionIndex(object.id)].emplace(object.id, id);
+  row.object = object.id;
+  row.chunk_size_log2 = std::countr_zero(object.chunk_size);
+  row.replicas = replicas;
+}
+
+void Catalog::RemoveFromName(VersionId id) {
+  const auto erase_element = [](boost::container::devector<VersionId>& ids, const VersionId& slot) {
+    ids.erase(&slot);
+    if (ids.size() * 4 < ids.capacity()) ids.shrink_to_fit();
+  };
+  const VersionRow& row = GetVersion(id);
+  NameIndex& index = name_indexes_[ToInteger(row.name)];
+  erase_element(index.by_version, GetVersions(row.name, {row.version, row.version}).front());
+  if (row.step_state == StepState::kCurrent) {
+    erase_element(index.by_step, GetVersionsByStep(row.name, row.step).back());
+  }
+  GetMutableName(row.name).lost_acknowledgements.erase(row.version);
+}
+
+bool Catalog::RestoreName(NameId id, NameRow row) {
+  return names_.RestoreRow(id, std::move(row)) && IndexName(id);
+}
+
+bool Catalog::RestoreVersion(VersionId id, VersionRow row) {
+  if (!names_.Contains(row.name) || !versions_.RestoreRow(id, std::move(row))) return false;
+  const VersionRow& restored = GetVersion(id);
+  if (restored.step_state == StepState::kCurrent) {
+    name_indexes_[ToInteger(restored.name)].by_step.push_back(id);
+  }
+  return IndexVersion(id);
+}
+
+void Catalog::FinishRestore() {
+  for (NameIndex& index : name_indexes_) {
+    SortByKey(index.by_version, [this](VersionId id) { return GetVersion(id).version; });
+    SortByKey(index.by_step, [this](VersionId id) { return GetVersion(id).step; });
+  }
+}
+
+bool Catalog::IndexName(NameId id) {
+  name_indexes_.resize(std::max<size_t>(name_indexes_.size(), ToInteger(id) + 1));
+  memory_bytes_ += EstimateMemory(GetName(id));
+  if (GetName(id).is_detached) return true;
+  const uint64_t deletion_number = GetName(id).deletion_number;
+  if (deletion_number != 0) return deleted_names_.emplace(deletion_number, id).second;
+  hashed_names_.emplace(HashText(GetName(id).name), id);
+  return sorted_names_.insert(id).second;
+}
+
+bool Catalog::IndexVersion(VersionId id) {
+  const VersionRow& row = GetVersion(id);
+  name_indexes_[ToInteger(row.name)].by_version.push_back(id);
+  memory_bytes_ += EstimateMemory(row);
+  return objects_[GetPartitionIndex(row.object)].emplace(row.object, id).second;
+}
+
+void Catalog::IndexStep(VersionId id) {
+  const VersionRow& row = GetVersion(id);
+  auto& by_step = name_indexes_[ToInteger(row.name)].by_step;
+  const size_t index = GetVersionsByStep(row.name, row.step).size();
+  if (index > 0 && GetVersion(by_step[index - 1]).step == row.step) {
+    GetMutableVersion(std::exchange(by_step[index - 1], id)).step_state = StepState::kSuperseded;
+  } else {
+    // In Boost 1.81, devector::insert fails an internal assertion for some valid positions.
+    by_step.push_back(id);
+    std::rotate(by_step.begin() + index, by_step.end() - 1, by_step.end());
+  }
+}
+
+}  // namespace rostrum

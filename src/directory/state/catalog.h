@@ -1,0 +1,168 @@
+#pragma once
+
+#include <array>
+#include <boost/container/devector.hpp>
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "directory/state/number_history.h"
+#include "directory/state/replica_policy.h"
+#include "directory/state/snapshot_table.h"
+#include "protocol/version_set.h"
+
+namespace rostrum {
+
+enum class NameId : uint32_t {};
+enum class VersionId : uint32_t {};
+
+// What a shard remembers about a name until its stream is deleted.
+struct NameRow {
+  std::string name;
+  Version latest_version = 0;
+  uint64_t put_horizon = 0;  // The highest timestamp that PutHistory has evicted for this name.
+  NumberHistory sequences;
+  NumberHistory steps;
+  boost::container::flat_map<std::string, VersionSet, std::less<>> acknowledgements;  // By group.
+  uint64_t deletion_number = 0;  // Orders the deleted names that await erasure. 0 for other names.
+  // The live versions that a group has acknowledged as lost, and so has not consumed.
+  std::map<Version, std::set<std::string>> lost_acknowledgements;
+  bool is_detached = false;  // The row only names one detached version, and is not indexed.
+
+  const VersionSet& GetAcknowledgements(std::string_view group) const;
+  bool HasConsumed(const std::string& group, Version version) const;
+};
+
+enum class StepState : uint8_t {
+  kAbsent,
+  kCurrent,
+  kSuperseded,  // A higher version, live or retired, has the same step.
+};
+
+// A live version. This struct is most of a shard's memory, so it is free of padding.
+struct VersionRow {
+  ObjectId object;
+  Version version = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  Duration commit_time{};
+  int64_t step = 0;
+  NameId name{};
+  StepState step_state = StepState::kAbsent;
+  PayloadKind kind = PayloadKind::kBytes;
+  uint8_t chunk_size_log2 = 0;
+  bool is_lost = false;
+  std::string attributes;
+  ReplicaList replicas;
+};
+
+using NameTable = SnapshotTable<NameId, NameRow>;
+using VersionTable = SnapshotTable<VersionId, VersionRow>;
+
+// The names and live versions of one shard, and their indexes. A published version without a row is
+// retired, so retired versions take no memory.
+class Catalog {
+ public:
+  Catalog() = default;
+  Catalog(const Catalog&) = delete;
+  Catalog& operator=(const Catalog&) = delete;
+
+  const NameTable& names() const { return names_; }
+  const VersionTable& versions() const { return versions_; }
+  // A deterministic estimate that includes the indexes.
+  uint64_t memory_bytes() const { return memory_bytes_; }
+
+  const NameRow& GetName(NameId id) const { return names_.GetRow(id); }
+  const VersionRow& GetVersion(VersionId id) const { return versions_.GetRow(id); }
+  const NameRow& GetNameOf(VersionId id) const { return GetName(GetVersion(id).name); }
+  // The caller must not change the name, object, version, step or attributes.
+  NameRow& GetMutableName(NameId id) { return names_.GetMutableRow(id); }
+  VersionRow& GetMutableVersion(VersionId id) { return versions_.GetMutableRow(id); }
+  VersionRecord MakeRecord(VersionId id) const;
+
+  std::optional<NameId> FindName(std::string_view name) const;
+  // Visits the matching names after `start_after` in order, until `visit` returns false.
+  void VisitNames(std::string_view pattern, std::string_view start_after,
+                  const std::function<bool(NameId)>& visit) const;
+  std::vector<NameId> ListNames(std::string_view pattern) const;
+  std::vector<NameId> ListStreamNames(const std::string& stream) const;
+
+  std::optional<VersionId> FindObject(ObjectId object) const;
+  std::optional<VersionId> FindVersion(NameId name, Version version) const;
+  // These two results are invalid once a version of `name` is added or removed.
+  // Returns the live versions in `range`, in version order.
+  std::span<const VersionId> GetVersions(NameId name, VersionRange range = {}) const;
+  // Returns the live versions with a current step of at most `max_step`, in step order.
+  std::span<const VersionId> GetVersionsByStep(NameId name, int64_t max_step) const;
+
+  NameId AddName(std::string name);
+  // Hides the name from FindName and VisitNames. Its versions stay until they are removed.
+  void MarkNameDeleted(NameId id);
+  std::optional<NameId> FindOldestDeletedName() const;
+  // Requires that the name has no live version.
+  void EraseDeletedName(NameId id);
+  // Assigns the name's next version number to `row`.
+  VersionId AppendVersion(VersionRow row);
+  void RemoveVersion(VersionId id);
+  // Records that a higher, retired version has the same step.
+  void SupersedeStep(VersionId id);
+  // Retires the version for its name, but keeps its row, which FindObject still finds.
+  void DetachVersion(VersionId id);
+  bool IsDetached(VersionId id) const { return GetNameOf(id).is_detached; }
+  // `object` must have the same bytes as the version's present object.
+  void ReplaceObject(VersionId id, const ObjectDescriptor& object, const ReplicaList& replicas);
+
+  // Restore all names before the versions. These return false for an inconsistent row.
+  bool RestoreName(NameId id, NameRow row);
+  bool RestoreVersion(VersionId id, VersionRow row);
+  // Sorts the indexes, because rows are restored in id order.
+  void FinishRestore();
+
+ private:
+  // Growing one partition rehashes 1/256 of the objects, so it does not stall commits.
+  static constexpr size_t kObjectPartitionCount = 256;
+
+  struct NameIndex {
+    boost::container::devector<VersionId> by_version;
+    boost::container::devector<VersionId> by_step;
+  };
+
+  struct NameOrder {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+
+    std::string_view GetKey(NameId id) const { return names->GetRow(id).name; }
+    static std::string_view GetKey(std::string_view name) { return name; }
+    bool operator()(auto left, auto right) const { return GetKey(left) < GetKey(right); }
+
+    const NameTable* names;
+  };
+
+  static size_t GetPartitionIndex(ObjectId object) {
+    return MixBits(hash_value(object)) % kObjectPartitionCount;
+  }
+  bool IndexName(NameId id);
+  bool IndexVersion(VersionId id);
+  void RemoveFromName(VersionId id);
+  void IndexStep(VersionId id);
+
+  NameTable names_;
+  VersionTable versions_;
+  std::set<NameId, NameOrder> sorted_names_{NameOrder{&names_}};
+  // By HashText. Of names with the same hash, the others are only in `sorted_names_`.
+  boost::unordered_flat_map<uint64_t, NameId> hashed_names_;
+  std::map<uint64_t, NameId> deleted_names_;  // By deletion number.
+  std::deque<NameIndex> name_indexes_;        // Indexed by NameId.
+  std::array<boost::unordered_flat_map<ObjectId, VersionId>, kObjectPartitionCount> objects_;
+  uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace rostrum

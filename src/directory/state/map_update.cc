@@ -1,0 +1,66 @@
+#include "directory/state/map_update.h"
+
+#include <functional>
+
+namespace rostrum {
+namespace {
+
+// Adds to `changes` the entries whose projections differ.
+template <typename Map, typename Changes>
+void CollectChanges(const Map& old_entries, const Map& new_entries, auto project,
+                    Changes& changes) {
+  for (const auto& [key, value] : old_entries) {
+    if (!new_entries.contains(key)) changes[key] = std::nullopt;
+  }
+  for (const auto& [key, value] : new_entries) {
+    const auto old_entry = old_entries.find(key);
+    if (old_entry == old_entries.end() || project(old_entry->second) != project(value)) {
+      changes[key] = project(value);
+    }
+  }
+}
+
+UpdateMapCommand::Node ProjectNode(const NodeEntry& entry) {
+  return {entry.domain, entry.incarnation, entry.state};
+}
+
+}  // namespace
+
+UpdateMapCommand MakeMapUpdate(const ClusterMap& applied_map, const ClusterMap& new_map,
+                               uint64_t memory_budget_bytes) {
+  UpdateMapCommand update{.base_epoch = applied_map.epoch,
+                          .epoch = new_map.epoch,
+                          .phase = new_map.phase,
+                          .phase_epoch = new_map.phase_epoch,
+                          .tolerated_failures = new_map.tolerated_failures,
+                          .shard_count = static_cast<uint16_t>(new_map.shards.size()),
+                          .memory_budget_bytes = memory_budget_bytes};
+  CollectChanges(applied_map.nodes, new_map.nodes, ProjectNode, update.nodes);
+  CollectChanges(applied_map.streams, new_map.streams, std::identity(), update.streams);
+  return update;
+}
+
+void ApplyMapUpdate(const UpdateMapCommand& update, ClusterMap& applied_map) {
+  applied_map.epoch = update.epoch;
+  applied_map.phase = update.phase;
+  applied_map.phase_epoch = update.phase_epoch;
+  applied_map.tolerated_failures = update.tolerated_failures;
+  applied_map.shards.resize(update.shard_count);
+  for (const auto& [id, node] : update.nodes) {
+    if (node) {
+      applied_map.nodes[id] = {
+          .domain = node->domain, .incarnation = node->incarnation, .state = node->state};
+    } else {
+      applied_map.nodes.erase(id);
+    }
+  }
+  for (const auto& [name, stream] : update.streams) {
+    if (stream) {
+      applied_map.streams[name] = *stream;
+    } else {
+      applied_map.streams.erase(name);
+    }
+  }
+}
+
+}  // namespace rostrum

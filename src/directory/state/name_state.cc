@@ -1,0 +1,89 @@
+#include "directory/state/name_state.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "protocol/codec.h"
+
+namespace rostrum {
+namespace {
+
+// A page ends after this many names and versions, which bounds its size and its delay of commits.
+constexpr size_t kMaxPageNames = 256;
+constexpr size_t kMaxPageVersions = 65536;
+
+// The contents of NameState::history. Archives store it, so only append to it.
+struct NameHistory {
+  NumberHistory sequences;
+  NumberHistory steps;
+  std::vector<Version> superseded_versions;
+};
+
+NameState DescribeName(const Catalog& catalog, NameId name) {
+  const NameRow& row = catalog.GetName(name);
+  NameState state{.name = row.name,
+                  .latest_version = row.latest_version,
+                  .acknowledgements = {row.acknowledgements.begin(), row.acknowledgements.end()}};
+  NameHistory history{row.sequences, row.steps};
+  for (const VersionId id : catalog.GetVersions(name)) {
+    const VersionRow& version = catalog.GetVersion(id);
+    state.live_versions.InsertRange({version.version, version.version});
+    if (version.step_state == StepState::kSuperseded)
+      history.superseded_versions.push_back(version.version);
+  }
+  state.history = Encode(history);
+  return state;
+}
+
+bool IsValid(const NumberHistory& history) {
+  return history.runs.size() <= NumberHistory::kMaxRunCount &&
+         std::ranges::count(history.runs, 0, &NumberHistory::Run::stride) == 0;
+}
+
+}  // namespace
+
+NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
+                             const ListNameStatesRequest& request) {
+  NameStatePage page{.epoch = map.epoch, .stream = map.GetStream(request.pattern)};
+  size_t version_count = 0;
+  catalog.VisitNames(request.pattern, request.start_after, [&](NameId name) {
+    page.names.push_back(DescribeName(catalog, name));
+    version_count += catalog.GetVersions(name).size();
+    page.has_more = page.names.size() == kMaxPageNames || version_count >= kMaxPageVersions;
+    return !page.has_more;
+  });
+  return page;
+}
+
+Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
+                                const RestoreNameRequest& request) {
+  if (map.GetStream(request.name).deletion_epoch > request.call_epoch) {
+    return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the import",
+                     request.name);
+  }
+  const std::optional<NameId> existing = catalog.FindName(request.name);
+  const Version version = existing ? catalog.GetName(*existing).latest_version : 0;
+  if (version != request.expected_version && version != request.latest_version) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "name {:?} is at version {}, but the import expected {}", request.name,
+                     version, request.expected_version);
+  }
+  const Result<NameHistory> history =
+      request.history.empty() ? NameHistory() : Decode<NameHistory>(request.history);
+  if (!history.ok() || !IsValid(history->sequences) || !IsValid(history->steps)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", request.name);
+  }
+
+  const NameId name = existing ? *existing : catalog.AddName(request.name);
+  NameRow& row = catalog.GetMutableName(name);
+  row.latest_version = request.latest_version;
+  if (request.history.empty()) return name;
+  row.sequences = history->sequences;
+  row.steps = history->steps;
+  for (const Version superseded : history->superseded_versions) {
+    if (const auto id = catalog.FindVersion(name, superseded)) catalog.SupersedeStep(*id);
+  }
+  return name;
+}
+
+}  // namespace rostrum

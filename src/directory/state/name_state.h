@@ -1,0 +1,15 @@
+#pragma once
+
+#include "directory/state/catalog.h"
+#include "protocol/name_state_messages.h"
+
+namespace rostrum {
+
+NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
+                             const ListNameStatesRequest& request);
+
+// Changes nothing if it fails.
+Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
+                                const RestoreNameRequest& request);
+
+}  // namespace rostrum

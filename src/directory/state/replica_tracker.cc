@@ -1,0 +1,212 @@
+#include "directory/state/replica_tracker.h"
+
+#include <algorithm>
+#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <memory>
+#include <utility>
+
+namespace rostrum {
+namespace {
+
+// A repair lists one more replica than the inline storage holds, and only a new small_vector
+// returns to that storage.
+void ReleaseSpareCapacity(ReplicaList& replicas) {
+  if (replicas.size() > ReplicaList::static_capacity) return;
+  const ReplicaList elements = replicas;
+  std::destroy_at(&replicas);
+  std::construct_at(&replicas, elements);
+}
+
+}  // namespace
+
+Protection ReplicaTracker::GetPromisedProtection(VersionId id) const {
+  Protection protection = map_.GetProtection(catalog_.GetNameOf(id).name);
+  protection.replica_count = std::max(
+      protection.replica_count, lineage_.GetPinnedReplicaCount(catalog_.GetVersion(id).object));
+  return protection;
+}
+
+Protection ReplicaTracker::GetRequiredProtection(VersionId id) const {
+  Protection protection = GetPromisedProtection(id);
+  if (lineage_.ProvidesProtection(catalog_.GetVersion(id).object, protection)) {
+    protection.replica_count = 1;
+  }
+  return protection;
+}
+
+std::vector<VersionId> ReplicaTracker::ListDegradedVersions() const {
+  std::vector<VersionId> ids;
+  for (uint32_t index = 0; index < health_.size(); ++index) {
+    if (health_[index] != Health::kProtected) ids.push_back(VersionId{index});
+  }
+  return ids;
+}
+
+size_t ReplicaTracker::CountReplicas(NodeId node) const {
+  const auto entry = versions_by_node_.find(node);
+  return entry == versions_by_node_.end() ? 0 : entry->second.size();
+}
+
+ReplicaList ReplicaTracker::FilterClaims(const std::vector<ReplicaClaim>& claims) const {
+  ReplicaList replicas;
+  for (const ReplicaClaim& claim : claims) {
+    const Replica replica = Replica::FromClaim(claim);
+    if (replica.IsLive(map_) && map_.FindNode(replica.node)->state == NodeState::kUp &&
+        !claims_.IsFenced(claim.id) &&
+        std::ranges::count(replicas, replica.node, &Replica::node) == 0) {
+      replicas.push_back(replica);
+    }
+  }
+  return replicas;
+}
+
+void ReplicaTracker::AddVersion(VersionId id) {
+  health_.resize(std::max<size_t>(health_.size(), ToInteger(id) + 1), Health::kProtected);
+  for (const Replica& replica : catalog_.GetVersion(id).replicas) {
+    versions_by_node_[replica.node].insert(id);
+  }
+  counters_.AddVersion(id, Health::kProtected);
+  UpdateHealth(id);
+}
+
+void ReplicaTracker::RemoveVersion(VersionId id) {
+  // No fence is needed: an offer finds no record, and PutHistory stops a repeated commit.
+  for (const Replica& replica : catalog_.GetVersion(id).replicas) DropReplica(id, replica);
+  counters_.SubtractVersion(id, std::exchange(health_[ToInteger(id)], Health::kProtected));
+}
+
+void ReplicaTracker::DetachVersion(VersionId id) {
+  counters_.SubtractVersion(id, GetHealth(id));
+  catalog_.DetachVersion(id);
+  effects_.retired_inputs.push_back(lineage_.GetOriginalId(catalog_.GetVersion(id).object));
+}
+
+std::optional<Version> ReplicaTracker::DecideOffer(const ReplicaOffer& offer) {
+  if (const std::optional<VersionId> id = catalog_.FindObject(offer.object)) {
+    if (catalog_.GetVersion(*id).checksum == offer.checksum) {
+      AcceptClaim(*id, offer.claim);
+      ReassessVersion(*id, offer.replaces);
+    }
+    if (IsListed(*id, offer.claim.id)) return catalog_.GetVersion(*id).version;
+  }
+  claims_.FenceClaim(offer.claim.id);
+  return std::nullopt;
+}
+
+void ReplicaTracker::RemoveBadReplica(ObjectId object, const ReplicaId& replica) {
+  FenceClaim(replica);
+  const std::optional<VersionId> id = catalog_.FindObject(object);
+  if (!id || !IsListed(*id, replica)) return;
+  RemoveReplica(*id, FindReplicaIndex(*id, replica.node).value());
+  UpdateHealth(*id);
+}
+
+void ReplicaTracker::FenceClaim(const ReplicaId& claim) {
+  if (map_.IsLive(claim.node, claim.incarnation)) claims_.FenceClaim(claim);
+}
+
+void ReplicaTracker::MarkLost(ObjectId object) {
+  const std::optional<VersionId> id = catalog_.FindObject(object);
+  if (!id || GetHealth(*id) != Health::kUnavailable) return;
+  catalog_.GetMutableVersion(*id).is_lost = true;
+  UpdateHealth(*id);
+}
+
+void ReplicaTracker::ReassessVersion(VersionId id, std::optional<ReplicaId> replaced) {
+  const Protection protection = GetRequiredProtection(id);
+  // During a shutdown, a surplus replica may be one that has been flushed to disk.
+  while (map_.phase != SpacePhase::kStopping) {
+    const std::optional<size_t> index =
+        FindSurplusReplica(catalog_.GetVersion(id).replicas, map_, protection, replaced);
+    if (!index) break;
+    RemoveReplica(id, *index);
+  }
+  UpdateHealth(id);
+  UpdateLineage(id);
+}
+
+void ReplicaTracker::ReassessVersionsOnNode(NodeId node) {
+  const auto& indexed_ids = versions_by_node_[node];
+  std::vector<uint32_t> row_indexes;
+  row_indexes.reserve(indexed_ids.size());
+  for (const VersionId id : indexed_ids) row_indexes.push_back(ToInteger(id));
+  // In table order, most rows cost no TLB miss.
+  boost::sort::spreadsort::integer_sort(row_indexes);
+  for (const uint32_t index : row_indexes) ReassessVersion(VersionId{index});
+}
+
+std::optional<size_t> ReplicaTracker::FindReplicaIndex(VersionId id, NodeId node) const {
+  const ReplicaList& replicas = catalog_.GetVersion(id).replicas;
+  const auto replica = std::ranges::find(replicas, node, &Replica::node);
+  return replica == replicas.end() ? std::nullopt : std::optional(replicas.index_of(replica));
+}
+
+bool ReplicaTracker::IsListed(VersionId id, const ReplicaId& replica) const {
+  return std::ranges::count(catalog_.GetVersion(id).replicas, replica, &Replica::GetId) > 0;
+}
+
+void ReplicaTracker::AcceptClaim(VersionId id, const ReplicaClaim& claim) {
+  // The floor of a fence also covers listed replicas, whose durability may still increase.
+  if (claims_.IsFenced(claim.id) && !IsListed(id, claim.id)) return;
+  ReplicaList& replicas = catalog_.GetMutableVersion(id).replicas;
+  const std::optional<size_t> index = FindReplicaIndex(id, claim.id.node);
+  if (!index) {
+    replicas.push_back(Replica::FromClaim(claim));
+    versions_by_node_[claim.id.node].insert(id);
+    return;
+  }
+  Replica& listed = replicas[*index];
+  if (listed.GetId() == claim.id) {
+    listed.durability = std::max(listed.durability, claim.durability);
+  } else if (listed.GetId() < claim.id) {
+    // A node has one copy of an object, so its newer claim supersedes the listed one.
+    FenceClaim(listed.GetId());
+    listed = Replica::FromClaim(claim);
+  }
+}
+
+void ReplicaTracker::RemoveReplica(VersionId id, size_t index) {
+  ReplicaList& replicas = catalog_.GetMutableVersion(id).replicas;
+  // A delayed duplicate of the replica's offer must not list the deleted copy again (I3).
+  FenceClaim(replicas[index].GetId());
+  DropReplica(id, replicas[index]);
+  replicas.erase(replicas.nth(index));
+  ReleaseSpareCapacity(replicas);
+}
+
+void ReplicaTracker::DropReplica(VersionId id, const Replica& replica) {
+  auto& indexed_ids = versions_by_node_[replica.node];
+  indexed_ids.erase(id);
+  if (replica.IsLive(map_)) {
+    effects_.drops.push_back({catalog_.GetVersion(id).object, replica.GetId()});
+    claims_.AddDrop(effects_.drops.back());
+  } else if (indexed_ids.empty()) {
+    versions_by_node_.erase(replica.node);
+  }
+}
+
+void ReplicaTracker::UpdateLineage(VersionId id) {
+  const ObjectId object = catalog_.GetVersion(id).object;
+  if (GetHealth(id) >= Health::kUnavailable || lineage_.FindOutput(object) == nullptr) return;
+  const bool has_all_replicas = GetHealth(id) == Health::kProtected &&
+                                !lineage_.ProvidesProtection(object, GetPromisedProtection(id));
+  lineage_.UpdateOutput(object, [&](OutputRow& row) {
+    row.failure.clear();
+    if (has_all_replicas) row.state = OutputState::kIndependent;
+  });
+}
+
+void ReplicaTracker::UpdateHealth(VersionId id) {
+  Health health = AssessHealth(catalog_.GetVersion(id).replicas, map_, GetRequiredProtection(id));
+  if (catalog_.GetVersion(id).is_lost) {
+    if (health == Health::kUnavailable) {
+      health = Health::kLost;
+    } else {
+      catalog_.GetMutableVersion(id).is_lost = false;
+    }
+  }
+  counters_.ChangeHealth(id, std::exchange(health_[ToInteger(id)], health), health);
+  if (health != Health::kProtected) effects_.degraded_versions.push_back(id);
+}
+
+}  // namespace rostrum

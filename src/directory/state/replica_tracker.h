@@ -1,0 +1,77 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <optional>
+#include <vector>
+
+#include "directory/lineage/lineage_table.h"
+#include "directory/state/claim_ledger.h"
+#include "directory/state/shard_effects.h"
+#include "directory/state/stream_counters.h"
+
+namespace rostrum {
+
+// Decides which replicas each live version lists (I3, I4, I11), indexes them by node, and keeps
+// the health of every version current.
+class ReplicaTracker {
+ public:
+  ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimLedger& claims,
+                 LineageTable& lineage, StreamCounters& counters, ShardEffects& effects)
+      : map_(map),
+        catalog_(catalog),
+        claims_(claims),
+        lineage_(lineage),
+        counters_(counters),
+        effects_(effects) {}
+
+  // An id that is not in use needs no repair, so it is kProtected.
+  Health GetHealth(VersionId id) const { return health_[ToInteger(id)]; }
+  // Returns the protection of the version's stream, or more if a pin requires it.
+  Protection GetPromisedProtection(VersionId id) const;
+  // Returns the part of the promised protection that replicas must provide.
+  Protection GetRequiredProtection(VersionId id) const;
+  std::vector<VersionId> ListDegradedVersions() const;
+  size_t CountReplicas(NodeId node) const;
+
+  // Returns the claims that a new version may list, at most one per node. A draining node's are not
+  // among them, because it stops as soon as no shard lists a replica on it.
+  ReplicaList FilterClaims(const std::vector<ReplicaClaim>& claims) const;
+
+  void AddVersion(VersionId id);
+  // Drops the version's replicas.
+  void RemoveVersion(VersionId id);
+  // Retires a pinned version, and continues to protect its replicas.
+  void DetachVersion(VersionId id);
+
+  // Returns the version that lists the offered replica, or fences the claim, which must be live.
+  std::optional<Version> DecideOffer(const ReplicaOffer& offer);
+  void RemoveBadReplica(ObjectId object, const ReplicaId& replica);
+  // Ignores the claim of an incarnation that is not live, which no commit can list.
+  void FenceClaim(const ReplicaId& claim);
+  void MarkLost(ObjectId object);
+
+  // Removes the replicas that the version does not need, and updates its health.
+  void ReassessVersion(VersionId id, std::optional<ReplicaId> replaced = std::nullopt);
+  void ReassessVersionsOnNode(NodeId node);
+
+ private:
+  std::optional<size_t> FindReplicaIndex(VersionId id, NodeId node) const;
+  bool IsListed(VersionId id, const ReplicaId& replica) const;
+  void AcceptClaim(VersionId id, const ReplicaClaim& claim);
+  void RemoveReplica(VersionId id, size_t index);
+  void DropReplica(VersionId id, const Replica& replica);
+  void UpdateLineage(VersionId id);
+  void UpdateHealth(VersionId id);
+
+  const ClusterMap& map_;
+  Catalog& catalog_;
+  ClaimLedger& claims_;
+  LineageTable& lineage_;
+  StreamCounters& counters_;
+  ShardEffects& effects_;
+  std::vector<Health> health_;  // Indexed by VersionId.
+  boost::unordered_flat_map<NodeId, boost::unordered_flat_set<VersionId>> versions_by_node_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,160 @@
+#include "directory/state/shard_reader.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "directory/state/name_state.h"
+
+namespace rostrum {
+
+Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
+  const Result<VersionId> id = request.pinned_input
+                                   ? SelectPinnedInput(request.name, *request.pinned_input)
+                                   : SelectVersion(request.name, request.selector);
+  ROSTRUM_RETURN_IF_ERROR(id);
+  if (const VersionRow& row = catalog_.GetVersion(*id); row.is_lost) {
+    const OutputRow* output = state_.lineage().FindOutput(row.object);
+    const bool has_reason = output != nullptr && !output->failure.empty();
+    return MakeError(ErrorCode::kLost,
+                     "version {} of name {:?} is lost: every replica is corrupt or was on a node "
+                     "that failed{}",
+                     row.version, request.name,
+                     has_reason ? ", and it cannot be regenerated: " + output->failure : "");
+  }
+  return MakeRecord(*id);
+}
+
+VersionRecord ShardReader::MakeRecord(VersionId id) const {
+  VersionRecord record = catalog_.MakeRecord(id);
+  if (const OutputRow* output = state_.lineage().FindOutput(record.object.id)) {
+    record.lineage = output->lineage;
+    record.relies_on_lineage = output->state != OutputState::kIndependent;
+  }
+  return record;
+}
+
+Result<VersionId> ShardReader::SelectPinnedInput(const std::string& name, ObjectId input) const {
+  if (const auto id = catalog_.FindObject(state_.lineage().GetCurrentId(input))) return *id;
+  return MakeError(ErrorCode::kRetired, "the input {:?} is no longer pinned", name);
+}
+
+Result<VersionId> ShardReader::SelectVersion(const std::string& name,
+                                             const VersionSelector& selector) const {
+  const std::optional<NameId> name_id = catalog_.FindName(name);
+  if (!name_id) return MakeError(ErrorCode::kNotFound, "name {:?} has not been published", name);
+  if (selector.step) return SelectStep(*name_id, *selector.step);
+
+  const Version latest_version = catalog_.GetName(*name_id).latest_version;
+  if (latest_version <= selector.newer_than.value_or(0)) {
+    return MakeError(ErrorCode::kNotFound, "name {:?} has no version newer than {}", name,
+                     selector.newer_than.value_or(0));
+  }
+  const Version version = selector.version.value_or(latest_version);
+  if (version > latest_version) {
+    return MakeError(ErrorCode::kNotFound,
+                     "version {} of name {:?} has not been published; the latest is {}", version,
+                     name, latest_version);
+  }
+  if (const std::optional<VersionId> id = catalog_.FindVersion(*name_id, version)) return *id;
+  return MakeError(ErrorCode::kRetired, "version {} of name {:?} has been retired", version, name);
+}
+
+Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
+  const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, step);
+  if (!ids.empty() && catalog_.GetVersion(ids.back()).step == step) return ids.back();
+  const NameRow& row = catalog_.GetName(name);
+  if (row.steps.Contains(step)) {
+    return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired", step, row.name);
+  }
+  const bool is_history_complete = row.steps.runs.size() < NumberHistory::kMaxRunCount;
+  return MakeError(ErrorCode::kNotFound, "step {} of name {:?} has not been published{}", step,
+                   row.name, is_history_complete ? "" : ", or retired too long ago to check");
+}
+
+std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
+  std::vector<VersionRecord> records;
+  catalog_.VisitNames(request.pattern, request.start_after, [&](NameId name) {
+    if (const auto id = catalog_.FindVersion(name, catalog_.GetName(name).latest_version)) {
+      records.push_back(MakeRecord(*id));
+    }
+    return records.size() < request.limit;
+  });
+  return records;
+}
+
+NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
+  return ListNameStates(catalog_, state_.map(), request);
+}
+
+CountStepsRequest::Reply ShardReader::Read(const CountStepsRequest& request) const {
+  CountStepsRequest::Reply name_counts;
+  for (const NameId name : catalog_.ListNames(request.pattern)) {
+    const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, request.max_step);
+    for (size_t index = ids.size(); index-- > 0;) {
+      const VersionRow& row = catalog_.GetVersion(ids[index]);
+      if (name_counts.size() == request.limit && row.step < name_counts.begin()->first) break;
+      if (row.is_lost) continue;
+      ++name_counts[row.step];
+      if (name_counts.size() > request.limit) name_counts.erase(name_counts.begin());
+    }
+  }
+  return name_counts;
+}
+
+bool ShardReader::Read(const IsNameLaggingRequest& request) const {
+  return std::ranges::any_of(
+      state_.map().GetStream(request.name).options.until_consumed,
+      [&](const std::string& group) { return !FindNextEvent(request.name, group, 0); });
+}
+
+ShardStatus ShardReader::Read(const ShardStatusRequest& /*request*/) const {
+  ShardStatus status{.applied_epoch = state_.map().epoch, .streams = state_.counters().GetTotals()};
+  for (const auto& [node, entry] : state_.map().nodes) {
+    if (entry.state != NodeState::kDraining) continue;
+    if (const size_t replica_count = state_.replicas().CountReplicas(node); replica_count > 0) {
+      status.draining_replica_counts[node] = replica_count;
+    }
+  }
+  return status;
+}
+
+void ShardReader::VisitNames(std::string_view pattern,
+                             const std::function<void(std::string_view name)>& visit) const {
+  for (const NameId name : catalog_.ListNames(pattern)) visit(catalog_.GetName(name).name);
+}
+
+Version ShardReader::GetLatestVersion(std::string_view name) const {
+  const std::optional<NameId> id = catalog_.FindName(name);
+  return id ? catalog_.GetName(*id).latest_version : 0;
+}
+
+std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
+                                                       std::string_view group,
+                                                       Version position) const {
+  const std::optional<NameId> name_id = catalog_.FindName(name);
+  if (!name_id) return std::nullopt;
+  const NameRow& name_row = catalog_.GetName(*name_id);
+  if (position >= name_row.latest_version) return std::nullopt;
+  VersionRange range = name_row.GetAcknowledgements(group).FindNextGap(position + 1);
+  range.last = std::min(range.last, name_row.latest_version);
+  if (range.first > range.last) return std::nullopt;
+
+  const std::span<const VersionId> ids = catalog_.GetVersions(*name_id, range);
+  if (ids.empty()) return VersionEvent{EventKind::kRetired, range.first, range.last};
+  const VersionRow& first_row = catalog_.GetVersion(ids.front());
+  if (first_row.version > range.first) {
+    return VersionEvent{EventKind::kRetired, range.first, first_row.version - 1};
+  }
+  if (!first_row.is_lost) {
+    return VersionEvent{EventKind::kData, range.first, range.first, MakeRecord(ids.front())};
+  }
+  VersionEvent event{EventKind::kLost, range.first, range.first};
+  for (const VersionId id : ids.subspan(1)) {
+    const VersionRow& row = catalog_.GetVersion(id);
+    if (!row.is_lost || row.version != event.last_version + 1) break;
+    event.last_version = row.version;
+  }
+  return event;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "directory/state/shard_state.h"
+#include "directory/subscription/event_source.h"
+#include "protocol/admission_messages.h"
+
+namespace rostrum {
+
+// Answers queries from the applied state. The caller provides the read barrier (I5).
+class ShardReader : public EventSource {
+ public:
+  explicit ShardReader(const ShardState& state) : state_(state), catalog_(state.catalog()) {}
+
+  Result<VersionRecord> Read(const LookupRequest& request) const;
+  std::vector<VersionRecord> Read(const ListRequest& request) const;
+  NameStatePage Read(const ListNameStatesRequest& request) const;
+  CountStepsRequest::Reply Read(const CountStepsRequest& request) const;
+  ShardClock Read(const ReadClockRequest& /*request*/) const {
+    return {state_.map().epoch, state_.time()};
+  }
+  bool Read(const IsNameLaggingRequest& request) const;
+  // Leaves `leader` and `voters` empty.
+  ShardStatus Read(const ShardStatusRequest& request) const;
+
+  const ClusterMap& GetAppliedMap() const override { return state_.map(); }
+  void VisitNames(std::string_view pattern,
+                  const std::function<void(std::string_view name)>& visit) const override;
+  Version GetLatestVersion(std::string_view name) const override;
+  std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
+                                            Version position) const override;
+
+ private:
+  VersionRecord MakeRecord(VersionId id) const;
+  Result<VersionId> SelectPinnedInput(const std::string& name, ObjectId input) const;
+  Result<VersionId> SelectVersion(const std::string& name, const VersionSelector& selector) const;
+  Result<VersionId> SelectStep(NameId name, int64_t step) const;
+
+  const ShardState& state_;
+  const Catalog& catalog_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,144 @@
+#include "directory/state/shard_snapshot.h"
+
+#include <functional>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+// A part is encoded between two commits, so its size bounds the latency that a snapshot adds.
+constexpr size_t kTargetPartBytes = 64 * kKiB;
+
+enum class PartKind : uint8_t { kHeader, kNames, kVersions, kPuts, kDrops, kEnd, kOutputs, kPins };
+
+struct SnapshotHeader {
+  Duration time{};
+  ClusterMap map;
+  uint64_t memory_budget_bytes = 0;
+  std::optional<Duration> phase_change_time;
+  PutHistory::Header puts;
+  ClaimLedger::FenceMap fences;
+  StreamSweeper::CursorMap sweep_cursors;
+  LineageTable::RecipeMap recipes;
+};
+
+// Returns no value once `cursor` has no more rows.
+template <typename Cursor>
+std::optional<Bytes> EncodeRows(PartKind kind, Cursor& cursor) {
+  auto entry = cursor.ReadNextRow();
+  if (entry.second == nullptr) return std::nullopt;
+  Bytes part;
+  part.reserve(kTargetPartBytes + kKiB);
+  Encoder encoder(part);
+  encoder.Write(kind);
+  while (entry.second != nullptr) {
+    encoder.Write(std::optional(entry.first));
+    encoder.Write(*entry.second);
+    if (part.size() >= kTargetPartBytes) break;
+    entry = cursor.ReadNextRow();
+  }
+  encoder.Write(false);
+  return part;
+}
+
+template <typename Id, typename Row>
+Status DecodeRows(Decoder& decoder, auto restore_row) {
+  while (const auto id = decoder.ReadValue<std::optional<Id>>()) {
+    if (!restore_row(*id, decoder.ReadValue<Row>())) {
+      return MakeError(ErrorCode::kCorruption, "row {} of the directory snapshot is inconsistent",
+                       ToInteger(*id));
+    }
+  }
+  return decoder.Finish();
+}
+
+}  // namespace
+
+ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
+    : header_part_(Encode(std::tuple(
+          PartKind::kHeader, kFormatVersion,
+          SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
+                         state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
+                         state.sweeper_.cursors(), state.lineage_.recipes()}))),
+      outputs_(state.lineage_.outputs()),
+      pins_(state.lineage_.pins()),
+      names_(state.catalog_.names()),
+      versions_(state.catalog_.versions()),
+      puts_(state.puts_.table()),
+      drops_(state.claims_.drops()),
+      end_part_(Encode(PartKind::kEnd)) {}
+
+std::optional<Bytes> ShardSnapshotSource::ReadNextPart() {
+  if (header_part_) return std::exchange(header_part_, std::nullopt);
+  // The health of a restored version depends on its lineage and its pins.
+  if (auto part = EncodeRows(PartKind::kOutputs, outputs_)) return part;
+  if (auto part = EncodeRows(PartKind::kPins, pins_)) return part;
+  if (auto part = EncodeRows(PartKind::kNames, names_)) return part;
+  if (auto part = EncodeRows(PartKind::kVersions, versions_)) return part;
+  if (auto part = EncodeRows(PartKind::kPuts, puts_)) return part;
+  if (auto part = EncodeRows(PartKind::kDrops, drops_)) return part;
+  return std::exchange(end_part_, std::nullopt);
+}
+
+Status ShardRestorer::RestorePart(ByteView part, ShardState& state) {
+  Decoder decoder(part);
+  const auto kind = decoder.ReadValue<PartKind>();
+  switch (kind) {
+    case PartKind::kHeader:
+      return RestoreHeader(decoder, state);
+    case PartKind::kOutputs:
+      return DecodeRows<LineageTable::RowId, OutputRow>(
+          decoder, std::bind_front(&LineageTable::RestoreOutput, &state.lineage_));
+    case PartKind::kPins:
+      return DecodeRows<LineageTable::RowId, PinRow>(
+          decoder, std::bind_front(&LineageTable::RestorePin, &state.lineage_));
+    case PartKind::kNames:
+      return DecodeRows<NameId, NameRow>(decoder,
+                                         std::bind_front(&Catalog::RestoreName, &state.catalog_));
+    case PartKind::kVersions:
+      return DecodeRows<VersionId, VersionRow>(decoder, [&](VersionId id, VersionRow row) {
+        return RestoreVersion(id, std::move(row), state);
+      });
+    case PartKind::kPuts:
+      return DecodeRows<PutHistory::RowId, PutHistory::Row>(
+          decoder, std::bind_front(&PutHistory::RestoreRow, &state.puts_));
+    case PartKind::kDrops:
+      return DecodeRows<ClaimLedger::DropId, DroppedReplica>(
+          decoder, std::bind_front(&ClaimLedger::RestoreDrop, &state.claims_));
+    case PartKind::kEnd:
+      state.catalog_.FinishRestore();
+      return decoder.Finish();
+  }
+  return MakeError(ErrorCode::kCorruption, "the directory snapshot has a part of unknown kind {}",
+                   ToInteger(kind));
+}
+
+Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
+  if (const auto version = decoder.ReadValue<uint32_t>(); version != kFormatVersion) {
+    return MakeError(ErrorCode::kCorruption,
+                     "the directory snapshot has format version {}; this build reads version {}",
+                     version, kFormatVersion);
+  }
+  auto header = decoder.ReadValue<SnapshotHeader>();
+  state.time_ = header.time;
+  state.map_ = std::move(header.map);
+  state.memory_budget_bytes_ = header.memory_budget_bytes;
+  state.phase_change_time_ = header.phase_change_time;
+  state.puts_.RestoreHeader(header.puts);
+  state.claims_.RestoreFences(std::move(header.fences));
+  state.sweeper_.RestoreCursors(std::move(header.sweep_cursors));
+  state.lineage_.recipes() = std::move(header.recipes);
+  return decoder.Finish();
+}
+
+bool ShardRestorer::RestoreVersion(VersionId id, VersionRow row, ShardState& state) {
+  if (!state.catalog_.RestoreVersion(id, std::move(row))) return false;
+  state.replicas_.AddVersion(id);
+  state.retention_.ScheduleAgeCheck(id, state.time_);
+  return true;
+}
+
+}  // namespace rostrum

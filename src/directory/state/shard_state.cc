@@ -1,0 +1,335 @@
+#include "directory/state/shard_state.h"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+
+#include "base/errors.h"
+#include "directory/state/map_update.h"
+#include "directory/state/name_state.h"
+#include "protocol/codec.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+CommitReply MakeCommitReply(CommitOutcome outcome, Version version, const ReplicaList& replicas) {
+  return {.outcome = outcome, .version = version, .replicas = ListReplicaIds(replicas)};
+}
+
+Status CheckSequence(const NameRow& name, uint64_t sequence) {
+  if (name.sequences.runs.empty()) return {};
+  const uint64_t highest_sequence = name.sequences.runs.back().last;
+  if (sequence > highest_sequence) return {};
+  if (name.sequences.Contains(sequence)) {
+    return MakeError(ErrorCode::kAlreadyExists, "sequence {} of name {:?} has already committed",
+                     sequence, name.name);
+  }
+  return MakeError(ErrorCode::kStaleSequence,
+                   "sequence {} of name {:?} is below the highest committed sequence, {}, and "
+                   "either never committed or is too old to check",
+                   sequence, name.name, highest_sequence);
+}
+
+}  // namespace
+
+Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
+  effects_.Clear();
+  // Every entry has its own time, so that a ShardClock separates earlier commits from later ones.
+  time_ = std::max(time_ + Duration(1), entry.time);
+  // A restored replica has age checks for versions that the sweep has not reached; others do not.
+  if (sweeper_.cursors().empty()) retention_.RunAgeChecks(time_);
+  puts_.EvictPuts(time_);
+  return std::visit([this](const auto& command) { return Encode(this->Apply(command)); },
+                    entry.command);
+}
+
+std::optional<Duration> ShardState::GetNextDeadline() const {
+  const std::optional<Duration> age_check_time = retention_.GetNextAgeCheckTime();
+  const std::optional<Duration> eviction_time = puts_.GetNextEvictionTime();
+  if (age_check_time && eviction_time) return std::min(age_check_time, eviction_time);
+  return age_check_time ? age_check_time : eviction_time;
+}
+
+Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
+  if (request.regenerated_object) {
+    return lineage_machine_.CommitRegeneration(*request.regenerated_object, request, map_);
+  }
+  const std::string& name = request.object.name;
+  const std::optional<NameId> name_id = catalog_.FindName(name);
+  // The PutId comes before the sequence, so that a retry is not taken for a repeated put (I2).
+  if (const std::optional<Version> version = puts_.FindCommittedVersion(name, request.put)) {
+    const auto id = name_id ? catalog_.FindVersion(*name_id, *version) : std::nullopt;
+    return MakeCommitReply(CommitOutcome::kCommitted, *version,
+                           id ? catalog_.GetVersion(*id).replicas : ReplicaList());
+  }
+  const uint64_t min_timestamp = puts_.GetMinTimestamp(name, name_id, request.put.client);
+  if (request.put.timestamp < min_timestamp) {
+    return CommitReply{.outcome = CommitOutcome::kExpired, .min_timestamp = min_timestamp};
+  }
+  ROSTRUM_RETURN_IF_ERROR(CheckAdmission(request, name_id));
+
+  const ReplicaList replicas = replicas_.FilterClaims(request.claims);
+  Protection protection = map_.GetProtection(name);
+  if (request.pins && CanSubstitute(*request.pins, protection)) protection.replica_count = 1;
+  if (AssessHealth(replicas, map_, protection) != Health::kProtected) {
+    return MakeCommitReply(CommitOutcome::kUnprotected, 0, replicas);  // I4, I11.
+  }
+  const Version version =
+      PublishVersion(request, name_id ? *name_id : catalog_.AddName(name), replicas);
+  return MakeCommitReply(CommitOutcome::kCommitted, version, replicas);
+}
+
+Status ShardState::CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const {
+  if (request.sequence && name) {
+    ROSTRUM_RETURN_IF_ERROR(CheckSequence(catalog_.GetName(*name), *request.sequence));
+  }
+  if (map_.GetStream(request.object.name).state == StreamState::kClosed) {
+    return MakeError(ErrorCode::kInvalidArgument, "name {:?} is in the closed stream {:?}",
+                     request.object.name, GetStreamName(request.object.name));
+  }
+  if (map_.phase == SpacePhase::kStopping) {
+    return {ErrorCode::kUnavailable, "the space is shutting down"};
+  }
+  if (catalog_.FindObject(request.object.id)) {
+    return MakeError(ErrorCode::kInvalidArgument, "object {:x}-{} was committed by another put",
+                     request.object.id.origin, request.object.id.counter);
+  }
+  if (!HasMemoryFor(request.object.name)) {
+    return MakeError(ErrorCode::kBackpressure,
+                     "the directory shard of name {:?} has {} names and {} live versions, which "
+                     "fill its memory budget of {} bytes",
+                     request.object.name, catalog_.names().GetRowCount(),
+                     catalog_.versions().GetRowCount(), memory_budget_bytes_);
+  }
+  return {};
+}
+
+// A consumer puts its output before it acknowledges its input, so a full shard can drain only if no
+// stream takes the last of the budget. Within the reserve, a stream may grow until it has as large
+// a share of the live versions as the reserve has free.
+bool ShardState::HasMemoryFor(std::string_view name) const {
+  const uint64_t used_bytes = catalog_.memory_bytes() + lineage_.memory_bytes();
+  if (used_bytes >= memory_budget_bytes_) return false;
+  const uint64_t free_bytes = memory_budget_bytes_ - used_bytes;
+  const uint64_t reserve_bytes = memory_budget_bytes_ / 16;
+  return free_bytes >= reserve_bytes || counters_.CountLiveVersions(name) * reserve_bytes <=
+                                            catalog_.versions().GetRowCount() * free_bytes;
+}
+
+Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
+                                   const ReplicaList& replicas) {
+  const VersionMetadata& metadata = request.metadata;
+  const VersionId id = catalog_.AppendVersion(
+      {.object = request.object.id,
+       .size = request.object.size,
+       .checksum = request.checksum,
+       .commit_time = time_,
+       .step = metadata.step.value_or(0),
+       .name = name,
+       .step_state = metadata.step ? StepState::kCurrent : StepState::kAbsent,
+       .kind = metadata.kind,
+       .chunk_size_log2 = static_cast<uint8_t>(std::countr_zero(request.object.chunk_size)),
+       .attributes = metadata.attributes,
+       .replicas = replicas});
+  const Version version = catalog_.GetVersion(id).version;
+  if (request.sequence) catalog_.GetMutableName(name).sequences.Append(*request.sequence);
+  puts_.AddPut(request.put, catalog_.GetVersion(id));
+  if (request.lineage) {
+    lineage_.AddOutput(
+        {.original_object = request.object.id,
+         .object = request.object.id,
+         .lineage = *request.lineage,
+         .pins = request.pins.value_or(InputPins()),
+         .state = request.pins ? OutputState::kDependent : OutputState::kIndependent});
+  }
+  replicas_.AddVersion(id);
+  retention_.ScheduleAgeCheck(id, time_);
+  effects_.has_new_version = true;
+
+  const std::optional<uint64_t> keep_last = map_.GetStream(request.object.name).options.keep_last;
+  if (keep_last && version > *keep_last) {
+    retention_.RetireAllowedVersions(name, {version - *keep_last, version - *keep_last}, time_);
+  }
+  return version;
+}
+
+Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version,
+                                             Epoch call_epoch) const {
+  if (map_.GetStream(name).deletion_epoch > call_epoch) {
+    return MakeError(ErrorCode::kNotFound, "version {} of name {:?} was deleted with its stream",
+                     version, name);
+  }
+  const std::optional<NameId> id = catalog_.FindName(name);
+  if (id && version <= catalog_.GetName(*id).latest_version) return *id;
+  return MakeError(ErrorCode::kNotFound, "version {} of name {:?} has not been published", version,
+                   name);
+}
+
+Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
+  const Result<NameId> name =
+      FindPublishedName(request.name, request.last_version, request.call_epoch);
+  ROSTRUM_RETURN_IF_ERROR(name);
+  auto& acknowledgements = catalog_.GetMutableName(*name).acknowledgements;
+  if (acknowledgements.size() >= kMaxGroupsPerName && !acknowledgements.contains(request.group) &&
+      std::ranges::count(map_.GetStream(request.name).options.until_consumed, request.group) == 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "group {:?} exceeds the limit of {} groups that acknowledge name {:?}",
+                     request.group, kMaxGroupsPerName, request.name);
+  }
+  const VersionRange range{request.first_version, request.last_version};
+  counters_.CountAcknowledgement(*name, request.group, range);
+  UpdateLostAcknowledgements(*name, request);
+  VersionSet& acknowledged = acknowledgements[request.group];
+  acknowledged.InsertRange(range);
+  retention_.RetireAllowedVersions(*name, range, time_);
+  CompactAcknowledgements(*name, acknowledged);
+  return EmptyReply{};
+}
+
+// Acknowledging a lost version must not retire it, because a returning holder makes it readable.
+void ShardState::UpdateLostAcknowledgements(NameId name, const AckRequest& request) {
+  NameRow& name_row = catalog_.GetMutableName(name);
+  for (const VersionId id :
+       catalog_.GetVersions(name, {request.first_version, request.last_version})) {
+    const VersionRow& row = catalog_.GetVersion(id);
+    if (request.is_lost_event || row.is_lost) {
+      if (name_row.HasConsumed(request.group, row.version)) continue;
+      name_row.lost_acknowledgements[row.version].insert(request.group);
+    } else if (const auto entry = name_row.lost_acknowledgements.find(row.version);
+               entry != name_row.lost_acknowledgements.end()) {
+      entry->second.erase(request.group);
+    }
+  }
+}
+
+// A group that samples a stream leaves a gap for each version that retires unacknowledged. Closing
+// the oldest of those gaps bounds memory, and omits only their `retired` events for that group.
+void ShardState::CompactAcknowledgements(NameId name, VersionSet& acknowledged) const {
+  const size_t range_count = acknowledged.ranges.size();
+  if (range_count <= kMaxRetiredAckRangeCount + 2 * catalog_.GetVersions(name).size()) return;
+  VersionSet compacted{.floor = acknowledged.floor};
+  Version gap_start = acknowledged.floor + 1;
+  for (size_t index = 0; index < range_count; ++index) {
+    VersionRange range = acknowledged.ranges[index];
+    const bool is_old = index < range_count - kMaxRetiredAckRangeCount / 2;
+    if (is_old && catalog_.GetVersions(name, {gap_start, range.first - 1}).empty()) {
+      range.first = gap_start;
+    }
+    compacted.InsertRange(range);
+    gap_start = range.last + 1;
+  }
+  acknowledged = std::move(compacted);
+}
+
+Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
+  if (!HasMemoryFor(request.name)) {
+    return MakeError(ErrorCode::kBackpressure, "the directory shard of name {:?} is full",
+                     request.name);
+  }
+  const Result<NameId> name = RestoreNameState(catalog_, map_, request);
+  ROSTRUM_RETURN_IF_ERROR(name);
+  if (!request.history.empty()) retention_.RetireAllowedVersions(*name, {}, time_);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const RetireRequest& request) {
+  const Result<NameId> name = FindPublishedName(request.name, request.version, request.call_epoch);
+  ROSTRUM_RETURN_IF_ERROR(name);
+  if (const auto id = catalog_.FindVersion(*name, request.version)) retention_.RetireVersion(*id);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const RetireAfterStepRequest& request) {
+  std::vector<VersionId> ids;
+  for (const NameId name : catalog_.ListNames(request.pattern)) {
+    for (const VersionId id : catalog_.GetVersions(name)) {
+      const VersionRow& row = catalog_.GetVersion(id);
+      if (row.commit_time > request.call_log_time) break;
+      if (row.step_state != StepState::kAbsent && row.step > request.step) ids.push_back(id);
+    }
+  }
+  // Newest first, so that each removal is at the end of its name's indexes.
+  std::for_each(ids.rbegin(), ids.rend(), [this](VersionId id) { retention_.RetireVersion(id); });
+  return EmptyReply{};
+}
+
+Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest& request) {
+  OfferReplicasRequest::Reply decisions;
+  if (request.offers.empty()) return decisions;
+  const ReplicaId& holder = request.offers.front().claim.id;
+  // A node that was wrongly declared dead must keep its copies (I4, I9).
+  if (!map_.IsLive(holder.node, holder.incarnation)) {
+    return MakeError(ErrorCode::kUnavailable, "incarnation {} of node {:x} is not live in epoch {}",
+                     ToInteger(holder.incarnation), ToInteger(holder.node), ToInteger(map_.epoch));
+  }
+  for (const ReplicaOffer& offer : request.offers) {
+    decisions.push_back(replicas_.DecideOffer(offer));
+  }
+  claims_.FenceClaimsBelow(holder.node, request.decided_below);
+  return decisions;
+}
+
+Result<EmptyReply> ShardState::Apply(const ReportBadReplicaRequest& request) {
+  replicas_.RemoveBadReplica(request.object, request.replica);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const ConfirmDropsCommand& command) {
+  for (const auto& [node, incarnation, decided_below, generations] : command.confirmations) {
+    if (!map_.IsLive(node, incarnation)) continue;
+    for (const Generation generation : generations) claims_.ConfirmDrop(node, generation);
+    claims_.FenceClaimsBelow(node, decided_below);
+  }
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const MarkLostCommand& command) {
+  for (const ObjectId object : command.objects) replicas_.MarkLost(object);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const TickCommand& /*command*/) {
+  sweeper_.RunStep(time_);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
+  if (command.base_epoch != map_.epoch) return EmptyReply{};
+  for (const auto& [stream, entry] : command.streams) {
+    if (entry)
+      counters_.DeclareStream(stream, std::bind_front(&ReplicaTracker::GetHealth, &replicas_));
+    // The map keeps only the newest deleted streams, so a lagging shard may see just the removal.
+    if (entry ? entry->deletion_epoch > map_.epoch
+              : map_.GetStream(stream).state != StreamState::kDeleted) {
+      DeleteStream(stream);
+    } else if (entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
+      sweeper_.StartSweep(stream);
+    }
+  }
+  EndIncarnations(command);
+  if (command.phase_epoch != map_.phase_epoch) phase_change_time_ = time_;
+  memory_budget_bytes_ = command.memory_budget_bytes;
+  ApplyMapUpdate(command, map_);
+
+  sweeper_.RunStep(time_);
+  for (const auto& [node, entry] : command.nodes) replicas_.ReassessVersionsOnNode(node);
+  return EmptyReply{};
+}
+
+void ShardState::EndIncarnations(const UpdateMapCommand& command) {
+  for (const auto& [node, entry] : command.nodes) {
+    const bool is_still_live =
+        entry && entry->state != NodeState::kDead && map_.IsLive(node, entry->incarnation);
+    if (!is_still_live) claims_.ForgetNode(node);
+  }
+}
+
+void ShardState::DeleteStream(const std::string& stream) {
+  for (const NameId name : catalog_.ListStreamNames(stream)) {
+    puts_.InheritHorizon(catalog_.GetName(name));
+    catalog_.MarkNameDeleted(name);
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "directory/lineage/lineage_machine.h"
+#include "directory/state/put_history.h"
+#include "directory/state/shard_commands.h"
+#include "directory/state/stream_sweeper.h"
+
+namespace rostrum {
+
+// The replicated state of one directory shard: a deterministic function of its log. It performs no
+// I/O and reads no clock. Commands must have passed ValidateRequest.
+class ShardState {
+ public:
+  static constexpr size_t kMaxGroupsPerName = 1024;
+  // A group's acknowledgements of one name have at most this many ranges, and two per live version.
+  static constexpr size_t kMaxRetiredAckRangeCount = 1024;
+
+  ShardState() = default;
+  ShardState(const ShardState&) = delete;
+  ShardState& operator=(const ShardState&) = delete;
+
+  // Returns the encoded Result<Command::Reply>.
+  Bytes ApplyEntry(const ShardLogEntry& entry);
+  // The effects of the last entry.
+  const ShardEffects& effects() const { return effects_; }
+
+  Duration time() const { return time_; }
+  // The log time of the last stop or cold start of the space.
+  std::optional<Duration> phase_change_time() const { return phase_change_time_; }
+  const ClusterMap& map() const { return map_; }
+  const Catalog& catalog() const { return catalog_; }
+  const ClaimLedger& claims() const { return claims_; }
+  const LineageTable& lineage() const { return lineage_; }
+  const StreamCounters& counters() const { return counters_; }
+  const ReplicaTracker& replicas() const { return replicas_; }
+
+  // True while a change of a stream has not reached all of its versions.
+  bool IsSweeping() const { return sweeper_.HasWork(); }
+  // Returns the log time at which the state changes without a request.
+  std::optional<Duration> GetNextDeadline() const;
+
+ private:
+  friend class ShardSnapshotSource;
+  friend class ShardRestorer;
+
+  Result<CommitReply> Apply(const CommitRequest& request);
+  Result<EmptyReply> Apply(const AckRequest& request);
+  Result<EmptyReply> Apply(const RestoreNameRequest& request);
+  Result<EmptyReply> Apply(const RetireRequest& request);
+  Result<EmptyReply> Apply(const RetireAfterStepRequest& request);
+  Result<OfferReplicasRequest::Reply> Apply(const OfferReplicasRequest& request);
+  Result<EmptyReply> Apply(const ReportBadReplicaRequest& request);
+  Result<EmptyReply> Apply(const UpdateMapCommand& command);
+  Result<EmptyReply> Apply(const ConfirmDropsCommand& command);
+  Result<EmptyReply> Apply(const MarkLostCommand& command);
+  Result<EmptyReply> Apply(const TickCommand& command);
+  template <typename LineageCommand>
+  Result<typename LineageCommand::Reply> Apply(const LineageCommand& command) {
+    return lineage_machine_.Apply(command);
+  }
+
+  Status CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const;
+  bool HasMemoryFor(std::string_view name) const;
+  Version PublishVersion(const CommitRequest& request, NameId name, const ReplicaList& replicas);
+  // Fails with kNotFound unless `version` of `name` is live or retired.
+  Result<NameId> FindPublishedName(const std::string& name, Version version,
+                                   Epoch call_epoch) const;
+  void UpdateLostAcknowledgements(NameId name, const AckRequest& request);
+  void CompactAcknowledgements(NameId name, VersionSet& acknowledged) const;
+
+  void DeleteStream(const std::string& stream);
+  void EndIncarnations(const UpdateMapCommand& command);
+
+  Duration time_{};
+  ClusterMap map_;
+  uint64_t memory_budget_bytes_ = 0;
+  std::optional<Duration> phase_change_time_;
+  Catalog catalog_;
+  PutHistory puts_{catalog_};
+  ClaimLedger claims_;
+  LineageTable lineage_;
+  ShardEffects effects_;
+  StreamCounters counters_{map_, catalog_};
+  ReplicaTracker replicas_{map_, catalog_, claims_, lineage_, counters_, effects_};
+  Retention retention_{map_, catalog_, lineage_, replicas_};
+  StreamSweeper sweeper_{catalog_, replicas_, retention_};
+  LineageMachine lineage_machine_{time_, catalog_, lineage_, replicas_, retention_};
+};
+
+}  // namespace rostrum

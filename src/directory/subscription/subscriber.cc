@@ -1,0 +1,160 @@
+#include "directory/subscription/subscriber.h"
+
+#include <algorithm>
+
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+// These bound the time for which one batch occupies the consensus loop.
+constexpr size_t kMaxNamesPerBatch = 2048;
+constexpr uint64_t kMaxBatchCost = kMiB;
+
+}  // namespace
+
+Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
+                       const RegisterSubscriberRequest& request)
+    : source_(source),
+      spec_(request.spec),
+      node_(request.node),
+      incarnation_(request.incarnation),
+      token_{loop.GenerateRandom()},
+      registration_sequence_(request.sequence),
+      last_request_{.other_shards_load = request.other_shards_load},
+      last_request_time_(loop.GetTime()),
+      changed_(loop) {
+  for (const auto& [name, position] : request.positions) {
+    const Cursor cursor{.position = position, .is_claimed = request.claims.contains(name)};
+    cursors_.emplace_hint(cursors_.end(), name, cursor);
+  }
+}
+
+bool Subscriber::MatchesName(std::string_view name) const {
+  return std::ranges::any_of(
+      spec_.patterns, [&](std::string_view pattern) { return MatchesPattern(pattern, name); });
+}
+
+Version Subscriber::GetPosition(std::string_view name) const {
+  const auto cursor = cursors_.find(name);
+  return cursor == cursors_.end() ? 0 : cursor->second.position;
+}
+
+std::optional<VersionEvent> Subscriber::FindNextEvent(std::string_view name) const {
+  return source_.FindNextEvent(name, spec_.group, GetPosition(name));
+}
+
+void Subscriber::GrantName(std::string_view name, ByteRate rate) {
+  auto cursor = cursors_.lower_bound(name);
+  if (cursor == cursors_.end() || cursor->first != name) {
+    cursor = cursors_.emplace_hint(cursor, name, Cursor());
+  }
+  cursor->second.rate = rate;
+  cursor->second.is_granted = true;
+  MarkReady(cursor);
+}
+
+void Subscriber::RevokeName(std::string_view name) {
+  const auto cursor = cursors_.find(name);
+  if (cursor == cursors_.end()) return;
+  cursor->second.is_granted = false;
+  if (cursor->second.is_claimed) RequestRelease(name, kUnconditionalRelease);
+}
+
+void Subscriber::RequestRelease(std::string_view name, Version max_position) {
+  pending_releases_[std::string(name)] = max_position;
+  NotifyChange();
+}
+
+bool Subscriber::HasClaim(std::string_view name) const {
+  const auto cursor = cursors_.find(name);
+  return cursor != cursors_.end() && cursor->second.is_claimed;
+}
+
+void Subscriber::MarkReady(CursorMap::iterator cursor) {
+  if (!std::exchange(cursor->second.is_ready, true)) ready_names_.push_back(cursor);
+  NotifyChange();
+}
+
+std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, TimePoint now) {
+  std::vector<std::string> released_names;
+  if (unconfirmed_batch_ && unconfirmed_batch_->number == request.received_batch) {
+    unconfirmed_batch_.reset();
+    for (const auto& [name, position] : request.released_positions) {
+      const auto cursor = cursors_.find(name);
+      if (cursor == cursors_.end()) continue;
+      cursor->second.position = position;
+      cursor->second.is_claimed = false;
+      MarkReady(cursor);
+      released_names.push_back(name);
+    }
+  }
+  ready_names_.insert(ready_names_.end(), deferred_names_.begin(), deferred_names_.end());
+  deferred_names_.clear();
+  last_request_ = std::move(request);
+  last_request_time_ = now;
+  NotifyChange();
+  return released_names;
+}
+
+EventBatch Subscriber::CollectBatch() {
+  EventBatch batch;
+  uint64_t batch_cost = 0;
+  const uint64_t credit = std::min(last_request_.credit_bytes, kMaxBatchCost);
+  for (size_t count = 0; count < kMaxNamesPerBatch && !ready_names_.empty() && batch_cost < credit;
+       ++count) {
+    const auto cursor = ready_names_.front();
+    ready_names_.pop_front();
+    // A release can move the position back, so the name waits for the node's answer.
+    const bool is_blocked =
+        pending_releases_.contains(cursor->first) ||
+        std::ranges::binary_search(last_request_.saturated_names, cursor->first);
+    if (!cursor->second.is_granted || (!is_blocked && CollectEvents(cursor, batch_cost, batch))) {
+      cursor->second.is_ready = false;
+    } else {
+      deferred_names_.push_back(cursor);
+    }
+  }
+  while (!pending_releases_.empty() && batch.releases.size() < kMaxNamesPerBatch) {
+    batch.releases.insert(pending_releases_.extract(pending_releases_.begin()));
+  }
+  return batch;
+}
+
+bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
+                               EventBatch& batch) {
+  auto& [name, state] = *cursor;
+  // An equal share of the credit makes a lagging subscriber advance on all of its names together.
+  const size_t name_count = ready_names_.size() + deferred_names_.size() + 1;
+  const uint64_t share =
+      std::clamp<uint64_t>(last_request_.credit_bytes / name_count, 1, kNameWindowBytes);
+  for (const uint64_t cost_limit = batch_cost + share; batch_cost < cost_limit;) {
+    std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, state.position);
+    if (!event) return true;
+    state.position = event->last_version;
+    state.is_claimed = state.rate != 0;
+    batch.events.push_back({event->kind, name, event->version, event->last_version,
+                            std::move(event->record), state.rate});
+    batch_cost += batch.events.back().GetCost();
+  }
+  return state.position >= source_.GetLatestVersion(name);
+}
+
+bool Subscriber::HasUpdate(const EventBatch& batch) const {
+  return !batch.events.empty() || !batch.releases.empty() ||
+         batch.progress != last_summary_.progress ||
+         batch.holds_unacknowledged != last_summary_.holds_unacknowledged ||
+         IsSignificantChange(last_summary_.shard_load, batch.shard_load,
+                             batch.shard_load + last_request_.other_shards_load);
+}
+
+void Subscriber::RetainBatch(EventBatch batch) {
+  batch.number = last_summary_.number + 1;
+  last_summary_ = {.number = batch.number,
+                   .shard_load = batch.shard_load,
+                   .progress = batch.progress,
+                   .holds_unacknowledged = batch.holds_unacknowledged};
+  unconfirmed_batch_ = std::move(batch);
+}
+
+}  // namespace rostrum

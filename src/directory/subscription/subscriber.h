@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/notifier.h"
+#include "directory/subscription/event_source.h"
+#include "protocol/subscription_messages.h"
+
+namespace rostrum {
+
+// One registration on a shard leader: a cursor for each name, from which it builds event batches.
+// A cursor only moves back to what the node reports that its client has received, so a subscription
+// never repeats or reorders a version (P3).
+class Subscriber {
+ public:
+  Subscriber(EventLoop& loop, const EventSource& source, const RegisterSubscriberRequest& request);
+  Subscriber(const Subscriber&) = delete;
+  Subscriber& operator=(const Subscriber&) = delete;
+  ~Subscriber() { NotifyChange(); }
+
+  const SubscriptionSpec& spec() const { return spec_; }
+  NodeId node() const { return node_; }
+  Incarnation incarnation() const { return incarnation_; }
+  SubscriberToken token() const { return token_; }
+  uint64_t registration_sequence() const { return registration_sequence_; }
+  const FetchEventsRequest& last_request() const { return last_request_; }
+  TimePoint last_request_time() const { return last_request_time_; }
+
+  bool MatchesName(std::string_view name) const;
+  // Returns the highest version of `name` that the node may have.
+  Version GetPosition(std::string_view name) const;
+  // Returns the event that this subscriber would receive next for `name`.
+  std::optional<VersionEvent> FindNextEvent(std::string_view name) const;
+
+  // Sends the new events of `name`. `rate` is 0 outside a group.
+  void GrantName(std::string_view name, ByteRate rate);
+  // Stops sending the events of `name`, and has the node discard those that it has queued.
+  void RevokeName(std::string_view name);
+  // Has the node discard them only if its client has received no version above `max_position`.
+  void RequestRelease(std::string_view name, Version max_position);
+  // True if the node has been sent an event of `name` since it last released the name.
+  bool HasClaim(std::string_view name) const;
+
+  // Returns the names that the node has released since the previous request.
+  std::vector<std::string> AcceptRequest(FetchEventsRequest request, TimePoint now);
+  // The last batch, until a request confirms that it arrived.
+  const std::optional<EventBatch>& unconfirmed_batch() const { return unconfirmed_batch_; }
+  // Collects the events and releases that the last request has credit for.
+  EventBatch CollectBatch();
+  void RetainBatch(EventBatch batch);
+  // True if some name may have events that have not been collected.
+  bool HasReadyNames() const { return !ready_names_.empty() || !deferred_names_.empty(); }
+  // True if CollectBatch stopped at its work limit.
+  bool CanCollectMore() const { return !ready_names_.empty() && last_request_.credit_bytes > 0; }
+  // True if `batch` tells the node something that the last batch did not.
+  bool HasUpdate(const EventBatch& batch) const;
+
+  Notifier::Waiter WaitForChange(TimePoint deadline) { return changed_.Wait(deadline); }
+  void NotifyChange() { changed_.NotifyAll(); }
+
+ private:
+  struct Cursor {
+    Version position = 0;
+    ByteRate rate = 0;
+    bool is_granted = false;
+    bool is_claimed = false;
+    bool is_ready = false;  // The name is in `ready_names_` or `deferred_names_`.
+  };
+  using CursorMap = std::map<std::string, Cursor, std::less<>>;
+
+  void MarkReady(CursorMap::iterator cursor);
+  // Returns true if the name has no further event.
+  bool CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
+
+  const EventSource& source_;
+  SubscriptionSpec spec_;
+  NodeId node_;
+  Incarnation incarnation_;
+  SubscriberToken token_;
+  uint64_t registration_sequence_;
+
+  CursorMap cursors_;
+  std::deque<CursorMap::iterator> ready_names_;      // Served round-robin.
+  std::vector<CursorMap::iterator> deferred_names_;  // Ready again with the next request.
+  std::map<std::string, Version> pending_releases_;
+
+  FetchEventsRequest last_request_;
+  TimePoint last_request_time_;
+  std::optional<EventBatch> unconfirmed_batch_;
+  EventBatch last_summary_;  // The last batch, without its events and releases.
+  Notifier changed_;
+};
+
+}  // namespace rostrum

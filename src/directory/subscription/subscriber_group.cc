@@ -1,0 +1,357 @@
+#include "directory/subscription/subscriber_group.h"
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+#include <tuple>
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A name's rate is an exponential moving average, which starts as if it were published with
+// kAssumedPeriod. One version then changes it by at most a quarter, so a burst that has reached
+// only some names does not look like an imbalance.
+constexpr double kAssumedPeriodSeconds = 5;
+constexpr double kAveragingSeconds = 4 * kAssumedPeriodSeconds;
+constexpr uint64_t kVersionOverheadBytes = 4 * kKiB;
+
+// Load reports take one round trip, so shards that wait for a random part of this rarely act on
+// the same imbalance.
+constexpr Duration kMaxRebalancingDelay = 100ms;
+// Bounds the time for which the group occupies the consensus loop.
+constexpr size_t kMaxNamesPerStep = 1024;
+// A fully acknowledged name stops counting as load after one or two of these.
+constexpr Duration kIdleTimeout = 60s;
+
+ByteRate EstimateInitialRate(uint64_t size) {
+  return static_cast<ByteRate>(static_cast<double>(size + kVersionOverheadBytes) /
+                               kAssumedPeriodSeconds);
+}
+
+ByteRate UpdateRate(ByteRate rate, uint64_t size, Duration interval) {
+  const double bytes = static_cast<double>(rate) * kAveragingSeconds +
+                       static_cast<double>(size + kVersionOverheadBytes);
+  return std::max<ByteRate>(
+      static_cast<ByteRate>(bytes / (kAveragingSeconds + ToSeconds(interval))), 1);
+}
+
+// The margin keeps assignments sticky under noise in the rates and in the load reports.
+bool ShouldMoveName(ByteRate rate, ByteRate source_load, ByteRate destination_load) {
+  return destination_load + rate + std::max(rate / 4, source_load / 16) < source_load;
+}
+
+}  // namespace
+
+SubscriberGroup::SubscriberGroup(EventLoop& loop, const EventSource& source, GroupId shard,
+                                 std::string group, TimePoint claim_deadline)
+    : loop_(loop),
+      source_(source),
+      shard_(shard),
+      group_(std::move(group)),
+      claim_deadline_(claim_deadline) {}
+
+void SubscriberGroup::AddMember(Subscriber& subscriber,
+                                const std::map<std::string, ByteRate>& claims) {
+  std::unique_ptr<Member>& member = members_[subscriber.spec().id];
+  member = std::make_unique<Member>(Member{subscriber, FindDomain(subscriber.node())});
+  for (const auto& [name, rate] : claims) ClaimName(*member, name, rate);
+  for (const std::string& pattern : subscriber.spec().patterns) {
+    if (!patterns_.AddPattern(pattern, subscriber.spec().id)) continue;
+    source_.VisitNames(pattern, [this](std::string_view name) { EnqueueUnassigned(name); });
+  }
+  ScheduleRebalancing();
+}
+
+void SubscriberGroup::ClaimName(Member& member, std::string_view name, ByteRate rate) {
+  if (!member.subscriber.MatchesName(name)) return;  // Its stream has been deleted.
+  Entry& entry = AddEntry(name, rate);
+  const Member* owner = entry.second.owner;
+  if (owner != nullptr && owner->subscriber.HasClaim(name)) {
+    member.subscriber.RevokeName(name);
+    return;
+  }
+  SetTarget(entry.second, &member, rate);
+  SetOwner(entry, &member);
+}
+
+void SubscriberGroup::RemoveMember(Subscriber& subscriber) {
+  const Member* member = members_.at(subscriber.spec().id).get();
+  for (Entry& entry : assignments_) {
+    const Assignment& assignment = entry.second;
+    if (assignment.owner == member && assignment.target == member) {
+      AssignName(entry, nullptr);
+      EnqueueUnassigned(entry.first);
+    } else if (assignment.owner == member) {
+      AssignName(entry, assignment.target);
+    } else if (assignment.target == member) {
+      AssignName(entry, assignment.owner);
+    }
+  }
+  for (const std::string& pattern : subscriber.spec().patterns) {
+    patterns_.RemovePattern(pattern, subscriber.spec().id);
+  }
+  members_.erase(subscriber.spec().id);
+  ScheduleRebalancing();
+}
+
+bool SubscriberGroup::HasMember(const Subscriber& subscriber) const {
+  return members_.contains(subscriber.spec().id);
+}
+
+void SubscriberGroup::NotifyMembers() {
+  for (const auto& [id, member] : members_) member->subscriber.NotifyChange();
+}
+
+void SubscriberGroup::OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) {
+  Entry* entry = ActivateName(name, size, producer);
+  if (entry == nullptr) return;
+  Assignment& assignment = entry->second;
+  const TimePoint now = loop_.GetTime();
+  const Duration interval = now - std::exchange(assignment.last_use_time, now);
+  if (std::exchange(assignment.has_rate_sample, true)) {
+    SetTarget(assignment, assignment.target, UpdateRate(assignment.rate, size, interval));
+  }
+  SetUnacknowledged(assignment, true);
+  if (assignment.owner != nullptr) assignment.owner->subscriber.GrantName(name, assignment.rate);
+}
+
+void SubscriberGroup::OnAcknowledged(std::string_view name) {
+  const auto entry = assignments_.find(name);
+  if (entry == assignments_.end()) return;
+  SetUnacknowledged(entry->second, source_.FindNextEvent(name, group_, 0).has_value());
+  TryHandover(*entry, /*may_request_release=*/true);
+}
+
+void SubscriberGroup::OnNameReleased(std::string_view name) {
+  const auto entry = assignments_.find(name);
+  if (entry != assignments_.end()) TryHandover(*entry, /*may_request_release=*/false);
+}
+
+std::optional<NodeId> SubscriberGroup::FindConsumer(std::string_view name, uint64_t size,
+                                                    NodeId producer) {
+  const Entry* entry = ActivateName(name, size, producer);
+  if (entry == nullptr || entry->second.target == nullptr) return std::nullopt;
+  return entry->second.target->subscriber.node();
+}
+
+ByteRate SubscriberGroup::GetShardLoad(const Subscriber& subscriber) const {
+  return members_.at(subscriber.spec().id)->shard_load;
+}
+
+bool SubscriberGroup::HoldsUnacknowledged(const Subscriber& subscriber) const {
+  return members_.at(subscriber.spec().id)->unacknowledged_name_count > 0;
+}
+
+bool SubscriberGroup::CanInheritVersions(const Subscriber& subscriber) const {
+  if (!unassigned_names_.empty()) return true;
+  return std::ranges::any_of(assignments_, [&](const Entry& entry) {
+    const auto& [name, assignment] = entry;
+    if (!assignment.is_unacknowledged) return false;
+    const Subscriber& owner = assignment.owner->subscriber;
+    const bool is_mutual_wait =
+        owner.last_request().is_awaiting_end && subscriber.last_request().is_awaiting_end;
+    return &owner != &subscriber && !is_mutual_wait && subscriber.MatchesName(name) &&
+           subscriber.FindNextEvent(name).has_value();
+  });
+}
+
+std::optional<DomainId> SubscriberGroup::FindDomain(NodeId node) const {
+  const NodeEntry* entry = source_.GetAppliedMap().FindNode(node);
+  return entry == nullptr ? std::nullopt : std::optional(entry->domain);
+}
+
+SubscriberGroup::Entry* SubscriberGroup::ActivateName(std::string_view name, uint64_t size,
+                                                      NodeId producer) {
+  const auto position = assignments_.find(name);
+  const bool is_new = position == assignments_.end();
+  if (is_new && patterns_.FindMatches(name).empty()) return nullptr;
+  Entry& entry = is_new ? AddEntry(name, EstimateInitialRate(size)) : *position;
+  entry.second.producer_domain = FindDomain(producer);
+  // No member can claim a name that has never been published.
+  if (!loop_.HasPassed(claim_deadline_) && source_.GetLatestVersion(name) > 0) {
+    if (is_new) EnqueueUnassigned(name);
+  } else if (entry.second.owner == nullptr) {
+    AssignName(entry, ChooseMember(entry));
+  }
+  return &entry;
+}
+
+SubscriberGroup::Entry& SubscriberGroup::AddEntry(std::string_view name, ByteRate rate) {
+  const auto [entry, is_new] = assignments_.try_emplace(std::string(name));
+  if (is_new) {
+    entry->second = {.rate = rate,
+                     .last_use_time = loop_.GetTime(),
+                     .is_unacknowledged = source_.FindNextEvent(name, group_, 0).has_value()};
+  }
+  if (expirer_.GetTaskCount() == 0) expirer_.Spawn(ExpireIdleNames());
+  return *entry;
+}
+
+SubscriberGroup::Member* SubscriberGroup::ChooseMember(const Entry& entry) const {
+  std::vector<Member*> candidates;
+  for (const SubscriptionId id : patterns_.FindMatches(entry.first)) {
+    candidates.push_back(members_.at(id).get());
+  }
+  if (candidates.empty()) return nullptr;
+  // In a burst, the shards assign before any load report arrives. Breaking ties from a different
+  // offset in each shard keeps them from choosing the same members.
+  const size_t offset =
+      ToInteger(shard_) * candidates.size() / source_.GetAppliedMap().shards.size();
+  std::ranges::rotate(candidates, candidates.begin() + static_cast<ptrdiff_t>(offset));
+
+  const ByteRate max_load =
+      std::ranges::min(candidates, {}, &Member::GetLoad)->GetLoad() + entry.second.rate / 2;
+  std::erase_if(candidates, [&](const Member* member) { return member->GetLoad() > max_load; });
+  // Outside the producer's domain, the delivered copy is also the replica.
+  return std::ranges::min(candidates, {}, [&](const Member* member) {
+    const Version distance = kUnconditionalRelease - member->subscriber.GetPosition(entry.first);
+    return std::tuple(member->domain == entry.second.producer_domain, distance, member->GetLoad());
+  });
+}
+
+void SubscriberGroup::SetTarget(Assignment& assignment, Member* target, ByteRate rate) {
+  if (assignment.target != nullptr) {
+    assignment.target->shard_load -= assignment.rate;
+    assignment.target->subscriber.NotifyChange();
+  }
+  assignment.target = target;
+  assignment.rate = rate;
+  if (target != nullptr) {
+    target->shard_load += rate;
+    target->subscriber.NotifyChange();
+  }
+  ScheduleRebalancing();
+}
+
+void SubscriberGroup::SetOwner(Entry& entry, Member* owner) {
+  auto& [name, assignment] = entry;
+  if (assignment.owner == owner) return;
+  const bool is_unacknowledged = assignment.is_unacknowledged;
+  SetUnacknowledged(assignment, false);
+  if (assignment.owner != nullptr) assignment.owner->subscriber.RevokeName(name);
+  assignment.owner = owner;
+  if (owner != nullptr && is_unacknowledged) owner->subscriber.GrantName(name, assignment.rate);
+  SetUnacknowledged(assignment, is_unacknowledged);
+}
+
+void SubscriberGroup::SetUnacknowledged(Assignment& assignment, bool is_unacknowledged) {
+  if (std::exchange(assignment.is_unacknowledged, is_unacknowledged) == is_unacknowledged) return;
+  if (assignment.owner == nullptr) return;
+  size_t& count = assignment.owner->unacknowledged_name_count;
+  count = is_unacknowledged ? count + 1 : count - 1;
+}
+
+void SubscriberGroup::AssignName(Entry& entry, Member* member) {
+  SetTarget(entry.second, member, entry.second.rate);
+  SetOwner(entry, member);
+}
+
+// The owner keeps receiving events until the handover succeeds. Pausing the name instead would
+// deadlock a member that acknowledges only after it has received further versions.
+void SubscriberGroup::TryHandover(Entry& entry, bool may_request_release) {
+  auto& [name, assignment] = entry;
+  if (assignment.owner == assignment.target) return;
+  Subscriber& owner = assignment.owner->subscriber;
+  const std::optional<VersionEvent> first_event = assignment.target->subscriber.FindNextEvent(name);
+  if (!first_event || first_event->version > owner.GetPosition(name)) {
+    SetOwner(entry, assignment.target);
+  } else if (may_request_release) {
+    owner.RequestRelease(name, first_event->version - 1);
+  }
+}
+
+void SubscriberGroup::EnqueueUnassigned(std::string_view name) {
+  unassigned_names_.emplace_back(name);
+  if (assigner_.GetTaskCount() == 0) assigner_.Spawn(AssignQueuedNames());
+}
+
+Task<> SubscriberGroup::AssignQueuedNames() {
+  while (!unassigned_names_.empty()) {
+    co_await Sleep(loop_, loop_.GetTimeUntil(claim_deadline_));
+    for (size_t count = 0; count < kMaxNamesPerStep && !unassigned_names_.empty(); ++count) {
+      AssignQueuedName(unassigned_names_.front());
+      unassigned_names_.pop_front();
+    }
+  }
+  NotifyMembers();
+}
+
+void SubscriberGroup::AssignQueuedName(const std::string& name) {
+  ByteRate initial_rate = 0;
+  if (!assignments_.contains(name)) {
+    const std::optional<VersionEvent> event = source_.FindNextEvent(name, group_, 0);
+    if (!event) return;
+    const auto latest = source_.FindNextEvent(name, {}, source_.GetLatestVersion(name) - 1);
+    initial_rate = EstimateInitialRate(latest && latest->record ? latest->record->object.size : 0);
+  }
+  Entry& entry = AddEntry(name, initial_rate);
+  if (entry.second.owner != nullptr) return;
+  if (Member* member = ChooseMember(entry)) {
+    AssignName(entry, member);
+  } else {
+    assignments_.erase(name);
+  }
+}
+
+void SubscriberGroup::ScheduleRebalancing() {
+  has_load_changed_ = true;
+  if (members_.size() > 1 && rebalancer_.GetTaskCount() == 0) rebalancer_.Spawn(RebalanceNames());
+}
+
+Task<> SubscriberGroup::RebalanceNames() {
+  std::vector<std::string> names;
+  while (has_load_changed_ || !names.empty()) {
+    co_await Sleep(loop_, Duration(loop_.GenerateRandom() % kMaxRebalancingDelay.count()));
+    if (names.empty()) {
+      has_load_changed_ = false;
+      names = ListMovableNames();
+    }
+    for (size_t count = 0; count < kMaxNamesPerStep && !names.empty(); ++count, names.pop_back()) {
+      const auto entry = assignments_.find(names.back());
+      if (entry == assignments_.end() || entry->second.target == nullptr) continue;
+      Assignment& assignment = entry->second;
+      Member* target = ChooseMember(*entry);
+      if (ShouldMoveName(assignment.rate, assignment.target->GetLoad(), target->GetLoad())) {
+        SetTarget(assignment, target, assignment.rate);
+        TryHandover(*entry, /*may_request_release=*/true);
+      }
+    }
+  }
+}
+
+std::vector<std::string> SubscriberGroup::ListMovableNames() const {
+  const auto [min_load, max_load] =
+      std::ranges::minmax(members_ | std::views::transform([](const auto& member) {
+                            return member.second->GetLoad();
+                          }));
+  std::vector<std::string> names;
+  if (!ShouldMoveName(0, max_load, min_load)) return names;
+  for (const auto& [name, assignment] : assignments_) {
+    if (assignment.target != nullptr &&
+        ShouldMoveName(assignment.rate, assignment.target->GetLoad(), min_load)) {
+      names.push_back(name);
+    }
+  }
+  // In name order, a member that joins during a backlog would get only the consumed names.
+  std::ranges::shuffle(names, std::minstd_rand(loop_.GenerateRandom()));
+  return names;
+}
+
+Task<> SubscriberGroup::ExpireIdleNames() {
+  while (!assignments_.empty()) {
+    co_await Sleep(loop_, kIdleTimeout);
+    for (auto entry = assignments_.begin(); entry != assignments_.end();) {
+      if (entry->second.is_unacknowledged ||
+          !loop_.HasPassed(entry->second.last_use_time + kIdleTimeout)) {
+        ++entry;
+      } else {
+        AssignName(*entry, nullptr);
+        entry = assignments_.erase(entry);
+      }
+    }
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/notifier.h"
+#include "base/task.h"
+#include "directory/subscription/pattern_index.h"
+#include "directory/subscription/subscriber.h"
+
+namespace rostrum {
+
+// Assigns one shard's active names to the responsive members of one group.
+//
+// There is no central assigner. Each member reports its load from the other shards, and each shard
+// moves its own names, after a random delay, while that makes the total loads more even. See
+// journal/group-assignment.md.
+class SubscriberGroup {
+ public:
+  // Until `claim_deadline`, names go only to the members that claim them.
+  SubscriberGroup(EventLoop& loop, const EventSource& source, GroupId shard, std::string group,
+                  TimePoint claim_deadline);
+
+  void AddMember(Subscriber& subscriber, const std::map<std::string, ByteRate>& claims);
+  // The member's names move without waiting for its acknowledgements.
+  void RemoveMember(Subscriber& subscriber);
+  bool HasMember(const Subscriber& subscriber) const;
+  bool IsEmpty() const { return members_.empty(); }
+
+  void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer);
+  void OnAcknowledged(std::string_view name);
+  // A member's node has discarded its queued events of `name`.
+  void OnNameReleased(std::string_view name);
+  void ScheduleRebalancing();
+  void NotifyMembers();
+
+  // Returns the node that will read the next version of `name`, assigning the name if necessary.
+  std::optional<NodeId> FindConsumer(std::string_view name, uint64_t size, NodeId producer);
+
+  // These require HasMember(subscriber).
+  ByteRate GetShardLoad(const Subscriber& subscriber) const;
+  bool HoldsUnacknowledged(const Subscriber& subscriber) const;
+  // True if a version that is unassigned, or assigned to another member, could come to
+  // `subscriber`.
+  bool CanInheritVersions(const Subscriber& subscriber) const;
+
+ private:
+  struct Member {
+    ByteRate GetLoad() const { return shard_load + subscriber.last_request().other_shards_load; }
+
+    Subscriber& subscriber;
+    std::optional<DomainId> domain;
+    ByteRate shard_load = 0;               // Over the names whose `target` it is.
+    size_t unacknowledged_name_count = 0;  // Over the names whose `owner` it is.
+  };
+
+  struct Assignment {
+    Member* owner = nullptr;   // Receives the name's events.
+    Member* target = nullptr;  // Becomes the owner once it would not repeat the owner's work.
+    ByteRate rate = 0;
+    std::optional<DomainId> producer_domain;
+    TimePoint last_use_time;
+    bool has_rate_sample = false;  // `last_use_time` is the time of a commit.
+    bool is_unacknowledged = false;
+  };
+  using AssignmentMap = std::map<std::string, Assignment, std::less<>>;
+  using Entry = AssignmentMap::value_type;
+
+  std::optional<DomainId> FindDomain(NodeId node) const;
+  // Returns the assigned entry of a name that is being published, or null if no member matches it.
+  Entry* ActivateName(std::string_view name, uint64_t size, NodeId producer);
+  Entry& AddEntry(std::string_view name, ByteRate rate);
+  void ClaimName(Member& member, std::string_view name, ByteRate rate);
+
+  // Returns null if no member matches the name.
+  Member* ChooseMember(const Entry& entry) const;
+  void SetTarget(Assignment& assignment, Member* target, ByteRate rate);
+  static void SetOwner(Entry& entry, Member* owner);
+  static void SetUnacknowledged(Assignment& assignment, bool is_unacknowledged);
+  void AssignName(Entry& entry, Member* member);
+  static void TryHandover(Entry& entry, bool may_request_release);
+
+  void EnqueueUnassigned(std::string_view name);
+  Task<> AssignQueuedNames();
+  void AssignQueuedName(const std::string& name);
+  Task<> RebalanceNames();
+  std::vector<std::string> ListMovableNames() const;
+  Task<> ExpireIdleNames();
+
+  EventLoop& loop_;
+  const EventSource& source_;
+  GroupId shard_;
+  std::string group_;
+  TimePoint claim_deadline_;
+  boost::container::flat_map<SubscriptionId, std::unique_ptr<Member>> members_;
+  PatternIndex patterns_;
+  AssignmentMap assignments_;
+  std::deque<std::string> unassigned_names_;
+  bool has_load_changed_ = false;
+  TaskGroup assigner_;
+  TaskGroup rebalancer_;
+  TaskGroup expirer_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,237 @@
+#include "directory/subscription/subscriber_table.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// Several subscriptions for each of the 10,000 clients of the design target.
+constexpr size_t kMaxSubscriberCount = 65536;
+constexpr size_t kMaxConsumerHintCount = 4;
+
+}  // namespace
+
+SubscriberTable::SubscriberTable(EventLoop& loop, ClusterView& view, const EventSource& source,
+                                 GroupId shard)
+    : loop_(loop), view_(view), source_(source), shard_(shard) {
+  StartClaimPeriod();
+}
+
+// Without this period, the first member to register would receive every version that the others
+// are still processing.
+void SubscriberTable::StartClaimPeriod() {
+  claim_deadline_ = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 5);
+}
+
+bool SubscriberTable::IsDeletedFor(const SubscriptionSpec& spec, std::string_view pattern) const {
+  return source_.GetAppliedMap().GetStream(pattern).deletion_epoch > spec.start_epoch;
+}
+
+bool SubscriberTable::IsClosed(std::string_view pattern) const {
+  return source_.GetAppliedMap().GetStream(pattern).state == StreamState::kClosed;
+}
+
+void SubscriberTable::OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) {
+  for (const SubscriptionId id : ungrouped_patterns_.FindMatches(name)) {
+    subscribers_.at(id).GrantName(name, 0);
+  }
+  for (auto& [group_name, group] : groups_) group.OnVersionCommitted(name, size, producer);
+}
+
+void SubscriberTable::OnAcknowledged(std::string_view name, std::string_view group) {
+  const auto entry = groups_.find(group);
+  if (entry == groups_.end()) return;
+  entry->second.OnAcknowledged(name);
+  if (IsClosed(name)) entry->second.NotifyMembers();
+}
+
+void SubscriberTable::OnMapApplied() {
+  for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {
+    const SubscriptionSpec& spec = entry->second.spec();
+    const auto is_deleted = [&](std::string_view pattern) { return IsDeletedFor(spec, pattern); };
+    if (std::ranges::any_of(spec.patterns, is_deleted)) {
+      // The node registers again, which drops the deleted stream's patterns.
+      StartClaimPeriod();
+      entry = RemoveSubscriber(entry);
+    } else {
+      entry++->second.NotifyChange();
+    }
+  }
+}
+
+std::vector<NodeId> SubscriberTable::FindConsumers(std::string_view name, uint64_t size,
+                                                   NodeId producer) {
+  std::vector<NodeId> nodes;
+  const auto add_node = [&](NodeId node) {
+    if (nodes.size() < kMaxConsumerHintCount && std::ranges::count(nodes, node) == 0 &&
+        view_.IsResponsive(node)) {
+      nodes.push_back(node);
+    }
+  };
+  for (auto& [group_name, group] : groups_) {
+    if (const auto node = group.FindConsumer(name, size, producer)) add_node(*node);
+  }
+  for (const SubscriptionId id : ungrouped_patterns_.FindMatches(name)) {
+    add_node(subscribers_.at(id).node());
+  }
+  return nodes;
+}
+
+ResolveStartReply SubscriberTable::ResolveStart(const ResolveStartRequest& request) const {
+  ResolveStartReply reply{.applied_epoch = source_.GetAppliedMap().epoch};
+  if (request.start != StartPosition::kLatest) return reply;
+  for (const std::string& pattern : request.patterns) {
+    source_.VisitNames(pattern, [&](std::string_view name) {
+      const Version latest = source_.GetLatestVersion(name);
+      if (latest > 1) reply.positions.emplace_hint(reply.positions.end(), name, latest - 1);
+    });
+  }
+  return reply;
+}
+
+Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRequest request) {
+  SubscriptionSpec& spec = request.spec;
+  if (const auto entry = subscribers_.find(spec.id); entry != subscribers_.end()) {
+    const Subscriber& existing = entry->second;
+    const auto order = std::pair(spec.attempt, request.sequence) <=>
+                       std::pair(existing.spec().attempt, existing.registration_sequence());
+    if (std::is_lt(order)) return Status(ErrorCode::kCancelled, "the subscription is superseded");
+    if (std::is_eq(order)) return existing.token();
+    RemoveSubscriber(entry);
+  }
+  if (subscribers_.size() >= kMaxSubscriberCount) {
+    return MakeError(ErrorCode::kBackpressure, "shard {} has reached its limit of {} subscriptions",
+                     ToInteger(shard_), kMaxSubscriberCount);
+  }
+  std::erase_if(spec.patterns,
+                [&](std::string_view pattern) { return IsDeletedFor(spec, pattern); });
+  Subscriber& subscriber = subscribers_.try_emplace(spec.id, loop_, source_, request).first->second;
+  if (spec.group.empty()) {
+    for (const std::string& pattern : spec.patterns) {
+      ungrouped_patterns_.AddPattern(pattern, spec.id);
+      source_.VisitNames(pattern, [&](std::string_view name) { subscriber.GrantName(name, 0); });
+    }
+  } else if (view_.IsResponsive(subscriber.node())) {
+    JoinGroup(subscriber, request.claims);
+  } else {
+    for (const auto& [name, rate] : request.claims) subscriber.RevokeName(name);
+  }
+  if (monitor_.GetTaskCount() == 0) monitor_.Spawn(MonitorSubscribers());
+  return subscriber.token();
+}
+
+void SubscriberTable::UnregisterSubscriber(SubscriptionId id, uint32_t attempt) {
+  const auto entry = subscribers_.find(id);
+  if (entry != subscribers_.end() && entry->second.spec().attempt <= attempt) {
+    RemoveSubscriber(entry);
+  }
+}
+
+SubscriberTable::SubscriberMap::iterator SubscriberTable::RemoveSubscriber(
+    SubscriberMap::iterator entry) {
+  auto& [id, subscriber] = *entry;
+  LeaveGroup(subscriber);
+  for (const std::string& pattern : subscriber.spec().patterns) {
+    ungrouped_patterns_.RemovePattern(pattern, id);
+  }
+  return subscribers_.erase(entry);
+}
+
+SubscriberGroup* SubscriberTable::FindGroup(const Subscriber& subscriber) {
+  const auto entry = groups_.find(subscriber.spec().group);
+  return entry != groups_.end() && entry->second.HasMember(subscriber) ? &entry->second : nullptr;
+}
+
+void SubscriberTable::JoinGroup(Subscriber& subscriber,
+                                const std::map<std::string, ByteRate>& claims) {
+  const std::string& name = subscriber.spec().group;
+  if (name.empty() || FindGroup(subscriber) != nullptr) return;
+  const auto entry = groups_.try_emplace(name, loop_, source_, shard_, name, claim_deadline_).first;
+  entry->second.AddMember(subscriber, claims);
+  subscriber.NotifyChange();
+}
+
+void SubscriberTable::LeaveGroup(Subscriber& subscriber) {
+  SubscriberGroup* group = FindGroup(subscriber);
+  if (group == nullptr) return;
+  group->RemoveMember(subscriber);
+  if (group->IsEmpty()) groups_.erase(subscriber.spec().group);
+}
+
+// A member is out of its group while its node is suspect. The lease removes a subscriber whose
+// UnregisterSubscriberNotice was lost; a node renews it at least once per failure timeout.
+Task<> SubscriberTable::MonitorSubscribers() {
+  const Duration lease = view_.settings().failure_timeout * 3 / 2;
+  TimePoint next_expiry = loop_.MakeDeadline(lease);
+  while (!subscribers_.empty()) {
+    co_await view_.WaitForChange(next_expiry);
+    next_expiry = loop_.MakeDeadline(lease);
+    for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {
+      Subscriber& subscriber = entry->second;
+      const TimePoint expiry = subscriber.last_request_time() + lease;
+      const NodeEntry* node = view_.map().FindNode(subscriber.node());
+      if (loop_.HasPassed(expiry) ||
+          (node != nullptr && node->incarnation > subscriber.incarnation())) {
+        entry = RemoveSubscriber(entry);
+        continue;
+      }
+      if (view_.IsResponsive(subscriber.node())) {
+        JoinGroup(subscriber, {});
+      } else {
+        LeaveGroup(subscriber);
+      }
+      next_expiry = std::min(next_expiry, expiry);
+      ++entry;
+    }
+  }
+}
+
+Result<Subscriber*> SubscriberTable::FindRequester(const FetchEventsRequest& request) {
+  const auto entry = subscribers_.find(request.subscription);
+  if (entry == subscribers_.end() || entry->second.token() != request.token) {
+    return Status(ErrorCode::kNotFound, "the subscription is not registered");
+  }
+  if (request.sequence < entry->second.last_request().sequence) {
+    return Status(ErrorCode::kCancelled, "the request is superseded");
+  }
+  return &entry->second;
+}
+
+void SubscriberTable::AcceptRequest(Subscriber& subscriber, const FetchEventsRequest& request) {
+  const FetchEventsRequest& previous = subscriber.last_request();
+  const bool has_load_changed = previous.other_shards_load != request.other_shards_load;
+  const bool has_begun_awaiting_end = !previous.is_awaiting_end && request.is_awaiting_end;
+  const std::vector<std::string> released_names =
+      subscriber.AcceptRequest(request, loop_.GetTime());
+  SubscriberGroup* group = FindGroup(subscriber);
+  if (group == nullptr) return;
+  for (const std::string& name : released_names) group->OnNameReleased(name);
+  if (has_load_changed) group->ScheduleRebalancing();
+  if (has_begun_awaiting_end) group->NotifyMembers();
+}
+
+std::optional<EventBatch> SubscriberTable::BuildBatch(Subscriber& subscriber, bool is_required) {
+  if (subscriber.unconfirmed_batch()) return subscriber.unconfirmed_batch();
+  EventBatch batch = subscriber.CollectBatch();
+  const SubscriptionSpec& spec = subscriber.spec();
+  const bool is_drained = !subscriber.HasReadyNames() && batch.releases.empty() &&
+                          std::ranges::all_of(spec.patterns, [&](std::string_view pattern) {
+                            return IsClosed(pattern);
+                          });
+  if (const SubscriberGroup* group = FindGroup(subscriber)) {
+    batch.shard_load = group->GetShardLoad(subscriber);
+    if (is_drained) {
+      batch.holds_unacknowledged = group->HoldsUnacknowledged(subscriber);
+      batch.progress =
+          group->CanInheritVersions(subscriber) ? ShardProgress::kDrained : ShardProgress::kEnded;
+    }
+  } else if (is_drained && spec.group.empty()) {
+    batch.progress = ShardProgress::kEnded;
+  }
+  if (is_required || subscriber.HasUpdate(batch)) subscriber.RetainBatch(std::move(batch));
+  return subscriber.unconfirmed_batch();
+}
+
+}  // namespace rostrum

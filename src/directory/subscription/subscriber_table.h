@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "directory/subscription/pattern_index.h"
+#include "directory/subscription/subscriber.h"
+#include "directory/subscription/subscriber_group.h"
+#include "directory/subscription/subscription_service.h"
+
+namespace rostrum {
+
+// The subscribers and groups of one shard for one term of leadership.
+class SubscriberTable : public ShardSubscriptions {
+ public:
+  SubscriberTable(EventLoop& loop, ClusterView& view, const EventSource& source, GroupId shard);
+
+  void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) override;
+  void OnAcknowledged(std::string_view name, std::string_view group) override;
+  void OnMapApplied() override;
+  std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size, NodeId producer) override;
+
+  ResolveStartReply ResolveStart(const ResolveStartRequest& request) const;
+  Result<SubscriberToken> RegisterSubscriber(RegisterSubscriberRequest request);
+  void UnregisterSubscriber(SubscriptionId id, uint32_t attempt);
+
+  // Fails with kNotFound for an unknown token, and with kCancelled if `request` is superseded.
+  Result<Subscriber*> FindRequester(const FetchEventsRequest& request);
+  void AcceptRequest(Subscriber& subscriber, const FetchEventsRequest& request);
+  // Returns no value if there is nothing new to send, unless `is_required`.
+  std::optional<EventBatch> BuildBatch(Subscriber& subscriber, bool is_required);
+
+ private:
+  using SubscriberMap = std::map<SubscriptionId, Subscriber>;
+
+  bool IsDeletedFor(const SubscriptionSpec& spec, std::string_view pattern) const;
+  bool IsClosed(std::string_view pattern) const;
+  void StartClaimPeriod();
+
+  // Returns null unless `subscriber` is currently a member of its group.
+  SubscriberGroup* FindGroup(const Subscriber& subscriber);
+  void JoinGroup(Subscriber& subscriber, const std::map<std::string, ByteRate>& claims);
+  void LeaveGroup(Subscriber& subscriber);
+  SubscriberMap::iterator RemoveSubscriber(SubscriberMap::iterator entry);
+  Task<> MonitorSubscribers();
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  const EventSource& source_;
+  GroupId shard_;
+  TimePoint claim_deadline_;
+  SubscriberMap subscribers_;
+  PatternIndex ungrouped_patterns_;
+  std::map<std::string, SubscriberGroup, std::less<>> groups_;
+  TaskGroup monitor_;
+};
+
+}  // namespace rostrum

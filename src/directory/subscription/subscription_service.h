@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "directory/subscription/event_source.h"
+#include "net/rpc.h"
+#include "raft/group.h"
+
+namespace rostrum {
+
+// The subscribers and group assignments of one shard, as soft state for one term of leadership.
+// The shard calls the On methods after it has applied the change.
+class ShardSubscriptions {
+ public:
+  virtual ~ShardSubscriptions() = default;
+
+  virtual void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) = 0;
+  virtual void OnAcknowledged(std::string_view name, std::string_view group) = 0;
+  virtual void OnMapApplied() = 0;
+
+  // Returns a few nodes whose subscribers will read the next version of `name`.
+  virtual std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size,
+                                            NodeId producer) = 0;
+};
+
+// Handles protocol/subscription_messages.h for the shards that this node leads.
+class SubscriptionService {
+ public:
+  static std::unique_ptr<SubscriptionService> Create(Rpc& rpc, ClusterView& view);
+  virtual ~SubscriptionService() = default;
+
+  // Serves `shard` until the result is destroyed, which the shard does when its leadership ends.
+  virtual std::unique_ptr<ShardSubscriptions> ServeShard(GroupId shard, const EventSource& source,
+                                                         raft::Group& group) = 0;
+};
+
+}  // namespace rostrum

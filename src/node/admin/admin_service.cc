@@ -1,0 +1,116 @@
+#include "node/admin/admin_service.h"
+
+#include "cluster/controller_messages.h"
+#include "node/admin/admin_shutdown.h"
+#include "node/admin/admin_status.h"
+
+namespace rostrum {
+namespace {
+
+// Lets the replies to the request, and to the `rostrum down` behind it, leave the process.
+constexpr Duration kStopDelay = std::chrono::milliseconds(50);
+
+Status MakeNoMapError() {
+  return {
+      ErrorCode::kUnavailable,
+      "the node has no cluster map: `rostrum init` has not run, or too few nodes have restarted "
+      "to recover the controller"};
+}
+
+class AdminServiceImpl final : public AdminService {
+ public:
+  AdminServiceImpl(const AdminContext& context, AdminCallbacks callbacks)
+      : context_(context), callbacks_(std::move(callbacks)), handlers_(context.rpc.dispatcher()) {
+    handlers_.Register<UsageRequest>([this](UsageRequest /*request*/) {
+      return UsageReply{callbacks_.get_usage(), context_.view.IsReady(),
+                        context_.loop.GetTime() - join_time_};
+    });
+    handlers_.Register(this, &AdminServiceImpl::HandleFlush);
+    handlers_.Register<StopProcessRequest>([this](StopProcessRequest request) {
+      tasks_.Spawn(StopProcess(request.discard));
+      return EmptyReply{};
+    });
+    tasks_.Spawn(RecordJoinTimes());
+  }
+
+  std::unique_ptr<RpcHandlers> RegisterSession(Dispatcher& dispatcher) override {
+    auto handlers = std::make_unique<RpcHandlers>(dispatcher);
+    handlers->Register<session::InitRequest>(std::bind_front(InitializeSpace, context_));
+    handlers->Register<session::ShutdownRequest>(std::bind_front(ShutDownSpace, context_));
+    handlers->Register<session::DrainRequest>(std::bind_front(DrainNode, context_));
+    handlers->Register(this, &AdminServiceImpl::HandleStatus);
+    handlers->Register(this, &AdminServiceImpl::HandleChangeStream);
+    return handlers;
+  }
+
+ private:
+  // The store suspends its writes for a time after a disk error, also if that was transient.
+  Task<Result<EmptyReply>> HandleFlush(FlushRequest /*request*/) {
+    const SpaceSettings& settings = context_.view.settings();
+    const Status first_status = co_await callbacks_.flush_replicas();
+    const TimePoint deadline = context_.loop.MakeDeadline(settings.failure_timeout);
+    for (Status status = first_status; !status.ok();) {
+      if (context_.loop.HasPassed(deadline)) co_return first_status;
+      co_await Sleep(context_.loop, settings.GetSuspicionTimeout());
+      status = co_await callbacks_.flush_replicas();
+    }
+    co_return EmptyReply{};
+  }
+
+  Task<> RecordJoinTimes() {
+    while (true) {
+      const Incarnation incarnation = context_.view.local_incarnation();
+      co_await context_.view.WaitForChange();
+      if (context_.view.local_incarnation() != incarnation) join_time_ = context_.loop.GetTime();
+    }
+  }
+
+  Task<> StopProcess(bool discard) {
+    co_await Sleep(context_.loop, kStopDelay);
+    callbacks_.stop_process(discard);
+  }
+
+  Task<Result<SpaceStatus>> HandleStatus(session::StatusRequest request) {
+    const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+    const bool has_map = co_await context_.AwaitLocalMap(
+        Epoch{1}, std::min(deadline, context_.loop.MakeDeadline(
+                                         context_.view.settings().failure_timeout / 4)));
+    if (!has_map) co_return MakeNoMapError();
+    co_return co_await CollectStatus(context_, deadline);
+  }
+
+  Task<Result<EmptyReply>> HandleChangeStream(session::ChangeStreamRequest request) {
+    const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+    const StreamChangeRequest change{request.id, request.stream, std::move(request.change)};
+    const Result<MapChangeReply> reply =
+        co_await context_.leaders.Call(kControllerGroup, change, deadline);
+    if (reply.code() == ErrorCode::kLost)
+      co_return Status(ErrorCode::kUnavailable, reply.status().message());
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    Status status = MakeNoMapError();
+    const bool has_map = co_await context_.AwaitLocalMap(reply->epoch, deadline);
+    if (has_map) status = co_await context_.AwaitShards(reply->epoch, deadline);
+    if (status.ok()) co_return EmptyReply{};
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "the change of stream {:?} is committed, but not every shard has applied it: {}",
+        request.stream, status.message());
+  }
+
+  AdminContext context_;
+  AdminCallbacks callbacks_;
+  TimePoint join_time_;
+  TaskGroup tasks_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace
+
+std::unique_ptr<AdminService> AdminService::Create(Rpc& rpc, ClusterView& view,
+                                                   LeaderClient& leaders,
+                                                   AdminCallbacks callbacks) {
+  return std::make_unique<AdminServiceImpl>(AdminContext{rpc.loop(), rpc, view, leaders},
+                                            std::move(callbacks));
+}
+
+}  // namespace rostrum

@@ -1,0 +1,14 @@
+// The operations that stop nodes.
+#pragma once
+
+#include "node/admin/admin_context.h"
+
+namespace rostrum {
+
+// Serves `rostrum down`. If a flush fails, no node stops and the space accepts puts again.
+Task<Result<EmptyReply>> ShutDownSpace(AdminContext context, session::ShutdownRequest request);
+
+// Serves `rostrum drain`. After a timeout the node keeps draining, and a repeated request finishes.
+Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest request);
+
+}  // namespace rostrum

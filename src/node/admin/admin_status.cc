@@ -1,0 +1,206 @@
+#include "node/admin/admin_status.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "cluster/controller_messages.h"
+#include "cluster/membership_messages.h"
+#include "node/admin/stream_status.h"
+
+namespace rostrum {
+namespace {
+
+// `Reply` is ControllerStatus or ShardStatus.
+template <typename Reply>
+GroupSummary SummarizeGroup(const ClusterView& view, GroupId group, const Result<Reply>& reply,
+                            std::vector<std::string>& problems) {
+  GroupSummary summary;
+  std::vector<std::string> silent_voters;
+  for (const NodeId voter : reply.ok() ? reply->voters : view.map().GetPlacement(group).voters) {
+    summary.voters.push_back(view.map().GetNodeName(voter));
+    if (!view.IsResponsive(voter)) silent_voters.push_back(summary.voters.back());
+  }
+  std::ranges::sort(summary.voters);
+  if (reply.ok()) {
+    summary.leader = view.map().GetNodeName(reply->leader);
+    if constexpr (requires { reply->usage; }) summary.usage = reply->usage;
+  } else {
+    problems.push_back(
+        fmt::format("{}; silent voters: {}; {}", reply.status().message(), silent_voters,
+                    group == kControllerGroup ? "joins, repairs and stream changes wait"
+                                              : "its names in every stream are affected"));
+  }
+  return summary;
+}
+
+// Returns an empty string for a healthy node.
+std::string DescribeNodeFault(const NodeStatus& node, const SpaceSettings& settings) {
+  if (node.entry.was_drained) return "";
+  if (node.entry.state == NodeState::kDead)
+    return "is dead: it sent no heartbeat for " + FormatDuration(settings.failure_timeout);
+  if (node.is_suspect)
+    return "is suspect: it sent no heartbeat for " + FormatDuration(settings.GetSuspicionTimeout());
+  if (!node.usage.disk_error.empty())
+    return fmt::format("has a disk error: {:?}", node.usage.disk_error);
+  return node.is_ready ? "" : "has not answered as a member: it is starting or overloaded";
+}
+
+// The names of the nodes that have joined more than once, by the age of their incarnation.
+using RejoinedNodes = std::multimap<Duration, std::string>;
+
+std::string DescribeRejoins(const RejoinedNodes& nodes) {
+  constexpr size_t kMaxNameCount = 4;
+  std::vector<std::string> descriptions;
+  for (const auto& [age, name] : nodes) {
+    descriptions.push_back(fmt::format("node {:?} {} ago", name, FormatDuration(age)));
+    if (descriptions.size() == kMaxNameCount) break;
+  }
+  return fmt::format("latest restarts and rejoins: {}", fmt::join(descriptions, ", "));
+}
+
+void AddProblems(SpaceStatus& status, const ClusterView& view,
+                 const RejoinedNodes& rejoined_nodes) {
+  if (view.snapshot().is_isolated) {
+    status.problems.push_back(
+        fmt::format("node {:?}, which reports this status, cannot reach most other nodes",
+                    view.map().GetNodeName(view.local_node())));
+  }
+  for (const NodeStatus& node : status.nodes) {
+    const std::string fault = DescribeNodeFault(node, view.settings());
+    if (fault.empty()) continue;
+    status.problems.push_back(fmt::format("node {:?} on host {:?} {}", node.entry.contact.name,
+                                          node.entry.contact.host, fault));
+  }
+  const size_t node_problem_count = status.problems.size();
+  for (const auto& [name, stream] : status.streams) {
+    if (stream.under_protected_count + stream.lost_count == 0) continue;
+    status.problems.push_back(fmt::format("stream {:?} has {} under-protected and {} lost versions",
+                                          name, stream.under_protected_count, stream.lost_count));
+  }
+  // A node that has restarted looks healthy, although it has lost the replicas in its RAM.
+  if (status.problems.size() > node_problem_count && !rejoined_nodes.empty()) {
+    status.problems.push_back(DescribeRejoins(rejoined_nodes));
+  }
+}
+
+Task<NodeStatus> QueryNode(AdminContext context, NodeEntry entry, TimePoint deadline,
+                           RejoinedNodes& rejoined_nodes) {
+  const NodeId node = entry.contact.GetId();
+  const UsageRequest request;
+  auto call = context.RunWhile([&] { return context.view.IsResponsive(node); },
+                               context.rpc.Call(node, request, deadline));
+  const Result<UsageReply> reply = co_await call;
+  if (reply.ok() && reply->is_ready && entry.incarnation > Incarnation{1}) {
+    rejoined_nodes.emplace(reply->incarnation_age, entry.contact.name);
+  }
+  co_return NodeStatus{.entry = std::move(entry),
+                       .is_suspect = context.view.snapshot().suspects.contains(node),
+                       .usage = reply.ok() ? reply->usage : NodeUsage(),
+                       .is_ready = reply.ok() && reply->is_ready};
+}
+
+// Returns what `rostrum init` still waits for.
+Status CheckReadiness(const SpaceStatus& status, const ClusterView& view,
+                      uint32_t expected_node_count) {
+  const ClusterMap& map = view.map();
+  for (const GroupId group : map.ListGroups()) {
+    const GroupSummary& summary =
+        group == kControllerGroup ? status.controller : status.shards.at(ToInteger(group));
+    if (summary.leader.empty())
+      return MakeError(ErrorCode::kUnavailable, "{} has no leader among its voters {}",
+                       DescribeGroup(group), summary.voters);
+    for (const NodeId voter : map.GetPlacement(group).voters) {
+      const std::string name = map.GetNodeName(voter);
+      if (view.IsResponsive(voter) && std::ranges::count(summary.voters, name) == 0) {
+        return MakeError(ErrorCode::kUnavailable, "node {:?} is not a voter of {} yet", name,
+                         DescribeGroup(group));
+      }
+    }
+  }
+  const size_t ready_count = std::ranges::count_if(
+      status.nodes, [](const NodeStatus& node) { return node.is_ready && !node.is_suspect; });
+  if (ready_count < expected_node_count || !view.IsReady()) {
+    return MakeError(ErrorCode::kUnavailable, "only {} of the {} expected nodes have joined",
+                     ready_count, expected_node_count);
+  }
+  // With absent nodes, the phase lasts for its whole grace period, and the space serves meanwhile.
+  if (map.phase == SpacePhase::kStopping ||
+      (map.phase == SpacePhase::kRestarting && ready_count >= map.ListLiveNodes().size())) {
+    return {ErrorCode::kUnavailable, "the space is stopping or restarting"};
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
+  const ClusterView& view = context.view;
+  // Long enough for an election, so that the version counts rarely lack a shard.
+  deadline = std::min(deadline, context.loop.MakeDeadline(view.settings().failure_timeout / 2));
+  const ControllerStatusRequest controller_request;
+  ShardStatusRequest shard_request{.epoch = view.map().epoch};
+  const Future<Result<ControllerStatus>> controller(context.loop);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(context.leaders.Call(kControllerGroup, controller_request, deadline),
+                            controller));
+  const Future<std::vector<Result<ShardStatus>>> shards(context.loop);
+  tasks.Spawn(ResolveFuture(context.leaders.CallAllShards(shard_request, deadline), shards));
+  std::vector<Task<NodeStatus>> queries;
+  RejoinedNodes rejoined_nodes;
+  for (const auto& [node, entry] : view.map().nodes) {
+    queries.push_back(QueryNode(context, entry, deadline, rejoined_nodes));
+  }
+
+  SpaceStatus status{.tolerated_failures = view.map().tolerated_failures,
+                     .failure_domain = view.map().failure_domain,
+                     .phase = view.map().phase};
+  status.nodes = co_await RunAll(context.loop, std::move(queries));
+  // Shorter names first, so that n2 precedes n10.
+  std::ranges::sort(status.nodes, {}, [](const NodeStatus& node) {
+    return std::pair(node.entry.contact.name.size(), std::string_view(node.entry.contact.name));
+  });
+  co_await controller.Wait();
+  co_await shards.Wait();
+  status.controller =
+      SummarizeGroup(view, kControllerGroup, controller.GetValue(), status.problems);
+  for (const Result<ShardStatus>& shard : shards.GetValue()) {
+    status.shards.push_back(
+        SummarizeGroup(view, static_cast<GroupId>(status.shards.size()), shard, status.problems));
+    if (!shard.ok()) continue;
+    AddStreamStatuses(*shard, status.streams);
+    for (const auto& [name, recipe] : shard->recipes) status.recipes[name].MergeShard(recipe);
+  }
+  AddProblems(status, view, rejoined_nodes);
+  co_return status;
+}
+
+Task<Result<SpaceStatus>> InitializeSpace(AdminContext context, session::InitRequest request) {
+  if (request.expected_node_count < 1 || request.expected_node_count > kMaxNodeCount) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the expected node count is {}; it must be 1 to {}",
+                        request.expected_node_count, kMaxNodeCount);
+  }
+  const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
+  const InitializeRequest initialization{request.expected_node_count, request.timeout};
+  const Result<EmptyReply> reply =
+      co_await context.rpc.Call(context.rpc.local_node(), initialization, kNoDeadline);
+  ROSTRUM_CO_RETURN_IF_ERROR(reply);
+  co_await context.AwaitLocalMap(Epoch{1}, kNoDeadline);
+
+  const Duration suspicion_timeout = context.view.settings().GetSuspicionTimeout();
+  while (true) {
+    const TimePoint start_time = context.loop.GetTime();
+    // The last round runs past the deadline, so that the error names the real cause.
+    SpaceStatus status = co_await CollectStatus(context, AddTimeout(deadline, suspicion_timeout));
+    const Status readiness = CheckReadiness(status, context.view, request.expected_node_count);
+    if (readiness.ok()) co_return status;
+    if (context.loop.HasPassed(deadline)) co_return readiness;
+    const Duration interval =
+        std::min(context.loop.GetTime() - start_time + suspicion_timeout / 16, suspicion_timeout);
+    co_await Sleep(context.loop, std::min(interval, context.loop.GetTimeUntil(deadline)));
+  }
+}
+
+}  // namespace rostrum

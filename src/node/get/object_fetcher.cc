@@ -1,0 +1,195 @@
+#include "node/get/object_fetcher.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/errors.h"
+#include "base/scope_exit.h"
+#include "store/copy_completion.h"
+
+namespace rostrum {
+namespace {
+
+// A smaller object takes less time than the round trips that relaying it would add.
+constexpr uint64_t kMinRelayedBytes = 2 * kMiB;
+
+}  // namespace
+
+struct ObjectFetcher::SharedFetch {
+  SharedFetch(ObjectFetcher& fetcher, ObjectId object) : fetcher(fetcher), object(object) {}
+  ~SharedFetch() {
+    const auto entry = fetcher.fetches_.find(object);
+    if (entry != fetcher.fetches_.end() && entry->second.expired()) fetcher.fetches_.erase(entry);
+  }
+
+  ObjectFetcher& fetcher;
+  ObjectId object;
+  Future<CopyResult> result{fetcher.loop_};
+  TaskGroup task;
+};
+
+struct ObjectFetcher::InlineRead {
+  Notifier changed;
+  size_t failure_count = 0;
+  std::optional<Bytes> data;
+};
+
+ObjectFetcher::ObjectFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
+                             TransferCounters& inline_counters)
+    : loop_(rpc.loop()),
+      rpc_(rpc),
+      view_(view),
+      store_(store),
+      transfer_(transfer),
+      inline_counters_(inline_counters),
+      hedge_(view.settings()),
+      tracker_(rpc, 2 * view.settings().failure_timeout),
+      relay_(view.settings().use_striped_relay
+                 ? CreateStripedRelay(rpc, transfer, view.settings())
+                 : CreateSwarmRelay(rpc, store, transfer, view.settings())) {}
+
+Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyPurpose purpose,
+                                                     TimePoint admission_deadline) {
+  const ObjectId object = record.object.id;
+  while (true) {
+    if (auto copy = store_.FindCopy(object); copy && copy->GetChecksum() == record.checksum) {
+      co_return copy;
+    }
+    std::shared_ptr<SharedFetch> fetch = fetches_[object].lock();
+    const bool is_initiator = !fetch || fetch->result.IsReady();
+    if (is_initiator) {
+      fetch = std::make_shared<SharedFetch>(*this, object);
+      fetches_[object] = fetch;
+      fetch->task.Spawn(
+          ResolveFuture(FetchCopy(record, purpose, admission_deadline), fetch->result));
+      if (purpose == CopyPurpose::kRead && record.object.size >= kMinRelayedBytes) {
+        relayed_fetches_.Spawn(KeepUntilFinished(fetch));
+      }
+    }
+    co_await fetch->result.Wait();
+    // A refusal of the initiator's purpose and deadline does not apply to this caller's.
+    const CopyResult& result = fetch->result.GetValue();
+    if (is_initiator || result.code() != ErrorCode::kBackpressure) co_return result;
+  }
+}
+
+Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, CopyPurpose purpose,
+                                                         TimePoint admission_deadline) {
+  const ObjectDescriptor& object = record.object;
+  if (const std::shared_ptr<Copy> hedged_copy = store_.FindCopy(object.id)) {
+    // This node was a target of the put, which committed without it. The coordinator may have
+    // failed before it could say so.
+    rpc_.Send(view_.local_node(), PutEndedNotice{.object = object.id});
+    const TimePoint deadline = loop_.MakeDeadline(hedge_.GetTimeout());
+    const Status status = co_await AwaitCompletion(loop_, hedged_copy, deadline);
+    if (status.ok() && hedged_copy->GetChecksum() == record.checksum) co_return hedged_copy;
+  }
+  if (object.IsInline()) {
+    Result<Bytes> data = co_await ReadRemoteInline(record);
+    ROSTRUM_CO_RETURN_IF_ERROR(data);
+    co_return co_await store_.CreateInlineCopy(object, std::move(*data), purpose,
+                                               admission_deadline);
+  }
+
+  const CopyResult copy = co_await store_.CreateCopy(object, purpose, admission_deadline);
+  ROSTRUM_CO_RETURN_IF_ERROR(copy);
+  const ScopeExit remove_unverified_copy([&] {
+    if ((*copy)->GetChecksum() != record.checksum && store_.FindCopy(object.id) == *copy) {
+      store_.RemoveCopy(object.id);
+    }
+  });
+  const Status status = co_await FetchChunks(*copy, record, purpose);
+  if ((*copy)->GetChecksum() == record.checksum) co_return copy;
+  co_return MakeError(ErrorCode::kUnavailable, "no holder sent version {} of {:?}: {}",
+                      record.version, object.name,
+                      status.ok() ? "the checksum differs from the record" : status.message());
+}
+
+// A client that times out or fails over must not discard the pieces that its node is relaying.
+Task<> ObjectFetcher::KeepUntilFinished(std::shared_ptr<SharedFetch> fetch) {
+  co_await fetch->result.Wait();
+}
+
+Task<> ObjectFetcher::FetchIfPopular(const VersionRecord& record) {
+  if (record.object.size < kMinRelayedBytes) co_return;
+  if (!store_.FindCopy(record.object.id)) {
+    const Result<ReaderList> list = co_await RegisterReader(record.object, /*sample_size=*/0);
+    if (!list.ok() || list->reader_count <= record.replicas.size()) co_return;
+  }
+  std::ignore = co_await Fetch(record, CopyPurpose::kRead, loop_.GetTime());
+}
+
+Task<Status> ObjectFetcher::FetchChunks(const std::shared_ptr<Copy>& copy,
+                                        const VersionRecord& record, CopyPurpose purpose) {
+  const bool is_for_reader = purpose == CopyPurpose::kRead || purpose == CopyPurpose::kPrefetch;
+  if (is_for_reader && record.object.size >= kMinRelayedBytes) {
+    return relay_->Fetch(copy,
+                         {ListSources(record, /*rotation=*/hash_value(record.object.id)),
+                          std::bind_front(&ObjectFetcher::RegisterReader, this, record.object)});
+  }
+  return transfer_.Fetch(
+      copy, {.traffic_class = is_for_reader ? TrafficClass::kForeground : TrafficClass::kBackground,
+             .holders = ListSources(record)});
+}
+
+Task<Result<ReaderList>> ObjectFetcher::RegisterReader(const ObjectDescriptor& object,
+                                                       uint32_t sample_size) {
+  // Any node can track the readers. They only have to agree on one, and no get waits for that.
+  for (const NodeId node : view_.map().GetPlacement(view_.map().GetShard(object.name)).voters) {
+    if (!view_.IsResponsive(node)) continue;
+    const RegisterReaderRequest request{object.id, view_.local_node(), sample_size};
+    const TimePoint deadline = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 2);
+    co_return co_await rpc_.Call(node, request, deadline);
+  }
+  co_return Status(ErrorCode::kUnavailable, "no voter of the object's shard is responsive");
+}
+
+Task<Result<Bytes>> ObjectFetcher::ReadRemoteInline(const VersionRecord& record) {
+  const std::vector<NodeId> sources = ListSources(record);
+  InlineRead read{Notifier(loop_)};
+  TaskGroup requests;
+  // A failure or a hedge timeout starts the next request, and the earlier ones keep running.
+  for (size_t index = 0; !read.data && read.failure_count < sources.size(); ++index) {
+    if (index < sources.size()) requests.Spawn(ReadInlineFrom(sources[index], record, read));
+    const bool can_hedge = index + 1 < sources.size();
+    const TimePoint hedge_time = can_hedge ? loop_.MakeDeadline(hedge_.GetTimeout()) : kNoDeadline;
+    co_await read.changed.Wait(hedge_time);
+  }
+  if (read.data) co_return std::move(*read.data);
+  co_return MakeError(ErrorCode::kUnavailable, "no holder sent version {} of {:?}", record.version,
+                      record.object.name);
+}
+
+Task<> ObjectFetcher::ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read) {
+  const ReadInlineRequest request{record.object.id};
+  const SpaceSettings& settings = view_.settings();
+  const TimePoint start_time = loop_.GetTime();
+  const TimePoint deadline =
+      start_time +
+      (view_.IsResponsive(source) ? settings.failure_timeout : settings.GetSuspicionTimeout());
+  Result<Bytes> data = co_await rpc_.Call(source, request, deadline);
+  if (data.ok() && ComputeChecksum(*data) == record.checksum) {
+    hedge_.RecordReplyTime(loop_.GetTime() - start_time);
+    inline_counters_.received_bytes += data->size();
+    read.data = std::move(*data);
+  } else {
+    if (data.ok()) rpc_.Send(source, VerifyCopyNotice{record.object.id});
+    ++read.failure_count;
+  }
+  read.changed.NotifyAll();
+}
+
+std::vector<NodeId> ObjectFetcher::ListSources(const VersionRecord& record,
+                                               uint64_t rotation) const {
+  std::vector<NodeId> sources;
+  for (const ReplicaId& replica : record.replicas) {
+    if (replica.node != view_.local_node()) sources.push_back(replica.node);
+  }
+  if (sources.empty()) return sources;
+  std::swap(sources.front(), sources[rotation % sources.size()]);
+  std::stable_partition(sources.begin(), sources.end(),
+                        [&](NodeId node) { return view_.IsResponsive(node); });
+  return sources;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/future.h"
+#include "cluster/cluster_view.h"
+#include "net/rpc.h"
+#include "node/put/hedge_timeout.h"
+#include "store/store.h"
+#include "transfer/bulk_transfer.h"
+#include "transfer/relay/reader_tracker.h"
+#include "transfer/relay/relay.h"
+
+namespace rostrum {
+
+// Brings committed versions into the local Store. Concurrent callers share one transfer, which ends
+// when the last of them is cancelled, unless it is a read that other nodes may be relaying from.
+class ObjectFetcher {
+ public:
+  ObjectFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
+                TransferCounters& inline_counters);
+
+  // Returns the complete local copy, whose checksum matches `record`. An existing copy keeps its
+  // purpose. Fails with kBackpressure if the store has no capacity by `admission_deadline`, and
+  // with kUnavailable once every holder in `record` has failed.
+  Task<Result<std::shared_ptr<Copy>>> Fetch(VersionRecord record, CopyPurpose purpose,
+                                            TimePoint admission_deadline);
+
+  // For a client that downloads over TCP. If the version has more readers than holders, tries to
+  // fetch it, so that the client can use this node's copy and leave the holders to the relays.
+  Task<> FetchIfPopular(const VersionRecord& record);
+
+  bool IsFetching(ObjectId object) const { return fetches_.contains(object); }
+
+  // Returns the verified bytes of an inline object from another holder, without storing them.
+  Task<Result<Bytes>> ReadRemoteInline(const VersionRecord& record);
+
+  // Returns the other holders of `record`, in random order but with the responsive ones first.
+  std::vector<NodeId> ListSources(const VersionRecord& record) const {
+    return ListSources(record, loop_.GenerateRandom());
+  }
+
+ private:
+  using CopyResult = Result<std::shared_ptr<Copy>>;
+  struct SharedFetch;
+  struct InlineRead;
+
+  // Nodes that pass the same `rotation` get the same order.
+  std::vector<NodeId> ListSources(const VersionRecord& record, uint64_t rotation) const;
+  static Task<> KeepUntilFinished(std::shared_ptr<SharedFetch> fetch);
+  Task<CopyResult> FetchCopy(VersionRecord record, CopyPurpose purpose,
+                             TimePoint admission_deadline);
+  Task<Status> FetchChunks(const std::shared_ptr<Copy>& copy, const VersionRecord& record,
+                           CopyPurpose purpose);
+  Task<Result<ReaderList>> RegisterReader(const ObjectDescriptor& object, uint32_t sample_size);
+  Task<> ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read);
+
+  EventLoop& loop_;
+  Rpc& rpc_;
+  ClusterView& view_;
+  Store& store_;
+  BulkTransfer& transfer_;
+  TransferCounters& inline_counters_;
+  HedgeTimeout hedge_;
+  ReaderTracker tracker_;
+  std::unique_ptr<Relay> relay_;
+  std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
+  TaskGroup relayed_fetches_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,101 @@
+#include "node/get/object_reader.h"
+
+#include "base/errors.h"
+#include "protocol/directory_messages.h"
+
+namespace rostrum {
+namespace {
+
+// How long a read waits for spill to free RAM before the client reads into private memory.
+constexpr Duration kAdmissionTimeout = std::chrono::milliseconds(250);
+
+}  // namespace
+
+Task<Result<OpenedObject>> ObjectReader::Open(VersionRecord record, bool is_local_client,
+                                              TimePoint deadline) {
+  auto opening = OpenWithRetries(record, is_local_client);
+  auto object = co_await RunWithDeadline(loop_, std::move(opening), deadline);
+  if (object) co_return std::move(*object);
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "no holder sent version {} of {:?} before the timeout", record.version,
+                      record.object.name);
+}
+
+Task<> ObjectReader::Prefetch(VersionRecord record) {
+  const TimePoint now = loop_.GetTime();
+  const auto copy = co_await fetcher_.Fetch(std::move(record), CopyPurpose::kPrefetch, now);
+  if (copy.ok()) std::ignore = co_await store_.LoadCopy(*copy, CopyPurpose::kPrefetch, now);
+}
+
+Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record,
+                                                         bool is_local_client) {
+  while (true) {
+    Result<OpenedObject::Data> data = Status();
+    if (record.object.IsInline()) {
+      data = co_await ReadInline(record);
+    } else if (is_local_client) {
+      data = co_await LoadIntoArena(record);
+    } else {
+      co_await fetcher_.FetchIfPopular(record);
+      data = LocateHolders(record);
+    }
+    if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
+
+    // The version may have moved, retired or been lost since its lookup.
+    LookupRequest lookup{.name = record.object.name, .selector = {.version = record.version}};
+    Result<VersionRecord> current = co_await leaders_.CallShard(lookup, kNoDeadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(current);
+    const bool is_regenerated = record.lineage && current->checksum == record.checksum;
+    if (current->object.id != record.object.id && !is_regenerated) {
+      co_return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the read",
+                          record.object.name);
+    }
+    if (current->replicas == record.replicas) {
+      const TimePoint retry_time = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 4);
+      co_await view_.WaitForChange(retry_time);
+    }
+    record = std::move(*current);
+  }
+}
+
+Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& record) {
+  if (fetcher_.IsFetching(record.object.id)) {
+    std::ignore = co_await fetcher_.Fetch(record, CopyPurpose::kRead, loop_.GetTime());
+  }
+  if (const auto copy = store_.FindCopy(record.object.id);
+      copy && copy->GetChecksum() == record.checksum) {
+    Result<Bytes> local_data = co_await store_.ReadInlineCopy(copy);
+    if (local_data.ok()) co_return OpenedObject::Data(std::move(*local_data));
+  }
+  Result<Bytes> data = co_await fetcher_.ReadRemoteInline(record);
+  ROSTRUM_CO_RETURN_IF_ERROR(data);
+  co_return OpenedObject::Data(std::move(*data));
+}
+
+Task<Result<OpenedObject::Data>> ObjectReader::LoadIntoArena(const VersionRecord& record) {
+  const TimePoint admission_deadline = loop_.MakeDeadline(kAdmissionTimeout);
+  const auto copy = co_await fetcher_.Fetch(record, CopyPurpose::kRead, admission_deadline);
+  if (copy.code() == ErrorCode::kUnavailable) co_return copy.status();
+  if (copy.ok()) {
+    auto memory = co_await store_.LoadCopy(*copy, CopyPurpose::kRead, admission_deadline);
+    if (memory.ok()) co_return OpenedObject::Data(std::move(*memory));
+  }
+  // A full arena or a failing local disk never blocks a read.
+  co_return LocateHolders(record);
+}
+
+Result<OpenedObject::Data> ObjectReader::LocateHolders(const VersionRecord& record) const {
+  std::vector<NodeId> holders = fetcher_.ListSources(record);
+  if (const auto copy = store_.FindCopy(record.object.id);
+      copy && copy->GetChecksum() == record.checksum) {
+    holders.insert(holders.begin(), view_.local_node());
+  }
+  session::RemoteLocation location;
+  for (const NodeId holder : holders) {
+    if (view_.IsResponsive(holder)) location.nodes.push_back(view_.map().FindNode(holder)->contact);
+  }
+  if (location.nodes.empty()) return Status(ErrorCode::kUnavailable, "no holder is responsive");
+  return OpenedObject::Data(std::move(location));
+}
+
+}  // namespace rostrum

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "cluster/leader_client.h"
+#include "node/get/object_fetcher.h"
+#include "protocol/session_messages.h"
+
+namespace rostrum {
+
+// A version that is ready to be handed to a client.
+struct OpenedObject {
+  using Data = std::variant<Bytes, std::shared_ptr<ArenaBuffer>, session::RemoteLocation>;
+
+  VersionRecord record;
+  Data data;
+};
+
+// Makes committed versions readable for this node's clients.
+class ObjectReader {
+ public:
+  ObjectReader(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store,
+               ObjectFetcher& fetcher)
+      : loop_(loop), view_(view), leaders_(leaders), store_(store), fetcher_(fetcher) {}
+
+  // Tries the holders, and looks up the record again, until `deadline`. Fails with kRetired, kLost,
+  // kNotFound after the stream's deletion, or kUnavailable.
+  Task<Result<OpenedObject>> Open(VersionRecord record, bool is_local_client, TimePoint deadline);
+
+  // Makes one attempt to bring the version into RAM, without pinning it or waiting for capacity.
+  Task<> Prefetch(VersionRecord record);
+
+ private:
+  Task<Result<OpenedObject>> OpenWithRetries(VersionRecord record, bool is_local_client);
+  Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record);
+  Task<Result<OpenedObject::Data>> LoadIntoArena(const VersionRecord& record);
+  Result<OpenedObject::Data> LocateHolders(const VersionRecord& record) const;
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  LeaderClient& leaders_;
+  Store& store_;
+  ObjectFetcher& fetcher_;
+};
+
+}  // namespace rostrum

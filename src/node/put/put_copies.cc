@@ -1,0 +1,409 @@
+#include "node/put/put_copies.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "base/errors.h"
+#include "store/copy_completion.h"
+
+namespace rostrum {
+namespace {
+
+// A target reports no progress while it syncs. It is hedged if its disk is slower than this.
+constexpr uint64_t kMinSyncBytesPerSecond = 100 * kMiB;
+// After this many refusals in a row the space counts as full, which bounds the cost of a put in a
+// large, full space.
+constexpr size_t kMaxFailedNodeCount = 2 * kPeerSetSize;
+
+template <typename Range, typename Value>
+bool Contains(const Range& range, const Value& value) {
+  return std::find(range.begin(), range.end(), value) != range.end();
+}
+
+}  // namespace
+
+PutCopies::PutCopies(PutServices& services, ObjectDescriptor object, ByteView inline_data)
+    : services_(services),
+      object_(std::move(object)),
+      inline_data_(inline_data),
+      target_changed_(services.loop),
+      targets_updated_(services.loop) {}
+
+PutCopies::~PutCopies() {
+  for (const Target& target : targets_) services_.rpc.Send(target.node, MakeEndNotice(target.node));
+  if (local_copy_) services_.holder.EndPut(MakeEndNotice(services_.view.local_node()));
+}
+
+Task<> PutCopies::Start(bool may_forward) {
+  if (!services_.use_idle_peer_placement) {
+    consumer_nodes_ = co_await services_.hints.FindConsumers(object_);
+  }
+  co_await UpdateIsLagging();
+  const bool is_forwarded = may_forward && services_.store.ShouldForward(object_) &&
+                            services_.view.map().nodes.size() > GetProtection().replica_count;
+  const NodeEntry* local_entry = services_.view.map().FindNode(services_.view.local_node());
+  if (!is_forwarded && local_entry != nullptr && local_entry->state == NodeState::kUp) {
+    const DomainId domain = local_entry->domain;
+    const TimePoint now = services_.loop.GetTime();
+    const CopyPurpose purpose = is_lagging_ ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+    auto creation = object_.IsInline() ? services_.store.CreateInlineCopy(
+                                             object_, CopyBytes(inline_data_), purpose, now)
+                                       : services_.store.CreateCopy(object_, purpose, now);
+    Result<std::shared_ptr<Copy>> copy = co_await creation;
+    if (copy.ok()) {
+      local_copy_ = std::move(*copy);
+      local_domain_ = domain;
+      entry_node_ = services_.view.local_node();
+    } else if (copy.code() == ErrorCode::kBackpressure) {
+      RecordRefusal(copy.status());
+    }
+  }
+  maintenance_.Spawn(MaintainTargets());
+  if (!object_.IsInline() && !services_.use_idle_peer_placement) {
+    maintenance_.Spawn(FollowConsumers());
+  }
+}
+
+Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
+  while (entry_failure_.ok()) {
+    if (CoversEnoughDomains(&PutCopies::IsReserved)) co_return Status();
+    const bool is_exhausted =
+        retry_time_ != kNoDeadline && std::ranges::all_of(targets_, &Target::is_reserved);
+    if (is_exhausted || services_.loop.HasPassed(deadline)) break;
+    co_await targets_updated_.Wait(deadline);
+  }
+  co_return DescribeFailure();
+}
+
+Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum,
+                                                               TimePoint deadline) {
+  std::optional<ReplicaClaim> local_claim;
+  if (local_domain_) {
+    const Result<ReplicaClaim> claim = co_await ClaimLocalCopy(checksum, deadline);
+    if (claim.ok()) {
+      local_claim = *claim;
+    } else if (local_copy_->GetChecksum() == checksum) {
+      // The copy is still a source, for one more remote replica.
+      local_domain_.reset();
+      target_changed_.NotifyAll();
+    } else {
+      entry_failure_ = claim.status();
+    }
+  }
+  while (entry_failure_.ok()) {
+    for (Target& target : targets_) {
+      if (target.state.claim && target.state.checksum != checksum) {
+        FailTarget(target, Status(ErrorCode::kCorruption, "the copy has another checksum"));
+      }
+    }
+    if (CoversEnoughDomains(&PutCopies::IsClaimed)) {
+      std::vector<ReplicaClaim> claims = SubmitTargetClaims();
+      if (local_claim) claims.insert(claims.begin(), *local_claim);
+      co_return claims;
+    }
+    if (services_.loop.HasPassed(deadline)) break;
+    co_await targets_updated_.Wait(deadline);
+  }
+  co_return DescribeFailure();
+}
+
+void PutCopies::DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas) {
+  for (Target& target : targets_) {
+    if (target.is_submitted && !Contains(valid_replicas, target.state.claim->id)) {
+      FailTarget(target, Status(ErrorCode::kUnavailable, "the shard refused the replica"));
+    }
+  }
+  if (services_.view.map().FindNode(services_.view.local_node())->state == NodeState::kDraining) {
+    local_domain_.reset();
+  }
+  target_changed_.NotifyAll();  // The stream's protection may have changed.
+}
+
+void PutCopies::MarkCommitted(Version version, std::vector<ReplicaId> replicas) {
+  committed_version_ = version;
+  committed_replicas_ = std::move(replicas);
+}
+
+bool PutCopies::IsActive(const Target& target) const {
+  return target.failure.ok() &&
+         (target.state.claim || !services_.loop.HasPassed(target.stall_time));
+}
+
+bool PutCopies::IsReserved(const Target& target) const {
+  return target.is_reserved && IsActive(target);
+}
+
+bool PutCopies::IsClaimed(const Target& target) const {
+  return target.state.claim && IsActive(target);
+}
+
+bool PutCopies::IsDomainCovered(DomainId domain) const {
+  return domain == local_domain_ || std::ranges::any_of(targets_, [&](const Target& target) {
+           return target.domain == domain && IsActive(target);
+         });
+}
+
+bool PutCopies::CoversEnoughDomains(TargetFilter filter) const {
+  boost::container::small_vector<DomainId, 4> domains;
+  if (local_domain_) domains.push_back(*local_domain_);
+  for (const Target& target : targets_) {
+    if ((this->*filter)(target) && !Contains(domains, target.domain))
+      domains.push_back(target.domain);
+  }
+  return domains.size() >= GetProtection().replica_count;
+}
+
+Task<> PutCopies::UpdateIsLagging() {
+  if (services_.loop.HasPassed(services_.capacity_shortage_end)) co_return;
+  is_lagging_ = co_await services_.admission.IsNameLagging(object_.name);
+}
+
+void PutCopies::RecordRefusal(Status refusal) {
+  last_refusal_ = std::move(refusal);
+  services_.capacity_shortage_end =
+      services_.loop.MakeDeadline(services_.view.settings().failure_timeout);
+}
+
+Task<> PutCopies::MaintainTargets() {
+  while (true) {
+    if (services_.loop.HasPassed(retry_time_)) {
+      failed_nodes_.clear();
+      retry_time_ = kNoDeadline;
+      co_await UpdateIsLagging();
+    }
+    RemoveFailedTargets();
+    RemoveRedundantTargets();
+    if (entry_failure_.ok()) AddTargets();
+    targets_updated_.NotifyAll();
+
+    TimePoint wake_time = retry_time_;
+    for (const Target& target : targets_) {
+      if (target.state.claim) continue;
+      // A stalled target is checked against the failure detector.
+      const TimePoint check_time = services_.loop.MakeDeadline(services_.hedge.GetTimeout() / 2);
+      wake_time = std::min(wake_time, IsActive(target) ? target.stall_time : check_time);
+    }
+    co_await target_changed_.Wait(wake_time);
+  }
+}
+
+void PutCopies::RemoveFailedTargets() {
+  targets_.remove_if([&](Target& target) {
+    if (target.failure.ok() && !IsActive(target) && !services_.view.IsResponsive(target.node)) {
+      target.failure = Status(ErrorCode::kUnavailable, "the node is suspect");
+    }
+    if (target.failure.ok()) return false;
+    RecordFailure(target);
+    services_.rpc.Send(target.node, MakeEndNotice(target.node));
+    return true;
+  });
+}
+
+void PutCopies::RecordFailure(const Target& target) {
+  services_.placer.RecordFailure(target.node);
+  if (target.node == entry_node_) entry_failure_ = target.failure;
+  if (target.failure.code() == ErrorCode::kBackpressure) {
+    // A consumer's node that declines a delivery can still take a standby replica.
+    if (target.is_for_consumer) return;
+    RecordRefusal(target.failure);
+  }
+  failed_nodes_.push_back(target.node);
+}
+
+// When a hedged target recovers, the less advanced transfer would only compete with it.
+void PutCopies::RemoveRedundantTargets() {
+  if (object_.IsInline() || targets_.size() < 2) return;
+  const auto least_advanced = std::ranges::min_element(targets_, {}, [this](const Target& target) {
+    return target.state.received_bytes + (target.is_for_consumer ? GetMaxRestartBytes() : 0);
+  });
+  // A complete copy uses no link, and its sync may be the first to finish.
+  if (least_advanced->state.received_bytes == object_.size || least_advanced->node == entry_node_) {
+    return;
+  }
+  const auto successor = std::next(least_advanced);
+  std::list<Target> removed;
+  removed.splice(removed.end(), targets_, least_advanced);
+  if (CoversEnoughDomains(&PutCopies::IsReserved)) {
+    services_.rpc.Send(least_advanced->node, MakeEndNotice(least_advanced->node));
+  } else {
+    targets_.splice(successor, removed);
+  }
+}
+
+void PutCopies::AddTargets() {
+  while (!CoversEnoughDomains(&PutCopies::IsActive)) {
+    // Replicas form a pipeline, so each starts once its source has a copy to serve.
+    const bool awaits_source = std::ranges::any_of(
+        targets_, [&](const Target& target) { return IsActive(target) && !target.is_reserved; });
+    if (awaits_source && !object_.IsInline()) return;
+    // Congestion at this node stalls every target, and more hedges would make it worse.
+    if (targets_.size() > GetProtection().replica_count) return;
+    if (!AddConsumerTarget() && !AddStandbyTarget()) {
+      retry_time_ =
+          std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
+      return;
+    }
+  }
+  retry_time_ = kNoDeadline;
+}
+
+bool PutCopies::IsCandidate(NodeId node, DomainId domain) const {
+  return !IsDomainCovered(domain) && !Contains(failed_nodes_, node) &&
+         std::ranges::find(targets_, node, &Target::node) == targets_.end();
+}
+
+bool PutCopies::AddConsumerTarget() {
+  const auto consumer = std::ranges::find_if(consumer_nodes_, [&](NodeId node) {
+    return !Contains(tried_consumer_nodes_, node) &&
+           services_.placer.IsEligible(node, std::bind_front(&PutCopies::IsCandidate, this));
+  });
+  if (consumer == consumer_nodes_.end()) return false;
+  tried_consumer_nodes_.push_back(*consumer);
+  AddTarget(*consumer, /*is_for_consumer=*/true);
+  return true;
+}
+
+bool PutCopies::AddStandbyTarget() {
+  if (failed_nodes_.size() >= kMaxFailedNodeCount) return false;
+  const std::optional<NodeId> node =
+      services_.placer.ChooseTarget(object_.size, std::bind_front(&PutCopies::IsCandidate, this));
+  if (node) AddTarget(*node, /*is_for_consumer=*/false);
+  return node.has_value();
+}
+
+void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
+  Target& target = targets_.emplace_back();
+  target.node = node;
+  target.domain = services_.view.map().FindNode(node)->domain;
+  target.is_for_consumer = is_for_consumer;
+  target.driver.Spawn(DriveTarget(target));
+}
+
+// A hedge starts before the shard has moved a failed consumer's name, and the new consumer could
+// fetch only after the commit. On a slow link, restarting the transfer towards it is faster.
+Task<> PutCopies::FollowConsumers() {
+  const Duration interval = services_.view.settings().GetSuspicionTimeout() / 2;
+  const auto should_restart_transfer = [this] {
+    return std::ranges::none_of(targets_, &Target::is_for_consumer) &&
+           std::ranges::any_of(targets_, [this](const Target& target) {
+             return IsReserved(target) && target.node != entry_node_ &&
+                    target.state.received_bytes < GetMaxRestartBytes();
+           });
+  };
+  while (true) {
+    co_await Sleep(services_.loop, interval);
+    if (!should_restart_transfer()) continue;
+    consumer_nodes_ = co_await services_.hints.RefreshConsumers(object_, 4 * interval);
+    if (should_restart_transfer() && AddConsumerTarget()) target_changed_.NotifyAll();
+  }
+}
+
+Task<> PutCopies::DriveTarget(Target& target) {
+  EventLoop& loop = services_.loop;
+  const SpaceSettings& settings = services_.view.settings();
+  const Duration poll_interval = settings.GetSuspicionTimeout() / 4;
+  const Duration progress_timeout = 2 * settings.GetSuspicionTimeout();
+  StoreReplicaRequest request{.object = object_,
+                              .durability = GetProtection().durability,
+                              .coordinator = services_.view.local_node(),
+                              .coordinator_incarnation = services_.view.local_incarnation(),
+                              .inline_data = CopyBytes(inline_data_),
+                              .sources = ListSources(target),
+                              .is_for_consumer = target.is_for_consumer,
+                              // The first reply confirms the reservation.
+                              .wait_time = object_.IsInline() ? poll_interval : Duration::zero(),
+                              .is_lagging = is_lagging_};
+  TimePoint progress_deadline = loop.MakeDeadline(progress_timeout);
+  while (!target.state.claim) {
+    const TimePoint reply_due_time = loop.MakeDeadline(request.wait_time);
+    target.stall_time = std::min(reply_due_time + services_.hedge.GetTimeout(), progress_deadline);
+    const TimePoint call_deadline = loop.MakeDeadline(settings.failure_timeout);
+    const Result<StoreReplicaReply> reply =
+        co_await services_.rpc.Call(target.node, request, call_deadline);
+    if (!reply.ok()) co_return FailTarget(target, reply.status());
+
+    services_.hedge.RecordReplyTime(GetRemainingTime(reply_due_time, loop.GetTime()));
+    services_.placer.RecordLoad(target.node, reply->load);
+    const bool awaits_client = !local_copy_ || local_copy_->GetReadyBytes() < object_.size;
+    if (awaits_client || reply->received_bytes > target.state.received_bytes) {
+      const bool is_syncing =
+          request.durability == Durability::kDisk && reply->received_bytes == object_.size;
+      const std::chrono::seconds sync_time(is_syncing ? object_.size / kMinSyncBytesPerSecond : 0);
+      progress_deadline = loop.MakeDeadline(progress_timeout + sync_time);
+    }
+    if (!entry_node_ && !object_.IsInline()) entry_node_ = target.node;
+    if (request.sources.empty() && !object_.IsInline() && target.node != entry_node_) {
+      co_return FailTarget(target, Status(ErrorCode::kUnavailable, "a hedge took the upload"));
+    }
+    target.state = *reply;
+    target.is_reserved = true;
+    target_changed_.NotifyAll();
+    request.wait_time = poll_interval;
+  }
+}
+
+std::vector<NodeId> PutCopies::ListSources(const Target& target) const {
+  if (object_.IsInline() || !entry_node_) return {};
+  std::vector<NodeId> sources = {*entry_node_};
+  for (const Target& other : targets_) {
+    if (&other != &target && other.node != entry_node_ && IsReserved(other)) {
+      sources.insert(sources.begin(), other.node);
+    }
+  }
+  return sources;
+}
+
+void PutCopies::FailTarget(Target& target, Status failure) {
+  target.failure = std::move(failure);
+  target_changed_.NotifyAll();
+}
+
+Task<Result<ReplicaClaim>> PutCopies::ClaimLocalCopy(uint64_t checksum, TimePoint deadline) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitCompletion(services_.loop, local_copy_, deadline));
+  if (local_copy_->GetChecksum() != checksum) {
+    co_return Status(ErrorCode::kCorruption, "the chunks do not match the object's checksum");
+  }
+  auto claiming = services_.holder.ClaimCopy(local_copy_, GetProtection().durability);
+  const auto claim = co_await RunWithDeadline(services_.loop, std::move(claiming), deadline);
+  if (claim) co_return *claim;
+  co_return Status(ErrorCode::kUnavailable, "the local disk did not sync the copy in time");
+}
+
+// Claims beyond the protection stay out of the record, so their holders delete them.
+std::vector<ReplicaClaim> PutCopies::SubmitTargetClaims() {
+  const size_t required_count = GetProtection().replica_count - (local_domain_ ? 1 : 0);
+  boost::container::small_vector<DomainId, 4> domains;
+  std::vector<ReplicaClaim> claims;
+  for (Target& target : targets_) {
+    target.is_submitted =
+        claims.size() < required_count && IsClaimed(target) && !Contains(domains, target.domain);
+    if (!target.is_submitted) continue;
+    domains.push_back(target.domain);
+    claims.push_back(*target.state.claim);
+  }
+  return claims;
+}
+
+Status PutCopies::DescribeFailure() const {
+  if (!entry_failure_.ok()) {
+    return MakeError(ErrorCode::kUnavailable, "the first copy of {:?} failed: {}", object_.name,
+                     entry_failure_.message());
+  }
+  const uint32_t replica_count = GetProtection().replica_count;
+  if (!last_refusal_.ok()) {
+    return MakeError(ErrorCode::kBackpressure,
+                     "no capacity for {:?} ({} bytes) in {} failure domains: {}", object_.name,
+                     object_.size, replica_count, last_refusal_.message());
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "nodes in {} failure domains did not store {:?} before the timeout",
+                   replica_count, object_.name);
+}
+
+PutEndedNotice PutCopies::MakeEndNotice(NodeId holder) const {
+  const auto replica = std::ranges::find(committed_replicas_, holder, &ReplicaId::node);
+  if (replica == committed_replicas_.end()) return {.object = object_.id};
+  return {.object = object_.id, .committed_replica = *replica, .version = committed_version_};
+}
+
+}  // namespace rostrum

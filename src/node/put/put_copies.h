@@ -1,0 +1,125 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/notifier.h"
+#include "node/put/put_services.h"
+
+namespace rostrum {
+
+// The copies of one uncommitted object: a first copy, on this node if it has capacity, and remote
+// replicas in other failure domains. In the background it replaces a target that fails and hedges
+// one that stalls. Its destructor tells every holder how the put ended.
+class PutCopies {
+ public:
+  // `inline_data` is the object if that is inline, and must outlive this instance.
+  PutCopies(PutServices& services, ObjectDescriptor object, ByteView inline_data);
+  ~PutCopies();
+
+  const ObjectDescriptor& object() const { return object_; }
+  const std::shared_ptr<Copy>& local_copy() const { return local_copy_; }
+
+  // Creates the local copy if possible, and starts to place the others. With `may_forward`, it
+  // prefers RAM on another node to the local disk.
+  Task<> Start(bool may_forward);
+
+  // Returns once enough domains have reserved capacity. Fails with kBackpressure or kUnavailable at
+  // `deadline`, or earlier once no candidate is left.
+  Task<Status> AwaitReservations(TimePoint deadline);
+
+  // The node to which the client writes the object. Requires the local copy or the reservations.
+  NodeId GetEntryNode() const { return entry_node_.value(); }
+
+  // Returns claims on complete copies with `checksum` in enough domains.
+  Task<Result<std::vector<ReplicaClaim>>> AwaitClaims(uint64_t checksum, TimePoint deadline);
+
+  // Replaces the copies whose claims the shard did not find valid.
+  void DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas);
+
+  // While it is true, one copy suffices.
+  void SetReliesOnLineage(bool relies_on_lineage) {
+    relies_on_lineage_ = relies_on_lineage;
+    target_changed_.NotifyAll();
+  }
+  bool relies_on_lineage() const { return relies_on_lineage_; }
+
+  void MarkCommitted(Version version, std::vector<ReplicaId> replicas);
+
+ private:
+  struct Target {
+    NodeId node{};
+    DomainId domain{};
+    bool is_for_consumer = false;
+    bool is_reserved = false;
+    bool is_submitted = false;  // Its claim was in the latest result of AwaitClaims.
+    StoreReplicaReply state;
+    TimePoint stall_time;  // Without a reply or progress by then, it is hedged.
+    Status failure;
+    TaskGroup driver;
+  };
+
+  using TargetFilter = bool (PutCopies::*)(const Target&) const;
+
+  // Target filters. A claimed target is reserved, and a reserved one is active.
+  bool IsActive(const Target& target) const;
+  bool IsReserved(const Target& target) const;
+  bool IsClaimed(const Target& target) const;
+
+  Protection GetProtection() const {
+    Protection protection = services_.view.map().GetProtection(object_.name);
+    if (relies_on_lineage_) protection.replica_count = 1;
+    return protection;
+  }
+  // The progress of a standby replica that is given up for a replica on the consumer's node.
+  uint64_t GetMaxRestartBytes() const { return object_.size / 2; }
+  bool IsDomainCovered(DomainId domain) const;
+  bool CoversEnoughDomains(TargetFilter filter) const;
+
+  Task<> UpdateIsLagging();
+  void RecordRefusal(Status refusal);
+  Task<> MaintainTargets();
+  void RemoveFailedTargets();
+  void RecordFailure(const Target& target);
+  void RemoveRedundantTargets();
+  void AddTargets();
+  bool IsCandidate(NodeId node, DomainId domain) const;
+  bool AddConsumerTarget();
+  bool AddStandbyTarget();
+  void AddTarget(NodeId node, bool is_for_consumer);
+  Task<> FollowConsumers();
+  Task<> DriveTarget(Target& target);
+  std::vector<NodeId> ListSources(const Target& target) const;
+  void FailTarget(Target& target, Status failure);
+
+  Task<Result<ReplicaClaim>> ClaimLocalCopy(uint64_t checksum, TimePoint deadline);
+  std::vector<ReplicaClaim> SubmitTargetClaims();
+  Status DescribeFailure() const;
+  PutEndedNotice MakeEndNotice(NodeId holder) const;
+
+  PutServices& services_;
+  const ObjectDescriptor object_;
+  const ByteView inline_data_;
+  bool relies_on_lineage_ = false;
+  std::vector<NodeId> consumer_nodes_;
+  std::vector<NodeId> tried_consumer_nodes_;
+  std::shared_ptr<Copy> local_copy_;
+  std::optional<DomainId> local_domain_;  // Set while the local copy counts as protection.
+  std::optional<NodeId> entry_node_;
+  std::vector<NodeId> failed_nodes_;    // Not tried again before `retry_time_`.
+  TimePoint retry_time_ = kNoDeadline;  // Set while no candidate is left.
+  bool is_lagging_ = false;
+  Status last_refusal_;
+  Status entry_failure_;  // The only copy that receives the client's bytes is gone.
+  Version committed_version_ = 0;
+  std::vector<ReplicaId> committed_replicas_;
+  Notifier target_changed_;
+  Notifier targets_updated_;
+  std::list<Target> targets_;
+  TaskGroup maintenance_;
+};
+
+}  // namespace rostrum

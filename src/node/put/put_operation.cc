@@ -1,0 +1,148 @@
+#include "node/put/put_operation.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "node/get/version_info.h"
+#include "node/put/put_lineage.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Up to this size, the round trip for the reservations is a noticeable part of the put.
+constexpr uint64_t kMaxOptimisticBytes = 32 * kMiB;
+constexpr Duration kMinRetryDelay = milliseconds(5);
+constexpr Duration kMaxRetryDelay = milliseconds(200);
+
+}  // namespace
+
+Task<Status> PutOperation::Reserve(TimePoint deadline) {
+  EventLoop& loop = services_.loop;
+  ObjectDescriptor object{
+      .name = header_.name, .size = header_.size, .chunk_size = ChooseChunkSize(header_.size)};
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(object));
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateAttributes(header_.metadata.attributes));
+  if (services_.view.map().GetStream(object.name).options.max_bytes) {
+    auto charge = co_await services_.admission.ChargeQuota(object, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(charge);
+    quota_charge_ = std::move(*charge);
+  }
+  bool relies_on_lineage = false;
+  if (header_.lineage) {
+    ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
+    relies_on_lineage = co_await CanRelyOnRecipe(services_, header_.name, header_.lineage->recipe);
+  }
+
+  Status failure;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    object.id = services_.GenerateObjectId();
+    copies_.emplace(services_, object, inline_data_);
+    copies_->SetReliesOnLineage(relies_on_lineage);
+    co_await copies_->Start(/*may_forward=*/failure.ok());
+    // While the space has capacity, the client writes without waiting for the remote reservations.
+    if (copies_->local_copy() && !object.IsInline() && object.size <= kMaxOptimisticBytes &&
+        loop.HasPassed(services_.capacity_shortage_end)) {
+      co_return Status();
+    }
+    const Status status = co_await copies_->AwaitReservations(deadline);
+    if (status.ok()) co_return status;
+    // An attempt that the deadline cut short says less than the refusals before it.
+    if (failure.ok() || !loop.HasPassed(deadline)) failure = status;
+
+    // Puts that each kept a part of their reservations could wait for one another forever.
+    copies_.reset();
+    const Duration jitter(loop.GenerateRandom() % delay.count());
+    co_await Sleep(loop, std::min(delay / 2 + jitter, loop.GetTimeUntil(deadline)));
+    if (loop.HasPassed(deadline))
+      co_return co_await services_.admission.ExplainBackpressure(failure);
+  }
+}
+
+Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
+  Result<CommitReply> reply = co_await CommitClaims(checksum, deadline);
+  quota_charge_.reset();
+  if (!reply.ok()) {
+    co_return co_await services_.admission.ExplainBackpressure(
+        TranslateCommitError(reply.status()));
+  }
+  if (reply->outcome == CommitOutcome::kExpired) {
+    if (!has_unanswered_commit_) co_return session::PutReply{.min_timestamp = reply->min_timestamp};
+    co_return TranslateCommitError(Status(ErrorCode::kUnavailable, "the put is too old to check"));
+  }
+  services_.hints.RecordConsumers(header_.name, std::move(reply->consumer_nodes));
+  copies_->MarkCommitted(reply->version, reply->replicas);
+  const VersionRecord record{.object = copies_->object(),
+                             .version = reply->version,
+                             .checksum = checksum,
+                             .metadata = header_.metadata,
+                             .replicas = std::move(reply->replicas),
+                             .lineage = header_.lineage,
+                             .relies_on_lineage = copies_->relies_on_lineage()};
+  OfferSample(services_, record);
+  co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record)};
+}
+
+Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoint deadline) {
+  ClusterView& view = services_.view;
+  CommitRequest request{.shard = view.map().GetShard(header_.name),
+                        .put = header_.id,
+                        .coordinator = view.local_node(),
+                        .object = copies_->object(),
+                        .checksum = checksum,
+                        .metadata = header_.metadata,
+                        .sequence = header_.sequence,
+                        .lineage = header_.lineage,
+                        .regenerated_object = header_.regenerated_object};
+  std::optional<ReplicaId> pinning_claim;
+  while (true) {
+    Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(claims);
+    if (services_.loop.HasPassed(deadline)) {
+      co_return MakeError(ErrorCode::kUnavailable, "the put of {:?} timed out before its commit",
+                          header_.name);
+    }
+    request.pins.reset();
+    if (copies_->relies_on_lineage()) {
+      pinning_claim = claims->front().id;
+      request.pins = co_await PinInputs(services_, request, claims->front().id);
+      copies_->SetReliesOnLineage(request.pins.has_value());
+      if (!request.pins) continue;
+    }
+    request.epoch = view.map().epoch;
+    request.claims = std::move(*claims);
+    Result<CommitReply> reply =
+        co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
+    if (!reply.ok() || reply->outcome != CommitOutcome::kUnprotected) co_return reply;
+    if (pinning_claim && std::ranges::count(reply->replicas, *pinning_claim) == 0) {
+      co_return Status(ErrorCode::kUnavailable, "the release of a pin has fenced the first copy");
+    }
+    copies_->SetReliesOnLineage(false);
+
+    // The shard may have applied a map that has not reached this node yet.
+    if (view.map().epoch == request.epoch) {
+      const TimePoint retry_time = services_.loop.MakeDeadline(services_.hedge.GetTimeout());
+      co_await view.WaitForChange(std::min(deadline, retry_time));
+    }
+    copies_->DiscardClaimsExcept(reply->replicas);
+  }
+}
+
+Status PutOperation::TranslateCommitError(const Status& error) const {
+  // The shard checks the PutId before these, and would refuse a delayed request in the same way.
+  const bool is_final = error.code() == ErrorCode::kAlreadyExists ||
+                        error.code() == ErrorCode::kStaleSequence ||
+                        error.code() == ErrorCode::kInvalidArgument;
+  if (is_final) return error;
+  if (has_unanswered_commit_ || error.code() == ErrorCode::kOutcomeUnknown) {
+    return MakeError(ErrorCode::kOutcomeUnknown, "the put of {:?} may have committed: {}",
+                     header_.name, error.message());
+  }
+  if (error.code() == ErrorCode::kBackpressure) return error;
+  return MakeError(ErrorCode::kUnavailable, "the put of {:?} did not commit: {}", header_.name,
+                   error.message());
+}
+
+}  // namespace rostrum

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/put/put_copies.h"
+#include "protocol/directory_messages.h"
+#include "protocol/session_messages.h"
+
+namespace rostrum {
+
+// Coordinates one attempt of a put: the bytes first, then the record, then the acknowledgement
+// (I1). Destroying it at any point is safe, because the shard decides on every claimed copy (I3).
+class PutOperation {
+ public:
+  PutOperation(PutServices& services, session::PutHeader header, Bytes inline_data)
+      : services_(services), header_(std::move(header)), inline_data_(std::move(inline_data)) {}
+
+  const std::string& name() const { return header_.name; }
+  void SetId(PutId id) { header_.id = id; }
+
+  // Reserves the copies and starts their replication. Must succeed before the calls below.
+  Task<Status> Reserve(TimePoint deadline);
+
+  const PutCopies& copies() const { return copies_.value(); }
+
+  // Waits for the copies to be complete with `checksum`, and commits the version.
+  Task<Result<session::PutReply>> Commit(uint64_t checksum, TimePoint deadline);
+
+ private:
+  Task<Result<CommitReply>> CommitClaims(uint64_t checksum, TimePoint deadline);
+  Status TranslateCommitError(const Status& error) const;
+
+  PutServices& services_;
+  session::PutHeader header_;
+  const Bytes inline_data_;
+  PutAdmission::QuotaCharge quota_charge_;
+  std::optional<PutCopies> copies_;
+  bool has_unanswered_commit_ = false;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "cluster/leader_client.h"
+#include "cluster/placement.h"
+#include "node/put/consumer_hints.h"
+#include "node/put/hedge_timeout.h"
+#include "node/put/put_admission.h"
+#include "node/replica/replica_holder.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+// What all the puts that one node coordinates share.
+struct PutServices {
+  EventLoop& loop;
+  Rpc& rpc;
+  ClusterView& view;
+  LeaderClient& leaders;
+  Store& store;
+  ReplicaHolder& holder;
+  // Places replicas on lightly loaded peers instead of the consumers' nodes, so a producer does not
+  // wait for a congested consumer link. It is off because every object then crosses the network
+  // twice. Turn it on if many consumers share one node and producer blocking matters more than
+  // hand-off time. See journal/replica-placement.md.
+  bool use_idle_peer_placement = false;
+  ReplicaPlacer placer{loop, view};
+  ConsumerHints hints{loop, view, leaders};
+  PutAdmission admission{loop, view, leaders};
+  HedgeTimeout hedge{view.settings()};
+  // In the future while nodes have recently refused standby replicas.
+  TimePoint capacity_shortage_end{};
+  ObjectId last_object_id{.origin = loop.GenerateRandom()};
+
+  ObjectId GenerateObjectId() {
+    ++last_object_id.counter;
+    return last_object_id;
+  }
+};
+
+}  // namespace rostrum

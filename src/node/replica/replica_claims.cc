@@ -1,0 +1,91 @@
+#include "node/replica/replica_claims.h"
+
+namespace rostrum {
+
+HeldReplica* ReplicaClaims::Find(ObjectId object) {
+  const auto entry = replicas_.find(object);
+  return entry == replicas_.end() ? nullptr : &entry->second;
+}
+
+HeldReplica* ReplicaClaims::Find(ObjectId object, ReplicaId id) {
+  HeldReplica* replica = Find(object);
+  return replica != nullptr && replica->claim.id == id ? replica : nullptr;
+}
+
+std::vector<ObjectId> ReplicaClaims::ListObjects() const {
+  std::vector<ObjectId> objects;
+  objects.reserve(replicas_.size());
+  for (const auto& [object, replica] : replicas_) objects.push_back(object);
+  return objects;
+}
+
+bool ReplicaClaims::IsCurrent(const HeldReplica& replica) const {
+  return CanClaim() && replica.claim.id.incarnation == view_.local_incarnation();
+}
+
+HeldReplica& ReplicaClaims::Add(const std::shared_ptr<Copy>& copy) {
+  HeldReplica& replica = replicas_[copy->GetDescriptor().id];
+  replica.copy = copy;
+  return replica;
+}
+
+HeldReplica& ReplicaClaims::Claim(const std::shared_ptr<Copy>& copy) {
+  HeldReplica& replica = Add(copy);
+  if (IsCurrent(replica) || !CanClaim()) return replica;
+  if (incarnation_ != view_.local_incarnation()) {
+    incarnation_ = view_.local_incarnation();
+    last_generation_ = {};
+    undecided_generations_.clear();
+  }
+  last_generation_ = GetSuccessor(last_generation_);
+  undecided_generations_.insert(undecided_generations_.end(), last_generation_);
+  replica.claim.id = {view_.local_node(), incarnation_, last_generation_};
+  replica.version = 0;
+  return replica;
+}
+
+void ReplicaClaims::MarkListed(HeldReplica& replica, Version version) {
+  replica.version = version;
+  MarkDecided(replica);
+  const StreamEntry& stream = view_.map().GetStream(replica.copy->GetDescriptor().name);
+  if (!stream.options.until_consumed.empty()) store_.MarkUnconsumed(*replica.copy);
+}
+
+void ReplicaClaims::Delete(ObjectId object) {
+  if (const auto entry = replicas_.find(object); entry != replicas_.end()) {
+    MarkDecided(entry->second);
+    replicas_.erase(entry);
+  }
+  store_.RemoveCopy(object);
+}
+
+void ReplicaClaims::SetPutActive(ObjectId object, bool is_active) {
+  if (is_active) {
+    active_puts_.insert(object);
+  } else {
+    active_puts_.erase(object);
+  }
+}
+
+Status ReplicaClaims::CheckAcceptsReplicas() const {
+  if (!CanClaim()) {
+    return {ErrorCode::kUnavailable, "the node is joining or stopping"};
+  }
+  if (view_.map().FindNode(view_.local_node())->state != NodeState::kUp) {
+    return {ErrorCode::kUnavailable, "the node is draining"};
+  }
+  return {};
+}
+
+Generation ReplicaClaims::GetDecidedBound() const {
+  if (incarnation_ != view_.local_incarnation()) return {};
+  return undecided_generations_.empty() ? GetSuccessor(last_generation_)
+                                        : *undecided_generations_.begin();
+}
+
+void ReplicaClaims::MarkDecided(const HeldReplica& replica) {
+  const ReplicaId& id = replica.claim.id;
+  if (id.incarnation == incarnation_) undecided_generations_.erase(id.generation);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,185 @@
+#include "node/replica/replica_holder.h"
+
+#include "base/errors.h"
+#include "base/for_each_index.h"
+#include "base/scope_exit.h"
+#include "node/replica/replica_overflow.h"
+#include "node/replica/replica_receiver.h"
+#include "protocol/read_ahead_messages.h"
+
+namespace rostrum {
+namespace {
+
+class ReplicaService final : public ReplicaHolder {
+ public:
+  ReplicaService(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
+                 BulkTransfer& transfer, ObjectFetcher& fetcher, TransferCounters& inline_counters)
+      : loop_(rpc.loop()),
+        view_(view),
+        store_(store),
+        fetcher_(fetcher),
+        inline_counters_(inline_counters),
+        claims_(view, store),
+        offerer_(loop_, view, leaders, claims_),
+        verifier_(loop_, view, leaders, store, claims_, offerer_),
+        receiver_(rpc, view, store, transfer, claims_, verifier_, inline_counters),
+        overflow_(rpc, view, leaders, store, claims_),
+        handlers_(rpc.dispatcher()) {
+    handlers_.Register(this, &ReplicaService::HandleDropReplicas);
+    handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
+    handlers_.Register(this, &ReplicaService::HandleReadInline);
+    handlers_.Register(this, &ReplicaService::HandleLoadCopy);
+    handlers_.Register(this, &ReplicaService::HandleMarkCopyRead);
+    handlers_.Register(this, &ReplicaService::HandleProbeCopies);
+    handlers_.Register(this, &ReplicaService::HandleListChunkChecksums);
+    handlers_.Register<VerifyCopyNotice>(
+        [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
+  }
+
+  Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability) override {
+    return receiver_.ClaimCopy(std::move(copy), durability);
+  }
+
+  void EndPut(const PutEndedNotice& notice) override { receiver_.EndPut(notice); }
+
+  std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const override {
+    return receiver_.ListArrivingCopies();
+  }
+
+  Notifier& GetArrivalNotifier() override { return receiver_.arrival_notifier(); }
+
+  Task<> VerifyCopy(ObjectId object) override {
+    std::ignore = co_await AwaitValue(verifier_.VerifyCopy(object));
+  }
+
+  void StopClaiming() override { claims_.StopClaiming(); }
+
+  Task<Status> SyncAllReplicas() override {
+    constexpr size_t kMaxConcurrency = 1024;  // Small copies share their writes and syncs.
+    ++flush_count_;
+    store_.SetDiskLimitEnforced(false);
+    const ScopeExit restore_limit([this] { store_.SetDiskLimitEnforced(--flush_count_ == 0); });
+    const std::vector<ObjectId> objects = claims_.ListObjects();
+    Status failure;
+    const IndexedOperation sync = [&](size_t index) {
+      return SyncReplica(objects[index], failure);
+    };
+    std::ignore = co_await RunForEachIndex(loop_, objects.size(), kMaxConcurrency, sync);
+    co_return failure;
+  }
+
+ private:
+  Result<std::vector<uint64_t>> HandleListChunkChecksums(const ListChunkChecksumsRequest& request) {
+    const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
+    if (copy && copy->GetChecksum()) return copy->GetChunkChecksums();
+    return Status(ErrorCode::kNotFound, "the node has no complete copy of the object");
+  }
+
+  // Always succeeds, so that one failure does not cost the other replicas.
+  Task<Status> SyncReplica(ObjectId object, Status& failure) {
+    if (const HeldReplica* replica = claims_.Find(object)) {
+      const Status status = co_await store_.SyncCopy(replica->copy);
+      if (!status.ok() && claims_.Find(object) != nullptr) failure = status;
+    }
+    co_return Status();
+  }
+
+  Result<DropReplicasReply> HandleDropReplicas(const DropReplicasRequest& request) {
+    for (const auto& [object, replica] : request.replicas) {
+      if (claims_.Find(object, replica) != nullptr) claims_.Delete(object);
+    }
+    return DropReplicasReply{view_.local_incarnation(), claims_.GetDecidedBound()};
+  }
+
+  Task<Result<LoadReport>> HandleReplicateVersion(ReplicateVersionRequest request) {
+    const ObjectId object = request.record.object.id;
+    ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.record.object));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
+    if (claims_.Find(object) == nullptr) {
+      ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
+      co_await VerifyCopy(object);  // The scrub does not cover cache copies.
+    }
+    // A name without versions counts as lagging.
+    CopyPurpose purpose =
+        request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
+    if (request.is_overflow) purpose = CopyPurpose::kOverflow;
+    const auto copy = co_await fetcher_.Fetch(request.record, purpose, loop_.GetTime());
+    ROSTRUM_CO_RETURN_IF_ERROR(copy);
+    ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, purpose));
+
+    const Result<ReplicaClaim> claim = co_await verifier_.ClaimCopy(*copy, request.durability);
+    const HeldReplica* replica = claims_.Find(object);
+    if (!claim.ok()) {
+      if (replica != nullptr) verifier_.ResolveClaim(*replica);
+      co_return claim.status();
+    }
+    const bool is_listed = co_await AwaitValue(offerer_.Offer(*replica, request.replaces));
+    if (is_listed) co_return store_.GetLoad();
+    co_return MakeError(ErrorCode::kNotFound, "the shard did not accept version {} of {:?}",
+                        request.record.version, request.record.object.name);
+  }
+
+  Task<Result<Bytes>> HandleReadInline(ReadInlineRequest request) {
+    const std::shared_ptr<Copy> copy = FindCompleteCopy(request.object);
+    if (!copy || !copy->GetDescriptor().IsInline()) {
+      co_return Status(ErrorCode::kNotFound, "the node has no complete inline copy of the object");
+    }
+    Result<Bytes> data = co_await store_.ReadInlineCopy(copy);
+    if (data.ok()) inline_counters_.sent_bytes += data->size();
+    co_return data;
+  }
+
+  Task<Result<bool>> HandleLoadCopy(LoadCopyRequest request) {
+    const std::shared_ptr<Copy> copy = FindCompleteCopy(request.object);
+    if (!copy)
+      co_return Status(ErrorCode::kNotFound, "the node has no complete copy of the object");
+    if (copy->PinMemory()) co_return false;
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        co_await store_.LoadCopy(copy, CopyPurpose::kPrefetch, loop_.GetTime()));
+    co_return true;
+  }
+
+  Task<Result<EmptyReply>> HandleMarkCopyRead(MarkCopyReadRequest request) {
+    if (const auto copy = FindCompleteCopy(request.object); copy && copy->PinMemory()) {
+      std::ignore = co_await store_.LoadCopy(copy, CopyPurpose::kRead, loop_.GetTime());
+    }
+    co_return EmptyReply{};
+  }
+
+  Result<std::vector<ObjectId>> HandleProbeCopies(ProbeCopiesRequest request) {
+    if (verifier_.has_recovered()) {
+      std::erase_if(request.objects, [this](ObjectId object) { return !FindCompleteCopy(object); });
+    }
+    return std::move(request.objects);
+  }
+
+  std::shared_ptr<Copy> FindCompleteCopy(ObjectId object) const {
+    std::shared_ptr<Copy> copy = store_.FindCopy(object);
+    return copy && copy->GetChecksum() ? std::move(copy) : nullptr;
+  }
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  Store& store_;
+  ObjectFetcher& fetcher_;
+  TransferCounters& inline_counters_;
+  size_t flush_count_ = 0;
+  ReplicaClaims claims_;
+  ReplicaOfferer offerer_;
+  ReplicaVerifier verifier_;
+  ReplicaReceiver receiver_;
+  ReplicaOverflow overflow_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace
+
+std::unique_ptr<ReplicaHolder> ReplicaHolder::Create(Rpc& rpc, ClusterView& view,
+                                                     LeaderClient& leaders, Store& store,
+                                                     BulkTransfer& transfer, ObjectFetcher& fetcher,
+                                                     TransferCounters& inline_counters) {
+  return std::make_unique<ReplicaService>(rpc, view, leaders, store, transfer, fetcher,
+                                          inline_counters);
+}
+
+}  // namespace rostrum

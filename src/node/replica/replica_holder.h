@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/leader_client.h"
+#include "node/get/object_fetcher.h"
+#include "protocol/replica_messages.h"
+#include "store/store.h"
+#include "transfer/bulk_transfer.h"
+
+namespace rostrum {
+
+// The holder's side of replication. It handles protocol/replica_messages.h, tracks this node's
+// claims until their shards decide on them, and offers its copies again in each new incarnation.
+class ReplicaHolder {
+ public:
+  static std::unique_ptr<ReplicaHolder> Create(Rpc& rpc, ClusterView& view, LeaderClient& leaders,
+                                               Store& store, BulkTransfer& transfer,
+                                               ObjectFetcher& fetcher,
+                                               TransferCounters& inline_counters);
+  virtual ~ReplicaHolder() = default;
+
+  // Claims the complete first copy of a put that this node coordinates, after syncing it if
+  // `durability` is kDisk. Idempotent within an incarnation. The claim is not offered before
+  // EndPut.
+  virtual Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy,
+                                               Durability durability) = 0;
+  // Handles `notice` for the first copy, claimed or not, of a put that this node coordinates.
+  virtual void EndPut(const PutEndedNotice& notice) = 0;
+
+  // The copies of at least kMinArrivalBytes that other nodes' unfinished puts have placed here.
+  virtual std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const = 0;
+  // Notified when such a copy is created.
+  virtual Notifier& GetArrivalNotifier() = 0;
+
+  // Re-reads the copy of `object`. If it is corrupt, removes it and reports it to its shard.
+  virtual Task<> VerifyCopy(ObjectId object) = 0;
+
+  // Refuses every further claim, so that none is made after the last SyncAllReplicas.
+  virtual void StopClaiming() = 0;
+  // Syncs every replica to disk, before a clean shutdown.
+  virtual Task<Status> SyncAllReplicas() = 0;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,66 @@
+#include "node/replica/replica_offerer.h"
+
+namespace rostrum {
+
+Future<bool> ReplicaOfferer::Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces) {
+  const ObjectDescriptor& object = replica.copy->GetDescriptor();
+  const GroupId shard = view_.map().GetShard(object.name);
+  Future<bool> is_listed(loop_);
+  const auto [queue, is_new] = queues_.try_emplace(shard);
+  queue->second.push_back(
+      {{object.id, replica.copy->GetChecksum().value(), replica.claim, replaces}, is_listed});
+  if (is_new) tasks_.Spawn(SendOffers(shard));
+  return is_listed;
+}
+
+Task<> ReplicaOfferer::SendOffers(GroupId shard) {
+  co_await Sleep(loop_, Duration::zero());  // Lets the caller queue the rest of its batch.
+  std::deque<QueuedOffer>& queue = queues_.at(shard);
+  while (true) {
+    const std::vector<QueuedOffer> batch = TakeBatch(queue);
+    if (batch.empty()) break;
+    OfferReplicasRequest request{
+        .shard = shard, .epoch = view_.map().epoch, .decided_below = claims_.GetDecidedBound()};
+    for (const QueuedOffer& queued_offer : batch) request.offers.push_back(queued_offer.offer);
+    const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
+    const auto verdicts = co_await leaders_.Call(shard, request, deadline);
+    if (verdicts.ok() && verdicts->size() == batch.size()) {
+      for (size_t index = 0; index < batch.size(); ++index) {
+        ApplyVerdict(batch[index], (*verdicts)[index]);
+      }
+    } else {
+      queue.insert(queue.begin(), batch.begin(), batch.end());
+      co_await view_.WaitForChange(loop_.MakeDeadline(view_.settings().GetSuspicionTimeout()));
+    }
+  }
+  queues_.erase(shard);
+}
+
+std::vector<ReplicaOfferer::QueuedOffer> ReplicaOfferer::TakeBatch(std::deque<QueuedOffer>& queue) {
+  constexpr size_t kMaxBatchSize = 1024;
+  std::vector<QueuedOffer> batch;
+  for (; !queue.empty() && batch.size() < kMaxBatchSize; queue.pop_front()) {
+    const ReplicaOffer& offer = queue.front().offer;
+    const HeldReplica* replica = claims_.Find(offer.object, offer.claim.id);
+    if (replica != nullptr && claims_.IsCurrent(*replica)) {
+      batch.push_back(queue.front());
+    } else {
+      queue.front().is_listed.SetValue(false);
+    }
+  }
+  return batch;
+}
+
+void ReplicaOfferer::ApplyVerdict(const QueuedOffer& queued_offer, std::optional<Version> version) {
+  const ReplicaOffer& offer = queued_offer.offer;
+  queued_offer.is_listed.SetValue(version.has_value());
+  HeldReplica* replica = claims_.Find(offer.object, offer.claim.id);
+  if (replica == nullptr) return;
+  if (version) {
+    claims_.MarkListed(*replica, *version);
+  } else {
+    claims_.Delete(offer.object);
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/leader_client.h"
+#include "node/replica/replica_claims.h"
+#include "protocol/directory_messages.h"
+
+namespace rostrum {
+
+// Asks the shards for their verdicts on this node's claims, in batches, and applies them.
+class ReplicaOfferer {
+ public:
+  ReplicaOfferer(EventLoop& loop, ClusterView& view, LeaderClient& leaders, ReplicaClaims& claims)
+      : loop_(loop), view_(view), leaders_(leaders), claims_(claims) {}
+
+  // Repeats the offer until there is a verdict or the claim's incarnation ends. The result says
+  // whether the shard lists the replica.
+  Future<bool> Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces = std::nullopt);
+
+ private:
+  struct QueuedOffer {
+    ReplicaOffer offer;
+    Future<bool> is_listed;
+  };
+
+  Task<> SendOffers(GroupId shard);
+  std::vector<QueuedOffer> TakeBatch(std::deque<QueuedOffer>& queue);
+  void ApplyVerdict(const QueuedOffer& queued_offer, std::optional<Version> version);
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  LeaderClient& leaders_;
+  ReplicaClaims& claims_;
+  std::map<GroupId, std::deque<QueuedOffer>> queues_;  // Each has one SendOffers task.
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

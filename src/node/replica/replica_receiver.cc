@@ -1,0 +1,176 @@
+#include "node/replica/replica_receiver.h"
+
+#include "base/errors.h"
+#include "protocol/arrival_messages.h"
+#include "store/copy_completion.h"
+
+namespace rostrum {
+
+// A copy that a remote coordinator has reserved.
+struct ReplicaReceiver::Lease {
+  Lease(EventLoop& loop, std::shared_ptr<Copy> copy) : copy(std::move(copy)), changed(loop) {}
+
+  bool IsLarge() const { return copy->GetDescriptor().size >= session::kMinArrivalBytes; }
+
+  std::shared_ptr<Copy> copy;
+  NodeId coordinator{};
+  Incarnation coordinator_incarnation{};
+  TimePoint expiry_time = kNoDeadline;
+  std::vector<NodeId> sources;
+  Status failure;  // Not reported to the coordinator yet.
+  Notifier changed;
+  TaskGroup filling;
+};
+
+ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
+                                 ReplicaClaims& claims, ReplicaVerifier& verifier,
+                                 TransferCounters& inline_counters)
+    : loop_(rpc.loop()),
+      view_(view),
+      store_(store),
+      transfer_(transfer),
+      claims_(claims),
+      verifier_(verifier),
+      inline_counters_(inline_counters),
+      handlers_(rpc.dispatcher()) {
+  handlers_.Register(this, &ReplicaReceiver::HandleStoreReplica);
+  handlers_.Register(this, &ReplicaReceiver::HandlePutEnded);
+}
+
+ReplicaReceiver::~ReplicaReceiver() = default;
+
+Task<Result<ReplicaClaim>> ReplicaReceiver::ClaimCopy(std::shared_ptr<Copy> copy,
+                                                      Durability durability) {
+  claims_.SetPutActive(copy->GetDescriptor().id, true);
+  return verifier_.ClaimCopy(std::move(copy), durability);
+}
+
+void ReplicaReceiver::EndPut(const PutEndedNotice& notice) {
+  claims_.SetPutActive(notice.object, false);
+  HeldReplica* replica = claims_.Find(notice.object);
+  if (replica == nullptr) {
+    // After a drop that overtook the notice, any copy in the store is another one.
+    if (!notice.committed_replica) store_.RemoveCopy(notice.object);
+    return;
+  }
+  if (replica->claim.id == notice.committed_replica) claims_.MarkListed(*replica, notice.version);
+  verifier_.ResolveClaim(*replica);
+}
+
+std::vector<std::shared_ptr<Copy>> ReplicaReceiver::ListArrivingCopies() const {
+  std::vector<std::shared_ptr<Copy>> copies;
+  for (const auto& [object, lease] : leases_) {
+    if (lease->IsLarge()) copies.push_back(lease->copy);
+  }
+  return copies;
+}
+
+Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplicaRequest request) {
+  const ObjectId object = request.object.id;
+  const Duration failure_timeout = view_.settings().failure_timeout;
+  std::shared_ptr<Lease> lease;
+  if (const auto entry = leases_.find(object); entry != leases_.end()) {
+    lease = entry->second;
+  } else {
+    Result<std::shared_ptr<Lease>> new_lease = co_await CreateLease(request);
+    ROSTRUM_CO_RETURN_IF_ERROR(new_lease);
+    lease = std::move(*new_lease);
+  }
+  lease->coordinator = request.coordinator;
+  lease->coordinator_incarnation = request.coordinator_incarnation;
+  // The coordinator does not renew the lease while it commits, which can take an election.
+  lease->expiry_time = loop_.MakeDeadline(4 * failure_timeout);
+
+  const bool is_filling = lease->filling.GetTaskCount() > 0 && lease->sources == request.sources;
+  if (!is_filling && lease->failure.ok() && !FindClaim(object, request.durability)) {
+    lease->filling.CancelAll();
+    lease->sources = std::move(request.sources);
+    lease->filling.Spawn(FillAndClaim(*lease, request.durability));
+  }
+  if (lease->filling.GetTaskCount() > 0 && request.wait_time > Duration::zero()) {
+    co_await lease->changed.Wait(loop_.MakeDeadline(std::min(request.wait_time, failure_timeout)));
+  }
+  if (!lease->failure.ok()) co_return std::exchange(lease->failure, Status());
+  co_return StoreReplicaReply{.received_bytes = lease->copy->GetReadyBytes(),
+                              .claim = FindClaim(object, request.durability),
+                              .checksum = lease->copy->GetChecksum().value_or(0),
+                              .load = store_.GetLoad()};
+}
+
+void ReplicaReceiver::HandlePutEnded(const PutEndedNotice& notice) {
+  const auto entry = leases_.find(notice.object);
+  if (entry == leases_.end()) return;
+  const std::shared_ptr<Lease> lease = std::move(entry->second);
+  leases_.erase(entry);
+  lease->filling.CancelAll();
+  lease->changed.NotifyAll();
+  EndPut(notice);
+  // The notice may confirm the copy of an earlier lease, which a delayed request has replaced.
+  if (claims_.Find(notice.object) == nullptr && store_.FindCopy(notice.object) == lease->copy) {
+    store_.RemoveCopy(notice.object);
+  }
+}
+
+Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLease(
+    StoreReplicaRequest& request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
+  ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
+  CopyPurpose purpose = request.is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+  if (request.is_for_consumer) purpose = CopyPurpose::kDelivery;
+  inline_counters_.received_bytes += request.inline_data.size();
+  // The coordinator has other candidates, so a full node declines without waiting.
+  const TimePoint now = loop_.GetTime();
+  auto creation = request.object.IsInline()
+                      ? store_.CreateInlineCopy(std::move(request.object),
+                                                std::move(request.inline_data), purpose, now)
+                      : store_.CreateCopy(std::move(request.object), purpose, now);
+  const Result<std::shared_ptr<Copy>> copy = co_await creation;
+  ROSTRUM_CO_RETURN_IF_ERROR(copy);
+  auto lease = std::make_shared<Lease>(loop_, *copy);
+  leases_.emplace((*copy)->GetDescriptor().id, lease);
+  if (lease->IsLarge()) arrival_notifier_.NotifyAll();
+  if (expiry_.GetTaskCount() == 0) expiry_.Spawn(ExpireLeases());
+  co_return lease;
+}
+
+Task<> ReplicaReceiver::FillAndClaim(Lease& lease, Durability durability) {
+  if (!lease.copy->GetChecksum()) {
+    const FetchOptions options{.sources = lease.sources};
+    auto filling = lease.sources.empty() ? AwaitCompletion(loop_, lease.copy, kNoDeadline)
+                                         : transfer_.Fetch(lease.copy, options);
+    lease.failure = co_await filling;
+  }
+  if (lease.failure.ok()) {
+    const Result<ReplicaClaim> claim = co_await ClaimCopy(lease.copy, durability);
+    lease.failure = claim.status();
+  }
+  lease.changed.NotifyAll();
+}
+
+std::optional<ReplicaClaim> ReplicaReceiver::FindClaim(ObjectId object, Durability durability) {
+  const HeldReplica* replica = claims_.Find(object);
+  const bool is_sufficient =
+      replica != nullptr && claims_.IsCurrent(*replica) && replica->claim.durability >= durability;
+  return is_sufficient ? std::optional(replica->claim) : std::nullopt;
+}
+
+bool ReplicaReceiver::HasExpired(const Lease& lease) const {
+  // This node's map can be older than the coordinator's incarnation.
+  const NodeEntry* coordinator = view_.map().FindNode(lease.coordinator);
+  return loop_.HasPassed(lease.expiry_time) ||
+         (coordinator != nullptr && coordinator->incarnation >= lease.coordinator_incarnation &&
+          !view_.map().IsLive(lease.coordinator, lease.coordinator_incarnation));
+}
+
+Task<> ReplicaReceiver::ExpireLeases() {
+  while (!leases_.empty()) {
+    co_await view_.WaitForChange(loop_.MakeDeadline(view_.settings().failure_timeout / 4));
+    std::vector<ObjectId> expired_objects;
+    for (const auto& [object, lease] : leases_) {
+      if (HasExpired(*lease)) expired_objects.push_back(object);
+    }
+    for (const ObjectId object : expired_objects) HandlePutEnded({.object = object});
+  }
+}
+
+}  // namespace rostrum

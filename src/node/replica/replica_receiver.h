@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+
+#include "node/replica/replica_verifier.h"
+#include "protocol/replica_messages.h"
+#include "transfer/bulk_transfer.h"
+
+namespace rostrum {
+
+// Holds the copies of puts that have not ended, for other nodes' coordinators and for this one's.
+class ReplicaReceiver {
+ public:
+  ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
+                  ReplicaClaims& claims, ReplicaVerifier& verifier,
+                  TransferCounters& inline_counters);
+  ~ReplicaReceiver();
+
+  // See ReplicaHolder.
+  Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability);
+  void EndPut(const PutEndedNotice& notice);
+  std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const;
+  Notifier& arrival_notifier() { return arrival_notifier_; }
+
+ private:
+  struct Lease;
+
+  Task<Result<StoreReplicaReply>> HandleStoreReplica(StoreReplicaRequest request);
+  void HandlePutEnded(const PutEndedNotice& notice);
+
+  Task<Result<std::shared_ptr<Lease>>> CreateLease(StoreReplicaRequest& request);
+  Task<> FillAndClaim(Lease& lease, Durability durability);
+  std::optional<ReplicaClaim> FindClaim(ObjectId object, Durability durability);
+  bool HasExpired(const Lease& lease) const;
+  Task<> ExpireLeases();
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  Store& store_;
+  BulkTransfer& transfer_;
+  ReplicaClaims& claims_;
+  ReplicaVerifier& verifier_;
+  TransferCounters& inline_counters_;
+  boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
+  Notifier arrival_notifier_{loop_};
+  TaskGroup expiry_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum

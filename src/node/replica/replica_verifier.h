@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "node/replica/replica_offerer.h"
+
+namespace rostrum {
+
+// Keeps this node's claims true. It verifies copies on request and in a slow background scrub,
+// reports the bad ones (I6), and verifies and offers every copy in each new incarnation (I8, I9).
+class ReplicaVerifier {
+ public:
+  ReplicaVerifier(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store,
+                  ReplicaClaims& claims, ReplicaOfferer& offerer);
+  ~ReplicaVerifier();
+
+  // Concurrent calls share one check. A bad replica or cache copy is deleted before the result is
+  // set. The result is kUnavailable if the check could not run.
+  Future<Status> VerifyCopy(ObjectId object);
+
+  // Returns a current claim, with at least `durability`, on a complete copy that is not cache. Even
+  // if it fails or is cancelled, the copy may be claimed, and needs a commit or ResolveClaim.
+  Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability);
+
+  // Gets the shard's verdict in the background, unless the replica is current and listed.
+  void ResolveClaim(const HeldReplica& replica);
+
+  bool has_recovered() const { return has_recovered_; }
+  // Fails with kAlreadyExists if the disk is still being scanned after failure_timeout.
+  Task<Status> AwaitRecovery();
+
+ private:
+  Task<> RunVerification(ObjectId object);
+  void DeleteBadCopy(const ObjectDescriptor& object, const Status& error);
+  Task<> ReportBadReplica(ReportBadReplicaRequest request);
+  Task<> RecoverCopies();
+  Task<> WatchIncarnation();
+  Task<> RenewStaleClaims();
+  Task<Status> RenewClaim(ObjectId object);
+  Task<> ScrubReplicas();
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  LeaderClient& leaders_;
+  Store& store_;
+  ReplicaClaims& claims_;
+  ReplicaOfferer& offerer_;
+  std::map<ObjectId, Future<Status>> verifications_;
+  std::vector<ObjectId> stale_objects_;
+  bool has_recovered_ = false;
+  Notifier recovery_finished_{loop_};
+  uint64_t bad_copy_count_ = 0;
+  TaskGroup renewal_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,68 @@
+#include "node/session/client_session.h"
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// Each client gets other nodes, so that the clients of a failed node spread out.
+std::vector<NodeContact> ChooseFailoverNodes(EventLoop& loop, const ClusterView& view) {
+  constexpr size_t kFailoverNodeCount = 4;
+  std::vector<NodeId> peers = ChoosePeerSet(view.map(), view.local_node());
+  std::erase_if(peers, [&](NodeId peer) { return !view.IsResponsive(peer); });
+  const uint32_t start = loop.GenerateRandom();
+  std::vector<NodeContact> contacts;
+  for (size_t i = 0; i < std::min(peers.size(), kFailoverNodeCount); ++i) {
+    contacts.push_back(view.map().FindNode(peers[(start + i) % peers.size()])->contact);
+  }
+  return contacts;
+}
+
+}  // namespace
+
+ClientSession::ClientSession(std::unique_ptr<SessionChannel> channel, PutServices& services,
+                             ObjectReader& reader, AdminService& admin)
+    : services_(services),
+      channel_(std::move(channel)),
+      context_{.loop = services.loop,
+               .rpc = services.rpc,
+               .view = services.view,
+               .leaders = services.leaders,
+               .store = services.store,
+               .reader = reader,
+               .dispatcher = dispatcher_,
+               .is_local = channel_->IsLocal()},
+      admin_handlers_(admin.RegisterSession(dispatcher_)),
+      handlers_(dispatcher_) {
+  handlers_.Register(this, &ClientSession::AnswerHello);
+  handlers_.Register(this, &ClientSession::AnswerPing);
+  handlers_.Register(this, &ClientSession::EndOperations);
+  handlers_.Register(this, &ClientSession::ReleasePins);
+  handlers_.Register(this, &ClientSession::SharePinsWithChild);
+}
+
+Result<session::HelloReply> ClientSession::AnswerHello(const session::HelloRequest& /*request*/) {
+  const ClusterView& view = context_.view;
+  if (!view.IsReady()) return session::HelloReply{};
+  if (!operations_) operations_.emplace(context_, services_);
+  return session::HelloReply{.node = view.map().FindNode(view.local_node())->contact,
+                             .is_ready = true,
+                             .failover_nodes = ChooseFailoverNodes(context_.loop, view)};
+}
+
+Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*request*/) {
+  if (context_.view.IsReady() && !context_.view.snapshot().is_isolated) return EmptyReply{};
+  return Status(ErrorCode::kUnavailable, "the node is disconnected from its space");
+}
+
+void ClientSession::EndOperations(const session::CloseNotice& /*notice*/) { operations_.reset(); }
+
+void ClientSession::ReleasePins(const session::ReleasePinsNotice& notice) {
+  for (const PinId pin : notice.pins) context_.pins.ReleasePin(pin);
+}
+
+void ClientSession::SharePinsWithChild(const session::ForkNotice& /*notice*/) {
+  channel_->RetainUntilPipeCloses(std::make_shared<PinTable>(context_.pins));
+}
+
+}  // namespace rostrum

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "net/node_network.h"
+#include "node/admin/admin_service.h"
+#include "node/session/arrival_handlers.h"
+#include "node/session/get_handlers.h"
+#include "node/session/metadata_handlers.h"
+#include "node/session/put_handlers.h"
+#include "node/session/subscription_handlers.h"
+#include "node/session/worker_handlers.h"
+
+namespace rostrum {
+
+// One client's connection. Destroying it cancels the client's operations and releases its pins.
+class ClientSession {
+ public:
+  ClientSession(std::unique_ptr<SessionChannel> channel, PutServices& services,
+                ObjectReader& reader, AdminService& admin);
+
+  // `on_close` must destroy the session.
+  void Start(std::function<void()> on_close) { channel_->Start(dispatcher_, std::move(on_close)); }
+
+ private:
+  // The handlers that need an initialized cluster map.
+  struct Operations {
+    Operations(SessionContext& context, PutServices& services)
+        : puts(context, services),
+          gets(context, services.holder),
+          arrivals(context, services.holder),
+          metadata(context),
+          workers(context),
+          subscriptions(context) {}
+
+    PutHandlers puts;
+    GetHandlers gets;
+    ArrivalHandlers arrivals;
+    MetadataHandlers metadata;
+    WorkerHandlers workers;
+    SubscriptionHandlers subscriptions;
+  };
+
+  Result<session::HelloReply> AnswerHello(const session::HelloRequest& request);
+  Result<EmptyReply> AnswerPing(const session::PingRequest& request);
+  void EndOperations(const session::CloseNotice& notice);
+  void ReleasePins(const session::ReleasePinsNotice& notice);
+  void SharePinsWithChild(const session::ForkNotice& notice);
+
+  PutServices& services_;
+  Dispatcher dispatcher_;
+  std::unique_ptr<SessionChannel> channel_;
+  SessionContext context_;
+  std::optional<Operations> operations_;
+  std::unique_ptr<RpcHandlers> admin_handlers_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum

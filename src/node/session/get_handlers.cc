@@ -1,0 +1,69 @@
+#include "node/session/get_handlers.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "protocol/directory_messages.h"
+
+namespace rostrum {
+
+GetHandlers::GetHandlers(SessionContext& context, ReplicaHolder& holder)
+    : context_(context), holder_(holder), handlers_(context.dispatcher) {
+  handlers_.Register(this, &GetHandlers::GetObject);
+  handlers_.Register(this, &GetHandlers::ListChunkChecksums);
+  handlers_.Register(this, &GetHandlers::ReportCorruption);
+}
+
+Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest request) {
+  const TimePoint wait_deadline = context_.loop.MakeDeadline(request.wait_time);
+  // A wait that lasts until the timeout must still end with the shard's "not found".
+  const TimePoint deadline =
+      std::max(context_.loop.MakeDeadline(request.timeout),
+               AddTimeout(wait_deadline, context_.view.settings().GetSuspicionTimeout()));
+  while (true) {
+    Result<VersionRecord> record = co_await AwaitRecord(request, wait_deadline, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(record);
+    Result<OpenedObject> object = co_await context_.reader.Open(
+        std::move(*record), context_.is_local && !request.is_partial, deadline);
+    if (object.ok()) {
+      if (request.selector.version || request.selector.step) read_ahead_.RecordGet(object->record);
+      co_return context_.ExportObject(std::move(*object));
+    }
+    // If the version was superseded before its transfer began, the selector now has another answer.
+    if (object.code() != ErrorCode::kRetired && object.code() != ErrorCode::kNotFound) {
+      co_return object.status();
+    }
+  }
+}
+
+Task<Result<std::vector<uint64_t>>> GetHandlers::ListChunkChecksums(
+    session::ListChunkChecksumsRequest request) {
+  const ListChunkChecksumsRequest list{request.object};
+  const Duration timeout =
+      context_.view.settings().GetSuspicionTimeout() * std::min(request.attempt_number, 10U);
+  co_return co_await context_.rpc.Call(request.holder, list, context_.loop.MakeDeadline(timeout));
+}
+
+Task<Result<EmptyReply>> GetHandlers::ReportCorruption(session::ReportCorruptionRequest request) {
+  if (request.source == context_.view.local_node()) {
+    co_await holder_.VerifyCopy(request.object);
+  } else {
+    context_.rpc.Send(request.source, VerifyCopyNotice{request.object});
+  }
+  co_return EmptyReply{};
+}
+
+Task<Result<VersionRecord>> GetHandlers::AwaitRecord(const session::GetRequest& request,
+                                                     TimePoint wait_deadline, TimePoint deadline) {
+  // Short waits bound what the shard holds for a reader that has gone.
+  const Duration max_wait_time = context_.view.settings().failure_timeout;
+  LookupRequest lookup{.name = request.name, .selector = request.selector};
+  lookup.pinned_input = request.pinned_input;
+  while (true) {
+    lookup.wait_time = std::min(context_.loop.GetTimeUntil(wait_deadline), max_wait_time);
+    Result<VersionRecord> record = co_await context_.leaders.CallShard(lookup, deadline);
+    if (record.code() != ErrorCode::kNotFound || lookup.wait_time < max_wait_time) co_return record;
+  }
+}
+
+}  // namespace rostrum

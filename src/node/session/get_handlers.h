@@ -1,0 +1,30 @@
+#pragma once
+
+#include "net/dispatcher.h"
+#include "node/get/read_ahead.h"
+#include "node/replica/replica_holder.h"
+#include "node/session/session_context.h"
+
+namespace rostrum {
+
+// Serves the get messages of one client session.
+class GetHandlers {
+ public:
+  GetHandlers(SessionContext& context, ReplicaHolder& holder);
+
+ private:
+  Task<Result<session::ObjectReply>> GetObject(session::GetRequest request);
+  Task<Result<std::vector<uint64_t>>> ListChunkChecksums(
+      session::ListChunkChecksumsRequest request);
+  Task<Result<EmptyReply>> ReportCorruption(session::ReportCorruptionRequest request);
+
+  Task<Result<VersionRecord>> AwaitRecord(const session::GetRequest& request,
+                                          TimePoint wait_deadline, TimePoint deadline);
+
+  SessionContext& context_;
+  ReplicaHolder& holder_;
+  ReadAhead read_ahead_{context_};
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,87 @@
+#include "node/session/put_handlers.h"
+
+#include "base/errors.h"
+
+namespace rostrum {
+
+PutHandlers::PutHandlers(SessionContext& context, PutServices& services)
+    : context_(context), services_(services), order_(context.loop), handlers_(context.dispatcher) {
+  handlers_.Register(this, &PutHandlers::PutInline);
+  handlers_.Register(this, &PutHandlers::BeginPut);
+  handlers_.Register(this, &PutHandlers::MarkChunksWritten);
+  handlers_.Register(this, &PutHandlers::CommitPut);
+  handlers_.Register(this, &PutHandlers::AbortPut);
+}
+
+Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest request) {
+  if (request.data.size() != request.header.size || request.data.size() > kMaxInlineBytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "inline put has {} bytes; its header has size {} and the limit is {}",
+                        request.data.size(), request.header.size, kMaxInlineBytes);
+  }
+  const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+  OpenPut put(*this, std::move(request.header), std::move(request.data));
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await put.operation.Reserve(deadline));
+  co_return co_await CommitInOrder(put, request.checksum, deadline);
+}
+
+Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequest request) {
+  if (request.header.size <= kMaxInlineBytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a put of size {} must be inline",
+                        request.header.size);
+  }
+  const PutId id = request.header.id;
+  const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+  auto put =
+      std::make_unique<OpenPut>(*this, std::move(request.header), Bytes(), request.is_allocation);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await put->operation.Reserve(deadline));
+
+  const PutCopies& copies = put->operation.copies();
+  session::BeginPutReply reply{.object = copies.object()};
+  std::shared_ptr<ArenaBuffer> memory;
+  if (context_.is_local && copies.local_copy()) memory = copies.local_copy()->PinMemory();
+  put->is_in_shared_memory = memory != nullptr;
+  if (memory) {
+    reply.location = context_.pins.AddPin(std::move(memory));
+  } else {
+    const NodeEntry* entry = context_.view.map().FindNode(copies.GetEntryNode());
+    if (entry == nullptr)
+      co_return Status(ErrorCode::kUnavailable, "the first copy's node has left");
+    reply.location = session::RemoteLocation{{entry->contact}};
+  }
+  open_puts_[id] = std::move(put);
+  co_return reply;
+}
+
+void PutHandlers::MarkChunksWritten(const session::ChunksWrittenNotice& notice) {
+  const auto entry = open_puts_.find(notice.put);
+  if (entry == open_puts_.end() || !entry->second->is_in_shared_memory) return;
+  Copy& copy = *entry->second->operation.copies().local_copy();
+  if (notice.first_index + notice.checksums.size() > copy.GetDescriptor().GetChunkCount()) return;
+  uint32_t index = notice.first_index;
+  for (const uint64_t checksum : notice.checksums) copy.MarkChunkReady(index++, checksum);
+}
+
+Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest request) {
+  const auto entry = open_puts_.extract(request.put);
+  if (!entry) co_return Status(ErrorCode::kInvalidArgument, "CommitPut names no open put");
+  const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+  entry.mapped()->operation.SetId(request.final_id);
+  co_return co_await CommitInOrder(*entry.mapped(), request.checksum, deadline);
+}
+
+void PutHandlers::AbortPut(const session::AbortPutNotice& notice) { open_puts_.erase(notice.put); }
+
+Task<Result<session::PutReply>> PutHandlers::CommitInOrder(OpenPut& put, uint64_t checksum,
+                                                           TimePoint deadline) {
+  if (!put.ticket) put.ticket.emplace(order_, put.operation.name());
+  if (!put.ticket->IsFirst()) co_await put.ticket->WaitUntilFirst(deadline);
+  if (!put.ticket->IsFirst()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "an earlier put of {:?} by this client had not finished at the timeout",
+                        put.operation.copies().object().name);
+  }
+  co_return co_await put.operation.Commit(checksum, deadline);
+}
+
+}  // namespace rostrum

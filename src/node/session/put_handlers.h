@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "net/dispatcher.h"
+#include "node/put/commit_order.h"
+#include "node/put/put_operation.h"
+#include "node/session/session_context.h"
+
+namespace rostrum {
+
+// Serves the put messages of one client session.
+class PutHandlers {
+ public:
+  PutHandlers(SessionContext& context, PutServices& services);
+
+ private:
+  struct OpenPut {
+    OpenPut(PutHandlers& handlers, session::PutHeader header, Bytes inline_data,
+            bool is_allocation = false)
+        : operation(handlers.services_, std::move(header), std::move(inline_data)) {
+      if (!is_allocation) ticket.emplace(handlers.order_, operation.name());
+    }
+
+    std::optional<CommitOrder::Ticket> ticket;  // An allocation has none until its commit.
+    PutOperation operation;
+    bool is_in_shared_memory = false;
+  };
+
+  Task<Result<session::PutReply>> PutInline(session::PutInlineRequest request);
+  Task<Result<session::BeginPutReply>> BeginPut(session::BeginPutRequest request);
+  void MarkChunksWritten(const session::ChunksWrittenNotice& notice);
+  Task<Result<session::PutReply>> CommitPut(session::CommitPutRequest request);
+  void AbortPut(const session::AbortPutNotice& notice);
+
+  Task<Result<session::PutReply>> CommitInOrder(OpenPut& put, uint64_t checksum,
+                                                TimePoint deadline);
+
+  SessionContext& context_;
+  PutServices& services_;
+  CommitOrder order_;
+  std::map<PutId, std::unique_ptr<OpenPut>> open_puts_;  // Between BeginPut and CommitPut.
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum

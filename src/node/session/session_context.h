@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cluster/leader_client.h"
+#include "node/get/object_reader.h"
+#include "node/session/pin_table.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+// What the request handlers of one client session share.
+struct SessionContext {
+  EventLoop& loop;
+  Rpc& rpc;
+  ClusterView& view;  // Its map is initialized.
+  LeaderClient& leaders;
+  Store& store;
+  ObjectReader& reader;
+  Dispatcher& dispatcher;  // The session's own.
+  bool is_local = false;   // The client maps the arena.
+  PinTable pins;
+
+  // Pins the object's memory for the client, and describes the object.
+  session::ObjectReply ExportObject(OpenedObject object);
+};
+
+}  // namespace rostrum

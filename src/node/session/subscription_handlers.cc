@@ -1,0 +1,75 @@
+#include "node/session/subscription_handlers.h"
+
+#include "base/errors.h"
+#include "node/subscription/subscription_feed.h"
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMaxSubscriptionsPerSession = 1024;
+// Each subscription prefetches up to this part of the arena.
+constexpr uint64_t kPrefetchBudgetDivisor = 4;
+
+ObjectAccess MakeObjectAccess(const SessionContext& context) {
+  ObjectAccess access;
+  access.open = [&context](const VersionRecord& record) {
+    return context.reader.Open(record, context.is_local, kNoDeadline);
+  };
+  if (context.is_local) {
+    access.prefetch = [&context](const VersionRecord& record) {
+      return context.reader.Prefetch(record);
+    };
+  }
+  access.prefetch_budget_bytes =
+      context.store.GetUsage().ram_capacity_bytes / kPrefetchBudgetDivisor;
+  return access;
+}
+
+}  // namespace
+
+SubscriptionHandlers::SubscriptionHandlers(SessionContext& context)
+    : context_(context), handlers_(context.dispatcher) {
+  handlers_.Register(this, &SubscriptionHandlers::Subscribe);
+  handlers_.Register(this, &SubscriptionHandlers::Poll);
+  handlers_.Register(this, &SubscriptionHandlers::Unsubscribe);
+}
+
+Task<Result<session::SubscribeReply>> SubscriptionHandlers::Subscribe(
+    session::SubscribeRequest request) {
+  const SubscriptionId id = request.subscription;
+  Unsubscribe({id});
+  if (feeds_.size() >= kMaxSubscriptionsPerSession) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "a client can have at most {} open subscriptions",
+                        kMaxSubscriptionsPerSession);
+  }
+  const auto feed = std::make_shared<SubscriptionFeed>(
+      context_.rpc, context_.view, context_.leaders, MakeObjectAccess(context_));
+  feeds_[id] = feed;
+  auto subscribing = feed->Subscribe(std::move(request));
+  Result<session::SubscribeReply> reply = co_await subscribing;
+  if (!reply.ok()) std::erase_if(feeds_, [&](const auto& entry) { return entry.second == feed; });
+  co_return reply;
+}
+
+Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest request) {
+  const auto entry = feeds_.find(request.subscription);
+  if (entry == feeds_.end()) {
+    co_return Status(ErrorCode::kNotFound, "the session has no such subscription");
+  }
+  const std::shared_ptr<SubscriptionFeed> feed = entry->second;
+  auto result = co_await feed->Poll(context_.loop.MakeDeadline(request.timeout));
+  ROSTRUM_CO_RETURN_IF_ERROR(result);
+  session::PollReply reply{.has_ended = result->has_ended};
+  for (auto& [event, object] : result->events) {
+    reply.events.push_back({event.kind, std::move(event.name), event.version, event.last_version});
+    if (object) reply.events.back().object = context_.ExportObject(std::move(*object));
+  }
+  co_return reply;
+}
+
+void SubscriptionHandlers::Unsubscribe(const session::UnsubscribeNotice& notice) {
+  if (const auto entry = feeds_.extract(notice.subscription)) entry.mapped()->Close();
+}
+
+}  // namespace rostrum

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/session/session_context.h"
+#include "protocol/session_messages.h"
+
+namespace rostrum {
+
+class SubscriptionFeed;
+
+// Serves one client session's Subscribe, Poll and Unsubscribe messages. Destroying it ends the
+// session's subscriptions, which moves their names to other group members. `context` outlives it.
+class SubscriptionHandlers {
+ public:
+  explicit SubscriptionHandlers(SessionContext& context);
+
+ private:
+  Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
+  Task<Result<session::PollReply>> Poll(session::PollRequest request);
+  void Unsubscribe(const session::UnsubscribeNotice& notice);
+
+  SessionContext& context_;
+  std::map<SubscriptionId, std::shared_ptr<SubscriptionFeed>> feeds_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum

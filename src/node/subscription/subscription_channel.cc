@@ -1,0 +1,168 @@
+#include "node/subscription/subscription_channel.h"
+
+#include <algorithm>
+
+namespace rostrum {
+namespace {
+
+// About 1,800 queued events with short names and no attributes.
+constexpr uint64_t kWindowBytes = 512 * kKiB;
+
+// A saturated name receives no more events, and counts only in part, so that 128 stalled names
+// still leave credit for the others.
+uint64_t GetUsedCredit(uint64_t queued_cost) {
+  return queued_cost >= kNameWindowBytes ? kWindowBytes / 256 : queued_cost;
+}
+
+}  // namespace
+
+SubscriptionChannel::SubscriptionChannel(const ChannelContext& context, GroupId shard)
+    : context_(context), shard_(shard), changed_(context.rpc.loop()) {}
+
+SubscriptionChannel::~SubscriptionChannel() {
+  const UnregisterSubscriberNotice notice{shard_, context_.spec.id, context_.spec.attempt};
+  // The leader may be a voter whose announcement has not arrived.
+  std::vector<NodeId> nodes = context_.view.map().GetPlacement(shard_).voters;
+  const std::optional<NodeId> leader = context_.view.FindLeader(shard_);
+  if (leader && std::ranges::count(nodes, *leader) == 0) nodes.push_back(*leader);
+  for (const NodeId node : nodes) context_.rpc.Send(node, notice);
+}
+
+void SubscriptionChannel::SetInitialPosition(const std::string& name, Version position) {
+  names_.emplace_hint(names_.end(), name, NameState{position, position});
+}
+
+void SubscriptionChannel::Start() { tasks_.Spawn(Run()); }
+
+Task<> SubscriptionChannel::Run() {
+  while (true) {
+    while (!context_.view.IsReady()) co_await context_.view.WaitForChange();
+    auto registration = context_.leaders.Call(shard_, MakeRegistration(), kNoDeadline);
+    const Result<SubscriberToken> token = co_await registration;
+    status_ = token.status();
+    if (token.ok()) {
+      token_ = *token;
+      context_.on_update();
+      co_await FetchBatches();
+      token_.reset();
+    } else {
+      context_.on_update();
+      co_await Sleep(context_.rpc.loop(), context_.view.settings().GetSuspicionTimeout());
+    }
+  }
+}
+
+RegisterSubscriberRequest SubscriptionChannel::MakeRegistration() {
+  RegisterSubscriberRequest request{.shard = shard_,
+                                    .spec = context_.spec,
+                                    .sequence = ++sequence_,
+                                    .node = context_.view.local_node(),
+                                    .incarnation = context_.view.local_incarnation(),
+                                    .other_shards_load = other_shards_load_};
+  for (const auto& [name, state] : names_) {
+    request.positions.emplace_hint(request.positions.end(), name, state.received_position);
+    if (state.claimed_rate != 0) {
+      request.claims.emplace_hint(request.claims.end(), name, state.claimed_rate);
+    }
+  }
+  return request;
+}
+
+Task<> SubscriptionChannel::FetchBatches() {
+  summary_.number = 0;
+  released_positions_.clear();
+  while (true) {
+    std::optional<Result<EventBatch>> reply;
+    TaskGroup call;
+    call.Spawn(SendRequest(reply));
+    while (!reply && !IsRequestOutdated()) co_await changed_.Wait();
+    if (!reply) continue;
+    if (!reply->ok()) co_return;
+    ApplyBatch(std::move(**reply));
+  }
+}
+
+Task<> SubscriptionChannel::SendRequest(std::optional<Result<EventBatch>>& reply) {
+  request_ = {.shard = shard_,
+              .subscription = context_.spec.id,
+              .token = *token_,
+              .sequence = ++sequence_,
+              .received_batch = summary_.number,
+              .released_positions = released_positions_,
+              .credit_bytes = GetCredit(),
+              .saturated_names = {saturated_names_.begin(), saturated_names_.end()},
+              .other_shards_load = other_shards_load_,
+              .is_awaiting_end = is_awaiting_end_,
+              .wait_time = context_.view.settings().failure_timeout};
+  Result<EventBatch> batch = co_await context_.leaders.Call(shard_, request_, kNoDeadline);
+  reply = std::move(batch);
+  changed_.NotifyAll();
+}
+
+// Credit is granted in large steps, so that a lagging subscriber fetches large batches.
+uint64_t SubscriptionChannel::GetCredit() const {
+  return used_credit_ <= kWindowBytes * 3 / 4 ? kWindowBytes - used_credit_ : 0;
+}
+
+bool SubscriptionChannel::IsRequestOutdated() const {
+  return (request_.credit_bytes == 0 && GetCredit() > 0) ||
+         request_.saturated_names.size() > saturated_names_.size() ||
+         request_.is_awaiting_end != is_awaiting_end_ ||
+         IsSignificantChange(request_.other_shards_load, other_shards_load_,
+                             other_shards_load_ + summary_.shard_load);
+}
+
+void SubscriptionChannel::RenewOutdatedRequest() {
+  if (IsRequestOutdated()) changed_.NotifyAll();
+}
+
+void SubscriptionChannel::ApplyBatch(EventBatch batch) {
+  for (ShardEvent& event : std::exchange(batch.events, {})) {
+    NameState& state = names_[event.name];
+    state.received_position = event.last_version;
+    state.claimed_rate = event.rate;
+    SetQueuedCost(event.name, state, state.queued_cost + event.GetCost());
+    context_.queue.PushEvent(std::move(event));
+  }
+  released_positions_.clear();
+  for (const auto& [name, max_position] : std::exchange(batch.releases, {})) {
+    NameState& state = names_[name];
+    if (state.delivered_position > max_position) continue;
+    context_.queue.DiscardEvents(name);
+    SetQueuedCost(name, state, 0);
+    state.received_position = state.delivered_position;
+    state.claimed_rate = 0;
+    released_positions_[name] = state.delivered_position;
+  }
+  summary_ = std::move(batch);
+  context_.on_update();
+}
+
+void SubscriptionChannel::SetQueuedCost(const std::string& name, NameState& state, uint64_t cost) {
+  used_credit_ = used_credit_ - GetUsedCredit(state.queued_cost) + GetUsedCredit(cost);
+  state.queued_cost = cost;
+  if (cost >= kNameWindowBytes) {
+    saturated_names_.insert(name);
+  } else {
+    saturated_names_.erase(name);
+  }
+}
+
+void SubscriptionChannel::OnDelivered(const ShardEvent& event) {
+  NameState& state = names_[event.name];
+  state.delivered_position = event.last_version;
+  SetQueuedCost(event.name, state, state.queued_cost - event.GetCost());
+  RenewOutdatedRequest();
+}
+
+void SubscriptionChannel::SetTotalLoad(ByteRate total_load) {
+  other_shards_load_ = total_load - summary_.shard_load;
+  RenewOutdatedRequest();
+}
+
+void SubscriptionChannel::SetAwaitingEnd(bool is_awaiting_end) {
+  is_awaiting_end_ = is_awaiting_end;
+  RenewOutdatedRequest();
+}
+
+}  // namespace rostrum

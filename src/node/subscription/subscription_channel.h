@@ -1,0 +1,86 @@
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/leader_client.h"
+#include "node/subscription/subscription_queue.h"
+#include "protocol/subscription_messages.h"
+
+namespace rostrum {
+
+// What the channels of one subscription share.
+struct ChannelContext {
+  Rpc& rpc;
+  ClusterView& view;
+  LeaderClient& leaders;
+  const SubscriptionSpec& spec;
+  SubscriptionQueue& queue;
+  std::function<void()> on_update;  // A channel has received a batch or changed its status.
+};
+
+// Fetches one subscription's events from one shard, through any change of its leader.
+class SubscriptionChannel {
+ public:
+  SubscriptionChannel(const ChannelContext& context, GroupId shard);
+  SubscriptionChannel(const SubscriptionChannel&) = delete;
+  SubscriptionChannel& operator=(const SubscriptionChannel&) = delete;
+  ~SubscriptionChannel();
+
+  void SetInitialPosition(const std::string& name, Version position);
+  void Start();
+
+  // Returns the flow control credit of an event that the client has received.
+  void OnDelivered(const ShardEvent& event);
+  void SetTotalLoad(ByteRate total_load);
+  void SetAwaitingEnd(bool is_awaiting_end);
+
+  bool IsRegistered() const { return token_.has_value(); }
+  // The error of the latest attempt to register.
+  const Status& status() const { return status_; }
+  // The latest batch, without its events and releases.
+  const EventBatch& summary() const { return summary_; }
+
+ private:
+  struct NameState {
+    Version received_position = 0;
+    Version delivered_position = 0;
+    ByteRate claimed_rate = 0;
+    uint64_t queued_cost = 0;
+  };
+
+  Task<> Run();
+  RegisterSubscriberRequest MakeRegistration();
+  // Returns once the leader no longer knows the registration.
+  Task<> FetchBatches();
+  Task<> SendRequest(std::optional<Result<EventBatch>>& reply);
+  uint64_t GetCredit() const;
+  // True if the leader would act differently on a new request than on the outstanding one.
+  bool IsRequestOutdated() const;
+  void RenewOutdatedRequest();
+
+  void ApplyBatch(EventBatch batch);
+  void SetQueuedCost(const std::string& name, NameState& state, uint64_t cost);
+
+  const ChannelContext& context_;
+  GroupId shard_;
+  std::map<std::string, NameState> names_;
+  boost::container::flat_set<std::string> saturated_names_;
+  uint64_t used_credit_ = 0;
+  ByteRate other_shards_load_ = 0;
+  bool is_awaiting_end_ = false;
+
+  Status status_;
+  std::optional<SubscriberToken> token_;
+  uint64_t sequence_ = 0;
+  FetchEventsRequest request_;
+  EventBatch summary_;
+  std::map<std::string, Version> released_positions_;
+  Notifier changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,182 @@
+#include "node/subscription/subscription_feed.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/errors.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMaxPatternCount = 4096;
+constexpr size_t kMaxEventsPerPoll = 256;
+constexpr uint64_t kMaxBytesPerPoll = kMiB;
+// An event that has reached the client cannot move to another member, so a group member's batch
+// grows only while its client consumes the batch within this time.
+constexpr Duration kMaxBatchConsumptionTime = std::chrono::milliseconds(5);
+
+Status ValidateRequest(const session::SubscribeRequest& request) {
+  if (request.patterns.empty() || request.patterns.size() > kMaxPatternCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "patterns has {} elements; it must have 1 to {}",
+                     request.patterns.size(), kMaxPatternCount);
+  }
+  for (const std::string& pattern : request.patterns) {
+    ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
+  }
+  return request.group.empty() ? Status() : ValidateGroupName(request.group);
+}
+
+}  // namespace
+
+SubscriptionFeed::SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders,
+                                   ObjectAccess access)
+    : loop_(rpc.loop()),
+      changed_(loop_),
+      queue_(loop_, std::move(access), changed_),
+      context_{rpc, view, leaders, spec_, queue_, [this] { OnChannelUpdate(); }} {}
+
+Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
+    session::SubscribeRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateRequest(request));
+  spec_ = {request.subscription, request.attempt, request.patterns, request.group};
+  const TimePoint deadline = loop_.MakeDeadline(request.timeout);
+  const bool is_new = request.start_epoch == Epoch{};
+  Result<session::SubscribeReply> reply = session::SubscribeReply{{}, request.start_epoch};
+  if (is_new) reply = co_await ResolveStart(request.start, deadline);
+  ROSTRUM_CO_RETURN_IF_ERROR(reply);
+  ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
+  reply->positions.merge(request.positions);
+  spec_.start_epoch = reply->start_epoch;
+
+  for (const GroupId shard : ListShards()) channels_.try_emplace(shard, context_, shard);
+  for (const auto& [name, position] : reply->positions) {
+    const auto channel = channels_.find(context_.view.map().GetShard(name));
+    if (channel != channels_.end()) channel->second.SetInitialPosition(name, position);
+  }
+  for (auto& [shard, channel] : channels_) channel.Start();
+  // A resumed subscription does not wait, so one shard's election delays only that shard's names.
+  if (is_new) {
+    const Status status = co_await WaitForRegistration(deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
+  }
+  co_return reply;
+}
+
+std::vector<GroupId> SubscriptionFeed::ListShards() const {
+  const ClusterMap& map = context_.view.map();
+  std::set<GroupId> shards;
+  for (const std::string& pattern : spec_.patterns) {
+    if (!pattern.ends_with('*')) {
+      shards.insert(map.GetShard(pattern));
+      continue;
+    }
+    for (uint32_t index = 0; index < map.shards.size(); ++index) shards.insert(GroupId{index});
+  }
+  return {shards.begin(), shards.end()};
+}
+
+Task<Result<session::SubscribeReply>> SubscriptionFeed::ResolveStart(StartPosition start,
+                                                                     TimePoint deadline) {
+  std::vector<Task<Result<ResolveStartReply>>> calls;
+  for (const GroupId shard : ListShards()) {
+    const ResolveStartRequest request{shard, spec_.patterns, start};
+    calls.push_back(context_.leaders.Call(shard, request, deadline));
+  }
+  std::vector<Result<ResolveStartReply>> results = co_await RunAll(loop_, std::move(calls));
+  session::SubscribeReply reply;
+  for (Result<ResolveStartReply>& result : results) {
+    ROSTRUM_CO_RETURN_IF_ERROR(result);
+    reply.positions.merge(result->positions);
+    // With the lowest epoch, no position can stem from a stream that was deleted before it.
+    if (reply.start_epoch == Epoch{} || result->applied_epoch < reply.start_epoch) {
+      reply.start_epoch = result->applied_epoch;
+    }
+  }
+  co_return reply;
+}
+
+Task<Status> SubscriptionFeed::WaitForRegistration(TimePoint deadline) {
+  const auto is_registered = [](const auto& entry) { return entry.second.IsRegistered(); };
+  while (GetStatus().ok() && !std::ranges::all_of(channels_, is_registered)) {
+    if (loop_.HasPassed(deadline)) {
+      co_return Status(ErrorCode::kUnavailable,
+                       "a directory shard did not register the subscription before the timeout");
+    }
+    co_await changed_.Wait(deadline);
+  }
+  co_return GetStatus();
+}
+
+void SubscriptionFeed::OnChannelUpdate() {
+  ByteRate total_load = 0;
+  for (const auto& [shard, channel] : channels_) total_load += channel.summary().shard_load;
+  for (auto& [shard, channel] : channels_) channel.SetTotalLoad(total_load);
+  changed_.NotifyAll();
+}
+
+Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint deadline) {
+  const bool is_prompt = !loop_.HasPassed(last_delivery_time_ + kMaxBatchConsumptionTime);
+  batch_limit_ = std::clamp<size_t>(is_prompt ? 2 * batch_limit_ : batch_limit_ / 2,
+                                    spec_.group.empty() ? kMaxEventsPerPoll : 1, kMaxEventsPerPoll);
+  PollResult result;
+  while (!has_ended_) {
+    if (is_closed_ || queue_.IsEmpty()) ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
+    const TimePoint wake_time = std::min(queue_.OpenNextObject(), deadline);
+    result.events = TakeEvents();
+    UpdateAwaitingEnd(/*is_client_waiting=*/result.events.empty());
+    has_ended_ = GetProgress() == ShardProgress::kEnded;
+    if (has_ended_ || !result.events.empty() || loop_.HasPassed(deadline)) break;
+    co_await changed_.Wait(wake_time);
+  }
+  result.has_ended = has_ended_;
+  co_return result;
+}
+
+std::vector<OpenedEvent> SubscriptionFeed::TakeEvents() {
+  std::vector<OpenedEvent> events;
+  for (uint64_t byte_count = 0; events.size() < batch_limit_ && byte_count < kMaxBytesPerPoll;) {
+    std::optional<OpenedEvent> opened = queue_.TakeEvent(/*is_large_allowed=*/events.empty());
+    if (!opened) break;
+    channels_.at(context_.view.map().GetShard(opened->event.name)).OnDelivered(opened->event);
+    const uint64_t size = opened->object ? opened->object->record.object.size : 0;
+    byte_count += size > kMaxInlineBytes ? kMaxBytesPerPoll : size + opened->event.GetCost();
+    events.push_back(std::move(*opened));
+  }
+  if (!events.empty()) {
+    batch_limit_ = events.size();
+    last_delivery_time_ = loop_.GetTime();
+  }
+  return events;
+}
+
+Status SubscriptionFeed::GetStatus() const {
+  if (is_closed_) return {ErrorCode::kCancelled, "the subscription is closed"};
+  for (const auto& [shard, channel] : channels_) ROSTRUM_RETURN_IF_ERROR(channel.status());
+  return {};
+}
+
+ShardProgress SubscriptionFeed::GetProgress() const {
+  if (channels_.empty() || !queue_.IsEmpty()) return ShardProgress::kOpen;
+  ShardProgress progress = ShardProgress::kEnded;
+  for (const auto& [shard, channel] : channels_) {
+    progress = std::min(progress, channel.summary().progress);
+  }
+  return progress;
+}
+
+void SubscriptionFeed::UpdateAwaitingEnd(bool is_client_waiting) {
+  const bool is_awaiting_end = is_client_waiting && GetProgress() != ShardProgress::kOpen &&
+                               std::ranges::any_of(channels_, [](const auto& entry) {
+                                 return entry.second.summary().holds_unacknowledged;
+                               });
+  for (auto& [shard, channel] : channels_) channel.SetAwaitingEnd(is_awaiting_end);
+}
+
+void SubscriptionFeed::Close() {
+  is_closed_ = true;
+  channels_.clear();
+  changed_.NotifyAll();
+}
+
+}  // namespace rostrum

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "node/subscription/subscription_channel.h"
+#include "node/subscription/subscription_queue.h"
+#include "protocol/session_messages.h"
+
+namespace rostrum {
+
+// One subscription on its client's node: merges the events of the shards and opens their objects.
+class SubscriptionFeed {
+ public:
+  struct PollResult {
+    std::vector<OpenedEvent> events;
+    bool has_ended = false;
+  };
+
+  SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access);
+
+  // Call it once. A new subscription is registered with its shards when this returns.
+  Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
+  // Returns many events with small objects or one with a large object, or none at `deadline`. While
+  // no event is queued, fails with the error of a shard that refuses the subscription or is lost.
+  Task<Result<PollResult>> Poll(TimePoint deadline);
+  // Leaves the group. Pending and later calls fail with kCancelled.
+  void Close();
+
+ private:
+  std::vector<GroupId> ListShards() const;
+  Task<Result<session::SubscribeReply>> ResolveStart(StartPosition start, TimePoint deadline);
+  Task<Status> WaitForRegistration(TimePoint deadline);
+  void OnChannelUpdate();
+
+  std::vector<OpenedEvent> TakeEvents();
+  Status GetStatus() const;
+  ShardProgress GetProgress() const;
+  void UpdateAwaitingEnd(bool is_client_waiting);
+
+  EventLoop& loop_;
+  SubscriptionSpec spec_;
+  bool is_closed_ = false;
+  bool has_ended_ = false;
+  size_t batch_limit_ = 1;
+  TimePoint last_delivery_time_;
+  Notifier changed_;
+  SubscriptionQueue queue_;
+  ChannelContext context_;
+  std::map<GroupId, SubscriptionChannel> channels_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,168 @@
+#include "node/subscription/subscription_queue.h"
+
+#include <algorithm>
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Small objects are read ahead into the heap, at most 512 * kMaxInlineBytes = 32 MiB of it.
+constexpr uint64_t kMaxPrefetchCount = 512;
+// A name whose holder is slow cannot take more than this part of the prefetch budget.
+constexpr uint64_t kNameBudgetDivisor = 4;
+
+constexpr Duration kMinHedgeDelay = 20ms;
+constexpr Duration kMaxHedgeDelay = 1s;
+constexpr Duration kOpenRetryDelay = 100ms;
+
+}  // namespace
+
+SubscriptionQueue::SubscriptionQueue(EventLoop& loop, ObjectAccess access, Notifier& changed)
+    : loop_(loop), access_(std::move(access)), changed_(changed) {}
+
+void SubscriptionQueue::PushEvent(ShardEvent event) {
+  NameQueue& queue = names_[event.name];
+  Entry& entry = queue.entries.emplace_back();
+  entry.event = std::move(event);
+  if (!entry.event.record) {
+    SetState(queue, entry, State::kReady);
+  } else if (entry.IsLarge() && (!access_.prefetch ||
+                                 entry.event.record->object.size > access_.prefetch_budget_bytes)) {
+    SetState(queue, entry, State::kOpenable);
+  } else {
+    SetState(queue, entry, State::kQueued);
+    if (!queue.prefetch_hook.is_linked()) prefetch_order_.push_back(queue);
+    StartPrefetches();
+  }
+}
+
+void SubscriptionQueue::DiscardEvents(const std::string& name) {
+  const auto queue = names_.find(name);
+  if (queue == names_.end()) return;
+  while (!queue->second.entries.empty()) RemoveHead(queue->second);
+  names_.erase(queue);
+  StartPrefetches();
+  changed_.NotifyAll();
+}
+
+TimePoint SubscriptionQueue::OpenNextObject() {
+  while (pinned_entry_ == nullptr && (!openable_heads_.empty() || !unfetched_heads_.empty())) {
+    const bool is_unfetched = openable_heads_.empty();
+    if (opening_entry_ == nullptr || (is_opening_unfetched_ && !is_unfetched)) {
+      hedge_delay_ = kMinHedgeDelay;
+    } else if (loop_.HasPassed(hedge_time_)) {
+      hedge_delay_ = std::min(2 * hedge_delay_, kMaxHedgeDelay);
+    } else {
+      return hedge_time_;
+    }
+    NameQueue& queue = is_unfetched ? unfetched_heads_.front() : openable_heads_.front();
+    Entry& entry = queue.entries.front();
+    opening_entry_ = &entry;
+    is_opening_unfetched_ = is_unfetched;
+    hedge_time_ = loop_.MakeDeadline(hedge_delay_);
+    entry.tasks.Spawn(OpenObject(queue, entry));
+    if (entry.state == State::kReady) break;
+  }
+  return kNoDeadline;
+}
+
+std::optional<OpenedEvent> SubscriptionQueue::TakeEvent(bool is_large_allowed) {
+  if (ready_heads_.empty()) return std::nullopt;
+  NameQueue& queue = ready_heads_.front();
+  Entry& entry = queue.entries.front();
+  if (&entry == pinned_entry_ && !is_large_allowed) return std::nullopt;
+  OpenedEvent opened{std::move(entry.event), std::move(entry.object)};
+  RemoveHead(queue);
+  if (queue.entries.empty()) {
+    names_.erase(opened.event.name);
+  } else {
+    ListHead(queue);
+    if (!queue.prefetch_hook.is_linked()) prefetch_order_.push_back(queue);
+  }
+  StartPrefetches();
+  return opened;
+}
+
+void SubscriptionQueue::StartPrefetches() {
+  const uint64_t budget = access_.prefetch_budget_bytes;
+  while (!prefetch_order_.empty() && charged_bytes_ < budget) {
+    NameQueue& queue = prefetch_order_.front();
+    prefetch_order_.pop_front();
+    size_t& index = queue.prefetch_index;
+    while (index < queue.entries.size() && queue.entries[index].state != State::kQueued) ++index;
+    if (index == queue.entries.size() || queue.charged_bytes >= budget / kNameBudgetDivisor)
+      continue;
+
+    Entry& entry = queue.entries[index];
+    entry.charged_bytes = std::max(entry.event.record->object.size, budget / kMaxPrefetchCount);
+    queue.charged_bytes += entry.charged_bytes;
+    charged_bytes_ += entry.charged_bytes;
+    prefetch_order_.push_back(queue);
+    entry.tasks.Spawn(entry.IsLarge() ? PrefetchObject(queue, entry) : OpenObject(queue, entry));
+  }
+}
+
+Task<> SubscriptionQueue::PrefetchObject(NameQueue& queue, Entry& entry) {
+  SetState(queue, entry, State::kPrefetching);
+  co_await access_.prefetch(*entry.event.record);
+  if (entry.state == State::kPrefetching) SetState(queue, entry, State::kOpenable);
+}
+
+Task<> SubscriptionQueue::OpenObject(NameQueue& queue, Entry& entry) {
+  SetState(queue, entry, State::kOpening);
+  while (entry.event.kind == EventKind::kData && !entry.object) {
+    Result<OpenedObject> object = co_await access_.open(*entry.event.record);
+    if (object.ok()) {
+      entry.object = std::move(*object);
+    } else if (object.code() == ErrorCode::kRetired || object.code() == ErrorCode::kNotFound) {
+      entry.event.kind = EventKind::kRetired;
+    } else if (object.code() == ErrorCode::kLost) {
+      entry.event.kind = EventKind::kLost;
+    } else {
+      co_await Sleep(loop_, kOpenRetryDelay);
+    }
+  }
+  if (opening_entry_ == &entry) opening_entry_ = nullptr;
+  if (entry.object && entry.IsLarge()) {
+    // Pinned memory cannot spill, and the client may stall before it takes a second object.
+    if (pinned_entry_ != nullptr) {
+      entry.object.reset();
+      SetState(queue, entry, State::kOpenable);
+      co_return;
+    }
+    pinned_entry_ = &entry;
+  }
+  SetState(queue, entry, State::kReady);
+}
+
+void SubscriptionQueue::SetState(NameQueue& queue, Entry& entry, State state) {
+  entry.state = state;
+  if (&entry == &queue.entries.front()) ListHead(queue);
+}
+
+void SubscriptionQueue::ListHead(NameQueue& queue) {
+  const Entry& head = queue.entries.front();
+  queue.head_hook.unlink();
+  if (head.state == State::kOpening) return;
+  if (head.state == State::kReady) {
+    ready_heads_.push_back(queue);
+  } else if (head.state == State::kOpenable || !head.IsLarge()) {
+    openable_heads_.push_back(queue);
+  } else {
+    unfetched_heads_.push_back(queue);
+  }
+  changed_.NotifyAll();
+}
+
+void SubscriptionQueue::RemoveHead(NameQueue& queue) {
+  const Entry& head = queue.entries.front();
+  if (pinned_entry_ == &head) pinned_entry_ = nullptr;
+  if (opening_entry_ == &head) opening_entry_ = nullptr;
+  queue.charged_bytes -= head.charged_bytes;
+  charged_bytes_ -= head.charged_bytes;
+  if (queue.prefetch_index > 0) --queue.prefetch_index;
+  queue.entries.pop_front();
+}
+
+}  // namespace rostrum

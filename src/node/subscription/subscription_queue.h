@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/notifier.h"
+#include "base/task.h"
+#include "node/get/object_reader.h"
+#include "protocol/subscription_messages.h"
+
+namespace rostrum {
+
+// How a subscription reads objects. The functions behave as those of ObjectReader.
+struct ObjectAccess {
+  std::function<Task<Result<OpenedObject>>(const VersionRecord&)> open;
+  std::function<Task<>(const VersionRecord&)> prefetch;  // Null for a client on another host.
+  uint64_t prefetch_budget_bytes = 0;
+};
+
+struct OpenedEvent {
+  ShardEvent event;
+  std::optional<OpenedObject> object;  // Set for kData.
+};
+
+// The events that a node has received for one subscription and has not passed to the client. Each
+// name's events leave in order (P3), and different names leave as their objects become readable.
+class SubscriptionQueue {
+ public:
+  // Notifies `changed` when OpenNextObject or TakeEvent may have become able to proceed.
+  SubscriptionQueue(EventLoop& loop, ObjectAccess access, Notifier& changed);
+
+  void PushEvent(ShardEvent event);
+  void DiscardEvents(const std::string& name);
+  bool IsEmpty() const { return names_.empty(); }
+
+  // Opening a large object pins its memory, so that happens only while the client waits. Returns
+  // the time at which to call again, to open another name's object beside a slow one.
+  TimePoint OpenNextObject();
+  // Returns no value if no event is ready, or if the next has a large object and `is_large_allowed`
+  // is false.
+  std::optional<OpenedEvent> TakeEvent(bool is_large_allowed);
+
+ private:
+  enum class State { kQueued, kPrefetching, kOpenable, kOpening, kReady };
+
+  struct Entry {
+    bool IsLarge() const { return event.record && !event.record->object.IsInline(); }
+
+    ShardEvent event;
+    State state = State::kQueued;
+    std::optional<OpenedObject> object;
+    uint64_t charged_bytes = 0;  // Its part of the prefetch budget.
+    TaskGroup tasks;
+  };
+
+  using Hook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  struct NameQueue {
+    std::deque<Entry> entries;  // Never empty.
+    size_t prefetch_index = 0;  // No earlier entry is kQueued.
+    uint64_t charged_bytes = 0;
+    Hook prefetch_hook;
+    Hook head_hook;
+  };
+
+  template <Hook NameQueue::*kHook>
+  using NameList =
+      boost::intrusive::list<NameQueue, boost::intrusive::member_hook<NameQueue, Hook, kHook>,
+                             boost::intrusive::constant_time_size<false>>;
+
+  void StartPrefetches();
+  Task<> PrefetchObject(NameQueue& queue, Entry& entry);
+  Task<> OpenObject(NameQueue& queue, Entry& entry);
+  void SetState(NameQueue& queue, Entry& entry, State state);
+  void ListHead(NameQueue& queue);
+  void RemoveHead(NameQueue& queue);
+
+  EventLoop& loop_;
+  ObjectAccess access_;
+  Notifier& changed_;
+  uint64_t charged_bytes_ = 0;
+
+  NameList<&NameQueue::prefetch_hook> prefetch_order_;
+  // These list the names by the state of their first entry.
+  NameList<&NameQueue::head_hook> ready_heads_;
+  NameList<&NameQueue::head_hook> openable_heads_;
+  NameList<&NameQueue::head_hook> unfetched_heads_;
+
+  const Entry* pinned_entry_ = nullptr;  // The only ready entry with a large object.
+  // The entry that OpenNextObject started last, while it is still opening.
+  const Entry* opening_entry_ = nullptr;
+  bool is_opening_unfetched_ = false;
+  Duration hedge_delay_{};
+  TimePoint hedge_time_;
+
+  std::map<std::string, NameQueue> names_;
+};
+
+}  // namespace rostrum
