@@ -25,7 +25,12 @@ would have fixed that, but a 4 KiB object with its header would then take 8 KiB.
 
 - A failed `fdatasync` is remembered for its file, because a second call would succeed without the
   data. At first nothing wrote such a copy again, so it could never become durable, and `down` failed
-  for ever on that node. The whole-system simulator found it.
+  for ever on that node. The whole-system simulator found it. The first fix loaded the copy into
+  RAM and spilled it again, and a later seed showed that this never helps a copy larger than the
+  arena. The copy now moves from file to file through the staging buffers, and each chunk is verified
+  on the way. Rewriting it in place would need no second allocation, but would trust the metadata of
+  a file whose sync has failed. The failure is now looked up by file, too: as a flag on the block it
+  made the first sync of every other copy in the same pack fail.
 - The scrub's 8 MiB/s was chosen for a disk of 1 GB/s. On a 40 MB/s disk it is a fifth of the read
   rate, and its bytes were counted as read-back. It now slows 32-fold while the disk is in use, and
   is not counted.

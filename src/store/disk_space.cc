@@ -90,16 +90,19 @@ void DiskSpace::MarkWritten(DiskBlock& block) {
   block.write_number = ++files_.at(block.file).write_count;
 }
 
-Task<Status> DiskSpace::SyncBlock(DiskBlock& block) {
+Task<Status> DiskSpace::SyncBlock(const DiskBlock& block) {
   ROSTRUM_CHECK(block.write_number != 0);
   File& file = files_.at(block.file);
   while (file.synced_write_count < block.write_number) {
     if (!file.sync) tasks_.Spawn(SyncFile(block.file, file.sync.emplace(loop_)));
-    const Status status = co_await AwaitValue(*file.sync);
-    block.has_failed_sync = status.code() == ErrorCode::kIoError;
-    ROSTRUM_CO_RETURN_IF_ERROR(status);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(*file.sync));
   }
   co_return Status();
+}
+
+bool DiskSpace::HasFailedSync(const DiskBlock& block) const {
+  const File& file = files_.at(block.file);
+  return file.sync && file.sync->IsReady() && file.synced_write_count < block.write_number;
 }
 
 Task<> DiskSpace::SyncFile(SpillFileId id, Future<Status> result) {

@@ -21,7 +21,6 @@ struct DiskBlock {
   Extent range;
   // The block's position in the order of its file's finished writes, or 0 before MarkWritten.
   uint64_t write_number = 0;
-  bool has_failed_sync = false;  // It can never become durable.
 };
 
 // Allocates, syncs and reclaims the blocks of the spill files, within the disk tier's capacity and
@@ -48,7 +47,9 @@ class DiskSpace {
   Task<Status> AwaitFileCreation(const DiskBlock& block);
   void MarkWritten(DiskBlock& block);
   // Makes a written block durable. Concurrent calls for one file share a sync.
-  Task<Status> SyncBlock(DiskBlock& block);
+  Task<Status> SyncBlock(const DiskBlock& block);
+  // True if `block` can never become durable, because a sync of its file has failed.
+  bool HasFailedSync(const DiskBlock& block) const;
 
   void SetCapacityEnforced(bool is_enforced) { is_capacity_enforced_ = is_enforced; }
   void RecordWriteError(const Status& error);

@@ -1,6 +1,7 @@
 #include "store/disk_tier.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/checksum.h"
 #include "base/errors.h"
@@ -66,7 +67,7 @@ Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
   const ObjectDescriptor& object = copy->GetDescriptor();
   DiskLocation location = copy->GetDiskLocation();
   const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
-  if (memory) {
+  if (memory || space_.HasFailedSync(*location.block)) {
     location = AllocateFile(object);
     if (!location.block) co_return MakeDiskFullError();
     const IndexedOperation write_chunk = [&](uint32_t index) {
@@ -89,9 +90,23 @@ Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
 Task<Status> DiskTier::SpillChunk(StoredCopy& copy, const DiskLocation& location, uint32_t index) {
   if (!copy.is_in_store) co_return Status(ErrorCode::kNotFound, "the copy was removed");
   const std::shared_ptr<ArenaBuffer> memory = copy.PinMemory();
+  if (!memory) co_return co_await RelocateChunk(copy, location, index);
   const uint64_t offset = location.offset + copy.GetDescriptor().GetChunkOffset(index);
   co_return co_await WriteSectors(location.block, offset, memory->GetChunk(index), memory,
                                   /*is_spill=*/true);
+}
+
+Task<Status> DiskTier::RelocateChunk(StoredCopy& copy, const DiskLocation& location,
+                                     uint32_t index) {
+  const DiskLocation source = copy.GetDiskLocation();
+  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const auto chunk = co_await ReadChunk(copy, source, index, buffer->bytes().data(), buffer);
+  ROSTRUM_CO_RETURN_IF_ERROR(chunk);
+  // A chunk in a pack file does not start at a sector boundary.
+  const MutableByteView data = buffer->bytes().first(chunk->data.size());
+  std::memmove(data.data(), chunk->data.data(), data.size());
+  const uint64_t offset = location.offset + copy.GetDescriptor().GetChunkOffset(index);
+  co_return co_await WriteSectors(location.block, offset, data, buffer);
 }
 
 Task<Status> DiskTier::WriteBatch(PackBatch batch) {

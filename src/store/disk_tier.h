@@ -28,7 +28,7 @@ class DiskTier {
 
   // These write complete copies and then set their disk locations. They reserve the space before
   // they first suspend, or fail with kBackpressure. For a copy that was filled on disk, WriteCopy
-  // adds the header.
+  // adds the header. A copy whose sync failed keeps its block until a new one has been written.
   Task<Status> WriteCopy(std::shared_ptr<StoredCopy> copy);
   Task<Status> WriteBatch(PackBatch batch);
 
@@ -46,6 +46,8 @@ class DiskTier {
   class Stager;
 
   Task<Status> SpillChunk(StoredCopy& copy, const DiskLocation& location, uint32_t index);
+  // Copies a chunk from the current block of `copy` to `location`.
+  Task<Status> RelocateChunk(StoredCopy& copy, const DiskLocation& location, uint32_t index);
   // Writes `data` and the rest of its last sector. `pin` keeps that memory valid.
   Task<Status> WriteSectors(std::shared_ptr<DiskBlock> block, uint64_t offset, ByteView data,
                             std::shared_ptr<void> pin, bool is_spill = false);

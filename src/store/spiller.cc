@@ -8,10 +8,9 @@ namespace {
 
 bool IsPackable(const StoredCopy& copy) { return PackBatch::IsPackable(copy.GetDescriptor()); }
 
-bool IsWritten(const StoredCopy& copy) {
-  const DiskLocation location = copy.GetDiskLocation();
-  return location.block && location.block->write_number != 0 &&
-         !(location.block->has_failed_sync && copy.IsInMemory());
+bool IsWritten(const StoredCopy& copy, const DiskSpace& space) {
+  const std::shared_ptr<DiskBlock> block = copy.GetDiskLocation().block;
+  return block && block->write_number != 0 && !space.HasFailedSync(*block);
 }
 
 }  // namespace
@@ -110,7 +109,7 @@ Task<> Spiller::RunWrite(CopyList copies, Task<Status> write) {
 Task<Status> Spiller::WriteCopy(std::shared_ptr<StoredCopy> copy) {
   ++waiter_count_;
   const ScopeExit remove_waiter([this] { --waiter_count_; });
-  while (!IsWritten(*copy)) {
+  while (!IsWritten(*copy, space_)) {
     if (!copy->disk_operation) RequestWrite(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(copy->disk_operation.value()));
   }

@@ -26,7 +26,7 @@ class Spiller {
   // Starts writes while the replicas that exist only in RAM exceed Watermark::kSpill.
   void StartSpills();
 
-  // Writes a complete replica to disk, unless it is there.
+  // Writes a complete replica to disk, unless it is in a block that can be synced.
   Task<Status> WriteCopy(std::shared_ptr<StoredCopy> copy);
 
   // Returns by how much `watermark` would be exceeded with `added_bytes` more of replicas.

@@ -153,11 +153,6 @@ class TieredStore final : public Store {
 
   Task<Status> SyncCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
-    // A block whose sync failed is written again from RAM, and is kept until that has succeeded.
-    const std::shared_ptr<DiskBlock> old_block = copy->GetDiskLocation().block;
-    if (old_block && old_block->has_failed_sync) {
-      std::ignore = co_await LoadCopy(copy, CopyPurpose::kPrefetch, loop_.GetTime());
-    }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));
     const DiskLocation location = copy->GetDiskLocation();
     ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.SyncBlock(*location.block));

@@ -10,6 +10,13 @@ class DiskFaultTest : public StoreFixture {
  protected:
   Bytes& GetNewestFile() { return disk_.files.rbegin()->second.contents; }
 
+  void FailSyncOnce(const ObjectDescriptor& object) {
+    disk_.conditions.fails_syncs = true;
+    EXPECT_EQ(SyncObject(object).code(), ErrorCode::kIoError);
+    disk_.conditions.fails_syncs = false;
+    loop_.RunFor(seconds(2));
+  }
+
   size_t RestartAndRecover() {
     RestartStore();
     return loop_.RunTask(store_->TakeRecoveredCopies()).size();
@@ -88,15 +95,48 @@ TEST_F(DiskFaultTest, VerificationDetectsCorruptMemory) {
 TEST_F(DiskFaultTest, CopyWhoseSyncFailedIsWrittenAgainBeforeItCountsAsDurable) {
   for (const uint64_t size : {kKiB, kMiB}) {
     const ObjectDescriptor object = *PutObject(size);
-    disk_.conditions.fails_syncs = true;
-    EXPECT_EQ(SyncObject(object).code(), ErrorCode::kIoError);
+    FailSyncOnce(object);
     std::ranges::fill(GetNewestFile(), std::byte{});
-    disk_.conditions.fails_syncs = false;
-    loop_.RunFor(seconds(2));
     EXPECT_TRUE(SyncObject(object).ok());
     RestartAndRecover();
     ExpectIntact({object});
   }
+}
+
+TEST_F(DiskFaultTest, CopyLargerThanTheArenaMovesToANewFileAfterAFailedSync) {
+  const ObjectDescriptor object = *PutObject(options_.ram_bytes + kMiB + 1);
+  FailSyncOnce(object);
+  const SpillFileId failed_file = disk_.files.rbegin()->first;
+  ASSERT_TRUE(SyncObject(object).ok());
+  loop_.RunFor(seconds(1));
+  EXPECT_FALSE(disk_.files.contains(failed_file));
+
+  store_.reset();
+  disk_.LosePower(loop_);
+  EXPECT_EQ(RestartAndRecover(), 1);
+  ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, BytesThatAFailedSyncLostAreReportedAndNeverCountAsDurable) {
+  const ObjectDescriptor object = *PutObject(options_.ram_bytes + kMiB);
+  std::optional<ObjectId> reported_object;
+  store_->SetReadErrorHandler([&](ObjectId id) { reported_object = id; });
+  FailSyncOnce(object);
+  GetNewestFile()[5 * kMiB] ^= std::byte{1};
+  EXPECT_EQ(SyncObject(object).code(), ErrorCode::kCorruption);
+  EXPECT_EQ(reported_object, object.id);
+}
+
+TEST_F(DiskFaultTest, EveryCopyInAPackWhoseSyncFailedIsWrittenAgain) {
+  const ObjectList objects = PutObjects(100 * kKiB + 1, 100);
+  const auto is_in_memory = [this](const ObjectDescriptor& object) { return IsInMemory(object); };
+  FailSyncOnce(*std::ranges::find_if_not(objects, is_in_memory));
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+
+  store_.reset();
+  disk_.LosePower(loop_);
+  EXPECT_EQ(RestartAndRecover(), objects.size());
+  ExpectIntact(objects);
 }
 
 TEST_F(DiskFaultTest, ConcurrentSyncsOfSmallCopiesAreGrouped) {
