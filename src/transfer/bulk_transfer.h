@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "store/copy.h"
+#include "transfer/chunk_queue.h"
 
 namespace rostrum {
 
@@ -22,7 +23,10 @@ struct FetchOptions {
   // Tried after `sources`, and only if their copies are complete. A former holder may be fetching
   // the object itself, and two of those must not wait for each other.
   std::vector<NodeId> holders;
+  // If set, the fetch has one node, and divides these chunks with concurrent fetches from others.
+  std::shared_ptr<ChunkQueue> shared_queue;
 
+  bool IsPartial() const { return !chunk_indexes.empty() || shared_queue; }
   size_t GetNodeCount() const { return sources.size() + holders.size(); }
   bool IsHolder(size_t position) const { return position >= sources.size(); }
   NodeId GetNode(size_t position) const {

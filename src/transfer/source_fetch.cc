@@ -63,9 +63,9 @@ void SourceFetch::TakeChunks(std::deque<uint32_t>& requested_chunks) {
                                 kRequestWindowBytes)
                      : kRequestWindowBytes;
   while (requested_chunks.size() * copy_->GetDescriptor().chunk_size < window_bytes) {
-    const size_t position = next_position_++;
-    if (position >= chunk_indexes_.size()) return;
-    requested_chunks.push_back(chunk_indexes_[position]);
+    const std::optional<uint32_t> index = queue_->TakeChunk();
+    if (!index) return;
+    requested_chunks.push_back(*index);
   }
 }
 

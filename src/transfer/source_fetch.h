@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
-#include <vector>
 
 #include "net/connector.h"
 #include "transfer/bulk_transfer.h"
@@ -13,12 +12,11 @@
 
 namespace rostrum {
 
-// Fetches chunks of one copy from one source, over streams on several threads. A stream takes the
-// next chunk whenever it has received one, so a stream on a busy core does less of the work.
+// Fetches chunks of one copy from one source, over streams on several threads.
 class SourceFetch {
  public:
   SourceFetch(const Connector& connector, ChunkWriter& writer, TrafficGate& gate, NodeId source,
-              bool is_holder, std::shared_ptr<Copy> copy, std::vector<uint32_t> chunk_indexes,
+              bool is_holder, std::shared_ptr<Copy> copy, std::shared_ptr<ChunkQueue> queue,
               TrafficClass traffic_class, Duration silence_timeout)
       : connector_(connector),
         writer_(writer),
@@ -26,14 +24,16 @@ class SourceFetch {
         source_(source),
         is_holder_(is_holder),
         copy_(std::move(copy)),
-        chunk_indexes_(std::move(chunk_indexes)),
+        queue_(std::move(queue)),
         traffic_class_(traffic_class),
         silence_timeout_(silence_timeout) {}
 
   NodeId source() const { return source_; }
   bool IsBackground() const { return traffic_class_ == TrafficClass::kBackground; }
+  // These two cover all the sources that share the queue.
+  uint32_t GetSourceCount() const { return queue_->source_count(); }
   uint64_t GetByteCount() const {
-    return chunk_indexes_.size() * copy_->GetDescriptor().chunk_size;
+    return queue_->GetChunkCount() * copy_->GetDescriptor().chunk_size;
   }
 
   // Runs one stream until no chunk is left, and returns its idle connection. It connects if
@@ -53,10 +53,9 @@ class SourceFetch {
   const NodeId source_;
   const bool is_holder_;
   const std::shared_ptr<Copy> copy_;
-  const std::vector<uint32_t> chunk_indexes_;
+  const std::shared_ptr<ChunkQueue> queue_;
   const TrafficClass traffic_class_;
   const Duration silence_timeout_;
-  std::atomic<size_t> next_position_ = 0;
   std::atomic<TimePoint> last_receive_time_{};
 };
 

@@ -46,6 +46,7 @@ class ThreadedTcpTransfer : public TcpTransfer {
   }
 
  private:
+  uint32_t ChooseStreamCount(const SourceFetch& fetch) const;
   Task<Status> RunStreams(std::shared_ptr<SourceFetch> fetch);
   // Runs on the thread of `lease`.
   Task<> RunStream(std::shared_ptr<TransferThreads::Lease> lease,
@@ -70,25 +71,30 @@ Task<Status> ThreadedTcpTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions
   for (size_t i = 0; i < options.GetNodeCount() && !status.ok(); ++i) {
     const NodeId source = options.GetNode(i);
     if (i > 0) missing_chunks = ListMissingChunks(*copy, options);
+    const auto queue =
+        options.shared_queue ? options.shared_queue : std::make_shared<ChunkQueue>(missing_chunks);
     const auto fetch = std::make_shared<SourceFetch>(
-        connector_, writer_, receive_gate_, source, options.IsHolder(i), copy, missing_chunks,
+        connector_, writer_, receive_gate_, source, options.IsHolder(i), copy, queue,
         options.traffic_class, options_.silence_timeout);
     status = co_await RunStreams(fetch);
     if (status.code() == ErrorCode::kCorruption) {
       rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
     }
   }
-  if (!status.ok() || !options.chunk_indexes.empty()) co_return status;
+  if (!status.ok() || options.IsPartial()) co_return status;
   co_return co_await AwaitCompletion(rpc_.loop(), copy, kNoDeadline);
 }
 
+uint32_t ThreadedTcpTransfer::ChooseStreamCount(const SourceFetch& fetch) const {
+  if (fetch.IsBackground()) return 1;
+  const auto total_count =
+      std::min<uint64_t>({fetch.GetByteCount() / kMinBytesPerStream, options_.max_stream_count,
+                          options_.max_thread_count});
+  return std::max<uint64_t>(1, total_count / fetch.GetSourceCount());
+}
+
 Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch) {
-  const uint32_t stream_count =
-      fetch->IsBackground()
-          ? 1
-          : std::max<uint64_t>(
-                1, std::min<uint64_t>({fetch->GetByteCount() / kMinBytesPerStream,
-                                       options_.max_stream_count, options_.max_thread_count}));
+  const uint32_t stream_count = ChooseStreamCount(*fetch);
   const auto results =
       std::make_shared<StreamResults>(StreamResults{stream_count, Future<Status>(rpc_.loop())});
   std::vector<std::function<void()>> cancel_functions;

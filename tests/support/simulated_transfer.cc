@@ -41,13 +41,14 @@ Task<Status> SimulatedTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions o
   }
   for (size_t i = 0; i < options.GetNodeCount() && !status.ok(); ++i) {
     const NodeId source = options.GetNode(i);
-    status = co_await FetchFromSource(source, options.IsHolder(i), *copy,
-                                      ListMissingChunks(*copy, options));
+    ChunkQueue private_queue(ListMissingChunks(*copy, options));
+    ChunkQueue& queue = options.shared_queue ? *options.shared_queue : private_queue;
+    status = co_await FetchFromSource(source, options.IsHolder(i), *copy, queue);
     if (status.code() == ErrorCode::kCorruption) {
       rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
     }
   }
-  if (!status.ok() || !options.chunk_indexes.empty()) co_return status;
+  if (!status.ok() || options.IsPartial()) co_return status;
   const Future<Status> completion(loop_);
   copy->NotifyOnCompletion([completion](const Status& outcome) { completion.SetValue(outcome); });
   co_await completion.Wait();
@@ -55,7 +56,7 @@ Task<Status> SimulatedTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions o
 }
 
 Task<Status> SimulatedTransfer::FetchFromSource(NodeId source, bool is_holder, Copy& copy,
-                                                std::vector<uint32_t> chunk_indexes) {
+                                                ChunkQueue& queue) {
   if (is_holder) {
     const Result<SimulatedTransfer*> peer = co_await WaitForSource(source);
     ROSTRUM_CO_RETURN_IF_ERROR(peer);
@@ -64,8 +65,8 @@ Task<Status> SimulatedTransfer::FetchFromSource(NodeId source, bool is_holder, C
       co_return Status(ErrorCode::kNotFound, "the holder has no complete copy");
     }
   }
-  for (const uint32_t index : chunk_indexes) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchChunk(source, copy, index));
+  while (const std::optional<uint32_t> index = queue.TakeChunk()) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchChunk(source, copy, *index));
   }
   co_return Status();
 }

@@ -9,6 +9,9 @@
 
 namespace rostrum {
 
+// A transfer that is late by less than this may only be waiting for a core.
+inline constexpr Duration kSchedulingDelay = std::chrono::milliseconds(25);
+
 // Tracks how long a piece usually takes. A straggler can only be recognized relative to that,
 // because link rates differ by four orders of magnitude between sites.
 class PieceTimer {
@@ -32,7 +35,6 @@ class PieceTimer {
 
  private:
   static constexpr size_t kMinSampleCount = 3;
-  static constexpr Duration kSchedulingDelay = std::chrono::milliseconds(25);
 
   std::array<Duration, 9> samples_{};
   size_t sample_count_ = 0;

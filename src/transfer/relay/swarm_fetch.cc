@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "store/copy_completion.h"
+#include "transfer/relay/holder_fetch.h"
 #include "transfer/relay/piece_granter.h"
 
 namespace rostrum {
@@ -39,7 +40,7 @@ SwarmFetch::SwarmFetch(Rpc& rpc, BulkTransfer& transfer, const SpaceSettings& se
 Task<Status> SwarmFetch::Run() {
   const ReaderList list = co_await RegisterWithTracker();
   if (list.reader_count <= sources_.holders.size() && !holder_phase_outcome_.IsReady()) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchFromHolders(list.position));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchFromHolders());
   }
   if (copy_->GetChecksum()) co_return Status();
   co_return co_await FetchFromSwarm();
@@ -50,11 +51,10 @@ void SwarmFetch::AddReader(NodeId reader) {
   holder_phase_outcome_.SetValue({});
 }
 
-Task<Status> SwarmFetch::FetchFromHolders(uint32_t position) {
-  FetchOptions options{.holders = sources_.holders};
-  if (position < options.holders.size()) std::swap(options.holders[0], options.holders[position]);
+Task<Status> SwarmFetch::FetchFromHolders() {
   TaskGroup tasks;
-  tasks.Spawn(ResolveFuture(transfer_.Fetch(copy_, options), holder_phase_outcome_));
+  tasks.Spawn(ResolveFuture(FetchFromAllHolders(loop_, transfer_, copy_, sources_.holders),
+                            holder_phase_outcome_));
   if (reader_count_ == 0) tasks.Spawn(RefreshPeers());  // The tracker has not answered.
   co_await holder_phase_outcome_.Wait();
   co_return holder_phase_outcome_.GetValue();

@@ -11,8 +11,8 @@
 
 namespace rostrum {
 
-// One node's fetch of one object. While every reader has a holder to itself, it fetches straight
-// from that holder. With more readers it asks its peers for one piece at a time. A source grants
+// One node's fetch of one object. While there are no more readers than holders, it fetches straight
+// from the holders. With more readers it asks its peers for one piece at a time. A source grants
 // only pieces that it has, so no transfer waits for another and there can be no cycle.
 class SwarmFetch {
  public:
@@ -27,7 +27,7 @@ class SwarmFetch {
   using Peer = SwarmPeers::Peer;
 
   // Returns early, with success, when the swarm starts.
-  Task<Status> FetchFromHolders(uint32_t position);
+  Task<Status> FetchFromHolders();
   Task<Status> FetchFromSwarm();
   Task<ReaderList> RegisterWithTracker();
   Task<> RefreshPeers();

@@ -172,6 +172,35 @@ TEST_F(SwarmRelayTest, ToleratesLostMessagesAndCorruptChunks) {
   EXPECT_EQ(RunAndCountOthers(10 * kTransferTime), 0);
 }
 
+// The parameter is the index of the holder that the test impairs.
+class LoneReaderTest : public testing::WithParamInterface<uint32_t>, public RelayFixture {
+ protected:
+  bool IsReadWithin(Duration duration) {
+    RelayNode& reader = nodes_[kHolderCount];
+    reader.task.Spawn(ReadObject(reader));
+    loop_.RunFor(duration);
+    return reader.outcome && reader.outcome->ok();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Holders, LoneReaderTest, testing::Range(0U, kHolderCount));
+
+TEST_P(LoneReaderTest, AddsTheRatesOfTheHolders) {
+  nodes_[kHolderCount].transfer.SetLinkRate(10 * kLinkRate);
+  nodes_[GetParam()].transfer.SetLinkRate(3 * kLinkRate);
+  EXPECT_TRUE(IsReadWithin(kTransferTime / 4 * 11 / 10));
+}
+
+TEST_P(LoneReaderTest, DoesNotWaitForTheLastChunkOfASlowHolder) {
+  nodes_[GetParam()].transfer.SetLinkRate(kLinkRate / 1000);
+  EXPECT_TRUE(IsReadWithin(kTransferTime * 11 / 10));
+}
+
+TEST_P(LoneReaderTest, FetchesTheChunksOfAFrozenHolderFromTheOther) {
+  network_.PauseNode(NodeId{GetParam()});
+  EXPECT_TRUE(IsReadWithin(kTransferTime * 11 / 10));
+}
+
 TEST(PieceLayoutTest, PiecesPartitionTheChunksOfALargeObject) {
   const ObjectDescriptor object{.size = 2 * kGiB + 1, .chunk_size = kMiB};
   const PieceLayout layout(object);
