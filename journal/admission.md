@@ -43,5 +43,18 @@ failure until repair ends. Full disks can also block a `durability="disk"` repai
 
 A stream's names hash to all shards. Giving each shard an equal part of the quota would leave a
 stream with one name a quarter of it or less, and an exact quota needs a transaction across shards
-for every put. The coordinator instead reads the shards' totals and adds its own running puts. That is
-exact for one node, and can be exceeded by the puts that other nodes run at that moment.
+for every put.
+
+| Design | Result |
+| --- | --- |
+| Each coordinator reads the shards' totals and adds its own running puts | Built first. In an aligned burst no node sees another's puts, so 600 ranks can exceed the quota by 599 objects. |
+| Each put announces itself at its name's shard, then reads all shards | Not built. Concurrent puts see each other and all withdraw, so a burst near the quota livelocks. |
+| Charges in one shard's log | Not built. It is exact through failures, but adds a log sync to every put and a protocol for orphaned charges. |
+| **The same sum at one shard's leader, for the puts of all nodes** | Of 40 concurrent puts on five nodes, exactly the 10 that fit commit. All nodes share one usage query. |
+
+The charges are soft state. A new leader could wait for the coordinators to repeat them, but that would
+add most of a second to every failover. Instead a put that has run for over 100 ms repeats its charge
+before it commits, which leaves only the commits in flight uncounted.
+
+Reading the first design again found two more errors: a shard that did not answer counted as empty, and
+a regeneration was charged although its version is live, so it could not run in a stream at its quota.

@@ -25,6 +25,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::LookUpVersion);
     AddRoute(&Shard::GetStatus);
     AddRoute(&Shard::AwaitEpoch);
+    AddRoute(&Shard::ChargeQuota);
     AddRoute(&Shard::ReadState<ReadClockRequest>);
     AddRoute(&Shard::ReadState<ListRequest>);
     AddRoute(&Shard::ReadState<CountStepsRequest>);
@@ -43,6 +44,9 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeRecipeRequest<RegenerateRequest>);
     handlers_.Register<SampleNotice>([this](const SampleNotice& notice) {
       if (shards_.contains(notice.shard)) shards_.at(notice.shard)->OfferSample(notice);
+    });
+    handlers_.Register<ReleaseQuotaNotice>([this](const ReleaseQuotaNotice& notice) {
+      if (shards_.contains(notice.shard)) shards_.at(notice.shard)->ReleaseQuota(notice);
     });
     tasks_.Spawn(FollowClusterMap());
   }

@@ -55,6 +55,11 @@ class Shard : public raft::StateMachine {
     if (leader_) leader_->recipes().OfferSample(notice);
   }
 
+  void ReleaseQuota(const ReleaseQuotaNotice& notice) {
+    if (leader_) leader_->quotas().ReleaseCharge(notice.charge_id);
+  }
+
+  Task<Result<EmptyReply>> ChargeQuota(ChargeQuotaRequest request);
   Task<Result<CommitReply>> CommitVersion(CommitRequest request);
   Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);

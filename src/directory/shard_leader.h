@@ -9,6 +9,7 @@
 #include "directory/lineage/recipe_monitor.h"
 #include "directory/lineage/recipe_registry.h"
 #include "directory/lineage/regenerator.h"
+#include "directory/quota_ledger.h"
 #include "directory/repair/loss_detector.h"
 #include "directory/repair/repair_scheduler.h"
 #include "directory/state/shard_reader.h"
@@ -24,6 +25,7 @@ class ShardLeader {
   const LeaderContext& context() const { return context_; }
   ShardSubscriptions& subscriptions() { return *subscriptions_; }
   RecipeRegistry& recipes() { return recipes_; }
+  QuotaLedger& quotas() { return quotas_; }
 
   // Runs `task` until the term ends. The result is then kNotLeader.
   template <typename Reply>
@@ -60,6 +62,7 @@ class ShardLeader {
   RecipeMonitor recipe_monitor_{context_, leaders_};
   Regenerator regenerator_{context_, leaders_};
   RecipeRegistry recipes_{context_};
+  QuotaLedger quotas_{context_, leaders_};
   // The log time until which ProposeTicks sleeps, unless it is notified.
   Duration next_tick_time_ = Duration::max();
   Notifier deadline_changed_;

@@ -31,10 +31,19 @@ def put_dependent_output(cluster, function, input_data):
     return info
 
 
-def test_deleted_input_still_regenerates_its_output(cluster):
-    def repeat_bytes(inputs, _parameters):
-        return bytes(inputs[0].data) * 3
+def repeat_bytes(inputs, _parameters):
+    return bytes(inputs[0].data) * 3
 
+
+def test_output_regenerates_in_a_stream_at_its_quota(cluster):
+    info = put_dependent_output(cluster, repeat_bytes, os.urandom(200_000))
+    client = cluster.connect("n0")
+    client.update_stream("output", max_bytes=info.size)
+    cluster.nodes[6].kill()
+    assert client.get(info.name, info.version).checksum == info.checksum
+
+
+def test_deleted_input_still_regenerates_its_output(cluster):
     info = put_dependent_output(cluster, repeat_bytes, os.urandom(200_000))
     client = cluster.connect("n0")
     cluster.nodes[6].freeze()

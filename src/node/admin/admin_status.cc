@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "cluster/controller_messages.h"
 #include "cluster/membership_messages.h"
-#include "node/admin/stream_status.h"
+#include "directory/stream_usage.h"
 
 namespace rostrum {
 namespace {

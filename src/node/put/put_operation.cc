@@ -25,10 +25,11 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
       .name = header_.name, .size = header_.size, .chunk_size = ChooseChunkSize(header_.size)};
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(object));
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateAttributes(header_.metadata.attributes));
-  if (services_.view.map().GetStream(object.name).options.max_bytes) {
-    auto charge = co_await services_.admission.ChargeQuota(object, deadline);
-    ROSTRUM_CO_RETURN_IF_ERROR(charge);
-    quota_charge_ = std::move(*charge);
+  // A version that is regenerated already counts as live.
+  if (services_.view.map().GetStream(object.name).options.max_bytes &&
+      !header_.regenerated_object) {
+    quota_charge_.emplace(services_, header_.name, header_.size);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await quota_charge_->Acquire(deadline));
   }
   bool relies_on_lineage = false;
   if (header_.lineage) {
@@ -63,6 +64,7 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
 
 Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
   Result<CommitReply> reply = co_await CommitClaims(checksum, deadline);
+  if (quota_charge_) quota_charge_->SetCommitPending(!reply.ok() && has_unanswered_commit_);
   quota_charge_.reset();
   if (!reply.ok()) {
     co_return co_await services_.admission.ExplainBackpressure(
@@ -100,6 +102,10 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
   while (true) {
     Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(claims);
+    if (quota_charge_) {
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await quota_charge_->Acquire(deadline));
+      quota_charge_->SetCommitPending(true);
+    }
     if (services_.loop.HasPassed(deadline)) {
       co_return MakeError(ErrorCode::kUnavailable, "the put of {:?} timed out before its commit",
                           header_.name);

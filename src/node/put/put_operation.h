@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/put/put_copies.h"
+#include "node/put/quota_charge.h"
 #include "protocol/directory_messages.h"
 #include "protocol/session_messages.h"
 
@@ -34,7 +35,7 @@ class PutOperation {
   PutServices& services_;
   session::PutHeader header_;
   const Bytes inline_data_;
-  PutAdmission::QuotaCharge quota_charge_;
+  std::optional<QuotaCharge> quota_charge_;
   std::optional<PutCopies> copies_;
   bool has_unanswered_commit_ = false;
 };

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "node/put/put_services.h"
+#include "protocol/quota_messages.h"
+
+namespace rostrum {
+
+// One put's entry in the QuotaLedger of its stream. Destroying it releases the entry.
+class QuotaCharge {
+ public:
+  QuotaCharge(PutServices& services, const std::string& name, uint64_t size);
+  QuotaCharge(const QuotaCharge&) = delete;
+  QuotaCharge& operator=(const QuotaCharge&) = delete;
+  ~QuotaCharge();
+
+  // Waits until the put fits in the stream's `max_bytes`. Call it again before the commit, because
+  // the ledger drops a charge at its expiry and when its leader changes.
+  Task<Status> Acquire(TimePoint deadline);
+
+  // A commit without an answer can still apply, so its charge is left to expire.
+  void SetCommitPending(bool is_pending) { is_commit_pending_ = is_pending; }
+
+ private:
+  PutServices& services_;
+  ChargeQuotaRequest request_;
+  TimePoint renewal_time_;
+  bool is_commit_pending_ = false;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,103 @@
+// Stream quotas, with whole nodes in simulated time.
+#include <gmock/gmock.h>
+
+#include "base/checksum.h"
+#include "support/simulated_session.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kQuotaBytes = 100'000;
+constexpr Duration kTimeout = 3s;
+
+class QuotaTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(space_.Initialize().ok());
+    const ClusterView& view = space_.hosts().front().process->node->view();
+    ledger_host_ = &space_.GetHost(view.FindLeader(view.map().GetShard("limited")).value());
+    for (SimulatedHost& host : space_.hosts()) {
+      if (&host == ledger_host_) continue;
+      ASSERT_TRUE(loop_.RunTask(sessions_.emplace_back(loop_, host).SendHello()).ok());
+    }
+    const session::ChangeStreamRequest request{GeneratePutId(), "limited",
+                                               StreamOptions{.max_bytes = kQuotaBytes}, kTimeout};
+    ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(request, kTimeout)).ok());
+    loop_.RunFor(1s);
+  }
+
+  PutId GeneratePutId() { return {ClientId{++put_count_}, 1}; }
+
+  Task<Result<session::PutReply>> StartInlinePut(SimulatedSession& session, uint64_t size) {
+    const Bytes data(size);
+    const session::PutInlineRequest request{
+        {GeneratePutId(), "limited/" + std::to_string(put_count_), size},
+        data,
+        ComputeChecksum(data),
+        kTimeout};
+    return session.Call(request, kTimeout);
+  }
+
+  ErrorCode PutOneByte() { return loop_.RunTask(StartInlinePut(sessions_[1], 1)).code(); }
+
+  // Writes an object that takes the whole quota, and returns the request that commits it.
+  session::CommitPutRequest BeginLargePut() {
+    const PutId id = GeneratePutId();
+    const session::BeginPutRequest request{{id, "limited/large", kQuotaBytes}, kTimeout};
+    const ObjectId object = loop_.RunTask(sessions_[0].Call(request, kTimeout))->object.id;
+    const uint64_t checksum = ComputeChecksum(
+        sessions_[0].host().process->store->FindCopy(object)->PinMemory()->GetChunk(0));
+    sessions_[0].Send(session::ChunksWrittenNotice{.put = id, .checksums = {checksum}});
+    return {.put = id, .checksum = checksum, .timeout = kTimeout, .final_id = id};
+  }
+
+  SimulatedLoop loop_;
+  SimulatedSpace space_{loop_, {.settings = {.shard_count = 4}}};
+  SimulatedHost* ledger_host_ = nullptr;
+  std::deque<SimulatedSession> sessions_;  // With each of the other hosts.
+  uint64_t put_count_ = 0;
+};
+
+TEST_F(QuotaTest, ConcurrentPutsOnManyNodesFillTheQuotaExactly) {
+  std::vector<Task<Result<session::PutReply>>> puts;
+  for (SimulatedSession& session : sessions_) {
+    for (int index = 0; index < 8; ++index)
+      puts.push_back(StartInlinePut(session, kQuotaBytes / 10));
+  }
+  std::map<ErrorCode, size_t> counts;
+  for (const auto& reply : loop_.RunTask(RunAll(loop_, std::move(puts)))) ++counts[reply.code()];
+  EXPECT_EQ(counts[ErrorCode::kOk], 10);
+  EXPECT_EQ(counts[ErrorCode::kBackpressure], 8 * sessions_.size() - 10);
+}
+
+TEST_F(QuotaTest, OpenPutCountsOnOtherNodesUntilItIsAborted) {
+  const PutId put = BeginLargePut().put;
+  EXPECT_EQ(PutOneByte(), ErrorCode::kBackpressure);
+  sessions_[0].Send(session::AbortPutNotice{put});
+  EXPECT_EQ(PutOneByte(), ErrorCode::kOk);
+}
+
+TEST_F(QuotaTest, ChargeOfAFailedCoordinatorExpires) {
+  BeginLargePut();
+  space_.CrashNode(sessions_[0].host());
+  loop_.RunFor(2 * space_.options().settings.failure_timeout);
+  EXPECT_EQ(PutOneByte(), ErrorCode::kOk);
+}
+
+TEST_F(QuotaTest, PutWhoseChargeWasLostWithTheLeaderIsChargedAgainBeforeItsCommit) {
+  const session::CommitPutRequest commit = BeginLargePut();
+  space_.CrashNode(*ledger_host_);
+  ASSERT_EQ(PutOneByte(), ErrorCode::kOk);
+  EXPECT_EQ(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).code(), ErrorCode::kBackpressure);
+}
+
+TEST_F(QuotaTest, RenewedChargeCountsOnce) {
+  const session::CommitPutRequest commit = BeginLargePut();
+  loop_.RunFor(1s);
+  EXPECT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).ok());
+}
+
+}  // namespace
+}  // namespace rostrum
