@@ -38,6 +38,8 @@ std::string_view DescribeMembershipProblem(const SimulatedHost& host, const Clus
   if (view.map().epoch < shard_map.epoch) return "has an old map";
   if (view.map().phase != SpacePhase::kRunning) return "sees the space stopping or restarting";
   if (!shard_map.IsLive(host.id, view.local_incarnation())) return "is not live in a shard's map";
+  // A drain that has timed out can still commit, and then excludes the node from placement.
+  if (shard_map.FindNode(host.id)->state == NodeState::kDraining) return "is draining";
   return view.snapshot().suspects.empty() ? "" : "suspects a node";
 }
 
