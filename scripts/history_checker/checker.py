@@ -1,29 +1,47 @@
-"""Applies every rule to a history, in O(n log n) time."""
+"""Applies every rule to a history."""
 
 import dataclasses
 from collections import Counter
 from collections.abc import Iterator
 
+from history_checker.listing_checks import check_complete_step, check_listed_names, expand_listings
 from history_checker.loss_checks import LossChecker, find_outages
-from history_checker.name_history import NameHistory, StreamPolicy
-from history_checker.put_checks import check_puts
+from history_checker.name_history import NameHistory
+from history_checker.put_checks import check_closure, check_puts
 from history_checker.read_checks import check_reads
-from history_checker.records import NEVER, Record, get_stream, group_records
+from history_checker.records import (
+    NEVER,
+    Record,
+    get_stream,
+    group_records,
+    index_subscribe_calls,
+    match_names,
+)
 from history_checker.rules import RULES_FOR_COMPLETE_HISTORIES, Rule, Violation
+from history_checker.stream_lifetimes import check_deletions, split_lifetimes
+from history_checker.stream_policy import PolicyTimeline, StreamPolicy
 from history_checker.subscription_checks import SubscriptionChecker
 
 _COMMON_RESULTS = {"ok", "pending", "unavailable", "cancelled"}
 _READ_RESULTS = _COMMON_RESULTS | {"not_found", "retired", "lost"}
 _PUT_ERRORS = {"backpressure", "outcome_unknown", "already_exists", "stale_sequence"}
 _RESULTS_BY_OPERATION = {
-    "put": _COMMON_RESULTS | _PUT_ERRORS,
+    "put": _COMMON_RESULTS | _PUT_ERRORS | {"invalid_argument"},  # See check_closure.
     "get": _READ_RESULTS,
     "stat": _READ_RESULTS,
-    "ack": _COMMON_RESULTS | {"lost"},
-    "retire": _COMMON_RESULTS | {"lost"},
+    "ack": _COMMON_RESULTS | {"lost", "not_found"},
+    "retire": _COMMON_RESULTS | {"lost", "not_found"},
     "subscribe": _COMMON_RESULTS | {"lost"},
     "poll": _COMMON_RESULTS | {"lost"},
+    "list": _COMMON_RESULTS | {"lost"},
+    "find_complete_step": _COMMON_RESULTS | {"lost"},
+    "retire_after_step": _COMMON_RESULTS | {"lost"},
+    "create_stream": _COMMON_RESULTS | {"already_exists"},
+    "update_stream": _COMMON_RESULTS,
+    "close_stream": _COMMON_RESULTS,
+    "delete_stream": _COMMON_RESULTS,
 }
+_NAME_OPERATIONS = ("put", "get", "stat", "list_entry", "ack", "retire", "poll")
 # Separates a hang from the scheduling delays of an overloaded host.
 _TIMEOUT_MARGIN_NS = 20_000_000_000
 _MAX_EXAMPLES_PER_RULE = 3
@@ -50,37 +68,62 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
     for record in records:
         yield from _check_result(record)
 
-    by_operation = group_records(records, lambda record: record.operation)
-    default_policy = StreamPolicy(options.tolerated_failures)
-    policies = {
-        call.name: dataclasses.replace(default_policy, **call.details)
-        for call in by_operation["create_stream"]
-        if call.result == "ok"
-    }
-    subscribe_calls = {(call.process, call.id): call for call in by_operation["subscribe"]}
-    outages = find_outages(records)
+    tolerance_ns = options.clock_tolerance_ns
+    loss_checker = LossChecker(find_outages(records), index_subscribe_calls(records), tolerance_ns)
+    yield from loss_checker.check_directory_losses(records, options.tolerated_failures)
 
-    histories = {}
-    calls = (call for call in records if call.name and call.operation in _RESULTS_BY_OPERATION)
-    for stream, stream_calls in group_records(calls, lambda call: get_stream(call.name)).items():
-        policy = policies.get(stream, default_policy)
-        loss_checker = LossChecker(outages, policy, subscribe_calls)
-        for name, name_calls in group_records(stream_calls, lambda call: call.name).items():
-            histories[name] = history = NameHistory(name_calls, policy, options.clock_tolerance_ns)
-            yield from check_puts(history)
-            yield from check_reads(history)
-            yield from loss_checker.check_protection(history)
-            yield from loss_checker.check_losses(history)
+    records = list(split_lifetimes([*records, *expand_listings(records)], tolerance_ns))
+    yield from check_deletions(records)
+    histories: dict[str, NameHistory] = {}
+    for calls in group_records(records, lambda record: get_stream(record.name)).values():
+        stream_histories = _build_name_histories(calls, options)
+        yield from _check_stream(calls, stream_histories, loss_checker)
+        histories |= stream_histories
 
-    subscription_checker = SubscriptionChecker(records, histories, options.clock_tolerance_ns)
-    polls = group_records(by_operation["poll"], lambda poll: (poll.process, poll.subscription))
-    for key, call in subscribe_calls.items():
-        yield from subscription_checker.check_subscription(call, polls[key])
+    subscription_checker = SubscriptionChecker(records, histories, tolerance_ns)
+    polls = (record for record in records if record.operation == "poll")
+    polls_by_subscription = group_records(polls, lambda poll: (poll.process, poll.subscription))
+    for key, call in index_subscribe_calls(records).items():
+        yield from subscription_checker.check_subscription(call, polls_by_subscription[key])
+
+
+def _build_name_histories(calls: list[Record], options: CheckOptions) -> dict[str, NameHistory]:
+    """Divide the `calls` of one stream by name."""
+    tolerance_ns = options.clock_tolerance_ns
+    policies = PolicyTimeline(calls, StreamPolicy(options.tolerated_failures), tolerance_ns)
+    name_calls = (call for call in calls if call.name and call.operation in _NAME_OPERATIONS)
+    calls_by_name = group_records(name_calls, lambda call: call.name)
+    names = sorted(calls_by_name)
+    for call in calls:
+        if call.operation in ("retire_after_step", "delete_stream"):
+            pattern = "*" if call.operation == "delete_stream" else call.name
+            for name in match_names(names, pattern):
+                calls_by_name[name].append(call)
+    return {name: NameHistory(calls_by_name[name], policies, tolerance_ns) for name in names}
+
+
+def _check_stream(
+    calls: list[Record], histories: dict[str, NameHistory], loss_checker: LossChecker
+) -> Iterator[Violation]:
+    closures = [call for call in calls if call.operation == "close_stream"]
+    for history in histories.values():
+        yield from check_puts(history)
+        yield from check_closure(history, closures)
+        yield from check_reads(history)
+        yield from loss_checker.check_protection(history)
+        yield from loss_checker.check_losses(history)
+    names = sorted(histories)
+    for call in calls:
+        if (call.operation, call.result) == ("find_complete_step", "ok"):
+            matches = [histories[name] for name in match_names(names, call.name)]
+            yield from check_complete_step(call, matches, loss_checker)
 
 
 def _check_result(record: Record) -> Iterator[Violation]:
     if record.operation == "verify" and record.result != "ok":
         yield Violation(Rule.WRONG_BYTES, record)
+    if record.operation == "list":
+        yield from check_listed_names(record)
     if record.result not in _RESULTS_BY_OPERATION.get(record.operation, (record.result,)):
         yield Violation(Rule.UNEXPECTED_ERROR, record)
     deadline_ns = record.call_ns + record.details.get("timeout_ns", NEVER) + _TIMEOUT_MARGIN_NS

@@ -6,25 +6,13 @@ it fails for every such time, and for every clock error up to the tolerance.
 """
 
 import bisect
-import dataclasses
+import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from history_checker.records import NEVER, Record, group_records
-
-_POSSIBLY_COMMITTED = ("ok", "outcome_unknown", "cancelled", "pending")
-
-
-@dataclasses.dataclass(frozen=True)
-class StreamPolicy:
-    """The details of a create_stream record."""
-
-    tolerated_failures: int
-    until_consumed: Iterable[str] = ()
-    keep_last: int | None = None
-    min_age_ns: int | None = None
-    durability: str = "memory"
+from history_checker.stream_policy import PolicyTimeline, StreamPolicy
 
 
 class CommitTimeline:
@@ -45,11 +33,14 @@ class CommitTimeline:
 
 
 class NameHistory:
-    """The records of one name. Each "earliest" time is a lower bound on any host's clock."""
+    """The records of one name, and the retire_after_step and delete_stream calls that cover it.
 
-    def __init__(self, records: list[Record], policy: StreamPolicy, tolerance_ns: int) -> None:
+    Each "earliest" time is a lower bound on any host's clock.
+    """
+
+    def __init__(self, records: list[Record], policies: PolicyTimeline, tolerance_ns: int) -> None:
         self.records = records
-        self.policy = policy
+        self.policies = policies
         self.tolerance_ns = tolerance_ns
         self.puts = [record for record in records if record.operation == "put"]
         self.reads = [record for record in records if record.is_read()]
@@ -58,14 +49,19 @@ class NameHistory:
             key=lambda record: record.return_ns,
         )
         self.first_by_version = {record.version: record for record in reversed(self.descriptions)}
-        self.first_by_step = {record.step: record for record in reversed(self.descriptions)}
+        self.first_by_payload = {
+            record.get_payload_key(): record for record in reversed(self.descriptions)
+        }
+        self.versions_by_step: dict[int, list[int]] = {}
+        for version, record in sorted(self.first_by_version.items()):
+            self.versions_by_step.setdefault(record.step, []).append(version)
         self.timeline = CommitTimeline(records, tolerance_ns)
         self.highest_version = self.timeline.find_highest_before(NEVER)[0]
 
-        attempts = (put for put in self.puts if put.result in _POSSIBLY_COMMITTED)
-        self.earliest_commit_by_step = {
-            step: min(put.call_ns for put in puts) - tolerance_ns
-            for step, puts in group_records(attempts, lambda put: put.step).items()
+        attempts = filter(Record.can_have_committed, self.puts)
+        self.earliest_commit_by_payload = {
+            key: min(put.call_ns for put in puts) - tolerance_ns
+            for key, puts in group_records(attempts, Record.get_payload_key).items()
         }
         self._earliest_commits = self._compute_earliest_commits()
         calls = group_records(records, lambda record: record.operation)
@@ -74,6 +70,13 @@ class NameHistory:
             ack for ack in calls["ack"] if not ack.details.get("is_lost_event")
         )
         self._earliest_retire_calls = self._index_earliest_calls(calls["retire"])[""]
+        self._rollbacks = calls["retire_after_step"]
+        self._retirement_proofs = self._index_retirement_proofs()
+        # A put with an unknown outcome can be any version that no record describes.
+        unseen_payloads = self.earliest_commit_by_payload.keys() - self.first_by_payload.keys()
+        self._unseen_steps = {step for step, _ in unseen_payloads}
+        self._unseen_versions = set(self.get_possible_versions()) - self.first_by_version.keys()
+        self.get_earliest_retirement = functools.cache(self._compute_earliest_retirement)
 
     def get_possible_versions(self) -> range:
         return range(1, max(len(self._earliest_commits), self.highest_version) + 1)
@@ -85,38 +88,102 @@ class NameHistory:
     def get_earliest_ack(self, group: str, version: int) -> int:
         return self._earliest_acks[group].get(version, NEVER)
 
-    def get_earliest_retirement(self, version: int) -> int:
+    def find_retirement_proof(self, version: int, time_ns: int) -> Record | None:
+        """Return a record that shows `version` to have retired before `time_ns`."""
+        proofs = [self._retirement_proofs[version]] if version in self._retirement_proofs else []
+        if description := self.first_by_version.get(version):
+            proofs += (
+                call
+                for call in self._rollbacks
+                if call.result == "ok"
+                and description.step > call.step
+                and version <= self.timeline.find_highest_before(call.call_ns)[0]
+            )
+        end_ns = time_ns - self.tolerance_ns
+        return next((proof for proof in proofs if proof.return_ns < end_ns), None)
+
+    def is_retirement_due(self, version: int, time_ns: int) -> bool:
+        """Return whether keep_last was the only condition at `time_ns`, and excluded `version`."""
+        newer_count = self.timeline.find_highest_before(time_ns)[0] - version
+        return all(
+            policy.keep_last is not None
+            and policy.keep_last <= newer_count
+            and not (policy.until_consumed or policy.min_age_ns)
+            for policy in self.policies.find_policies(time_ns, time_ns)
+        )
+
+    def find_selectable_versions(self, read: Record) -> Sequence[int]:
+        """Return the versions that the selector of `read` can have matched, in increasing order."""
+        if version := read.details.get("version"):
+            return [version]
+        if "step" in read.details:
+            return self.find_step_versions(read.details["step"], read)
+        committed_version = self.timeline.find_highest_before(read.call_ns)[0]
+        lowest = max(committed_version, read.details.get("newer_than", 0) + 1)
+        return range(lowest, bisect.bisect_right(self._earliest_commits, read.return_ns) + 1)
+
+    def find_committed_step_version(self, step: int, time_ns: int) -> int:
+        """Return the highest version with `step` that had committed before `time_ns`, or 0."""
+        versions = self.versions_by_step.get(step, [])
+        count = bisect.bisect_right(versions, self.timeline.find_highest_before(time_ns)[0])
+        return versions[count - 1] if count else 0
+
+    def find_step_versions(self, step: int, call: Record) -> list[int]:
+        """Return the versions that can have been the highest with `step` during `call`."""
+        lowest = self.find_committed_step_version(step, call.call_ns)
+        unseen_versions = self._unseen_versions if step in self._unseen_steps else ()
+        return sorted(
+            version
+            for version in (*self.versions_by_step.get(step, ()), *unseen_versions)
+            if version >= lowest and self.get_earliest_commit(version) <= call.return_ns
+        )
+
+    def _compute_earliest_retirement(self, version: int) -> int:
+        commit_ns = self.get_earliest_commit(version)
+        description = self.first_by_version.get(version)
+        times = [self._earliest_retire_calls.get(version, NEVER)]
+        # Even a rollback that timed out spares the versions that commit after it has returned.
+        times += (
+            call.call_ns - self.tolerance_ns
+            for call in self._rollbacks
+            if commit_ns <= call.return_ns and (not description or description.step > call.step)
+        )
+        for period in self.policies.find_periods(commit_ns, NEVER):
+            expiry_ns = min(self._find_earliest_expiry(version, item) for item in period.policies)
+            if expiry_ns <= period.end_ns:
+                times.append(max(expiry_ns, period.start_ns))
+                break
+        return max(commit_ns, min(times))
+
+    def _find_earliest_expiry(self, version: int, policy: StreamPolicy) -> int:
+        """Return when every condition of `policy` can first have allowed `version` to retire."""
         conditions = [
             self._earliest_consumptions[group].get(version, NEVER)
-            for group in self.policy.until_consumed
+            for group in policy.until_consumed
         ]
-        if self.policy.keep_last is not None:
-            conditions.append(self.get_earliest_commit(version + self.policy.keep_last))
-        if self.policy.min_age_ns is not None:
-            conditions.append(self.get_earliest_commit(version) + self.policy.min_age_ns)
-        by_policy = max(conditions, default=NEVER)
-        by_request = self._earliest_retire_calls.get(version, NEVER)
-        return max(self.get_earliest_commit(version), min(by_policy, by_request))
+        if policy.keep_last is not None:
+            conditions.append(self.get_earliest_commit(version + policy.keep_last))
+        if policy.min_age_ns is not None:
+            conditions.append(self.get_earliest_commit(version) + policy.min_age_ns)
+        return max(conditions, default=NEVER)
 
-    def find_selectable_versions(self, read: Record) -> range:
-        """Return the versions that the selector of `read` can have matched during the call."""
-        if version := read.details.get("version"):
-            return range(version, version + 1)
-        if "step" in read.details:
-            if description := self.first_by_step.get(read.details["step"]):
-                return description.get_versions()
-            lowest = 1
-        else:
-            committed_version = self.timeline.find_highest_before(read.call_ns)[0]
-            lowest = max(committed_version, read.details.get("newer_than", 0) + 1)
-        return range(lowest, bisect.bisect_right(self._earliest_commits, read.return_ns) + 1)
+    def _index_retirement_proofs(self) -> dict[int, Record]:
+        proofs: dict[int, Record] = {}
+        for record in sorted(self.records, key=lambda record: -record.return_ns):
+            if record.kind == "retired" or (record.operation, record.result) == ("retire", "ok"):
+                # Only the ends of a range are indexed, which keeps the check linear.
+                proofs[record.version] = proofs[record.get_versions()[-1]] = record
+            elif record.is_read() and record.result == "retired" and "version" in record.details:
+                proofs[record.details["version"]] = record
+        return proofs
 
     def _compute_earliest_commits(self) -> list[int]:
         # Version n needs the calls of n distinct puts, its own among them, and version n - 1.
-        times = sorted(self.earliest_commit_by_step.values())
+        times = sorted(self.earliest_commit_by_payload.values())
         for index, time_ns in enumerate(times):
             if description := self.first_by_version.get(index + 1):
-                times[index] = max(time_ns, self.earliest_commit_by_step.get(description.step, 0))
+                key = description.get_payload_key()
+                times[index] = max(time_ns, self.earliest_commit_by_payload.get(key, 0))
         return list(itertools.accumulate(times, max))
 
     def _index_earliest_calls(self, calls: Iterable[Record]) -> defaultdict[str, dict[int, int]]:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from history_checker.name_history import CommitTimeline, NameHistory
 from history_checker.range_maximum import RangeMaximum
-from history_checker.records import Record, group_records
+from history_checker.records import NEVER, Record, group_records
 from history_checker.rules import Rule, Violation
 
 
@@ -15,6 +15,7 @@ def check_reads(history: NameHistory) -> Iterator[Violation]:
         for read in filter(Record.is_read, records):
             proofs = (timeline.find_highest_before(read.call_ns) for timeline in timelines)
             yield from _check_selection(history, read, *max(proofs, key=lambda proof: proof[0]))
+    yield from _check_missing_targets(history)
     yield from _check_retention(history)
     yield from _check_retirement_is_final(history)
 
@@ -30,47 +31,63 @@ def _check_selection(
             yield Violation(Rule.WRONG_VERSION, read)
         elif version is None and step is None and read.version < committed_version:
             yield Violation(Rule.STALE_LATEST, read, proof)
+        elif step is not None:
+            step_version = history.find_committed_step_version(step, read.call_ns)
+            if read.version < step_version:
+                yield Violation(Rule.WRONG_VERSION, read, history.first_by_version[step_version])
+    elif read.result == "omitted":
+        if committed_version and not _can_select_retired_version(history, read):
+            yield Violation(Rule.WRONG_LISTING, read, proof)
     elif read.result == "not_found" and step is None:
         if lowest_version <= committed_version:
             yield Violation(Rule.VERSION_MISSING, read, proof)
     elif read.result == "not_found":
         # The directory forgets the step of a retired version.
-        first = history.first_by_step.get(read.details["step"])
-        if (
-            first
-            and first.version <= committed_version
-            and history.get_earliest_retirement(first.version) > read.return_ns
-        ):
-            yield Violation(Rule.EARLY_RETIREMENT, read, first)
+        step_version = history.find_committed_step_version(read.details["step"], read.call_ns)
+        if step_version and not _can_select_retired_version(history, read):
+            yield Violation(Rule.EARLY_RETIREMENT, read, history.first_by_version[step_version])
     elif read.result == "unavailable" and read.details.get("is_audit"):
         yield Violation(Rule.VERSION_UNREADABLE, read)
 
 
+def _can_select_retired_version(history: NameHistory, read: Record) -> bool:
+    return any(
+        history.get_earliest_retirement(version) <= read.return_ns
+        for version in history.find_selectable_versions(read)
+    )
+
+
+def _check_missing_targets(history: NameHistory) -> Iterator[Violation]:
+    for call in history.records:
+        if call.operation in ("ack", "retire") and call.result == "not_found":
+            committed_version, proof = history.timeline.find_highest_before(call.call_ns)
+            # An event proves its versions to the process that acknowledges it, on any clock.
+            if call.subscription or call.get_versions()[-1] <= committed_version:
+                yield Violation(Rule.VERSION_MISSING, call, proof)
+
+
 def _check_retention(history: NameHistory) -> Iterator[Violation]:
     times = RangeMaximum(map(history.get_earliest_retirement, history.get_possible_versions()))
+    # A deletion turns the data events that are queued on the subscriber's node into retired ones.
+    deletions = (call for call in history.records if call.operation == "delete_stream")
+    deletion_ns = min((call.call_ns - history.tolerance_ns for call in deletions), default=NEVER)
     for record in history.records:
         if record.kind == "retired":
-            is_allowed = times.find_maximum(record.get_versions()) <= record.return_ns
+            retirement_ns = min(times.find_maximum(record.get_versions()), deletion_ns)
+            is_allowed = retirement_ns <= record.return_ns
         elif record.is_read() and record.result == "retired":
-            is_allowed = any(
-                history.get_earliest_retirement(version) <= record.return_ns
-                for version in history.find_selectable_versions(record)
-            )
+            is_allowed = _can_select_retired_version(history, record)
         else:
             continue
         if not is_allowed:
-            yield Violation(Rule.EARLY_RETIREMENT, record, explanation=str(history.policy))
+            policies = history.policies.find_policies(record.call_ns, record.return_ns)
+            yield Violation(Rule.EARLY_RETIREMENT, record, explanation=str(policies))
 
 
 def _check_retirement_is_final(history: NameHistory) -> Iterator[Violation]:
-    proofs: dict[int, Record] = {}
-    for record in sorted(history.records, key=lambda record: -record.return_ns):
-        if record.kind == "retired" or (record.operation, record.result) == ("retire", "ok"):
-            # Only the ends of a range are indexed, which keeps the check linear.
-            proofs[record.version] = proofs[record.get_versions()[-1]] = record
-        elif record.is_read() and record.result == "retired" and "version" in record.details:
-            proofs[record.details["version"]] = record
-    for read in history.reads:
-        proof = proofs.get(read.version) if read.result == "ok" else None
-        if proof and proof.return_ns + history.tolerance_ns < read.call_ns:
+    for read in filter(Record.describes_version, history.reads):
+        if proof := history.find_retirement_proof(read.version, read.call_ns):
             yield Violation(Rule.RETIREMENT_UNDONE, read, proof)
+        elif history.is_retirement_due(read.version, read.call_ns):
+            _, newest = history.timeline.find_highest_before(read.call_ns)
+            yield Violation(Rule.LATE_RETIREMENT, read, newest)

@@ -1,5 +1,6 @@
 """Reads history files (docs/formats/history.md)."""
 
+import bisect
 import dataclasses
 import json
 import sys
@@ -12,6 +13,7 @@ FORMAT_VERSION = 1
 NEVER = 1 << 63  # Later than every recorded time.
 
 Key = TypeVar("Key")
+PayloadKey = tuple[int, int]
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -31,6 +33,7 @@ class Record:
     version: int = 0
     last_version: int = 0
     step: int = 0
+    tag: int = 0
     size: int = 0
     checksum: int = 0
     kind: str = ""
@@ -41,7 +44,7 @@ class Record:
         return json.dumps({key: value for key, value in fields if value and value != NEVER})
 
     def is_read(self) -> bool:
-        return self.operation in ("get", "stat")
+        return self.operation in ("get", "stat", "list_entry")
 
     def is_event(self) -> bool:
         return self.operation == "poll" and self.kind in ("data", "retired", "lost")
@@ -49,8 +52,19 @@ class Record:
     def describes_version(self) -> bool:
         """Return whether `step`, `size` and `checksum` are those of the committed `version`."""
         return self.result == "ok" and (
-            self.operation in ("put", "get", "stat") or self.kind == "data"
+            self.operation == "put" or self.is_read() or self.kind == "data"
         )
+
+    def can_have_committed(self) -> bool:
+        results = "ok", "outcome_unknown", "cancelled", "pending"
+        return self.operation == "put" and self.result in results
+
+    def get_payload_key(self) -> PayloadKey:
+        """Return what identifies a put, and its repetitions, among those of one name."""
+        return self.step, self.tag
+
+    def get_client(self) -> tuple[str, int]:
+        return self.process, self.details.get("client", 0)
 
     def get_versions(self) -> range:
         return range(self.version, max(self.version, self.last_version) + 1)
@@ -108,5 +122,17 @@ def group_records(
     return groups
 
 
+def index_subscribe_calls(records: Iterable[Record]) -> dict[tuple[str, int], Record]:
+    """Index by what the polls of a subscription have as their `process` and `subscription`."""
+    return {(call.process, call.id): call for call in records if call.operation == "subscribe"}
+
+
 def get_stream(name: str) -> str:
     return name.partition("/")[0]
+
+
+def match_names(sorted_names: list[str], pattern: str) -> list[str]:
+    prefix = pattern.removesuffix("*")
+    length = len(prefix) if pattern.endswith("*") else None
+    end_index = bisect.bisect_right(sorted_names, prefix, key=lambda name: name[:length])
+    return sorted_names[bisect.bisect_left(sorted_names, prefix) : end_index]

@@ -18,9 +18,15 @@ class Rule(enum.Enum):
     EVENT_GAP = "P3: a subscription skipped a version"
     GROUP_GAP = "P3: a member skipped a version that its group had not acknowledged"
     UNEXPECTED_EVENT = "P3: a subscription received an event that it must exclude"
-    EARLY_END = "P3: a subscription ended before its stream was closed"
+    EARLY_END = "P3: a subscription ended before its stream was closed or deleted"
     EARLY_RETIREMENT = "P4: a version retired before its retention allowed it"
     RETIREMENT_UNDONE = "A read that began after a version's retirement returned it"
+    LATE_RETIREMENT = "A read returned a version that keep_last had excluded before the call"
+    DELETION_UNDONE = "A put is visible both before and after the deletion of its stream"
+    PUT_AFTER_CLOSE = "A put that began after the closure of its stream committed"
+    WRONG_LISTING = "A listing omits a live name, or has an unordered, repeated or unmatched one"
+    INCOMPLETE_STEP = "find_complete_step returned a step that too few names had"
+    STALE_STEP = "find_complete_step missed a higher step that was complete throughout the call"
     UNCOMMITTED_VISIBLE = "A version is visible whose put failed or had not been called"
     DUPLICATE_COMMIT = "One put or sequence committed twice"
     VERSION_NUMBER_GAP = "A version number exceeds the number of puts that can have committed"
@@ -36,6 +42,9 @@ RULES_FOR_COMPLETE_HISTORIES = frozenset(
         Rule.GROUP_GAP,
         Rule.EARLY_END,
         Rule.EARLY_RETIREMENT,
+        Rule.WRONG_LISTING,
+        Rule.INCOMPLETE_STEP,
+        Rule.STALE_STEP,
         Rule.UNCOMMITTED_VISIBLE,
         Rule.VERSION_NUMBER_GAP,
         Rule.WRONG_SEQUENCE_ERROR,

@@ -1,12 +1,11 @@
 """Checks the order and completeness of subscriptions, and at-least-once delivery to groups (P3)."""
 
-import bisect
 import functools
 from collections.abc import Iterator
 
 from history_checker.name_history import NameHistory
 from history_checker.range_maximum import RangeMaximum
-from history_checker.records import NEVER, Record, get_stream, group_records
+from history_checker.records import NEVER, Record, get_stream, group_records, match_names
 from history_checker.rules import Rule, Violation
 
 
@@ -17,11 +16,8 @@ class SubscriptionChecker:
         self._histories = histories
         self._sorted_names = sorted(histories)
         self._tolerance_ns = tolerance_ns
-        closes = (record for record in records if record.operation == "close_stream")
-        self._earliest_closes = {
-            stream: min(call.call_ns for call in calls) - tolerance_ns
-            for stream, calls in group_records(closes, lambda call: call.name).items()
-        }
+        self._earliest_closes = self._index_earliest_calls(records, "close_stream")
+        self._earliest_deletions = self._index_earliest_calls(records, "delete_stream")
         acks = (record for record in records if (record.operation, record.result) == ("ack", "ok"))
         self._first_acks = {
             (ack.group, ack.name, ack.version): ack
@@ -48,13 +44,19 @@ class SubscriptionChecker:
                 last_events[poll.name] = poll
         if not end:
             return
+        # A deletion ends a subscription without the remaining events.
+        patterns = tuple(
+            pattern
+            for pattern in patterns
+            if self._earliest_deletions.get(get_stream(pattern), NEVER) > end.return_ns
+        )
         for stream in set(map(get_stream, patterns)):
             if self._earliest_closes.get(stream, NEVER) > end.return_ns:
                 yield Violation(Rule.EARLY_END, end, call)
         if not call.group:
-            yield from self._check_delivery(call, end, names, last_events)
+            yield from self._check_delivery(call, end, self._get_names(patterns), last_events)
         elif call.details["start"] == "earliest":
-            yield from self._check_group_delivery(call, end, polls)
+            yield from self._check_group_delivery(call, end, patterns, polls)
 
     def _check_event(
         self, call: Record, event: Record, previous: Record | None
@@ -106,7 +108,7 @@ class SubscriptionChecker:
                 yield Violation(Rule.EVENT_GAP, end, event or call, proof)
 
     def _check_group_delivery(
-        self, call: Record, end: Record, polls: list[Record]
+        self, call: Record, end: Record, patterns: tuple[str, ...], polls: list[Record]
     ) -> Iterator[Violation]:
         # Only a member that holds unacknowledged versions may end before the others acknowledge.
         needs_acks = all(
@@ -115,7 +117,6 @@ class SubscriptionChecker:
             and ack.return_ns + self._tolerance_ns < end.call_ns
             for event in filter(Record.is_event, polls)
         )
-        patterns = tuple(call.details["patterns"])
         time_ns, name, version = self._get_last_to_finish(call.group, patterns, needs_acks)
         if time_ns > end.return_ns:
             state = "acknowledged" if needs_acks else "delivered"
@@ -145,11 +146,14 @@ class SubscriptionChecker:
         versions = history.get_possible_versions()
         return RangeMaximum(history.get_earliest_ack(group, version) for version in versions)
 
+    def _index_earliest_calls(self, records: list[Record], operation: str) -> dict[str, int]:
+        calls = (record for record in records if record.operation == operation)
+        return {
+            stream: min(call.call_ns for call in stream_calls) - self._tolerance_ns
+            for stream, stream_calls in group_records(calls, lambda call: call.name).items()
+        }
+
     def _match_names(self, patterns: tuple[str, ...]) -> frozenset[str]:
-        names = {pattern for pattern in patterns if pattern in self._histories}
-        for prefix in (pattern[:-1] for pattern in patterns if pattern.endswith("*")):
-            index = bisect.bisect_left(self._sorted_names, prefix)
-            while index < len(self._sorted_names) and self._sorted_names[index].startswith(prefix):
-                names.add(self._sorted_names[index])
-                index += 1
-        return frozenset(names)
+        return frozenset(
+            name for pattern in patterns for name in match_names(self._sorted_names, pattern)
+        )

@@ -12,6 +12,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import stream_workload
 import workload
 from harness import make_environment, spawn_process
 from history_checker import CheckOptions, check_history, format_report, read_history
@@ -20,6 +21,7 @@ from recording_client import HistoryWriter, RecordingClient
 # Only a hang exceeds this on an overloaded machine. In seconds.
 CALL_TIMEOUT = 30
 _RECOVERY_TIMEOUT = 120
+_UNPROTECTED_STREAM_PREFIXES = ("scratch", stream_workload.STREAM_PREFIX)
 _ERASED_TIERS = {
     "freeze": "nothing",
     "partition": "nothing",
@@ -30,16 +32,27 @@ _ERASED_TIERS = {
 }
 
 
-class CheckedRun:
-    """`client` is for the test's own calls, which become part of the history."""
+def list_domains(nodes):
+    return [node.rack or node.name for node in nodes]
 
-    def __init__(self, cluster, seed=0, call_rate=20, call_timeout=CALL_TIMEOUT):
+
+class CheckedRun:
+    """`client` is for the test's own calls, which become part of the history.
+
+    With `changes_streams`, each worker also runs the roles of stream_workload.
+    """
+
+    def __init__(
+        self, cluster, seed=0, call_rate=20, call_timeout=CALL_TIMEOUT, changes_streams=False
+    ):
         self.cluster = cluster
         self.directory = cluster.directory / "history"
         self.directory.mkdir()
         self.workers = {}
         self._indexes = itertools.count(1)
         self._config = {"seed": seed, "call_rate": call_rate, "timeout": call_timeout}
+        self._config["changes_streams"] = changes_streams
+        self._abandoned_streams = []
         self.faults = {}
         self._disk_snapshots = {}
         self._initial_status = cluster.get_status()
@@ -55,7 +68,9 @@ class CheckedRun:
         for node in nodes:
             index = next(self._indexes)
             paths = {"space": str(self.cluster.space), "history_directory": str(self.directory)}
-            config = json.dumps(self._config | paths | {"index": index, "node": node.name})
+            second_node = self.cluster.nodes[self.cluster.nodes.index(node) - 1]
+            placement = {"index": index, "node": node.name, "second_node": second_node.name}
+            config = json.dumps(self._config | paths | placement)
             self.workers[index] = spawn_process(
                 [*node.command_prefix, sys.executable, workload.__file__, config],
                 env=make_environment(self.cluster.space) | {"OPENBLAS_NUM_THREADS": "1"},
@@ -67,6 +82,8 @@ class CheckedRun:
     def kill_worker(self, index):
         with self.workers.pop(index) as process:
             process.kill()
+        if self._config["changes_streams"]:
+            self._abandoned_streams.append(stream_workload.get_stream_name(index))
 
     def wait_for_progress(self, call_count=5):
         """Wait until each writer and each reader has completed `call_count` more calls."""
@@ -100,7 +117,7 @@ class CheckedRun:
         """For the kind "partition", only record that the caller is about to cut off `nodes`."""
         details = {
             "nodes": [node.name for node in nodes],
-            "domains": [node.rack or node.name for node in nodes],
+            "domains": list_domains(nodes),
             "erases": _ERASED_TIERS[kind],
         }
         self.client.history.record_note("fault", kind=kind, details=details)
@@ -116,9 +133,11 @@ class CheckedRun:
     def stop_nodes_cleanly(self, node=None):
         """Drain `node` and wipe its disk, or else stop the space. Neither counts as a failure."""
         command = ["drain", node.name] if node else ["down"]
-        self.client.history.record_note("fault", kind=command[0], details={"domains": []})
+        nodes = [node] if node else self.cluster.nodes
+        details = {"domains": [], "stopped_domains": list_domains(nodes)}
+        self.client.history.record_note("fault", kind=command[0], details=details)
         self.cluster.run_cli(*command)
-        for stopped_node in [node] if node else self.cluster.nodes:
+        for stopped_node in nodes:
             assert stopped_node.wait_for_exit() == 0
             self.faults[stopped_node] = "wipe" if node else "terminate"
 
@@ -137,6 +156,8 @@ class CheckedRun:
     def recover_space(self, allow_loss=False):
         self.end_faults()
         self.wait_for_repair(allow_loss)
+        while self._abandoned_streams:
+            self.client.delete_stream(self._abandoned_streams.pop())
 
     def wait_for_repair(self, allow_loss=False):
         """Wait until failed nodes are dead, the rest up, and every replica and voter restored."""
@@ -206,9 +227,9 @@ class CheckedRun:
                 for group in [status["controller"], *status["shards"]]
             )
             and status["versions"]["under_protected"] == 0
-            # The stream "scratch" tolerates no failure.
+            # The history check decides on the streams that can have tolerated_failures=0.
             and all(
-                allow_loss or name == "scratch" or stream["lost"] == 0
+                allow_loss or name.startswith(_UNPROTECTED_STREAM_PREFIXES) or stream["lost"] == 0
                 for name, stream in status["streams"].items()
             )
         )

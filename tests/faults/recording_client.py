@@ -23,16 +23,29 @@ _SIZE_CLASSES = [
 ]
 
 
-def generate_payload(name, step):
-    """Return the incompressible bytes of one put, as an array."""
-    generator = np.random.default_rng([zlib.crc32(name.encode()), step])
+def generate_payload(name, step, tag=0):
+    """Return the incompressible bytes of one put. `tag` distinguishes the puts of one step."""
+    generator = np.random.default_rng([zlib.crc32(name.encode()), step, tag])
     _, low, high = generator.choice(_SIZE_CLASSES, p=[row[0] for row in _SIZE_CLASSES])
     size = LARGE_SIZE if name == LARGE_NAME else generator.integers(low, high)
     return generator.bit_generator.random_raw(size // 8 + 1).view(np.uint8)[:size]
 
 
 def describe_version(info):
-    return {key: getattr(info, key) for key in ("name", "version", "step", "size", "checksum")}
+    fields = {key: getattr(info, key) for key in ("name", "version", "step", "size", "checksum")}
+    return fields | describe_tag((info.attrs or {}).get("tag", 0))
+
+
+def describe_tag(tag):
+    return {"tag": tag} if tag else {}
+
+
+def describe_settings(settings):
+    details = dict(settings)
+    if "min_age" in details:
+        min_age = details.pop("min_age")
+        details["min_age_ns"] = min_age and round(min_age * 1e9)
+    return details
 
 
 class HistoryWriter:
@@ -86,13 +99,27 @@ class RecordingClient:
         self.client = client
         self.history = history
         self.timeout = timeout
+        self._client_index = 0
 
-    def create_stream(self, stream, **policy):
-        details = dict(policy)
-        if "min_age" in details:
-            details["min_age_ns"] = round(details.pop("min_age") * 1e9)
-        with self.history.record_operation("create_stream", name=stream, details=details) as record:
-            self.client.create_stream(stream, **policy)
+    def replace_client(self, client):
+        """Continue the history with `client`, whose puts have no order with the earlier ones."""
+        previous, self.client = self.client, client
+        self._client_index += 1
+        previous.close()
+
+    def create_stream(self, stream, **settings):
+        with self._record("create_stream", describe_settings(settings), name=stream) as record:
+            self.client.create_stream(stream, timeout=self.timeout, **settings)
+        return record
+
+    def update_stream(self, stream, **settings):
+        with self._record("update_stream", describe_settings(settings), name=stream) as record:
+            self.client.update_stream(stream, timeout=self.timeout, **settings)
+        return record
+
+    def delete_stream(self, stream):
+        with self._record("delete_stream", name=stream) as record:
+            self.client.delete_stream(stream, timeout=self.timeout)
         return record
 
     def close_stream(self, stream):
@@ -100,16 +127,18 @@ class RecordingClient:
             self.client.close_stream(stream, timeout=self.timeout)
         return record
 
-    def start_put(self, name, step, method="bytes", has_sequence=False, lineage=None):
+    def start_put(self, name, step, method="bytes", has_sequence=False, lineage=None, tag=0):
         """Return a function that completes the put.
 
         Until then, method "async" runs in the background, and "allocate" holds its filled memory.
         """
-        payload = generate_payload(name, step)
-        options = {"step": step, "attrs": {"step": step}, "timeout": self.timeout}
+        payload = generate_payload(name, step, tag)
+        labels = {"step": step} | describe_tag(tag)
+        options = {"step": step, "attrs": labels, "timeout": self.timeout}
         options |= {"sequence": step if has_sequence else None, "lineage": lineage}
         details = self._add_timeout({"method": method, "has_sequence": has_sequence})
-        record = self.history.record_call("put", name=name, step=step, details=details)
+        details["client"] = self._client_index
+        record = self.history.record_call("put", name=name, **labels, details=details)
         with self.history.record_error(record):
             wait_for_commit = self._submit_put(name, payload, method, options)
             if method == "async":
@@ -147,6 +176,23 @@ class RecordingClient:
         with self._record("stat", selector, name=name) as record:
             info = self.client.stat(name, timeout=self.timeout, **selector)
             record.update(describe_version(info))
+        return record
+
+    def list_names(self, pattern):
+        with self._record("list", name=pattern) as record:
+            infos = self.client.list(pattern, self.timeout)
+            record["details"]["entries"] = list(map(describe_version, infos))
+        return record
+
+    def find_complete_step(self, pattern, name_count):
+        with self._record("find_complete_step", {"name_count": name_count}, name=pattern) as record:
+            step = self.client.find_complete_step(pattern, name_count, self.timeout)
+            record["details"]["step"] = step
+        return record
+
+    def retire_after_step(self, pattern, step):
+        with self._record("retire_after_step", name=pattern, step=step) as record:
+            self.client.retire_after_step(pattern, step, self.timeout)
         return record
 
     def ack(self, name, version, group):
@@ -191,8 +237,10 @@ class RecordingClient:
     def verify_object(self, name, result):
         data = result.data
         content = np.concatenate([data["head"], data["tail"]]) if isinstance(data, dict) else data
-        is_intact = (result.name, result.attrs) == (name, {"step": result.step}) and np.array_equal(
-            np.frombuffer(content, np.uint8), generate_payload(name, result.step)
+        tag = (result.attrs or {}).get("tag", 0)
+        labels = {"step": result.step} | describe_tag(tag)
+        is_intact = (result.name, result.attrs) == (name, labels) and np.array_equal(
+            np.frombuffer(content, np.uint8), generate_payload(name, result.step, tag)
         )
         outcome = "ok" if is_intact else "corruption"
         self.history.record_note("verify", outcome, **describe_version(result))

@@ -136,3 +136,7 @@ def test_tolerated_faults_in_a_full_space(run_rounds):
 
 def test_faults_beyond_the_protection_level(run_rounds):
     run_rounds([run_excess_round], has_partitions=True, call_timeout=2)
+
+
+def test_stream_changes_through_tolerated_faults(run_rounds):
+    run_rounds([run_tolerated_round], has_partitions=True, changes_streams=True)

@@ -21,6 +21,7 @@ from pathlib import Path
 import numpy as np
 
 import rostrum
+import stream_workload
 from recording_client import HistoryWriter, RecordingClient, generate_payload
 
 STREAMS = {
@@ -60,8 +61,7 @@ class Role:
 
     def reconnect(self):
         with contextlib.suppress(rostrum.UnavailableError):
-            previous, self.client.client = self.client.client, self.connect(timeout=0.2)
-            previous.close()
+            self.client.replace_client(self.connect(timeout=0.2))
 
     def iterate_until(self, stopped):
         while not stopped.wait(self.random.expovariate(self.config["call_rate"])):
@@ -199,8 +199,8 @@ def main():
     faulthandler.register(signal.SIGUSR1, chain=True)
     stopped = threading.Event()
 
-    def start_role(role_name, function, *arguments):
-        arguments = config, role_name, function, stopped, *arguments
+    def start_role(role_name, function, *arguments, node=config["node"]):
+        arguments = config | {"node": node}, role_name, function, stopped, *arguments
         thread = threading.Thread(target=run_role, args=arguments)
         thread.start()
         return thread
@@ -214,6 +214,13 @@ def main():
         start_role("deriver", write_derived_versions),
         start_role("reader", read_versions),
     ]
+    if config["changes_streams"]:
+        node = config["second_node"]
+        threads += [
+            start_role("owner", stream_workload.run_stream_lifetimes),
+            start_role("visitor", stream_workload.make_concurrent_calls, list(STREAMS), node=node),
+            start_role("follower", stream_workload.follow_stream, node=node),
+        ]
     sys.stdin.read()
     stopped.set()
     for thread in threads:

@@ -7,58 +7,8 @@ import sys
 import pytest
 
 from harness import SOURCE_DIRECTORY, run_program
-from history_checker import CheckOptions, Record, Rule, check_history
-
-
-class History:
-    """Builds calls that take 5 ns each and begin 10 ns apart, unless their fields say otherwise."""
-
-    def __init__(self, put_count=0, **policy):
-        self.records = []
-        self.add("create_stream", name="s", details=policy)
-        for version in range(1, put_count + 1):
-            self.put(version)
-
-    def add(self, operation, **fields):
-        index = len(self.records) + 1
-        defaults = {"process": operation, "id": index, "result": "ok", "name": "s/a"}
-        times = {"call_ns": 10 * index, "return_ns": 10 * index + 5}
-        self.records.append(Record(operation, **defaults | times | fields))
-        return self.records[-1]
-
-    def add_version(self, operation, version, **fields):
-        content = {"version": version, "step": version, "size": 8, "checksum": 100 + version}
-        return self.add(operation, **content | fields)
-
-    def put(self, version, **fields):
-        return self.add_version("put", version, **fields)
-
-    def get(self, version, **fields):
-        return self.add_version("get", version, **fields)
-
-    def fail_get(self, result, **details):
-        return self.add("get", result=result, details=details)
-
-    def ack(self, version, group="g"):
-        return self.add("ack", version=version, group=group)
-
-    def subscribe(self, group="", start="earliest"):
-        details = {"patterns": ["s/*"], "start": start}
-        return self.add("subscribe", process="poll", name="", group=group, details=details)
-
-    def poll(self, call, version, kind="data", **fields):
-        fields |= {"subscription": call.id, "group": call.group, "kind": kind}
-        return self.add_version("poll", version, **fields)
-
-    def end(self, call):
-        return self.add("poll", name="", subscription=call.id, kind="end")
-
-    def fail_domains(self, *domains, erases="memory"):
-        return self.add("fault", name="", details={"domains": domains, "erases": erases})
-
-    def check(self, **options):
-        violations = check_history(self.records, CheckOptions(**options))
-        return {violation.rule for violation in violations}
+from history_builder import History
+from history_checker import Rule
 
 
 def test_flipped_byte():
@@ -153,6 +103,57 @@ def test_loss_after_the_recovery(durability, erases, version, is_allowed):
     history.put(2)
     history.fail_get("lost", version=version)
     assert history.check() == (set() if is_allowed else {Rule.UNJUSTIFIED_LOSS})
+
+
+@pytest.mark.parametrize(
+    ("version", "delay_ns", "is_allowed"), [(1, 4e9, True), (1, 6e9, False), (2, 1e9, False)]
+)
+def test_unreplicated_version_is_lost_only_until_its_holder_offers_it(
+    version, delay_ns, is_allowed
+):
+    history = History(1, tolerated_failures=0)
+    history.fail_domains("r0", erases="nothing")
+    history.add("recovery")
+    history.put(2)
+    read = history.fail_get("lost", version=version)
+    read.call_ns = read.return_ns = int(delay_ns)
+    assert history.check() == (set() if is_allowed else {Rule.UNJUSTIFIED_LOSS})
+
+
+@pytest.mark.parametrize("operation", ["ack", "poll", "list", "find_complete_step"])
+def test_loss_of_the_directory_depends_on_the_protection_of_the_space(operation):
+    history = History(1, tolerated_failures=0)
+    fault = history.fail_domains("r0")
+    history.add(operation, result="lost")
+    assert history.check() == {Rule.UNJUSTIFIED_LOSS}
+    fault.details["domains"] = ["r0", "r1"]
+    assert not history.check()
+
+
+@pytest.mark.parametrize(
+    ("fault", "domains", "is_allowed"),
+    [
+        ({"domains": ["r1"]}, ["r0"], True),
+        ({"domains": ["r0"]}, ["r0"], False),
+        ({"domains": ["r1"]}, [], False),
+        ({"domains": ["r1"]}, ["r0", "r0"], False),
+        ({"domains": [], "stopped_domains": ["r0", "r1"]}, [], True),
+    ],
+)
+def test_put_omits_only_the_replicas_in_failed_domains(fault, domains, is_allowed):
+    history = History()
+    history.add("fault", details=fault)
+    history.put(1, details={"domains": domains})
+    assert history.check() == (set() if is_allowed else {Rule.UNDER_PROTECTED})
+
+
+def test_put_of_a_retired_version_lists_every_replica_or_none():
+    history = History(keep_last=1)
+    put = history.put(1, return_ns=1000, details={"domains": []})
+    history.put(2, process="other")
+    assert not history.check()
+    put.details["domains"] = ["r0"]
+    assert history.check() == {Rule.UNDER_PROTECTED}
 
 
 def test_lost_event_without_a_fault():
@@ -251,7 +252,9 @@ def test_put_with_an_unknown_outcome_commits_after_its_successor():
     history.put(1)
     history.get(2)
     assert history.check() == {Rule.COMMIT_ORDER}
-    first.process = "other"
+    first.details["client"] = 1
+    assert not history.check()
+    first.process, first.details["client"] = "other", 0
     assert not history.check()
 
 
