@@ -67,3 +67,10 @@ instead, and back when the third returns.
   copied to other nodes. Release builds hid it; the restart test failed under ThreadSanitizer, and a
   slow simulated disk reproduced it. For 30 failure timeouts after a cold start, repair now waits for
   a holder that has rejoined. A disk that takes longer than that to re-read still causes copying.
+- **A `delete_stream` that had timed out deleted later data.** The independent check froze the client's
+  node, repeated the call elsewhere, created the stream again and put to it. The node resumed and
+  forwarded the old request. Request ids removed duplicates of one call, but did not order two calls.
+  A change now carries the number of stream changes that its client knows of, and is returned with the
+  current number if its stream has had a later one. Only a client that is still in the call can repeat
+  it. The alternative, a change epoch in each stream's map entry, would make the 600 identical
+  `create_stream` calls of a campaign change the map and invalidate each other.

@@ -28,7 +28,12 @@ Status ChangeStream(Client::Impl& impl, std::string_view stream, session::Stream
   session::ChangeStreamRequest request{.id = impl.GetSession()->put_sequencer.CreateId(),
                                        .stream = std::string(stream),
                                        .change = std::move(change)};
-  return impl.Call(std::move(request), call).status();
+  client::CallContext context(call);
+  while (true) {
+    const Result<session::ChangeStreamReply> reply = impl.Call(request, context);
+    if (!reply.ok() || !reply->retry_change_count) return reply.status();
+    request.known_change_count = *reply->retry_change_count;
+  }
 }
 
 Result<std::unique_ptr<client::PutOperation>> CreatePut(Client::Impl& impl, std::string_view name,

@@ -2,6 +2,7 @@
 // not lead the controller answers them with kNotLeader.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ struct MapChangeReply {
   NodeId leader{};
   Epoch epoch{};  // Of a committed map that reflects the request.
   Epoch phase_epoch{};
+  std::optional<uint64_t> retry_change_count;  // As in session::ChangeStreamReply.
 };
 
 // Gives a voter of the new controller the first map. The first voter founds the group.
@@ -44,6 +46,7 @@ struct StreamChangeRequest {
   PutId id;
   std::string stream;
   session::StreamChange change;
+  uint64_t known_change_count = 0;
 };
 
 // With kDraining, starts a drain. With kDead, ends it, after the process has stopped.

@@ -5,7 +5,6 @@
 #include "cluster/discovery.h"
 #include "cluster/map_changes.h"
 #include "cluster/raft_placement.h"
-#include "cluster/stream_changes.h"
 #include "cluster/supervisor.h"
 
 namespace rostrum {
@@ -114,9 +113,9 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     }
   }
 
-  ChangeTask CommitChange(MapWriter::Change change, std::optional<PutId> id = {}) {
+  ChangeTask CommitChange(MapWriter::Change change) {
     if (!writer_) co_return MakeNotLeaderError();
-    auto commit = writer_->CommitChange(std::move(change), id);
+    auto commit = writer_->CommitChange(std::move(change));
     co_return co_await commit;
   }
 
@@ -144,9 +143,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   }
 
   ChangeTask HandleStreamChange(const StreamChangeRequest& request) {
-    return CommitChange(
-        [request](ClusterMap& map) { return ChangeStream(map, request.stream, request.change); },
-        request.id);
+    return CommitChange(request);
   }
 
   ChangeTask HandleSetNodeState(SetNodeStateRequest request) {

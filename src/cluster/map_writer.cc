@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cluster/membership_messages.h"
+#include "cluster/stream_changes.h"
 #include "cluster/voter_placement.h"
 
 namespace rostrum {
@@ -60,13 +61,13 @@ MapWriter::~MapWriter() {
   }
 }
 
-Task<Result<MapChangeReply>> MapWriter::CommitChange(Change change, std::optional<PutId> id) {
+Task<Result<MapChangeReply>> MapWriter::CommitChange(Change change) {
   const Future<Result<MapChangeReply>> reply(rpc_.loop());
   if (pending_.size() >= kMaxPendingChangeCount) {
     reply.SetValue(MakeError(ErrorCode::kUnavailable, "the controller has {} pending changes",
                              pending_.size()));
   } else {
-    pending_.push_back({std::move(change), id, reply});
+    pending_.push_back({std::move(change), reply});
     if (commit_task_.GetTaskCount() == 0) commit_task_.Spawn(CommitBatches());
   }
   return AwaitReply(reply);
@@ -86,7 +87,8 @@ Task<> MapWriter::CommitBatches() {
     published_epoch_ = map().epoch;
     for (const PendingChange& pending : std::span(pending_).first(batch_size)) {
       const Status& status = commit_status.ok() ? pending.status : commit_status;
-      const MapChangeReply reply{rpc_.local_node(), map().epoch, map().phase_epoch};
+      MapChangeReply reply{rpc_.local_node(), map().epoch, map().phase_epoch};
+      if (pending.is_superseded) reply.retry_change_count = state_.change_count;
       pending.reply.SetValue(status.ok() ? Result(reply) : status);
     }
     pending_.erase(pending_.begin(), pending_.begin() + batch_size);
@@ -100,17 +102,40 @@ ControllerCommand MapWriter::PrepareCommand() {
   ClusterMap next = map();
   next.epoch = GetSuccessor(map().epoch);
   for (PendingChange& pending : pending_) {
-    const Status* outcome = nullptr;
-    if (pending.id) outcome = FindOutcome(state_.outcomes, *pending.id);
-    if (pending.id && outcome == nullptr) outcome = FindOutcome(command.outcomes, *pending.id);
-    pending.status = outcome == nullptr ? pending.change(next) : *outcome;
-    if (pending.id && outcome == nullptr) command.outcomes.push_back({*pending.id, pending.status});
+    if (const Edit* edit = std::get_if<Edit>(&pending.change)) {
+      pending.status = (*edit)(next);
+    } else {
+      PrepareStreamChange(pending, next, command.outcomes);
+    }
   }
   CompleteMap(next, view_);
   next.epoch = map().epoch;
   if (next != map()) next.epoch = GetSuccessor(map().epoch);
   command.delta = ComputeMapDelta(map(), next);
   return command;
+}
+
+void MapWriter::PrepareStreamChange(PendingChange& pending, ClusterMap& next,
+                                    std::vector<RequestOutcome>& new_outcomes) const {
+  const auto& request = std::get<StreamChangeRequest>(pending.change);
+  const Status* outcome = FindOutcome(state_.outcomes, request.id);
+  if (outcome == nullptr) outcome = FindOutcome(new_outcomes, request.id);
+  if (outcome != nullptr) {
+    pending.status = *outcome;
+    return;
+  }
+  const bool has_later_change = state_.HasLaterChange(request.stream, request.known_change_count) ||
+                                std::ranges::find(new_outcomes, request.stream,
+                                                  &RequestOutcome::stream) != new_outcomes.end();
+  auto previous_streams = next.streams;
+  pending.status = ChangeStream(next, request.stream, request.change);
+  // A request without effect needs no retry, so hundreds of ranks can create one stream at once.
+  pending.is_superseded = has_later_change && next.streams != previous_streams;
+  if (pending.is_superseded) {
+    next.streams = std::move(previous_streams);
+  } else {
+    new_outcomes.push_back({request.id, pending.status, request.stream});
+  }
 }
 
 }  // namespace rostrum

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/future.h"
@@ -18,7 +18,8 @@ namespace rostrum {
 class MapWriter {
  public:
   // Edits the next map. If it fails, it must leave the map unchanged.
-  using Change = std::function<Status(ClusterMap&)>;
+  using Edit = std::function<Status(ClusterMap&)>;
+  using Change = std::variant<Edit, StreamChangeRequest>;
 
   MapWriter(Rpc& rpc, const ClusterView& view, raft::Group& group, const ControllerState& state);
   // Fails the pending changes with kOutcomeUnknown.
@@ -26,20 +27,22 @@ class MapWriter {
 
   const ClusterMap& map() const { return state_.map; }
 
-  // Queues `change` at once; the task may outlive the writer. A change with the `id` of an earlier
-  // one does not run, and has the earlier outcome.
-  Task<Result<MapChangeReply>> CommitChange(Change change, std::optional<PutId> id = {});
+  // Queues `change` at once; the task may outlive the writer. A stream change with the `id` of an
+  // earlier one does not run, and has the earlier outcome.
+  Task<Result<MapChangeReply>> CommitChange(Change change);
 
  private:
   struct PendingChange {
     Change change;
-    std::optional<PutId> id;
     Future<Result<MapChangeReply>> reply;
     Status status;
+    bool is_superseded = false;
   };
 
   Task<> CommitBatches();
   ControllerCommand PrepareCommand();
+  void PrepareStreamChange(PendingChange& pending, ClusterMap& next,
+                           std::vector<RequestOutcome>& new_outcomes) const;
 
   Rpc& rpc_;
   const ClusterView& view_;

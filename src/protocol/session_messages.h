@@ -251,14 +251,23 @@ struct StreamDeletion {};
 // StreamOptions creates the stream.
 using StreamChange = std::variant<StreamOptions, StreamUpdate, StreamClosure, StreamDeletion>;
 
+struct ChangeStreamReply {
+  // If set, the request had no effect, and the client repeats it with this `known_change_count`.
+  std::optional<uint64_t> retry_change_count;
+};
+
+// Has no effect if the stream has had a change beyond the space's first `known_change_count`. A
+// client learns that count during its call, so a call that has timed out cannot override a later
+// one.
 struct ChangeStreamRequest {
   static constexpr MessageType kType{Plane::kSession, "session.ChangeStream"};
-  using Reply = EmptyReply;
+  using Reply = ChangeStreamReply;
 
   PutId id;  // Identifies the call, so that a delayed duplicate does not apply twice.
   std::string stream;
   StreamChange change;
   Duration timeout{};
+  uint64_t known_change_count = 0;
 };
 
 // For each name, the highest version that a subscription has delivered or skipped.

@@ -43,3 +43,32 @@ def test_event_of_a_deleted_stream_does_not_acknowledge_a_new_version(shared_clu
     client.ack("snapshot/0", 1, group="analysis")
     with pytest.raises(rostrum.RetiredError):
         client.get("snapshot/0", version=1)
+
+
+@pytest.mark.parametrize(
+    ("change", "revert"),
+    [
+        (
+            lambda client, **options: client.delete_stream("snapshot", **options),
+            lambda client: client.create_stream("snapshot"),
+        ),
+        (
+            lambda client, **options: client.update_stream("snapshot", keep_last=1, **options),
+            lambda client: client.update_stream("snapshot", keep_last=None),
+        ),
+    ],
+    ids=["delete", "update"],
+)
+def test_stream_call_that_timed_out_does_not_override_a_later_one(start_cluster, change, revert):
+    cluster = start_cluster(5)
+    first_client, second_client = cluster.connect("n4"), cluster.connect("n3")
+    first_client.create_stream("snapshot")
+    cluster.nodes[4].freeze()
+    with pytest.raises(rostrum.UnavailableError):
+        change(first_client, timeout=0.2)
+    change(second_client)
+    revert(second_client)
+    for payload in (b"first", b"second"):
+        second_client.put("snapshot/0", payload)
+    resume_and_drain_requests(cluster.nodes[4])
+    assert bytes(second_client.get("snapshot/0", version=1).data) == b"first"

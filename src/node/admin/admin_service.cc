@@ -79,18 +79,22 @@ class AdminServiceImpl final : public AdminService {
     co_return co_await CollectStatus(context_, deadline);
   }
 
-  Task<Result<EmptyReply>> HandleChangeStream(session::ChangeStreamRequest request) {
+  Task<Result<session::ChangeStreamReply>> HandleChangeStream(
+      session::ChangeStreamRequest request) {
     const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
-    const StreamChangeRequest change{request.id, request.stream, std::move(request.change)};
+    const StreamChangeRequest change{request.id, request.stream, std::move(request.change),
+                                     request.known_change_count};
     const Result<MapChangeReply> reply =
         co_await context_.leaders.Call(kControllerGroup, change, deadline);
     if (reply.code() == ErrorCode::kLost)
       co_return Status(ErrorCode::kUnavailable, reply.status().message());
     ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    const session::ChangeStreamReply client_reply{reply->retry_change_count};
+    if (reply->retry_change_count) co_return client_reply;
     Status status = MakeNoMapError();
     const bool has_map = co_await context_.AwaitLocalMap(reply->epoch, deadline);
     if (has_map) status = co_await context_.AwaitShards(reply->epoch, deadline);
-    if (status.ok()) co_return EmptyReply{};
+    if (status.ok()) co_return client_reply;
     co_return MakeError(
         ErrorCode::kUnavailable,
         "the change of stream {:?} is committed, but not every shard has applied it: {}",

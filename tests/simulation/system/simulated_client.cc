@@ -234,8 +234,11 @@ Task<Status> SimulatedClient::RetireVersion(std::string name, Version version) {
 Task<Status> SimulatedClient::SetDurability(std::string stream, Durability durability) {
   session::ChangeStreamRequest request{CreateCallId(), stream,
                                        StreamUpdate{.durability = durability}};
-  const Result<EmptyReply> reply = co_await Call(request);
-  co_return reply.status();
+  while (true) {
+    const Result<session::ChangeStreamReply> reply = co_await Call(request);
+    if (!reply.ok() || !reply->retry_change_count) co_return reply.status();
+    request.known_change_count = *reply->retry_change_count;
+  }
 }
 
 Task<> SimulatedClient::ServeRecipe(SimulatedHost& host) {

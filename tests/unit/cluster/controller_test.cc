@@ -69,12 +69,32 @@ TEST(ControllerTest, ADelayedDuplicateOfAStreamChangeHasNoEffect) {
   const NodeId node = MakeNodeId("n1");
   const session::ChangeStreamRequest deletion{{ClientId{1}, 1}, "s", session::StreamDeletion{}, 5s};
   const session::ChangeStreamRequest creation{
-      {ClientId{1}, 2}, "s", StreamOptions{.keep_last = 2}, 5s};
+      {ClientId{1}, 2}, "s", StreamOptions{.keep_last = 2}, 5s, /*known_change_count=*/1};
   ASSERT_TRUE(test.CallNode(node, deletion).ok());
   ASSERT_TRUE(test.CallNode(node, creation).ok());
   test.network().PauseNode(kFirstNode);
   ASSERT_TRUE(test.CallNode(node, deletion).ok());
   EXPECT_EQ(test.GetView(node).map().GetStream("s").options.keep_last, 2);
+}
+
+TEST(ControllerTest, AStreamChangeTakesEffectOnlyIfItsClientKnowsOfTheEarlierOnes) {
+  TestSpace test(1, 6, 3);
+  const NodeId node = MakeNodeId("n1");
+  for (const uint64_t client : {1, 2}) {
+    const session::ChangeStreamRequest creation{
+        {ClientId{client}, 1}, "s", StreamOptions{.keep_last = 2}, 5s};
+    EXPECT_EQ(test.CallNode(node, creation)->retry_change_count, std::nullopt);
+  }
+  session::ChangeStreamRequest deletion{
+      {ClientId{3}, 1}, "s", session::StreamDeletion{}, 5s, /*known_change_count=*/1};
+  test.network().PauseNode(kFirstNode);
+  EXPECT_EQ(test.CallNode(node, deletion)->retry_change_count, 2);
+  test.loop().RunFor(1s);
+  EXPECT_EQ(test.GetView(node).map().GetStream("s").options.keep_last, 2);
+
+  deletion.known_change_count = 2;
+  EXPECT_EQ(test.CallNode(node, deletion)->retry_change_count, std::nullopt);
+  EXPECT_EQ(test.GetView(node).map().GetStream("s").options.keep_last, std::nullopt);
 }
 
 TEST(ControllerTest, SurvivesTheSuccessiveDeathsOfAllInitialVoters) {
