@@ -27,6 +27,15 @@ class CallContext {
       : deadline_(deadline), is_interrupted_(std::move(is_interrupted)) {}
 
   CallContext WithDeadline(TimePoint deadline) const { return {deadline, is_interrupted_}; }
+  // Returns a context whose interruption check is `is_interrupted`, applied to the result of this
+  // one's.
+  CallContext WithInterruption(std::function<bool(bool)> is_interrupted) const {
+    CallContext call = *this;
+    call.is_interrupted_ = [inner = is_interrupted_, outer = std::move(is_interrupted)] {
+      return outer(inner && inner());
+    };
+    return call;
+  }
 
   TimePoint deadline() const { return deadline_; }
   Duration GetRemainingTime() const { return rostrum::GetRemainingTime(Clock::now(), deadline_); }

@@ -49,6 +49,14 @@ Status ConnectionManager::WaitForConnection(std::unique_lock<std::mutex>& lock, 
   return is_closed_ ? Status(ErrorCode::kCancelled, "the client is closed") : Status();
 }
 
+bool ConnectionManager::PollForLocalNode() {
+  std::unique_lock lock(mutex_);
+  if (!IsConnected()) return false;
+  if (connection_->arena() != nullptr) return true;
+  RunMaintenance(lock);
+  return false;
+}
+
 // Probes the preferred node, and releases the pins in late replies on failed connections.
 void ConnectionManager::RunMaintenance(std::unique_lock<std::mutex>& lock) {
   const TimePoint now = Clock::now();

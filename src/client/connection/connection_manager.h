@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "client/call_context.h"
@@ -31,6 +32,25 @@ class ConnectionManager : public std::enable_shared_from_this<ConnectionManager>
   SpaceAccess GetSpaceAccess();
   void Close();
 
+  // Runs `read`, which uses `connection`. Returns nothing if the client returned from a failover
+  // meanwhile: its own node kept fetching, so reading there again saves a second transfer.
+  template <typename Read>
+  auto ReadUntilFailback(const Connection& connection, CallContext& call, Read read)
+      -> std::optional<decltype(read(call))> {
+    if (connection.arena() != nullptr) return read(call);
+    bool has_failed_back = false;
+    bool is_cancelled = false;
+    CallContext read_call = call.WithInterruption([&](bool is_caller_interrupted) {
+      is_cancelled |= is_caller_interrupted;
+      has_failed_back |= PollForLocalNode();
+      return is_cancelled || has_failed_back;
+    });
+    auto result = read(read_call);
+    if (has_failed_back && !is_cancelled && result.code() == ErrorCode::kCancelled)
+      return std::nullopt;
+    return result;
+  }
+
   // Sends an idempotent request with the remaining time as its `timeout`, and again after each
   // failover. A repeat is always safe, so an unknown outcome is reported as kUnavailable.
   template <RequestMessage Request>
@@ -42,14 +62,21 @@ class ConnectionManager : public std::enable_shared_from_this<ConnectionManager>
       if constexpr (requires { request.wait_time; }) {
         request.wait_time = std::min(request.wait_time, request.timeout);
       }
-      auto reply = CallNode(*connection, request, call);
-      if (IsConnectionFailure(reply.status(), **connection)) continue;
-      if (reply.code() != ErrorCode::kOutcomeUnknown) return reply;
-      return Status(ErrorCode::kUnavailable, reply.status().message());
+      const auto send = [&](CallContext& context) {
+        return CallNode(*connection, request, context);
+      };
+      auto reply = std::is_same_v<Request, session::GetRequest>
+                       ? ReadUntilFailback(**connection, call, send)
+                       : send(call);
+      if (!reply || IsConnectionFailure(reply->status(), **connection)) continue;
+      if (reply->code() != ErrorCode::kOutcomeUnknown) return std::move(*reply);
+      return Status(ErrorCode::kUnavailable, reply->status().message());
     }
   }
 
  private:
+  // Probes the preferred node if that is due. Returns whether the connection shares memory.
+  bool PollForLocalNode();
   void RunConnector();
   // These require `mutex_`.
   bool IsConnected() const { return connection_ && !connection_->HasFailed(); }

@@ -56,10 +56,9 @@ Status LoadIntoOwnedMemory(ObjectSource& source, bool copy, Object& object) {
   return status.ok() ? status : MakeFormatError(object, status);
 }
 
-}  // namespace
-
-Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const GetOptions& options,
-                          uint32_t attempt_number, CallContext& call) {
+Result<Object> LoadFromSource(Session& session, const ReceivedObject& reply,
+                              const GetOptions& options, uint32_t attempt_number,
+                              CallContext& call) {
   Result<ObjectSource> source = ObjectSource::Open(session, reply, attempt_number, call);
   ROSTRUM_RETURN_IF_ERROR(source);
   Object object{.info = reply.message.info, .kind = reply.message.kind};
@@ -71,6 +70,18 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
     ROSTRUM_RETURN_IF_ERROR(LoadIntoOwnedMemory(*source, options.copy, object));
   }
   return object;
+}
+
+}  // namespace
+
+Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const GetOptions& options,
+                          uint32_t attempt_number, CallContext& call) {
+  std::optional<Result<Object>> object =
+      session.connections->ReadUntilFailback(*reply.connection, call, [&](CallContext& read_call) {
+        return LoadFromSource(session, reply, options, attempt_number, read_call);
+      });
+  if (object) return std::move(*object);
+  return Status(ErrorCode::kUnavailable, "the client returned to its own node during the download");
 }
 
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,

@@ -102,6 +102,17 @@ TEST_F(SilentNodeTest, TheClientLeavesAndReturns) {
   }));
 }
 
+TEST_F(SilentNodeTest, AGetReturnsToTheLocalNodeWhenThatAnswersAgain) {
+  ASSERT_TRUE(client_.Put("name", large_data_).ok());
+  node_->Pause();
+  ASSERT_TRUE(client_.Subscribe({"name"}).ok());
+  node_->Resume();
+  // The other node never answers, because it lacks the version.
+  const Result<Object> object = client_.Get("name");
+  ASSERT_TRUE(object.ok());
+  EXPECT_TRUE(std::ranges::equal(object->bytes, large_data_));
+}
+
 TEST(SilenceDetectorTest, PingsAndThenSuspectsASilentNode) {
   SilenceDetector detector(milliseconds(400));
   std::vector<SilenceDetector::Action> actions;
