@@ -27,10 +27,14 @@ class PieceTimer {
     return sorted[count / 2];
   }
 
-  // True if `elapsed` is over `factor` times the median, and more than a scheduling delay.
-  bool IsOutlier(Duration elapsed, int factor) const {
+  // Returns `factor` times the median, and at least a scheduling delay.
+  std::optional<Duration> GetOutlierLimit(int factor) const {
     const std::optional<Duration> median = GetMedian();
-    return median && elapsed > std::max(factor * *median, kSchedulingDelay);
+    return median ? std::optional(std::max(factor * *median, kSchedulingDelay)) : std::nullopt;
+  }
+
+  bool IsOutlier(Duration elapsed, int factor) const {
+    return elapsed > GetOutlierLimit(factor).value_or(Duration::max());
   }
 
  private:

@@ -19,6 +19,8 @@ constexpr int kSlowBackoffFactor = 8;
 // In units of the silence timeout.
 constexpr int kFailureBackoffFactor = 10;
 constexpr int kGiveUpFactor = 2;
+// Giving up discards the pieces received, and silent holders may only be overloaded.
+constexpr int kPartialCopyGiveUpFactor = 6;
 
 }  // namespace
 
@@ -38,9 +40,13 @@ SwarmFetch::SwarmFetch(Rpc& rpc, BulkTransfer& transfer, const SpaceSettings& se
       swarm_phase_outcome_(loop_) {}
 
 Task<Status> SwarmFetch::Run() {
-  const ReaderList list = co_await RegisterWithTracker();
-  if (list.reader_count <= sources_.holders.size() && !holder_phase_outcome_.IsReady()) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchFromHolders());
+  co_await RegisterWithTracker();
+  // A tracker that does not answer may be flooded by readers, which must not all go to the holders.
+  if (reader_count_ > 0 && !holder_phase_outcome_.IsReady()) {
+    Status status = co_await FetchFromHolders();
+    if (!status.ok() && (status.code() != ErrorCode::kUnavailable || !HasReceivedChunks())) {
+      co_return status;
+    }
   }
   if (copy_->GetChecksum()) co_return Status();
   co_return co_await FetchFromSwarm();
@@ -55,7 +61,6 @@ Task<Status> SwarmFetch::FetchFromHolders() {
   TaskGroup tasks;
   tasks.Spawn(ResolveFuture(FetchFromAllHolders(loop_, transfer_, copy_, sources_.holders),
                             holder_phase_outcome_));
-  if (reader_count_ == 0) tasks.Spawn(RefreshPeers());  // The tracker has not answered.
   co_await holder_phase_outcome_.Wait();
   co_return holder_phase_outcome_.GetValue();
 }
@@ -74,13 +79,12 @@ Task<Status> SwarmFetch::FetchFromSwarm() {
   co_return co_await AwaitCompletion(loop_, copy_, kNoDeadline);
 }
 
-Task<ReaderList> SwarmFetch::RegisterWithTracker() {
+Task<> SwarmFetch::RegisterWithTracker() {
   const Result<ReaderList> list = co_await sources_.register_reader(kTrackerSampleSize);
-  if (!list.ok()) co_return ReaderList();
+  if (!list.ok()) co_return;
   reader_count_ = std::max(reader_count_, list->reader_count);
   for (const NodeId reader : list->readers) peers_.AddReader(reader);
   if (reader_count_ > sources_.holders.size()) holder_phase_outcome_.SetValue({});
-  co_return *list;
 }
 
 // The first readers know few others, and a new shard leader knows none.
@@ -94,7 +98,7 @@ Task<> SwarmFetch::RefreshPeers() {
 
 Task<> SwarmFetch::DownloadPieces() {
   while (!needed_pieces_.empty() || transit_count_ > 0) {
-    if (!peers_.HasWorkingHolder() && GetIdleTime() > kGiveUpFactor * silence_timeout_) {
+    if (ShouldGiveUp()) {
       swarm_phase_outcome_.SetValue(holder_error_);
       co_return;
     }
@@ -120,15 +124,12 @@ Task<> SwarmFetch::DownloadPieces() {
 }
 
 Task<bool> SwarmFetch::RequestPiece(Peer& peer, bool& has_grant) {
-  const GrantPieceRequest request{
-      .object = copy_->GetDescriptor().id,
-      .reader = rpc_.local_node(),
-      .needed_pieces = needed_pieces_,
-      .is_to_holder = peer.is_holder,
-      .is_last_resort =
-          !peers_.HasWorkingReader() ||
-          (relay_transit_count_ == 0 && loop_.HasPassed(last_relay_time_ + silence_timeout_)),
-      .wait_time = GetRetryInterval()};
+  const GrantPieceRequest request{.object = copy_->GetDescriptor().id,
+                                  .reader = rpc_.local_node(),
+                                  .needed_pieces = needed_pieces_,
+                                  .is_to_holder = peer.is_holder,
+                                  .is_last_resort = !IsSuppliedByRelays(),
+                                  .wait_time = GetRetryInterval()};
   const Result<PieceGrant> grant = co_await rpc_.Call(
       peer.node, request, loop_.MakeDeadline(request.wait_time + silence_timeout_));
   has_grant = grant.ok() && !grant->pieces.empty();
@@ -165,8 +166,10 @@ Task<bool> SwarmFetch::TransferPiece(Peer& peer, PieceIndex piece) {
   // A holder's piece may exist nowhere else. Abandoning each one would stall the whole swarm.
   if (peer.is_holder) co_await outcome.Wait();
   while (!outcome.IsReady() && !timer_.IsOutlier(loop_.GetTime() - start_time, kOverdueFactor)) {
-    co_await outcome.Wait(
-        loop_.MakeDeadline(timer_.GetMedian().value_or(silence_timeout_ / 8) + kMinRetryInterval));
+    const std::optional<Duration> limit = timer_.GetOutlierLimit(kOverdueFactor);
+    const TimePoint check_time =
+        limit ? start_time + *limit + kMinRetryInterval : loop_.MakeDeadline(silence_timeout_ / 8);
+    co_await outcome.Wait(check_time);
   }
   --transit_count_;
   last_transit_time_ = loop_.GetTime();
@@ -208,8 +211,22 @@ Duration SwarmFetch::GetRetryInterval() const {
   return std::max(std::min(time_scale / 4, silence_timeout_ / 2), kMinRetryInterval);
 }
 
-Duration SwarmFetch::GetIdleTime() const {
-  return transit_count_ > 0 ? Duration::zero() : loop_.GetTime() - last_transit_time_;
+bool SwarmFetch::IsSuppliedByRelays() const {
+  if (!peers_.HasWorkingReader()) return false;
+  // On an overloaded node, the search for a relay slows down as much as the pieces do.
+  const Duration search_timeout =
+      std::max(silence_timeout_, kOverdueFactor * timer_.GetMedian().value_or(Duration::zero()));
+  return relay_transit_count_ > 0 || !loop_.HasPassed(last_relay_time_ + search_timeout);
+}
+
+bool SwarmFetch::HasReceivedChunks() const {
+  return ListMissingChunks(*copy_, {}).size() < copy_->GetDescriptor().GetChunkCount();
+}
+
+bool SwarmFetch::ShouldGiveUp() const {
+  if (peers_.HasWorkingHolder() || transit_count_ > 0) return false;
+  const int factor = HasReceivedChunks() ? kPartialCopyGiveUpFactor : kGiveUpFactor;
+  return loop_.HasPassed(last_transit_time_ + factor * silence_timeout_);
 }
 
 }  // namespace rostrum

@@ -29,7 +29,7 @@ class SwarmFetch {
   // Returns early, with success, when the swarm starts.
   Task<Status> FetchFromHolders();
   Task<Status> FetchFromSwarm();
-  Task<ReaderList> RegisterWithTracker();
+  Task<> RegisterWithTracker();
   Task<> RefreshPeers();
 
   Task<> DownloadPieces();
@@ -39,8 +39,9 @@ class SwarmFetch {
   void RecordFailure(Peer& peer, const Status& error);
 
   Duration GetRetryInterval() const;
-  // Returns how long no piece has been in transit.
-  Duration GetIdleTime() const;
+  bool IsSuppliedByRelays() const;
+  bool HasReceivedChunks() const;
+  bool ShouldGiveUp() const;
 
   Rpc& rpc_;
   EventLoop& loop_;
@@ -52,7 +53,7 @@ class SwarmFetch {
   const PieceLayout layout_;
 
   SwarmPeers peers_;
-  uint32_t reader_count_ = 0;
+  uint32_t reader_count_ = 0;              // 0 until the tracker has answered.
   std::vector<PieceIndex> needed_pieces_;  // Neither ready nor in transit.
   uint32_t transit_count_ = 0;
   TimePoint last_transit_time_;

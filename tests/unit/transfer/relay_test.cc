@@ -150,6 +150,22 @@ TEST_F(SwarmRelayTest, FinishesWhenTheHoldersBecomeMuchSlowerThanTheRelays) {
   EXPECT_EQ(RunAndCountOthers(10 * kTransferTime), 0);
 }
 
+TEST_F(SwarmRelayTest, ReadersDoNotConvergeOnTheHoldersWithoutATracker) {
+  network_.PauseNode(kTracker);
+  StartReaders();
+  EXPECT_EQ(RunAndCountOthers(2 * kTransferTime), 0);
+  ExpectHoldersSentAtMostTwoCopies();
+}
+
+TEST_F(SwarmRelayTest, ReadersKeepTheirPiecesWhileBothHoldersStall) {
+  StartReaders();
+  loop_.RunFor(kTransferTime / 4);
+  for (uint32_t i = 0; i < kHolderCount; ++i) network_.PauseNode(NodeId{i});
+  loop_.RunFor(6 * plane_.silence_timeout);
+  for (uint32_t i = 0; i < kHolderCount; ++i) network_.ResumeNode(NodeId{i});
+  EXPECT_EQ(RunAndCountOthers(2 * kTransferTime), 0);
+}
+
 TEST_F(SwarmRelayTest, LateReadersUseTheEarlierOnes) {
   StartReaders(kTransferTime / 4);
   EXPECT_EQ(RunAndCountOthers(kTransferTime), 0);
