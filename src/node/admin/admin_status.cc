@@ -12,6 +12,19 @@
 namespace rostrum {
 namespace {
 
+// A new or restarted voter does not vote until it has caught up (I8).
+Status CheckVotersPromoted(const ClusterView& view, GroupId group, const GroupSummary& summary) {
+  const ClusterMap& map = view.map();
+  for (const NodeId voter : map.GetPlacement(group).voters) {
+    const std::string name = map.GetNodeName(voter);
+    if (view.IsResponsive(voter) && std::ranges::count(summary.voters, name) == 0) {
+      return MakeError(ErrorCode::kUnavailable, "node {:?} is not a voter of {} yet", name,
+                       DescribeGroup(group));
+    }
+  }
+  return {};
+}
+
 // `Reply` is ControllerStatus or ShardStatus.
 template <typename Reply>
 GroupSummary SummarizeGroup(const ClusterView& view, GroupId group, const Result<Reply>& reply,
@@ -26,6 +39,8 @@ GroupSummary SummarizeGroup(const ClusterView& view, GroupId group, const Result
   if (reply.ok()) {
     summary.leader = view.map().GetNodeName(reply->leader);
     if constexpr (requires { reply->usage; }) summary.usage = reply->usage;
+    const Status promotion = CheckVotersPromoted(view, group, summary);
+    if (!promotion.ok()) problems.push_back(promotion.message());
   } else {
     problems.push_back(
         fmt::format("{}; silent voters: {}; {}", reply.status().message(), silent_voters,
@@ -111,13 +126,7 @@ Status CheckReadiness(const SpaceStatus& status, const ClusterView& view,
     if (summary.leader.empty())
       return MakeError(ErrorCode::kUnavailable, "{} has no leader among its voters {}",
                        DescribeGroup(group), summary.voters);
-    for (const NodeId voter : map.GetPlacement(group).voters) {
-      const std::string name = map.GetNodeName(voter);
-      if (view.IsResponsive(voter) && std::ranges::count(summary.voters, name) == 0) {
-        return MakeError(ErrorCode::kUnavailable, "node {:?} is not a voter of {} yet", name,
-                         DescribeGroup(group));
-      }
-    }
+    ROSTRUM_RETURN_IF_ERROR(CheckVotersPromoted(view, group, summary));
   }
   const size_t ready_count = std::ranges::count_if(
       status.nodes, [](const NodeStatus& node) { return node.is_ready && !node.is_suspect; });
