@@ -79,11 +79,14 @@ def format_sample(space: LocalSpace, node_names: set[str], latencies: list[float
     descriptor_count = sum(len(list(Path(f"/proc/{pid}/fd").iterdir())) for pid in pids)
     # Files that vanish meanwhile make du fail, but it still prints the total.
     disk_usage = subprocess.run(["du", "-sm", space.path.parent], capture_output=True, check=False)
+    status = space.wait_for_status(lambda _: True, "--node=n0")
+    voter_count = sum(len(node_names & set(shard["voters"])) for shard in status["shards"])
     percentiles = statistics.quantiles(latencies, n=100)
     return (
         f"cycles {len(latencies)}  p50 {percentiles[49] * 1e3:.2f} ms  "
         f"p99 {percentiles[98] * 1e3:.1f} ms  max {max(latencies):.2f} s  "
-        f"rack r0: {private_megabytes:.1f} MB private, {descriptor_count} descriptors  "
+        f"rack r0: {private_megabytes:.1f} MB private, {descriptor_count} descriptors, "
+        f"{voter_count} shard voters  "
         f"all disks: {int(disk_usage.stdout.split()[0])} MiB"
     )
 
