@@ -53,6 +53,30 @@ Real processes are less even than the simulation in a burst in which names are a
 The likely cause is that load reports are slower on saturated cores; that was not isolated. So the cost
 against option 2 is a few extra names on a few members, in those two bursts. Option 3 stays.
 
+## The random delay was not enough
+
+On 1,000 separate machines, a 2.5 TB backlog drained at 6 GB/s over a network that carried 21. In the
+history, 55 to 75% of the deliveries went to another member than the name's previous version. I first blamed
+the rates, which are noisy when producers block. But the moves continued for 80 s after the last put, when no
+rate could change. It was the oscillation again: on saturated links a small put took 300 to 400 ms, and a load
+report that takes as long is slower than the 100 ms window. Each move discarded the old member's prefetches.
+
+The simulator reproduces it with slow messages alone: 600 names, 200 members that need 5 s per version,
+8 shards, 14 bursts, one-way delays of 1 to 600 ms, one seed.
+
+| Window of the random delay | Handovers in 8,400 deliveries | Prefetches per delivery | Most versions on one member (even: 42) |
+| --- | --- | --- | --- |
+| 100 ms, with delays of 1 to 2 ms | 0 | 1.00 | 42 |
+| 100 ms | 971 | 2.27 | 52 |
+| Doubles after a round that moved a name, up to 25.6 s | 154 | 1.06 | 44 |
+| **Quadruples** | 82 | 1.04 | 45 |
+| The same with 32 shards | 235 | 1.07 | 46 |
+
+With the fixed window and delays of up to 50 or 200 ms, the simulation did not finish within 100 s.
+The window halves after a round without a move, and returns to 100 ms when a member joins or leaves, so a
+failure is handled as quickly as before. I also considered pinning every name that has a backlog. That would
+leave a member with too many names behind for ever, and give nothing to a member that joins to help.
+
 ## Decisions that follow
 
 - **Load is a rate, not a size**, because a few names may be far busier. A decayed byte count was the first

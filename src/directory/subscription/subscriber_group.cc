@@ -18,8 +18,10 @@ constexpr double kAveragingSeconds = 4 * kAssumedPeriodSeconds;
 constexpr uint64_t kVersionOverheadBytes = 4 * kKiB;
 
 // Load reports take one round trip, so shards that wait for a random part of this rarely act on
-// the same imbalance.
-constexpr Duration kMaxRebalancingDelay = 100ms;
+// the same imbalance. On saturated links they do, and would move names back and forth for ever. So
+// the window quadruples after a round that moved a name, and halves after one that did not.
+constexpr Duration kMinRebalancingWindow = 100ms;
+constexpr int kMaxBackoffExponent = 8;
 // Bounds the time for which the group occupies the consensus loop.
 constexpr size_t kMaxNamesPerStep = 1024;
 // A fully acknowledged name stops counting as load after one or two of these.
@@ -61,7 +63,7 @@ void SubscriberGroup::AddMember(Subscriber& subscriber,
     if (!patterns_.AddPattern(pattern, subscriber.spec().id)) continue;
     source_.VisitNames(pattern, [this](std::string_view name) { EnqueueUnassigned(name); });
   }
-  ScheduleRebalancing();
+  RestartRebalancing();
 }
 
 void SubscriberGroup::ClaimName(Member& member, std::string_view name, ByteRate rate) {
@@ -93,7 +95,7 @@ void SubscriberGroup::RemoveMember(Subscriber& subscriber) {
     patterns_.RemovePattern(pattern, subscriber.spec().id);
   }
   members_.erase(subscriber.spec().id);
-  ScheduleRebalancing();
+  RestartRebalancing();
 }
 
 bool SubscriberGroup::HasMember(const Subscriber& subscriber) const {
@@ -300,12 +302,20 @@ void SubscriberGroup::ScheduleRebalancing() {
   if (members_.size() > 1 && rebalancer_.GetTaskCount() == 0) rebalancer_.Spawn(RebalanceNames());
 }
 
+void SubscriberGroup::RestartRebalancing() {
+  if (std::exchange(backoff_exponent_, 0) > 0) rebalancer_.CancelAll();
+  ScheduleRebalancing();
+}
+
 Task<> SubscriberGroup::RebalanceNames() {
   std::vector<std::string> names;
+  bool has_moved_name = false;
   while (has_load_changed_ || !names.empty()) {
-    co_await Sleep(loop_, Duration(loop_.GenerateRandom() % kMaxRebalancingDelay.count()));
+    const Duration window = kMinRebalancingWindow * (names.empty() ? 1 << backoff_exponent_ : 1);
+    co_await Sleep(loop_, Duration(loop_.GenerateRandom() % window.count()));
     if (names.empty()) {
       has_load_changed_ = false;
+      has_moved_name = false;
       names = ListMovableNames();
     }
     for (size_t count = 0; count < kMaxNamesPerStep && !names.empty(); ++count, names.pop_back()) {
@@ -316,7 +326,12 @@ Task<> SubscriberGroup::RebalanceNames() {
       if (ShouldMoveName(assignment.rate, assignment.target->GetLoad(), target->GetLoad())) {
         SetTarget(assignment, target, assignment.rate);
         TryHandover(*entry, /*may_request_release=*/true);
+        has_moved_name = true;
       }
+    }
+    if (names.empty()) {
+      backoff_exponent_ =
+          std::clamp(backoff_exponent_ + (has_moved_name ? 2 : -1), 0, kMaxBackoffExponent);
     }
   }
 }

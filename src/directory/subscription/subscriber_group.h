@@ -90,6 +90,7 @@ class SubscriberGroup {
   void EnqueueUnassigned(std::string_view name);
   Task<> AssignQueuedNames();
   void AssignQueuedName(const std::string& name);
+  void RestartRebalancing();
   Task<> RebalanceNames();
   std::vector<std::string> ListMovableNames() const;
   Task<> ExpireIdleNames();
@@ -104,6 +105,7 @@ class SubscriberGroup {
   AssignmentMap assignments_;
   std::deque<std::string> unassigned_names_;
   bool has_load_changed_ = false;
+  int backoff_exponent_ = 0;
   TaskGroup assigner_;
   TaskGroup rebalancer_;
   TaskGroup expirer_;

@@ -84,6 +84,23 @@ INSTANTIATE_TEST_SUITE_P(Shapes, GroupBalanceTest,
                                               info.param.shard_count);
                          });
 
+// Saturated links delay the load reports. Every move discards what the old member has prefetched.
+TEST_F(SubscriptionGroupTest, NamesStopMovingAlthoughLoadReportsAreSlow) {
+  constexpr size_t kNameCount = 150;
+  constexpr size_t kBurstCount = 14;
+  StartCluster(50, /*shard_count=*/8, /*domain_count=*/25);
+  StartMembers(50, "a/*");
+  for (TestConsumer& consumer : consumers_) consumer.processing_time = 5s;
+  network_.SetConditions({.min_delay = 1ms, .max_delay = 600ms});
+  for (size_t burst = 0; burst < kBurstCount; ++burst) {
+    CommitBurst("a", kNameCount, kSnapshotBytes);
+    loop_.RunFor(5s);
+  }
+  loop_.RunFor(200s);
+  EXPECT_EQ(GetTotalEventCount(), kNameCount * kBurstCount);
+  EXPECT_LE(prefetched_bytes_ / kSnapshotBytes, kNameCount * kBurstCount * 5 / 4);
+}
+
 TEST_F(SubscriptionGroupTest, BalancesBytesAndNotNames) {
   StartCluster(8);
   StartMembers(2, "a/*");
