@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <fstream>
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "store/cgroup_limits.h"
 
 namespace rostrum {
 namespace {
@@ -15,19 +15,6 @@ namespace {
 Status WriteSetting(const std::filesystem::path& path, const std::string& value) {
   const Result<FileDescriptor> file = OpenFile(path, O_WRONLY);
   return file.ok() ? WriteAt(*file, 0, AsBytes(value)) : file.status();
-}
-
-// Returns "MAJOR:MINOR" of the whole disk, because a partition cannot be limited.
-Result<std::string> FindDiskNumber(const std::filesystem::path& directory) {
-  struct stat attributes {};
-  if (stat(directory.c_str(), &attributes) != 0)
-    return MakeSystemError("stat " + directory.string());
-  std::filesystem::path device =
-      fmt::format("/sys/dev/block/{}:{}", major(attributes.st_dev), minor(attributes.st_dev));
-  if (std::filesystem::exists(device / "partition")) device /= "..";
-  std::string number;
-  if (std::ifstream(device / "dev") >> number) return number;
-  return MakeError(ErrorCode::kInvalidArgument, "{} is not on a block device", directory.string());
 }
 
 }  // namespace

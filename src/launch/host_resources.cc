@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
-#include "store/memory_limit.h"
+#include "store/cgroup_limits.h"
 
 namespace rostrum {
 

@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 #include "base/units.h"
-#include "store/memory_limit.h"
+#include "store/cgroup_limits.h"
 #include "store/shared_memory.h"
 
 namespace rostrum {

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "protocol/records.h"
 #include "rostrum/status.h"
+#include "store/cgroup_limits.h"
 
 namespace rostrum {
 
@@ -38,6 +39,8 @@ class Disk {
   virtual Result<std::vector<SpillFileInfo>> ListFiles() = 0;
   // The bytes that new files may take from the filesystem.
   virtual Result<uint64_t> GetFreeBytes() = 0;
+  // Returns the limit that the operating system declares. The disk may be slower.
+  virtual std::optional<WriteLimit> ReadWriteLimit() { return std::nullopt; }
 
   // Allocates all `size` bytes, which read as zeros.
   virtual Status CreateFile(SpillFileId file, uint64_t size) = 0;

@@ -54,6 +54,7 @@ bool DiskQueue::AdmitWrite(const Lane& lane) {
   constexpr double kMaxBurstSeconds = 0.004;
   constexpr double kMaxDelaySeconds = 0.02;  // The rate can rise meanwhile.
   if (!get_spill_rate_) return true;
+  RefreshWriteLimit();
   const bool has_only_spills = std::ranges::all_of(
       lane.waiting, [](const Request& request) { return request.job.is_spill; });
   const double rate = pacer_.ChooseRate(has_only_spills ? get_spill_rate_() : kUnlimitedRate);
@@ -75,6 +76,20 @@ bool DiskQueue::AdmitWrite(const Lane& lane) {
     write_timers_.Spawn(ResumeWrites(std::chrono::ceil<Duration>(delay)));
   }
   return false;
+}
+
+void DiskQueue::RefreshWriteLimit() {
+  if (!loop_.HasPassed(next_limit_refresh_time_)) return;
+  next_limit_refresh_time_ = kNoDeadline;
+  const auto limit = std::make_shared<std::optional<WriteLimit>>();
+  const auto read_limit = [limit](Disk& disk) {
+    *limit = disk.ReadWriteLimit();
+    return Status();
+  };
+  Submit({.io_class = IoClass::kMetadata, .run = read_limit}, [this, limit](const Status& status) {
+    next_limit_refresh_time_ = loop_.MakeDeadline(std::chrono::milliseconds(500));
+    if (status.ok()) pacer_.RecordDeclaredLimit(*limit);
+  });
 }
 
 Task<> DiskQueue::ResumeWrites(Duration delay) {

@@ -66,6 +66,7 @@ class DiskQueue {
 
   void StartJobs(Lane& lane);
   bool AdmitWrite(const Lane& lane);
+  void RefreshWriteLimit();
   Task<> ResumeWrites(Duration delay);
   void FinishJob(Lane& lane, std::list<Request>::iterator request, const Status& status);
   Task<> DetectStalls();
@@ -77,6 +78,7 @@ class DiskQueue {
   std::array<Lane, 4> lanes_;  // Indexed by IoClass.
   size_t stalled_job_count_ = 0;
   WritePacer pacer_;
+  TimePoint next_limit_refresh_time_;
   std::function<double()> get_spill_rate_;
   // A token bucket. A write may start while it is not negative.
   double write_credit_bytes_ = 0;

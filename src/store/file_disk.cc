@@ -65,6 +65,10 @@ class FileDisk final : public Disk {
     return SubtractSaturating(space.available, log_reserve);
   }
 
+  std::optional<WriteLimit> ReadWriteLimit() override {
+    return disk_number_.ok() ? FindWriteLimit(*disk_number_) : std::nullopt;
+  }
+
   Status CreateFile(SpillFileId file, uint64_t size) override {
     return CallOnFile("allocate", file, O_WRONLY | O_CREAT | O_EXCL, [&](int descriptor) {
       const int result = fallocate(descriptor, 0, 0, static_cast<off_t>(size));
@@ -125,6 +129,7 @@ class FileDisk final : public Disk {
 
   const std::filesystem::path directory_;
   const int open_flags_;
+  const Result<std::string> disk_number_ = FindDiskNumber(directory_);
   ThreadPool thread_pool_{"disk", /*max_thread_count=*/24};
 };
 

@@ -56,6 +56,32 @@ TEST_F(WritePacerTest, StaysJustBelowALimitThatChanges) {
   }
 }
 
+TEST_F(WritePacerTest, NeverSaturatesADeclaredLimit) {
+  pacer_.RecordDeclaredLimit(WriteLimit{.bytes_per_second = 200 * kMiB});
+  const Outcome outcome = WriteFor(60s, /*writes_per_period=*/20);
+  EXPECT_GT(outcome.utilization, 0.9);
+  EXPECT_EQ(outcome.throttled_fraction, 0);
+}
+
+TEST_F(WritePacerTest, MeasuresADiskThatIsSlowerThanItsDeclaredLimit) {
+  pacer_.RecordDeclaredLimit(WriteLimit{.bytes_per_second = 200 * kMiB});
+  WriteFor(35s, /*writes_per_period=*/4);
+  EXPECT_LT(WriteFor(120s, /*writes_per_period=*/4).throttled_fraction, 0.04);
+}
+
+TEST_F(WritePacerTest, LeavesOtherWritersUpToHalfOfADeclaredLimit) {
+  pacer_.RecordDeclaredLimit(WriteLimit{.bytes_per_second = 1000, .written_bytes = 5000});
+  loop_.RunFor(1s);
+  pacer_.RecordWrite(600, loop_.GetTime());
+  pacer_.RecordDeclaredLimit(WriteLimit{.bytes_per_second = 1000, .written_bytes = 5700});
+  EXPECT_DOUBLE_EQ(pacer_.ChooseRate(kUnlimitedRate), 850);
+  loop_.RunFor(1s);
+  pacer_.RecordDeclaredLimit(WriteLimit{.bytes_per_second = 1000, .written_bytes = 6700});
+  EXPECT_DOUBLE_EQ(pacer_.ChooseRate(kUnlimitedRate), 475);
+  pacer_.RecordDeclaredLimit(std::nullopt);
+  EXPECT_EQ(pacer_.ChooseRate(kUnlimitedRate), kUnlimitedRate);
+}
+
 TEST_F(WritePacerTest, IsolatedSlowWritesSetNoLimit) {
   for (int index = 0; index < 2000; ++index) {
     const TimePoint start = loop_.GetTime();

@@ -1,0 +1,34 @@
+// The limits that this process's cgroups impose, in cgroup v1 or v2. `root` contains the proc and
+// sys directories.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "rostrum/status.h"
+
+namespace rostrum {
+
+struct MemoryLimit {
+  uint64_t byte_count = 0;
+  std::string source;  // A cgroup's file, or "physical memory".
+};
+
+// Returns the lowest of the host's memory and the limits of the cgroup and its ancestors.
+MemoryLimit FindMemoryLimit(const std::filesystem::path& root = "/");
+
+// Returns "MAJOR:MINOR" of the whole disk, because a partition cannot be limited.
+Result<std::string> FindDiskNumber(const std::filesystem::path& directory);
+
+struct WriteLimit {
+  uint64_t bytes_per_second = 0;
+  uint64_t written_bytes = 0;  // So far, by all the processes that share the limit.
+};
+
+// Returns the lowest limit on the rate of writes to the disk, if there is one.
+std::optional<WriteLimit> FindWriteLimit(const std::string& disk_number,
+                                         const std::filesystem::path& root = "/");
+
+}  // namespace rostrum
