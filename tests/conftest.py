@@ -1,13 +1,14 @@
 """Fixtures that run real node processes. docs/development.md shows their use."""
 
 import contextlib
+import os
 import re
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from harness import TEST_DIRECTORY, Cluster
+from harness import TEST_DIRECTORY, Cluster, run_program
 from shaped_network import open_shaped_network
 
 _open_clusters = []
@@ -58,6 +59,19 @@ def shape_network():
         yield lambda cluster, **options: cleanup.enter_context(
             open_shaped_network(cluster, **options)
         )
+
+
+@pytest.fixture
+def make_tmpfs_prefix():
+    """A function that returns a command prefix, which mounts a private tmpfs on a directory."""
+    if os.getuid() != 0 or run_program("unshare", "--mount", "true", check=False).returncode != 0:
+        pytest.skip("needs a mount namespace")
+
+    def make_prefix(directory, size):
+        script = f'mount -t tmpfs -o size={size} none "$0" && exec "$@"'
+        return ["unshare", "--mount", "sh", "-c", script, directory]
+
+    return make_prefix
 
 
 @pytest.fixture(scope="module")

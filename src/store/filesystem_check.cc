@@ -12,6 +12,14 @@
 namespace rostrum {
 
 Status CheckIsOnLocalDisk(const std::filesystem::path& directory) {
+  struct statfs filesystem {};
+  if (statfs(directory.c_str(), &filesystem) != 0) {
+    return MakeSystemError("statfs " + directory.string());
+  }
+  return CheckFilesystemType(directory, static_cast<uint32_t>(filesystem.f_type));
+}
+
+Status CheckFilesystemType(const std::filesystem::path& directory, uint32_t type) {
   // The literal numbers are those that the headers of Linux 4.18 lack.
   static constexpr auto kRefusedTypes = std::to_array<std::pair<uint32_t, std::string_view>>({
       {TMPFS_MAGIC, "tmpfs"},
@@ -22,16 +30,14 @@ Status CheckIsOnLocalDisk(const std::filesystem::path& directory) {
       {0x00c36400, "CephFS"},
       {AFS_SUPER_MAGIC, "AFS"},
       {AFS_FS_MAGIC, "AFS"},
+      {V9FS_MAGIC, "9P"},
+      {0xaad7aaea, "PanFS"},
       {0x0bd00bd0, "Lustre"},
       {0x47504653, "GPFS"},
       {0x19830326, "BeeGFS"},
   });
-  struct statfs filesystem {};
-  if (statfs(directory.c_str(), &filesystem) != 0) {
-    return MakeSystemError("statfs " + directory.string());
-  }
-  for (const auto& [type, name] : kRefusedTypes) {
-    if (type != static_cast<uint32_t>(filesystem.f_type)) continue;
+  for (const auto& [refused_type, name] : kRefusedTypes) {
+    if (type != refused_type) continue;
     return MakeError(
         ErrorCode::kInvalidArgument,
         "--data-dir {:?} is on {}, not on a local disk; pass --allow-any-filesystem to "

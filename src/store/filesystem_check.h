@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 #include "rostrum/status.h"
@@ -9,5 +10,8 @@ namespace rostrum {
 // Fails with kInvalidArgument if the existing `directory` is in RAM, where spill frees no memory,
 // or on a network filesystem, where replicas share a failure domain.
 Status CheckIsOnLocalDisk(const std::filesystem::path& directory);
+
+// CheckIsOnLocalDisk for a directory whose statfs has the f_type `type`.
+Status CheckFilesystemType(const std::filesystem::path& directory, uint32_t type);
 
 }  // namespace rostrum

@@ -75,14 +75,13 @@ def test_failing_spill_writes_degrade_one_node_until_they_succeed(start_cluster)
         check_payload(client, info)
 
 
-def test_filesystem_filled_from_outside_gives_backpressure_until_it_has_space(create_cluster):
-    if os.getuid() != 0 or run_program("unshare", "--mount", "true", check=False).returncode != 0:
-        pytest.skip("needs a mount namespace")
+def test_filesystem_filled_from_outside_gives_backpressure_until_it_has_space(
+    create_cluster, make_tmpfs_prefix
+):
     cluster = create_cluster(3, ram="16MiB", allow_any_filesystem=True)
     for node in cluster.nodes:
         node.data_directory.mkdir(parents=True)
-        script = 'mount -t tmpfs -o size=256m none "$0" && exec "$@"'
-        node.command_prefix = ["unshare", "--mount", "sh", "-c", script, node.data_directory]
+        node.command_prefix = make_tmpfs_prefix(node.data_directory, "256m")
     client = cluster.start().connect("n0")
     infos = put_backlog(client, MIB)
     fillers = [Path(f"/proc/{node.pid}/root{node.data_directory}/filler") for node in cluster.nodes]

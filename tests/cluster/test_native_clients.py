@@ -26,11 +26,16 @@ def query_pkg_config(prefix, *options):
     return shlex.split(run_program("pkg-config", *options, "rostrum", env=environment).stdout)
 
 
-def build_and_run(cluster, prefix, directory, *compile_command):
+def build_program(prefix, directory, *compile_command):
     run_program(
         *compile_command, *WARNINGS, *query_pkg_config(prefix, "--cflags", "--libs"), cwd=directory
     )
-    result = run_program(directory / "a.out", env=make_environment(cluster.space))
+    return directory / "a.out"
+
+
+def build_and_run(cluster, prefix, directory, *compile_command):
+    program = build_program(prefix, directory, *compile_command)
+    result = run_program(program, env=make_environment(cluster.space))
     assert (result.stdout, result.stderr) == ("", "")
 
 
@@ -74,6 +79,29 @@ def test_fortran_and_numpy_see_the_same_elements(shared_cluster, prefix, tmp_pat
         np.testing.assert_array_equal(actual, expected, strict=True)
     groups = shared_cluster.get_status()["streams"]["fortran"]["groups"]
     assert {name: lag["unacknowledged"] for name, lag in groups.items()} == {"a": 2, "bcd": 2}
+
+
+@pytest.fixture(scope="module", params=["c", "fortran"])
+def size_test_program(request, prefix, tmp_path_factory):
+    command = ["gcc", "-std=c99", PROGRAMS / "c_size_test.c"]
+    if request.param == "fortran":
+        module_sources = query_pkg_config(prefix, "--variable=fortran_source")
+        command = ["gfortran", "-std=f2008", *module_sources, PROGRAMS / "fortran_size_test.f90"]
+    return build_program(prefix, tmp_path_factory.mktemp(request.param), *command)
+
+
+@pytest.mark.parametrize("size", [0, 1, 2**31 + 1, 2**32 + 1])
+def test_extreme_size_is_read_back_from_disk(start_cluster, size_test_program, size):
+    cluster = start_cluster(1, tolerated_failures=0, disk="6GiB")
+    (node,) = cluster.nodes
+    run_program(size_test_program, "put", size, env=make_environment(cluster.space))
+    if node.get_status()["ram_used_bytes"] > 0:
+        node.terminate()
+        node.start()
+    status = node.get_status()
+    assert status["ram_used_bytes"] == 0
+    assert status["disk_used_bytes"] > size
+    run_program(size_test_program, "get", size, env=make_environment(cluster.space))
 
 
 def test_examples_build_with_find_package(shared_cluster, prefix, tmp_path):

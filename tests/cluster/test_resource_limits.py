@@ -9,6 +9,7 @@ import os
 import signal
 
 import rostrum
+from harness import EXECUTABLE, run_program
 from payloads import KIB, MIB, get_heap_bytes, put_payload
 
 SOAK_FACTOR = int(os.environ.get("ROSTRUM_TEST_SOAK_FACTOR", "1"))
@@ -23,6 +24,21 @@ def test_arena_beyond_the_memory_limit_is_refused_at_start(start_cluster):
     node.start(wait=False)
     assert node.wait_for_exit() > 0
     assert "exceed the memory limit" in node.read_log()
+
+
+def test_objects_larger_than_dev_shm_stay_in_ram(create_cluster, make_tmpfs_prefix, disk_directory):
+    prefix = make_tmpfs_prefix("/dev/shm", "64m")
+    cluster = create_cluster(3, ram="256MiB")
+    for node in cluster.nodes:
+        node.command_prefix = prefix
+    cluster.start()
+    input_path, output_path = disk_directory / "input", disk_directory / "output"
+    input_path.write_bytes(os.urandom(100 * MIB))
+    options = [f"--space={cluster.space}", "--node=n0"]
+    run_program(*prefix, EXECUTABLE, "put", "large", input_path, *options)
+    run_program(*prefix, EXECUTABLE, "get", "large", "-o", output_path, *options)
+    run_program("cmp", input_path, output_path)
+    assert cluster.nodes[0].get_status()["ram_used_bytes"] >= 100 * MIB
 
 
 def pin_memory_and_crash(space):
