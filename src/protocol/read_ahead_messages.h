@@ -15,10 +15,9 @@ struct LoadCopyRequest {
   ObjectId object;
 };
 
-// The reader has fetched a loaded copy, so the node may evict it for the next one.
-struct MarkCopyReadRequest {
-  static constexpr MessageType kType{Plane::kData, "MarkCopyRead"};
-  using Reply = EmptyReply;
+// The reader no longer needs a loaded copy, so the node may evict it for the next one.
+struct CopyReadNotice {
+  static constexpr MessageType kType{Plane::kData, "CopyRead"};
 
   ObjectId object;
 };

@@ -151,6 +151,8 @@ class TieredStore final : public Store {
     table_.AppendToBacklog(static_cast<StoredCopy&>(copy));
   }
 
+  void MarkRead(Copy& copy) override { table_.RecordRead(static_cast<StoredCopy&>(copy)); }
+
   Task<Status> SyncCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
     ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));

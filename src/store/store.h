@@ -91,6 +91,8 @@ class Store {
   virtual Status RetainCopy(Copy& copy, CopyPurpose purpose) = 0;
   // Records that a consumer will read this replica after the earlier ones of its name.
   virtual void MarkUnconsumed(Copy& copy) = 0;
+  // Records that a consumer on another node has read this replica.
+  virtual void MarkRead(Copy& copy) = 0;
   // Returns once a complete replica would survive a power loss.
   virtual Task<Status> SyncCopy(std::shared_ptr<Copy> copy) = 0;
   // The flush before a shutdown may exceed `disk_bytes`, by at most what is in RAM.

@@ -100,6 +100,21 @@ def test_holders_load_the_versions_that_do_not_fit_on_the_consumers_node(start_c
         check_payload(consumer, info)
 
 
+def test_holders_load_the_backlog_of_a_subscription(start_cluster):
+    cluster = start_cluster(3, ram="16MiB", local_spill_only=True)
+    producer = cluster.connect("n0")
+    infos = [put_payload(producer, "reduced/0", step, MIB) for step in range(150)]
+    node = cluster.add_node()
+    with node.connect().subscribe(["reduced/0"]) as subscription:
+        checksums = [subscription.poll(60).object.checksum for _ in infos[:40]]
+        cluster.wait_for_status(lambda status: sum_node_field(status, "disk_read_bytes") > 46 * MIB)
+        assert node.get_status()["received_bytes"] <= 44 * MIB
+
+        cluster.nodes[1].freeze()
+        checksums += [subscription.poll(60).object.checksum for _ in infos[40:]]
+    assert checksums == [info.checksum for info in infos]
+
+
 @pytest.mark.parametrize("size", [2**31 + 1, 2**32 + 1])
 def test_object_beyond_32_bit_sizes_streams_through_the_disk(start_cluster, disk_directory, size):
     cluster = start_cluster(2, tolerated_failures=0, disk="6GiB")

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "base/scope_exit.h"
 #include "protocol/directory_messages.h"
-#include "protocol/read_ahead_messages.h"
 
 namespace rostrum {
 namespace {
@@ -12,8 +10,6 @@ namespace {
 constexpr size_t kMaxNameCount = 4096;
 constexpr size_t kMaxPrefetchCount = 256;
 constexpr uint64_t kMaxWindow = 64;
-constexpr uint64_t kHolderWindowFactor = 8;
-constexpr uint64_t kMinHolderLoadBytes = 256 * kKiB;
 // For a consumer that has stopped, or has jumped to another version.
 constexpr Duration kMaxWaitTime = std::chrono::minutes(1);
 // A consumer that keeps up wastes one lookup in this many gets.
@@ -35,7 +31,8 @@ void ReadAhead::RecordGet(const VersionRecord& record) {
   position.requested_version = std::max(position.requested_version, record.version);
   if (record.version < position.resume_version) return;
 
-  const uint64_t factor = record.object.size >= kMinHolderLoadBytes ? kHolderWindowFactor : 1;
+  const uint64_t factor =
+      record.object.size >= HolderLoader::kMinObjectBytes ? HolderLoader::kWindowFactor : 1;
   const uint64_t local_window = GetLocalWindow(record.object.size);
   const uint64_t increment = position.window < local_window ? position.window + 1 : 1;
   position.window = std::min({position.window + increment, factor * local_window, kMaxWindow});
@@ -63,25 +60,23 @@ Task<> ReadAhead::PrefetchVersion(std::string name, Version version) {
   }
   if (!record.ok()) co_return;
 
-  const Future<Result<bool>> load(context_.loop);
-  TaskGroup loading;
-  const std::optional<ReplicaId> holder =
-      IsBeyondLocalWindow(*record) ? ChooseHolder(*record) : std::nullopt;
-  if (holder) loading.Spawn(ResolveFuture(LoadAtHolder(holder->node, *record), load));
+  const std::unique_ptr<HolderLoader::Load> load =
+      IsBeyondLocalWindow(*record)
+          ? context_.holder_loader.StartLoad(*record, [&] { ShrinkWindow(lookup.name); })
+          : nullptr;
   for (const TimePoint expiry_time = context_.loop.MakeDeadline(kMaxWaitTime);
        IsBeyondLocalWindow(*record);) {
     const bool has_advanced = co_await advanced_.Wait(expiry_time);
     if (!has_advanced) co_return;
   }
-  // Another holder would read the version from its disk a second time.
-  const bool is_loaded = !load.IsReady() || (load.GetValue().ok() && *load.GetValue());
-  if (holder && is_loaded && context_.view.IsResponsive(holder->node)) record->replicas = {*holder};
+  if (load) *record = load->RestrictSources(std::move(*record));
   co_await context_.reader.Prefetch(*record);
-  if (holder && is_loaded) {
-    const MarkCopyReadRequest request{record->object.id};
-    std::ignore =
-        co_await context_.rpc.Call(holder->node, request, context_.loop.MakeDeadline(timeout));
-  }
+}
+
+// The window settles at what the holders' RAM takes.
+void ReadAhead::ShrinkWindow(const std::string& name) {
+  const auto entry = positions_.find(name);
+  if (entry != positions_.end()) entry->second.window -= DivideRoundingUp(entry->second.window, 8);
 }
 
 bool ReadAhead::IsBeyondLocalWindow(const VersionRecord& record) const {
@@ -93,32 +88,6 @@ bool ReadAhead::IsBeyondLocalWindow(const VersionRecord& record) const {
 // The session's names share a quarter of the arena.
 uint64_t ReadAhead::GetLocalWindow(uint64_t object_size) const {
   return DivideRoundingUp(arena_bytes_ / 4 / (object_size + 1), positions_.size());
-}
-
-// Returns the holder with the fewest unanswered loads, or no value if this node has a copy.
-std::optional<ReplicaId> ReadAhead::ChooseHolder(const VersionRecord& record) {
-  std::optional<ReplicaId> best;
-  if (context_.store.FindCopy(record.object.id)) return best;
-  for (const ReplicaId& replica : record.replicas) {
-    if (!context_.view.IsResponsive(replica.node)) continue;
-    // On a tie the producer's node, which is listed first and holds the most, is spared.
-    if (!best || load_counts_[replica.node] <= load_counts_[best->node]) best = replica;
-  }
-  return best;
-}
-
-Task<Result<bool>> ReadAhead::LoadAtHolder(NodeId holder, const VersionRecord& record) {
-  ++load_counts_[holder];
-  const ScopeExit end_load([&] { --load_counts_[holder]; });
-  const LoadCopyRequest request{record.object.id};
-  const Result<bool> result =
-      co_await context_.rpc.Call(holder, request, context_.loop.MakeDeadline(kMaxWaitTime));
-  // The window settles at what the holders' RAM takes.
-  const auto entry = positions_.find(record.object.name);
-  if (result.code() == ErrorCode::kBackpressure && entry != positions_.end()) {
-    entry->second.window -= DivideRoundingUp(entry->second.window, 8);
-  }
-  co_return result;
 }
 
 }  // namespace rostrum

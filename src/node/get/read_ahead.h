@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-#include <optional>
 #include <string>
 #include <unordered_map>
 
@@ -10,8 +8,7 @@
 namespace rostrum {
 
 // Reads ahead of each name that one session gets in order. The next versions come to this node.
-// Those after them go from disk to their holders' RAM, because one arena cannot take enough of them
-// to keep every disk busy.
+// Those after them go from disk to their holders' RAM.
 class ReadAhead {
  public:
   explicit ReadAhead(SessionContext& context) : context_(context) {}
@@ -30,13 +27,11 @@ class ReadAhead {
   Task<> PrefetchVersion(std::string name, Version version);
   bool IsBeyondLocalWindow(const VersionRecord& record) const;
   uint64_t GetLocalWindow(uint64_t object_size) const;
-  std::optional<ReplicaId> ChooseHolder(const VersionRecord& record);
-  Task<Result<bool>> LoadAtHolder(NodeId holder, const VersionRecord& record);
+  void ShrinkWindow(const std::string& name);
 
   SessionContext& context_;
   const uint64_t arena_bytes_ = context_.store.GetUsage().ram_capacity_bytes;
   std::unordered_map<std::string, Position> positions_;
-  std::map<NodeId, size_t> load_counts_;  // Unanswered LoadCopyRequests.
   Notifier advanced_{context_.loop};
   TaskGroup prefetches_;
 };

@@ -29,7 +29,7 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleReadInline);
     handlers_.Register(this, &ReplicaService::HandleLoadCopy);
-    handlers_.Register(this, &ReplicaService::HandleMarkCopyRead);
+    handlers_.Register(this, &ReplicaService::HandleCopyRead);
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
     handlers_.Register(this, &ReplicaService::HandleListChunkChecksums);
     handlers_.Register<VerifyCopyNotice>(
@@ -139,11 +139,8 @@ class ReplicaService final : public ReplicaHolder {
     co_return true;
   }
 
-  Task<Result<EmptyReply>> HandleMarkCopyRead(MarkCopyReadRequest request) {
-    if (const auto copy = FindCompleteCopy(request.object); copy && copy->PinMemory()) {
-      std::ignore = co_await store_.LoadCopy(copy, CopyPurpose::kRead, loop_.GetTime());
-    }
-    co_return EmptyReply{};
+  void HandleCopyRead(const CopyReadNotice& notice) {
+    if (const auto copy = FindCompleteCopy(notice.object)) store_.MarkRead(*copy);
   }
 
   Result<std::vector<ObjectId>> HandleProbeCopies(ProbeCopiesRequest request) {

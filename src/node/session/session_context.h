@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/leader_client.h"
+#include "node/get/holder_loader.h"
 #include "node/get/object_reader.h"
 #include "node/session/pin_table.h"
 #include "store/store.h"
@@ -18,6 +19,7 @@ struct SessionContext {
   Dispatcher& dispatcher;  // The session's own.
   bool is_local = false;   // The client maps the arena.
   PinTable pins;
+  HolderLoader holder_loader{rpc, view, store};
 
   // Pins the object's memory for the client, and describes the object.
   session::ObjectReply ExportObject(OpenedObject object);

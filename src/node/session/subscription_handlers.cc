@@ -10,7 +10,7 @@ constexpr size_t kMaxSubscriptionsPerSession = 1024;
 // Each subscription prefetches up to this part of the arena.
 constexpr uint64_t kPrefetchBudgetDivisor = 4;
 
-ObjectAccess MakeObjectAccess(const SessionContext& context) {
+ObjectAccess MakeObjectAccess(SessionContext& context) {
   ObjectAccess access;
   access.open = [&context](const VersionRecord& record) {
     return context.reader.Open(record, context.is_local, kNoDeadline);
@@ -19,6 +19,7 @@ ObjectAccess MakeObjectAccess(const SessionContext& context) {
     access.prefetch = [&context](const VersionRecord& record) {
       return context.reader.Prefetch(record);
     };
+    access.holder_loader = &context.holder_loader;
   }
   access.prefetch_budget_bytes =
       context.store.GetUsage().ram_capacity_bytes / kPrefetchBudgetDivisor;

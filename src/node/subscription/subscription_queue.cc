@@ -72,16 +72,30 @@ std::optional<OpenedEvent> SubscriptionQueue::TakeEvent(bool is_large_allowed) {
   NameQueue& queue = ready_heads_.front();
   Entry& entry = queue.entries.front();
   if (&entry == pinned_entry_ && !is_large_allowed) return std::nullopt;
+  if (entry.IsLarge()) {
+    holder_window_bytes_ =
+        std::min(holder_window_bytes_ + GetPrefetchCost(entry),
+                 (HolderLoader::kWindowFactor - 1) * access_.prefetch_budget_bytes);
+  }
+  EndHolderLoad(entry);
   OpenedEvent opened{std::move(entry.event), std::move(entry.object)};
   RemoveHead(queue);
-  if (queue.entries.empty()) {
+  const bool has_backlog = !queue.entries.empty();
+  if (!has_backlog) {
     names_.erase(opened.event.name);
   } else {
     ListHead(queue);
     if (!queue.prefetch_hook.is_linked()) prefetch_order_.push_back(queue);
   }
   StartPrefetches();
+  // Loads start only as the client advances, so a stalled one takes no RAM from the holders.
+  if (has_backlog && access_.holder_loader != nullptr) StartHolderLoads(queue);
   return opened;
+}
+
+uint64_t SubscriptionQueue::GetPrefetchCost(const Entry& entry) const {
+  return std::max(entry.event.record->object.size,
+                  access_.prefetch_budget_bytes / kMaxPrefetchCount);
 }
 
 void SubscriptionQueue::StartPrefetches() {
@@ -95,7 +109,7 @@ void SubscriptionQueue::StartPrefetches() {
       continue;
 
     Entry& entry = queue.entries[index];
-    entry.charged_bytes = std::max(entry.event.record->object.size, budget / kMaxPrefetchCount);
+    entry.charged_bytes = GetPrefetchCost(entry);
     queue.charged_bytes += entry.charged_bytes;
     charged_bytes_ += entry.charged_bytes;
     prefetch_order_.push_back(queue);
@@ -103,9 +117,47 @@ void SubscriptionQueue::StartPrefetches() {
   }
 }
 
+void SubscriptionQueue::StartHolderLoads(NameQueue& queue) {
+  // One replaces the event that the client took, and one extends the name's part of the window.
+  constexpr int kMaxStartCount = 2;
+  size_t& index = queue.holder_load_index;
+  index = std::max(index, queue.prefetch_index);
+  for (int start_count = 0; start_count < kMaxStartCount && index < queue.entries.size() &&
+                            holder_load_bytes_ < holder_window_bytes_;
+       ++index) {
+    Entry& entry = queue.entries[index];
+    if (entry.state != State::kQueued ||
+        entry.event.record->object.size < HolderLoader::kMinObjectBytes) {
+      continue;
+    }
+    entry.holder_load =
+        access_.holder_loader->StartLoad(*entry.event.record, [this] { ShrinkHolderWindow(); });
+    if (!entry.holder_load) continue;
+    entry.holder_load_time = loop_.GetTime();
+    holder_load_bytes_ += GetPrefetchCost(entry);
+    ++start_count;
+  }
+}
+
+void SubscriptionQueue::EndHolderLoad(Entry& entry) {
+  // A holder evicts a copy that has waited twice as long for its reader.
+  constexpr Duration kMaxLeadTime = 5s;
+  if (!std::exchange(entry.holder_load, nullptr)) return;
+  holder_load_bytes_ -= GetPrefetchCost(entry);
+  if (loop_.HasPassed(entry.holder_load_time + kMaxLeadTime)) ShrinkHolderWindow();
+}
+
+void SubscriptionQueue::ShrinkHolderWindow() {
+  holder_window_bytes_ = std::min(holder_window_bytes_, holder_load_bytes_ / 8 * 7);
+}
+
 Task<> SubscriptionQueue::PrefetchObject(NameQueue& queue, Entry& entry) {
   SetState(queue, entry, State::kPrefetching);
-  co_await access_.prefetch(*entry.event.record);
+  const VersionRecord record = entry.holder_load
+                                   ? entry.holder_load->RestrictSources(*entry.event.record)
+                                   : *entry.event.record;
+  co_await access_.prefetch(record);
+  EndHolderLoad(entry);
   if (entry.state == State::kPrefetching) SetState(queue, entry, State::kOpenable);
 }
 
@@ -156,7 +208,8 @@ void SubscriptionQueue::ListHead(NameQueue& queue) {
 }
 
 void SubscriptionQueue::RemoveHead(NameQueue& queue) {
-  const Entry& head = queue.entries.front();
+  Entry& head = queue.entries.front();
+  EndHolderLoad(head);
   if (pinned_entry_ == &head) pinned_entry_ = nullptr;
   if (opening_entry_ == &head) opening_entry_ = nullptr;
   queue.charged_bytes -= head.charged_bytes;

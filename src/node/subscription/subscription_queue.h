@@ -10,6 +10,7 @@
 
 #include "base/notifier.h"
 #include "base/task.h"
+#include "node/get/holder_loader.h"
 #include "node/get/object_reader.h"
 #include "protocol/subscription_messages.h"
 
@@ -20,6 +21,7 @@ struct ObjectAccess {
   std::function<Task<Result<OpenedObject>>(const VersionRecord&)> open;
   std::function<Task<>(const VersionRecord&)> prefetch;  // Null for a client on another host.
   uint64_t prefetch_budget_bytes = 0;
+  HolderLoader* holder_loader = nullptr;  // Null without `prefetch`.
 };
 
 struct OpenedEvent {
@@ -54,7 +56,9 @@ class SubscriptionQueue {
     ShardEvent event;
     State state = State::kQueued;
     std::optional<OpenedObject> object;
-    uint64_t charged_bytes = 0;  // Its part of the prefetch budget.
+    uint64_t charged_bytes = 0;                       // Its part of the prefetch budget.
+    std::unique_ptr<HolderLoader::Load> holder_load;  // Until the object has been fetched.
+    TimePoint holder_load_time;
     TaskGroup tasks;
   };
 
@@ -62,8 +66,9 @@ class SubscriptionQueue {
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
   struct NameQueue {
-    std::deque<Entry> entries;  // Never empty.
-    size_t prefetch_index = 0;  // No earlier entry is kQueued.
+    std::deque<Entry> entries;     // Never empty.
+    size_t prefetch_index = 0;     // No earlier entry is kQueued.
+    size_t holder_load_index = 0;  // No earlier entry needs a load at its holder.
     uint64_t charged_bytes = 0;
     Hook prefetch_hook;
     Hook head_hook;
@@ -74,7 +79,11 @@ class SubscriptionQueue {
       boost::intrusive::list<NameQueue, boost::intrusive::member_hook<NameQueue, Hook, kHook>,
                              boost::intrusive::constant_time_size<false>>;
 
+  uint64_t GetPrefetchCost(const Entry& entry) const;
   void StartPrefetches();
+  void StartHolderLoads(NameQueue& queue);
+  void EndHolderLoad(Entry& entry);
+  void ShrinkHolderWindow();
   Task<> PrefetchObject(NameQueue& queue, Entry& entry);
   Task<> OpenObject(NameQueue& queue, Entry& entry);
   void SetState(NameQueue& queue, Entry& entry, State state);
@@ -85,6 +94,8 @@ class SubscriptionQueue {
   ObjectAccess access_;
   Notifier& changed_;
   uint64_t charged_bytes_ = 0;
+  uint64_t holder_load_bytes_ = 0;
+  uint64_t holder_window_bytes_ = 0;  // The limit on `holder_load_bytes_`.
 
   NameList<&NameQueue::prefetch_hook> prefetch_order_;
   // These list the names by the state of their first entry.
