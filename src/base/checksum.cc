@@ -8,9 +8,9 @@
 namespace rostrum {
 
 uint64_t ComputeChecksum(ByteView data, uint64_t prefix_checksum) {
-  if (const size_t size = crc::GetVectorizableSize(data.size());
-      size > 0 && crc::IsFasterThanLibrary()) {
-    prefix_checksum = crc::ChecksumVectors(data.first(size), prefix_checksum);
+  const crc::VectorKernel* kernel = crc::FindFastestKernel();
+  if (const size_t size = crc::GetVectorizableSize(data.size()); size > 0 && kernel != nullptr) {
+    prefix_checksum = kernel->ComputeChecksum(data.first(size), prefix_checksum);
     data = data.subspan(size);
   }
   return crc64_ecma_refl(prefix_checksum, reinterpret_cast<const unsigned char*>(data.data()),

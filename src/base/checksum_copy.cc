@@ -28,12 +28,13 @@ uint64_t CopyWithChecksum(ByteView source, MutableByteView destination, StoreMod
   const size_t head_size =
       std::min(source.size(), -reinterpret_cast<uintptr_t>(destination.data()) % kCacheLineBytes);
   const size_t body_size = crc::GetVectorizableSize(source.size() - head_size);
-  if (mode == StoreMode::kCached || body_size == 0) {
+  const crc::VectorKernel* kernel = crc::FindFastestKernel();
+  if (mode == StoreMode::kCached || body_size == 0 || kernel == nullptr) {
     return CopyInBlocks(source, destination, prefix_checksum);
   }
   uint64_t checksum = CopyInBlocks(source.first(head_size), destination, prefix_checksum);
-  checksum = crc::CopyAndChecksumVectors(source.subspan(head_size, body_size),
-                                         &destination[head_size], checksum);
+  checksum = kernel->CopyWithChecksum(source.subspan(head_size, body_size), &destination[head_size],
+                                      checksum);
   const size_t tail_offset = head_size + body_size;
   return CopyInBlocks(source.subspan(tail_offset), destination.subspan(tail_offset), checksum);
 }

@@ -4,6 +4,7 @@
 #include <isa-l/crc64.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "base/checksum.h"
@@ -11,6 +12,29 @@
 
 namespace rostrum {
 namespace {
+
+uint64_t ComputeReferenceChecksum(ByteView data, uint64_t prefix_checksum) {
+  return crc64_ecma_refl(prefix_checksum, reinterpret_cast<const unsigned char*>(data.data()),
+                         data.size());
+}
+
+TEST(VectorKernelTest, EverySupportedKernelMatchesTheLibrary) {
+  constexpr size_t kMaxBytes = 16 * kKiB;
+  std::mt19937_64 random(1);
+  Bytes input(kMaxBytes + 64);
+  std::ranges::generate(input, [&] { return static_cast<std::byte>(random()); });
+  for (const crc::VectorKernel& kernel : crc::ListSupportedKernels()) {
+    for (size_t size = 2 * crc::kStrideBytes; size <= kMaxBytes; size += crc::kStrideBytes) {
+      const ByteView source = ByteView(input).subspan(random() % 64, size);
+      const uint64_t prefix_checksum = random();
+      const uint64_t expected_checksum = ComputeReferenceChecksum(source, prefix_checksum);
+      ASSERT_EQ(kernel.ComputeChecksum(source, prefix_checksum), expected_checksum);
+      alignas(64) std::array<std::byte, kMaxBytes> output{};
+      ASSERT_EQ(kernel.CopyWithChecksum(source, output.data(), prefix_checksum), expected_checksum);
+      ASSERT_TRUE(std::ranges::equal(source, ByteView(output).first(size)));
+    }
+  }
+}
 
 TEST(CopyWithChecksumTest, MatchesACopyAndAChecksumAtAnySizeAndAlignment) {
   std::mt19937_64 random(1);
@@ -23,13 +47,8 @@ TEST(CopyWithChecksumTest, MatchesACopyAndAChecksumAtAnySizeAndAlignment) {
     Bytes expected(size + 128);
     std::ranges::copy(source, &expected[offset]);
     const uint64_t prefix_checksum = random();
-    const uint64_t expected_checksum = crc64_ecma_refl(
-        prefix_checksum, reinterpret_cast<const unsigned char*>(source.data()), size);
+    const uint64_t expected_checksum = ComputeReferenceChecksum(source, prefix_checksum);
     ASSERT_EQ(ComputeChecksum(source, prefix_checksum), expected_checksum);
-    if (const size_t vector_size = crc::GetVectorizableSize(size); vector_size > 0) {
-      const uint64_t checksum = crc::ChecksumVectors(source.first(vector_size), prefix_checksum);
-      ASSERT_EQ(ComputeChecksum(source.subspan(vector_size), checksum), expected_checksum);
-    }
     for (const StoreMode mode : {StoreMode::kCached, StoreMode::kNonTemporal}) {
       Bytes output(expected.size());
       ASSERT_EQ(CopyWithChecksum(source, {&output[offset], size}, mode, prefix_checksum),
