@@ -129,8 +129,13 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
     if (options_.sends_objects_serially && read.foreground && chunk->arena_offset) {
       co_await WaitForSendOrder(stream.loop(), copy->GetDescriptor(), index);
     }
+    // Without the cork, each acknowledgement and each chunk's end would send a partial packet.
+    const bool is_next_ready = read.foreground && chunk->arena_offset && index + 1 < end_index &&
+                               copy->IsChunkReady(index + 1);
+    if (is_next_ready) stream.SetCorked(true);
     auto send = stream.SendChunk(request.object, index, std::move(*chunk), *read.sender);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await send);
+    stream.SetCorked(is_next_ready);
     co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.
   }
   co_return Status();

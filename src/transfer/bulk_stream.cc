@@ -1,6 +1,10 @@
 #include "transfer/bulk_stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+
+#include <array>
 
 #include "base/checksum.h"
 #include "base/checksum_copy.h"
@@ -11,11 +15,23 @@
 namespace rostrum {
 namespace {
 
+// Small enough to be in the core's L2 cache when it is checksummed.
+constexpr size_t kReceiveSegmentBytes = 256 * kKiB;
+constexpr size_t kPageBytes = 4 * kKiB;
+
 // The kernel's copy reads each line of its destination first. For the chunks of a large object, it
 // is cheaper to receive into a cached buffer and to store the bytes while checksumming them.
 bool ShouldBypassCaches(size_t payload_size) {
   static const bool kIsEnabled = GetTuningValue("ROSTRUM_NON_TEMPORAL_RECEIVE", 1) != 0;
-  return kIsEnabled && payload_size == kMaxChunkBytes && crc::GetVectorizableSize(payload_size) > 0;
+  return kIsEnabled && payload_size == kMaxChunkBytes && crc::FindFastestKernel() != nullptr;
+}
+
+// The streams of a thread share one buffer, so that it stays in the core's L2 cache. None suspends
+// between filling and draining it. The kernel's copy is fastest between equally aligned addresses.
+MutableByteView GetSegmentBuffer() {
+  struct alignas(kPageBytes) Buffer : std::array<std::byte, kReceiveSegmentBytes + kPageBytes> {};
+  thread_local const auto kBuffer = std::make_unique_for_overwrite<Buffer>();
+  return *kBuffer;
 }
 
 }  // namespace
@@ -45,19 +61,18 @@ Task<Result<BulkHeader>> BulkStream::ReceiveHeader() {
 
 Task<Result<uint64_t>> BulkStream::ReceivePayload(MutableByteView buffer) {
   const bool is_staged = ShouldBypassCaches(buffer.size());
-  if (is_staged && !segment_buffer_) {
-    segment_buffer_ = std::make_unique_for_overwrite<std::array<std::byte, kReceiveSegmentBytes>>();
-  }
   uint64_t checksum = 0;
-  while (!buffer.empty()) {
-    const MutableByteView segment(is_staged ? segment_buffer_->data() : buffer.data(),
-                                  std::min(buffer.size(), kReceiveSegmentBytes));
+  for (size_t offset = 0; offset < buffer.size();) {
+    const MutableByteView rest = buffer.subspan(offset);
+    const MutableByteView segment =
+        (is_staged ? GetSegmentBuffer().subspan(offset % kPageBytes) : rest)
+            .first(std::min(rest.size(), kReceiveSegmentBytes));
     const Result<size_t> size = co_await ReceiveSegment(segment);
     ROSTRUM_CO_RETURN_IF_ERROR(size);
-    checksum = is_staged ? CopyWithChecksum(segment.first(*size), buffer.first(*size),
+    checksum = is_staged ? CopyWithChecksum(segment.first(*size), rest.first(*size),
                                             StoreMode::kNonTemporal, checksum)
-                         : ComputeChecksum(buffer.first(*size), checksum);
-    buffer = buffer.subspan(*size);
+                         : ComputeChecksum(rest.first(*size), checksum);
+    offset += *size;
   }
   co_return checksum;
 }
@@ -106,7 +121,14 @@ Task<Result<size_t>> BulkStream::ReceiveBatch(MutableByteView buffer, TimePoint 
   co_return co_await socket_.Receive(buffer, deadline);
 }
 
+void BulkStream::SetCorked(bool is_corked) {
+  if (std::exchange(is_corked_, is_corked) == is_corked) return;
+  const int value = is_corked ? 1 : 0;
+  setsockopt(socket().get(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
+}
+
 Task<Status> BulkStream::SendFrame(const BulkHeader& header, ByteView payload) {
+  SetCorked(false);
   return SendBytes({ViewBytes(header), payload}, nullptr);
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 
@@ -44,11 +43,10 @@ class BulkStream {
   Task<Status> SendFrame(const BulkHeader& header, ByteView payload = {});
   Task<Status> SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk, ChunkSender& sender);
   Task<Status> SendStatus(Status status);
+  // A corked socket sends only full packets. Any frame other than a chunk uncorks it.
+  void SetCorked(bool is_corked);
 
  private:
-  // Small enough to be in the core's L2 cache when it is checksummed.
-  static constexpr size_t kReceiveSegmentBytes = 256 * kKiB;
-
   using SendFunction = std::function<Result<size_t>(const FileDescriptor&, SendBuffers&)>;
 
   TimePoint GetReceiveDeadline(TimePoint start_time) const;
@@ -61,7 +59,7 @@ class BulkStream {
   AsyncSocket socket_;
   Duration silence_timeout_;
   std::atomic<TimePoint>* last_receive_time_;
-  std::unique_ptr<std::array<std::byte, kReceiveSegmentBytes>> segment_buffer_;
+  bool is_corked_ = false;
   bool has_received_ = false;
   bool has_timed_out_ = false;
 };

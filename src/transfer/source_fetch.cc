@@ -1,6 +1,7 @@
 #include "transfer/source_fetch.h"
 
 #include "base/errors.h"
+#include "base/tuning.h"
 
 namespace rostrum {
 namespace {
@@ -62,10 +63,16 @@ void SourceFetch::TakeChunks(std::deque<uint32_t>& requested_chunks) {
       IsBackground() ? std::min(copy_->GetDescriptor().size / kBackgroundWindowDivisor + 1,
                                 kRequestWindowBytes)
                      : kRequestWindowBytes;
-  while (requested_chunks.size() * copy_->GetDescriptor().chunk_size < window_bytes) {
-    const std::optional<uint32_t> index = queue_->TakeChunk();
-    if (!index) return;
-    requested_chunks.push_back(*index);
+  // Each request wakes the source's thread. With several sources, a slow one must not take much.
+  static const uint64_t kMaxRequestBytes = GetTuningValue("ROSTRUM_REQUEST_BYTES", 4 * kMiB);
+  const uint32_t chunk_size = copy_->GetDescriptor().chunk_size;
+  const size_t max_count = IsBackground() || queue_->source_count() > 1
+                               ? 1
+                               : std::max<size_t>(1, kMaxRequestBytes / chunk_size);
+  while (requested_chunks.size() * chunk_size < window_bytes) {
+    const std::span<const uint32_t> indexes = queue_->TakeChunks(max_count);
+    if (indexes.empty()) return;
+    requested_chunks.insert(requested_chunks.end(), indexes.begin(), indexes.end());
   }
 }
 

@@ -65,8 +65,8 @@ Task<Status> SimulatedTransfer::FetchFromSource(NodeId source, bool is_holder, C
       co_return Status(ErrorCode::kNotFound, "the holder has no complete copy");
     }
   }
-  while (const std::optional<uint32_t> index = queue.TakeChunk()) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchChunk(source, copy, *index));
+  for (auto indexes = queue.TakeChunks(1); !indexes.empty(); indexes = queue.TakeChunks(1)) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchChunk(source, copy, indexes.front()));
   }
   co_return Status();
 }
