@@ -10,23 +10,24 @@
 namespace rostrum {
 namespace {
 
+// Stops after `selected_name`, because defining every option takes longer than a small put.
+void AddCommands(CLI::App& app, std::string_view selected_name) {
+  const auto is_selected = [&](CLI::App* command) { return command->get_name() == selected_name; };
+  for (const auto add_commands :
+       {AddUpCommand, AddDownCommand, AddStatusCommands, AddTopCommand, AddMetricsCommand,
+        AddFileCommands, AddVersionCommands, AddStreamCommands, AddArchiveCommands,
+        AddWorkerCommand, AddClusterCommands, AddBenchCommands}) {
+    add_commands(app);
+    if (!app.get_subcommands(is_selected).empty()) return;
+  }
+}
+
 int RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("Rostrum: replicated in-memory staging for coupled scientific workflows", "rostrum");
   app.set_version_flag("--version", "rostrum " ROSTRUM_VERSION);
   app.get_formatter()->column_width(34);
   app.require_subcommand(0, 1);
-  AddUpCommand(app);
-  AddDownCommand(app);
-  AddStatusCommands(app);
-  AddTopCommand(app);
-  AddMetricsCommand(app);
-  AddFileCommands(app);
-  AddVersionCommands(app);
-  AddStreamCommands(app);
-  AddArchiveCommands(app);
-  AddWorkerCommand(app);
-  AddClusterCommands(app);
-  AddBenchCommands(app);
+  AddCommands(app, argument_count > 1 ? arguments[1] : "");
   RequireDecimalIntegers(app);
   AddShapedNetworkCommand(app);
   try {
