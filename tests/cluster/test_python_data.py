@@ -181,3 +181,13 @@ def test_slice_of_view_outlives_retirement_client_and_node(start_cluster):
         writer.put("field", np.zeros_like(BASE))
     cluster.nodes[0].kill()
     np.testing.assert_array_equal(view, BASE[10:])
+
+
+@pytest.mark.parametrize("shape", [(37, 301, 290), (1100, 2900), (1_000_003, 3)])
+def test_large_fortran_order_array_round_trips(producer, consumer, stream, shape):
+    expected = np.random.default_rng(0).integers(2**32, size=shape[::-1], dtype="u4").T
+    producer.put(stream, expected)
+    np.testing.assert_array_equal(consumer.get(stream).data, expected)
+    output = np.zeros_like(expected)
+    consumer.get(stream, out=output)
+    np.testing.assert_array_equal(output, expected)

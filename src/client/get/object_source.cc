@@ -5,6 +5,34 @@
 #include "base/checksum.h"
 
 namespace rostrum::client {
+namespace {
+
+// Sets the elements of `checksums` that `chunks` index, and returns the number of bytes.
+uint64_t CopyChunkRange(const ObjectDescriptor& object, ChunkRange chunks,
+                        const ObjectMemory& source, const ObjectMemory& destination,
+                        std::span<uint64_t> checksums) {
+  const uint64_t range_offset = object.GetChunkOffset(chunks.begin);
+  const uint64_t size = std::min(object.GetChunkOffset(chunks.end), object.size) - range_offset;
+  ByteView written_range;
+  if (size > object.chunk_size) {
+    written_range = source.FindContiguousRange(range_offset, size);
+    if (!written_range.empty()) destination.Write(range_offset, written_range);
+  }
+  for (uint32_t index = chunks.begin; index < chunks.end; ++index) {
+    const uint64_t offset = object.GetChunkOffset(index);
+    const ByteView chunk = source.FindContiguousRange(offset, object.GetChunkLength(index));
+    const MutableByteView target = destination.FindContiguousRange(offset, chunk.size());
+    if (written_range.empty() && !target.empty()) {
+      checksums[index] = CopyWithChecksum(chunk, target, ChooseStoreMode(object.size));
+    } else {
+      checksums[index] = ComputeChecksum(chunk);
+      if (written_range.empty()) destination.Write(offset, chunk);
+    }
+  }
+  return size;
+}
+
+}  // namespace
 
 Result<ObjectSource> ObjectSource::Open(Session& session, const ReceivedObject& reply,
                                         uint32_t attempt_number, CallContext& call) {
@@ -94,25 +122,17 @@ Result<std::vector<uint64_t>> ObjectSource::CopyChunks(const ObjectMemory& sourc
   if (destination.IsEmpty()) checksums = reply_.known_checksums;
   const uint32_t first_index = checksums.size();
   checksums.resize(object.GetChunkCount());
-  const StoreMode mode = ChooseStoreMode(object.size);
-  const auto copy_chunk = [&](uint32_t position, CallContext& /*call*/) {
-    const uint32_t index = first_index + position;
-    const uint64_t offset = object.GetChunkOffset(index);
-    const ByteView chunk = source.FindContiguousRange(offset, object.GetChunkLength(index));
-    const MutableByteView target = destination.FindContiguousRange(offset, chunk.size());
-    if (target.empty()) {
-      checksums[index] = ComputeChecksum(chunk);
-      destination.Write(offset, chunk);
-    } else {
-      checksums[index] = CopyWithChecksum(chunk, target, mode);
-    }
-    call_.AddProgress(chunk.size(), object.size);
+  const uint32_t batch_size = destination.GetEfficientChunkCount(object);
+  const auto copy_batch = [&](uint32_t batch_index, CallContext& /*call*/) {
+    const uint32_t begin = first_index + batch_index * batch_size;
+    const ChunkRange batch{begin, std::min(begin + batch_size, object.GetChunkCount())};
+    call_.AddProgress(CopyChunkRange(object, batch, source, destination, checksums), object.size);
     return Status();
   };
   const uint64_t chunk_count = checksums.size() - first_index;
   ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
-      chunk_count, WorkerPool::ChooseThreadCount(chunk_count * object.chunk_size), call_,
-      copy_chunk));
+      DivideRoundingUp(chunk_count, batch_size),
+      WorkerPool::ChooseThreadCount(chunk_count * object.chunk_size), call_, copy_batch));
   return checksums;
 }
 

@@ -2,12 +2,38 @@
 
 #include <sys/mman.h>
 
+#include <atomic>
 #include <cstdlib>
 
 #include "base/errors.h"
+#include "base/tuning.h"
 #include "client/memory/object_encoding.h"
 
 namespace rostrum::client {
+namespace {
+
+// The private region that the process released last. Reusing it saves faulting in and zeroing new
+// pages, which takes longer than the copy into them. It has no mutex, so a fork needs no handler.
+std::atomic<MemoryRegion*> spare_region = nullptr;
+
+std::unique_ptr<MemoryRegion> ExchangeSpareRegion(std::unique_ptr<MemoryRegion> region) {
+  return std::unique_ptr<MemoryRegion>(spare_region.exchange(region.release()));
+}
+
+void ReleasePrivateRegion(MemoryRegion* released_region) {
+  // The spare region counts as resident until the kernel needs its pages.
+  static const uint64_t kMaxSpareBytes = GetTuningValue("ROSTRUM_SPARE_BUFFER_BYTES", kGiB);
+  // A smaller region is not worth the page table updates of MADV_FREE.
+  constexpr uint64_t kMinReclaimableBytes = 32 * kMiB;
+  std::unique_ptr<MemoryRegion> region(released_region);
+  const MutableByteView bytes = region->bytes;
+  if (bytes.size() > kMaxSpareBytes) return;
+  if (bytes.size() < kMinReclaimableBytes || madvise(bytes.data(), bytes.size(), MADV_FREE) == 0) {
+    ExchangeSpareRegion(std::move(region));
+  }
+}
+
+}  // namespace
 
 Result<MemoryRegion> ReserveAddressSpace(uint64_t size) {
   const uint64_t reserved_size = size + kHugePageBytes;
@@ -36,10 +62,18 @@ Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
     if (data == nullptr) return MakeSystemError(fmt::format("allocate {} bytes", size));
     return MemoryRegion{{static_cast<std::byte*>(data), size}, {data, std::free}};
   }
-  Result<MemoryRegion> region = ReserveAddressSpace(size);
-  ROSTRUM_RETURN_IF_ERROR(region);
-  ROSTRUM_RETURN_IF_ERROR(MapAnonymousPages(region->bytes));
-  return region;
+  const uint64_t capacity = AlignUp(size, kHugePageBytes);
+  std::unique_ptr<MemoryRegion> region = ExchangeSpareRegion(nullptr);
+  if (!region || region->bytes.size() < capacity ||
+      region->bytes.size() > capacity + capacity / 4) {
+    region.reset();
+    Result<MemoryRegion> new_region = ReserveAddressSpace(capacity);
+    ROSTRUM_RETURN_IF_ERROR(new_region);
+    ROSTRUM_RETURN_IF_ERROR(MapAnonymousPages(new_region->bytes));
+    region = std::make_unique<MemoryRegion>(std::move(*new_region));
+  }
+  const MutableByteView bytes = region->bytes.first(size);
+  return MemoryRegion{bytes, {region.release(), ReleasePrivateRegion}};
 }
 
 }  // namespace rostrum::client

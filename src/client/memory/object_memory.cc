@@ -33,11 +33,15 @@ std::span<const ObjectMemory::Segment> ObjectMemory::FindSegments(uint64_t offse
           std::ranges::lower_bound(segments_, offset + size, {}, &Segment::offset)};
 }
 
-uint64_t ObjectMemory::GetEfficientReadSize() const {
+uint32_t ObjectMemory::GetEfficientChunkCount(const ObjectDescriptor& object) const {
+  // Enough to occupy every thread, and to overlap the copy with the transfer.
+  constexpr uint32_t kMinBatchCount = 16;
   uint64_t size = 0;
-  for (const Segment& segment : segments_)
-    size = std::max(size, segment.array.GetEfficientReadSize());
-  return size;
+  for (const Segment& segment : segments_) {
+    size = std::max(size, segment.array.GetEfficientCopySize());
+  }
+  return std::max<uint64_t>(1, std::min(size / object.chunk_size,
+                                        DivideRoundingUp(object.GetChunkCount(), kMinBatchCount)));
 }
 
 MutableByteView ObjectMemory::FindContiguousRange(uint64_t offset, uint64_t size) const {
@@ -68,6 +72,18 @@ uint64_t ObjectMemory::ReadWithChecksum(uint64_t offset, MutableByteView destina
     position = end;
   }
   return WritePadding(destination.subspan(position - offset), checksum);
+}
+
+void ObjectMemory::Read(uint64_t offset, MutableByteView destination) const {
+  uint64_t position = offset;
+  for (const Segment& segment : FindSegments(offset, destination.size())) {
+    const uint64_t begin = std::max(offset, segment.offset);
+    std::ranges::fill(destination.subspan(position - offset, begin - position), std::byte{0});
+    position = std::min(offset + destination.size(), segment.GetEnd());
+    segment.array.Read(begin - segment.offset,
+                       destination.subspan(begin - offset, position - begin));
+  }
+  std::ranges::fill(destination.subspan(position - offset), std::byte{0});
 }
 
 void ObjectMemory::Write(uint64_t offset, ByteView source) const {

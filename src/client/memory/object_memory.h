@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/checksum_copy.h"
 #include "client/memory/strided_array.h"
+#include "protocol/records.h"
 
 namespace rostrum::client {
 
@@ -25,8 +26,9 @@ class ObjectMemory {
   void SetOwner(std::shared_ptr<const void> owner) { owner_ = std::move(owner); }
 
   bool IsEmpty() const { return segments_.empty(); }
-  // The largest StridedArray::GetEfficientReadSize of the segments.
-  uint64_t GetEfficientReadSize() const;
+  // Returns how many chunks of `object` one Read or Write should cover. It exceeds 1 if a segment
+  // is a transposed array with large planes.
+  uint32_t GetEfficientChunkCount(const ObjectDescriptor& object) const;
 
   // Returns the memory of a range, or an empty view if the range is not contiguous.
   MutableByteView FindContiguousRange(uint64_t offset, uint64_t size) const;
@@ -35,6 +37,7 @@ class ObjectMemory {
   // concurrently.
   uint64_t ReadWithChecksum(uint64_t offset, MutableByteView destination,
                             StoreMode mode = StoreMode::kCached) const;
+  void Read(uint64_t offset, MutableByteView destination) const;
   void Write(uint64_t offset, ByteView source) const;
 
  private:

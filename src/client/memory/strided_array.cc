@@ -2,39 +2,13 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <cstring>
-#include <type_traits>
+
+#include "client/memory/matrix_copy.h"
 
 namespace rostrum::client {
 namespace {
 
 constexpr uint64_t kCacheLineBytes = 64;
-// The cache lines of one tile fit in the L1 cache.
-constexpr uint64_t kRunsPerTile = 128;
-
-void CopyRuns(std::byte* destination, int64_t destination_stride, const std::byte* source,
-              int64_t source_stride, uint64_t run_size, uint64_t run_count) {
-  const auto copy_with_size = [&](auto size) {
-    for (int64_t i = 0; i < static_cast<int64_t>(run_count); ++i) {
-      std::memcpy(destination + i * destination_stride, source + i * source_stride, size);
-    }
-  };
-  // A constant size turns memcpy into one load and one store.
-  switch (run_size) {
-    case 1:
-      return copy_with_size(std::integral_constant<size_t, 1>());
-    case 2:
-      return copy_with_size(std::integral_constant<size_t, 2>());
-    case 4:
-      return copy_with_size(std::integral_constant<size_t, 4>());
-    case 8:
-      return copy_with_size(std::integral_constant<size_t, 8>());
-    case 16:
-      return copy_with_size(std::integral_constant<size_t, 16>());
-    default:
-      return copy_with_size(run_size);
-  }
-}
 
 }  // namespace
 
@@ -63,13 +37,18 @@ void StridedArray::DetectTransposition() {
   for (const Dimension& dimension : dimensions_) {
     const uint64_t stride = std::abs(dimension.stride);
     if (stride < kCacheLineBytes) {
-      if (plane_size == run_size_ || stride == 0) return;
+      if (plane_size == run_size_ || stride < run_size_) return;
       plane_size_ = plane_size;
-      planes_per_cache_line_ = kCacheLineBytes / stride;
+      planes_ = dimension;
       return;
     }
     plane_size *= dimension.length;
   }
+}
+
+uint64_t StridedArray::GetEfficientCopySize() const {
+  if (plane_size_ == 0) return 0;
+  return plane_size_ * std::min(planes_.length, kTileRowBytes / std::abs(planes_.stride));
 }
 
 std::byte* StridedArray::GetRunAddress(uint64_t run_index) const {
@@ -97,32 +76,64 @@ void StridedArray::ForEachRow(uint64_t offset, uint64_t begin, uint64_t end,
   }
 }
 
-template <typename Function>
-void StridedArray::ForEachTile(uint64_t offset, uint64_t size, Function copy_runs) const {
-  if (plane_size_ == 0 || size <= plane_size_) return ForEachRow(offset, 0, size, copy_runs);
-  const uint64_t tile_size = kRunsPerTile * run_size_;
-  for (uint64_t tile_offset = 0; tile_offset < plane_size_; tile_offset += tile_size) {
-    const uint64_t length = std::min(tile_size, plane_size_ - tile_offset);
-    for (uint64_t begin = tile_offset; begin < size; begin += plane_size_) {
-      ForEachRow(offset, begin, std::min(begin + length, size), copy_runs);
+template <typename RowFunction, typename MatrixFunction>
+void StridedArray::ForEachBlock(uint64_t offset, uint64_t size, RowFunction copy_runs,
+                                MatrixFunction copy_matrix) const {
+  if (plane_size_ == 0 || size < 2 * plane_size_) return ForEachRow(offset, 0, size, copy_runs);
+  const uint64_t first_run_index = DivideRoundingUp(offset, run_size_);
+  const uint64_t end_run_index = (offset + size) / run_size_;
+  ForEachRow(offset, 0, first_run_index * run_size_ - offset, copy_runs);
+  ForEachRow(offset, end_run_index * run_size_ - offset, size, copy_runs);
+
+  const Dimension& row = dimensions_.front();
+  const uint64_t runs_per_plane = plane_size_ / run_size_;
+  const uint64_t end_start_index = first_run_index + runs_per_plane;
+  for (uint64_t start_index = first_run_index; start_index < end_start_index;) {
+    // These runs are in one row, and the range has each of them in the same number of planes.
+    const uint64_t run_count =
+        std::min({end_start_index - start_index, row.length - start_index % row.length,
+                  (end_run_index - start_index - 1) % runs_per_plane + 1});
+    for (uint64_t index = start_index; index < end_run_index;) {
+      const uint64_t plane_count =
+          std::min(DivideRoundingUp(end_run_index - index, runs_per_plane),
+                   planes_.length - index / runs_per_plane % planes_.length);
+      copy_matrix(GetRunAddress(index), row.stride, index * run_size_ - offset, run_count,
+                  plane_count);
+      index += plane_count * runs_per_plane;
     }
+    start_index += run_count;
   }
 }
 
 void StridedArray::Read(uint64_t offset, MutableByteView destination) const {
-  ForEachTile(offset, destination.size(),
-              [&](const std::byte* address, int64_t stride, uint64_t position, int64_t run_size,
-                  uint64_t run_count) {
-                CopyRuns(&destination[position], run_size, address, stride, run_size, run_count);
-              });
+  ForEachBlock(
+      offset, destination.size(),
+      [&](const std::byte* address, int64_t stride, uint64_t position, int64_t run_size,
+          uint64_t run_count) {
+        CopyElements(&destination[position], run_size, address, stride, run_size, run_count);
+      },
+      [&](const std::byte* address, int64_t stride, uint64_t position, uint64_t run_count,
+          uint64_t plane_count) {
+        CopyMatrix({&destination[position], static_cast<int64_t>(run_size_),
+                    static_cast<int64_t>(plane_size_)},
+                   {address, stride, planes_.stride}, {run_count, plane_count, run_size_});
+      });
 }
 
 void StridedArray::Write(uint64_t offset, ByteView source) const {
-  ForEachTile(offset, source.size(),
-              [&](std::byte* address, int64_t stride, uint64_t position, int64_t run_size,
-                  uint64_t run_count) {
-                CopyRuns(address, stride, &source[position], run_size, run_size, run_count);
-              });
+  ForEachBlock(
+      offset, source.size(),
+      [&](std::byte* address, int64_t stride, uint64_t position, int64_t run_size,
+          uint64_t run_count) {
+        CopyElements(address, stride, &source[position], run_size, run_size, run_count);
+      },
+      [&](std::byte* address, int64_t stride, uint64_t position, uint64_t run_count,
+          uint64_t plane_count) {
+        CopyMatrix(
+            {address, planes_.stride, stride},
+            {&source[position], static_cast<int64_t>(plane_size_), static_cast<int64_t>(run_size_)},
+            {plane_count, run_count, run_size_});
+      });
 }
 
 }  // namespace rostrum::client

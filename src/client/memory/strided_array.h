@@ -19,8 +19,8 @@ class StridedArray {
   // Returns the first byte, or null if the array is not C-contiguous.
   std::byte* GetContiguousData() const { return dimensions_.empty() ? data_ : nullptr; }
 
-  // A read of fewer bytes uses only a part of each cache line that it loads.
-  uint64_t GetEfficientReadSize() const { return plane_size_ * planes_per_cache_line_; }
+  // A read or write of fewer bytes uses only a part of the cache lines that it loads.
+  uint64_t GetEfficientCopySize() const;
 
   void Read(uint64_t offset, MutableByteView destination) const;
   // Requires that the array's memory is writable.
@@ -38,9 +38,11 @@ class StridedArray {
   // `end` after `offset`, once for each row of the innermost dimension.
   template <typename Function>
   void ForEachRow(uint64_t offset, uint64_t begin, uint64_t end, Function copy_runs) const;
-  // ForEachRow for positions 0 to `size`, in an order that reuses cache lines.
-  template <typename Function>
-  void ForEachTile(uint64_t offset, uint64_t size, Function copy_runs) const;
+  // Like ForEachRow for positions 0 to `size`. If the array is transposed, it passes the same runs
+  // of consecutive planes to `copy_matrix(address, stride, position, run_count, plane_count)`.
+  template <typename RowFunction, typename MatrixFunction>
+  void ForEachBlock(uint64_t offset, uint64_t size, RowFunction copy_runs,
+                    MatrixFunction copy_matrix) const;
 
   std::byte* data_;
   uint64_t size_;
@@ -48,7 +50,7 @@ class StridedArray {
   std::vector<Dimension> dimensions_;  // They index the runs, innermost first.
   // If the array is transposed, runs that are `plane_size_` apart in C order share a cache line.
   uint64_t plane_size_ = 0;
-  uint64_t planes_per_cache_line_ = 0;
+  Dimension planes_;  // The dimension along which they do.
 };
 
 }  // namespace rostrum::client

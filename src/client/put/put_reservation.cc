@@ -11,9 +11,8 @@ namespace {
 // first one should not delay the transfer.
 uint32_t ChooseBatchChunkCount(const ObjectDescriptor& object, const ObjectMemory& source) {
   static const uint64_t kMaxBatchBytes = GetTuningValue("ROSTRUM_BATCH_BYTES", 4 * kMiB);
-  const uint64_t batch_bytes = std::max(std::min(kMaxBatchBytes, object.size / 32),
-                                        std::min(source.GetEfficientReadSize(), object.size / 16));
-  return std::max<uint64_t>(1, batch_bytes / object.chunk_size);
+  return std::max<uint64_t>(std::min(kMaxBatchBytes, object.size / 32) / object.chunk_size,
+                            source.GetEfficientChunkCount(object));
 }
 
 // Copies the chunks from `first_index` up to `end_index`, and returns their checksums.
@@ -21,11 +20,11 @@ std::vector<uint64_t> WriteChunks(const ObjectDescriptor& object, uint32_t first
                                   uint32_t end_index, const ObjectMemory& source,
                                   const ObjectMemory& destination) {
   MutableByteView batch;
-  if (source.GetEfficientReadSize() > object.chunk_size) {
+  if (source.GetEfficientChunkCount(object) > 1) {
     const uint64_t offset = object.GetChunkOffset(first_index);
     batch = destination.FindContiguousRange(
         offset, std::min(object.GetChunkOffset(end_index), object.size) - offset);
-    source.ReadWithChecksum(offset, batch);
+    source.Read(offset, batch);
   }
   std::vector<uint64_t> checksums;
   for (uint32_t index = first_index; index < end_index; ++index) {

@@ -57,22 +57,40 @@ Bytes ListElements(const ArrayView& array) {
   return elements;
 }
 
+// Reads and writes the elements in two ranges that meet at `split` modulo their size.
+void CheckReadAndWrite(const ArrayView& view, size_t split) {
+  const StridedArray array(view);
+  Bytes elements(array.size());
+  split %= elements.size();
+  array.Read(0, MutableByteView(elements).first(split));
+  array.Read(split, MutableByteView(elements).subspan(split));
+  ASSERT_EQ(elements, ListElements(view));
+
+  std::ranges::reverse(elements);
+  array.Write(0, ByteView(elements).first(split));
+  array.Write(split, ByteView(elements).subspan(split));
+  ASSERT_EQ(elements, ListElements(view));
+}
+
 TEST(StridedArrayTest, ReadsAndWritesAnyRangeInCOrder) {
   std::mt19937 random(1);
-  for (int iteration = 0; iteration < 1000; ++iteration) {
+  for (int iteration = 0; iteration < 1000 && !HasFailure(); ++iteration) {
     Bytes buffer;
     const ArrayView view = MakeRandomView(random, buffer);
-    const StridedArray array(view);
-    Bytes elements(array.size());
-    const size_t split = random() % elements.size();
-    array.Read(0, MutableByteView(elements).first(split));
-    array.Read(split, MutableByteView(elements).subspan(split));
-    ASSERT_EQ(elements, ListElements(view));
+    CheckReadAndWrite(view, random());
+  }
+}
 
-    std::ranges::reverse(elements);
-    array.Write(0, ByteView(elements).first(split));
-    array.Write(split, ByteView(elements).subspan(split));
-    ASSERT_EQ(elements, ListElements(view));
+TEST(StridedArrayTest, TransposesMatricesOfSeveralTiles) {
+  for (const int64_t item_size : {1, 2, 4, 8, 12}) {
+    const Bytes buffer = MakeRandomBytes(item_size * 301 * 275);
+    const ArrayView view{"",
+                         "|V",
+                         static_cast<uint64_t>(item_size),
+                         {301, 275},
+                         {item_size, 301 * item_size},
+                         buffer.data()};
+    CheckReadAndWrite(view, 1001);
   }
 }
 
