@@ -11,6 +11,8 @@ class Case:
     # If true, producers put back to back. Otherwise all put at once, when the system is idle.
     is_saturated: bool = False
     warmup_count: int = 3
+    # The least time from one burst to the next after the warm-up. Idle CPU time in it counts.
+    period_seconds: float = 0
 
     @property
     def total_count(self) -> int:
@@ -23,5 +25,7 @@ CASES = {
     "30MB": Case(30_000_000, 30),
     "300MB": Case(300_000_000, 10),
     "aligned": Case(300_000_000, 13, pair_count=8),
+    # The ranks and snapshots of `rostrum bench campaign`.
+    "paced": Case(300_000_000, 5, pair_count=6, period_seconds=1),
     "saturated": Case(300_000_000, 12, pair_count=8, is_saturated=True),
 }

@@ -67,7 +67,10 @@ def run_producer(pair: Pair, pipe: Connection, results: Connection) -> None:
         if pair.index == 0:
             if burst.start == pair.case.warmup_count:
                 start_cpu_seconds = get_cpu_seconds()
-            pair.due_time.value = time.monotonic() + IDLE_SECONDS * pair.case.pair_count
+            period = pair.case.period_seconds if burst.start >= pair.case.warmup_count else 0
+            pair.due_time.value = max(
+                pair.due_time.value + period, time.monotonic() + IDLE_SECONDS * pair.case.pair_count
+            )
         pair.barrier.wait()
         time.sleep(max(0, pair.due_time.value - time.monotonic()))
         for index in burst:
