@@ -80,7 +80,8 @@ struct ReplicateVersionRequest {
   VersionRecord record;
   Durability durability = Durability::kMemory;
   std::optional<ReplicaId> replaces;
-  bool is_overflow = false;  // The node declines unless its own spill keeps up.
+  bool is_overflow = false;                    // The node declines unless its own spill keeps up.
+  std::optional<Duration> time_until_overdue;  // The transfer then becomes TrafficClass::kOverdue.
 };
 
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.

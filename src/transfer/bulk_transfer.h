@@ -13,6 +13,7 @@ namespace rostrum {
 enum class TrafficClass : uint8_t {
   kForeground,  // A put or get waits for it.
   kBackground,  // Repair, overflow and broadcasts: below the foreground, with a minimum share.
+  kOverdue,     // Repair that the minimum share has not completed in time.
 };
 
 struct FetchOptions {

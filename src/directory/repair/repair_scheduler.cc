@@ -25,14 +25,20 @@ RepairScheduler::RepairScheduler(const LeaderContext& context)
 }
 
 void RepairScheduler::EnqueueVersion(VersionId id) {
+  // Until it is overdue, a repair only uses spare bandwidth and the background's minimum share.
+  const TimePoint overdue_time = context_.loop().MakeDeadline(3 * context_.GetFailureTimeout() / 2);
+  repairs_.try_emplace(id, Repair{overdue_time});
   unassigned_versions_.push_back(id);
   work_added_.NotifyAll();
 }
 
-bool RepairScheduler::NeedsRepair(VersionId id) const {
+bool RepairScheduler::ReassessRepair(VersionId id) {
+  const auto repair = repairs_.find(id);
+  if (repair == repairs_.end() || active_transfers_.contains(id)) return false;
   const Health health = state_.replicas().GetHealth(id);
-  return (health == Health::kUnderProtected || health == Health::kDraining) &&
-         !active_transfers_.contains(id);
+  if (health == Health::kUnderProtected || health == Health::kDraining) return true;
+  repairs_.erase(repair);
+  return false;
 }
 
 bool RepairScheduler::IsUsableSource(const Replica& replica) const {
@@ -117,7 +123,7 @@ Task<> RepairScheduler::DispatchRepairs() {
 }
 
 void RepairScheduler::AssignSource(VersionId id) {
-  if (!NeedsRepair(id)) return;
+  if (!ReassessRepair(id)) return;
   const ReplicaList& replicas = state_.catalog().GetVersion(id).replicas;
   std::optional<NodeId> best_node;
   for (const Replica& replica : replicas) {
@@ -146,7 +152,7 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   queue.pop_front();
   --source.queued_count;
   if (queue.empty()) source.queues.erase(source.queues.begin());
-  if (!NeedsRepair(id)) return true;
+  if (!ReassessRepair(id)) return true;
 
   const VersionRow& row = state_.catalog().GetVersion(id);
   const auto replica = std::ranges::find(row.replicas, source_node, &Replica::node);
@@ -164,7 +170,7 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   return true;
 }
 
-Task<> RepairScheduler::RunTransfer(Transfer transfer) {
+ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) const {
   ReplicateVersionRequest request;
   request.record = state_.catalog().MakeRecord(transfer.version);
   request.durability = state_.replicas().GetRequiredProtection(transfer.version).durability;
@@ -173,7 +179,16 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
     return !state_.map().IsLive(holder.node, holder.incarnation);
   });
   std::iter_swap(holders.begin(), std::ranges::find(holders, transfer.source, &ReplicaId::node));
+  // A drain endangers no version, so it is never overdue.
+  if (state_.replicas().GetHealth(transfer.version) == Health::kUnderProtected) {
+    request.time_until_overdue =
+        context_.loop().GetTimeUntil(repairs_.at(transfer.version).overdue_time);
+  }
+  return request;
+}
 
+Task<> RepairScheduler::RunTransfer(Transfer transfer) {
+  const ReplicateVersionRequest request = MakeRequest(transfer);
   EventLoop& loop = context_.loop();
   const Duration timeout = 4 * context_.GetFailureTimeout() +
                            std::chrono::seconds(request.record.object.size / kMinBytesPerSecond);
@@ -190,7 +205,7 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
   }
   const Result<LoadReport>& reply = first_reply.GetValue();
   FinishTransfer(transfer);
-  if (!NeedsRepair(transfer.version)) co_return;
+  if (!ReassessRepair(transfer.version)) co_return;
   // kAlreadyExists means that the target may still find the copy on its disk.
   if (!reply.ok() && reply.code() != ErrorCode::kAlreadyExists) {
     targets_[transfer.target].demoted_until = loop.MakeDeadline(4 * context_.GetFailureTimeout());

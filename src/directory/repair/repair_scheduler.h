@@ -45,6 +45,10 @@ class RepairScheduler {
     TaskGroup transfers;
   };
 
+  struct Repair {
+    TimePoint overdue_time;
+  };
+
   struct Transfer {
     VersionId version{};
     NodeId source{};
@@ -53,7 +57,8 @@ class RepairScheduler {
     TimePoint start_time;
   };
 
-  bool NeedsRepair(VersionId id) const;
+  // Returns true if the version needs a new transfer. Ends its repair if it needs none at all.
+  bool ReassessRepair(VersionId id);
   bool IsUsableSource(const Replica& replica) const;
   bool CanAddProtection(NodeId node, const DomainList& covered_domains) const;
   bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
@@ -64,6 +69,7 @@ class RepairScheduler {
   void AssignSource(VersionId id);
   // Returns false if the source has an empty queue or a full window.
   bool StartNextTransfer(NodeId source_node);
+  ReplicateVersionRequest MakeRequest(const Transfer& transfer) const;
   Task<> RunTransfer(Transfer transfer);
   void FinishTransfer(const Transfer& transfer);
 
@@ -73,6 +79,7 @@ class RepairScheduler {
 
   const LeaderContext& context_;
   const ShardState& state_;
+  boost::unordered_flat_map<VersionId, Repair> repairs_;  // Queued, deferred or active.
   // Queues may contain an id more than once, or after its version has retired. Each id is checked
   // when it is taken, and `deferred_versions_` merges the duplicates that remain.
   std::deque<VersionId> unassigned_versions_;

@@ -49,7 +49,8 @@ ObjectFetcher::ObjectFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTran
                  : CreateSwarmRelay(rpc, store, transfer, view.settings())) {}
 
 Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyPurpose purpose,
-                                                     TimePoint admission_deadline) {
+                                                     TimePoint admission_deadline,
+                                                     TimePoint overdue_time) {
   const ObjectId object = record.object.id;
   while (true) {
     if (auto copy = store_.FindCopy(object); copy && copy->GetChecksum() == record.checksum) {
@@ -60,8 +61,8 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyP
     if (is_initiator) {
       fetch = std::make_shared<SharedFetch>(*this, object);
       fetches_[object] = fetch;
-      fetch->task.Spawn(
-          ResolveFuture(FetchCopy(record, purpose, admission_deadline), fetch->result));
+      fetch->task.Spawn(ResolveFuture(FetchCopy(record, purpose, admission_deadline, overdue_time),
+                                      fetch->result));
       if (purpose == CopyPurpose::kRead && record.object.size >= kMinRelayedBytes) {
         relayed_fetches_.Spawn(KeepUntilFinished(fetch));
       }
@@ -74,7 +75,8 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyP
 }
 
 Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, CopyPurpose purpose,
-                                                         TimePoint admission_deadline) {
+                                                         TimePoint admission_deadline,
+                                                         TimePoint overdue_time) {
   const ObjectDescriptor& object = record.object;
   if (const std::shared_ptr<Copy> hedged_copy = store_.FindCopy(object.id)) {
     // This node was a target of the put, which committed without it. The coordinator may have
@@ -98,7 +100,7 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
       store_.RemoveCopy(object.id);
     }
   });
-  const Status status = co_await FetchChunks(*copy, record, purpose);
+  const Status status = co_await FetchChunks(*copy, record, purpose, overdue_time);
   if ((*copy)->GetChecksum() == record.checksum) co_return copy;
   co_return MakeError(ErrorCode::kUnavailable, "no holder sent version {} of {:?}: {}",
                       record.version, object.name,
@@ -120,16 +122,31 @@ Task<> ObjectFetcher::FetchIfPopular(const VersionRecord& record) {
 }
 
 Task<Status> ObjectFetcher::FetchChunks(const std::shared_ptr<Copy>& copy,
-                                        const VersionRecord& record, CopyPurpose purpose) {
-  const bool is_for_reader = purpose == CopyPurpose::kRead || purpose == CopyPurpose::kPrefetch;
-  if (is_for_reader && record.object.size >= kMinRelayedBytes) {
+                                        const VersionRecord& record, CopyPurpose purpose,
+                                        TimePoint overdue_time) {
+  if (purpose != CopyPurpose::kRead && purpose != CopyPurpose::kPrefetch) {
+    return FetchInBackground(copy, ListSources(record), overdue_time);
+  }
+  if (record.object.size >= kMinRelayedBytes) {
     return relay_->Fetch(copy,
                          {ListSources(record, /*rotation=*/hash_value(record.object.id)),
                           std::bind_front(&ObjectFetcher::RegisterReader, this, record.object)});
   }
-  return transfer_.Fetch(
-      copy, {.traffic_class = is_for_reader ? TrafficClass::kForeground : TrafficClass::kBackground,
-             .holders = ListSources(record)});
+  return transfer_.Fetch(copy, {.holders = ListSources(record)});
+}
+
+// One large object can take minutes at the minimum share, so a running transfer changes its class.
+Task<Status> ObjectFetcher::FetchInBackground(std::shared_ptr<Copy> copy,
+                                              std::vector<NodeId> holders, TimePoint overdue_time) {
+  FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = std::move(holders)};
+  if (!loop_.HasPassed(overdue_time)) {
+    auto fetch = transfer_.Fetch(copy, options);
+    const std::optional<Status> status =
+        co_await RunWithDeadline(loop_, std::move(fetch), overdue_time);
+    if (status) co_return *status;
+  }
+  options.traffic_class = TrafficClass::kOverdue;
+  co_return co_await transfer_.Fetch(copy, options);
 }
 
 Task<Result<ReaderList>> ObjectFetcher::RegisterReader(const ObjectDescriptor& object,

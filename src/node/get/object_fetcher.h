@@ -24,9 +24,11 @@ class ObjectFetcher {
 
   // Returns the complete local copy, whose checksum matches `record`. An existing copy keeps its
   // purpose. Fails with kBackpressure if the store has no capacity by `admission_deadline`, and
-  // with kUnavailable once every holder in `record` has failed.
+  // with kUnavailable once every holder in `record` has failed. From `overdue_time`, the transfer
+  // of a replica is TrafficClass::kOverdue.
   Task<Result<std::shared_ptr<Copy>>> Fetch(VersionRecord record, CopyPurpose purpose,
-                                            TimePoint admission_deadline);
+                                            TimePoint admission_deadline,
+                                            TimePoint overdue_time = kNoDeadline);
 
   // For a client that downloads over TCP. If the version has more readers than holders, tries to
   // fetch it, so that the client can use this node's copy and leave the holders to the relays.
@@ -51,9 +53,11 @@ class ObjectFetcher {
   std::vector<NodeId> ListSources(const VersionRecord& record, uint64_t rotation) const;
   static Task<> KeepUntilFinished(std::shared_ptr<SharedFetch> fetch);
   Task<CopyResult> FetchCopy(VersionRecord record, CopyPurpose purpose,
-                             TimePoint admission_deadline);
+                             TimePoint admission_deadline, TimePoint overdue_time);
   Task<Status> FetchChunks(const std::shared_ptr<Copy>& copy, const VersionRecord& record,
-                           CopyPurpose purpose);
+                           CopyPurpose purpose, TimePoint overdue_time);
+  Task<Status> FetchInBackground(std::shared_ptr<Copy> copy, std::vector<NodeId> holders,
+                                 TimePoint overdue_time);
   Task<Result<ReaderList>> RegisterReader(const ObjectDescriptor& object, uint32_t sample_size);
   Task<> ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read);
 

@@ -103,7 +103,10 @@ class ReplicaService final : public ReplicaHolder {
     CopyPurpose purpose =
         request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
     if (request.is_overflow) purpose = CopyPurpose::kOverflow;
-    const auto copy = co_await fetcher_.Fetch(request.record, purpose, loop_.GetTime());
+    const TimePoint overdue_time =
+        request.time_until_overdue ? loop_.MakeDeadline(*request.time_until_overdue) : kNoDeadline;
+    const auto copy =
+        co_await fetcher_.Fetch(request.record, purpose, loop_.GetTime(), overdue_time);
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, purpose));
 
