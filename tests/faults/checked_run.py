@@ -25,6 +25,7 @@ _UNPROTECTED_STREAM_PREFIXES = ("scratch", stream_workload.STREAM_PREFIX)
 _ERASED_TIERS = {
     "freeze": "nothing",
     "partition": "nothing",
+    "snapshot": "nothing",
     "terminate": "nothing",
     "kill": "memory",
     "wipe": "disk",
@@ -111,16 +112,14 @@ class CheckedRun:
 
     def snapshot_disks(self, nodes):
         """Choose the state to which the fault "roll_back" returns."""
+        # Copying a directory can freeze its node for longer than the failure timeout.
+        if nodes:
+            self._record_fault("snapshot", nodes)
         self._disk_snapshots |= {node: node.snapshot_disk() for node in nodes}
 
     def inject_fault(self, kind, nodes):
         """For the kind "partition", only record that the caller is about to cut off `nodes`."""
-        details = {
-            "nodes": [node.name for node in nodes],
-            "domains": list_domains(nodes),
-            "erases": _ERASED_TIERS[kind],
-        }
-        self.client.history.record_note("fault", kind=kind, details=details)
+        self._record_fault(kind, nodes)
         for node in nodes:
             self.faults[node] = kind
             if kind == "freeze":
@@ -203,6 +202,14 @@ class CheckedRun:
             ignore = shutil.ignore_patterns("data", "space", "*-snapshot-*")
             shutil.copytree(self.cluster.directory, destination, ignore=ignore)
             print(f"The history and the logs are in {destination}")
+
+    def _record_fault(self, kind, nodes):
+        details = {
+            "nodes": [node.name for node in nodes],
+            "domains": list_domains(nodes),
+            "erases": _ERASED_TIERS[kind],
+        }
+        self.client.history.record_note("fault", kind=kind, details=details)
 
     def _check_history(self):
         records = read_history([self.directory])
