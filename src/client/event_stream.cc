@@ -134,7 +134,9 @@ Status EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& call) 
   if (!buffered.location) {
     CallContext get_call = ExtendForRecovery(call);
     Result<ReceivedObject> reply = session_->connections->Call(
-        session::GetRequest{.name = event.name, .selector = {event.version}}, get_call);
+        session::GetRequest{
+            .name = event.name, .selector = {event.version}, .start_epoch = request_.start_epoch},
+        get_call);
     // A published version is not found after the deletion of its stream.
     if (reply.code() == ErrorCode::kRetired || reply.code() == ErrorCode::kNotFound ||
         reply.code() == ErrorCode::kLost) {

@@ -68,6 +68,8 @@ struct LookupRequest {
   VersionSelector selector;
   Duration wait_time{};  // How long to wait for a version that has not been published.
   std::optional<ObjectId> pinned_input;  // Overrides `selector`, and also finds a retired version.
+  // If set, a deletion of the stream after this epoch gives kNotFound: version numbers restart.
+  std::optional<Epoch> start_epoch;
 };
 
 // A linearizable read.

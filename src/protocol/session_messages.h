@@ -151,8 +151,9 @@ struct GetRequest {
   Duration wait_time{};  // How long to wait for a version that has not been published.
   Duration timeout{};
   std::optional<ObjectId> pinned_input;  // See LookupRequest.
-  bool is_partial =
-      false;  // The client reads a part from the holders, so the node fetches nothing.
+  // The client reads a part from the holders, so the node fetches nothing.
+  bool is_partial = false;
+  std::optional<Epoch> start_epoch;  // See LookupRequest.
 };
 
 // Relays the data plane's request of this name to `holder`.

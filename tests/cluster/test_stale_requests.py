@@ -72,3 +72,16 @@ def test_stream_call_that_timed_out_does_not_override_a_later_one(start_cluster,
         second_client.put("snapshot/0", payload)
     resume_and_drain_requests(cluster.nodes[4])
     assert bytes(second_client.get("snapshot/0", version=1).data) == b"first"
+
+
+@pytest.mark.parametrize("shared_memory", [True, False])
+def test_queued_event_does_not_deliver_a_recreated_stream(shared_cluster, stream, shared_memory):
+    client = shared_cluster.connect(shared_memory=shared_memory)
+    for _ in range(8):
+        client.put(f"{stream}/0", b"1" * 200_000, step=1)
+    with client.subscribe([f"{stream}/*"]) as subscription:
+        assert [subscription.poll(60).version for _ in range(2)] == [1, 2]
+        client.delete_stream(stream)
+        for _ in range(8):
+            client.put(f"{stream}/0", b"2" * 200_000, step=2)
+        assert {event.object.step for event in subscription if event.object} <= {1}

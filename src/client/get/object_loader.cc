@@ -72,6 +72,13 @@ Result<Object> LoadFromSource(Session& session, const ReceivedObject& reply,
   return object;
 }
 
+// `reply` answers a request for the version number that `selector` resolved to earlier. After the
+// deletion of a stream, that number is unpublished or belongs to another put.
+bool IsVersionRemoved(const Result<ReceivedObject>& reply, const VersionSelector& selector) {
+  if (reply.ok()) return selector.step && reply->message.info.step != selector.step;
+  return reply.code() == ErrorCode::kRetired || reply.code() == ErrorCode::kNotFound;
+}
+
 }  // namespace
 
 Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const GetOptions& options,
@@ -86,15 +93,15 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
 
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
                          CallContext& call, std::optional<ObjectId> pinned_input) {
-  session::GetRequest request{.name = std::string(name),
-                              .wait_time = options.wait ? kNoTimeout : Duration::zero()};
+  session::GetRequest request{.name = std::string(name)};
   request.pinned_input = pinned_input;
   request.is_partial = !options.part.IsWholeObject();
   std::optional<Version> started_version;
   for (uint32_t attempt_number = 1;; ++attempt_number) {
     request.selector = started_version ? VersionSelector{started_version} : options.selector;
+    request.wait_time = options.wait && !started_version ? kNoTimeout : Duration::zero();
     const Result<ReceivedObject> reply = session.connections->Call(request, call);
-    if (reply.code() == ErrorCode::kRetired && started_version) {
+    if (started_version && IsVersionRemoved(reply, options.selector)) {
       // Every copy is gone, so the selector's current answer is the only correct one left.
       started_version.reset();
       continue;

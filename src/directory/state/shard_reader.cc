@@ -8,6 +8,10 @@
 namespace rostrum {
 
 Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
+  if (request.start_epoch &&
+      state_.map().GetStream(request.name).deletion_epoch > *request.start_epoch) {
+    return MakeError(ErrorCode::kNotFound, "name {:?} was deleted with its stream", request.name);
+  }
   const Result<VersionId> id = request.pinned_input
                                    ? SelectPinnedInput(request.name, *request.pinned_input)
                                    : SelectVersion(request.name, request.selector);

@@ -59,6 +59,7 @@ Task<Result<VersionRecord>> GetHandlers::AwaitRecord(const session::GetRequest& 
   const Duration max_wait_time = context_.view.settings().failure_timeout;
   LookupRequest lookup{.name = request.name, .selector = request.selector};
   lookup.pinned_input = request.pinned_input;
+  lookup.start_epoch = request.start_epoch;
   while (true) {
     lookup.wait_time = std::min(context_.loop.GetTimeUntil(wait_deadline), max_wait_time);
     Result<VersionRecord> record = co_await context_.leaders.CallShard(lookup, deadline);
