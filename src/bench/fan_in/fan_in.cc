@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kHolderCount = 2;
 constexpr uint64_t kSlowLinkFactor = 10;
+// At the default failure timeout, a node's clients fail over, but the node is not declared dead.
+constexpr Duration kStallDuration = 1s;
 
 enum class NodeRole { kHolder, kReader, kSlowReader, kFrozenReader };
 
@@ -71,10 +73,12 @@ class FanInDriver {
   Status PublishModel();
   Status PutModel(int64_t step, uint64_t size);
   void AssignRole(NodeRole role, uint32_t percent);
+  std::vector<uint32_t> SampleReaders(uint32_t percent) const;
   std::vector<uint32_t> ListNodes(NodeRole role) const;
   // Returns when the readers of role kReader have finished. The others are interrupted.
   Status RunBroadcast();
   Status DisturbBroadcast();
+  void SignalNodes(const std::vector<uint32_t>& nodes, int signal_number);
   void ReportReads();
   void ReportTraffic(const SpaceStatus& before, const SpaceStatus& after);
 
@@ -142,11 +146,15 @@ Status FanInDriver::PutModel(int64_t step, uint64_t size) {
 }
 
 void FanInDriver::AssignRole(NodeRole role, uint32_t percent) {
+  for (const uint32_t node : SampleReaders(percent)) roles_[node] = role;
+}
+
+std::vector<uint32_t> FanInDriver::SampleReaders(uint32_t percent) const {
   std::vector<uint32_t> nodes = ListNodes(NodeRole::kReader);
   std::ranges::shuffle(nodes, std::random_device());
   nodes.resize(
       std::min(nodes.size() - 1, DivideRoundingUp(uint64_t{config_.reader_nodes} * percent, 100)));
-  for (const uint32_t node : nodes) roles_[node] = role;
+  return nodes;
 }
 
 std::vector<uint32_t> FanInDriver::ListNodes(NodeRole role) const {
@@ -180,15 +188,25 @@ Status FanInDriver::DisturbBroadcast() {
   if (config_.frozen_percent > 0) {
     std::vector<uint32_t> nodes = ListNodes(NodeRole::kFrozenReader);
     nodes.push_back(ListNodes(NodeRole::kHolder).back());
-    for (const uint32_t node : nodes) {
-      space_.local_space()->FindProcess(GetNodeName(node))->SendSignal(SIGSTOP);
-    }
+    SignalNodes(nodes, SIGSTOP);
     // As when the whole host freezes: its kernel stops sending, and its clients do not fail over.
     ROSTRUM_RETURN_IF_ERROR(network_.IsolateHosts(nodes));
+  }
+  if (config_.stalled_percent > 0) {
+    const std::vector<uint32_t> nodes = SampleReaders(config_.stalled_percent);
+    SignalNodes(nodes, SIGSTOP);
+    SleepUntil(Clock::now() + kStallDuration, {kNoTimeout, IsInterrupted});
+    SignalNodes(nodes, SIGCONT);
   }
   if (!config_.supersede) return {};
   // Small, so that it commits before the holders have sent the whole of the first version.
   return PutModel(2, kKiB);
+}
+
+void FanInDriver::SignalNodes(const std::vector<uint32_t>& nodes, int signal_number) {
+  for (const uint32_t node : nodes) {
+    space_.local_space()->FindProcess(GetNodeName(node))->SendSignal(signal_number);
+  }
 }
 
 void FanInDriver::ReportReads() {
@@ -211,6 +229,7 @@ void FanInDriver::ReportReads() {
 void FanInDriver::ReportTraffic(const SpaceStatus& before, const SpaceStatus& after) {
   uint64_t max_holder_sent_bytes = 0;
   uint64_t max_received_bytes = 0;
+  uint64_t total_sent_bytes = 0;
   uint64_t delivered_bytes = 0;
   Duration cpu_time{};
   for (uint32_t node = 0; node < roles_.size(); ++node) {
@@ -218,6 +237,7 @@ void FanInDriver::ReportTraffic(const SpaceStatus& before, const SpaceStatus& af
     const NodeUsage last = FindUsage(after, node);
     if (last.cpu_time == Duration::zero()) continue;  // The node did not answer.
     cpu_time += last.cpu_time - first.cpu_time;
+    total_sent_bytes += last.sent_bytes - first.sent_bytes;
     if (roles_[node] == NodeRole::kHolder) {
       max_holder_sent_bytes = std::max(max_holder_sent_bytes, last.sent_bytes - first.sent_bytes);
     } else if (roles_[node] == NodeRole::kReader) {
@@ -232,6 +252,8 @@ void FanInDriver::ReportTraffic(const SpaceStatus& before, const SpaceStatus& af
                     count_copies(max_holder_sent_bytes));
   report_.AddNumber("max_node_received_copies", "most copies received by a node",
                     count_copies(max_received_bytes));
+  report_.AddNumber("sent_copies_per_node", "copies sent per reading node",
+                    count_copies(total_sent_bytes) / config_.reader_nodes);
   report_.AddNumber("node_cpu_seconds_per_gb", "node CPU-seconds per delivered GB",
                     ToSeconds(cpu_time) * 1e9 / static_cast<double>(delivered_bytes));
 }
@@ -281,6 +303,10 @@ void AddScenarioOptions(CLI::App& command, FanInConfig& config) {
       .add_option("--frozen-percent", config.frozen_percent,
                   "Readers that freeze mid-transfer, together with one holder")
       ->check(CLI::Range(0, 20));
+  command
+      .add_option("--stalled-percent", config.stalled_percent,
+                  "Readers whose node pauses for 1 s mid-transfer")
+      ->check(CLI::Range(0, 50));
   AddDurationOption(command, "--arrival-spread", config.arrival_spread,
                     "Time over which the readers start");
   command.add_flag("--from-disk", config.from_disk, "Restart the space after the put");

@@ -26,6 +26,7 @@ struct FanInConfig {
   bool subscribe = false;
   uint32_t slow_percent = 0;
   uint32_t frozen_percent = 0;
+  uint32_t stalled_percent = 0;
   Duration arrival_spread{};
   bool from_disk = false;
   bool supersede = false;
@@ -43,8 +44,8 @@ struct FanInConfig {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FanInConfig, reader_nodes, readers_per_node, size, link_rate,
                                    striped_relay, subscribe, slow_percent, frozen_percent,
-                                   arrival_spread, from_disk, supersede, pollers, poll_interval,
-                                   campaign_pairs, snapshot_size, period)
+                                   stalled_percent, arrival_spread, from_disk, supersede, pollers,
+                                   poll_interval, campaign_pairs, snapshot_size, period)
 
 inline constexpr const char* kModelName = "model";
 
