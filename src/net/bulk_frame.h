@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "net/traffic_class.h"
 #include "protocol/records.h"
 
 namespace rostrum {
@@ -24,7 +25,7 @@ enum class BulkFrameType : uint16_t {
 
 struct BulkHeader {
   BulkFrameType type{};
-  uint8_t is_background = 0;
+  TrafficClass traffic_class = TrafficClass::kForeground;
   uint8_t requires_complete_copy = 0;
   uint32_t payload_size = 0;
   ObjectId object;

@@ -1,8 +1,8 @@
 #include "net/socket.h"
 
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -172,6 +172,17 @@ void SetAcknowledgementTimeout(const FileDescriptor& socket, Duration timeout) {
 
 void SetReceiveLowWatermark(const FileDescriptor& socket, size_t byte_count) {
   SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(byte_count));
+}
+
+void SetReceiveWindowLimit(const FileDescriptor& socket, size_t byte_count) {
+  SetOption(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, static_cast<int>(byte_count));
+}
+
+TcpPath GetTcpPath(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {std::chrono::microseconds(info.tcpi_min_rtt), info.tcpi_advmss};
 }
 
 Status CheckPeerUser(const FileDescriptor& socket) {

@@ -35,6 +35,11 @@ struct SendBuffers {
   bool IsEmpty() const { return header.empty() && payload.empty(); }
 };
 
+struct TcpPath {
+  Duration min_round_trip_time{};
+  uint32_t segment_size = 0;
+};
+
 // The usual soft limit of 1,024 exists for select, and is too low for a node's clients and peers.
 void RaiseDescriptorLimit();
 
@@ -54,6 +59,10 @@ Result<FileDescriptor> ConnectToAbstractSocket(std::string_view name);
 void SetAcknowledgementTimeout(const FileDescriptor& socket, Duration timeout);
 // The socket counts as readable only once it has `byte_count` bytes, or an error.
 void SetReceiveLowWatermark(const FileDescriptor& socket, size_t byte_count);
+// Limits the window that the socket advertises. Linux overwrites the limit when the buffer grows.
+void SetReceiveWindowLimit(const FileDescriptor& socket, size_t byte_count);
+// Returns zeros if `socket` is not a TCP connection.
+TcpPath GetTcpPath(const FileDescriptor& socket);
 // Fails with kPermissionDenied unless the peer of a Unix socket runs as this process's user.
 Status CheckPeerUser(const FileDescriptor& socket);
 

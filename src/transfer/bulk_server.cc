@@ -78,10 +78,12 @@ Task<Status> BulkServer::WaitWithKeepalive(BulkStream& stream, const Future<T>& 
   }
 }
 
-Task<Status> BulkServer::WaitForBackgroundAdmission(BulkStream& stream, uint64_t size) {
+Task<Status> BulkServer::WaitForBackgroundAdmission(BulkStream& stream, TrafficClass traffic_class,
+                                                    uint64_t size) {
   const Future<Status> admission(stream.loop());
   TaskGroup task;
-  task.Spawn(ResolveFuture(gate_.AdmitBackgroundChunk(stream.loop(), size), admission));
+  task.Spawn(
+      ResolveFuture(gate_.AdmitBackgroundChunk(stream.loop(), traffic_class, size), admission));
   co_return co_await WaitWithKeepalive(stream, admission);
 }
 
@@ -109,14 +111,15 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
     co_return co_await stream.SendStatus(error);
   }
   // One direct reader of an object must not hold up the pieces that all its other readers need.
-  if (request.is_background == 0 && !copies_.IsKept(request.object)) {
+  if (request.traffic_class == TrafficClass::kForeground && !copies_.IsKept(request.object)) {
     read.foreground = gate_.BeginForeground(stream.loop().GetTime());
   }
   if (!read.sender) read.sender = ChunkSender::Create(options_.send_method, arena_descriptor_);
   for (uint32_t index = request.chunk_index; index < end_index; ++index) {
     const uint64_t size = copy->GetDescriptor().GetChunkLength(index);
-    if (request.is_background != 0) {
-      ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForBackgroundAdmission(stream, size));
+    if (request.traffic_class != TrafficClass::kForeground) {
+      ROSTRUM_CO_RETURN_IF_ERROR(
+          co_await WaitForBackgroundAdmission(stream, request.traffic_class, size));
     }
     const Future<Result<ChunkBuffer>> future(stream.loop());
     copy->ReadChunk(index, MakeThreadSafeSetter(stream.loop(), future));

@@ -54,7 +54,8 @@ class BulkServer {
   Task<Status> ServeUntilIdle(BulkStream& stream, ConnectionState& state);
   Task<Status> SendChunks(BulkStream& stream, const BulkHeader& request, Read& read);
   Task<> WaitForSendOrder(EventLoop& loop, const ObjectDescriptor& object, uint32_t index);
-  Task<Status> WaitForBackgroundAdmission(BulkStream& stream, uint64_t size);
+  Task<Status> WaitForBackgroundAdmission(BulkStream& stream, TrafficClass traffic_class,
+                                          uint64_t size);
   Task<Status> ReceiveChunk(BulkStream& stream, const BulkHeader& request, Upload& upload);
   Task<Status> FinishUpload(BulkStream& stream, Upload upload);
   template <typename T>

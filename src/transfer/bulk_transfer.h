@@ -5,16 +5,11 @@
 #include <vector>
 
 #include "base/task.h"
+#include "net/traffic_class.h"
 #include "store/copy.h"
 #include "transfer/chunk_queue.h"
 
 namespace rostrum {
-
-enum class TrafficClass : uint8_t {
-  kForeground,  // A put or get waits for it.
-  kBackground,  // Repair, overflow and broadcasts: below the foreground, with a minimum share.
-  kOverdue,     // Repair that the minimum share has not completed in time.
-};
 
 struct FetchOptions {
   std::vector<NodeId> sources;  // In order of preference. Their copies may still be incomplete.

@@ -1,6 +1,7 @@
 #include "transfer/source_fetch.h"
 
 #include "base/errors.h"
+#include "base/scope_exit.h"
 #include "base/tuning.h"
 
 namespace rostrum {
@@ -31,14 +32,20 @@ Task<Result<FileDescriptor>> SourceFetch::RunStream(EpollLoop& loop, FileDescrip
 
 Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
                                         std::deque<uint32_t>& requested_chunks) {
-  const auto foreground = IsBackground() ? nullptr : gate_.BeginForeground(stream.loop().GetTime());
+  const auto foreground = traffic_class_ == TrafficClass::kForeground
+                              ? gate_.BeginForeground(stream.loop().GetTime())
+                              : nullptr;
   for (size_t sent_count = 0;; sent_count = requested_chunks.size()) {
     TakeChunks(requested_chunks);
     if (requested_chunks.empty()) break;
-    if (IsBackground()) {
+    if (!foreground) {
       const uint64_t size = copy_->GetDescriptor().chunk_size;
-      ROSTRUM_CO_RETURN_IF_ERROR(co_await gate_.AdmitBackgroundChunk(stream.loop(), size));
+      ROSTRUM_CO_RETURN_IF_ERROR(
+          co_await gate_.AdmitBackgroundChunk(stream.loop(), traffic_class_, size));
     }
+    window_.AddStream();
+    const ScopeExit remove_stream([this] { window_.RemoveStream(); });
+    LimitReceiveWindow(stream);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await SendRequests(stream, requested_chunks, sent_count));
     co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.
 
@@ -50,10 +57,23 @@ Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
     ROSTRUM_CO_RETURN_IF_ERROR(co_await writer_.ReceiveChunk(stream, *header, *copy_, chunk_error));
     ROSTRUM_CO_RETURN_IF_ERROR(chunk_error);
     requested_chunks.pop_front();
+    window_.RecordChunk(header->payload_size, stream.loop().GetTime());
     if (foreground) gate_.RecordForegroundChunk(header->payload_size, stream.loop().GetTime());
   }
   const BulkHeader end{.type = BulkFrameType::kEndReads};
   co_return co_await stream.SendFrame(end);
+}
+
+void SourceFetch::LimitReceiveWindow(const BulkStream& stream) {
+  // Without the limit, background traffic is faster on a path whose delay varies by over 10 ms, but
+  // causes retransmission timeouts in the hand-offs beside it (journal/background-traffic.md).
+  static const bool kIsEnabled = GetTuningValue("ROSTRUM_RECEIVE_WINDOW_LIMIT", 1) != 0;
+  const TimePoint now = stream.loop().GetTime();
+  if (kIsEnabled && traffic_class_ != TrafficClass::kForeground)
+    window_.RecordBackgroundRequest(now);
+  if (!window_.HasLimitedStreams()) return;
+  SetReceiveWindowLimit(stream.socket(),
+                        window_.ComputeStreamWindow(GetTcpPath(stream.socket()), now));
 }
 
 void SourceFetch::TakeChunks(std::deque<uint32_t>& requested_chunks) {
@@ -66,7 +86,7 @@ void SourceFetch::TakeChunks(std::deque<uint32_t>& requested_chunks) {
   // Each request wakes the source's thread. With several sources, a slow one must not take much.
   static const uint64_t kMaxRequestBytes = GetTuningValue("ROSTRUM_REQUEST_BYTES", 4 * kMiB);
   const uint32_t chunk_size = copy_->GetDescriptor().chunk_size;
-  const size_t max_count = IsBackground() || queue_->source_count() > 1
+  const size_t max_count = traffic_class_ != TrafficClass::kForeground || queue_->source_count() > 1
                                ? 1
                                : std::max<size_t>(1, kMaxRequestBytes / chunk_size);
   while (requested_chunks.size() * chunk_size < window_bytes) {
@@ -80,7 +100,7 @@ Task<Status> SourceFetch::SendRequests(BulkStream& stream, const std::deque<uint
                                        size_t first_position) {
   for (size_t position = first_position; position < chunks.size();) {
     BulkHeader request{.type = BulkFrameType::kReadChunks,
-                       .is_background = IsBackground(),
+                       .traffic_class = traffic_class_,
                        .requires_complete_copy = is_holder_,
                        .object = copy_->GetDescriptor().id,
                        .chunk_index = chunks[position]};

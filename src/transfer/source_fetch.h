@@ -8,6 +8,7 @@
 #include "net/connector.h"
 #include "transfer/bulk_transfer.h"
 #include "transfer/chunk_writer.h"
+#include "transfer/receive_window.h"
 #include "transfer/traffic_gate.h"
 
 namespace rostrum {
@@ -15,12 +16,14 @@ namespace rostrum {
 // Fetches chunks of one copy from one source, over streams on several threads.
 class SourceFetch {
  public:
-  SourceFetch(const Connector& connector, ChunkWriter& writer, TrafficGate& gate, NodeId source,
-              bool is_holder, std::shared_ptr<Copy> copy, std::shared_ptr<ChunkQueue> queue,
-              TrafficClass traffic_class, Duration silence_timeout)
+  SourceFetch(const Connector& connector, ChunkWriter& writer, TrafficGate& gate,
+              ReceiveWindow& window, NodeId source, bool is_holder, std::shared_ptr<Copy> copy,
+              std::shared_ptr<ChunkQueue> queue, TrafficClass traffic_class,
+              Duration silence_timeout)
       : connector_(connector),
         writer_(writer),
         gate_(gate),
+        window_(window),
         source_(source),
         is_holder_(is_holder),
         copy_(std::move(copy)),
@@ -43,6 +46,7 @@ class SourceFetch {
  private:
   // `requested_chunks` holds the chunks that the stream has taken and not received.
   Task<Status> ReceiveChunks(BulkStream& stream, std::deque<uint32_t>& requested_chunks);
+  void LimitReceiveWindow(const BulkStream& stream);
   void TakeChunks(std::deque<uint32_t>& requested_chunks);
   Task<Status> SendRequests(BulkStream& stream, const std::deque<uint32_t>& chunks,
                             size_t first_position);
@@ -50,6 +54,7 @@ class SourceFetch {
   const Connector& connector_;
   ChunkWriter& writer_;
   TrafficGate& gate_;
+  ReceiveWindow& window_;
   const NodeId source_;
   const bool is_holder_;
   const std::shared_ptr<Copy> copy_;

@@ -58,6 +58,7 @@ class ThreadedTcpTransfer : public TcpTransfer {
   const Connector& connector_;
   ServedCopies copies_;
   TrafficGate receive_gate_;
+  ReceiveWindow receive_window_;
   ConnectionPool pool_;
   ChunkWriter writer_;
   TransferThreads threads_;
@@ -74,8 +75,8 @@ Task<Status> ThreadedTcpTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions
     const auto queue =
         options.shared_queue ? options.shared_queue : std::make_shared<ChunkQueue>(missing_chunks);
     const auto fetch = std::make_shared<SourceFetch>(
-        connector_, writer_, receive_gate_, source, options.IsHolder(i), copy, queue,
-        options.traffic_class, options_.silence_timeout);
+        connector_, writer_, receive_gate_, receive_window_, source, options.IsHolder(i), copy,
+        queue, options.traffic_class, options_.silence_timeout);
     status = co_await RunStreams(fetch);
     if (status.code() == ErrorCode::kCorruption) {
       rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});

@@ -9,6 +9,8 @@ namespace {
 
 // Limits the burst that follows a period without background traffic.
 constexpr uint64_t kMaxCreditBytes = 2 * kMaxChunkBytes;
+// The streams of a foreground transfer complete their chunks at about the same time.
+constexpr uint64_t kMaxOverdueCreditBytes = 16 * kMaxChunkBytes;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(4);
 
 }  // namespace
@@ -26,22 +28,28 @@ std::shared_ptr<void> TrafficGate::BeginForeground(TimePoint now) {
 void TrafficGate::RecordForegroundChunk(uint64_t size, TimePoint now) {
   const std::lock_guard lock(mutex_);
   last_foreground_time_ = now;
-  credit_bytes_ =
-      std::min(credit_bytes_ + size / kForegroundBytesPerBackgroundByte, kMaxCreditBytes);
+  overdue_credit_bytes_ = std::min(overdue_credit_bytes_ + size, kMaxOverdueCreditBytes);
+  background_credit_bytes_ = std::min(
+      background_credit_bytes_ + size / kForegroundBytesPerBackgroundByte, kMaxCreditBytes);
 }
 
 // Its waiters are on several threads and not urgent, so they poll.
-Task<Status> TrafficGate::AdmitBackgroundChunk(EventLoop& loop, uint64_t size) {
-  while (!TryAdmitBackgroundChunk(size, loop.GetTime())) co_await Sleep(loop, kRetryInterval);
+Task<Status> TrafficGate::AdmitBackgroundChunk(EventLoop& loop, TrafficClass traffic_class,
+                                               uint64_t size) {
+  while (!TryAdmitBackgroundChunk(traffic_class, size, loop.GetTime()))
+    co_await Sleep(loop, kRetryInterval);
   co_return Status();
 }
 
-bool TrafficGate::TryAdmitBackgroundChunk(uint64_t size, TimePoint now) {
+bool TrafficGate::TryAdmitBackgroundChunk(TrafficClass traffic_class, uint64_t size,
+                                          TimePoint now) {
   const std::lock_guard lock(mutex_);
   const bool is_contended =
       foreground_count_ > 0 && now < last_foreground_time_ + kForegroundIdleTimeout;
-  if (is_contended && credit_bytes_ < size) return false;
-  credit_bytes_ -= std::min(credit_bytes_, size);
+  uint64_t& credit_bytes =
+      traffic_class == TrafficClass::kOverdue ? overdue_credit_bytes_ : background_credit_bytes_;
+  if (is_contended && credit_bytes < size) return false;
+  credit_bytes -= std::min(credit_bytes, size);
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/notifier.h"
+#include "net/traffic_class.h"
 #include "rostrum/status.h"
 
 namespace rostrum {
@@ -14,7 +15,8 @@ namespace rostrum {
 // fixed share of the foreground's bytes. Thread-safe.
 class TrafficGate {
  public:
-  // The guaranteed minimum, which also bounds the foreground's slowdown.
+  // The guaranteed minimum, which also bounds the foreground's slowdown. Overdue chunks get as many
+  // bytes as the foreground.
   static constexpr uint64_t kForegroundBytesPerBackgroundByte = 10;
   // A foreground transfer that has moved no chunk for this long waits for its producer or for a
   // failed peer, and does not hold up the background.
@@ -23,15 +25,16 @@ class TrafficGate {
   // The foreground transfer is active until the result is destroyed.
   std::shared_ptr<void> BeginForeground(TimePoint now);
   void RecordForegroundChunk(uint64_t size, TimePoint now);
-  Task<Status> AdmitBackgroundChunk(EventLoop& loop, uint64_t size);
+  Task<Status> AdmitBackgroundChunk(EventLoop& loop, TrafficClass traffic_class, uint64_t size);
 
  private:
-  bool TryAdmitBackgroundChunk(uint64_t size, TimePoint now);
+  bool TryAdmitBackgroundChunk(TrafficClass traffic_class, uint64_t size, TimePoint now);
 
   std::mutex mutex_;
   uint32_t foreground_count_ = 0;
   TimePoint last_foreground_time_;
-  uint64_t credit_bytes_ = 0;
+  uint64_t background_credit_bytes_ = 0;
+  uint64_t overdue_credit_bytes_ = 0;
 };
 
 }  // namespace rostrum

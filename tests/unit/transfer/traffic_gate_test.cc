@@ -11,12 +11,13 @@ namespace {
 class TrafficGateTest : public testing::Test {
  protected:
   bool IsAdmittedWithin(Duration timeout = std::chrono::milliseconds(10)) {
-    auto admission = gate_.AdmitBackgroundChunk(loop_, kMiB);
+    auto admission = gate_.AdmitBackgroundChunk(loop_, traffic_class_, kMiB);
     return loop_.RunTask(RunWithDeadline(loop_, std::move(admission), loop_.MakeDeadline(timeout)))
         .has_value();
   }
 
   SimulatedLoop loop_;
+  TrafficClass traffic_class_ = TrafficClass::kBackground;
   TrafficGate gate_;
   std::shared_ptr<void> foreground_ = gate_.BeginForeground(loop_.GetTime());
 };
@@ -35,6 +36,15 @@ TEST_F(TrafficGateTest, BackgroundKeepsItsShareBesideAnEndlessForeground) {
     if (IsAdmittedWithin()) ++admitted_count;
   }
   EXPECT_NEAR(admitted_count, kExpectedCount, 1);
+}
+
+TEST_F(TrafficGateTest, OverdueTrafficGetsAsManyBytesAsTheForeground) {
+  traffic_class_ = TrafficClass::kOverdue;
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_FALSE(IsAdmittedWithin());
+    gate_.RecordForegroundChunk(kMiB, loop_.GetTime());
+    EXPECT_TRUE(IsAdmittedWithin());
+  }
 }
 
 TEST_F(TrafficGateTest, StalledForegroundDoesNotBlockTheBackground) {
