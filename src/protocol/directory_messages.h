@@ -126,16 +126,24 @@ struct ListRequest {
   uint32_t limit = 0;
 };
 
-// For each of the `limit` highest steps up to `max_step`, counts the matching names for which a get
-// of that step would succeed.
+struct StepCount {
+  uint64_t readable_count = 0;
+  // Neither readable nor lost: a get would wait for a holder to return, or for the loss.
+  uint64_t undecided_count = 0;
+};
+
+// For each of the `limit` highest steps up to `max_step`, counts the matching names that have a
+// version of that step which is neither retired nor lost.
 struct CountStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "CountSteps"};
-  using Reply = std::map<int64_t, uint64_t>;
+  using Reply = std::map<int64_t, StepCount>;
 
   GroupId shard{};
   std::string pattern;
   int64_t max_step = 0;
   uint32_t limit = 0;
+  Epoch epoch{};                 // The shard first applies this map.
+  std::vector<NodeId> suspects;  // Sorted. Their replicas do not make a version readable.
 };
 
 // Returns once the shard has applied a cluster map with at least `epoch` to all its versions.

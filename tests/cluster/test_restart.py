@@ -238,3 +238,17 @@ def test_a_node_that_reaches_no_other_reports_unavailable_and_not_lost(start_clu
     check_versions(client, versions)
     wait_for_protection(cluster)
     assert get_incarnations(cluster) == [1] * 5
+
+
+def test_the_complete_step_after_a_crash_of_every_node_is_readable(start_cluster):
+    cluster = start_cluster(3, failure_timeout="2s")
+    client = cluster.connect()
+    client.create_stream("data", durability="disk")
+    client.put("data/0", b"on disk", step=1)
+    client.update_stream("data", durability="memory")
+    client.put("data/0", b"in memory", step=2)
+    for node in cluster.nodes:
+        node.kill()
+    start_space(cluster)
+    assert client.find_complete_step("data/*", 1) == 1
+    assert client.get("data/0", step=1).data == b"on disk"

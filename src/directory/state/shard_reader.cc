@@ -91,6 +91,11 @@ NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
 }
 
 CountStepsRequest::Reply ShardReader::Read(const CountStepsRequest& request) const {
+  const auto is_readable = [&](const Replica& replica) {
+    // During a cold start, the map still lists the incarnations of nodes that have not returned.
+    return state_.map().phase == SpacePhase::kRunning && replica.IsLive(state_.map()) &&
+           !std::ranges::binary_search(request.suspects, replica.node);
+  };
   CountStepsRequest::Reply name_counts;
   for (const NameId name : catalog_.ListNames(request.pattern)) {
     const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, request.max_step);
@@ -98,7 +103,9 @@ CountStepsRequest::Reply ShardReader::Read(const CountStepsRequest& request) con
       const VersionRow& row = catalog_.GetVersion(ids[index]);
       if (name_counts.size() == request.limit && row.step < name_counts.begin()->first) break;
       if (row.is_lost) continue;
-      ++name_counts[row.step];
+      StepCount& count = name_counts[row.step];
+      ++(std::ranges::any_of(row.replicas, is_readable) ? count.readable_count
+                                                        : count.undecided_count);
       if (name_counts.size() > request.limit) name_counts.erase(name_counts.begin());
     }
   }

@@ -16,6 +16,41 @@ namespace {
 constexpr uint32_t kListPageSize = 512;
 constexpr uint32_t kStepPageSize = 1024;
 
+struct StepCandidate {
+  std::optional<int64_t> step;
+  bool is_decided = true;  // False if `step` is complete only with versions that may become lost.
+};
+
+// Returns the highest step that is, or may again become, readable for `name_count` names.
+Task<Result<StepCandidate>> FindStepCandidate(LeaderClient& leaders, CountStepsRequest& request,
+                                              uint64_t name_count, TimePoint deadline) {
+  using StepLimits = std::numeric_limits<int64_t>;
+  request.max_step = StepLimits::max();
+  while (true) {
+    const auto pages = co_await leaders.CallAllShards(request, deadline);
+    std::map<int64_t, StepCount, std::greater<>> totals;
+    int64_t min_counted_step = StepLimits::min();  // Every shard has counted down to here.
+    for (const Result<CountStepsRequest::Reply>& page : pages) {
+      ROSTRUM_CO_RETURN_IF_ERROR(page);
+      for (const auto& [step, count] : *page) {
+        totals[step].readable_count += count.readable_count;
+        totals[step].undecided_count += count.undecided_count;
+      }
+      if (page->size() == request.limit) {
+        min_counted_step = std::max(min_counted_step, page->begin()->first);
+      }
+    }
+    for (const auto& [step, total] : totals) {
+      if (step < min_counted_step) break;
+      if (total.readable_count + total.undecided_count >= name_count) {
+        co_return StepCandidate{step, total.readable_count >= name_count};
+      }
+    }
+    if (min_counted_step == StepLimits::min()) co_return StepCandidate{};
+    request.max_step = min_counted_step - 1;
+  }
+}
+
 }  // namespace
 
 MetadataHandlers::MetadataHandlers(SessionContext& context)
@@ -122,27 +157,24 @@ Task<Result<EmptyReply>> MetadataHandlers::RetireVersion(session::RetireRequest 
 
 Task<Result<std::optional<int64_t>>> MetadataHandlers::FindCompleteStep(
     session::FindCompleteStepRequest request) {
-  using StepLimits = std::numeric_limits<int64_t>;
   const TimePoint deadline = loop_.MakeDeadline(request.timeout);
-  CountStepsRequest count{
-      .pattern = std::move(request.pattern), .max_step = StepLimits::max(), .limit = kStepPageSize};
+  CountStepsRequest count{.pattern = std::move(request.pattern), .limit = kStepPageSize};
   while (true) {
-    const auto pages = co_await leaders_.CallAllShards(count, deadline);
-    std::map<int64_t, uint64_t, std::greater<>> name_counts;
-    int64_t min_counted_step = StepLimits::min();  // Every shard has counted down to here.
-    for (const Result<std::map<int64_t, uint64_t>>& page : pages) {
-      ROSTRUM_CO_RETURN_IF_ERROR(page);
-      for (const auto& [step, name_count] : *page) name_counts[step] += name_count;
-      if (page->size() == kStepPageSize) {
-        min_counted_step = std::max(min_counted_step, page->begin()->first);
-      }
+    count.epoch = view_.map().epoch;
+    count.suspects.assign(view_.snapshot().suspects.begin(), view_.snapshot().suspects.end());
+    const Result<StepCandidate> candidate =
+        co_await FindStepCandidate(leaders_, count, request.name_count, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(candidate);
+    if (candidate->is_decided) co_return candidate->step;
+    // A lower step would be wrong too, because the caller retires the versions above it.
+    const Duration retry_delay = view_.settings().GetSuspicionTimeout() / 4;
+    co_await Sleep(loop_, std::min(retry_delay, loop_.GetTimeUntil(deadline)));
+    if (loop_.HasPassed(deadline)) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "step {} of {:?} has versions that are not lost, but no holder of them "
+                          "returned before the timeout",
+                          candidate->step.value(), count.pattern);
     }
-    for (const auto& [step, name_count] : name_counts) {
-      if (step < min_counted_step) break;
-      if (name_count >= request.name_count) co_return std::optional(step);
-    }
-    if (min_counted_step == StepLimits::min()) co_return std::optional<int64_t>();
-    count.max_step = min_counted_step - 1;
   }
 }
 

@@ -7,6 +7,7 @@ namespace rostrum {
 namespace {
 
 using testing::ElementsAre;
+using testing::FieldsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
@@ -96,6 +97,25 @@ TEST_F(ShardReplicasTest, ReturningHolderRestoresALostVersion) {
   EXPECT_EQ(OfferReplica(put, MakeClaim(1)), 1);
   EXPECT_TRUE(LookUp("s/a").ok());
   EXPECT_EQ(GetTotals("s").lost_count, 0);
+}
+
+TEST_F(ShardReplicasTest, StepWithoutAResponsiveHolderIsUndecidedUntilItIsLost) {
+  const CommitRequest put = PutVersion("s/a", 7);
+  CountStepsRequest request{.pattern = "s/*", .max_step = 7, .limit = 1};
+  const auto is_undecided = ElementsAre(Pair(7, FieldsAre(0, 1)));
+  map.phase = SpacePhase::kRestarting;
+  RestartNode(0);
+  EXPECT_THAT(reader.Read(request), is_undecided);
+  map.phase = SpacePhase::kRunning;
+  PublishMap();
+  EXPECT_THAT(reader.Read(request), ElementsAre(Pair(7, FieldsAre(1, 0))));
+  request.suspects = {NodeId{1}};
+  EXPECT_THAT(reader.Read(request), is_undecided);
+  request.suspects.clear();
+  RestartNode(1);
+  EXPECT_THAT(reader.Read(request), is_undecided);
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
+  EXPECT_THAT(reader.Read(request), IsEmpty());
 }
 
 TEST_F(ShardReplicasTest, AcknowledgingALostVersionDoesNotConsumeIt) {
