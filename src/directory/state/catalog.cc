@@ -12,10 +12,10 @@ namespace {
 
 // Constants instead of sizeof, so that every build makes the same backpressure decisions.
 uint64_t EstimateMemory(const NameRow& row) { return 400 + row.name.size(); }
-uint64_t EstimateMemory(const VersionRow& row) { return 250 + row.attributes.size(); }
+uint64_t EstimateMemory(const VersionRow& row) { return 250 + row.attributes->size(); }
 
 // Extracts each key once, because every extraction is a cache miss.
-void SortByKey(boost::container::devector<VersionId>& ids, auto get_key) {
+void SortByKey(VersionIdList& ids, auto get_key) {
   std::vector<std::pair<decltype(get_key(VersionId{})), VersionId>> keyed_ids;
   keyed_ids.reserve(ids.size());
   for (const VersionId id : ids) keyed_ids.emplace_back(get_key(id), id);
@@ -27,14 +27,14 @@ void SortByKey(boost::container::devector<VersionId>& ids, auto get_key) {
 
 const VersionSet& NameRow::GetAcknowledgements(std::string_view group) const {
   static const VersionSet kEmptySet;
-  const auto entry = acknowledgements.find(group);
-  return entry == acknowledgements.end() ? kEmptySet : entry->second;
+  const auto entry = details->acknowledgements.find(group);
+  return entry == details->acknowledgements.end() ? kEmptySet : entry->second;
 }
 
 bool NameRow::HasConsumed(const std::string& group, Version version) const {
-  const auto entry = lost_acknowledgements.find(version);
+  const auto entry = details->lost_acknowledgements.find(version);
   return GetAcknowledgements(group).Contains(version) &&
-         (entry == lost_acknowledgements.end() || !entry->second.contains(group));
+         (entry == details->lost_acknowledgements.end() || !entry->second.contains(group));
 }
 
 VersionRecord Catalog::MakeRecord(VersionId id) const {
@@ -43,27 +43,22 @@ VersionRecord Catalog::MakeRecord(VersionId id) const {
       .object = {row.object, GetName(row.name).name, row.size, 1U << row.chunk_size_log2},
       .version = row.version,
       .checksum = row.checksum,
-      .metadata = {.kind = row.kind, .attributes = row.attributes}};
+      .metadata = {.kind = row.kind, .attributes = row.attributes.GetValue()}};
   if (row.step_state != StepState::kAbsent) record.metadata.step = row.step;
   record.replicas = ListReplicaIds(row.replicas);
   return record;
 }
 
 std::optional<NameId> Catalog::FindName(std::string_view name) const {
-  const auto hashed = hashed_names_.find(HashText(name));
-  if (hashed != hashed_names_.end() && GetName(hashed->second).name == name) return hashed->second;
-  const auto entry = sorted_names_.find(name);
-  return entry == sorted_names_.end() ? std::nullopt : std::optional(*entry);
+  return hashed_names_.FindId(name);
 }
 
 void Catalog::VisitNames(std::string_view pattern, std::string_view start_after,
                          const std::function<bool(NameId)>& visit) const {
-  const std::string_view prefix = GetPatternPrefix(pattern);
-  auto entry = start_after < prefix ? sorted_names_.lower_bound(prefix)
-                                    : sorted_names_.upper_bound(start_after);
-  for (; entry != sorted_names_.end(); ++entry) {
-    if (!MatchesPattern(pattern, GetName(*entry).name) || !visit(*entry)) return;
-  }
+  sorted_names_.VisitIds(std::max(GetPatternPrefix(pattern), start_after), [&](NameId id) {
+    const std::string& name = GetName(id).name;
+    return name == start_after || (MatchesPattern(pattern, name) && visit(id));
+  });
 }
 
 std::vector<NameId> Catalog::ListNames(std::string_view pattern) const {
@@ -82,9 +77,7 @@ std::vector<NameId> Catalog::ListStreamNames(const std::string& stream) const {
 }
 
 std::optional<VersionId> Catalog::FindObject(ObjectId object) const {
-  const auto& partition = objects_[GetPartitionIndex(object)];
-  const auto entry = partition.find(object);
-  return entry == partition.end() ? std::nullopt : std::optional(entry->second);
+  return objects_.FindId(object);
 }
 
 std::optional<VersionId> Catalog::FindVersion(NameId name, Version version) const {
@@ -125,9 +118,9 @@ NameId Catalog::AddName(std::string name) {
 
 void Catalog::MarkNameDeleted(NameId id) {
   const uint64_t number = deleted_names_.empty() ? 1 : deleted_names_.rbegin()->first + 1;
-  sorted_names_.erase(id);
-  hashed_names_.erase(HashText(GetName(id).name));
-  GetMutableName(id).deletion_number = number;
+  sorted_names_.EraseId(id);
+  hashed_names_.EraseId(id);
+  GetMutableName(id).details.GetMutableValue().deletion_number = number;
   deleted_names_.emplace_hint(deleted_names_.end(), number, id);
 }
 
@@ -138,7 +131,7 @@ std::optional<NameId> Catalog::FindOldestDeletedName() const {
 void Catalog::EraseDeletedName(NameId id) {
   ROSTRUM_CHECK(GetVersions(id).empty());
   name_indexes_[ToInteger(id)] = {};
-  deleted_names_.erase(GetName(id).deletion_number);
+  deleted_names_.erase(GetName(id).details->deletion_number);
   memory_bytes_ -= EstimateMemory(names_.EraseRow(id));
 }
 
@@ -155,10 +148,10 @@ VersionId Catalog::AppendVersion(VersionRow row) {
 
 void Catalog::RemoveVersion(VersionId id) {
   RemoveFromName(id);
+  objects_.EraseId(id);
   const VersionRow row = versions_.EraseRow(id);
-  objects_[GetPartitionIndex(row.object)].erase(row.object);
   memory_bytes_ -= EstimateMemory(row);
-  if (GetName(row.name).is_detached) EraseDeletedName(row.name);
+  if (GetName(row.name).details->is_detached) EraseDeletedName(row.name);
 }
 
 void Catalog::SupersedeStep(VersionId id) {
@@ -171,7 +164,8 @@ void Catalog::SupersedeStep(VersionId id) {
 
 void Catalog::DetachVersion(VersionId id) {
   RemoveFromName(id);
-  const NameId name = names_.InsertRow({.name = GetNameOf(id).name, .is_detached = true});
+  const NameId name = names_.InsertRow({.name = GetNameOf(id).name});
+  GetMutableName(name).details.GetMutableValue().is_detached = true;
   IndexName(name);
   name_indexes_[ToInteger(name)].by_version.push_back(id);
   VersionRow& row = GetMutableVersion(id);
@@ -182,25 +176,23 @@ void Catalog::DetachVersion(VersionId id) {
 void Catalog::ReplaceObject(VersionId id, const ObjectDescriptor& object,
                             const ReplicaList& replicas) {
   VersionRow& row = GetMutableVersion(id);
-  objects_[GetPartitionIndex(row.object)].erase(row.object);
-  objects_[GetPartitionIndex(object.id)].emplace(object.id, id);
+  objects_.EraseId(id);
   row.object = object.id;
+  objects_.InsertId(id);
   row.chunk_size_log2 = std::countr_zero(object.chunk_size);
   row.replicas = replicas;
 }
 
 void Catalog::RemoveFromName(VersionId id) {
-  const auto erase_element = [](boost::container::devector<VersionId>& ids, const VersionId& slot) {
-    ids.erase(&slot);
-    if (ids.size() * 4 < ids.capacity()) ids.shrink_to_fit();
-  };
   const VersionRow& row = GetVersion(id);
   NameIndex& index = name_indexes_[ToInteger(row.name)];
-  erase_element(index.by_version, GetVersions(row.name, {row.version, row.version}).front());
+  index.by_version.erase(GetVersions(row.name, {row.version, row.version}).data());
   if (row.step_state == StepState::kCurrent) {
-    erase_element(index.by_step, GetVersionsByStep(row.name, row.step).back());
+    index.by_step.erase(&GetVersionsByStep(row.name, row.step).back());
   }
-  GetMutableName(row.name).lost_acknowledgements.erase(row.version);
+  if (GetName(row.name).details->lost_acknowledgements.contains(row.version)) {
+    GetMutableName(row.name).details.GetMutableValue().lost_acknowledgements.erase(row.version);
+  }
 }
 
 bool Catalog::RestoreName(NameId id, NameRow row) {
@@ -226,18 +218,17 @@ void Catalog::FinishRestore() {
 bool Catalog::IndexName(NameId id) {
   name_indexes_.resize(std::max<size_t>(name_indexes_.size(), ToInteger(id) + 1));
   memory_bytes_ += EstimateMemory(GetName(id));
-  if (GetName(id).is_detached) return true;
-  const uint64_t deletion_number = GetName(id).deletion_number;
+  if (GetName(id).details->is_detached) return true;
+  const uint64_t deletion_number = GetName(id).details->deletion_number;
   if (deletion_number != 0) return deleted_names_.emplace(deletion_number, id).second;
-  hashed_names_.emplace(HashText(GetName(id).name), id);
-  return sorted_names_.insert(id).second;
+  return hashed_names_.InsertId(id) && sorted_names_.InsertId(id);
 }
 
 bool Catalog::IndexVersion(VersionId id) {
   const VersionRow& row = GetVersion(id);
   name_indexes_[ToInteger(row.name)].by_version.push_back(id);
   memory_bytes_ += EstimateMemory(row);
-  return objects_[GetPartitionIndex(row.object)].emplace(row.object, id).second;
+  return objects_.InsertId(id);
 }
 
 void Catalog::IndexStep(VersionId id) {
@@ -247,9 +238,7 @@ void Catalog::IndexStep(VersionId id) {
   if (index > 0 && GetVersion(by_step[index - 1]).step == row.step) {
     GetMutableVersion(std::exchange(by_step[index - 1], id)).step_state = StepState::kSuperseded;
   } else {
-    // In Boost 1.81, devector::insert fails an internal assertion for some valid positions.
-    by_step.push_back(id);
-    std::rotate(by_step.begin() + index, by_step.end() - 1, by_step.end());
+    by_step.insert(by_step.begin() + index, id);
   }
 }
 

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <array>
-#include <boost/container/devector.hpp>
 #include <boost/container/flat_map.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -15,15 +12,27 @@
 #include <string_view>
 #include <vector>
 
+#include "directory/state/hash_index.h"
 #include "directory/state/number_history.h"
 #include "directory/state/replica_policy.h"
 #include "directory/state/snapshot_table.h"
+#include "directory/state/sorted_id_set.h"
+#include "directory/state/sparse_field.h"
 #include "protocol/version_set.h"
 
 namespace rostrum {
 
 enum class NameId : uint32_t {};
 enum class VersionId : uint32_t {};
+
+// The part of a NameRow that a name without consumers does not need.
+struct NameDetails {
+  boost::container::flat_map<std::string, VersionSet, std::less<>> acknowledgements;  // By group.
+  // The live versions that a group has acknowledged as lost, and so has not consumed.
+  std::map<Version, std::set<std::string>> lost_acknowledgements;
+  uint64_t deletion_number = 0;  // Orders the deleted names that await erasure. 0 for other names.
+  bool is_detached = false;      // The row only names one detached version, and is not indexed.
+};
 
 // What a shard remembers about a name until its stream is deleted.
 struct NameRow {
@@ -32,11 +41,7 @@ struct NameRow {
   uint64_t put_horizon = 0;  // The highest timestamp that PutHistory has evicted for this name.
   NumberHistory sequences;
   NumberHistory steps;
-  boost::container::flat_map<std::string, VersionSet, std::less<>> acknowledgements;  // By group.
-  uint64_t deletion_number = 0;  // Orders the deleted names that await erasure. 0 for other names.
-  // The live versions that a group has acknowledged as lost, and so has not consumed.
-  std::map<Version, std::set<std::string>> lost_acknowledgements;
-  bool is_detached = false;  // The row only names one detached version, and is not indexed.
+  SparseField<NameDetails> details;
 
   const VersionSet& GetAcknowledgements(std::string_view group) const;
   bool HasConsumed(const std::string& group, Version version) const;
@@ -61,10 +66,11 @@ struct VersionRow {
   PayloadKind kind = PayloadKind::kBytes;
   uint8_t chunk_size_log2 = 0;
   bool is_lost = false;
-  std::string attributes;
+  SparseField<std::string> attributes;
   ReplicaList replicas;
 };
 
+using VersionIdList = InlineVector<VersionId, 2>;
 using NameTable = SnapshotTable<NameId, NameRow>;
 using VersionTable = SnapshotTable<VersionId, VersionRow>;
 
@@ -117,7 +123,7 @@ class Catalog {
   void SupersedeStep(VersionId id);
   // Retires the version for its name, but keeps its row, which FindObject still finds.
   void DetachVersion(VersionId id);
-  bool IsDetached(VersionId id) const { return GetNameOf(id).is_detached; }
+  bool IsDetached(VersionId id) const { return GetNameOf(id).details->is_detached; }
   // `object` must have the same bytes as the version's present object.
   void ReplaceObject(VersionId id, const ObjectDescriptor& object, const ReplicaList& replicas);
 
@@ -128,27 +134,23 @@ class Catalog {
   void FinishRestore();
 
  private:
-  // Growing one partition rehashes 1/256 of the objects, so it does not stall commits.
-  static constexpr size_t kObjectPartitionCount = 256;
-
   struct NameIndex {
-    boost::container::devector<VersionId> by_version;
-    boost::container::devector<VersionId> by_step;
+    VersionIdList by_version;
+    VersionIdList by_step;
   };
 
-  struct NameOrder {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-
-    std::string_view GetKey(NameId id) const { return names->GetRow(id).name; }
-    static std::string_view GetKey(std::string_view name) { return name; }
-    bool operator()(auto left, auto right) const { return GetKey(left) < GetKey(right); }
+  struct NameKey {
+    std::string_view operator()(NameId id) const { return names->GetRow(id).name; }
 
     const NameTable* names;
   };
 
-  static size_t GetPartitionIndex(ObjectId object) {
-    return MixBits(hash_value(object)) % kObjectPartitionCount;
-  }
+  struct ObjectKey {
+    ObjectId operator()(VersionId id) const { return versions->GetRow(id).object; }
+
+    const VersionTable* versions;
+  };
+
   bool IndexName(NameId id);
   bool IndexVersion(VersionId id);
   void RemoveFromName(VersionId id);
@@ -156,12 +158,11 @@ class Catalog {
 
   NameTable names_;
   VersionTable versions_;
-  std::set<NameId, NameOrder> sorted_names_{NameOrder{&names_}};
-  // By HashText. Of names with the same hash, the others are only in `sorted_names_`.
-  boost::unordered_flat_map<uint64_t, NameId> hashed_names_;
+  SortedIdSet<NameId, NameKey> sorted_names_{NameKey{&names_}};
+  HashIndex<NameId, NameKey> hashed_names_{NameKey{&names_}};
   std::map<uint64_t, NameId> deleted_names_;  // By deletion number.
   std::deque<NameIndex> name_indexes_;        // Indexed by NameId.
-  std::array<boost::unordered_flat_map<ObjectId, VersionId>, kObjectPartitionCount> objects_;
+  HashIndex<VersionId, ObjectKey> objects_{ObjectKey{&versions_}};
   uint64_t memory_bytes_ = 0;
 };
 

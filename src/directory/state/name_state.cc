@@ -23,7 +23,8 @@ NameState DescribeName(const Catalog& catalog, NameId name) {
   const NameRow& row = catalog.GetName(name);
   NameState state{.name = row.name,
                   .latest_version = row.latest_version,
-                  .acknowledgements = {row.acknowledgements.begin(), row.acknowledgements.end()}};
+                  .acknowledgements = {row.details->acknowledgements.begin(),
+                                       row.details->acknowledgements.end()}};
   NameHistory history{row.sequences, row.steps};
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
@@ -33,11 +34,6 @@ NameState DescribeName(const Catalog& catalog, NameId name) {
   }
   state.history = Encode(history);
   return state;
-}
-
-bool IsValid(const NumberHistory& history) {
-  return history.runs.size() <= NumberHistory::kMaxRunCount &&
-         std::ranges::count(history.runs, 0, &NumberHistory::Run::stride) == 0;
 }
 
 }  // namespace
@@ -70,7 +66,7 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   }
   const Result<NameHistory> history =
       request.history.empty() ? NameHistory() : Decode<NameHistory>(request.history);
-  if (!history.ok() || !IsValid(history->sequences) || !IsValid(history->steps)) {
+  if (!history.ok() || !history->sequences.IsValid() || !history->steps.IsValid()) {
     return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", request.name);
   }
 

@@ -1,27 +1,62 @@
 #include "directory/state/number_history.h"
 
-#include <algorithm>
+#include "base/bytes.h"
 
 namespace rostrum {
+namespace {
+
+constexpr size_t kWordsPerRun = 3;
+
+struct Run {
+  uint64_t first = 0;
+  uint64_t last = 0;
+  uint64_t stride = 1;
+};
+
+Run GetRun(const NumberHistory& history, size_t index) {
+  const uint64_t* words = &history.words[index * kWordsPerRun];
+  return words + 1 == history.words.end() ? Run{words[0], words[0]}
+                                          : Run{words[0], words[1], words[2]};
+}
+
+}  // namespace
+
+size_t NumberHistory::GetRunCount() const { return DivideRoundingUp(words.size(), kWordsPerRun); }
+
+uint64_t NumberHistory::GetLastNumber() const { return GetRun(*this, GetRunCount() - 1).last; }
 
 bool NumberHistory::Contains(uint64_t number) const {
-  return std::ranges::any_of(runs, [&](const Run& run) {
-    return run.first <= number && number <= run.last && (number - run.first) % run.stride == 0;
-  });
+  for (size_t index = 0; index < GetRunCount(); ++index) {
+    const auto [first, last, stride] = GetRun(*this, index);
+    if (first <= number && number <= last && (number - first) % stride == 0) return true;
+  }
+  return false;
+}
+
+bool NumberHistory::IsValid() const {
+  if (words.size() % kWordsPerRun > 1 || GetRunCount() > kMaxRunCount) return false;
+  for (size_t index = 0; index < GetRunCount(); ++index) {
+    if (GetRun(*this, index).stride == 0) return false;
+  }
+  return true;
 }
 
 void NumberHistory::Append(uint64_t number) {
-  if (!runs.empty() && number >= runs.back().last) {
-    Run& run = runs.back();
+  if (!words.empty()) {
+    Run run = GetRun(*this, GetRunCount() - 1);
     if (number == run.last) return;
-    if (run.first == run.last) run.stride = number - run.last;
-    if (number - run.last == run.stride) {
-      run.last = number;
+    if (words.size() % kWordsPerRun == 1) {
+      if (number > run.last) run.stride = number - run.last;
+      words.push_back(run.last);
+      words.push_back(run.stride);
+    }
+    if (number > run.last && number - run.last == run.stride) {
+      words[words.size() - 2] = number;
       return;
     }
   }
-  if (runs.size() == kMaxRunCount) runs.erase(runs.begin());
-  runs.push_back({.first = number, .last = number});
+  while (GetRunCount() == kMaxRunCount) words.erase(words.begin());
+  words.push_back(number);
 }
 
 }  // namespace rostrum

@@ -2,7 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <vector>
+
+#include "base/inline_vector.h"
 
 namespace rostrum {
 
@@ -11,15 +12,17 @@ namespace rostrum {
 struct NumberHistory {
   static constexpr size_t kMaxRunCount = 128;
 
-  struct Run {
-    uint64_t first = 0;
-    uint64_t last = 0;
-    uint64_t stride = 1;
-  };
+  // The first number, the last number and the stride of each run, oldest first. The newest run has
+  // only its first word until it has a second number, so a name with one version allocates nothing.
+  InlineVector<uint64_t, 1> words;
 
-  std::vector<Run> runs;  // Oldest first.
-
+  size_t GetRunCount() const;
+  // Requires a run.
+  uint64_t GetLastNumber() const;
   bool Contains(uint64_t number) const;
+  // Checks a history from outside the shard.
+  bool IsValid() const;
+
   void Append(uint64_t number);
 };
 

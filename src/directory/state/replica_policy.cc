@@ -47,7 +47,7 @@ std::optional<size_t> FindSurplusReplica(const ReplicaList& replicas, const Clus
   std::optional<size_t> surplus_index;
   for (size_t index = 0; index < replicas.size(); ++index) {
     ReplicaList others = replicas;
-    others.erase(others.nth(index));
+    others.erase(&others[index]);
     if (AssessHealth(others, map, protection) != Health::kProtected) continue;
     if (replicas[index].GetId() == replaced) return index;
     surplus_index = index;

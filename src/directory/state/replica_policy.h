@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/inline_vector.h"
 #include "protocol/cluster_map.h"
 #include "protocol/records.h"
 
@@ -26,7 +27,7 @@ struct Replica {
 };
 
 // Has at most one replica per node, oldest first.
-using ReplicaList = boost::container::small_vector<Replica, 2>;
+using ReplicaList = InlineVector<Replica, 2>;
 using DomainList = boost::container::small_vector<DomainId, 4>;
 
 std::vector<ReplicaId> ListReplicaIds(const ReplicaList& replicas);

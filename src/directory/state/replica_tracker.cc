@@ -1,23 +1,9 @@
 #include "directory/state/replica_tracker.h"
 
 #include <algorithm>
-#include <boost/sort/spreadsort/integer_sort.hpp>
-#include <memory>
 #include <utility>
 
 namespace rostrum {
-namespace {
-
-// A repair lists one more replica than the inline storage holds, and only a new small_vector
-// returns to that storage.
-void ReleaseSpareCapacity(ReplicaList& replicas) {
-  if (replicas.size() > ReplicaList::static_capacity) return;
-  const ReplicaList elements = replicas;
-  std::destroy_at(&replicas);
-  std::construct_at(&replicas, elements);
-}
-
-}  // namespace
 
 Protection ReplicaTracker::GetPromisedProtection(VersionId id) const {
   Protection protection = map_.GetProtection(catalog_.GetNameOf(id).name);
@@ -63,7 +49,7 @@ ReplicaList ReplicaTracker::FilterClaims(const std::vector<ReplicaClaim>& claims
 void ReplicaTracker::AddVersion(VersionId id) {
   health_.resize(std::max<size_t>(health_.size(), ToInteger(id) + 1), Health::kProtected);
   for (const Replica& replica : catalog_.GetVersion(id).replicas) {
-    versions_by_node_[replica.node].insert(id);
+    versions_by_node_[replica.node].InsertId(id);
   }
   counters_.AddVersion(id, Health::kProtected);
   UpdateHealth(id);
@@ -126,19 +112,19 @@ void ReplicaTracker::ReassessVersion(VersionId id, std::optional<ReplicaId> repl
 }
 
 void ReplicaTracker::ReassessVersionsOnNode(NodeId node) {
-  const auto& indexed_ids = versions_by_node_[node];
-  std::vector<uint32_t> row_indexes;
-  row_indexes.reserve(indexed_ids.size());
-  for (const VersionId id : indexed_ids) row_indexes.push_back(ToInteger(id));
-  // In table order, most rows cost no TLB miss.
-  boost::sort::spreadsort::integer_sort(row_indexes);
-  for (const uint32_t index : row_indexes) ReassessVersion(VersionId{index});
+  std::vector<VersionId> ids;
+  versions_by_node_[node].VisitIds(VersionId{}, [&](VersionId id) {
+    ids.push_back(id);
+    return true;
+  });
+  for (const VersionId id : ids) ReassessVersion(id);
 }
 
 std::optional<size_t> ReplicaTracker::FindReplicaIndex(VersionId id, NodeId node) const {
   const ReplicaList& replicas = catalog_.GetVersion(id).replicas;
   const auto replica = std::ranges::find(replicas, node, &Replica::node);
-  return replica == replicas.end() ? std::nullopt : std::optional(replicas.index_of(replica));
+  return replica == replicas.end() ? std::nullopt
+                                   : std::optional<size_t>(replica - replicas.begin());
 }
 
 bool ReplicaTracker::IsListed(VersionId id, const ReplicaId& replica) const {
@@ -152,7 +138,7 @@ void ReplicaTracker::AcceptClaim(VersionId id, const ReplicaClaim& claim) {
   const std::optional<size_t> index = FindReplicaIndex(id, claim.id.node);
   if (!index) {
     replicas.push_back(Replica::FromClaim(claim));
-    versions_by_node_[claim.id.node].insert(id);
+    versions_by_node_[claim.id.node].InsertId(id);
     return;
   }
   Replica& listed = replicas[*index];
@@ -170,17 +156,16 @@ void ReplicaTracker::RemoveReplica(VersionId id, size_t index) {
   // A delayed duplicate of the replica's offer must not list the deleted copy again (I3).
   FenceClaim(replicas[index].GetId());
   DropReplica(id, replicas[index]);
-  replicas.erase(replicas.nth(index));
-  ReleaseSpareCapacity(replicas);
+  replicas.erase(&replicas[index]);
 }
 
 void ReplicaTracker::DropReplica(VersionId id, const Replica& replica) {
   auto& indexed_ids = versions_by_node_[replica.node];
-  indexed_ids.erase(id);
+  indexed_ids.EraseId(id);
   if (replica.IsLive(map_)) {
     effects_.drops.push_back({catalog_.GetVersion(id).object, replica.GetId()});
     claims_.AddDrop(effects_.drops.back());
-  } else if (indexed_ids.empty()) {
+  } else if (indexed_ids.size() == 0) {
     versions_by_node_.erase(replica.node);
   }
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <optional>
 #include <vector>
 
@@ -71,7 +70,7 @@ class ReplicaTracker {
   StreamCounters& counters_;
   ShardEffects& effects_;
   std::vector<Health> health_;  // Indexed by VersionId.
-  boost::unordered_flat_map<NodeId, boost::unordered_flat_set<VersionId>> versions_by_node_;
+  boost::unordered_flat_map<NodeId, SortedIdSet<VersionId>> versions_by_node_;
 };
 
 }  // namespace rostrum

@@ -7,7 +7,7 @@ namespace rostrum {
 bool Retention::AllowsRetirement(VersionId id, Duration now) const {
   const VersionRow& row = catalog_.GetVersion(id);
   const NameRow& name = catalog_.GetName(row.name);
-  if (name.is_detached) return false;
+  if (name.details->is_detached) return false;
   const StreamOptions& options = map_.GetStream(name.name).options;
   if (options.until_consumed.empty() && !options.keep_last && !options.min_age) return false;
   if (options.keep_last && name.latest_version - row.version < *options.keep_last) return false;

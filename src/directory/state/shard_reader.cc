@@ -70,7 +70,7 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
   if (row.steps.Contains(step)) {
     return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired", step, row.name);
   }
-  const bool is_history_complete = row.steps.runs.size() < NumberHistory::kMaxRunCount;
+  const bool is_history_complete = row.steps.GetRunCount() < NumberHistory::kMaxRunCount;
   return MakeError(ErrorCode::kNotFound, "step {} of name {:?} has not been published{}", step,
                    row.name, is_history_complete ? "" : ", or retired too long ago to check");
 }

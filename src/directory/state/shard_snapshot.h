@@ -10,8 +10,7 @@
 
 namespace rostrum {
 
-// Shares the pages of the state's tables, so creating it takes time in proportion to the page
-// count, and commands may apply while it is read.
+// Commands may apply while it is read. The state must outlive it.
 class ShardSnapshotSource : public raft::SnapshotSource {
  public:
   explicit ShardSnapshotSource(const ShardState& state);

@@ -18,8 +18,8 @@ CommitReply MakeCommitReply(CommitOutcome outcome, Version version, const Replic
 }
 
 Status CheckSequence(const NameRow& name, uint64_t sequence) {
-  if (name.sequences.runs.empty()) return {};
-  const uint64_t highest_sequence = name.sequences.runs.back().last;
+  if (name.sequences.GetRunCount() == 0) return {};
+  const uint64_t highest_sequence = name.sequences.GetLastNumber();
   if (sequence > highest_sequence) return {};
   if (name.sequences.Contains(sequence)) {
     return MakeError(ErrorCode::kAlreadyExists, "sequence {} of name {:?} has already committed",
@@ -120,6 +120,8 @@ bool ShardState::HasMemoryFor(std::string_view name) const {
 Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
                                    const ReplicaList& replicas) {
   const VersionMetadata& metadata = request.metadata;
+  SparseField<std::string> attributes;
+  if (!metadata.attributes.empty()) attributes.GetMutableValue() = metadata.attributes;
   const VersionId id = catalog_.AppendVersion(
       {.object = request.object.id,
        .size = request.object.size,
@@ -130,7 +132,7 @@ Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
        .step_state = metadata.step ? StepState::kCurrent : StepState::kAbsent,
        .kind = metadata.kind,
        .chunk_size_log2 = static_cast<uint8_t>(std::countr_zero(request.object.chunk_size)),
-       .attributes = metadata.attributes,
+       .attributes = std::move(attributes),
        .replicas = replicas});
   const Version version = catalog_.GetVersion(id).version;
   if (request.sequence) catalog_.GetMutableName(name).sequences.Append(*request.sequence);
@@ -170,7 +172,8 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
   const Result<NameId> name =
       FindPublishedName(request.name, request.last_version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
-  auto& acknowledgements = catalog_.GetMutableName(*name).acknowledgements;
+  auto& acknowledgements =
+      catalog_.GetMutableName(*name).details.GetMutableValue().acknowledgements;
   if (acknowledgements.size() >= kMaxGroupsPerName && !acknowledgements.contains(request.group) &&
       std::ranges::count(map_.GetStream(request.name).options.until_consumed, request.group) == 0) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -190,14 +193,15 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
 // Acknowledging a lost version must not retire it, because a returning holder makes it readable.
 void ShardState::UpdateLostAcknowledgements(NameId name, const AckRequest& request) {
   NameRow& name_row = catalog_.GetMutableName(name);
+  auto& lost_acknowledgements = name_row.details.GetMutableValue().lost_acknowledgements;
   for (const VersionId id :
        catalog_.GetVersions(name, {request.first_version, request.last_version})) {
     const VersionRow& row = catalog_.GetVersion(id);
     if (request.is_lost_event || row.is_lost) {
       if (name_row.HasConsumed(request.group, row.version)) continue;
-      name_row.lost_acknowledgements[row.version].insert(request.group);
-    } else if (const auto entry = name_row.lost_acknowledgements.find(row.version);
-               entry != name_row.lost_acknowledgements.end()) {
+      lost_acknowledgements[row.version].insert(request.group);
+    } else if (const auto entry = lost_acknowledgements.find(row.version);
+               entry != lost_acknowledgements.end()) {
       entry->second.erase(request.group);
     }
   }

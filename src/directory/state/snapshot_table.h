@@ -3,17 +3,19 @@
 #include <array>
 #include <bitset>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
+#include "base/errors.h"
 #include "base/ids.h"
 
 namespace rostrum {
 
-// Rows with dense ids, in copy-on-write pages. A snapshot copies one pointer per page, and the
-// first later write to a page copies that page. Ids are reused and differ between replicas, so no
-// decision may depend on their values. Single-threaded.
+// Rows with dense ids, which a Cursor reads as they were at one time while writes continue. Ids are
+// reused and differ between replicas, so no decision may depend on their values. Single-threaded.
 template <typename Id, typename Row>
 class SnapshotTable {
   static constexpr uint32_t kRowsPerPage = 128;
@@ -26,30 +28,51 @@ class SnapshotTable {
  public:
   static constexpr uint32_t kMaxRowCount = 1U << 28;
 
-  // Iterates, in id order, over the rows that the table had when the cursor was created.
+  // Iterates, in id order, over the rows that the table had when the cursor was created. The first
+  // write to a row that the cursor has not reached gives the cursor a copy of that row.
   class Cursor {
    public:
-    explicit Cursor(const SnapshotTable& table) : pages_(table.pages_) {}
+    explicit Cursor(const SnapshotTable& table) : table_(table), end_id_{table.id_count_} {
+      table_.cursors_.push_back(this);
+    }
+    Cursor(const Cursor&) = delete;
+    Cursor& operator=(const Cursor&) = delete;
+    ~Cursor() { std::erase(table_.cursors_, this); }
 
-    // Returns a null row after the last. The row is valid until the next call.
+    // Returns a null row after the last. The row is valid until the next call or write.
     std::pair<Id, const Row*> ReadNextRow() {
-      while (next_index_ / kRowsPerPage < pages_.size()) {
-        const uint32_t index = next_index_++;
-        const uint32_t page_index = index / kRowsPerPage;
-        if (page_index > 0) pages_[page_index - 1].reset();
-        const Page& page = *pages_[page_index];
-        if (page.is_occupied[index % kRowsPerPage]) {
-          return {Id{index}, &page.rows[index % kRowsPerPage]};
+      while (next_id_ < end_id_) {
+        const Id id = std::exchange(next_id_, GetSuccessor(next_id_));
+        if (!preserved_rows_.empty() && preserved_rows_.begin()->first == id) {
+          current_row_ = std::move(preserved_rows_.extract(preserved_rows_.begin()).mapped());
+          if (current_row_) return {id, &*current_row_};
+        } else if (table_.Contains(id)) {
+          return {id, &table_.GetRow(id)};
         }
       }
-      pages_.clear();
       return {Id{}, nullptr};
     }
 
    private:
-    std::vector<std::shared_ptr<Page>> pages_;
-    uint32_t next_index_ = 0;
+    friend class SnapshotTable;
+
+    void PreserveRow(Id id) {
+      if (id < next_id_ || id >= end_id_) return;
+      const auto [entry, is_new] = preserved_rows_.try_emplace(id);
+      if (is_new && table_.Contains(id)) entry->second = table_.GetRow(id);
+    }
+
+    const SnapshotTable& table_;
+    Id next_id_{};
+    Id end_id_;
+    std::map<Id, std::optional<Row>> preserved_rows_;  // Without a value if the id was free.
+    std::optional<Row> current_row_;
   };
+
+  SnapshotTable() = default;
+  SnapshotTable(const SnapshotTable&) = delete;
+  SnapshotTable& operator=(const SnapshotTable&) = delete;
+  ~SnapshotTable() { ROSTRUM_CHECK(cursors_.empty()); }
 
   size_t GetRowCount() const { return id_count_ - free_ids_.size(); }
 
@@ -57,7 +80,6 @@ class SnapshotTable {
     return ToInteger(id) < id_count_ && pages_[GetPageIndex(id)]->is_occupied[GetRowIndex(id)];
   }
 
-  // The reference is stale after the next write to any row.
   const Row& GetRow(Id id) const { return pages_[GetPageIndex(id)]->rows[GetRowIndex(id)]; }
   Row& GetMutableRow(Id id) { return GetMutablePage(id).rows[GetRowIndex(id)]; }
 
@@ -91,17 +113,18 @@ class SnapshotTable {
   static uint32_t GetRowIndex(Id id) { return ToInteger(id) % kRowsPerPage; }
 
   void AddFreeId() {
-    if (id_count_ % kRowsPerPage == 0) pages_.push_back(std::make_shared<Page>());
+    if (id_count_ % kRowsPerPage == 0) pages_.push_back(std::make_unique<Page>());
     free_ids_.push_back(Id{id_count_++});
   }
 
+  // The caller may change only the row `id`.
   Page& GetMutablePage(Id id) {
-    std::shared_ptr<Page>& page = pages_[GetPageIndex(id)];
-    if (page.use_count() > 1) page = std::make_shared<Page>(*page);
-    return *page;
+    for (Cursor* cursor : cursors_) cursor->PreserveRow(id);
+    return *pages_[GetPageIndex(id)];
   }
 
-  std::vector<std::shared_ptr<Page>> pages_;
+  std::vector<std::unique_ptr<Page>> pages_;
+  mutable std::vector<Cursor*> cursors_;
   std::vector<Id> free_ids_;
   uint32_t id_count_ = 0;
 };

@@ -91,11 +91,11 @@ StreamCounters::Totals& StreamCounters::GetStreamTotals(std::string_view name) {
 void StreamCounters::CountVersion(VersionId id, Health health, int64_t delta) {
   const VersionRow& row = catalog_.GetVersion(id);
   const NameRow& name = catalog_.GetName(row.name);
-  if (name.is_detached) return;
+  if (name.details->is_detached) return;
   Totals& totals = GetStreamTotals(name.name);
   CountUsage(totals.status.live, row, delta);
   CountHealth(totals.status, health, delta);
-  for (const auto& [group, acknowledged] : name.acknowledgements) {
+  for (const auto& [group, acknowledged] : name.details->acknowledgements) {
     if (acknowledged.Contains(row.version)) CountUsage(totals.acknowledged[group], row, delta);
   }
 }

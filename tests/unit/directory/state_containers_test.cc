@@ -1,0 +1,90 @@
+// Compares the compact containers of the shard state with standard ones.
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "directory/state/number_history.h"
+#include "directory/state/snapshot_table.h"
+#include "directory/state/sorted_id_set.h"
+
+namespace rostrum {
+namespace {
+
+enum class RowId : uint32_t {};
+
+TEST(SortedIdSetTest, MatchesASetThroughSplitsAndErasedLeaves) {
+  constexpr uint32_t kIdCount = 2000;
+  std::mt19937 random(1);
+  SortedIdSet<uint32_t> actual;
+  std::set<uint32_t> expected;
+  for (uint32_t step = 0; step < 16 * kIdCount; ++step) {
+    // The phases insert in order, erase at random, insert at random and erase in order.
+    const uint32_t phase = step / kIdCount % 4;
+    const uint32_t id = (phase == 0 ? 2 * step : phase == 3 ? step : random()) % kIdCount;
+    if (phase % 2 == 0) {
+      ASSERT_EQ(actual.InsertId(id), expected.insert(id).second);
+    } else {
+      actual.EraseId(id);
+      expected.erase(id);
+    }
+    ASSERT_EQ(actual.size(), expected.size());
+    if (step % 50 != 0) continue;
+    const uint32_t min_id = random() % kIdCount;
+    std::vector<uint32_t> visited_ids;
+    actual.VisitIds(min_id, [&](uint32_t visited_id) {
+      visited_ids.push_back(visited_id);
+      return true;
+    });
+    ASSERT_EQ(visited_ids, std::vector(expected.lower_bound(min_id), expected.end()));
+  }
+}
+
+TEST(SnapshotTableTest, CursorIgnoresWritesBetweenItsReads) {
+  std::mt19937 random(1);
+  SnapshotTable<RowId, uint64_t> table;
+  std::map<RowId, uint64_t> rows;
+  const auto write_random_row = [&] {
+    const uint64_t value = random();
+    const auto id = static_cast<RowId>(random() % 500);
+    if (!table.Contains(id)) {
+      rows[table.InsertRow(value)] = value;
+    } else if (value % 2 == 0) {
+      rows[id] = table.GetMutableRow(id) = value;
+    } else {
+      table.EraseRow(id);
+      rows.erase(id);
+    }
+  };
+  for (int round = 0; round < 50; ++round) {
+    write_random_row();
+    const std::map<RowId, uint64_t> expected = rows;
+    std::map<RowId, uint64_t> actual;
+    SnapshotTable<RowId, uint64_t>::Cursor cursor(table);
+    for (auto entry = cursor.ReadNextRow(); entry.second != nullptr; entry = cursor.ReadNextRow()) {
+      actual[entry.first] = *entry.second;
+      write_random_row();
+    }
+    ASSERT_EQ(actual, expected);
+  }
+}
+
+TEST(NumberHistoryTest, ContainsExactlyTheAppendedNumbersUntilItsLimit) {
+  std::mt19937 random(1);
+  NumberHistory history;
+  std::set<uint64_t> expected;
+  for (uint64_t number = 100; history.GetRunCount() < NumberHistory::kMaxRunCount;) {
+    number += random() % 4 * 2 - 2;
+    history.Append(number);
+    expected.insert(number);
+    ASSERT_EQ(history.GetLastNumber(), number);
+    ASSERT_TRUE(history.IsValid());
+  }
+  for (uint64_t number = 0; number < *expected.rbegin() + 10; ++number) {
+    ASSERT_EQ(history.Contains(number), expected.contains(number)) << number;
+  }
+}
+
+}  // namespace
+}  // namespace rostrum
