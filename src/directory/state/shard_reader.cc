@@ -129,9 +129,10 @@ ShardStatus ShardReader::Read(const ShardStatusRequest& /*request*/) const {
   return status;
 }
 
-void ShardReader::VisitNames(std::string_view pattern,
-                             const std::function<void(std::string_view name)>& visit) const {
-  for (const NameId name : catalog_.ListNames(pattern)) visit(catalog_.GetName(name).name);
+void ShardReader::VisitNames(std::string_view pattern, std::string_view start_after,
+                             const std::function<bool(std::string_view name)>& visit) const {
+  catalog_.VisitNames(pattern, start_after,
+                      [&](NameId id) { return visit(catalog_.GetName(id).name); });
 }
 
 Version ShardReader::GetLatestVersion(std::string_view name) const {

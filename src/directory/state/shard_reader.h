@@ -25,8 +25,8 @@ class ShardReader : public EventSource {
   ShardStatus Read(const ShardStatusRequest& request) const;
 
   const ClusterMap& GetAppliedMap() const override { return state_.map(); }
-  void VisitNames(std::string_view pattern,
-                  const std::function<void(std::string_view name)>& visit) const override;
+  void VisitNames(std::string_view pattern, std::string_view start_after,
+                  const std::function<bool(std::string_view name)>& visit) const override;
   Version GetLatestVersion(std::string_view name) const override;
   std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                             Version position) const override;

@@ -23,8 +23,10 @@ class EventSource {
   virtual ~EventSource() = default;
 
   virtual const ClusterMap& GetAppliedMap() const = 0;
-  virtual void VisitNames(std::string_view pattern,
-                          const std::function<void(std::string_view name)>& visit) const = 0;
+  // Visits the matching names after `start_after` in order, until `visit` returns false. A name
+  // stays valid until the next entry applies.
+  virtual void VisitNames(std::string_view pattern, std::string_view start_after,
+                          const std::function<bool(std::string_view name)>& visit) const = 0;
   // Returns 0 for an unknown name.
   virtual Version GetLatestVersion(std::string_view name) const = 0;
   // Returns the first event above version `position` that `group`, unless it is empty, has not

@@ -28,6 +28,8 @@ Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
     const Cursor cursor{.position = position, .is_claimed = request.claims.contains(name)};
     cursors_.emplace_hint(cursors_.end(), name, cursor);
   }
+  if (!spec_.group.empty()) return;
+  for (const std::string& pattern : spec_.patterns) existing_names_.AddPattern(pattern);
 }
 
 bool Subscriber::MatchesName(std::string_view name) const {
@@ -98,6 +100,7 @@ std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, T
 }
 
 EventBatch Subscriber::CollectBatch() {
+  existing_names_.VisitNextNames(source_, [this](std::string_view name) { GrantName(name, 0); });
   EventBatch batch;
   uint64_t batch_cost = 0;
   const uint64_t credit = std::min(last_request_.credit_bytes, kMaxBatchCost);

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/notifier.h"
-#include "directory/subscription/event_source.h"
+#include "directory/subscription/name_scanner.h"
 #include "protocol/subscription_messages.h"
 
 namespace rostrum {
@@ -55,9 +55,14 @@ class Subscriber {
   EventBatch CollectBatch();
   void RetainBatch(EventBatch batch);
   // True if some name may have events that have not been collected.
-  bool HasReadyNames() const { return !ready_names_.empty() || !deferred_names_.empty(); }
+  bool HasReadyNames() const {
+    return !ready_names_.empty() || !deferred_names_.empty() || !existing_names_.IsFinished();
+  }
   // True if CollectBatch stopped at its work limit.
-  bool CanCollectMore() const { return !ready_names_.empty() && last_request_.credit_bytes > 0; }
+  bool CanCollectMore() const {
+    return (!ready_names_.empty() || !existing_names_.IsFinished()) &&
+           last_request_.credit_bytes > 0;
+  }
   // True if `batch` tells the node something that the last batch did not.
   bool HasUpdate(const EventBatch& batch) const;
 
@@ -85,6 +90,7 @@ class Subscriber {
   SubscriberToken token_;
   uint64_t registration_sequence_;
 
+  NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
   CursorMap cursors_;
   std::deque<CursorMap::iterator> ready_names_;      // Served round-robin.
   std::vector<CursorMap::iterator> deferred_names_;  // Ready again with the next request.

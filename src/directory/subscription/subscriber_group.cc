@@ -61,7 +61,8 @@ void SubscriberGroup::AddMember(Subscriber& subscriber,
   for (const auto& [name, rate] : claims) ClaimName(*member, name, rate);
   for (const std::string& pattern : subscriber.spec().patterns) {
     if (!patterns_.AddPattern(pattern, subscriber.spec().id)) continue;
-    source_.VisitNames(pattern, [this](std::string_view name) { EnqueueUnassigned(name); });
+    existing_names_.AddPattern(pattern);
+    ScheduleAssignment();
   }
   RestartRebalancing();
 }
@@ -147,7 +148,7 @@ bool SubscriberGroup::HoldsUnacknowledged(const Subscriber& subscriber) const {
 }
 
 bool SubscriberGroup::CanInheritVersions(const Subscriber& subscriber) const {
-  if (!unassigned_names_.empty()) return true;
+  if (HasUnassignedNames()) return true;
   return std::ranges::any_of(assignments_, [&](const Entry& entry) {
     const auto& [name, assignment] = entry;
     if (!assignment.is_unacknowledged) return false;
@@ -266,12 +267,18 @@ void SubscriberGroup::TryHandover(Entry& entry, bool may_request_release) {
 
 void SubscriberGroup::EnqueueUnassigned(std::string_view name) {
   unassigned_names_.emplace_back(name);
+  ScheduleAssignment();
+}
+
+void SubscriberGroup::ScheduleAssignment() {
   if (assigner_.GetTaskCount() == 0) assigner_.Spawn(AssignQueuedNames());
 }
 
 Task<> SubscriberGroup::AssignQueuedNames() {
-  while (!unassigned_names_.empty()) {
+  while (HasUnassignedNames()) {
     co_await Sleep(loop_, loop_.GetTimeUntil(claim_deadline_));
+    existing_names_.VisitNextNames(
+        source_, [this](std::string_view name) { unassigned_names_.emplace_back(name); });
     for (size_t count = 0; count < kMaxNamesPerStep && !unassigned_names_.empty(); ++count) {
       AssignQueuedName(unassigned_names_.front());
       unassigned_names_.pop_front();

@@ -87,7 +87,11 @@ class SubscriberGroup {
   void AssignName(Entry& entry, Member* member);
   static void TryHandover(Entry& entry, bool may_request_release);
 
+  bool HasUnassignedNames() const {
+    return !unassigned_names_.empty() || !existing_names_.IsFinished();
+  }
   void EnqueueUnassigned(std::string_view name);
+  void ScheduleAssignment();
   Task<> AssignQueuedNames();
   void AssignQueuedName(const std::string& name);
   void RestartRebalancing();
@@ -103,6 +107,7 @@ class SubscriberGroup {
   boost::container::flat_map<SubscriptionId, std::unique_ptr<Member>> members_;
   PatternIndex patterns_;
   AssignmentMap assignments_;
+  NameScanner existing_names_;  // Feeds `unassigned_names_`.
   std::deque<std::string> unassigned_names_;
   bool has_load_changed_ = false;
   int backoff_exponent_ = 0;

@@ -79,18 +79,6 @@ std::vector<NodeId> SubscriberTable::FindConsumers(std::string_view name, uint64
   return nodes;
 }
 
-ResolveStartReply SubscriberTable::ResolveStart(const ResolveStartRequest& request) const {
-  ResolveStartReply reply{.applied_epoch = source_.GetAppliedMap().epoch};
-  if (request.start != StartPosition::kLatest) return reply;
-  for (const std::string& pattern : request.patterns) {
-    source_.VisitNames(pattern, [&](std::string_view name) {
-      const Version latest = source_.GetLatestVersion(name);
-      if (latest > 1) reply.positions.emplace_hint(reply.positions.end(), name, latest - 1);
-    });
-  }
-  return reply;
-}
-
 Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRequest request) {
   SubscriptionSpec& spec = request.spec;
   if (const auto entry = subscribers_.find(spec.id); entry != subscribers_.end()) {
@@ -111,7 +99,6 @@ Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRe
   if (spec.group.empty()) {
     for (const std::string& pattern : spec.patterns) {
       ungrouped_patterns_.AddPattern(pattern, spec.id);
-      source_.VisitNames(pattern, [&](std::string_view name) { subscriber.GrantName(name, 0); });
     }
   } else if (view_.IsResponsive(subscriber.node())) {
     JoinGroup(subscriber, request.claims);

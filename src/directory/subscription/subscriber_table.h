@@ -22,7 +22,8 @@ class SubscriberTable : public ShardSubscriptions {
   void OnMapApplied() override;
   std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size, NodeId producer) override;
 
-  ResolveStartReply ResolveStart(const ResolveStartRequest& request) const;
+  const EventSource& source() const { return source_; }
+
   Result<SubscriberToken> RegisterSubscriber(RegisterSubscriberRequest request);
   void UnregisterSubscriber(SubscriptionId id, uint32_t attempt);
 

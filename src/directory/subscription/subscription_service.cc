@@ -65,9 +65,25 @@ class SubscriptionServiceImpl final : public SubscriptionService {
   }
 
   Task<Result<ResolveStartReply>> ResolveStart(ResolveStartRequest request) {
-    const Result<ServedShard*> shard = co_await FindShardAfterReadBarrier(request.shard);
+    Result<ServedShard*> shard = co_await FindShardAfterReadBarrier(request.shard);
     ROSTRUM_CO_RETURN_IF_ERROR(shard);
-    co_return (*shard)->ResolveStart(request);
+    // A stream that is deleted during the scan is deleted after this epoch, so the subscription
+    // does not use its positions.
+    ResolveStartReply reply{.applied_epoch = (*shard)->source().GetAppliedMap().epoch};
+    if (request.start != StartPosition::kLatest) co_return reply;
+    NameScanner scanner;
+    for (const std::string& pattern : request.patterns) scanner.AddPattern(pattern);
+    while (true) {
+      const EventSource& source = (*shard)->source();
+      scanner.VisitNextNames(source, [&](std::string_view name) {
+        const Version latest = source.GetLatestVersion(name);
+        if (latest > 1) reply.positions.emplace_hint(reply.positions.end(), name, latest - 1);
+      });
+      if (scanner.IsFinished()) co_return reply;
+      co_await Sleep(loop_, Duration::zero());
+      shard = FindShard(request.shard);
+      ROSTRUM_CO_RETURN_IF_ERROR(shard);
+    }
   }
 
   Task<Result<SubscriberToken>> RegisterSubscriber(RegisterSubscriberRequest request) {

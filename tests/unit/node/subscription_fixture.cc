@@ -1,5 +1,6 @@
 #include "subscription_fixture.h"
 
+#include "directory/subscription/name_scanner.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -19,12 +20,16 @@ class AlwaysLeaderGroup : public raft::Group {
 
 }  // namespace
 
-void FakeEventSource::VisitNames(std::string_view pattern,
-                                 const std::function<void(std::string_view)>& visit) const {
-  for (const auto& [name, versions] : names_) {
-    if (MatchesPattern(pattern, name)) visit(name);
+void FakeEventSource::VisitNames(std::string_view pattern, std::string_view start_after,
+                                 const std::function<bool(std::string_view)>& visit) const {
+  size_t visited_count = 0;
+  for (auto entry = names_.upper_bound(start_after); entry != names_.end(); ++entry) {
+    if (!MatchesPattern(pattern, entry->first)) continue;
+    ++visited_count;
+    if (!visit(entry->first)) break;
   }
-  lookup_count_ += names_.size();
+  EXPECT_LE(visited_count, NameScanner::kStepSize);
+  lookup_count_ += visited_count;
 }
 
 Version FakeEventSource::GetLatestVersion(std::string_view name) const {

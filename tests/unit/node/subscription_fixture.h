@@ -28,8 +28,8 @@ class FakeEventSource : public EventSource {
   explicit FakeEventSource(const ClusterMap& map) : map_(map) {}
 
   const ClusterMap& GetAppliedMap() const override { return map_; }
-  void VisitNames(std::string_view pattern,
-                  const std::function<void(std::string_view)>& visit) const override;
+  void VisitNames(std::string_view pattern, std::string_view start_after,
+                  const std::function<bool(std::string_view)>& visit) const override;
   Version GetLatestVersion(std::string_view name) const override;
   std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                             Version position) const override;

@@ -127,6 +127,21 @@ TEST_F(SubscriptionTest, EndsOnceEveryStreamIsClosedAndDelivered) {
   EXPECT_EQ(consumer.events.size(), 10010);
 }
 
+TEST_F(SubscriptionTest, ClosedStreamEndsOnlyAfterEveryExistingNameIsDelivered) {
+  constexpr size_t kNameCount = 12000;  // Several scan steps per shard.
+  CommitBurst("a", kNameCount);
+  CommitBurst("a", kNameCount);
+  CloseStream("a");
+  for (const char* group : {"", "g"}) {
+    TestConsumer& consumer = Subscribe(5, {"a/*"}, group, StartPosition::kLatest);
+    StartPolling(consumer);
+    loop_.RunFor(5s);
+    EXPECT_TRUE(consumer.has_ended);
+    ASSERT_EQ(consumer.events.size(), kNameCount);
+    EXPECT_EQ(std::ranges::count(consumer.events, 2, &ReceivedEvent::version), kNameCount);
+  }
+}
+
 TEST_F(SubscriptionTest, DeletionEndsOnlyEarlierSubscriptionsToThatStream) {
   TestConsumer& earlier = Subscribe(5, {"a/*", "b/*"});
   CommitVersion("a/0");
