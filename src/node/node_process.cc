@@ -103,6 +103,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   if (!options_.allows_any_filesystem) ROSTRUM_RETURN_IF_ERROR(CheckIsOnLocalDisk(directory));
   const StoreOptions store_options{.ram_bytes = options_.ram_bytes,
                                    .disk_bytes = options_.disk_bytes,
+                                   .max_copy_count = options_.max_copy_count,
                                    .directory = directory / "spill",
                                    .use_huge_pages = options_.use_huge_pages,
                                    .use_lru_eviction = options_.use_lru_eviction,

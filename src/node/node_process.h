@@ -21,6 +21,7 @@ struct NodeOptions {
   uint32_t thread_count = 0;  // The limit on transfer threads. 0 derives it from the core count.
   bool allows_any_filesystem = false;  // For `data_directory`.
   // See StoreOptions.
+  uint64_t max_copy_count = 0;
   bool use_huge_pages = true;
   bool use_lru_eviction = false;
   bool use_local_spill_only = false;

@@ -53,15 +53,13 @@ Status CapacityManager::AdmitReplica(const ObjectDescriptor& object, CopyPurpose
                    stream, disk_error.empty() ? "" : "; its disk failed: ", disk_error);
 }
 
-// Each copy costs about 500 bytes outside the arena (I10).
 Status CapacityManager::LimitCopyCount() {
-  const size_t max_copy_count = std::max<uint64_t>(2'000'000, arena_.GetCapacity() / kKiB);
-  if (table_.GetCopyCount() < max_copy_count) return {};
+  if (table_.GetCopyCount() < max_copy_count_) return {};
   const auto victims = table_.SampleVictims({Residency::kCache}, std::not_fn(CopyTable::IsInUse));
   for (StoredCopy* victim : victims) Evict(*victim);
   if (!victims.empty()) return {};
-  return MakeError(ErrorCode::kBackpressure, "the node holds its limit of {} copies",
-                   max_copy_count);
+  return MakeError(ErrorCode::kBackpressure, "the node holds its limit of {} copies (--max-copies)",
+                   max_copy_count_);
 }
 
 std::shared_ptr<ArenaBuffer> CapacityManager::AllocateMemory(const ObjectDescriptor& object,

@@ -22,8 +22,14 @@ struct Reservation {
 class CapacityManager {
  public:
   CapacityManager(EventLoop& loop, Arena& arena, CopyTable& table, DiskSpace& space, DiskTier& disk,
-                  const Spiller& spiller)
-      : loop_(loop), arena_(arena), table_(table), space_(space), disk_(disk), spiller_(spiller) {}
+                  const Spiller& spiller, uint64_t max_copy_count)
+      : loop_(loop),
+        arena_(arena),
+        table_(table),
+        space_(space),
+        disk_(disk),
+        spiller_(spiller),
+        max_copy_count_(max_copy_count) {}
 
   // These fail with kBackpressure.
   Result<Reservation> Reserve(const ObjectDescriptor& object, CopyPurpose purpose);
@@ -50,6 +56,7 @@ class CapacityManager {
   DiskSpace& space_;
   DiskTier& disk_;
   const Spiller& spiller_;
+  const uint64_t max_copy_count_;
 };
 
 }  // namespace rostrum

@@ -26,21 +26,21 @@ Status MakeRemovalError() {
 
 CopyTable::~CopyTable() {
   // The callbacks of an incomplete copy can own that copy.
-  for (const auto& [object, copy] : copies_) {
+  copies_.VisitEntries([](ObjectId /*object*/, const std::shared_ptr<StoredCopy>& copy) {
     if (copy->is_incoming) copy->Fail(MakeRemovalError());
-  }
+  });
 }
 
 std::shared_ptr<StoredCopy> CopyTable::Find(ObjectId object) const {
   const std::scoped_lock lock(mutex_);
-  const auto entry = copies_.find(object);
-  return entry == copies_.end() ? nullptr : entry->second;
+  const std::shared_ptr<StoredCopy>* copy = copies_.FindValue(object);
+  return copy == nullptr ? nullptr : *copy;
 }
 
 void CopyTable::Insert(const std::shared_ptr<StoredCopy>& copy) {
   {
     const std::scoped_lock lock(mutex_);
-    ROSTRUM_CHECK(copies_.emplace(copy->GetDescriptor().id, copy).second);
+    ROSTRUM_CHECK(!std::exchange(copies_[copy->GetDescriptor().id], copy));
   }
   copy->is_in_store = true;
   copy->arrival_time = copy->access_time = loop_.GetTime();
@@ -51,12 +51,11 @@ void CopyTable::Insert(const std::shared_ptr<StoredCopy>& copy) {
 }
 
 void CopyTable::Remove(ObjectId object) {
-  const auto entry = copies_.find(object);
-  if (entry == copies_.end()) return;
-  const std::shared_ptr<StoredCopy> copy = entry->second;
+  const std::shared_ptr<StoredCopy> copy = Find(object);
+  if (!copy) return;
   {
     const std::scoped_lock lock(mutex_);
-    copies_.erase(entry);
+    copies_.EraseKey(object);
   }
   if (copy->is_cache) {
     cache_copies_.erase(cache_copies_.iterator_to(*copy));

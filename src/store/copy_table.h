@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -11,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/partitioned_map.h"
 #include "store/eviction_policy.h"
 #include "store/stored_copy.h"
 
@@ -79,7 +79,7 @@ class CopyTable {
   EventLoop& loop_;
   EvictionPolicy policy_;
   mutable std::mutex mutex_;  // Held to change `copies_`, and by other threads to read it.
-  boost::unordered_flat_map<ObjectId, std::shared_ptr<StoredCopy>> copies_;
+  PartitionedMap<ObjectId, std::shared_ptr<StoredCopy>> copies_;
   std::array<ResidentSet, kResidencyCount> resident_sets_;
   std::map<std::string, uint64_t, std::less<>> stream_bytes_;
   // By the hash of the name. A collision only disturbs the eviction order.

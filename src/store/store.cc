@@ -27,6 +27,12 @@ constexpr bool IsPutPurpose(CopyPurpose purpose) {
          purpose == CopyPurpose::kLaggingPut;
 }
 
+// Each copy costs about 700 bytes outside the arena (I10).
+uint64_t GetMaxCopyCount(const StoreOptions& options) {
+  if (options.max_copy_count > 0) return options.max_copy_count;
+  return std::max<uint64_t>(2'000'000, options.ram_bytes / kKiB);
+}
+
 class TieredStore final : public Store {
  public:
   TieredStore(EventLoop& loop, const StoreOptions& options, std::shared_ptr<Arena> arena,
@@ -41,7 +47,7 @@ class TieredStore final : public Store {
         disk_(handle_, queue_, space_),
         spiller_(loop, table_, space_, disk_, arena_->GetCapacity(),
                  [this] { OnCapacityChanged(); }),
-        capacity_(loop, *arena_, table_, space_, disk_, spiller_),
+        capacity_(loop, *arena_, table_, space_, disk_, spiller_, GetMaxCopyCount(options)),
         capacity_changed_(loop),
         recovered_copies_(loop) {
     if (!options.use_unpaced_spill)

@@ -32,6 +32,7 @@ enum class CopyPurpose : uint8_t {
 struct StoreOptions {
   uint64_t ram_bytes = 0;
   uint64_t disk_bytes = 0;
+  uint64_t max_copy_count = 0;      // 0 derives it from `ram_bytes`.
   std::filesystem::path directory;  // For the spill files alone.
   // With 2 MiB pages, a client's first access to the arena is as fast as later ones. Turn it off if
   // compacting the host's memory makes the start slow. See journal/arena-pages.md.

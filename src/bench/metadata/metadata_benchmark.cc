@@ -234,11 +234,11 @@ Status RunMetadataBenchmark(MetadataOptions options) {
   InstallInterruptHandler();
   BenchSpaceOptions empty_options = options.space;
   empty_options.local.ram_bytes = 64 * kMiB;
+  // Each of the four holders has about half of the versions.
+  const uint64_t max_copy_count = 100'000 + population.version_count * 11 / 20;
+  options.space.local.node_arguments.push_back(fmt::format("--max-copies={}", max_copy_count));
   if (uint64_t& ram_bytes = options.space.local.ram_bytes; ram_bytes == 0) {
-    // A node holds half of the versions, and beyond two million copies needs 1 KiB for each.
-    const uint64_t min_copy_bytes = population.version_count < 3'500'000 ? 128 : kKiB;
-    ram_bytes = 64 * kMiB + population.version_count * 11 / 20 *
-                                std::max(population.object_size, min_copy_bytes);
+    ram_bytes = 64 * kMiB + max_copy_count * std::max<uint64_t>(population.object_size, 128);
   }
   const auto empty_space = BenchSpace::Start(empty_options);
   ROSTRUM_RETURN_IF_ERROR(empty_space);

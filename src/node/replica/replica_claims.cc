@@ -2,10 +2,7 @@
 
 namespace rostrum {
 
-HeldReplica* ReplicaClaims::Find(ObjectId object) {
-  const auto entry = replicas_.find(object);
-  return entry == replicas_.end() ? nullptr : &entry->second;
-}
+HeldReplica* ReplicaClaims::Find(ObjectId object) { return replicas_.FindValue(object); }
 
 HeldReplica* ReplicaClaims::Find(ObjectId object, ReplicaId id) {
   HeldReplica* replica = Find(object);
@@ -15,7 +12,8 @@ HeldReplica* ReplicaClaims::Find(ObjectId object, ReplicaId id) {
 std::vector<ObjectId> ReplicaClaims::ListObjects() const {
   std::vector<ObjectId> objects;
   objects.reserve(replicas_.size());
-  for (const auto& [object, replica] : replicas_) objects.push_back(object);
+  replicas_.VisitEntries(
+      [&](ObjectId object, const HeldReplica& /*replica*/) { objects.push_back(object); });
   return objects;
 }
 
@@ -52,9 +50,9 @@ void ReplicaClaims::MarkListed(HeldReplica& replica, Version version) {
 }
 
 void ReplicaClaims::Delete(ObjectId object) {
-  if (const auto entry = replicas_.find(object); entry != replicas_.end()) {
-    MarkDecided(entry->second);
-    replicas_.erase(entry);
+  if (const HeldReplica* replica = Find(object)) {
+    MarkDecided(*replica);
+    replicas_.EraseKey(object);
   }
   store_.RemoveCopy(object);
 }

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
 #include <set>
 #include <vector>
 
+#include "base/partitioned_map.h"
 #include "cluster/cluster_view.h"
 #include "store/store.h"
 
@@ -58,7 +58,7 @@ class ReplicaClaims {
 
   ClusterView& view_;
   Store& store_;
-  boost::unordered_flat_map<ObjectId, HeldReplica> replicas_;
+  PartitionedMap<ObjectId, HeldReplica> replicas_;
   boost::unordered_flat_set<ObjectId> active_puts_;
   bool is_stopped_ = false;
   Incarnation incarnation_{};  // Of the following generations.
