@@ -30,7 +30,13 @@ std::vector<VersionId> ReplicaTracker::ListDegradedVersions() const {
 
 size_t ReplicaTracker::CountReplicas(NodeId node) const {
   const auto entry = versions_by_node_.find(node);
-  return entry == versions_by_node_.end() ? 0 : entry->second.size();
+  if (entry == versions_by_node_.end()) return 0;
+  size_t replica_count = 0;
+  entry->second.VisitIds(VersionId{}, [&](VersionId id) {
+    if (health_[ToInteger(id)] != Health::kLost) ++replica_count;
+    return true;
+  });
+  return replica_count;
 }
 
 ReplicaList ReplicaTracker::FilterClaims(const std::vector<ReplicaClaim>& claims) const {

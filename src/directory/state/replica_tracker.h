@@ -31,6 +31,7 @@ class ReplicaTracker {
   // Returns the part of the promised protection that replicas must provide.
   Protection GetRequiredProtection(VersionId id) const;
   std::vector<VersionId> ListDegradedVersions() const;
+  // Omits lost versions, which list their former holders although those have nothing to move.
   size_t CountReplicas(NodeId node) const;
 
   // Returns the claims that a new version may list, at most one per node. A draining node's are not

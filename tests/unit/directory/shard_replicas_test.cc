@@ -167,6 +167,17 @@ TEST_F(ShardReplicasTest, DrainingReplicaCountsUntilItIsReplaced) {
   EXPECT_THAT(reader.Read(ShardStatusRequest{}).draining_replica_counts, IsEmpty());
 }
 
+TEST_F(ShardReplicasTest, LostVersionDoesNotDelayTheDrainOfItsFormerHolder) {
+  const CommitRequest put = PutVersion("s/a");
+  RestartNode(0);
+  RestartNode(1);
+  SetNodeState(0, NodeState::kDraining);
+  EXPECT_THAT(reader.Read(ShardStatusRequest{}).draining_replica_counts,
+              ElementsAre(Pair(NodeId{0}, 1)));
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
+  EXPECT_THAT(reader.Read(ShardStatusRequest{}).draining_replica_counts, IsEmpty());
+}
+
 TEST_F(ShardReplicasTest, ChangedProtectionAppliesToExistingVersions) {
   PutVersion("s/a");
   DeclareStream("s", {.tolerated_failures = 0});
