@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/host.h"
 #include "base/log.h"
+#include "base/tuning.h"
 #include "net/blocking_connect.h"
 #include "node/node.h"
 #include "node/node_log.h"
@@ -124,6 +125,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   raft::HostOptions host_options{.tolerated_failures = settings.tolerated_failures,
                                  .election_timeout = settings.GetSuspicionTimeout(),
                                  .on_failure = on_failure_};
+  if (GetTuningValue("ROSTRUM_DEFERRED_APPENDS", 1) == 0) host_options.deferral_time = {};
   ROSTRUM_RETURN_IF_ERROR(
       Assign(host_options.shutdown_record, space_.TakeShutdownRecord(options_.name)));
   raft_host_ = raft::Host::Create(consensus_rpc, *raft_storage_, host_options);

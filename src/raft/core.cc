@@ -73,6 +73,9 @@ void Core::Receive(Message message, TimePoint now) {
 
 void Core::Tick(TimePoint now) {
   now_ = now;
+  if (now < deadline()) return;
+  deferral_deadline_ = kNoDeadline;
+  may_defer_ = false;
   if (now < deadline_) return;
   if (leader_) {
     deadline_ = now + GetHeartbeatInterval();
@@ -126,7 +129,11 @@ void Core::EraseLog(LogPosition vote_floor, TimePoint now) {
 }
 
 std::vector<Message> Core::TakeMessages() {
-  if (leader_) leader_->Flush();
+  const Duration deferral_time = state_.options.deferral_time;
+  const bool may_defer = std::exchange(may_defer_, true) && deferral_time > Duration::zero();
+  if (leader_ && leader_->Flush(may_defer)) {
+    deferral_deadline_ = std::min(deferral_deadline_, now_ + deferral_time);
+  }
   if (IsHardStateDurable()) return std::exchange(state_.outbox, {});
   if (state_.outbox.size() > kMaxHeldMessageCount) state_.outbox.resize(kMaxHeldMessageCount);
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -30,7 +31,7 @@ class Core {
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
   std::optional<NodeId> leader_node() const { return leader_node_; }
   // When Tick is due.
-  TimePoint deadline() const { return deadline_; }
+  TimePoint deadline() const { return std::min(deadline_, deferral_deadline_); }
   // A leader contradicted a committed entry, which takes more stale disks than are tolerated.
   bool has_diverged() const { return has_diverged_; }
   bool HasLog() const { return log().GetLastIndex() != LogIndex{}; }
@@ -118,6 +119,8 @@ class Core {
   bool has_postponed_attempt_ = false;
 
   std::optional<Leader> leader_;
+  TimePoint deferral_deadline_ = kNoDeadline;  // When the leader's deferred messages are due.
+  bool may_defer_ = true;  // False from a Tick until the next messages are taken.
 };
 
 }  // namespace rostrum::raft

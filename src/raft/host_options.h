@@ -14,6 +14,10 @@ struct HostOptions {
   uint32_t tolerated_failures = 1;  // The number of stale or empty disks that a recovery tolerates.
   // The minimum; the heartbeat interval derives from it.
   Duration election_timeout = std::chrono::milliseconds(400);
+  // A leader sends entries and read rounds at once only to the followers that a majority needs. The
+  // others receive them in one batch after this time, which bounds the delay that a slow follower
+  // causes. Zero sends to all at once (journal/small-object-latency.md).
+  Duration deferral_time = std::chrono::milliseconds(1);
 
   // The result of the previous process's Host::Stop, if there is one. It must have been kept apart
   // from the Storage, and durably deleted before this process uses it.

@@ -1,6 +1,7 @@
 #include "raft/leader.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "raft/quorum.h"
 #include "raft/reconfiguration.h"
@@ -97,7 +98,7 @@ bool Leader::Tick() {
   return tick_count_ < kResponseTimeoutTicks || HasResponsiveQuorum(log_.GetConfiguration());
 }
 
-void Leader::Flush() {
+bool Leader::Flush(bool may_defer) {
   AdvanceCommitIndex();
   UpdatePeers();
   AdvanceConfiguration();
@@ -105,8 +106,19 @@ void Leader::Flush() {
     ++read_round_;
     RequestHeartbeats();
   }
-  for (Peer& peer : peers_) Replicate(peer);
+  may_defer =
+      may_defer && !transfer_ && IsConfigurationCommitted() && log_.GetConfiguration().IsStable();
+  if (may_defer) ChooseDeferredPeers();
+  bool has_deferred = false;
+  for (Peer& peer : peers_) {
+    if (may_defer && peer.is_deferred && peer.mode == Mode::kPipeline) {
+      has_deferred |= peer.needs_heartbeat || peer.sent_index < log_.GetLastIndex();
+    } else {
+      Replicate(peer);
+    }
+  }
   AdvanceTransfer();
+  return has_deferred;
 }
 
 void Leader::FinishSnapshot(MemberId member, std::optional<LogIndex> index) {
@@ -257,6 +269,29 @@ void Leader::AdvanceTransfer() {
   if (target == nullptr || target->match_index < log_.GetLastIndex()) return;
   transfer_->was_requested = true;
   state_.Send(target->id, TimeoutNow{});
+}
+
+// A deferred voter that overtakes another one takes its role, so a slow or silent follower delays
+// only the commits of one deferral time.
+void Leader::ChooseDeferredPeers() {
+  const std::vector<MemberId>& voters = log_.GetConfiguration().voters;
+  boost::container::small_vector<Peer*, 8> followers;
+  for (Peer& peer : peers_) {
+    if (std::ranges::find(voters, peer.id) != voters.end()) {
+      followers.push_back(&peer);
+    } else {
+      peer.is_deferred = false;
+    }
+  }
+  std::ranges::sort(followers, std::greater(), [](const Peer* peer) {
+    return std::tuple(peer->match_index, peer->read_round, !peer->is_deferred, peer->id.nonce);
+  });
+  const bool counts_itself = std::ranges::find(voters, state_.self) != voters.end() &&
+                             log_.durable_index() >= log_.commit_index();
+  const size_t required_count = GetMajoritySize(voters.size()) - (counts_itself ? 1 : 0);
+  for (size_t rank = 0; rank < followers.size(); ++rank) {
+    followers[rank]->is_deferred = rank >= required_count;
+  }
 }
 
 void Leader::Replicate(Peer& peer) {

@@ -37,7 +37,9 @@ class Leader {
   // Call it once per heartbeat interval. Returns false if this member must step down.
   bool Tick();
   // Acts on everything since the previous call, so that proposals and reads share messages.
-  void Flush();
+  // With `may_defer`, it leaves out the voters that a majority does not need. Returns whether it
+  // has deferred a message.
+  bool Flush(bool may_defer);
 
   // Returns the members that need a snapshot. Call FinishSnapshot once for each; `index` is that of
   // the installed snapshot, or has no value if the transfer failed.
@@ -61,6 +63,7 @@ class Leader {
     uint64_t last_reply_tick = 0;
     bool can_lead = false;
     bool needs_heartbeat = true;
+    bool is_deferred = false;
   };
 
   struct Transfer {
@@ -84,6 +87,7 @@ class Leader {
   void AdvanceConfiguration();
   void StartTransfer();
   void AdvanceTransfer();
+  void ChooseDeferredPeers();
   void Replicate(Peer& peer);
   void SendAppend(Peer& peer, uint64_t max_bytes);
   void RequestHeartbeats();

@@ -54,6 +54,13 @@ class CoreTest : public testing::Test {
     return core_.log().commit_index();
   }
 
+  // Takes all messages, and returns their recipients.
+  std::vector<NodeId> TakeRecipients() {
+    std::vector<NodeId> nodes;
+    for (const Message& message : core_.TakeMessages()) nodes.push_back(message.recipient.node);
+    return nodes;
+  }
+
   const HostOptions options_{.min_compaction_bytes = 0};
   const Configuration configuration_{{kSelf, kSecond, kThird}};
   TimePoint now_;
@@ -70,6 +77,23 @@ TEST_F(CoreTest, DoesNotCommitAnEarlierTermByCountingReplicas) {
   WinTerm3();
   EXPECT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 3), LogIndex{1});
   EXPECT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 4), LogIndex{4});
+}
+
+TEST_F(CoreTest, DeferredFollowerReplacesASilentOne) {
+  WinTerm3();
+  ASSERT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 4), LogIndex{4});
+  AcknowledgeAndGetCommitIndex(kThird, 4);
+  core_.leader()->Propose(Bytes(1));
+  EXPECT_EQ(TakeRecipients(), std::vector{kSecond.node});
+  SyncLog();
+
+  now_ += options_.deferral_time;
+  ASSERT_EQ(core_.deadline(), now_);
+  core_.Tick(now_);
+  EXPECT_EQ(TakeRecipients(), std::vector{kThird.node});
+  EXPECT_EQ(AcknowledgeAndGetCommitIndex(kThird, 5), LogIndex{5});
+  core_.leader()->RequestReadRound();
+  EXPECT_EQ(TakeRecipients(), std::vector{kThird.node});
 }
 
 TEST_F(CoreTest, AppendsANoOperationOnElection) {
@@ -151,7 +175,7 @@ TEST_F(CoreTest, TransferMessageOutlivesTheLeadership) {
   WinTerm3();
   core_.SetPlacement({{kSecond.node, kSelf.node, kThird.node}});
   Receive(kSecond, 3, AppendReply{.match_index = LogIndex{4}, .can_lead = true});
-  core_.leader()->Flush();
+  core_.leader()->Flush(/*may_defer=*/false);
   EXPECT_FALSE(core_.leader()->CanPropose());
   core_.StepDown(now_);
   EXPECT_TRUE(TakeMessage<TimeoutNow>());
