@@ -2,28 +2,16 @@
 
 namespace rostrum {
 
-Notifier::Waiter::~Waiter() {
-  CancelTimer();
-  if (posted_caller_) *posted_caller_ = nullptr;
-}
+Notifier::Waiter::~Waiter() { CancelTimer(); }
 
 void Notifier::Waiter::await_suspend(std::coroutine_handle<> caller) {
-  caller_ = caller;
+  coroutine = caller;
   notifier_.waiters_.push_back(*this);
   if (deadline_ == kNoDeadline) return;
   timer_ = loop_.StartTimer(deadline_, [this] {
     timer_.reset();
     unlink();
-    caller_.resume();
-  });
-}
-
-void Notifier::Waiter::PostResumption() {
-  unlink();
-  CancelTimer();
-  posted_caller_ = std::make_shared<std::coroutine_handle<>>(caller_);
-  loop_.Post([caller = posted_caller_] {
-    if (*caller) caller->resume();
+    coroutine.resume();
   });
 }
 
@@ -33,7 +21,10 @@ void Notifier::Waiter::CancelTimer() {
 }
 
 void Notifier::NotifyAll() {
-  while (!waiters_.empty()) waiters_.front().PostResumption();
+  while (!waiters_.empty()) {
+    waiters_.front().CancelTimer();
+    loop_.PostResumption(waiters_.front());
+  }
 }
 
 Task<> Sleep(EventLoop& loop, Duration duration) {

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <coroutine>
-#include <memory>
 #include <optional>
 
 #include "base/event_loop.h"
@@ -14,8 +12,7 @@ namespace rostrum {
 // never inside NotifyAll. If the Notifier is destroyed first, they resume at their deadlines.
 class Notifier {
  public:
-  class [[nodiscard]] Waiter : public boost::intrusive::list_base_hook<
-                                   boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  class [[nodiscard]] Waiter : public EventLoop::Resumption {
    public:
     Waiter(Notifier& notifier, TimePoint deadline)
         : notifier_(notifier), loop_(notifier.loop_), deadline_(deadline) {}
@@ -25,21 +22,17 @@ class Notifier {
 
     bool await_ready() const { return false; }
     void await_suspend(std::coroutine_handle<> caller);
-    bool await_resume() const { return posted_caller_ != nullptr; }
+    bool await_resume() const { return sequence != 0; }
 
    private:
     friend class Notifier;
 
-    void PostResumption();
     void CancelTimer();
 
     Notifier& notifier_;
     EventLoop& loop_;
     TimePoint deadline_;
-    std::coroutine_handle<> caller_;
     std::optional<TimerId> timer_;
-    // Shared with the posted callback, and cleared if the caller is cancelled before that runs.
-    std::shared_ptr<std::coroutine_handle<>> posted_caller_;
   };
 
   explicit Notifier(EventLoop& loop) : loop_(loop) {}

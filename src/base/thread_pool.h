@@ -26,12 +26,13 @@ class ThreadPool {
   void Post(std::function<void()> job);
 
   // Posts `job` and resumes on `loop` with its result. Cancelling the task does not cancel the job.
+  // The caller may resume on the pool's thread, so it must not destroy the pool from the loop.
   template <typename Job>
   Task<std::invoke_result_t<Job>> Run(EventLoop& loop, Job job) {
     const Future<std::invoke_result_t<Job>> result(loop);
     Post([&loop, result = result, job = std::move(job)]() mutable {
-      // The future moves into the callback, so that the loop's thread destroys it.
-      loop.Post([result = std::move(result), value = job()]() mutable {
+      // The future moves into the callback, so that the loop destroys it.
+      loop.PostOrRun([result = std::move(result), value = job()]() mutable {
         result.SetValue(std::move(value));
       });
     });

@@ -71,19 +71,30 @@ void EpollLoop::Post(Callback callback) {
   eventfd_write(wakeup_event_.get(), 1);
 }
 
-TimerId EpollLoop::StartTimer(TimePoint deadline, Callback callback) {
-  const TimerId timer{++id_count_};
-  timer_positions_.emplace(timer,
-                           timers_.emplace(std::pair(deadline, timer), std::move(callback)).first);
-  return timer;
+void EpollLoop::PostOrRun(Callback callback) {
+  static const bool kIsEnabled = GetTuningValue("ROSTRUM_INLINE_COMPLETIONS", 1) != 0;
+  std::unique_lock run_lock(run_mutex_, std::defer_lock);
+  if (kIsEnabled && current_loop == nullptr) {
+    // While `is_sleeping_` is true, no earlier callback is waiting.
+    const std::lock_guard lock(mutex_);
+    if (is_sleeping_ && !is_stopped_) std::ignore = run_lock.try_lock();
+  }
+  if (!run_lock) return Post(std::move(callback));
+  current_loop = this;
+  posted_callbacks_.push_back(std::move(callback));
+  FinishIteration();
+  current_loop = nullptr;
+  if (!PrepareToSleep()) eventfd_write(wakeup_event_.get(), 1);
 }
 
-void EpollLoop::CancelTimer(TimerId timer) {
-  const auto position = timer_positions_.find(timer);
-  if (position == timer_positions_.end()) return;
-  // The callback's destructor may cancel other timers, so it runs last.
-  const auto entry = timers_.extract(position->second);
-  timer_positions_.erase(position);
+TimerId EpollLoop::StartTimer(TimePoint deadline, Callback callback) {
+  return timers_.AddTimer(deadline, std::move(callback));
+}
+
+void EpollLoop::CancelTimer(TimerId timer) { timers_.RemoveTimer(timer); }
+
+void EpollLoop::ScheduleFlush(Callback callback, bool is_urgent) {
+  (is_urgent ? urgent_flush_callbacks_ : flush_callbacks_).push_back(std::move(callback));
 }
 
 void EpollLoop::Start(std::string thread_name) {
@@ -118,10 +129,14 @@ void EpollLoop::Run() {
   // the node (journal/small-object-latency.md).
   const std::chrono::microseconds poll_time(GetTuningValue("ROSTRUM_BUSY_POLL_MICROSECONDS", 0));
   TimePoint poll_deadline;
+  std::unique_lock run_lock(run_mutex_);
   while (true) {
     const bool is_polling = poll_time.count() > 0 && GetTime() < poll_deadline;
-    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(),
-                                       !is_polling && PrepareToSleep() ? -1 : 0);
+    const bool should_sleep = !is_polling && PrepareToSleep();
+    if (should_sleep) run_lock.unlock();
+    const int event_count =
+        epoll_wait(epoll_.get(), events.data(), events.size(), should_sleep ? -1 : 0);
+    if (should_sleep) run_lock.lock();
     if (poll_time.count() > 0 && event_count > 0) poll_deadline = GetTime() + poll_time;
     if (!TakeRemoteCallbacks()) return;
     for (int i = 0; i < event_count; ++i) {
@@ -130,19 +145,25 @@ void EpollLoop::Run() {
       const DescriptorWatch::EventCallback on_events = entry->second->on_events_;
       on_events(events[i].events);
     }
-    RunExpiredTimers();
-    for (int i = 0; i < kMaxCallbackRoundsPerIteration && !posted_callbacks_.empty(); ++i) {
-      RunCallbacks(posted_callbacks_);
-    }
-    RunCallbacks(flush_callbacks_);
+    timers_.RunExpiredTimers(GetTime());
+    FinishIteration();
   }
 }
 
+void EpollLoop::FinishIteration() {
+  for (int i = 0; i < kMaxCallbackRoundsPerIteration && !posted_callbacks_.empty(); ++i) {
+    RunCallbacks(posted_callbacks_);
+  }
+  RunCallbacks(urgent_flush_callbacks_);
+  RunCallbacks(flush_callbacks_);
+}
+
 bool EpollLoop::PrepareToSleep() {
-  if (!posted_callbacks_.empty() || !flush_callbacks_.empty()) return false;
-  if (!timers_.empty()) {
+  if (!posted_callbacks_.empty() || !urgent_flush_callbacks_.empty() || !flush_callbacks_.empty()) {
+    return false;
+  }
+  if (const TimePoint deadline = timers_.GetNextDeadline(); deadline != kNoDeadline) {
     const TimePoint now = GetTime();
-    const TimePoint deadline = timers_.begin()->first.first;
     if (deadline <= now) return false;
     // Most timers are cancelled. An early wakeup is cheaper than a system call for each of them.
     if (wakeup_time_ <= now || deadline < wakeup_time_) {
@@ -165,18 +186,6 @@ bool EpollLoop::TakeRemoteCallbacks() {
             std::back_inserter(posted_callbacks_));
   remote_callbacks_.clear();
   return !is_stopped_;
-}
-
-void EpollLoop::RunExpiredTimers() {
-  const TimePoint now = GetTime();
-  // A timer that these callbacks start waits for the next iteration, even if it has expired.
-  const TimerId newest_timer{id_count_};
-  while (!timers_.empty()) {
-    const auto [deadline, timer] = timers_.begin()->first;
-    if (deadline > now || timer > newest_timer) return;
-    timer_positions_.erase(timer);
-    timers_.extract(timers_.begin()).mapped()();
-  }
 }
 
 void EpollLoop::RunCallbacks(std::vector<Callback>& callbacks) {

@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <random>
@@ -12,6 +11,7 @@
 
 #include "base/event_loop.h"
 #include "base/file_descriptor.h"
+#include "net/timer_queue.h"
 #include "rostrum/status.h"
 
 namespace rostrum {
@@ -30,20 +30,22 @@ class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoo
   Duration GetWallTime() const override;
   uint64_t GenerateRandom() override { return random_(); }
   void Post(Callback callback) override;
+  void PostOrRun(Callback callback) override;
   TimerId StartTimer(TimePoint deadline, Callback callback) override;
   void CancelTimer(TimerId timer) override;
 
   // Runs `callback` at the end of this iteration, so that one write carries all of its output.
-  void ScheduleFlush(Callback callback) { flush_callbacks_.push_back(std::move(callback)); }
+  // The urgent callbacks run first.
+  void ScheduleFlush(Callback callback, bool is_urgent);
 
   void Start(std::string thread_name);
   // Joins the thread. Discards the callbacks that were posted, or will be.
   void Stop();
+  // True inside the callbacks of this loop.
   bool IsCurrentThread() const;
 
  private:
   friend class DescriptorWatch;
-  using TimerQueue = std::map<std::pair<TimePoint, TimerId>, Callback>;
 
   EpollLoop();
 
@@ -52,7 +54,7 @@ class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoo
   bool PrepareToSleep();
   // Returns false once Stop has been called.
   bool TakeRemoteCallbacks();
-  void RunExpiredTimers();
+  void FinishIteration();
   void RunCallbacks(std::vector<Callback>& callbacks);
 
   FileDescriptor epoll_;
@@ -61,11 +63,13 @@ class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoo
   TimePoint wakeup_time_ = kNoDeadline;
   std::mt19937_64 random_;
 
+  // Held by the thread that runs callbacks. The loop's own thread releases it only to sleep.
+  std::mutex run_mutex_;
   uint64_t id_count_ = 0;
   boost::unordered_flat_map<uint64_t, DescriptorWatch*> watches_;
-  boost::unordered_flat_map<TimerId, TimerQueue::iterator> timer_positions_;
   TimerQueue timers_;
   std::vector<Callback> posted_callbacks_;
+  std::vector<Callback> urgent_flush_callbacks_;
   std::vector<Callback> flush_callbacks_;
   std::vector<Callback> running_callbacks_;
 

@@ -1,29 +1,67 @@
 #include "protocol/codec.h"
 
+#include <array>
+#include <bit>
+#include <cstring>
+
 namespace rostrum {
 namespace {
 
 constexpr uint64_t kContinuationBit = 0x80;
 constexpr int kBitsPerVarintByte = 7;
+constexpr size_t kMaxVarintBytes = 10;
+
+// Concatenates the low 7 bits of each byte of `word`.
+uint64_t PackVarintBytes(uint64_t word) {
+  word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
+  word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
+  return (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
+}
 
 }  // namespace
 
 void Encoder::WriteVarint(uint64_t value) {
+  if (value < kContinuationBit) return output_.push_back(static_cast<std::byte>(value));
+  std::array<std::byte, kMaxVarintBytes> bytes{};
+  std::byte* end = bytes.data();
   for (; value >= kContinuationBit; value >>= kBitsPerVarintByte) {
-    output_.push_back(static_cast<std::byte>(value | kContinuationBit));
+    *end++ = static_cast<std::byte>(value | kContinuationBit);
   }
-  output_.push_back(static_cast<std::byte>(value));
+  *end++ = static_cast<std::byte>(value);
+  output_.insert(output_.end(), bytes.data(), end);
+}
+
+void Encoder::WriteByteString(ByteView bytes) {
+  // Without spare capacity, the field after a long string would copy that string again.
+  constexpr size_t kSpareCapacity = 64;
+  WriteVarint(bytes.size());
+  if (bytes.size() > output_.capacity())
+    output_.reserve(output_.size() + bytes.size() + kSpareCapacity);
+  output_.insert(output_.end(), bytes.begin(), bytes.end());
 }
 
 uint64_t Decoder::ReadVarint(uint64_t max_value) {
+  constexpr uint64_t kContinuationBits = 0x8080808080808080;
+  const ByteView input = input_.first(std::min(input_.size(), kMaxVarintBytes));
   uint64_t value = 0;
-  for (int shift = 0; shift < 64 && !input_.empty(); shift += kBitsPerVarintByte) {
-    const auto byte = static_cast<uint64_t>(input_.front());
-    input_ = input_.subspan(1);
-    value |= (byte & ~kContinuationBit) << shift;
-    if (value > max_value) break;
-    if (byte < kContinuationBit) return value;
+  size_t size = 0;
+  bool is_complete = false;
+  // Ids and checksums take 9 or 10 bytes, so the first 8 are decoded at once.
+  if (uint64_t word = 0; input.size() >= sizeof(word) && input[0] >= std::byte{kContinuationBit}) {
+    static_assert(std::endian::native == std::endian::little);
+    std::memcpy(&word, input.data(), sizeof(word));
+    const uint64_t stop_bits = ~word & kContinuationBits;
+    is_complete = stop_bits != 0;
+    size = is_complete ? std::countr_zero(stop_bits) / 8 + 1 : sizeof(word);
+    value = PackVarintBytes(word & (stop_bits ^ (stop_bits - 1)));
   }
+  for (; !is_complete && size < input.size(); ++size) {
+    const auto byte = static_cast<uint64_t>(input[size]);
+    value |= (byte & ~kContinuationBit) << (size * kBitsPerVarintByte);
+    is_complete = byte < kContinuationBit;
+  }
+  input_ = input_.subspan(size);
+  if (is_complete && value <= max_value) return value;
   MarkMalformed();
   return 0;
 }

@@ -68,9 +68,7 @@ class Encoder {
       Write(value.status());
       if (value.ok()) Write(*value);
     } else if constexpr (codec_internal::ByteString<T>) {
-      const ByteView bytes = std::as_bytes(std::span(value));
-      WriteVarint(bytes.size());
-      output_.insert(output_.end(), bytes.begin(), bytes.end());
+      WriteByteString(std::as_bytes(std::span(value)));
     } else if constexpr (codec_internal::kIsInstance<T, std::optional>) {
       Write(value.has_value());
       if (value) Write(*value);
@@ -92,6 +90,7 @@ class Encoder {
 
  private:
   void WriteVarint(uint64_t value);
+  void WriteByteString(ByteView bytes);
 
   Bytes& output_;
 };
