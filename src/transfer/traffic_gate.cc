@@ -8,9 +8,12 @@ namespace rostrum {
 namespace {
 
 // Limits the burst that follows a period without background traffic.
-constexpr uint64_t kMaxCreditBytes = 2 * kMaxChunkBytes;
+constexpr int64_t kMaxCreditBytes = 2 * kMaxChunkBytes;
 // The streams of a foreground transfer complete their chunks at about the same time.
-constexpr uint64_t kMaxOverdueCreditBytes = 16 * kMaxChunkBytes;
+constexpr int64_t kMaxOverdueCreditBytes = 16 * kMaxChunkBytes;
+// The chunks that passed just before a foreground transfer are still in flight, so they count
+// towards the background's share of it.
+constexpr int64_t kMaxDebtChunkCount = 2;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(4);
 
 }  // namespace
@@ -28,9 +31,10 @@ std::shared_ptr<void> TrafficGate::BeginForeground(TimePoint now) {
 void TrafficGate::RecordForegroundChunk(uint64_t size, TimePoint now) {
   const std::lock_guard lock(mutex_);
   last_foreground_time_ = now;
-  overdue_credit_bytes_ = std::min(overdue_credit_bytes_ + size, kMaxOverdueCreditBytes);
+  const auto byte_count = static_cast<int64_t>(size);
+  overdue_credit_bytes_ = std::min(overdue_credit_bytes_ + byte_count, kMaxOverdueCreditBytes);
   background_credit_bytes_ = std::min(
-      background_credit_bytes_ + size / kForegroundBytesPerBackgroundByte, kMaxCreditBytes);
+      background_credit_bytes_ + byte_count / kForegroundBytesPerBackgroundByte, kMaxCreditBytes);
 }
 
 // Its waiters are on several threads and not urgent, so they poll.
@@ -46,10 +50,11 @@ bool TrafficGate::TryAdmitBackgroundChunk(TrafficClass traffic_class, uint64_t s
   const std::lock_guard lock(mutex_);
   const bool is_contended =
       foreground_count_ > 0 && now < last_foreground_time_ + kForegroundIdleTimeout;
-  uint64_t& credit_bytes =
+  int64_t& credit_bytes =
       traffic_class == TrafficClass::kOverdue ? overdue_credit_bytes_ : background_credit_bytes_;
-  if (is_contended && credit_bytes < size) return false;
-  credit_bytes -= std::min(credit_bytes, size);
+  const auto byte_count = static_cast<int64_t>(size);
+  if (is_contended && credit_bytes < byte_count) return false;
+  credit_bytes = std::max(credit_bytes - byte_count, -kMaxDebtChunkCount * byte_count);
   return true;
 }
 

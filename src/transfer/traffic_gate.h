@@ -17,7 +17,7 @@ class TrafficGate {
  public:
   // The guaranteed minimum, which also bounds the foreground's slowdown. Overdue chunks get as many
   // bytes as the foreground.
-  static constexpr uint64_t kForegroundBytesPerBackgroundByte = 10;
+  static constexpr uint32_t kForegroundBytesPerBackgroundByte = 10;
   // A foreground transfer that has moved no chunk for this long waits for its producer or for a
   // failed peer, and does not hold up the background.
   static constexpr Duration kForegroundIdleTimeout = std::chrono::seconds(1);
@@ -33,8 +33,8 @@ class TrafficGate {
   std::mutex mutex_;
   uint32_t foreground_count_ = 0;
   TimePoint last_foreground_time_;
-  uint64_t background_credit_bytes_ = 0;
-  uint64_t overdue_credit_bytes_ = 0;
+  int64_t background_credit_bytes_ = 0;
+  int64_t overdue_credit_bytes_ = 0;
 };
 
 }  // namespace rostrum

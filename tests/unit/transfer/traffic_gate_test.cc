@@ -38,6 +38,17 @@ TEST_F(TrafficGateTest, BackgroundKeepsItsShareBesideAnEndlessForeground) {
   EXPECT_NEAR(admitted_count, kExpectedCount, 1);
 }
 
+TEST_F(TrafficGateTest, ChunkInFlightCountsTowardsTheShareOfTheNextForeground) {
+  foreground_.reset();
+  EXPECT_TRUE(IsAdmittedWithin());
+  foreground_ = gate_.BeginForeground(loop_.GetTime());
+  for (const bool is_expected : {false, true}) {
+    gate_.RecordForegroundChunk(TrafficGate::kForegroundBytesPerBackgroundByte * kMiB,
+                                loop_.GetTime());
+    EXPECT_EQ(IsAdmittedWithin(), is_expected);
+  }
+}
+
 TEST_F(TrafficGateTest, OverdueTrafficGetsAsManyBytesAsTheForeground) {
   traffic_class_ = TrafficClass::kOverdue;
   for (int i = 0; i < 3; ++i) {
