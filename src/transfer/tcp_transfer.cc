@@ -15,6 +15,9 @@ namespace {
 
 // A further stream costs two thread wakeups, which less than this does not repay.
 constexpr uint64_t kMinBytesPerStream = 2 * kMiB;
+// Linux queues about 128 KiB of each stream at the sender's interface. Streams slower than this
+// overflow that queue together, and one whose packet is dropped there pauses for 200 ms.
+constexpr double kMinStreamBytesPerSecond = 16e6;
 
 // The outcome of the streams of one SourceFetch, on the data plane's loop.
 struct StreamResults {
@@ -59,6 +62,8 @@ class ThreadedTcpTransfer : public TcpTransfer {
   ServedCopies copies_;
   TrafficGate receive_gate_;
   ReceiveWindow receive_window_;
+  uint64_t useful_stream_count_ =
+      UINT64_MAX;  // At the rate of the last fetch with several streams.
   ConnectionPool pool_;
   ChunkWriter writer_;
   TransferThreads threads_;
@@ -90,11 +95,12 @@ uint32_t ThreadedTcpTransfer::ChooseStreamCount(const SourceFetch& fetch) const 
   if (fetch.IsBackground()) return 1;
   const auto total_count =
       std::min<uint64_t>({fetch.GetByteCount() / kMinBytesPerStream, options_.max_stream_count,
-                          options_.max_thread_count});
+                          options_.max_thread_count, useful_stream_count_});
   return std::max<uint64_t>(1, total_count / fetch.GetSourceCount());
 }
 
 Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch) {
+  const TimePoint start_time = rpc_.loop().GetTime();
   const uint32_t stream_count = ChooseStreamCount(*fetch);
   const auto results =
       std::make_shared<StreamResults>(StreamResults{stream_count, Future<Status>(rpc_.loop())});
@@ -110,6 +116,11 @@ Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch)
         (*lease)->Spawn(RunStream(*lease, fetch, pool_.TakeConnection(fetch->source()), results)));
   }
   co_await results->outcome.Wait();
+  if (stream_count * fetch->GetSourceCount() > 1 && results->outcome.GetValue().ok()) {
+    const double rate =
+        static_cast<double>(fetch->GetByteCount()) / ToSeconds(rpc_.loop().GetTime() - start_time);
+    useful_stream_count_ = static_cast<uint64_t>(std::max(2.0, rate / kMinStreamBytesPerSecond));
+  }
   co_return results->outcome.GetValue();
 }
 
