@@ -65,9 +65,10 @@ Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
 }
 
 void SourceFetch::LimitReceiveWindow(const BulkStream& stream) {
-  // Without the limit, background traffic is faster on a path whose delay varies by over 10 ms, but
-  // causes retransmission timeouts in the hand-offs beside it (journal/background-traffic.md).
-  static const bool kIsEnabled = GetTuningValue("ROSTRUM_RECEIVE_WINDOW_LIMIT", 1) != 0;
+  // The limit avoids two thirds of a broadcast's retransmissions. It is off because it slows the
+  // broadcast and does not shorten the hand-offs beside it. Turn it on if dropped packets hurt
+  // other traffic on the same links (journal/background-traffic.md).
+  static const bool kIsEnabled = GetTuningValue("ROSTRUM_RECEIVE_WINDOW_LIMIT", 0) != 0;
   const TimePoint now = stream.loop().GetTime();
   if (kIsEnabled && traffic_class_ != TrafficClass::kForeground)
     window_.RecordBackgroundRequest(now);
