@@ -36,6 +36,7 @@ struct PieceGrant {
   std::vector<PieceIndex> pieces;
   bool is_busy = false;       // The source refused although it has a needed piece.
   uint32_t upload_count = 0;  // Including this one.
+  uint32_t upload_limit = 0;
   std::optional<NodeId> other_reader;
 };
 

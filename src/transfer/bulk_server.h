@@ -26,6 +26,7 @@ class BulkServer {
         arena_descriptor_(arena_descriptor) {}
 
   void AcceptConnection(FileDescriptor socket);
+  const TrafficGate& gate() const { return gate_; }
   uint64_t GetSentBytes() const { return sent_bytes_; }
 
  private:

@@ -53,6 +53,8 @@ class BulkTransfer {
   // Serves `copy`, also after its removal from the Store, until the result is destroyed.
   virtual std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) = 0;
 
+  // True if this node has sent or received foreground chunks in the last few seconds.
+  virtual bool HasRecentForeground() const { return false; }
   virtual TransferCounters GetCounters() const = 0;
 };
 

@@ -41,6 +41,10 @@ class ThreadedTcpTransfer : public TcpTransfer {
   std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) override {
     return copies_.KeepCopy(copy);
   }
+  bool HasRecentForeground() const override {
+    const TimePoint now = rpc_.loop().GetTime();
+    return receive_gate_.HasRecentForeground(now) || server_.gate().HasRecentForeground(now);
+  }
   TransferCounters GetCounters() const override {
     return {.sent_bytes = server_.GetSentBytes(), .received_bytes = writer_.GetReceivedBytes()};
   }

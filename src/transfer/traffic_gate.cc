@@ -45,6 +45,11 @@ Task<Status> TrafficGate::AdmitBackgroundChunk(EventLoop& loop, TrafficClass tra
   co_return Status();
 }
 
+bool TrafficGate::HasRecentForeground(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return now < last_foreground_time_ + kRecentDuration;
+}
+
 bool TrafficGate::TryAdmitBackgroundChunk(TrafficClass traffic_class, uint64_t size,
                                           TimePoint now) {
   const std::lock_guard lock(mutex_);

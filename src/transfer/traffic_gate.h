@@ -21,16 +21,19 @@ class TrafficGate {
   // A foreground transfer that has moved no chunk for this long waits for its producer or for a
   // failed peer, and does not hold up the background.
   static constexpr Duration kForegroundIdleTimeout = std::chrono::seconds(1);
+  // Spans the pause between two bursts of a campaign.
+  static constexpr Duration kRecentDuration = std::chrono::seconds(10);
 
   // The foreground transfer is active until the result is destroyed.
   std::shared_ptr<void> BeginForeground(TimePoint now);
   void RecordForegroundChunk(uint64_t size, TimePoint now);
   Task<Status> AdmitBackgroundChunk(EventLoop& loop, TrafficClass traffic_class, uint64_t size);
+  bool HasRecentForeground(TimePoint now) const;
 
  private:
   bool TryAdmitBackgroundChunk(TrafficClass traffic_class, uint64_t size, TimePoint now);
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   uint32_t foreground_count_ = 0;
   TimePoint last_foreground_time_;
   int64_t background_credit_bytes_ = 0;

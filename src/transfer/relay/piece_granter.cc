@@ -6,16 +6,11 @@
 #include "base/errors.h"
 
 namespace rostrum {
-namespace {
 
-// One more than the mean, so that a reader finds a source after a few requests.
-constexpr uint32_t kMaxUploadCount = kDownloadsPerReader + 1;
-
-}  // namespace
-
-PieceGranter::PieceGranter(EventLoop& loop, const std::shared_ptr<Copy>& copy,
-                           Duration grant_timeout)
+PieceGranter::PieceGranter(EventLoop& loop, const BulkTransfer& transfer,
+                           const std::shared_ptr<Copy>& copy, Duration grant_timeout)
     : loop_(loop),
+      transfer_(transfer),
       copy_(copy),
       layout_(copy->GetDescriptor()),
       grant_timeout_(grant_timeout),
@@ -57,24 +52,27 @@ Result<PieceGrant> PieceGranter::TryGrantPiece(const GrantPieceRequest& request)
   if (pieces.empty()) return PieceGrant();
 
   const uint32_t upload_count = CountUploads();
+  // One more than the mean, so that a reader finds a source after a few requests.
+  const uint32_t upload_limit = ChooseDownloadCount(transfer_) + 1;
   // After one copy, a holder leaves the pieces that it has sent to the relays.
   if (request.is_to_holder && !request.is_last_resort &&
       total_grant_count_ >= layout_.GetPieceCount()) {
     std::erase_if(pieces, [&](PieceIndex piece) { return grant_counts_[piece] > 0; });
   }
-  if (upload_count >= kMaxUploadCount || pieces.empty()) return PieceGrant{.is_busy = true};
+  if (upload_count >= upload_limit || pieces.empty()) return PieceGrant{.is_busy = true};
 
   // Random among equals, so that neighbours have different pieces to exchange. The alternatives
   // cover the pieces that the reader's other sources grant at the same moment.
   std::ranges::shuffle(pieces, std::minstd_rand(loop_.GenerateRandom()));
-  const auto end = pieces.begin() + std::min<ptrdiff_t>(std::ssize(pieces), kDownloadsPerReader);
+  const auto end = pieces.begin() + std::min<ptrdiff_t>(std::ssize(pieces), kMaxDownloadCount);
   std::ranges::partial_sort(pieces, end, {},
                             [&](PieceIndex piece) { return grant_counts_[piece]; });
   pieces.erase(end, pieces.end());
   ++grant_counts_[pieces.front()];
   ++total_grant_count_;
   grant_times_[request.reader] = loop_.GetTime();
-  return PieceGrant{.pieces = std::move(pieces), .upload_count = upload_count + 1};
+  return PieceGrant{
+      .pieces = std::move(pieces), .upload_count = upload_count + 1, .upload_limit = upload_limit};
 }
 
 bool PieceGranter::IsPieceReady(const Copy& copy, PieceIndex piece) {

@@ -7,6 +7,7 @@
 
 #include "base/notifier.h"
 #include "store/copy.h"
+#include "transfer/bulk_transfer.h"
 #include "transfer/relay/piece_layout.h"
 #include "transfer/relay/piece_timer.h"
 
@@ -14,7 +15,13 @@ namespace rostrum {
 
 // A reader fetches this many pieces at a time. Fewer leave its link idle between pieces; more make
 // each piece slower, and so delay its next hop.
-inline constexpr uint32_t kDownloadsPerReader = 3;
+inline constexpr uint32_t kMaxDownloadCount = 5;
+// A piece in flight cannot yield, so a node that also serves puts and gets moves fewer at a time.
+inline uint32_t ChooseDownloadCount(const BulkTransfer& transfer) {
+  constexpr uint32_t kSharedLinkDownloadCount = 3;
+  return transfer.HasRecentForeground() ? kSharedLinkDownloadCount : kMaxDownloadCount;
+}
+
 // A piece that takes this many times the median is overdue.
 inline constexpr int kOverdueFactor = 4;
 
@@ -23,7 +30,8 @@ inline constexpr int kOverdueFactor = 4;
 class PieceGranter {
  public:
   // A grant counts as an upload for at most `grant_timeout` until the usual duration is known.
-  PieceGranter(EventLoop& loop, const std::shared_ptr<Copy>& copy, Duration grant_timeout);
+  PieceGranter(EventLoop& loop, const BulkTransfer& transfer, const std::shared_ptr<Copy>& copy,
+               Duration grant_timeout);
 
   Task<Result<PieceGrant>> GrantPiece(const GrantPieceRequest& request);
   void EndGrant(NodeId reader);
@@ -39,6 +47,7 @@ class PieceGranter {
   uint32_t CountUploads();
 
   EventLoop& loop_;
+  const BulkTransfer& transfer_;
   const std::weak_ptr<Copy> copy_;  // A reference would prevent the eviction of a cache copy.
   const PieceLayout layout_;
   const Duration grant_timeout_;

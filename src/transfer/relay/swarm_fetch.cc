@@ -73,7 +73,7 @@ Task<Status> SwarmFetch::FetchFromSwarm() {
   last_relay_time_ = last_transit_time_ = loop_.GetTime();
   TaskGroup tasks;
   tasks.Spawn(RefreshPeers());
-  for (uint32_t i = 0; i < kDownloadsPerReader; ++i) tasks.Spawn(DownloadPieces());
+  for (uint32_t i = 0; i < kMaxDownloadCount; ++i) tasks.Spawn(DownloadPieces(i));
   co_await swarm_phase_outcome_.Wait();
   ROSTRUM_CO_RETURN_IF_ERROR(swarm_phase_outcome_.GetValue());
   co_return co_await AwaitCompletion(loop_, copy_, kNoDeadline);
@@ -96,13 +96,16 @@ Task<> SwarmFetch::RefreshPeers() {
   }
 }
 
-Task<> SwarmFetch::DownloadPieces() {
+Task<> SwarmFetch::DownloadPieces(uint32_t download_index) {
+  const auto should_download = [&] {
+    return !needed_pieces_.empty() && download_index < ChooseDownloadCount(transfer_);
+  };
   while (!needed_pieces_.empty() || transit_count_ > 0) {
     if (ShouldGiveUp()) {
       swarm_phase_outcome_.SetValue(holder_error_);
       co_return;
     }
-    Peer* peer = needed_pieces_.empty() ? nullptr : peers_.ChoosePeer();
+    Peer* peer = should_download() ? peers_.ChoosePeer() : nullptr;
     if (peer == nullptr) {
       co_await Sleep(loop_, GetRetryInterval());
       continue;
@@ -116,7 +119,7 @@ Task<> SwarmFetch::DownloadPieces() {
       }
     });
     // Staying with a source saves the search, and keeps the connection's congestion window.
-    for (bool stays = true; stays && !needed_pieces_.empty();) {
+    for (bool stays = true; stays && should_download();) {
       stays = co_await RequestPiece(*peer, has_grant);
     }
   }
@@ -148,7 +151,7 @@ Task<bool> SwarmFetch::RequestPiece(Peer& peer, bool& has_grant) {
   const bool was_prompt = co_await TransferPiece(peer, *piece);
   // About one reader leaves a source with more than the mean number of uploads. Every node ends up
   // with the mean, at which all links are full.
-  co_return was_prompt && (grant->upload_count <= kDownloadsPerReader ||
+  co_return was_prompt && (grant->upload_count < grant->upload_limit ||
                            loop_.GenerateRandom() % grant->upload_count != 0);
 }
 

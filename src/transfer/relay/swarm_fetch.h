@@ -32,7 +32,7 @@ class SwarmFetch {
   Task<> RegisterWithTracker();
   Task<> RefreshPeers();
 
-  Task<> DownloadPieces();
+  Task<> DownloadPieces(uint32_t download_index);
   // These return whether to ask `peer` for the next piece too.
   Task<bool> RequestPiece(Peer& peer, bool& has_grant);
   Task<bool> TransferPiece(Peer& peer, PieceIndex piece);

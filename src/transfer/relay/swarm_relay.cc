@@ -67,7 +67,8 @@ Task<Result<PieceGrant>> SwarmRelay::HandleGrantPiece(GrantPieceRequest request)
   if (copy && (!granter || granter->LockCopy() != copy)) {
     if (served_objects_.size() >= kMaxServedObjectCount)
       served_objects_.erase(served_objects_.begin());
-    granter = std::make_shared<PieceGranter>(rpc_.loop(), copy, settings_.failure_timeout / 2);
+    granter =
+        std::make_shared<PieceGranter>(rpc_.loop(), transfer_, copy, settings_.failure_timeout / 2);
     served_objects_[request.object] = {granter};
     if (expiry_task_.GetTaskCount() == 0) expiry_task_.Spawn(ForgetIdleObjects());
   }
