@@ -102,6 +102,7 @@ RunSummary SummarizeRun(const std::vector<HistoryRecord>& records) {
       cpu_times[record.process] = record.cpu_time;
     } else if (record.operation == "end_rank") {
       summary.finished_ranks.insert(record.process.substr(0, record.process.rfind('.')));
+      cpu_times.erase(record.process);  // Since its last call, the rank has freed its payloads.
     } else {
       AddRead(record, reads);
     }
