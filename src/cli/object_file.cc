@@ -62,6 +62,8 @@ Status WriteFile(const FileParts& parts, const std::string& path) {
   FileDescriptor file(
       open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
   if (!file.IsOpen()) return MakeSystemError("create " + path);
+  // Advisory: one allocation is cheaper than a reservation for each page.
+  fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, std::ssize(parts[0]) + std::ssize(parts[1]));
   Status status = WriteParts(file.get(), parts, path);
   if (status.ok() &&
       (close(file.Release()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0)) {

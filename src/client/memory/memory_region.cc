@@ -1,6 +1,7 @@
 #include "client/memory/memory_region.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -22,7 +23,8 @@ std::unique_ptr<MemoryRegion> ExchangeSpareRegion(std::unique_ptr<MemoryRegion> 
 
 void ReleasePrivateRegion(MemoryRegion* released_region) {
   // The spare region counts as resident until the kernel needs its pages.
-  static const uint64_t kMaxSpareBytes = GetTuningValue("ROSTRUM_SPARE_BUFFER_BYTES", kGiB);
+  static const uint64_t kMaxSpareBytes = GetTuningValue(
+      "ROSTRUM_SPARE_BUFFER_BYTES", sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 16);
   // A smaller region is not worth the page table updates of MADV_FREE.
   constexpr uint64_t kMinReclaimableBytes = 32 * kMiB;
   std::unique_ptr<MemoryRegion> region(released_region);
