@@ -1,0 +1,1 @@
+"""Times every client operation from C++, Python and the command line, beside its limit."""
