@@ -1,4 +1,7 @@
-"""Ray's object store on two nodes. A put keeps one copy, on the producer's node."""
+"""Ray's object store. A put keeps one copy, on the producer's node.
+
+Each pair has two nodes of its own, because one pair already saturates the path between two nodes.
+"""
 
 import logging
 import os
@@ -14,8 +17,10 @@ import ray
 from ray._private import accelerators, internal_api, node
 from ray.cluster_utils import Cluster
 
-PRODUCER_ADDRESS = "127.0.0.2"
-CONSUMER_ADDRESS = "127.0.0.3"
+# By pair index.
+PRODUCER_ADDRESS = "127.0.{}.2"
+CONSUMER_ADDRESS = "127.0.{}.3"
+HEAD_ADDRESS = PRODUCER_ADDRESS.format(0)
 HEAD_PORT = 6379
 SYSTEM_CONFIG = {
     "preallocate_plasma_memory": True,
@@ -33,24 +38,27 @@ def start_servers(setup: Setup) -> None:
         "num_cpus": 0,
         "num_gpus": 0,
         "resources": dict.fromkeys(accelerator_names, 0),
-        "object_store_memory": setup.store_bytes,
+        "object_store_memory": setup.store_bytes // setup.pair_count,
         "include_dashboard": False,
         "no_monitor": True,
     }
     with mock.patch.object(node.Node, "start_api_server"):
         cluster = Cluster(shutdown_at_exit=False)
         cluster.add_node(
-            node_ip_address=PRODUCER_ADDRESS,
+            node_ip_address=HEAD_ADDRESS,
             gcs_server_port=HEAD_PORT,
             _system_config=SYSTEM_CONFIG,
             **options,
         )
-        cluster.add_node(node_ip_address=CONSUMER_ADDRESS, **options)
+        for pair_index in range(setup.pair_count):
+            if pair_index > 0:
+                cluster.add_node(node_ip_address=PRODUCER_ADDRESS.format(pair_index), **options)
+            cluster.add_node(node_ip_address=CONSUMER_ADDRESS.format(pair_index), **options)
 
 
 def connect_driver(node_address: str) -> None:
     ray.init(
-        f"{PRODUCER_ADDRESS}:{HEAD_PORT}",
+        f"{HEAD_ADDRESS}:{HEAD_PORT}",
         _node_ip_address=node_address,
         logging_level=logging.ERROR,
         log_to_driver=False,
@@ -59,7 +67,7 @@ def connect_driver(node_address: str) -> None:
 
 class Producer(BaseProducer):
     def connect(self) -> None:
-        connect_driver(PRODUCER_ADDRESS)
+        connect_driver(PRODUCER_ADDRESS.format(self.pair_index))
         self.references = {}
         self.pipe.send(ray.get_runtime_context().get_node_id())
 
@@ -73,7 +81,7 @@ class Producer(BaseProducer):
 
 class Consumer(BaseConsumer):
     def connect(self) -> None:
-        connect_driver(CONSUMER_ADDRESS)
+        connect_driver(CONSUMER_ADDRESS.format(self.pair_index))
         if self.pipe.recv() == ray.get_runtime_context().get_node_id():
             raise RuntimeError("the producer and the consumer share one Ray node")
 
