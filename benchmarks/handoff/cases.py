@@ -25,7 +25,7 @@ CASES = {
     "30MB": Case(30_000_000, 30),
     "300MB": Case(300_000_000, 10),
     "aligned": Case(300_000_000, 13, pair_count=8),
-    # The ranks and snapshots of `rostrum bench campaign`.
-    "paced": Case(300_000_000, 5, pair_count=6, period_seconds=1),
+    # The ranks, snapshots and period of `rostrum bench campaign`.
+    "paced": Case(300_000_000, 3, pair_count=6, period_seconds=5),
     "saturated": Case(300_000_000, 12, pair_count=8, is_saturated=True),
 }
