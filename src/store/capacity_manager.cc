@@ -82,6 +82,11 @@ std::shared_ptr<ArenaBuffer> CapacityManager::AllocateMemory(const ObjectDescrip
   return memory;
 }
 
+bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
+  const bool has_ample_memory = arena_.GetFreeBytes() >= object.size + arena_.GetCapacity() / 4;
+  return has_ample_memory || AllocateMemory(object, CopyPurpose::kPut) != nullptr;
+}
+
 void CapacityManager::Evict(StoredCopy& copy) {
   if (copy.is_cache) return table_.Remove(copy.GetDescriptor().id);
   copy.SetMemory(nullptr);

@@ -37,6 +37,9 @@ class CapacityManager {
 
   // Evicts clean and cache copies as necessary. Returns null if that does not free enough.
   std::shared_ptr<ArenaBuffer> AllocateMemory(const ObjectDescriptor& object, CopyPurpose purpose);
+  // AllocateMemory for a put, without keeping the memory. Pins and fragmentation can make it fail
+  // although GetAvailableMemory suffices.
+  bool ReclaimMemoryFor(const ObjectDescriptor& object);
 
   // Free, or reclaimable without a disk write.
   uint64_t GetAvailableMemory() const;

@@ -188,9 +188,9 @@ class TieredStore final : public Store {
     co_return std::move(recovered_copies_.GetValue());
   }
 
-  bool ShouldForward(const ObjectDescriptor& object) const override {
+  bool ShouldForward(const ObjectDescriptor& object) override {
     return may_overflow_ && object.size <= arena_->GetCapacity() / 2 &&
-           object.size > capacity_.GetAvailableMemory();
+           !capacity_.ReclaimMemoryFor(object);
   }
 
   Task<> AwaitOverflow() override {

@@ -107,8 +107,9 @@ class Store {
   // their bytes have not been verified.
   virtual Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() = 0;
 
-  // True if the object would go straight to disk here, but could be in RAM on another node.
-  virtual bool ShouldForward(const ObjectDescriptor& object) const = 0;
+  // True if the object would go straight to disk here, but could be in RAM on another node. It
+  // evicts what the object's copy would evict.
+  virtual bool ShouldForward(const ObjectDescriptor& object) = 0;
   // Returns once replicas accumulate in RAM faster than the disk takes them.
   virtual Task<> AwaitOverflow() = 0;
   // Returns the replica that is best moved to another node, or null if none needs to be. It is not

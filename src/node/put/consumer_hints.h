@@ -22,12 +22,20 @@ class ConsumerHints {
   // Asks the shard. Returns the remembered nodes if it does not answer within `timeout`.
   Task<std::vector<NodeId>> RefreshConsumers(const ObjectDescriptor& object, Duration timeout);
   void RecordConsumers(std::string_view name, std::vector<NodeId> nodes);
+  // A consumer's node has declined an inline object of `name`. Such a request carries the bytes and
+  // delays the put by a round trip, so the name's inline objects have no consumers for a while.
+  void SuspendInlineDeliveries(std::string_view name);
 
  private:
+  struct Hint {
+    std::vector<NodeId> nodes;
+    TimePoint inline_resume_time;
+  };
+
   EventLoop& loop_;
   const ClusterView& view_;
   LeaderClient& leaders_;
-  boost::unordered_flat_map<uint64_t, std::vector<NodeId>> nodes_by_name_hash_;
+  boost::unordered_flat_map<uint64_t, Hint> hints_by_name_hash_;
 };
 
 }  // namespace rostrum

@@ -200,6 +200,10 @@ void PutCopies::RemoveFailedTargets() {
 }
 
 void PutCopies::RecordFailure(const Target& target) {
+  if (object_.IsInline() && target.is_for_consumer &&
+      target.failure.code() == ErrorCode::kBackpressure) {
+    return services_.hints.SuspendInlineDeliveries(object_.name);
+  }
   services_.placer.RecordFailure(target.node);
   if (target.node == entry_node_) entry_failure_ = target.failure;
   if (target.failure.code() == ErrorCode::kBackpressure) {

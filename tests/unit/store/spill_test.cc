@@ -92,5 +92,14 @@ TEST_F(SpillTest, StoresOnDiskWhileViewsPinAllMemory) {
   }
 }
 
+TEST_F(SpillTest, ForwardsPutsWhileViewsPinAllReclaimableMemory) {
+  std::shared_ptr<ArenaBuffer> pin =
+      *LoadObject(*PutObject(options_.ram_bytes, "view", CopyPurpose::kRead));
+  const ObjectDescriptor object = MakeTestObject(99, kMiB);
+  EXPECT_TRUE(store_->ShouldForward(object));
+  pin.reset();
+  EXPECT_FALSE(store_->ShouldForward(object));
+}
+
 }  // namespace
 }  // namespace rostrum
