@@ -120,8 +120,11 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
        .silence_timeout = settings.GetSuspicionTimeout()});
 
   Rpc& consensus_rpc = network_->GetRpc(Plane::kConsensus);
-  ROSTRUM_RETURN_IF_ERROR(
-      Assign(raft_storage_, raft::OpenFileStorage(consensus_rpc.loop(), directory / "raft")));
+  const auto defer_spill = [this, &loop = consensus_rpc.loop()] {
+    store_->DeferSpill(loop.GetTime());
+  };
+  ROSTRUM_RETURN_IF_ERROR(Assign(
+      raft_storage_, raft::OpenFileStorage(consensus_rpc.loop(), directory / "raft", defer_spill)));
   raft::HostOptions host_options{.tolerated_failures = settings.tolerated_failures,
                                  .election_timeout = settings.GetSuspicionTimeout(),
                                  .on_failure = on_failure_};

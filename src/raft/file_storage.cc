@@ -36,8 +36,8 @@ struct GroupFiles {
 
 class FileStorage : public Storage {
  public:
-  FileStorage(EventLoop& loop, std::filesystem::path directory)
-      : loop_(loop), directory_(std::move(directory)) {}
+  FileStorage(EventLoop& loop, std::filesystem::path directory, std::function<void()> on_log_write)
+      : loop_(loop), directory_(std::move(directory)), on_log_write_(std::move(on_log_write)) {}
 
   Status LoadGroups() {
     ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory_));
@@ -58,6 +58,7 @@ class FileStorage : public Storage {
   }
 
   Task<Status> WriteLog(GroupId group, std::shared_ptr<const LogWrite> write) override {
+    on_log_write_();
     GroupFiles& files = GetFiles(group);
     return files.log_thread.Run(loop_, [&files, write = std::move(write)] {
       Status status = files.log.Write(*write);
@@ -116,6 +117,7 @@ class FileStorage : public Storage {
 
   EventLoop& loop_;
   std::filesystem::path directory_;
+  std::function<void()> on_log_write_;
   std::map<GroupId, StoredGroup> stored_groups_;
   std::map<GroupId, GroupFiles> groups_;
 };
@@ -123,8 +125,9 @@ class FileStorage : public Storage {
 }  // namespace
 
 Result<std::unique_ptr<Storage>> OpenFileStorage(EventLoop& loop,
-                                                 const std::filesystem::path& directory) {
-  auto storage = std::make_unique<FileStorage>(loop, directory);
+                                                 const std::filesystem::path& directory,
+                                                 std::function<void()> on_log_write) {
+  auto storage = std::make_unique<FileStorage>(loop, directory, std::move(on_log_write));
   ROSTRUM_RETURN_IF_ERROR(storage->LoadGroups());
   return std::unique_ptr<Storage>(std::move(storage));
 }

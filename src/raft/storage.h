@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -37,8 +38,10 @@ class Storage {
                                                uint32_t part_index) = 0;
 };
 
-// Completions run on `loop`, which must outlive the storage.
-Result<std::unique_ptr<Storage>> OpenFileStorage(EventLoop& loop,
-                                                 const std::filesystem::path& directory);
+// Completions run on `loop`, which must outlive the storage. `on_log_write` runs there before each
+// log write.
+Result<std::unique_ptr<Storage>> OpenFileStorage(
+    EventLoop& loop, const std::filesystem::path& directory,
+    std::function<void()> on_log_write = [] {});
 
 }  // namespace rostrum::raft

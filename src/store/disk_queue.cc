@@ -50,29 +50,36 @@ void DiskQueue::StartJobs(Lane& lane) {
 }
 
 bool DiskQueue::AdmitWrite(const Lane& lane) {
-  // Credit for a late timer, which is too little to exhaust the period of a rate limiter.
-  constexpr double kMaxBurstSeconds = 0.004;
+  // Credit for a deferral and a late timer, which is well below the period of a rate limiter.
+  constexpr Duration kMaxCreditTime = SpillDemand::kMaxDeferral + std::chrono::milliseconds(5);
   constexpr double kMaxDelaySeconds = 0.02;  // The rate can rise meanwhile.
-  if (!get_spill_rate_) return true;
+  if (!get_demand_) return true;
   RefreshWriteLimit();
   const bool has_only_spills = std::ranges::all_of(
       lane.waiting, [](const Request& request) { return request.job.is_spill; });
-  const double rate = pacer_.ChooseRate(has_only_spills ? get_spill_rate_() : kUnlimitedRate);
+  const SpillDemand demand = has_only_spills ? get_demand_() : SpillDemand{.rate = kUnlimitedRate};
+  const double rate = pacer_.ChooseRate(demand.rate);
   const TimePoint now = loop_.GetTime();
   const double elapsed_seconds = ToSeconds(now - std::exchange(credit_time_, now));
+  double required_credit_bytes = 0;
   if (rate == kUnlimitedRate) {
     write_credit_bytes_ = 0;
   } else {
     write_credit_bytes_ =
-        std::min(write_credit_bytes_ + rate * elapsed_seconds, rate * kMaxBurstSeconds);
+        std::min(write_credit_bytes_ + rate * elapsed_seconds, rate * ToSeconds(kMaxCreditTime));
+    if (now < demand.burst_end_time)
+      required_credit_bytes = rate * ToSeconds(SpillDemand::kMaxDeferral);
   }
-  if (write_credit_bytes_ >= 0) {
+  if (write_credit_bytes_ >= required_credit_bytes) {
     write_credit_bytes_ -= static_cast<double>(lane.waiting.front().job.byte_count);
     return true;
   }
   if (!std::exchange(has_write_timer_, true)) {
-    const std::chrono::duration<double> delay(
-        std::min(-write_credit_bytes_ / rate, kMaxDelaySeconds));
+    const double debt_seconds = -write_credit_bytes_ / rate;
+    const double wait_seconds =
+        std::clamp(ToSeconds(GetRemainingTime(now, demand.burst_end_time)), debt_seconds,
+                   debt_seconds + required_credit_bytes / rate);
+    const std::chrono::duration<double> delay(std::min(wait_seconds, kMaxDelaySeconds));
     write_timers_.Spawn(ResumeWrites(std::chrono::ceil<Duration>(delay)));
   }
   return false;

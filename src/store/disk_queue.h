@@ -23,6 +23,15 @@ struct DiskJob {
   bool is_spill = false;  // A write that nothing waits for.
 };
 
+// What spill needs at the moment.
+struct SpillDemand {
+  // A paced spill is never further behind its rate, so constant commits do not slow it.
+  static constexpr Duration kMaxDeferral = std::chrono::milliseconds(25);
+
+  double rate = 0;           // In bytes per second.
+  TimePoint burst_end_time;  // Until then its writes would delay syncs of the consensus log.
+};
+
 // Schedules jobs on a Disk. While one job has been running for longer than kStallTimeout, every job
 // fails with kUnavailable, so that a hung disk sends readers and writers to other nodes. Each
 // caller has a bounded number of jobs outstanding, which bounds the queues.
@@ -34,14 +43,13 @@ class DiskQueue {
 
   DiskQueue(std::shared_ptr<LoopHandle> handle, std::unique_ptr<Disk> disk);
 
-  // `get_spill_rate` returns the bytes per second that spill needs at the moment.
-  void EnablePacing(std::function<double()> get_spill_rate) {
-    get_spill_rate_ = std::move(get_spill_rate);
+  void EnablePacing(std::function<SpillDemand()> get_demand) {
+    get_demand_ = std::move(get_demand);
   }
 
   // Larger spill writes are to be split.
   uint64_t GetSpillWriteSize() const {
-    return get_spill_rate_ ? pacer_.ChooseWriteSize(get_spill_rate_()) : UINT64_MAX;
+    return get_demand_ ? pacer_.ChooseWriteSize(get_demand_().rate) : UINT64_MAX;
   }
 
   // `on_done` runs on the loop, never inside this call.
@@ -79,8 +87,9 @@ class DiskQueue {
   size_t stalled_job_count_ = 0;
   WritePacer pacer_;
   TimePoint next_limit_refresh_time_;
-  std::function<double()> get_spill_rate_;
-  // A token bucket. A write may start while it is not negative.
+  std::function<SpillDemand()> get_demand_;
+  // A token bucket. A write may start while it is not negative, or during a burst of commits,
+  // nearly full.
   double write_credit_bytes_ = 0;
   TimePoint credit_time_;
   bool has_write_timer_ = false;

@@ -31,13 +31,31 @@ uint64_t Spiller::GetExcessBytes(Watermark watermark, uint64_t added_bytes) cons
   return SubtractSaturating(unwritten_bytes + added_bytes, ram_bytes_ * ToInteger(watermark) / 100);
 }
 
-double Spiller::GetDemandedRate() const {
-  constexpr uint64_t kMinRate = 4 * kMiB;
-  if (waiter_count_ > 0 || GetExcessBytes(Watermark::kFullRate) > 0 ||
-      !loop_.HasPassed(overflow_end_time_)) {
-    return kUnlimitedRate;
+Task<> Spiller::AwaitOverflow() {
+  while (GetExcessBytes(Watermark::kOverflow) == 0) {
+    co_await overflowed_.Wait();
+    // A move would take the link and the log from those puts.
+    const TimePoint deadline = loop_.MakeDeadline(SpillDemand::kMaxDeferral);
+    while (!loop_.HasPassed(std::min(deadline, burst_end_time_.load()))) {
+      co_await Sleep(loop_, loop_.GetTimeUntil(std::min(deadline, burst_end_time_.load())));
+    }
   }
-  return static_cast<double>(std::max(GetExcessBytes(Watermark::kSpill), kMinRate));
+}
+
+void Spiller::RecordCommitActivity(TimePoint time) {
+  // Longer than the gap between a commit and the put with which its consumer responds.
+  constexpr Duration kMaxGapTime = std::chrono::milliseconds(8);
+  burst_end_time_.store(time + kMaxGapTime, std::memory_order_relaxed);
+}
+
+SpillDemand Spiller::GetDemand() const {
+  constexpr uint64_t kMinRate = 4 * kMiB;
+  if (waiter_count_ > 0) return {.rate = kUnlimitedRate};
+  if (GetExcessBytes(Watermark::kFullRate) > 0 || !loop_.HasPassed(overflow_end_time_)) {
+    return {kUnlimitedRate, burst_end_time_};
+  }
+  return {static_cast<double>(std::max(GetExcessBytes(Watermark::kSpill), kMinRate)),
+          burst_end_time_};
 }
 
 void Spiller::StartSpills() {

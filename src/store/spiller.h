@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -32,11 +33,14 @@ class Spiller {
   // Returns by how much `watermark` would be exceeded with `added_bytes` more of replicas.
   uint64_t GetExcessBytes(Watermark watermark, uint64_t added_bytes = 0) const;
 
-  Notifier::Waiter WaitForOverflow() { return overflowed_.Wait(); }
+  // Returns once Watermark::kOverflow is exceeded, and the burst of puts that exceeded it is over.
+  Task<> AwaitOverflow();
 
-  // Returns the bytes per second that spill needs. Spreading a burst over time leaves the disk
-  // unsaturated for syncs of the consensus log.
-  double GetDemandedRate() const;
+  // A commit was running or imminent at `time`. Thread-safe.
+  void RecordCommitActivity(TimePoint time);
+
+  // Spreading a burst over time leaves the disk unsaturated for syncs of the consensus log.
+  SpillDemand GetDemand() const;
 
  private:
   std::vector<StoredCopy*> SampleVictims();
@@ -56,6 +60,7 @@ class Spiller {
   Notifier overflowed_{loop_};
   // Moves keep the excess low, which must not slow the spill that they only supplement.
   TimePoint overflow_end_time_;
+  std::atomic<TimePoint> burst_end_time_;
   size_t write_count_ = 0;
   size_t waiter_count_ = 0;  // Of WriteCopy.
   // Small copies that WriteCopy waits for. Those that arrive during one write share the next.

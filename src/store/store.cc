@@ -50,8 +50,7 @@ class TieredStore final : public Store {
         capacity_(loop, *arena_, table_, space_, disk_, spiller_, GetMaxCopyCount(options)),
         capacity_changed_(loop),
         recovered_copies_(loop) {
-    if (!options.use_unpaced_spill)
-      queue_.EnablePacing([this] { return spiller_.GetDemandedRate(); });
+    if (!options.use_unpaced_spill) queue_.EnablePacing([this] { return spiller_.GetDemand(); });
   }
 
   // With the handle closed, releasing a block does not remove its file.
@@ -188,6 +187,8 @@ class TieredStore final : public Store {
     co_return std::move(recovered_copies_.GetValue());
   }
 
+  void DeferSpill(TimePoint time) override { spiller_.RecordCommitActivity(time); }
+
   bool ShouldForward(const ObjectDescriptor& object) override {
     return may_overflow_ && object.size <= arena_->GetCapacity() / 2 &&
            !capacity_.ReclaimMemoryFor(object);
@@ -195,7 +196,7 @@ class TieredStore final : public Store {
 
   Task<> AwaitOverflow() override {
     if (!may_overflow_) co_await std::suspend_always();
-    while (spiller_.GetExcessBytes(Watermark::kOverflow) == 0) co_await spiller_.WaitForOverflow();
+    co_await spiller_.AwaitOverflow();
   }
 
   std::shared_ptr<Copy> BeginMove(const CopyFilter& is_movable) override {
@@ -258,6 +259,7 @@ class TieredStore final : public Store {
     copy->is_cache = IsCachePurpose(purpose);
     copy->is_standby = !copy->is_cache && purpose != CopyPurpose::kDelivery;
     table_.Insert(copy);
+    if (IsPutPurpose(purpose)) spiller_.RecordCommitActivity(copy->arrival_time);
     spiller_.StartSpills();
     return copy;
   }

@@ -45,9 +45,9 @@ struct StoreOptions {
   // slow down once the local disk falls behind. It suits disks that are faster than the network.
   // See journal/overflow.md.
   bool use_local_spill_only = false;
-  // Spills as fast as the disk allows, which gains 7% on a rate-limited one. It is off because
-  // every commit then waits for the spill. It suits nodes whose consensus logs are on another
-  // device. See journal/spill-pacing.md.
+  // Spills as fast as the disk allows, which gains about 7% on a rate-limited one. It is off
+  // because every commit then waits for the spill. It suits nodes whose consensus logs are on
+  // another device. See journal/spill-pacing.md.
   bool use_unpaced_spill = false;
 };
 
@@ -106,6 +106,10 @@ class Store {
   // Returns the replicas that an earlier process left on disk, once. They are in the store, but
   // their bytes have not been verified.
   virtual Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() = 0;
+
+  // Reports a write to the consensus log at `time`. Spill pauses for the burst of commits that it
+  // is part of. Thread-safe.
+  virtual void DeferSpill(TimePoint time) = 0;
 
   // True if the object would go straight to disk here, but could be in RAM on another node. It
   // evicts what the object's copy would evict.

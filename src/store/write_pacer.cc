@@ -77,7 +77,7 @@ double WritePacer::ChooseRate(double demanded_rate) const {
 }
 
 uint64_t WritePacer::ChooseWriteSize(double demanded_rate) const {
-  constexpr double kWritesPerSecond = 50;
+  constexpr double kWritesPerSecond = 200;
   // An expired ceiling still applies while it is measured again.
   const bool has_ceiling = !loop_.HasPassed(ceiling_expiry_time_ + 2s);
   const double rate =

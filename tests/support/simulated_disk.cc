@@ -24,6 +24,8 @@ class SimulatedDisk::Handle final : public Disk {
     return SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes());
   }
 
+  std::optional<WriteLimit> ReadWriteLimit() override { return disk_.conditions.write_limit; }
+
   Status CreateFile(SpillFileId file, uint64_t size) override {
     if (disk_.conditions.fails_writes) return MakeIoError();
     if (size > *GetFreeBytes()) return {ErrorCode::kIoError, "No space left on device"};
