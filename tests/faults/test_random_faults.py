@@ -4,6 +4,7 @@ ROSTRUM_FAULT_SECONDS sets the duration. ROSTRUM_FAULT_SEED selects the faults a
 not their timing. ROSTRUM_FAULT_TOLERATED_FAILURES is the number of racks that fail at once.
 """
 
+import functools
 import os
 import random
 import signal
@@ -47,9 +48,9 @@ def sleep_randomly(generator):
     time.sleep(FAILURE_TIMEOUT * 10 ** generator.uniform(-2, 0.4))
 
 
-def run_maintenance_round(generator, run, _network):
+def run_maintenance_round(generator, run, _network, allow_loss=False):
     run.stop_nodes_cleanly(generator.choice([None, generator.choice(run.cluster.nodes)]))
-    run.recover_space()
+    run.recover_space(allow_loss)
 
 
 def run_excess_round(generator, run, network):
@@ -140,3 +141,8 @@ def test_faults_beyond_the_protection_level(run_rounds):
 
 def test_stream_changes_through_tolerated_faults(run_rounds):
     run_rounds([run_tolerated_round], has_partitions=True, changes_streams=True)
+
+
+def test_stream_changes_through_excess_faults_and_shutdowns(run_rounds):
+    rounds = [run_excess_round, functools.partial(run_maintenance_round, allow_loss=True)]
+    run_rounds(rounds, call_timeout=2, changes_streams=True)
