@@ -28,6 +28,7 @@ struct CommitReply {
   std::vector<ReplicaId> replicas;
   uint64_t min_timestamp = 0;  // kExpired: the lowest PutId timestamp that the name accepts.
   std::vector<NodeId> consumer_nodes;  // Nodes whose subscribers will read the name's next version.
+  bool relies_on_lineage = false;      // kCommitted: of the record, whichever attempt committed it.
 };
 
 // States that the shard of every input of a lineage has committed a pin.

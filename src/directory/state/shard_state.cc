@@ -13,10 +13,6 @@
 namespace rostrum {
 namespace {
 
-CommitReply MakeCommitReply(CommitOutcome outcome, Version version, const ReplicaList& replicas) {
-  return {.outcome = outcome, .version = version, .replicas = ListReplicaIds(replicas)};
-}
-
 Status CheckSequence(const NameRow& name, uint64_t sequence) {
   if (name.sequences.GetRunCount() == 0) return {};
   const uint64_t highest_sequence = name.sequences.GetLastNumber();
@@ -60,8 +56,7 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   // The PutId comes before the sequence, so that a retry is not taken for a repeated put (I2).
   if (const std::optional<Version> version = puts_.FindCommittedVersion(name, request.put)) {
     const auto id = name_id ? catalog_.FindVersion(*name_id, *version) : std::nullopt;
-    return MakeCommitReply(CommitOutcome::kCommitted, *version,
-                           id ? catalog_.GetVersion(*id).replicas : ReplicaList());
+    return id ? MakeCommitReply(*id) : CommitReply{.version = *version};
   }
   const uint64_t min_timestamp = puts_.GetMinTimestamp(name, name_id, request.put.client);
   if (request.put.timestamp < min_timestamp) {
@@ -73,11 +68,18 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   Protection protection = map_.GetProtection(name);
   if (request.pins && CanSubstitute(*request.pins, protection)) protection.replica_count = 1;
   if (AssessHealth(replicas, map_, protection) != Health::kProtected) {
-    return MakeCommitReply(CommitOutcome::kUnprotected, 0, replicas);  // I4, I11.
+    // I4, I11.
+    return CommitReply{.outcome = CommitOutcome::kUnprotected,
+                       .replicas = ListReplicaIds(replicas)};
   }
-  const Version version =
-      PublishVersion(request, name_id ? *name_id : catalog_.AddName(name), replicas);
-  return MakeCommitReply(CommitOutcome::kCommitted, version, replicas);
+  return PublishVersion(request, name_id ? *name_id : catalog_.AddName(name), replicas);
+}
+
+CommitReply ShardState::MakeCommitReply(VersionId id) const {
+  const VersionRow& row = catalog_.GetVersion(id);
+  return {.version = row.version,
+          .replicas = ListReplicaIds(row.replicas),
+          .relies_on_lineage = lineage_.FindRegenerableOutput(row.object) != nullptr};
 }
 
 Status ShardState::CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const {
@@ -117,8 +119,8 @@ bool ShardState::HasMemoryFor(std::string_view name) const {
                                             catalog_.versions().GetRowCount() * free_bytes;
 }
 
-Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
-                                   const ReplicaList& replicas) {
+CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name,
+                                       const ReplicaList& replicas) {
   const VersionMetadata& metadata = request.metadata;
   SparseField<std::string> attributes;
   if (!metadata.attributes.empty()) attributes.GetMutableValue() = metadata.attributes;
@@ -148,12 +150,13 @@ Version ShardState::PublishVersion(const CommitRequest& request, NameId name,
   replicas_.AddVersion(id);
   retention_.ScheduleAgeCheck(id, time_);
   effects_.has_new_version = true;
+  CommitReply reply = MakeCommitReply(id);
 
   const std::optional<uint64_t> keep_last = map_.GetStream(request.object.name).options.keep_last;
   if (keep_last && version > *keep_last) {
     retention_.RetireAllowedVersions(name, {version - *keep_last, version - *keep_last}, time_);
   }
-  return version;
+  return reply;
 }
 
 Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version,

@@ -66,7 +66,9 @@ class ShardState {
 
   Status CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const;
   bool HasMemoryFor(std::string_view name) const;
-  Version PublishVersion(const CommitRequest& request, NameId name, const ReplicaList& replicas);
+  CommitReply MakeCommitReply(VersionId id) const;
+  CommitReply PublishVersion(const CommitRequest& request, NameId name,
+                             const ReplicaList& replicas);
   // Fails with kNotFound unless `version` of `name` is live or retired.
   Result<NameId> FindPublishedName(const std::string& name, Version version,
                                    Epoch call_epoch) const;

@@ -82,7 +82,7 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
                              .metadata = header_.metadata,
                              .replicas = std::move(reply->replicas),
                              .lineage = header_.lineage,
-                             .relies_on_lineage = copies_->relies_on_lineage()};
+                             .relies_on_lineage = reply->relies_on_lineage};
   OfferSample(services_, record);
   co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record)};
 }

@@ -64,6 +64,15 @@ TEST_F(ShardLineageTest, DeletedInputKeepsItsReplicasUntilTheOutputHasItsOwn) {
   EXPECT_EQ(restored_state.catalog().names().GetRowCount(), 1);
 }
 
+TEST_F(ShardLineageTest, RetryReportsTheProtectionOfTheCommittedAttempt) {
+  EXPECT_TRUE(Apply(output_)->relies_on_lineage);
+  CommitRequest retry = MakeCommit("out/a");
+  retry.put = output_.put;
+  EXPECT_TRUE(Apply(retry)->relies_on_lineage);
+  input_.pins = output_.pins;
+  EXPECT_FALSE(Apply(input_)->relies_on_lineage);
+}
+
 TEST_F(ShardLineageTest, PinKeepsTheProtectionOfItsInput) {
   DeclareStream("in", {.tolerated_failures = 0});
   EXPECT_THAT(ListHolders("in/a"), ElementsAre(0, 1));
