@@ -18,6 +18,8 @@
 #include "directory/state/map_update.h"
 #include "directory/state/shard_reader.h"
 #include "directory/state/shard_snapshot.h"
+#include "directory/subscription/subscriber.h"
+#include "net/epoll_loop.h"
 
 namespace rostrum {
 namespace {
@@ -55,7 +57,7 @@ class ShardWorkload {
   }
 
   const ShardState& state() const { return state_; }
-  // Returns the longest time for which one entry applied since the last call.
+  // Returns the longest time that one entry or refresh step took since the last call.
   Duration TakeLongestApplyTime() { return std::exchange(longest_apply_time_, {}); }
 
   // Commits a version. With `is_skewed`, half of the puts go to an eighth of the names.
@@ -137,6 +139,10 @@ class ShardWorkload {
   void PublishMap() {
     map_.epoch = GetSuccessor(map_.epoch);
     Apply(MakeMapUpdate(state_.map(), map_, 32 * kGiB));
+    while (state_.replicas().HasStaleHealth()) {
+      longest_apply_time_ =
+          std::max(longest_apply_time_, MeasureTime([&] { state_.RefreshHealth(); }));
+    }
     while (state_.IsSweeping()) {
       Apply(TickCommand{});
       ConfirmDrops();
@@ -184,12 +190,26 @@ void MeasureSnapshot(const ShardState& state) {
              FormatDuration(longest_restore_time));
 }
 
+// Collects as many events for a new subscriber as there are names.
+void MeasureSubscription(const ShardState& state) {
+  const auto loop = EpollLoop::Create();
+  const ShardReader reader(state);
+  Subscriber subscriber(**loop, reader, {.spec = {.patterns = {"snapshot/*"}}});
+  Duration longest_time{};
+  for (size_t event_count = 0; event_count < state.catalog().names().GetRowCount();) {
+    subscriber.AcceptRequest({.credit_bytes = kMiB}, {});
+    longest_time = std::max(
+        longest_time, MeasureTime([&] { event_count += subscriber.CollectBatch().events.size(); }));
+  }
+  fmt::print("subscription: longest batch {}\n", FormatDuration(longest_time));
+}
+
 void MeasureCapacity(const Options& options) {
   ShardWorkload workload(options);
   const auto report_time = [&](std::string_view label, auto operation) {
     workload.TakeLongestApplyTime();
     const Duration total_time = MeasureTime(operation);
-    fmt::print("{}: {}, longest entry {}\n", label, FormatDuration(total_time),
+    fmt::print("{}: {}, longest step {}\n", label, FormatDuration(total_time),
                FormatDuration(workload.TakeLongestApplyTime()));
   };
   const uint64_t empty_bytes = GetHeapBytes();
@@ -201,6 +221,7 @@ void MeasureCapacity(const Options& options) {
   fmt::print("heap bytes per live version: {}\n",
              (GetHeapBytes() - empty_bytes) / options.version_count);
   MeasureSnapshot(workload.state());
+  MeasureSubscription(workload.state());
   report_time("node failure", [&] { workload.RestartRandomNode(); });
   report_time("repair", [&] { workload.RepairVersions(); });
   report_time("stream update", [&] { workload.UpdateStream(); });

@@ -76,6 +76,12 @@ Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
 
 Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
   Result<ShardStatus> status = co_await ReadState(request);
+  if (status.ok() && state_->replicas().HasStaleHealth()) {
+    // A caller that sees a node dead must see its versions under-protected.
+    while (leader_ && state_->replicas().HasStaleHealth()) co_await map_applied_.Wait();
+    if (!leader_) co_return MakeNotLeaderError(id_);
+    status = ShardReader(*state_).Read(request);
+  }
   if (status.ok()) {
     status->leader = rpc_.local_node();
     status->voters = group_->GetStatus().voters;
@@ -128,6 +134,21 @@ Task<> Shard::AwaitNextVersion(const std::string& name, TimePoint deadline) {
   co_await notifier.Wait(deadline);
 }
 
+void Shard::ScheduleHealthRefresh() {
+  if (state_->replicas().HasStaleHealth() && refresh_task_.GetTaskCount() == 0) {
+    refresh_task_.Spawn(RefreshHealth());
+  }
+}
+
+Task<> Shard::RefreshHealth() {
+  while (state_->replicas().HasStaleHealth()) {
+    co_await Sleep(rpc_.loop(), Duration::zero());
+    state_->RefreshHealth();
+    if (leader_) leader_->OnCommandApplied(TickCommand{});  // It has the effects of a sweep step.
+  }
+  map_applied_.NotifyAll();
+}
+
 Bytes Shard::Apply(ByteView command) {
   const Result<ShardLogEntry> entry = Decode<ShardLogEntry>(command);
   // The log is checksummed, so only a newer build can have written such an entry. Skipping it would
@@ -135,6 +156,7 @@ Bytes Shard::Apply(ByteView command) {
   ROSTRUM_CHECK(entry.ok());
   const bool was_sweeping = state_->IsSweeping();
   Bytes reply = state_->ApplyEntry(*entry);
+  ScheduleHealthRefresh();
   if (!leader_) return reply;
 
   leader_->OnCommandApplied(entry->command);
@@ -164,6 +186,7 @@ Status Shard::RestorePart(ByteView part) { return ShardRestorer::RestorePart(par
 void Shard::OnLeadershipStarted(raft::Term term) {
   leader_ = std::make_unique<ShardLeader>(LeaderContext(id_, rpc_, view_, *group_, *state_),
                                           subscription_service_);
+  ScheduleHealthRefresh();
   announce_leader_(id_, term);
 }
 

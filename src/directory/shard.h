@@ -84,6 +84,8 @@ class Shard : public raft::StateMachine {
 
   // On success, this node leads the shard until the caller's next suspension.
   Task<Status> AwaitAppliedEpoch(Epoch epoch);
+  void ScheduleHealthRefresh();
+  Task<> RefreshHealth();
   bool ShouldDeferPoll(const LookupRequest& request) const;
   // Also returns at `deadline`, and when the leadership ends.
   Task<> AwaitNextVersion(const std::string& name, TimePoint deadline);
@@ -102,6 +104,7 @@ class Shard : public raft::StateMachine {
   PollSchedule poll_schedule_{rpc_.loop()};
   std::unique_ptr<raft::Group> group_;
   std::unique_ptr<ShardLeader> leader_;  // Null unless this node leads the shard.
+  TaskGroup refresh_task_;
 };
 
 }  // namespace rostrum

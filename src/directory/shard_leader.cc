@@ -14,10 +14,19 @@ constexpr Duration kMaxTickInterval = std::chrono::seconds(5);
 
 // Returns the log time at which an otherwise idle shard needs an entry, or Duration::max().
 Duration GetNextTickTime(const ShardState& state) {
-  if (state.IsSweeping()) return state.time();
+  if (state.IsSweeping() || !state.replicas().surplus_versions().empty()) return state.time();
   const std::optional<Duration> deadline = state.GetNextDeadline();
   if (!deadline) return Duration::max();
   return std::clamp(*deadline, state.time() + kMinTickInterval, state.time() + kMaxTickInterval);
+}
+
+TickCommand MakeTick(const ShardState& state) {
+  TickCommand tick;
+  for (const VersionId id : state.replicas().surplus_versions()) {
+    tick.surplus_objects.push_back(state.catalog().GetVersion(id).object);
+    if (tick.surplus_objects.size() == StreamSweeper::kStepSize) break;
+  }
+  return tick;
 }
 
 }  // namespace
@@ -88,7 +97,7 @@ Task<> ShardLeader::ProposeTicks() {
     } else if (remaining_time > Duration::zero()) {
       co_await deadline_changed_.Wait(loop.MakeDeadline(remaining_time));
     } else {
-      auto proposal = context_.Propose(TickCommand{});
+      auto proposal = context_.Propose(MakeTick(context_.state()));
       const Result<EmptyReply> result = co_await proposal;
       if (!result.ok()) co_await Sleep(loop, context_.GetRetryDelay());
     }

@@ -38,6 +38,10 @@ class ShardStateDriver {
   void PublishMap() {
     map.epoch = GetSuccessor(map.epoch);
     ASSERT_TRUE(Apply(MakeMapUpdate(state.map(), map, memory_budget_bytes)).ok());
+    if (refreshes_health) RefreshAllHealth(state);
+  }
+  static void RefreshAllHealth(ShardState& shard_state) {
+    while (shard_state.replicas().HasStaleHealth()) shard_state.RefreshHealth();
   }
   void SetNodeState(uint64_t node, NodeState node_state) {
     map.nodes[NodeId{node}].state = node_state;
@@ -126,6 +130,7 @@ class ShardStateDriver {
 
   ClusterMap map;
   uint64_t memory_budget_bytes = kGiB;
+  bool refreshes_health = true;  // After every map change.
   Duration time{};
   ShardState state;
   ShardReader reader{state};

@@ -181,6 +181,7 @@ void Catalog::ReplaceObject(VersionId id, const ObjectDescriptor& object,
   objects_.InsertId(id);
   row.chunk_size_log2 = std::countr_zero(object.chunk_size);
   row.replicas = replicas;
+  row.is_lost = false;
 }
 
 void Catalog::RemoveFromName(VersionId id) {

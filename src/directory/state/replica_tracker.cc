@@ -5,6 +5,13 @@
 
 namespace rostrum {
 
+Health ReplicaTracker::GetHealth(VersionId id) const {
+  if (!catalog_.versions().Contains(id)) return Health::kProtected;
+  const VersionRow& row = catalog_.GetVersion(id);
+  const Health health = AssessHealth(row.replicas, map_, GetRequiredProtection(id));
+  return health == Health::kUnavailable && row.is_lost ? Health::kLost : health;
+}
+
 Protection ReplicaTracker::GetPromisedProtection(VersionId id) const {
   Protection protection = map_.GetProtection(catalog_.GetNameOf(id).name);
   protection.replica_count = std::max(
@@ -33,7 +40,7 @@ size_t ReplicaTracker::CountReplicas(NodeId node) const {
   if (entry == versions_by_node_.end()) return 0;
   size_t replica_count = 0;
   entry->second.VisitIds(VersionId{}, [&](VersionId id) {
-    if (health_[ToInteger(id)] != Health::kLost) ++replica_count;
+    if (GetRecordedHealth(id) != Health::kLost) ++replica_count;
     return true;
   });
   return replica_count;
@@ -64,11 +71,12 @@ void ReplicaTracker::AddVersion(VersionId id) {
 void ReplicaTracker::RemoveVersion(VersionId id) {
   // No fence is needed: an offer finds no record, and PutHistory stops a repeated commit.
   for (const Replica& replica : catalog_.GetVersion(id).replicas) DropReplica(id, replica);
+  surplus_versions_.erase(id);
   counters_.SubtractVersion(id, std::exchange(health_[ToInteger(id)], Health::kProtected));
 }
 
 void ReplicaTracker::DetachVersion(VersionId id) {
-  counters_.SubtractVersion(id, GetHealth(id));
+  counters_.SubtractVersion(id, GetRecordedHealth(id));
   catalog_.DetachVersion(id);
   effects_.retired_inputs.push_back(lineage_.GetOriginalId(catalog_.GetVersion(id).object));
 }
@@ -113,17 +121,36 @@ void ReplicaTracker::ReassessVersion(VersionId id, std::optional<ReplicaId> repl
     if (!index) break;
     RemoveReplica(id, *index);
   }
+  surplus_versions_.erase(id);
   UpdateHealth(id);
+  if (GetRecordedHealth(id) >= Health::kUnavailable) return;
+  if (catalog_.GetVersion(id).is_lost) catalog_.GetMutableVersion(id).is_lost = false;
   UpdateLineage(id);
 }
 
-void ReplicaTracker::ReassessVersionsOnNode(NodeId node) {
-  std::vector<VersionId> ids;
-  versions_by_node_[node].VisitIds(VersionId{}, [&](VersionId id) {
-    ids.push_back(id);
-    return true;
-  });
-  for (const VersionId id : ids) ReassessVersion(id);
+void ReplicaTracker::InvalidateHealth(NodeId node) {
+  if (versions_by_node_.contains(node)) refresh_cursors_[node] = VersionId{};
+}
+
+void ReplicaTracker::RefreshHealth() {
+  size_t version_count = 0;
+  while (HasStaleHealth()) {
+    const auto cursor = refresh_cursors_.begin();
+    const NodeEntry* node = map_.FindNode(cursor->first);
+    const bool is_draining = node != nullptr && node->state == NodeState::kDraining;
+    if (const auto entry = versions_by_node_.find(cursor->first);
+        entry != versions_by_node_.end()) {
+      entry->second.VisitIds(cursor->second, [&](VersionId id) {
+        UpdateHealth(id);
+        if (is_draining && GetRecordedHealth(id) == Health::kProtected)
+          surplus_versions_.insert(id);
+        cursor->second = GetSuccessor(id);
+        return ++version_count < kRefreshStepSize;
+      });
+    }
+    if (version_count == kRefreshStepSize) return;
+    refresh_cursors_.erase(cursor);
+  }
 }
 
 std::optional<size_t> ReplicaTracker::FindReplicaIndex(VersionId id, NodeId node) const {
@@ -178,7 +205,7 @@ void ReplicaTracker::DropReplica(VersionId id, const Replica& replica) {
 
 void ReplicaTracker::UpdateLineage(VersionId id) {
   const ObjectId object = catalog_.GetVersion(id).object;
-  if (GetHealth(id) >= Health::kUnavailable || lineage_.FindOutput(object) == nullptr) return;
+  if (lineage_.FindOutput(object) == nullptr) return;
   const bool has_all_replicas = GetHealth(id) == Health::kProtected &&
                                 !lineage_.ProvidesProtection(object, GetPromisedProtection(id));
   lineage_.UpdateOutput(object, [&](OutputRow& row) {
@@ -188,14 +215,7 @@ void ReplicaTracker::UpdateLineage(VersionId id) {
 }
 
 void ReplicaTracker::UpdateHealth(VersionId id) {
-  Health health = AssessHealth(catalog_.GetVersion(id).replicas, map_, GetRequiredProtection(id));
-  if (catalog_.GetVersion(id).is_lost) {
-    if (health == Health::kUnavailable) {
-      health = Health::kLost;
-    } else {
-      catalog_.GetMutableVersion(id).is_lost = false;
-    }
-  }
+  const Health health = GetHealth(id);
   counters_.ChangeHealth(id, std::exchange(health_[ToInteger(id)], health), health);
   if (health != Health::kProtected) effects_.degraded_versions.push_back(id);
 }

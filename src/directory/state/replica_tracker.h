@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "directory/lineage/lineage_table.h"
@@ -11,10 +13,16 @@
 
 namespace rostrum {
 
-// Decides which replicas each live version lists (I3, I4, I11), indexes them by node, and keeps
-// the health of every version current.
+// Decides which replicas each live version lists (I3, I4, I11), and indexes them by node.
+//
+// Decisions use GetHealth, a pure function of the replicated state. The recorded health, which
+// feeds the counters and repair, is a cache. After a map change each replica refreshes it in steps
+// of its own, because a node can hold a million of the shard's versions
+// (journal/directory-state.md).
 class ReplicaTracker {
  public:
+  static constexpr size_t kRefreshStepSize = 512;
+
   ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimLedger& claims,
                  LineageTable& lineage, StreamCounters& counters, ShardEffects& effects)
       : map_(map),
@@ -25,11 +33,13 @@ class ReplicaTracker {
         effects_(effects) {}
 
   // An id that is not in use needs no repair, so it is kProtected.
-  Health GetHealth(VersionId id) const { return health_[ToInteger(id)]; }
+  Health GetHealth(VersionId id) const;
+  Health GetRecordedHealth(VersionId id) const { return health_[ToInteger(id)]; }
   // Returns the protection of the version's stream, or more if a pin requires it.
   Protection GetPromisedProtection(VersionId id) const;
   // Returns the part of the promised protection that replicas must provide.
   Protection GetRequiredProtection(VersionId id) const;
+  // Uses the recorded health. RefreshHealth reports the remaining versions as effects.
   std::vector<VersionId> ListDegradedVersions() const;
   // Omits lost versions, which list their former holders although those have nothing to move.
   size_t CountReplicas(NodeId node) const;
@@ -53,7 +63,15 @@ class ReplicaTracker {
 
   // Removes the replicas that the version does not need, and updates its health.
   void ReassessVersion(VersionId id, std::optional<ReplicaId> replaced = std::nullopt);
-  void ReassessVersionsOnNode(NodeId node);
+
+  // Call when the map's entry of `node` has changed.
+  void InvalidateHealth(NodeId node);
+  bool HasStaleHealth() const { return !refresh_cursors_.empty(); }
+  // Runs one step. It changes no replicated state.
+  void RefreshHealth();
+  // The versions that need ReassessVersion to drop their replica on a draining node. They are
+  // protected without it, so no repair will. The set differs between replicas.
+  const std::set<VersionId>& surplus_versions() const { return surplus_versions_; }
 
  private:
   std::optional<size_t> FindReplicaIndex(VersionId id, NodeId node) const;
@@ -70,7 +88,9 @@ class ReplicaTracker {
   LineageTable& lineage_;
   StreamCounters& counters_;
   ShardEffects& effects_;
-  std::vector<Health> health_;  // Indexed by VersionId.
+  std::vector<Health> health_;                   // As recorded. Indexed by VersionId.
+  std::map<NodeId, VersionId> refresh_cursors_;  // The next version of each changed node.
+  std::set<VersionId> surplus_versions_;
   boost::unordered_flat_map<NodeId, SortedIdSet<VersionId>> versions_by_node_;
 };
 

@@ -63,6 +63,8 @@ struct MarkLostCommand {
 // Runs one step of the StreamSweeper. On an idle shard it also carries the time for min_age.
 struct TickCommand {
   using Reply = EmptyReply;
+
+  std::vector<ObjectId> surplus_objects;  // These drop the replicas that they do not need.
 };
 
 struct ReleasePinsCommand {

@@ -110,6 +110,10 @@ Status ShardRestorer::RestorePart(ByteView part, ShardState& state) {
           decoder, std::bind_front(&ClaimLedger::RestoreDrop, &state.claims_));
     case PartKind::kEnd:
       state.catalog_.FinishRestore();
+      // The refresh finds the surplus replicas that the snapshot's source had not dropped yet.
+      for (const auto& [node, entry] : state.map_.nodes) {
+        if (entry.state == NodeState::kDraining) state.replicas_.InvalidateHealth(node);
+      }
       return decoder.Finish();
   }
   return MakeError(ErrorCode::kCorruption, "the directory snapshot has a part of unknown kind {}",

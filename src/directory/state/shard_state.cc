@@ -40,6 +40,11 @@ Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
                     entry.command);
 }
 
+void ShardState::RefreshHealth() {
+  effects_.Clear();
+  replicas_.RefreshHealth();
+}
+
 std::optional<Duration> ShardState::GetNextDeadline() const {
   const std::optional<Duration> age_check_time = retention_.GetNextAgeCheckTime();
   const std::optional<Duration> eviction_time = puts_.GetNextEvictionTime();
@@ -296,7 +301,11 @@ Result<EmptyReply> ShardState::Apply(const MarkLostCommand& command) {
   return EmptyReply{};
 }
 
-Result<EmptyReply> ShardState::Apply(const TickCommand& /*command*/) {
+Result<EmptyReply> ShardState::Apply(const TickCommand& command) {
+  for (const ObjectId object : command.surplus_objects) {
+    if (const std::optional<VersionId> id = catalog_.FindObject(object))
+      replicas_.ReassessVersion(*id);
+  }
   sweeper_.RunStep(time_);
   return EmptyReply{};
 }
@@ -305,7 +314,8 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   if (command.base_epoch != map_.epoch) return EmptyReply{};
   for (const auto& [stream, entry] : command.streams) {
     if (entry)
-      counters_.DeclareStream(stream, std::bind_front(&ReplicaTracker::GetHealth, &replicas_));
+      counters_.DeclareStream(stream,
+                              std::bind_front(&ReplicaTracker::GetRecordedHealth, &replicas_));
     // The map keeps only the newest deleted streams, so a lagging shard may see just the removal.
     if (entry ? entry->deletion_epoch > map_.epoch
               : map_.GetStream(stream).state != StreamState::kDeleted) {
@@ -320,7 +330,7 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   ApplyMapUpdate(command, map_);
 
   sweeper_.RunStep(time_);
-  for (const auto& [node, entry] : command.nodes) replicas_.ReassessVersionsOnNode(node);
+  for (const auto& [node, entry] : command.nodes) replicas_.InvalidateHealth(node);
   return EmptyReply{};
 }
 

@@ -26,7 +26,10 @@ class ShardState {
 
   // Returns the encoded Result<Command::Reply>.
   Bytes ApplyEntry(const ShardLogEntry& entry);
-  // The effects of the last entry.
+  // Call it between entries while `replicas().HasStaleHealth()`, when the counters are inexact. The
+  // result of no entry depends on it.
+  void RefreshHealth();
+  // The effects of the last entry or refresh.
   const ShardEffects& effects() const { return effects_; }
 
   Duration time() const { return time_; }

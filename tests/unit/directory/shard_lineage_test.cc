@@ -80,6 +80,15 @@ TEST_F(ShardLineageTest, PinKeepsTheProtectionOfItsInput) {
   EXPECT_FALSE(Apply(PinInputRequest{.input = {"in/b", 1}, .owner = owner_}).ok());
 }
 
+// A replica that restores a snapshot during the sweep must decide as the others do.
+TEST_F(ShardLineageTest, PinIsRefusedBeforeTheSweepFindsItsInputUnderProtected) {
+  for (size_t index = 0; index < 2 * StreamSweeper::kStepSize; ++index) PutVersion("in/a");
+  PutVersion("in/b");
+  DeclareStream("in", {.tolerated_failures = 2});
+  ASSERT_TRUE(state.IsSweeping());
+  EXPECT_FALSE(Apply(PinInputRequest{.input = {"in/b", 1}, .owner = owner_}).ok());
+}
+
 TEST_F(ShardLineageTest, PinsDoNotStandForARaisedProtection) {
   ASSERT_EQ(Apply(output_)->version, 1);
   DeclareStream("out", {.tolerated_failures = 2});

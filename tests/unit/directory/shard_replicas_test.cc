@@ -178,6 +178,36 @@ TEST_F(ShardReplicasTest, LostVersionDoesNotDelayTheDrainOfItsFormerHolder) {
   EXPECT_THAT(reader.Read(ShardStatusRequest{}).draining_replica_counts, IsEmpty());
 }
 
+TEST_F(ShardReplicasTest, CountersAreExactAfterCommandsInterleaveWithTheRefresh) {
+  constexpr size_t kVersionCount = 3 * ReplicaTracker::kRefreshStepSize;
+  std::vector<CommitRequest> puts(kVersionCount);
+  std::ranges::generate(puts, [this] { return PutVersion("s/a"); });
+  refreshes_health = false;
+  SetNodeState(0, NodeState::kDead);
+  state.RefreshHealth();
+  EXPECT_EQ(state.effects().degraded_versions.size(), ReplicaTracker::kRefreshStepSize);
+  for (const size_t index : {size_t{1}, kVersionCount - 1}) {
+    RetireVersion("s/a", index);
+    EXPECT_EQ(OfferReplica(puts[index], MakeClaim(2)), index + 1);
+  }
+  SetNodeState(1, NodeState::kDead);
+  ASSERT_TRUE(Apply(MarkLostCommand{{puts[kVersionCount / 2].object.id}}).ok());
+  RefreshAllHealth(state);
+  EXPECT_EQ(GetTotals("s").lost_count, 1);
+  EXPECT_EQ(GetTotals("s").under_protected_count, kVersionCount - 3);
+}
+
+TEST_F(ShardReplicasTest, TickDropsADrainingReplicaThatNeedsNoRepair) {
+  const CommitRequest put = MakeCommit("s/a", {0, 1, 2});
+  ASSERT_EQ(Apply(put)->version, 1);
+  SetNodeState(0, NodeState::kDraining);
+  EXPECT_THAT(state.replicas().surplus_versions(),
+              ElementsAre(state.catalog().FindObject(put.object.id).value()));
+  ASSERT_TRUE(Apply(TickCommand{{put.object.id}}).ok());
+  EXPECT_THAT(ListHolders("s/a"), ElementsAre(1, 2));
+  EXPECT_THAT(state.replicas().surplus_versions(), IsEmpty());
+}
+
 TEST_F(ShardReplicasTest, ChangedProtectionAppliesToExistingVersions) {
   PutVersion("s/a");
   DeclareStream("s", {.tolerated_failures = 0});

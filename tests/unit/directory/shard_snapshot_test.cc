@@ -119,6 +119,7 @@ TEST_P(ShardSnapshotTest, SnapshotIsUnaffectedByConcurrentCommands) {
     ASSERT_EQ(restored_state.ApplyEntry(*Decode<ShardLogEntry>(Encode(log[index]))),
               replies[index]);
   }
+  RefreshAllHealth(restored_state);
   EXPECT_TRUE(EncodeLogicalState(restored_state) == EncodeLogicalState(state));
 }
 
