@@ -20,15 +20,18 @@ namespace {
 constexpr size_t kCommandBytes = 200;
 constexpr Duration kRunTime = std::chrono::seconds(1);
 
-class EmptyStateMachine : public StateMachine, public SnapshotSource {
+class EmptyStateMachine : public StateMachine, public SnapshotSource, public SnapshotSink {
  public:
   Bytes Apply(ByteView /*command*/) override { return {}; }
   std::unique_ptr<SnapshotSource> BeginSnapshot() override {
     return std::make_unique<EmptyStateMachine>();
   }
   std::optional<Bytes> ReadNextPart() override { return std::nullopt; }
-  void Reset() override {}
-  Status RestorePart(ByteView /*part*/) override { return {}; }
+  std::unique_ptr<SnapshotSink> BeginRestore() override {
+    return std::make_unique<EmptyStateMachine>();
+  }
+  Status AddPart(ByteView /*part*/) override { return {}; }
+  void InstallState() override {}
   void OnLeadershipStarted(Term /*term*/) override {}
   void OnLeadershipEnded() override {}
 };

@@ -57,12 +57,13 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     return std::make_unique<ControllerSnapshot>(state_);
   }
 
-  void Reset() override { state_ = {}; }
-
-  Status RestorePart(ByteView part) override {
-    Result<ControllerState> state = Decode<ControllerState>(part);
-    if (state.ok()) state_ = std::move(*state);
-    return state.status();
+  std::unique_ptr<raft::SnapshotSink> BeginRestore() override {
+    const auto decode_part = [](ByteView part, ControllerState& state) {
+      Decoder decoder(part);
+      decoder.Read(state);
+      return decoder.Finish();
+    };
+    return std::make_unique<raft::SwappingSnapshotSink<ControllerState>>(state_, decode_part);
   }
 
   void OnLeadershipStarted(raft::Term term) override { leader_task_.Spawn(StartLeading(term)); }

@@ -176,12 +176,14 @@ std::unique_ptr<raft::SnapshotSource> Shard::BeginSnapshot() {
   return std::make_unique<TrackedSnapshotSource>(*state_, is_taking_snapshot_);
 }
 
-void Shard::Reset() {
+std::unique_ptr<raft::SnapshotSink> Shard::BeginRestore() {
   ROSTRUM_CHECK(!leader_);
-  state_ = std::make_unique<ShardState>();
+  const auto decode_part = [](ByteView part, std::unique_ptr<ShardState>& state) {
+    return ShardRestorer::RestorePart(part, *state);
+  };
+  return std::make_unique<raft::SwappingSnapshotSink<std::unique_ptr<ShardState>>>(
+      state_, decode_part, std::make_unique<ShardState>());
 }
-
-Status Shard::RestorePart(ByteView part) { return ShardRestorer::RestorePart(part, *state_); }
 
 void Shard::OnLeadershipStarted(raft::Term term) {
   leader_ = std::make_unique<ShardLeader>(LeaderContext(id_, rpc_, view_, *group_, *state_),

@@ -68,8 +68,7 @@ class Shard : public raft::StateMachine {
 
   Bytes Apply(ByteView command) override;
   std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override;
-  void Reset() override;
-  Status RestorePart(ByteView part) override;
+  std::unique_ptr<raft::SnapshotSink> BeginRestore() override;
   void OnLeadershipStarted(raft::Term term) override;
   void OnLeadershipEnded() override;
 

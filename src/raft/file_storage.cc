@@ -93,6 +93,15 @@ class FileStorage : public Storage {
     });
   }
 
+  Task<Status> RunInBackground(GroupId group, std::function<Status()> job) override {
+    return GetFiles(group).snapshot_thread.Run(loop_, std::move(job));
+  }
+
+  void ReleaseInBackground(GroupId group, std::shared_ptr<void> object) override {
+    GetFiles(group).snapshot_thread.Post(
+        [object = std::move(object)]() mutable { object.reset(); });
+  }
+
  private:
   Status LoadGroup(GroupId group) {
     GroupFiles& files = GetFiles(group);

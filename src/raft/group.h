@@ -1,11 +1,12 @@
 // The interface between a replicated service and its Raft group. Everything here runs on the
-// consensus plane's loop.
+// consensus plane's loop, unless it says otherwise.
 #pragma once
 
 #include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -17,13 +18,42 @@
 namespace rostrum::raft {
 
 // The state of a StateMachine at the time of BeginSnapshot. Commands continue to apply between
-// calls. It is destroyed before the StateMachine is reset.
+// calls. It is destroyed before a restore begins.
 class SnapshotSource {
  public:
   virtual ~SnapshotSource() = default;
 
-  // Returns the next part, of about 256 KiB, or no value after the last.
+  // Returns the next part, of about 64 KiB, or no value after the last.
   virtual std::optional<Bytes> ReadNextPart() = 0;
+};
+
+// Builds a state from the parts of a snapshot, apart from its StateMachine.
+class SnapshotSink {
+ public:
+  // These two run on a background thread, one at a time, and must not use the StateMachine.
+  virtual ~SnapshotSink() = default;
+  virtual Status AddPart(ByteView part) = 0;
+
+  // Exchanges the StateMachine's state for this one.
+  virtual void InstallState() = 0;
+};
+
+// The sink of a StateMachine whose state is one swappable value.
+template <typename State>
+class SwappingSnapshotSink final : public SnapshotSink {
+ public:
+  using PartDecoder = Status (*)(ByteView part, State& state);
+
+  SwappingSnapshotSink(State& target, PartDecoder decode_part, State empty_state = {})
+      : target_(target), decode_part_(decode_part), state_(std::move(empty_state)) {}
+
+  Status AddPart(ByteView part) override { return decode_part_(part, state_); }
+  void InstallState() override { std::swap(target_, state_); }
+
+ private:
+  State& target_;
+  PartDecoder decode_part_;
+  State state_;
 };
 
 class StateMachine {
@@ -35,9 +65,8 @@ class StateMachine {
 
   // At most one snapshot is in progress at a time.
   virtual std::unique_ptr<SnapshotSource> BeginSnapshot() = 0;
-  // A restore is Reset, then RestorePart for each part in order. It never happens on a leader.
-  virtual void Reset() = 0;
-  virtual Status RestorePart(ByteView part) = 0;
+  // A restore never happens on a leader. One without parts resets the state.
+  virtual std::unique_ptr<SnapshotSink> BeginRestore() = 0;
 
   // This member leads `term`, and has applied every entry of the earlier terms.
   virtual void OnLeadershipStarted(Term term) = 0;

@@ -32,7 +32,7 @@ SnapshotManager::SnapshotManager(MemberContext& context, SnapshotMetadata stored
 void SnapshotManager::Advance() {
   if (std::exchange(state_owner_, core_.self()) != core_.self()) {
     DetachStateMachine();
-    if (context_.state_machine != nullptr) context_.state_machine->Reset();
+    if (context_.state_machine != nullptr) ResetStateMachine();
   }
   if (writer_ == Writer::kRemote && context_.GetTime() >= incoming_.expiry) writer_ = Writer::kNone;
 
@@ -121,20 +121,36 @@ Task<> SnapshotManager::TakeSnapshot() {
   StartCommit(std::move(snapshot));
 }
 
+void SnapshotManager::ResetStateMachine() {
+  std::unique_ptr<SnapshotSink> sink = context_.state_machine->BeginRestore();
+  sink->InstallState();
+  context_.storage.ReleaseInBackground(context_.group, std::move(sink));
+}
+
 Task<> SnapshotManager::RestoreSnapshot() {
   const LogIndex index = snapshot_.position.index;
-  context_.state_machine->Reset();
-  const Status status = co_await RestoreParts(snapshot_);
-  if (status.ok()) context_.applied_index = index;
+  ResetStateMachine();  // The member never has the memory of two states.
+  std::shared_ptr<SnapshotSink> sink = context_.state_machine->BeginRestore();
+  const ScopeExit release_sink(
+      [&] { context_.storage.ReleaseInBackground(context_.group, std::move(sink)); });
+  const Status status = co_await RestoreParts(snapshot_, sink);
+  if (status.ok()) {
+    sink->InstallState();
+    context_.applied_index = index;
+  }
   context_.NotifyChange();
 }
 
-Task<Status> SnapshotManager::RestoreParts(SnapshotMetadata snapshot) {
+Task<Status> SnapshotManager::RestoreParts(SnapshotMetadata snapshot,
+                                           const std::shared_ptr<SnapshotSink>& sink) {
   for (uint32_t index = 0; index < snapshot.part_count; ++index) {
-    const Result<Bytes> part = co_await ReadPart(snapshot.position, index);
+    Result<Bytes> part = co_await ReadPart(snapshot.position, index);
     ROSTRUM_CO_RETURN_IF_ERROR(part);
+    Task<Status> addition = context_.storage.RunInBackground(
+        context_.group, [sink, data = std::move(*part)] { return sink->AddPart(data); });
+    const Status status = co_await addition;
     // The checksum was valid, so another copy of the part would be refused too.
-    if (Status status = context_.state_machine->RestorePart(*part); !status.ok()) {
+    if (!status.ok()) {
       context_.ReportFailure(status);
       co_return status;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "base/future.h"
@@ -37,8 +38,9 @@ class SnapshotManager {
 
   bool IsSnapshotDue() const;
   Task<> TakeSnapshot();
+  void ResetStateMachine();
   Task<> RestoreSnapshot();
-  Task<Status> RestoreParts(SnapshotMetadata snapshot);
+  Task<Status> RestoreParts(SnapshotMetadata snapshot, const std::shared_ptr<SnapshotSink>& sink);
   Task<> SendSnapshot(MemberId recipient);
   Task<Status> SendParts(MemberId recipient, SnapshotMetadata snapshot);
   // The commit continues if the caller is cancelled, so that `snapshot_` follows the storage.

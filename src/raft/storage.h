@@ -36,6 +36,11 @@ class Storage {
   // Returns kNotFound if the current snapshot does not end at `snapshot_index`.
   virtual Task<Result<Bytes>> ReadSnapshotPart(GroupId group, LogIndex snapshot_index,
                                                uint32_t part_index) = 0;
+
+  // These keep a restore off the loop, which may lead other groups. They count as snapshot
+  // operations.
+  virtual Task<Status> RunInBackground(GroupId group, std::function<Status()> job) = 0;
+  virtual void ReleaseInBackground(GroupId group, std::shared_ptr<void> object) = 0;
 };
 
 // Completions run on `loop`, which must outlive the storage. `on_log_write` runs there before each

@@ -34,8 +34,9 @@ class ObservedGroup : public raft::Group, public raft::StateMachine {
   std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override {
     return state_machine_.BeginSnapshot();
   }
-  void Reset() override { state_machine_.Reset(); }
-  Status RestorePart(ByteView part) override { return state_machine_.RestorePart(part); }
+  std::unique_ptr<raft::SnapshotSink> BeginRestore() override {
+    return state_machine_.BeginRestore();
+  }
   void OnLeadershipStarted(raft::Term term) override { state_machine_.OnLeadershipStarted(term); }
   void OnLeadershipEnded() override { state_machine_.OnLeadershipEnded(); }
 

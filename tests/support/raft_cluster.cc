@@ -30,24 +30,24 @@ class ListSnapshotSource : public raft::SnapshotSource {
 }  // namespace
 
 Bytes ListStateMachine::Apply(ByteView command) {
-  values_.push_back(*Decode<uint64_t>(command));
-  return Encode(values_.size());
+  state_.values.push_back(*Decode<uint64_t>(command));
+  return Encode(state_.values.size());
 }
 
 std::unique_ptr<raft::SnapshotSource> ListStateMachine::BeginSnapshot() {
-  return std::make_unique<ListSnapshotSource>(values_);
+  return std::make_unique<ListSnapshotSource>(state_.values);
 }
 
-void ListStateMachine::Reset() {
+std::unique_ptr<raft::SnapshotSink> ListStateMachine::BeginRestore() {
   ROSTRUM_CHECK(!is_leader_);
-  values_.clear();
+  return std::make_unique<raft::SwappingSnapshotSink<State>>(state_, DecodePart);
 }
 
-Status ListStateMachine::RestorePart(ByteView part) {
+Status ListStateMachine::DecodePart(ByteView part, State& state) {
   const Result<std::vector<uint64_t>> values = Decode<std::vector<uint64_t>>(part);
   ROSTRUM_RETURN_IF_ERROR(values);
-  values_.insert(values_.end(), values->begin(), values->end());
-  ++restored_part_count_;
+  state.values.insert(state.values.end(), values->begin(), values->end());
+  ++state.restored_part_count;
   return {};
 }
 

@@ -16,19 +16,24 @@ namespace rostrum {
 // Appends each command, an encoded integer, to `values`, and returns the new encoded size.
 class ListStateMachine : public raft::StateMachine {
  public:
-  const std::vector<uint64_t>& values() const { return values_; }
-  uint64_t restored_part_count() const { return restored_part_count_; }
+  const std::vector<uint64_t>& values() const { return state_.values; }
+  uint64_t restored_part_count() const { return state_.restored_part_count; }
 
   Bytes Apply(ByteView command) override;
   std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override;
-  void Reset() override;
-  Status RestorePart(ByteView part) override;
+  std::unique_ptr<raft::SnapshotSink> BeginRestore() override;
   void OnLeadershipStarted(raft::Term term) override;
   void OnLeadershipEnded() override;
 
  private:
-  std::vector<uint64_t> values_;
-  uint64_t restored_part_count_ = 0;
+  struct State {
+    std::vector<uint64_t> values;
+    uint64_t restored_part_count = 0;
+  };
+
+  static Status DecodePart(ByteView part, State& state);
+
+  State state_;
   bool is_leader_ = false;
 };
 

@@ -54,6 +54,11 @@ Task<Result<Bytes>> SimulatedStorage::ReadSnapshotPart(GroupId group, raft::LogI
   co_return files.snapshot_parts.at(part_index);
 }
 
+Task<Status> SimulatedStorage::RunInBackground(GroupId /*group*/, std::function<Status()> job) {
+  co_await Sleep(loop_, DrawLatency());
+  co_return job();
+}
+
 Task<Status> SimulatedStorage::PerformWrite(std::function<void()> update_disk) {
   const ErrorCode error = conditions_.write_error;
   const bool is_early = error != ErrorCode::kBackpressure && loop_.GenerateRandom() % 4 == 0;
