@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
+#include <boost/range/irange.hpp>
 
 #include "base/errors.h"
 #include "base/hash.h"
@@ -114,9 +115,11 @@ void Core::InstallSnapshot(const SnapshotMetadata& snapshot, TimePoint now) {
   const uint64_t max_bytes = state_.options.min_compaction_bytes + snapshot.byte_count;
   const uint64_t retained_bytes =
       std::clamp(log.CountBytes(replicated_index, index), min_bytes, max_bytes);
-  LogIndex base = log.GetBaseIndex();
-  while (log.CountBytes(base, index) > retained_bytes) base = base + 1;
-  log.CompactThrough(base);
+  const auto bases = boost::irange(ToInteger(log.GetBaseIndex()), ToInteger(index) + 1);
+  const auto retains_too_much = [&](uint64_t base) {
+    return log.CountBytes(LogIndex{base}, index) > retained_bytes;
+  };
+  log.CompactThrough(LogIndex{*std::partition_point(bases.begin(), bases.end(), retains_too_much)});
 }
 
 void Core::EraseLog(LogPosition vote_floor, TimePoint now) {

@@ -28,6 +28,7 @@ struct HostOptions {
   // Limits per group. A single larger entry is still accepted.
   uint64_t max_append_bytes = 256 * kKiB;    // Per message.
   uint64_t max_in_flight_bytes = 4 * kMiB;   // Sent to one follower and not yet synced there.
+  uint64_t catch_up_bytes = 64 * kKiB;       // Likewise to a learner, while nothing is appended.
   uint64_t max_pending_bytes = 32 * kMiB;    // Appended and not yet committed, or not yet synced.
   uint64_t min_compaction_bytes = 4 * kMiB;  // The log growth that justifies a snapshot.
 };

@@ -56,6 +56,7 @@ void Leader::HandleReply(MemberId sender, const AppendReply& reply) {
   if (peer == nullptr || reply.match_index > log_.GetLastIndex()) return;
   peer->can_lead = reply.can_lead;
   peer->read_round = std::max(peer->read_round, reply.read_round);
+  if (reply.match_index > peer->match_index) peer->progress_index = log_.GetLastIndex();
   peer->match_index = std::max(peer->match_index, reply.match_index);
   peer->sent_index = std::max(peer->sent_index, peer->match_index);
   if (peer->mode == Mode::kProbe) {
@@ -294,6 +295,17 @@ void Leader::ChooseDeferredPeers() {
   }
 }
 
+// No commit waits for a learner, so its backlog goes in pieces that delay neither node's other
+// work. The second term lets it outpace the new entries, whatever their rate and its disk's
+// latency.
+uint64_t Leader::GetWindowBytes(const Peer& peer) const {
+  const HostOptions& options = state_.options;
+  if (std::ranges::count(log_.GetConfiguration().voters, peer.id) > 0)
+    return options.max_in_flight_bytes;
+  const uint64_t new_bytes = log_.CountBytes(peer.progress_index, log_.GetLastIndex());
+  return std::min(options.max_in_flight_bytes, options.catch_up_bytes + 4 * new_bytes);
+}
+
 void Leader::Replicate(Peer& peer) {
   if (peer.sent_index < log_.GetBaseIndex()) {
     if (peer.mode != Mode::kSnapshot) {
@@ -302,9 +314,10 @@ void Leader::Replicate(Peer& peer) {
     }
     peer.sent_index = log_.GetLastIndex();
   }
+  const uint64_t window_bytes = GetWindowBytes(peer);
   while (peer.mode == Mode::kPipeline && peer.sent_index < log_.GetLastIndex() &&
-         log_.CountBytes(peer.window_index, peer.sent_index) < state_.options.max_in_flight_bytes) {
-    SendAppend(peer, state_.options.max_append_bytes);
+         log_.CountBytes(peer.window_index, peer.sent_index) < window_bytes) {
+    SendAppend(peer, std::min(window_bytes, state_.options.max_append_bytes));
   }
   // A heartbeat follows the entries in flight, so its rejection reveals a lost message.
   if (peer.needs_heartbeat) SendAppend(peer, 0);

@@ -57,8 +57,9 @@ class Leader {
     MemberId id;  // `nonce` is 0 until the node replies.
     Mode mode = Mode::kProbe;
     LogIndex match_index{};
-    LogIndex sent_index{};    // The `previous.index` of the next request.
-    LogIndex window_index{};  // Entries after it, up to `sent_index`, are in flight.
+    LogIndex sent_index{};      // The `previous.index` of the next request.
+    LogIndex window_index{};    // Entries after it, up to `sent_index`, are in flight.
+    LogIndex progress_index{};  // The log's last index when `match_index` last advanced.
     uint64_t read_round = 0;
     uint64_t last_reply_tick = 0;
     bool can_lead = false;
@@ -88,6 +89,7 @@ class Leader {
   void StartTransfer();
   void AdvanceTransfer();
   void ChooseDeferredPeers();
+  uint64_t GetWindowBytes(const Peer& peer) const;
   void Replicate(Peer& peer);
   void SendAppend(Peer& peer, uint64_t max_bytes);
   void RequestHeartbeats();

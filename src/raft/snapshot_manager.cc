@@ -90,7 +90,11 @@ void SnapshotManager::Stop() {
 bool SnapshotManager::IsSnapshotDue() const {
   if (snapshot_owner_ != core_.self()) return false;
   // Proportional to the snapshot's size, which bounds both write amplification and log memory.
-  uint64_t threshold = std::max(context_.options.min_compaction_bytes, snapshot_.byte_count / 2);
+  // The part that differs between members keeps a majority from writing snapshots at once.
+  const uint64_t jitter_bytes = MixBits(core_.self().nonce + ToInteger(snapshot_.position.index)) %
+                                (snapshot_.byte_count / 4 + 1);
+  uint64_t threshold =
+      std::max(context_.options.min_compaction_bytes, snapshot_.byte_count / 2 + jitter_bytes);
   // A new snapshot restarts the transfers of the current one.
   if (send_tasks_.GetTaskCount() > 0) threshold *= 4;
   return core_.log().CountBytes(snapshot_.position.index, context_.applied_index) >= threshold &&
