@@ -18,16 +18,17 @@ constexpr std::string_view kGroupPrefix = "group-";
 
 // Each group has its own log thread, so its syncs wait neither for other groups nor for snapshots.
 struct GroupFiles {
-  explicit GroupFiles(const std::filesystem::path& directory)
-      : log(directory), snapshot(directory) {}
+  GroupFiles(const std::filesystem::path& directory, FileReclaimer& file_reclaimer)
+      : reclaimer(file_reclaimer), log(directory), snapshot(directory, reclaimer) {}
 
-  // Runs on `log_thread`. An unlink can take milliseconds, which commits must not wait for.
+  // Runs on `log_thread`.
   void DeleteSegments(LogIndex index) {
     for (const std::filesystem::path& path : log.ReleaseSegments(index)) {
-      snapshot_thread.Post([path] { unlink(path.c_str()); });
+      reclaimer.DeleteSegment(path);
     }
   }
 
+  FileReclaimer& reclaimer;
   LogFile log;
   SnapshotFile snapshot;
   ThreadPool snapshot_thread{"raft-snapshot", /*max_thread_count=*/1};
@@ -121,13 +122,14 @@ class FileStorage : public Storage {
   GroupFiles& GetFiles(GroupId group) {
     const auto entry = groups_.find(group);
     if (entry != groups_.end()) return entry->second;
-    return groups_.try_emplace(group, GetDirectory(group)).first->second;
+    return groups_.try_emplace(group, GetDirectory(group), reclaimer_).first->second;
   }
 
   EventLoop& loop_;
   std::filesystem::path directory_;
   std::function<void()> on_log_write_;
   std::map<GroupId, StoredGroup> stored_groups_;
+  FileReclaimer reclaimer_;
   std::map<GroupId, GroupFiles> groups_;
 };
 

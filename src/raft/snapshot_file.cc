@@ -58,9 +58,11 @@ Status SnapshotFile::Commit(const SnapshotMetadata& metadata) {
     DeletePendingFile();
     return {ErrorCode::kBackpressure, status.message()};
   }
-  file_ = std::move(pending_file_);
+  FileDescriptor replaced_file = std::exchange(file_, std::move(pending_file_));
   footer_ = std::move(footer);
-  return SyncDirectory(directory_);
+  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory_));
+  reclaimer_.CloseUnlinkedFile(std::move(replaced_file));
+  return {};
 }
 
 Result<Bytes> SnapshotFile::ReadPart(LogIndex snapshot_index, uint32_t part_index) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "raft/file_reclaimer.h"
 #include "raft/types.h"
 #include "rostrum/status.h"
 
@@ -15,7 +16,8 @@ namespace rostrum::raft {
 // block, and implement the snapshot methods of Storage.
 class SnapshotFile {
  public:
-  explicit SnapshotFile(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  SnapshotFile(std::filesystem::path directory, FileReclaimer& reclaimer)
+      : directory_(std::move(directory)), reclaimer_(reclaimer) {}
 
   // Returns default metadata if the snapshot is missing or corrupt. It does not read the parts.
   Result<SnapshotMetadata> Load();
@@ -39,6 +41,7 @@ class SnapshotFile {
   void DeletePendingFile();
 
   std::filesystem::path directory_;
+  FileReclaimer& reclaimer_;
   FileDescriptor file_;
   Footer footer_;
   FileDescriptor pending_file_;
