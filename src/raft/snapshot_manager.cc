@@ -53,7 +53,7 @@ void SnapshotManager::Advance() {
   if (NeedsRestore()) {
     DetachStateMachine();
     restore_task_.Spawn(RestoreSnapshot());
-  } else if (writer_ == Writer::kNone && IsSnapshotDue()) {
+  } else if (writer_ == Writer::kNone && take_task_.GetTaskCount() == 0 && IsSnapshotDue()) {
     take_task_.Spawn(TakeSnapshot());
   }
 }
@@ -122,7 +122,9 @@ Task<> SnapshotManager::TakeSnapshot() {
     if (++snapshot.part_count > kUnpacedPartCount)
       co_await Sleep(context_.rpc.loop(), kPausePerPart);
   }
-  StartCommit(std::move(snapshot));
+  // The snapshot is in progress for as long as `source` exists.
+  const Future<Status> commit = StartCommit(std::move(snapshot));
+  co_await commit.Wait();
 }
 
 void SnapshotManager::ResetStateMachine() {

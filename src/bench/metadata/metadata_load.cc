@@ -133,9 +133,13 @@ Status LatencyProbe::RunCalls(const ConnectOptions& connection, bool is_put) {
   ROSTRUM_RETURN_IF_ERROR(client);
   ROSTRUM_RETURN_IF_ERROR(client->CreateStream("probe", {.keep_last = 1}));
   std::mt19937_64 random(std::random_device{}());
+  // With a constant interval, the same threads' calls would collide throughout a measurement.
+  const auto draw_interval = [&] {
+    return kCallInterval * 3 / 4 + Duration(random() % (kCallInterval.count() / 2));
+  };
   TimePoint due_time = Clock::now() + Duration(random() % kCallInterval.count());
   // Calls that are overdue at Stop are still made.
-  for (; due_time <= stop_time_.load(); due_time += kCallInterval) {
+  for (; due_time <= stop_time_.load(); due_time += draw_interval()) {
     std::this_thread::sleep_until(due_time);
     const auto call = is_put ? PutProbeVersion : GetRandomVersion;
     ROSTRUM_RETURN_IF_ERROR(call(*client, population_, random()));
