@@ -3,6 +3,8 @@ project(rostrum VERSION 0.1.0 LANGUAGES C CXX)
 
 option(ROSTRUM_BUILD_TESTS "Build the C++ tests" ON)
 option(ROSTRUM_WARNINGS_AS_ERRORS "Fail the build on compiler warnings" OFF)
+# With glibc's allocator, nodes commit a fifth fewer small puts (journal/small-put-rate.md).
+option(ROSTRUM_USE_JEMALLOC "Link the executable to jemalloc" ON)
 set(ROSTRUM_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
 include(GNUInstallDirs)

@@ -7,7 +7,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) \
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
 BUILD_PACKAGES = g++ cmake ninja-build pkg-config libboost1.81-dev libcli11-dev libfmt-dev \
-  libisal-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev \
+  libisal-dev libjemalloc-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev \
   libgmock-dev libgtest-dev python3-dev python3-venv git ca-certificates
 TEST_PACKAGES = iproute2 procps openssh-client libwrap0 slurm-client slurmctld slurmd \
   gfortran openmpi-bin liblammps-dev python3-lammps python3-mpi4py python3-torch

@@ -10,6 +10,7 @@ dependencies:
   - gcc_linux-64=12
   - gxx_linux-64=12
   - isa-l
+  - jemalloc
   - libboost-devel=1.82
   - libsodium
   - ninja

@@ -32,6 +32,11 @@ add_executable(rostrum_executable cli/main.cc)
 set_target_properties(rostrum_executable PROPERTIES OUTPUT_NAME rostrum)
 target_compile_definitions(rostrum_executable PRIVATE ROSTRUM_VERSION="${PROJECT_VERSION}")
 target_link_libraries(rostrum_executable PRIVATE rostrum_cli)
+# A sanitizer has its own allocator, and the client library uses that of the application.
+if(ROSTRUM_USE_JEMALLOC AND NOT ROSTRUM_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(rostrum_executable PRIVATE PkgConfig::jemalloc)
+endif()
 
 # The client library that applications link.
 add_library(rostrum SHARED $<TARGET_OBJECTS:rostrum_client> $<TARGET_OBJECTS:rostrum_c_api>)

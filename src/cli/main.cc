@@ -52,6 +52,11 @@ int RunCommandLine(int argument_count, char** arguments) {
 }  // namespace
 }  // namespace rostrum
 
+// jemalloc reads this symbol. Free pages return to the kernel after 1 s instead of 10 s, because
+// the node shares its host's memory with the application.
+extern "C" [[gnu::visibility("default")]] const char* const malloc_conf =
+    "dirty_decay_ms:1000";  // NOLINT(readability-identifier-naming)
+
 int main(int argc, char** argv) {
   try {
     return rostrum::RunCommandLine(argc, argv);

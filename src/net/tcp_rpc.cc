@@ -1,7 +1,5 @@
 #include "net/tcp_rpc.h"
 
-#include <malloc.h>
-
 #include <vector>
 
 #include "base/errors.h"
@@ -12,9 +10,6 @@ namespace {
 
 // A link is closed after one to two of these intervals without a message or a pending call.
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(30);
-// This many idle links follow a call to every node, such as init. Its buffers are free by then, but
-// glibc keeps their pages.
-constexpr size_t kMinTrimLinkCount = 256;
 
 Status MakeQueueFullError() {
   return MakeError(ErrorCode::kUnavailable, "the send queue has reached its limit of {} bytes",
@@ -209,12 +204,11 @@ void TcpRpc::CloseLink(LinkKey key, const Status& reason) {
 Task<> TcpRpc::CloseIdleLinks() {
   while (!links_.empty()) {
     co_await Sleep(loop(), kIdleCheckInterval);
-    const size_t closed_count = erase_if(links_, [](const auto& entry) {
+    erase_if(links_, [](const auto& entry) {
       Link& link = *entry.second;
       const bool has_output = link.connection && link.connection->GetQueuedBytes() > 0;
       return !std::exchange(link.was_used, false) && link.pending_call_count == 0 && !has_output;
     });
-    if (closed_count >= kMinTrimLinkCount) malloc_trim(0);
   }
 }
 
