@@ -8,6 +8,9 @@ namespace {
 
 constexpr ptrdiff_t kMaxDropsPerRequest = 1024;
 constexpr size_t kMaxConfirmedDropsPerCommand = 1024;
+// A small request delays the next one. Otherwise drops take as many messages as commits do.
+constexpr ptrdiff_t kMinBatchSize = 256;
+constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
 constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -37,6 +40,7 @@ Task<> DropSender::SendDrops(Holder holder) {
     if (reply.ok()) {
       queue.erase(queue.begin(), queue.begin() + drop_count);
       AddConfirmation(holder, request, *reply);
+      if (drop_count + std::ssize(queue) < kMinBatchSize) co_await Sleep(loop, kBatchDelay);
     } else {
       co_await Sleep(loop, context_.GetRetryDelay());
     }

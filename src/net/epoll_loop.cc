@@ -133,6 +133,7 @@ void EpollLoop::Run() {
   while (true) {
     const bool is_polling = poll_time.count() > 0 && GetTime() < poll_deadline;
     const bool should_sleep = !is_polling && PrepareToSleep();
+    if (is_polling) std::this_thread::yield();  // A thread that this one woke may share its core.
     if (should_sleep) run_lock.unlock();
     const int event_count =
         epoll_wait(epoll_.get(), events.data(), events.size(), should_sleep ? -1 : 0);

@@ -26,7 +26,9 @@ Status ValidateText(std::string_view parameter, std::string_view text,
   if (!IsUtf8WithoutNul(text)) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must be UTF-8 text without NUL", parameter);
   }
-  if (const size_t index = text.find_first_of(forbidden_characters); index < text.size()) {
+  // string_view::find_first_of would call memchr for each character of `text`.
+  const size_t index = std::ranges::find_first_of(text, forbidden_characters) - text.begin();
+  if (index < text.size()) {
     return MakeError(ErrorCode::kInvalidArgument, "{} {:?} must not contain '{}' at index {}",
                      parameter, text, text[index], index);
   }

@@ -18,7 +18,10 @@ constexpr std::string_view kFormat = "rostrum-raft-log";
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr uint64_t kSegmentBytes = 4 * kMiB;  // The last record of a segment may exceed it.
 constexpr uint64_t kMaxSegmentFileBytes = kGiB;
-constexpr uint64_t kPreallocationBytes = 64 * kKiB;
+// An idle group stays small, and a busy one extends its file once in this many writes.
+constexpr uint64_t kPreallocatedWriteCount = 64;
+constexpr uint64_t kMinPreallocationBytes = 64 * kKiB;
+constexpr uint64_t kMaxPreallocationBytes = 512 * kKiB;
 
 LogIndex GetLastIndex(const LogWrite& write) { return write.previous.index + write.entries.size(); }
 
@@ -64,7 +67,9 @@ Status LogFile::Write(const LogWrite& write) {
   // A sync that changes the file's size or extents also commits the filesystem's journal. Written
   // zeros avoid that for the following records, which fallocate's unwritten extents would not.
   if (end_offset > allocated_size_) {
-    buffer.resize(AlignUp(end_offset, kPreallocationBytes) - write_offset_);
+    const uint64_t zero_count =
+        std::min(kPreallocatedWriteCount * buffer.size(), kMaxPreallocationBytes);
+    buffer.resize(AlignUp(end_offset + zero_count, kMinPreallocationBytes) - write_offset_);
   }
   ROSTRUM_RETURN_IF_ERROR(ClassifyWriteError(WriteAt(file_, write_offset_, buffer)));
   ROSTRUM_RETURN_IF_ERROR(SyncData(file_));

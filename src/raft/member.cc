@@ -178,6 +178,7 @@ Task<> Member::WriteLog(LogWrite write) {
   }
   if (status.ok()) {
     core_.FinishWrite(context_.GetTime());
+    has_finished_write_ = true;
     context_.NotifyChange();
   } else {
     // After a failed sync the kernel may have dropped the dirty pages, so a retry proves nothing.
@@ -209,8 +210,15 @@ void Member::ProcessOutputs() {
 
   snapshots_.Advance();
   if (!CanApply()) return;
-  ApplyCommittedEntries();
   const Leader* leader = core_.leader();
+  // The leader waits for a follower's sync and reply, so the follower applies a partial batch only
+  // at another time, such as a heartbeat.
+  const bool is_awaited = std::exchange(has_finished_write_, false) || !core_.IsSynced();
+  if (leader == nullptr && is_awaited &&
+      core_.log().commit_index() < context_.applied_index + kMaxApplyBatchSize) {
+    return;
+  }
+  ApplyCommittedEntries();
   if (leader == nullptr || context_.applied_index < leader->first_index()) return;
   FinishReads(*leader);
   if (!IsLeader()) {

@@ -69,6 +69,7 @@ class Member {
   MemberContext context_;
   Core& core_;
   bool is_stopped_ = false;
+  bool has_finished_write_ = false;   // Since the outputs were last processed.
   std::optional<Term> serving_term_;  // Set from OnLeadershipStarted until OnLeadershipEnded.
   std::deque<Proposal> queued_proposals_;
   uint64_t queued_bytes_ = 0;

@@ -76,6 +76,7 @@ void AsyncPutQueue::ReleaseSlots(size_t count) {
 
 void AsyncPutQueue::RunThread() {
   std::list<Put> puts;
+  TimePoint next_check_time;
   while (true) {
     {
       std::unique_lock lock(mutex_);
@@ -87,7 +88,12 @@ void AsyncPutQueue::RunThread() {
       puts.splice(puts.end(), submitted_puts_);
       has_submitted_puts_ = false;
     }
-    const size_t finished_count = puts.remove_if([](Put& put) {
+    const bool should_check_timeouts = Clock::now() >= next_check_time;
+    if (should_check_timeouts) next_check_time = Clock::now() + kFailoverPollInterval;
+    const size_t finished_count = puts.remove_if([&](Put& put) {
+      const auto& commit = put.operation->commit();
+      const bool is_waiting = commit && !commit->HasReply() && !commit->connection()->HasFailed();
+      if (is_waiting && !should_check_timeouts) return false;
       PutOperation::Outcome outcome = put.operation->Advance(put.call);
       if (!outcome) return false;
       put.operation.reset();
