@@ -55,12 +55,7 @@ Task<Result<CommitReply>> Shard::CommitVersion(CommitRequest request) {
 
 Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
   const TimePoint deadline = rpc_.loop().MakeDeadline(request.wait_time);
-  const bool is_poll = request.wait_time == Duration::zero();
-  if (is_poll && ShouldDeferPoll(request)) {
-    co_await AwaitNextVersion(request.name, poll_schedule_.end_time());
-  }
   Result<VersionRecord> record = co_await ReadState(request);
-  if (is_poll && record.code() == ErrorCode::kNotFound) poll_schedule_.RecordMiss(request.name);
   while (record.code() == ErrorCode::kNotFound && !rpc_.loop().HasPassed(deadline)) {
     if (waiting_lookup_count_ >= kMaxWaitingLookupCount) {
       co_return MakeError(ErrorCode::kUnavailable, "shard {} is at its limit of {} waiting lookups",
@@ -112,13 +107,6 @@ Task<Status> Shard::AwaitAppliedEpoch(Epoch epoch) {
   }
   if (!leader_) co_return MakeNotLeaderError(id_);
   co_return Status();
-}
-
-// This read has no barrier, because it only decides when the linearizable one starts (I5).
-bool Shard::ShouldDeferPoll(const LookupRequest& request) const {
-  return leader_ && poll_schedule_.HasMissed(request.name) &&
-         waiting_lookup_count_ < kMaxWaitingLookupCount &&
-         ShardReader(*state_).Read(request).code() == ErrorCode::kNotFound;
 }
 
 Task<> Shard::AwaitNextVersion(const std::string& name, TimePoint deadline) {

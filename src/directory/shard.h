@@ -7,7 +7,6 @@
 
 #include "base/errors.h"
 #include "cluster/leader_announcer.h"
-#include "directory/poll_schedule.h"
 #include "directory/shard_leader.h"
 #include "raft/host.h"
 
@@ -85,7 +84,6 @@ class Shard : public raft::StateMachine {
   Task<Status> AwaitAppliedEpoch(Epoch epoch);
   void ScheduleHealthRefresh();
   Task<> RefreshHealth();
-  bool ShouldDeferPoll(const LookupRequest& request) const;
   // Also returns at `deadline`, and when the leadership ends.
   Task<> AwaitNextVersion(const std::string& name, TimePoint deadline);
 
@@ -100,7 +98,6 @@ class Shard : public raft::StateMachine {
   Notifier map_applied_;
   std::map<std::string, Notifier> version_notifiers_;  // By name, while a lookup waits.
   size_t waiting_lookup_count_ = 0;
-  PollSchedule poll_schedule_{rpc_.loop()};
   std::unique_ptr<raft::Group> group_;
   std::unique_ptr<ShardLeader> leader_;  // Null unless this node leads the shard.
   TaskGroup refresh_task_;

@@ -8,7 +8,7 @@ Node::Node(NodeEnvironment environment)
       leaders_(environment_.data_rpc, data_view_),
       fetcher_(environment_.data_rpc, data_view_, environment_.store, environment_.transfer,
                inline_counters_),
-      reader_(environment_.data_rpc.loop(), data_view_, leaders_, environment_.store, fetcher_),
+      reader_(environment_.data_rpc, data_view_, leaders_, environment_.store, fetcher_),
       holder_(ReplicaHolder::Create(environment_.data_rpc, data_view_, leaders_, environment_.store,
                                     environment_.transfer, fetcher_, inline_counters_)),
       put_services_{.loop = environment_.data_rpc.loop(),

@@ -5,6 +5,7 @@
 
 #include "cluster/leader_client.h"
 #include "node/get/object_fetcher.h"
+#include "node/get/poll_aggregator.h"
 #include "protocol/session_messages.h"
 
 namespace rostrum {
@@ -20,9 +21,16 @@ struct OpenedObject {
 // Makes committed versions readable for this node's clients.
 class ObjectReader {
  public:
-  ObjectReader(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store,
+  ObjectReader(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
                ObjectFetcher& fetcher)
-      : loop_(loop), view_(view), leaders_(leaders), store_(store), fetcher_(fetcher) {}
+      : loop_(rpc.loop()),
+        view_(view),
+        leaders_(leaders),
+        store_(store),
+        fetcher_(fetcher),
+        polls_(rpc, view, leaders) {}
+
+  PollAggregator& polls() { return polls_; }
 
   // Tries the holders, and looks up the record again, until `deadline`. Fails with kRetired, kLost,
   // kNotFound after the stream's deletion, or kUnavailable.
@@ -42,6 +50,7 @@ class ObjectReader {
   LeaderClient& leaders_;
   Store& store_;
   ObjectFetcher& fetcher_;
+  PollAggregator polls_;
 };
 
 }  // namespace rostrum

@@ -62,7 +62,7 @@ Task<Result<VersionRecord>> GetHandlers::AwaitRecord(const session::GetRequest& 
   lookup.start_epoch = request.start_epoch;
   while (true) {
     lookup.wait_time = std::min(context_.loop.GetTimeUntil(wait_deadline), max_wait_time);
-    Result<VersionRecord> record = co_await context_.leaders.CallShard(lookup, deadline);
+    Result<VersionRecord> record = co_await context_.reader.polls().LookUpVersion(lookup, deadline);
     if (record.code() != ErrorCode::kNotFound || lookup.wait_time < max_wait_time) co_return record;
   }
 }

@@ -57,6 +57,7 @@ MetadataHandlers::MetadataHandlers(SessionContext& context)
     : loop_(context.loop),
       view_(context.view),
       leaders_(context.leaders),
+      polls_(context.reader.polls()),
       handlers_(context.dispatcher) {
   handlers_.Register(this, &MetadataHandlers::StatVersion);
   handlers_.Register(this, &MetadataHandlers::ListNames);
@@ -71,7 +72,7 @@ MetadataHandlers::MetadataHandlers(SessionContext& context)
 
 Task<Result<VersionInfo>> MetadataHandlers::StatVersion(session::StatRequest request) {
   LookupRequest lookup{.name = std::move(request.name), .selector = request.selector};
-  const auto record = co_await leaders_.CallShard(lookup, loop_.MakeDeadline(request.timeout));
+  const auto record = co_await polls_.LookUpVersion(lookup, loop_.MakeDeadline(request.timeout));
   ROSTRUM_CO_RETURN_IF_ERROR(record);
   co_return MakeVersionInfo(view_.map(), *record);
 }

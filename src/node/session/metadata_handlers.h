@@ -28,6 +28,7 @@ class MetadataHandlers {
   EventLoop& loop_;
   ClusterView& view_;
   LeaderClient& leaders_;
+  PollAggregator& polls_;
   RpcHandlers handlers_;
 };
 

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "directory/poll_schedule.h"
 #include "directory/state/stream_sweeper.h"
 #include "unit/directory/directory_cluster.h"
 
@@ -43,23 +42,6 @@ TEST_F(DirectoryServiceTest, WaitingLookupEndsWithNotFound) {
   EXPECT_EQ(CallShard(LookupRequest{.name = "s/a", .wait_time = seconds(2)}).code(),
             ErrorCode::kNotFound);
   EXPECT_GE(loop_.GetTime() - start_time, seconds(2));
-}
-
-TEST_F(DirectoryServiceTest, RepeatedPollIsDeferredOnlyWhileItFindsNothing) {
-  PutVersion("s/a", {5, 6});
-  const LookupRequest poll{.name = "s/a", .selector = {.newer_than = 1}};
-  const TimePoint start_time = loop_.GetTime();
-  for (int i = 0; i < 2; ++i) EXPECT_EQ(CallShard(poll).code(), ErrorCode::kNotFound);
-  const TimePoint miss_time = loop_.GetTime();
-  EXPECT_GE(miss_time - start_time, PollSchedule::kInterval);
-
-  const Future<Result<VersionRecord>> record(loop_);
-  TaskGroup tasks;
-  tasks.Spawn(ResolveFuture(StartCall(poll), record));
-  EXPECT_EQ(LookUp("s/a")->version, 1);
-  PutVersion("s/a", {5, 6});
-  EXPECT_EQ(loop_.RunTask(AwaitValue(record))->version, 2);
-  EXPECT_LT(loop_.GetTime() - miss_time, PollSchedule::kInterval);
 }
 
 TEST_F(DirectoryServiceTest, IsolatedLeaderDoesNotAnswerALookup) {
