@@ -53,6 +53,8 @@ Task<Status> BulkServer::ServeUntilIdle(BulkStream& stream, ConnectionState& sta
     ROSTRUM_CO_RETURN_IF_ERROR(request);
     if (request->type == BulkFrameType::kReadChunks) {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await SendChunks(stream, *request, state.read));
+      // The next request follows only when the chunk has arrived, so the timer would always fire.
+      if (request->traffic_class == TrafficClass::kBackground) co_return Status();
     } else if (request->type == BulkFrameType::kEndReads) {
       if (state.read.sender) state.read.sender->EndRead(stream.socket());
       state.read = {};

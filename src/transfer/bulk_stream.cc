@@ -45,6 +45,12 @@ Task<bool> BulkStream::WaitForInput(TimePoint deadline) {
   co_return true;
 }
 
+Task<> BulkStream::WaitForBytes(size_t byte_count, TimePoint deadline) {
+  SetReceiveLowWatermark(socket_.descriptor(), byte_count);
+  co_await socket_.WaitUntilReadable(deadline);
+  SetReceiveLowWatermark(socket_.descriptor(), 1);
+}
+
 Task<Result<BulkHeader>> BulkStream::ReceiveHeader() {
   BulkHeader header;
   do {
@@ -113,10 +119,8 @@ Task<Result<size_t>> BulkStream::ReceiveBatch(MutableByteView buffer, TimePoint 
   if (buffer.size() > kMaxBulkErrorBytes) {
     Result<size_t> size = ReceiveSome(socket_.descriptor(), buffer);
     if (!size.ok() || *size > 0) co_return size;
-    SetReceiveLowWatermark(socket_.descriptor(), buffer.size());
-    co_await socket_.WaitUntilReadable(
-        std::min(deadline, loop().MakeDeadline(silence_timeout_ / 4)));
-    SetReceiveLowWatermark(socket_.descriptor(), 1);
+    co_await WaitForBytes(buffer.size(),
+                          std::min(deadline, loop().MakeDeadline(silence_timeout_ / 4)));
   }
   co_return co_await socket_.Receive(buffer, deadline);
 }

@@ -34,6 +34,8 @@ class BulkStream {
 
   // Returns false if neither a byte nor an error has arrived by `deadline`.
   Task<bool> WaitForInput(TimePoint deadline);
+  // Waits until `byte_count` bytes have arrived, with one wakeup. It may return earlier.
+  Task<> WaitForBytes(size_t byte_count, TimePoint deadline);
   // Skips keepalive frames, and returns the error that a kStatus frame carries.
   Task<Result<BulkHeader>> ReceiveHeader();
   // Fills `buffer` and returns its checksum.

@@ -53,6 +53,11 @@ Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
     ROSTRUM_CO_RETURN_IF_ERROR(header);
     ROSTRUM_CO_RETURN_IF_ERROR(
         ValidateChunkHeader(*header, copy_->GetDescriptor(), requested_chunks.front()));
+    // One of a broadcast's many streams receives slowly, and each wakeup finds the caches cold.
+    if (IsBackground()) {
+      co_await stream.WaitForBytes(header->payload_size,
+                                   stream.loop().MakeDeadline(silence_timeout_ / 2));
+    }
     Status chunk_error;
     ROSTRUM_CO_RETURN_IF_ERROR(co_await writer_.ReceiveChunk(stream, *header, *copy_, chunk_error));
     ROSTRUM_CO_RETURN_IF_ERROR(chunk_error);
