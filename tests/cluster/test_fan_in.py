@@ -3,6 +3,8 @@
 import concurrent.futures
 import json
 import os
+import pathlib
+import time
 
 import pytest
 
@@ -11,6 +13,8 @@ from harness import run_cli
 OBJECT_SIZE = 16_000_000
 # One transfer takes 4 s, so a fault lands in the middle of it.
 LINK_RATE = "4MB"
+# Long enough for a node's clients to fail over.
+PAUSE_SECONDS = 1
 
 
 def read_concurrently(clients, data, during_transfer=lambda: None):
@@ -22,6 +26,12 @@ def read_concurrently(clients, data, during_transfer=lambda: None):
 
 def get_counters(cluster, key):
     return {node["name"]: node[key] for node in cluster.get_status()["nodes"]}
+
+
+def read_link_received_bytes(node):
+    """Return what the node and its clients have received on a shaped network."""
+    statistics = pathlib.Path(f"/proc/{node.pid}/net/dev").read_text()
+    return int(statistics.split("eth0:")[1].split()[0])
 
 
 def wait_until_receiving(cluster, nodes):
@@ -88,6 +98,20 @@ def test_readers_survive_a_frozen_holder_and_a_killed_relay(publish_model):
         readers[0].kill()
 
     read_concurrently([network.connect(node) for node in readers], data, fail_nodes)
+
+
+def test_pause_of_a_readers_node_costs_no_second_transfer(publish_model):
+    cluster, network, data, _holders, readers = publish_model(6)
+    initial_bytes = read_link_received_bytes(readers[0])
+
+    def pause_node():
+        wait_until_receiving(cluster, readers)
+        readers[0].freeze()
+        time.sleep(PAUSE_SECONDS)
+        readers[0].resume()
+
+    read_concurrently([network.connect(node) for node in readers], data, pause_node)
+    assert read_link_received_bytes(readers[0]) - initial_bytes < 1.5 * OBJECT_SIZE
 
 
 def test_readers_finish_a_model_that_is_superseded(publish_model):
