@@ -21,6 +21,7 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(4);
 std::shared_ptr<void> TrafficGate::BeginForeground(TimePoint now) {
   const std::lock_guard lock(mutex_);
   ++foreground_count_;
+  if (now >= last_foreground_time_ + kRecentDuration) recent_chunk_count_ = 0;
   last_foreground_time_ = now;
   return {this, [](TrafficGate* gate) {
             const std::lock_guard end_lock(gate->mutex_);
@@ -32,6 +33,7 @@ void TrafficGate::RecordForegroundChunk(uint64_t size, TimePoint now) {
   const std::lock_guard lock(mutex_);
   last_foreground_time_ = now;
   const auto byte_count = static_cast<int64_t>(size);
+  ++recent_chunk_count_;
   overdue_credit_bytes_ = std::min(overdue_credit_bytes_ + byte_count, kMaxOverdueCreditBytes);
   background_credit_bytes_ = std::min(
       background_credit_bytes_ + byte_count / kForegroundBytesPerBackgroundByte, kMaxCreditBytes);
@@ -47,7 +49,8 @@ Task<Status> TrafficGate::AdmitBackgroundChunk(EventLoop& loop, TrafficClass tra
 
 bool TrafficGate::HasRecentForeground(TimePoint now) const {
   const std::lock_guard lock(mutex_);
-  return now < last_foreground_time_ + kRecentDuration;
+  return recent_chunk_count_ >= kMinRecentChunkCount &&
+         now < last_foreground_time_ + kRecentDuration;
 }
 
 bool TrafficGate::TryAdmitBackgroundChunk(TrafficClass traffic_class, uint64_t size,

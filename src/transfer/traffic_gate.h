@@ -23,6 +23,8 @@ class TrafficGate {
   static constexpr Duration kForegroundIdleTimeout = std::chrono::seconds(1);
   // Spans the pause between two bursts of a campaign.
   static constexpr Duration kRecentDuration = std::chrono::seconds(10);
+  // The first readers of a broadcast fetch a few chunks before they learn that it is one.
+  static constexpr uint64_t kMinRecentChunkCount = 16;
 
   // The foreground transfer is active until the result is destroyed.
   std::shared_ptr<void> BeginForeground(TimePoint now);
@@ -36,6 +38,7 @@ class TrafficGate {
   mutable std::mutex mutex_;
   uint32_t foreground_count_ = 0;
   TimePoint last_foreground_time_;
+  uint64_t recent_chunk_count_ = 0;  // Foreground chunks since a pause of kRecentDuration.
   int64_t background_credit_bytes_ = 0;
   int64_t overdue_credit_bytes_ = 0;
 };

@@ -58,6 +58,19 @@ TEST_F(TrafficGateTest, OverdueTrafficGetsAsManyBytesAsTheForeground) {
   }
 }
 
+TEST_F(TrafficGateTest, ForegroundIsRecentOnlyAfterEnoughChunksAndUntilAPause) {
+  for (int round = 0; round < 2; ++round) {
+    foreground_ = gate_.BeginForeground(loop_.GetTime());
+    for (uint64_t i = 0; i < TrafficGate::kMinRecentChunkCount; ++i) {
+      EXPECT_FALSE(gate_.HasRecentForeground(loop_.GetTime()));
+      gate_.RecordForegroundChunk(kMiB, loop_.GetTime());
+    }
+    EXPECT_TRUE(gate_.HasRecentForeground(loop_.GetTime()));
+    loop_.RunFor(TrafficGate::kRecentDuration);
+    EXPECT_FALSE(gate_.HasRecentForeground(loop_.GetTime()));
+  }
+}
+
 TEST_F(TrafficGateTest, StalledForegroundDoesNotBlockTheBackground) {
   EXPECT_TRUE(IsAdmittedWithin(2 * TrafficGate::kForegroundIdleTimeout));
   EXPECT_TRUE(IsAdmittedWithin());
