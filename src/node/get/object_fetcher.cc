@@ -116,7 +116,8 @@ Task<> ObjectFetcher::FetchIfPopular(const VersionRecord& record) {
   if (record.object.size < kMinRelayedBytes) co_return;
   if (!store_.FindCopy(record.object.id)) {
     const Result<ReaderList> list = co_await RegisterReader(record.object, /*sample_size=*/0);
-    if (!list.ok() || list->reader_count <= record.replicas.size()) co_return;
+    // A tracker that does not answer may be flooded by readers.
+    if (list.ok() && list->reader_count <= record.replicas.size()) co_return;
   }
   std::ignore = co_await Fetch(record, CopyPurpose::kRead, loop_.GetTime());
 }
