@@ -161,6 +161,10 @@ void Connection::DispatchReply(const FrameHeader& header, ByteView payload) {
 void Connection::HandleSilence() {
   const SilenceDetector::Action action = silence_detector_.RecordSilence(Clock::now());
   if (action == SilenceDetector::Action::kSuspectNode) {
+    if (silence_detector_.ShouldWaitForRunnableNode() &&
+        IsLocalNodeRunnable(socket_.descriptor())) {
+      return;
+    }
     MarkFailed(fmt::format("no reply for {} s", ToSeconds(liveness_.silence_timeout)));
   } else if (action == SilenceDetector::Action::kSendPing) {
     SendRequest(session::PingRequest::kType, Encode(session::PingRequest{}),

@@ -9,6 +9,10 @@
 
 namespace rostrum::client {
 
+// True if the peer of `socket` is on this host, and the thread that serves its sessions is running
+// or waiting for a core.
+bool IsLocalNodeRunnable(int socket);
+
 // Decides when to ping a node and when to suspect it. The time between two checks counts as at
 // most one check interval, so this process's own pauses and idle periods raise no alarm.
 class SilenceDetector {
@@ -33,7 +37,14 @@ class SilenceDetector {
     return std::exchange(has_sent_ping_, true) ? Action::kNone : Action::kSendPing;
   }
 
+  // A runnable node is overloaded rather than frozen, and a failover would add to the host's load.
+  bool ShouldWaitForRunnableNode() const {
+    return silence_ < kRunnableTimeoutFactor * suspicion_timeout_;
+  }
+
  private:
+  static constexpr int kRunnableTimeoutFactor = 10;
+
   Duration suspicion_timeout_;
   TimePoint last_check_time_;
   Duration silence_{};

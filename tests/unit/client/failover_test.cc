@@ -113,6 +113,19 @@ TEST_F(SilentNodeTest, AGetReturnsToTheLocalNodeWhenThatAnswersAgain) {
   EXPECT_TRUE(std::ranges::equal(object->bytes, large_data_));
 }
 
+TEST_F(SilentNodeTest, TheClientWaitsForALocalNodeThatIsRunnable) {
+  std::atomic<bool> is_busy = false;
+  const std::jthread load([&] {
+    node_->Access([&](const FakeNode::State& /*state*/) {
+      const TimePoint end_time = Clock::now() + 3 * space_.settings().GetSuspicionTimeout();
+      while (Clock::now() < end_time || !is_busy) is_busy = true;
+    });
+  });
+  ASSERT_TRUE(WaitUntil([&] { return is_busy.load(); }));
+  ASSERT_TRUE(client_.Subscribe({"name"}).ok());
+  EXPECT_THAT(other_node_.GetState().subscribe_requests, testing::IsEmpty());
+}
+
 TEST(SilenceDetectorTest, PingsAndThenSuspectsASilentNode) {
   SilenceDetector detector(milliseconds(400));
   std::vector<SilenceDetector::Action> actions;
