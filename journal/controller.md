@@ -74,3 +74,6 @@ instead, and back when the third returns.
   current number if its stream has had a later one. Only a client that is still in the call can repeat
   it. The alternative, a change epoch in each stream's map entry, would make the 600 identical
   `create_stream` calls of a campaign change the map and invalidate each other.
+- **A node could keep a stale port of a healthy peer for ever**, in one of 12,000 seeds. It accepts an
+  unmapped endpoint while the peer is dead, and took the map's again only when the peer's *process* changed.
+  A paused peer rejoins as the same process. Now every new incarnation restores the map's endpoint.

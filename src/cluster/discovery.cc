@@ -36,8 +36,10 @@ NodeDescription Discovery::DescribeLocalNode() const {
 void Discovery::UpdateEndpoints(const ClusterMap& map) {
   for (const auto& [node, entry] : map.nodes) {
     const NodeEntry* previous = view_.map().FindNode(node);
-    if (node == rpc_.local_node() || (previous != nullptr && previous->process == entry.process))
-      continue;
+    // A process that rejoins keeps its endpoint, but a stale one may have replaced it meanwhile.
+    const bool is_unchanged = previous != nullptr && previous->process == entry.process &&
+                              previous->incarnation == entry.incarnation;
+    if (node == rpc_.local_node() || is_unchanged) continue;
     // The first map after a cold start lists the processes of the previous run.
     const auto unmapped = unmapped_endpoints_.find(node);
     if (unmapped == unmapped_endpoints_.end() || unmapped->second == entry.contact.endpoint ||

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
+#include "cluster/membership_messages.h"
 #include "support/seeds.h"
 #include "unit/cluster/test_space.h"
 
@@ -62,6 +63,27 @@ TEST(ControllerTest, EmptyDisksNeverFormASecondController) {
   test.loop().RunFor(1s);
   for (SimulatedHost& host : test.space().hosts()) test.space().StartNode(host);
   EXPECT_EQ(test.space().Initialize().code(), ErrorCode::kLost);
+}
+
+TEST(ControllerTest, ARejoinReplacesAStaleEndpointThatArrivedWhileTheNodeWasDead) {
+  TestSpace test(1, {.node_count = 40, .rack_count = 5, .changes_ports = true});
+  const NodeId node = MakeNodeId("n20");
+  const std::vector<NodeId> peers = test.ListNodes({node});
+  test.network().PauseNode(node);
+  test.loop().RunFor(6s);
+  DescribeRequest stale_request{node, test.network().GetEndpoint(node)};
+  --stale_request.endpoint.port;
+  for (const NodeId peer : peers) {
+    Rpc& rpc = test.network().GetRpc(peer, Plane::kControl);
+    ASSERT_TRUE(test.loop().RunTask(rpc.Call(peer, stale_request, kNoDeadline)).ok());
+  }
+  test.network().ResumeNode(node);
+  ASSERT_TRUE(test.RunUntilHealthy(20s));
+  const ProbeRequest probe;
+  for (const NodeId peer : peers) {
+    Rpc& rpc = test.network().GetRpc(peer, Plane::kControl);
+    EXPECT_TRUE(test.loop().RunTask(rpc.Call(node, probe, test.loop().MakeDeadline(1s))).ok());
+  }
 }
 
 TEST(ControllerTest, ADelayedDuplicateOfAStreamChangeHasNoEffect) {

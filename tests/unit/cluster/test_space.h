@@ -13,7 +13,9 @@ namespace rostrum {
 class TestSpace {
  public:
   TestSpace(uint64_t seed, uint32_t node_count, uint32_t rack_count)
-      : loop_(seed), space_(loop_, {.node_count = node_count, .rack_count = rack_count}) {
+      : TestSpace(seed, {.node_count = node_count, .rack_count = rack_count}) {}
+  TestSpace(uint64_t seed, const SimulatedSpaceOptions& options)
+      : loop_(seed), space_(loop_, options) {
     const Result<SpaceStatus> status = space_.Initialize();
     EXPECT_TRUE(status.ok()) << status.status().message();
     loop_.RunFor(std::chrono::milliseconds(1000 + loop_.GenerateRandom() % 1000));
