@@ -15,6 +15,7 @@ SETTING_VALUES = {
     "min_age": [None, None, None, 0.5],
     "tolerated_failures": [None, None, None, 0],
     "durability": ["memory", "disk"],
+    "max_bytes": [None, 10**10],  # It is never reached, but each put must pass its admission.
 }
 
 _tags = itertools.count(1)
