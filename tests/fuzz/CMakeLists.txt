@@ -1,7 +1,7 @@
 # libFuzzer programs for the parsers of network and disk input. `make fuzz` builds and runs them.
 
 # Lists every message type for message_fuzzer.cc, so that a new message needs no registration.
-file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/*.h)
+file(GLOB_RECURSE headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.h)
 foreach(header IN LISTS headers)
   file(READ ${header} text)
   string(REPLACE ";" "" text "${text}")
