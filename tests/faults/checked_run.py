@@ -40,7 +40,7 @@ def list_domains(nodes):
 class CheckedRun:
     """`client` is for the test's own calls, which become part of the history.
 
-    With `changes_streams`, each worker also runs the roles of stream_workload.
+    With `changes_streams`, each worker also runs a poller and the roles of stream_workload.
     """
 
     def __init__(

@@ -156,6 +156,13 @@ def read_versions(role, stopped):
             role.client.verify_object(views[0].name, views.popleft())
 
 
+def poll_model(role, stopped):
+    """Repeat one lookup until it succeeds, so that the nodes combine it with other workers'."""
+    version = 0
+    for _ in role.iterate_until(stopped):
+        version = role.client.get("model/0", newer_than=version).get("version", version)
+
+
 def consume_events(role, stopped, group=""):
     """Subscribe until the streams end. Before they close, resubscribe at random without an ack."""
     while True:
@@ -217,6 +224,7 @@ def main():
     if config["changes_streams"]:
         node = config["second_node"]
         threads += [
+            start_role("poller", poll_model),
             start_role("owner", stream_workload.run_stream_lifetimes),
             start_role("visitor", stream_workload.make_concurrent_calls, list(STREAMS), node=node),
             start_role("follower", stream_workload.follow_stream, node=node),
