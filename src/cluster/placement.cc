@@ -1,6 +1,7 @@
 #include "cluster/placement.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <tuple>
 
 namespace rostrum {
@@ -41,21 +42,62 @@ bool ReplicaPlacer::IsEligible(NodeId node, const NodeFilter& is_allowed) const 
 std::optional<NodeId> ReplicaPlacer::ChooseTarget(uint64_t object_size,
                                                   const NodeFilter& is_allowed) {
   RefreshCandidates();
-  for (const std::vector<NodeId>* candidates : {&peers_, &all_nodes_}) {
-    const std::optional<NodeId> first = SampleNode(*candidates, is_allowed);
-    if (!first) continue;
-    const NodeId second = SampleNode(*candidates, [&](NodeId node, DomainId domain) {
-                            return node != *first && is_allowed(node, domain);
-                          }).value_or(*first);
-    const NodeId target =
-        EstimateCost(second, object_size) < EstimateCost(*first, object_size) ? second : *first;
-    // A burst of puts is placed before any of their replies brings a new report.
-    if (const auto entry = loads_.find(target); entry != loads_.end()) {
-      entry->second.load.incoming_bytes += object_size;
-    }
-    return target;
+  // Inline objects are so many that random placement balances them.
+  const bool is_balanced = balance_ != nullptr && object_size > kMaxInlineBytes;
+  std::optional<NodeId> target;
+  if (is_balanced) target = ChooseLeastSharedPeer(object_size, is_allowed);
+  if (!target) target = ChooseLessLoadedNode(peers_, object_size, is_allowed);
+  if (!target) target = ChooseLessLoadedNode(all_nodes_, object_size, is_allowed);
+  if (!target) return std::nullopt;
+  if (is_balanced) balance_->RecordSharedObject(*target, object_size);
+  // A burst of puts is placed before any of their replies brings a new report.
+  if (const auto entry = loads_.find(*target); entry != loads_.end()) {
+    entry->second.load.incoming_bytes += object_size;
   }
-  return std::nullopt;
+  return target;
+}
+
+std::optional<NodeId> ReplicaPlacer::ChooseLeastSharedPeer(uint64_t object_size,
+                                                           const NodeFilter& is_allowed) {
+  // Excludes a peer that is receiving another such object, or has much less free RAM than others.
+  constexpr double kMaxRelativeCost = 1.5;
+  struct Candidate {
+    NodeId node{};
+    double cost = 0;
+    uint64_t shared_bytes = 0;
+  };
+
+  boost::container::static_vector<Candidate, kPeerSetSize> candidates;
+  double min_known_cost = 1 / kMaxRelativeCost;  // A cost above 1 means that the RAM is too small.
+  const uint32_t start = loop_.GenerateRandom();
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    const NodeId node = peers_[(start + i) % peers_.size()];
+    if (!IsEligible(node, is_allowed)) continue;
+    const double cost = EstimateCost(node, object_size);
+    if (cost > 0) min_known_cost = std::min(min_known_cost, cost);
+    candidates.push_back(
+        {node, cost, balance_->GetSharedBytes(view_.map().FindNode(node)->domain)});
+  }
+  const Candidate* best = nullptr;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.cost > kMaxRelativeCost * min_known_cost) continue;
+    if (best == nullptr || std::tie(candidate.shared_bytes, candidate.cost) <
+                               std::tie(best->shared_bytes, best->cost)) {
+      best = &candidate;
+    }
+  }
+  return best == nullptr ? std::nullopt : std::optional(best->node);
+}
+
+std::optional<NodeId> ReplicaPlacer::ChooseLessLoadedNode(const std::vector<NodeId>& nodes,
+                                                          uint64_t object_size,
+                                                          const NodeFilter& is_allowed) {
+  const std::optional<NodeId> first = SampleNode(nodes, is_allowed);
+  if (!first) return std::nullopt;
+  const NodeId second = SampleNode(nodes, [&](NodeId node, DomainId domain) {
+                          return node != *first && is_allowed(node, domain);
+                        }).value_or(*first);
+  return EstimateCost(second, object_size) < EstimateCost(*first, object_size) ? second : *first;
 }
 
 void ReplicaPlacer::RecordLoad(NodeId node, const LoadReport& load) {

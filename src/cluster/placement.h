@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "cluster/domain_balance.h"
 #include "protocol/replica_messages.h"
 
 namespace rostrum {
@@ -19,12 +20,15 @@ inline constexpr size_t kPeerSetSize = 32;
 // many domains as possible. A change of the map changes few of them.
 std::vector<NodeId> ChoosePeerSet(const ClusterMap& map, NodeId node);
 
-// Picks replica targets for the local node: the less loaded of two random members of its peer set.
+// Picks replica targets for the local node from its peer set. With `balance`, a large object goes
+// to the domain that shares the fewest bytes with this node, unless its peers are busy. Any other
+// goes to the less loaded of two random peers.
 class ReplicaPlacer {
  public:
   using NodeFilter = std::function<bool(NodeId node, DomainId domain)>;
 
-  ReplicaPlacer(EventLoop& loop, const ClusterView& view) : loop_(loop), view_(view) {}
+  ReplicaPlacer(EventLoop& loop, const ClusterView& view, DomainBalance* balance = nullptr)
+      : loop_(loop), view_(view), balance_(balance) {}
 
   // True if `node` is another node, takes new replicas, is responsive and passes `is_allowed`.
   bool IsEligible(NodeId node, const NodeFilter& is_allowed) const;
@@ -42,6 +46,9 @@ class ReplicaPlacer {
     TimePoint expiry;
   };
 
+  std::optional<NodeId> ChooseLeastSharedPeer(uint64_t object_size, const NodeFilter& is_allowed);
+  std::optional<NodeId> ChooseLessLoadedNode(const std::vector<NodeId>& nodes, uint64_t object_size,
+                                             const NodeFilter& is_allowed);
   // Returns the first eligible element of `nodes`, starting at a random index.
   std::optional<NodeId> SampleNode(const std::vector<NodeId>& nodes, const NodeFilter& is_allowed);
   double EstimateCost(NodeId node, uint64_t object_size) const;
@@ -49,6 +56,7 @@ class ReplicaPlacer {
 
   EventLoop& loop_;
   const ClusterView& view_;
+  DomainBalance* balance_;
   Epoch candidates_epoch_{};
   std::vector<NodeId> peers_;
   std::vector<NodeId> all_nodes_;

@@ -55,7 +55,7 @@ class ShardLeader {
   ShardReader reader_;
   std::unique_ptr<ShardSubscriptions> subscriptions_;
   DropSender drop_sender_{context_};
-  RepairScheduler repair_scheduler_{context_};
+  RepairScheduler repair_scheduler_{context_, *subscriptions_};
   LossDetector loss_detector_{context_};
   LeaderClient leaders_{context_.rpc(), context_.view()};
   PinResolver pin_resolver_{context_, leaders_};

@@ -1,4 +1,4 @@
-// What a put's coordinator asks a shard's leader when nodes refuse the put.
+// Messages that divide the capacity of a full space among puts and repair.
 #pragma once
 
 #include <string>
@@ -16,6 +16,14 @@ struct IsNameLaggingRequest {
 
   GroupId shard{};
   std::string name;
+};
+
+// A shard's periodic notice to a node that has returned, while versions that it held await repair.
+struct ReserveForRepairNotice {
+  static constexpr MessageType kType{Plane::kData, "ReserveForRepair"};
+
+  GroupId shard{};
+  uint64_t byte_count = 0;
 };
 
 }  // namespace rostrum

@@ -82,6 +82,9 @@ struct ReplicateVersionRequest {
   std::optional<ReplicaId> replaces;
   bool is_overflow = false;                    // The node declines unless its own spill keeps up.
   std::optional<Duration> time_until_overdue;  // The transfer then becomes TrafficClass::kOverdue.
+  uint64_t reserved_bytes = 0;  // What puts have to leave free for the shard's further repairs.
+  bool may_compact =
+      false;  // Other nodes have refused, so this one may move smaller replicas away.
 };
 
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.

@@ -38,7 +38,8 @@ Status CapacityManager::AdmitReplica(const ObjectDescriptor& object, CopyPurpose
   }
   const std::string_view stream = GetStreamName(object.name);
   const uint64_t stream_bytes = table_.GetStreamBytes(stream);
-  const uint64_t free_capacity = GetFreeCapacity();
+  const uint64_t free_capacity =
+      SubtractSaturating(GetFreeCapacity(), IsRepairPurpose(purpose) ? 0 : repair_reserve_bytes_);
   if (size + GetRequiredReserve(purpose, size, stream_bytes) <= free_capacity) return {};
   if (IsRepairPurpose(purpose) &&
       size + GetRepairReserve(purpose, size, stream_bytes, table_.ListStreamBytes()) <=

@@ -34,6 +34,7 @@ class CapacityManager {
   // These fail with kBackpressure.
   Result<Reservation> Reserve(const ObjectDescriptor& object, CopyPurpose purpose);
   Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose);
+  void set_repair_reserve_bytes(uint64_t byte_count) { repair_reserve_bytes_ = byte_count; }
 
   // Evicts clean and cache copies as necessary. Returns null if that does not free enough.
   std::shared_ptr<ArenaBuffer> AllocateMemory(const ObjectDescriptor& object, CopyPurpose purpose);
@@ -41,6 +42,8 @@ class CapacityManager {
   // although GetAvailableMemory suffices.
   bool ReclaimMemoryFor(const ObjectDescriptor& object);
 
+  // The capacity of both tiers that is left for replicas.
+  uint64_t GetFreeCapacity() const;
   // Free, or reclaimable without a disk write.
   uint64_t GetAvailableMemory() const;
   // False if neither a running spill nor the release of pins can make room for `object`.
@@ -48,8 +51,6 @@ class CapacityManager {
   LoadReport GetLoad() const;
 
  private:
-  // The capacity of both tiers that is left for replicas.
-  uint64_t GetFreeCapacity() const;
   Status LimitCopyCount();
   void Evict(StoredCopy& copy);
 
@@ -59,6 +60,7 @@ class CapacityManager {
   DiskSpace& space_;
   DiskTier& disk_;
   const Spiller& spiller_;
+  uint64_t repair_reserve_bytes_ = 0;
   const uint64_t max_copy_count_;
 };
 

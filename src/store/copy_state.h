@@ -38,6 +38,7 @@ struct CopyState : boost::intrusive::list_base_hook<> {
   bool is_standby = false;  // No reader on this node is expected.
   bool is_moving = false;
   bool is_durable = false;  // It has to stay synced to disk.
+  bool is_sync_requested = false;
   bool is_incoming = false;
 };
 

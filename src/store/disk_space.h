@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/future.h"
+#include "base/ids.h"
 #include "store/disk_queue.h"
 #include "store/range_allocator.h"
 
@@ -21,6 +22,7 @@ struct DiskBlock {
   Extent range;
   // The block's position in the order of its file's finished writes, or 0 before MarkWritten.
   uint64_t write_number = 0;
+  std::vector<ObjectId> objects;  // Those that were written to the block.
 };
 
 // Allocates, syncs and reclaims the blocks of the spill files, within the disk tier's capacity and

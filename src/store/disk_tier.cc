@@ -82,6 +82,7 @@ Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
                     header->bytes());
   ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(location.block, 0, header->bytes(), header,
                                                    /*is_spill=*/memory != nullptr));
+  location.block->objects.assign(1, object.id);
   space_.MarkWritten(*location.block);
   copy->SetDiskLocation(std::move(location));
   co_return Status();
@@ -282,6 +283,7 @@ Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
       for (uint32_t index = 0; index < entry.chunk_checksums.size(); ++index) {
         copies.back()->MarkChunkReady(index, entry.chunk_checksums[index]);
       }
+      location.block->objects.push_back(entry.object.id);
       location.offset += entry.object.size;
     }
   }

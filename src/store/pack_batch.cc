@@ -44,6 +44,7 @@ std::vector<DiskLocation> PackBatch::EncodeBlocks(const DiskSpace::BlockList& bl
     uint64_t offset = BlockLayout(header).GetDataOffset();
     for (const BlockEntry& entry : header.entries) {
       const std::shared_ptr<ArenaBuffer> memory = copies_[locations.size()]->PinMemory();
+      block->objects.push_back(entry.object.id);
       locations.push_back({block, header.offset + offset});
       for (uint32_t chunk_index = 0; chunk_index < entry.object.GetChunkCount(); ++chunk_index) {
         const ByteView chunk = memory->GetChunk(chunk_index);

@@ -83,17 +83,21 @@ void Spiller::StartSpills() {
   }
 }
 
+uint64_t Spiller::GetSpillableBytes(bool is_pack) const {
+  return SubtractSaturating(is_pack ? space_.GetAvailablePackBytes() : space_.GetAvailableBytes(),
+                            reserved_disk_bytes_);
+}
+
 std::vector<StoredCopy*> Spiller::SampleVictims() {
-  if (space_.GetAvailablePackBytes() < kSectorBytes) return {};
+  if (GetSpillableBytes(/*is_pack=*/true) < kSectorBytes) return {};
   return table_.SampleVictims({Residency::kDirty}, [this](const StoredCopy& copy) {
-    return BlockLayout(copy.GetDescriptor()).GetLength() <=
-           (IsPackable(copy) ? space_.GetAvailablePackBytes() : space_.GetAvailableBytes());
+    return BlockLayout(copy.GetDescriptor()).GetLength() <= GetSpillableBytes(IsPackable(copy));
   });
 }
 
 // Takes victims until the batch is full or a large copy is the better victim.
 void Spiller::StartPackWrite(std::vector<StoredCopy*> victims) {
-  PackBatch batch(space_.GetAvailablePackBytes());
+  PackBatch batch(GetSpillableBytes(/*is_pack=*/true));
   const auto add_victim = [&](StoredCopy* copy) {
     if (!IsPackable(*copy) || !batch.Add(copy->shared_from_this())) return false;
     MarkWriting(*copy);

@@ -26,6 +26,8 @@ class Spiller {
 
   // Starts writes while the replicas that exist only in RAM exceed Watermark::kSpill.
   void StartSpills();
+  // StartSpills leaves this much disk space to WriteCopy.
+  void set_reserved_disk_bytes(uint64_t byte_count) { reserved_disk_bytes_ = byte_count; }
 
   // Writes a complete replica to disk, unless it is in a block that can be synced.
   Task<Status> WriteCopy(std::shared_ptr<StoredCopy> copy);
@@ -43,6 +45,7 @@ class Spiller {
   SpillDemand GetDemand() const;
 
  private:
+  uint64_t GetSpillableBytes(bool is_pack) const;
   std::vector<StoredCopy*> SampleVictims();
   void StartPackWrite(std::vector<StoredCopy*> victims);
   void StartFileWrite(const std::shared_ptr<StoredCopy>& copy);
@@ -61,6 +64,7 @@ class Spiller {
   // Moves keep the excess low, which must not slow the spill that they only supplement.
   TimePoint overflow_end_time_;
   std::atomic<TimePoint> burst_end_time_;
+  uint64_t reserved_disk_bytes_ = 0;
   size_t write_count_ = 0;
   size_t waiter_count_ = 0;  // Of WriteCopy.
   // Small copies that WriteCopy waits for. Those that arrive during one write share the next.

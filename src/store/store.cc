@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "base/units.h"
+#include "store/block_displacement.h"
 #include "store/capacity_manager.h"
 #include "store/copy_verification.h"
 #include "store/file_disk.h"
@@ -97,6 +98,18 @@ class TieredStore final : public Store {
     co_return std::shared_ptr<Copy>(copy);
   }
 
+  Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) override {
+    return capacity_.AdmitReplica(object, purpose);
+  }
+
+  uint64_t GetFreeCapacity() const override { return capacity_.GetFreeCapacity(); }
+
+  void SetRepairReserve(const RepairReserve& reserve) override {
+    capacity_.set_repair_reserve_bytes(reserve.capacity_bytes);
+    spiller_.set_reserved_disk_bytes(reserve.disk_bytes);
+    OnCapacityChanged();
+  }
+
   std::shared_ptr<Copy> FindCopy(ObjectId object) const override { return table_.Find(object); }
 
   void RemoveCopy(ObjectId object) override {
@@ -160,11 +173,18 @@ class TieredStore final : public Store {
 
   Task<Status> SyncCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
+    copy->is_sync_requested = true;
     ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));
     const DiskLocation location = copy->GetDiskLocation();
     ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.SyncBlock(*location.block));
     copy->is_durable = true;
     co_return Status();
+  }
+
+  Task<Result<uint64_t>> MoveToMemory(std::shared_ptr<Copy> copy, CopyFilter is_movable) override {
+    return MoveBlockToMemory(loop_, *this, table_,
+                             AsStoredCopy(std::move(copy))->GetDiskLocation().block,
+                             std::move(is_movable));
   }
 
   Task<Status> VerifyCopy(std::shared_ptr<Copy> base_copy) override {

@@ -29,6 +29,11 @@ enum class CopyPurpose : uint8_t {
   kPrefetch,       // Cache for a reader that has not asked yet.
 };
 
+struct RepairReserve {
+  uint64_t capacity_bytes = 0;  // Puts and overflow leave this free, besides their own reserve.
+  uint64_t disk_bytes = 0;      // Spill leaves this free.
+};
+
 struct StoreOptions {
   uint64_t ram_bytes = 0;
   uint64_t disk_bytes = 0;
@@ -75,6 +80,12 @@ class Store {
                                                                CopyPurpose purpose,
                                                                TimePoint deadline) = 0;
 
+  // Fails with kBackpressure if the free capacity does not allow another replica for `purpose`.
+  virtual Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) = 0;
+  // The capacity of both tiers that is left for replicas, including the RepairReserve.
+  virtual uint64_t GetFreeCapacity() const = 0;
+  virtual void SetRepairReserve(const RepairReserve& reserve) = 0;
+
   // Returns a complete or incomplete copy, or null. Thread-safe.
   virtual std::shared_ptr<Copy> FindCopy(ObjectId object) const = 0;
   virtual void RemoveCopy(ObjectId object) = 0;
@@ -96,6 +107,11 @@ class Store {
   virtual void MarkRead(Copy& copy) = 0;
   // Returns once a complete replica would survive a power loss.
   virtual Task<Status> SyncCopy(std::shared_ptr<Copy> copy) = 0;
+  // Moves a complete replica, and those that share its disk block, from the disk to RAM. It does
+  // nothing if one of them fails `is_movable` or has been passed to SyncCopy. Returns the bytes of
+  // disk space that it releases, or an error of LoadCopy.
+  virtual Task<Result<uint64_t>> MoveToMemory(std::shared_ptr<Copy> copy,
+                                              CopyFilter is_movable) = 0;
   // The flush before a shutdown may exceed `disk_bytes`, by at most what is in RAM.
   virtual void SetDiskLimitEnforced(bool is_enforced) = 0;
   // Checks a complete copy in both tiers, and restores one from the other if necessary. Fails with

@@ -6,11 +6,14 @@
 #include <vector>
 
 #include "base/future.h"
+#include "protocol/admission_messages.h"
 
 namespace rostrum {
 namespace {
 
 constexpr int kTargetSampleCount = 3;
+// Compaction moves more bytes than the repair, so other nodes are tried first.
+constexpr uint32_t kRefusalCountBeforeCompaction = 8;
 // Bounds the time for which scheduling delays commits.
 constexpr int kMaxStepsPerCallback = 256;
 // A transfer that is slower than this is given to another target.
@@ -18,31 +21,52 @@ constexpr uint64_t kMinBytesPerSecond = 256 * kKiB;
 
 }  // namespace
 
-RepairScheduler::RepairScheduler(const LeaderContext& context)
-    : context_(context), state_(context.state()), work_added_(context.loop()) {
+RepairScheduler::RepairScheduler(const LeaderContext& context,
+                                 const ShardSubscriptions& subscriptions)
+    : context_(context),
+      state_(context.state()),
+      subscriptions_(subscriptions),
+      work_added_(context.loop()) {
   tasks_.Spawn(DispatchRepairs());
   tasks_.Spawn(CancelTransfersToFailedTargets());
 }
 
 void RepairScheduler::EnqueueVersion(VersionId id) {
+  if (!NeedsRepair(id)) return;
   // Until it is overdue, a repair only uses spare bandwidth and the background's minimum share.
   const TimePoint overdue_time = context_.loop().MakeDeadline(3 * context_.GetFailureTimeout() / 2);
-  repairs_.try_emplace(id, Repair{overdue_time});
+  const VersionRow& row = state_.catalog().GetVersion(id);
+  RepairBacklog::NodeList former_holders;
+  for (const Replica& replica : row.replicas) {
+    if (!replica.IsLive(state_.map())) former_holders.push_back(replica.node);
+  }
+  backlog_.AddRepair(id, row.size, std::move(former_holders), overdue_time);
+  if (reservation_task_.GetTaskCount() == 0) reservation_task_.Spawn(ReserveOnFormerHolders());
   unassigned_versions_.push_back(id);
   work_added_.NotifyAll();
 }
 
-bool RepairScheduler::ReassessRepair(VersionId id) {
-  const auto repair = repairs_.find(id);
-  if (repair == repairs_.end() || active_transfers_.contains(id)) return false;
+bool RepairScheduler::NeedsRepair(VersionId id) const {
   const Health health = state_.replicas().GetHealth(id);
-  if (health == Health::kUnderProtected || health == Health::kDraining) return true;
-  repairs_.erase(repair);
+  return health == Health::kUnderProtected || health == Health::kDraining;
+}
+
+bool RepairScheduler::ReassessRepair(VersionId id) {
+  const RepairBacklog::Repair* repair = backlog_.FindRepair(id);
+  if (repair == nullptr || repair->is_active) return false;
+  if (NeedsRepair(id)) return true;
+  backlog_.RemoveRepair(id);
   return false;
 }
 
 bool RepairScheduler::IsUsableSource(const Replica& replica) const {
   return replica.IsLive(state_.map()) && context_.view().IsResponsive(replica.node);
+}
+
+DomainList RepairScheduler::ListProtectingDomains(VersionId id) const {
+  return ListCoveredDomains(state_.catalog().GetVersion(id).replicas, state_.map(),
+                            state_.replicas().GetRequiredProtection(id).durability,
+                            DrainingNodes::kExcluded);
 }
 
 bool RepairScheduler::CanAddProtection(NodeId node, const DomainList& covered_domains) const {
@@ -59,9 +83,7 @@ bool RepairScheduler::IsUsableTarget(NodeId node, const DomainList& covered_doma
 
 std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   const ReplicaList& replicas = state_.catalog().GetVersion(id).replicas;
-  const Durability durability = state_.replicas().GetRequiredProtection(id).durability;
-  const DomainList covered_domains =
-      ListCoveredDomains(replicas, state_.map(), durability, DrainingNodes::kExcluded);
+  const DomainList covered_domains = ListProtectingDomains(id);
   // No bytes move if a live holder only has to sync its copy, or if a holder is still reading its
   // disk after a cold start. The latter is awaited however slow it is. Live holders that keep
   // failing would take turns for ever, so after a failure one has no priority for a long time.
@@ -77,15 +99,27 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
     awaits_holder |= is_rereading;
   }
   if (awaits_holder) return std::nullopt;
+  const uint64_t size = state_.catalog().GetVersion(id).size;
   std::optional<NodeId> best_node;
   for (int sample_index = 0; sample_index < kTargetSampleCount; ++sample_index) {
     const std::optional<NodeId> node = SampleTarget(covered_domains);
     if (!node) break;
-    if (!best_node || targets_[*node].active_bytes < targets_[*best_node].active_bytes) {
+    if (!best_node || EstimateTargetLoad(*node, size) < EstimateTargetLoad(*best_node, size)) {
       best_node = node;
     }
   }
   return best_node;
+}
+
+uint64_t RepairScheduler::EstimateTargetLoad(NodeId node, uint64_t size) {
+  // Hand-offs converge on the downlinks of subscribers' nodes, while most others are idle.
+  constexpr uint64_t kTransfersPerSubscriberNode = 4;
+  if (context_.loop().HasPassed(subscriber_nodes_expiry_time_)) {
+    subscriber_nodes_ = subscriptions_.ListSubscriberNodes();
+    subscriber_nodes_expiry_time_ = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
+  }
+  return targets_[node].active_bytes +
+         (subscriber_nodes_.contains(node) ? kTransfersPerSubscriberNode * size : 0);
 }
 
 std::optional<NodeId> RepairScheduler::SampleTarget(const DomainList& covered_domains) {
@@ -161,6 +195,7 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   } else if (const std::optional<NodeId> target = ChooseTarget(id)) {
     const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};
     active_transfers_.emplace(id, transfer);
+    backlog_.SetActive(id, true);
     source.window.StartTransfer(transfer.size);
     targets_[*target].active_bytes += transfer.size;
     targets_[*target].transfers.Spawn(RunTransfer(transfer));
@@ -170,7 +205,7 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   return true;
 }
 
-ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) const {
+ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   ReplicateVersionRequest request;
   request.record = state_.catalog().MakeRecord(transfer.version);
   request.durability = state_.replicas().GetRequiredProtection(transfer.version).durability;
@@ -179,10 +214,13 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) c
     return !state_.map().IsLive(holder.node, holder.incarnation);
   });
   std::iter_swap(holders.begin(), std::ranges::find(holders, transfer.source, &ReplicaId::node));
+  const RepairBacklog::Repair& repair = *backlog_.FindRepair(transfer.version);
+  request.may_compact = repair.refusal_count >= kRefusalCountBeforeCompaction;
+  request.reserved_bytes =
+      backlog_.GetBytesPerTarget(state_.map(), ListProtectingDomains(transfer.version));
   // A drain endangers no version, so it is never overdue.
   if (state_.replicas().GetHealth(transfer.version) == Health::kUnderProtected) {
-    request.time_until_overdue =
-        context_.loop().GetTimeUntil(repairs_.at(transfer.version).overdue_time);
+    request.time_until_overdue = context_.loop().GetTimeUntil(repair.overdue_time);
   }
   return request;
 }
@@ -205,16 +243,26 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
   }
   const Result<LoadReport>& reply = first_reply.GetValue();
   FinishTransfer(transfer);
+  if (reply.ok())
+    backlog_.RecordTargetResult(state_.map(), transfer.target, /*has_succeeded=*/true);
   if (!ReassessRepair(transfer.version)) co_return;
   // kAlreadyExists means that the target may still find the copy on its disk.
   if (!reply.ok() && reply.code() != ErrorCode::kAlreadyExists) {
-    targets_[transfer.target].demoted_until = loop.MakeDeadline(4 * context_.GetFailureTimeout());
-    targets_[transfer.target].excluded_until = loop.MakeDeadline(4 * context_.GetRetryDelay());
+    RecordTargetFailure(transfer, reply.code());
   }
   DeferVersion(transfer.version);
 }
 
+void RepairScheduler::RecordTargetFailure(const Transfer& transfer, ErrorCode code) {
+  Target& target = targets_[transfer.target];
+  target.demoted_until = context_.loop().MakeDeadline(4 * context_.GetFailureTimeout());
+  target.excluded_until = context_.loop().MakeDeadline(4 * context_.GetRetryDelay());
+  backlog_.RecordTargetResult(state_.map(), transfer.target, /*has_succeeded=*/false);
+  if (code == ErrorCode::kBackpressure) backlog_.RecordRefusal(transfer.version);
+}
+
 void RepairScheduler::FinishTransfer(const Transfer& transfer) {
+  backlog_.SetActive(transfer.version, false);
   active_transfers_.erase(transfer.version);
   sources_[transfer.source].window.FinishTransfer(transfer.size,
                                                   context_.loop().GetTime() - transfer.start_time);
@@ -235,6 +283,18 @@ Task<> RepairScheduler::RetryDeferredVersions() {
   co_await Sleep(context_.loop(), context_.GetRetryDelay());
   co_await Sleep(context_.loop(), std::ssize(deferred_versions_) * kDelayPerVersion);
   for (const VersionId id : std::exchange(deferred_versions_, {})) EnqueueVersion(id);
+}
+
+// In a full space, only a returned node has capacity for what it held. An equal share of the
+// backlog would leave most of that to puts, until every other node has refused a repair.
+Task<> RepairScheduler::ReserveOnFormerHolders() {
+  while (!backlog_.IsEmpty()) {
+    co_await Sleep(context_.loop(), context_.view().settings().GetSuspicionTimeout() / 2);
+    for (const auto& [node, byte_count] : backlog_.bytes_by_former_holder()) {
+      if (byte_count == 0 || !backlog_.IsAcceptingTarget(state_.map(), node)) continue;
+      context_.rpc().Send(node, ReserveForRepairNotice{context_.shard(), byte_count});
+    }
+  }
 }
 
 Task<> RepairScheduler::CancelTransfersToFailedTargets() {

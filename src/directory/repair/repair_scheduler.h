@@ -11,7 +11,9 @@
 
 #include "directory/leader_context.h"
 #include "directory/repair/fixed_repair_window.h"
+#include "directory/repair/repair_backlog.h"
 #include "directory/repair/repair_window.h"
+#include "directory/subscription/subscription_service.h"
 
 namespace rostrum {
 
@@ -20,7 +22,7 @@ namespace rostrum {
 // The state is soft: a new leader rebuilds it from the health of the versions.
 class RepairScheduler {
  public:
-  explicit RepairScheduler(const LeaderContext& context);
+  RepairScheduler(const LeaderContext& context, const ShardSubscriptions& subscriptions);
 
   // Repairs the version until it is protected, retired or without a live replica.
   void EnqueueVersion(VersionId id);
@@ -45,10 +47,6 @@ class RepairScheduler {
     TaskGroup transfers;
   };
 
-  struct Repair {
-    TimePoint overdue_time;
-  };
-
   struct Transfer {
     VersionId version{};
     NodeId source{};
@@ -57,29 +55,37 @@ class RepairScheduler {
     TimePoint start_time;
   };
 
+  bool NeedsRepair(VersionId id) const;
   // Returns true if the version needs a new transfer. Ends its repair if it needs none at all.
   bool ReassessRepair(VersionId id);
   bool IsUsableSource(const Replica& replica) const;
+  DomainList ListProtectingDomains(VersionId id) const;
   bool CanAddProtection(NodeId node, const DomainList& covered_domains) const;
   bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
   std::optional<NodeId> ChooseTarget(VersionId id);
+  uint64_t EstimateTargetLoad(NodeId node, uint64_t size);
   std::optional<NodeId> SampleTarget(const DomainList& covered_domains);
 
   Task<> DispatchRepairs();
   void AssignSource(VersionId id);
   // Returns false if the source has an empty queue or a full window.
   bool StartNextTransfer(NodeId source_node);
-  ReplicateVersionRequest MakeRequest(const Transfer& transfer) const;
+  ReplicateVersionRequest MakeRequest(const Transfer& transfer);
   Task<> RunTransfer(Transfer transfer);
   void FinishTransfer(const Transfer& transfer);
+  void RecordTargetFailure(const Transfer& transfer, ErrorCode code);
 
   void DeferVersion(VersionId id);
   Task<> RetryDeferredVersions();
+  Task<> ReserveOnFormerHolders();
   Task<> CancelTransfersToFailedTargets();
 
   const LeaderContext& context_;
   const ShardState& state_;
-  boost::unordered_flat_map<VersionId, Repair> repairs_;  // Queued, deferred or active.
+  const ShardSubscriptions& subscriptions_;
+  std::set<NodeId> subscriber_nodes_;
+  TimePoint subscriber_nodes_expiry_time_;
+  RepairBacklog backlog_;
   // Queues may contain an id more than once, or after its version has retired. Each id is checked
   // when it is taken, and `deferred_versions_` merges the duplicates that remain.
   std::deque<VersionId> unassigned_versions_;
@@ -89,6 +95,7 @@ class RepairScheduler {
   std::set<NodeId> ready_sources_;  // These may be able to start a transfer.
   Notifier work_added_;
   std::map<NodeId, Target> targets_;
+  TaskGroup reservation_task_;
   TaskGroup tasks_;
 };
 

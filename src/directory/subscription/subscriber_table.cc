@@ -61,6 +61,12 @@ void SubscriberTable::OnMapApplied() {
   }
 }
 
+std::set<NodeId> SubscriberTable::ListSubscriberNodes() const {
+  std::set<NodeId> nodes;
+  for (const auto& [id, subscriber] : subscribers_) nodes.insert(subscriber.node());
+  return nodes;
+}
+
 std::vector<NodeId> SubscriberTable::FindConsumers(std::string_view name, uint64_t size,
                                                    NodeId producer) {
   std::vector<NodeId> nodes;

@@ -21,6 +21,7 @@ class SubscriberTable : public ShardSubscriptions {
   void OnAcknowledged(std::string_view name, std::string_view group) override;
   void OnMapApplied() override;
   std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size, NodeId producer) override;
+  std::set<NodeId> ListSubscriberNodes() const override;
 
   const EventSource& source() const { return source_; }
 

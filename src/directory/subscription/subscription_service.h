@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -25,6 +26,7 @@ class ShardSubscriptions {
   // Returns a few nodes whose subscribers will read the next version of `name`.
   virtual std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size,
                                             NodeId producer) = 0;
+  virtual std::set<NodeId> ListSubscriberNodes() const = 0;
 };
 
 // Handles protocol/subscription_messages.h for the shards that this node leads.

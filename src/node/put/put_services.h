@@ -23,7 +23,7 @@ struct PutServices {
   // twice. Turn it on if many consumers share one node and producer blocking matters more than
   // hand-off time. See journal/replica-placement.md.
   bool use_idle_peer_placement = false;
-  ReplicaPlacer placer{loop, view};
+  ReplicaPlacer placer{loop, view, &holder.GetDomainBalance()};
   ConsumerHints hints{loop, view, leaders};
   PutAdmission admission{loop, view, leaders};
   HedgeTimeout hedge{view.settings()};

@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "base/for_each_index.h"
 #include "base/scope_exit.h"
+#include "node/replica/repair_admission.h"
 #include "node/replica/replica_overflow.h"
 #include "node/replica/replica_receiver.h"
 #include "protocol/read_ahead_messages.h"
@@ -24,6 +25,7 @@ class ReplicaService final : public ReplicaHolder {
         verifier_(loop_, view, leaders, store, claims_, offerer_),
         receiver_(rpc, view, store, transfer, claims_, verifier_, inline_counters),
         overflow_(rpc, view, leaders, store, claims_),
+        repair_admission_(loop_, view, store, claims_, overflow_),
         handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &ReplicaService::HandleDropReplicas);
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
@@ -32,6 +34,7 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleCopyRead);
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
     handlers_.Register(this, &ReplicaService::HandleListChunkChecksums);
+    handlers_.Register(&repair_admission_, &RepairAdmission::HandleReserveNotice);
     handlers_.Register<VerifyCopyNotice>(
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
   }
@@ -47,6 +50,8 @@ class ReplicaService final : public ReplicaHolder {
   }
 
   Notifier& GetArrivalNotifier() override { return receiver_.arrival_notifier(); }
+
+  DomainBalance& GetDomainBalance() override { return receiver_.domain_balance(); }
 
   Task<> VerifyCopy(ObjectId object) override {
     std::ignore = co_await AwaitValue(verifier_.VerifyCopy(object));
@@ -92,17 +97,28 @@ class ReplicaService final : public ReplicaHolder {
   }
 
   Task<Result<LoadReport>> HandleReplicateVersion(ReplicateVersionRequest request) {
-    const ObjectId object = request.record.object.id;
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.record.object));
+    // The shard can learn of this node's incarnation first. After a refusal it would not ask again
+    // before puts have arrived.
+    const TimePoint deadline = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout());
+    while (!claims_.CanClaim() && !loop_.HasPassed(deadline))
+      co_await view_.WaitForChange(deadline);
+    if (!claims_.CanClaim()) co_return claims_.CheckAcceptsReplicas();
     ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
+    const RepairAdmission::Attempt attempt = [&] { return CopyAndOfferVersion(request); };
+    auto replication =
+        request.is_overflow ? attempt() : repair_admission_.RunRepair(request, attempt);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await replication);
+    co_return store_.GetLoad();
+  }
+
+  Task<Status> CopyAndOfferVersion(const ReplicateVersionRequest& request) {
+    const ObjectId object = request.record.object.id;
     if (claims_.Find(object) == nullptr) {
       ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
       co_await VerifyCopy(object);  // The scrub does not cover cache copies.
     }
-    // A name without versions counts as lagging.
-    CopyPurpose purpose =
-        request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
-    if (request.is_overflow) purpose = CopyPurpose::kOverflow;
+    const CopyPurpose purpose = RepairAdmission::GetPurpose(request);
     const TimePoint overdue_time =
         request.time_until_overdue ? loop_.MakeDeadline(*request.time_until_overdue) : kNoDeadline;
     const auto copy =
@@ -117,7 +133,7 @@ class ReplicaService final : public ReplicaHolder {
       co_return claim.status();
     }
     const bool is_listed = co_await AwaitValue(offerer_.Offer(*replica, request.replaces));
-    if (is_listed) co_return store_.GetLoad();
+    if (is_listed) co_return Status();
     co_return MakeError(ErrorCode::kNotFound, "the shard did not accept version {} of {:?}",
                         request.record.version, request.record.object.name);
   }
@@ -169,6 +185,7 @@ class ReplicaService final : public ReplicaHolder {
   ReplicaVerifier verifier_;
   ReplicaReceiver receiver_;
   ReplicaOverflow overflow_;
+  RepairAdmission repair_admission_;
   RpcHandlers handlers_;
 };
 

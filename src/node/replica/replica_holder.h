@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "cluster/domain_balance.h"
 #include "cluster/leader_client.h"
 #include "node/get/object_fetcher.h"
 #include "protocol/replica_messages.h"
@@ -32,6 +33,8 @@ class ReplicaHolder {
   virtual std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const = 0;
   // Notified when such a copy is created.
   virtual Notifier& GetArrivalNotifier() = 0;
+  // It includes the standby replicas that other nodes have placed here.
+  virtual DomainBalance& GetDomainBalance() = 0;
 
   // Re-reads the copy of `object`. If it is corrupt, removes it and reports it to its shard.
   virtual Task<> VerifyCopy(ObjectId object) = 0;

@@ -52,7 +52,7 @@ Task<> ReplicaOverflow::StartMoves() {
 
 Task<> ReplicaOverflow::RunMove(std::shared_ptr<Copy> copy) {
   const ScopeExit end_move([&] { store_.EndMove(*copy); });
-  const Status status = co_await MoveReplica(*copy);
+  const Status status = co_await MoveReplica(*copy, /*is_overflow=*/true);
   if (status.ok()) {
     backoff_ = {};
   } else if (status.code() != ErrorCode::kRetired && loop_.HasPassed(retry_time_)) {
@@ -62,7 +62,7 @@ Task<> ReplicaOverflow::RunMove(std::shared_ptr<Copy> copy) {
   move_finished_.NotifyAll();
 }
 
-Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy) {
+Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow) {
   const ObjectDescriptor& object = copy.GetDescriptor();
   const ReplicaId replica = claims_.Find(object.id)->claim.id;
   LookupRequest lookup{.name = object.name,
@@ -83,7 +83,7 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy) {
            (exclusion == excluded_until_.end() || loop_.HasPassed(exclusion->second));
   };
   const ReplicateVersionRequest request{*record, view_.map().GetProtection(object.name).durability,
-                                        replica, /*is_overflow=*/true};
+                                        replica, is_overflow};
   const Duration timeout = failure_timeout * (1 + object.size / (32 * kMiB));
   for (size_t attempt = 0; attempt < kMaxTargetCount; ++attempt) {
     const std::optional<NodeId> target = placer_.ChooseTarget(object.size, is_allowed);

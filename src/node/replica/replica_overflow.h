@@ -16,10 +16,12 @@ class ReplicaOverflow {
   ReplicaOverflow(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
                   ReplicaClaims& claims);
 
+  // Moves the listed replica `copy` to another node, which admits it as overflow or as repair.
+  Task<Status> MoveReplica(const Copy& copy, bool is_overflow);
+
  private:
   Task<> StartMoves();
   Task<> RunMove(std::shared_ptr<Copy> copy);
-  Task<Status> MoveReplica(const Copy& copy);
   Task<Status> AwaitDrop(ObjectId object, ReplicaId replica);
   Duration GetExclusionTime() const;
   bool IsMovable(const Copy& copy);

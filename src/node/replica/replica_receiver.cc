@@ -128,6 +128,9 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
   ROSTRUM_CO_RETURN_IF_ERROR(copy);
   auto lease = std::make_shared<Lease>(loop_, *copy);
   leases_.emplace((*copy)->GetDescriptor().id, lease);
+  if (!request.is_for_consumer && !(*copy)->GetDescriptor().IsInline()) {
+    domain_balance_.RecordSharedObject(request.coordinator, (*copy)->GetDescriptor().size);
+  }
   if (lease->IsLarge()) arrival_notifier_.NotifyAll();
   if (expiry_.GetTaskCount() == 0) expiry_.Spawn(ExpireLeases());
   co_return lease;

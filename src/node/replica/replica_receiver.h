@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
+#include "cluster/domain_balance.h"
 #include "node/replica/replica_verifier.h"
 #include "protocol/replica_messages.h"
 #include "transfer/bulk_transfer.h"
@@ -22,6 +23,7 @@ class ReplicaReceiver {
   void EndPut(const PutEndedNotice& notice);
   std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const;
   Notifier& arrival_notifier() { return arrival_notifier_; }
+  DomainBalance& domain_balance() { return domain_balance_; }
 
  private:
   struct Lease;
@@ -44,6 +46,7 @@ class ReplicaReceiver {
   TransferCounters& inline_counters_;
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
   Notifier arrival_notifier_{loop_};
+  DomainBalance domain_balance_{view_};
   TaskGroup expiry_;
   RpcHandlers handlers_;
 };

@@ -39,6 +39,8 @@ TEST(PeerSetTest, CoversEveryOtherRackAndSurvivesADeath) {
 
 class ReplicaPlacerTest : public testing::Test {
  protected:
+  using RackCounts = std::map<uint64_t, int>;
+
   void SetMap(const ClusterMap& map, boost::container::flat_set<NodeId> suspects = {}) {
     view_.Update({.map = std::make_shared<ClusterMap>(map), .suspects = std::move(suspects)});
   }
@@ -47,11 +49,39 @@ class ReplicaPlacerTest : public testing::Test {
       return std::ranges::count(excluded_nodes, node) == 0;
     });
   }
+  RackCounts CountTargetsByRack(int object_count) {
+    RackCounts counts;
+    for (int i = 0; i < object_count; ++i) {
+      ++counts[ToInteger(view_.map().FindNode(ChooseTargetExcept({}).value())->domain)];
+    }
+    return counts;
+  }
 
   SimulatedLoop loop_;
   ClusterView view_{loop_, kLocalNode, {}};
-  ReplicaPlacer placer_{loop_, view_};
+  DomainBalance balance_{view_};
+  ReplicaPlacer placer_{loop_, view_, &balance_};
 };
+
+TEST_F(ReplicaPlacerTest, EqualizesTheBytesSharedWithEachRack) {
+  SetMap(MakeRackedMap(40, 4));
+  for (int i = 0; i < 3; ++i) balance_.RecordSharedObject(MakeNodeId("n1"), kMiB);
+  EXPECT_EQ(CountTargetsByRack(27), (RackCounts{{1, 7}, {2, 10}, {3, 10}}));
+}
+
+TEST_F(ReplicaPlacerTest, WeightsRacksByTheirNodeCounts) {
+  SetMap(MakeRackedMap(5, 3));
+  EXPECT_EQ(CountTargetsByRack(30), (RackCounts{{1, 20}, {2, 10}}));
+}
+
+TEST_F(ReplicaPlacerTest, NewRackCatchesUpByAtMostEightObjects) {
+  SetMap(MakeRackedMap(30, 3));
+  CountTargetsByRack(200);
+  ClusterMap map = MakeRackedMap(40, 4);
+  map.epoch = Epoch{2};
+  SetMap(map);
+  EXPECT_EQ(CountTargetsByRack(38), (RackCounts{{1, 10}, {2, 10}, {3, 18}}));
+}
 
 TEST_F(ReplicaPlacerTest, PrefersTheNodeWithFreeRam) {
   SetMap(MakeRackedMap(3, 3));

@@ -24,6 +24,8 @@ ReplicaFixture::ReplicaFixture() {
   for (const NodeId node : {kFirst, kSecond, kThird}) StartProcess(node);
   RegisterShardHandlers();
   PublishMap();
+  loop_.RunFor(
+      SpaceSettings().failure_timeout);  // A joining node reserves its capacity for repair.
 }
 
 void ReplicaFixture::RegisterShardHandlers() {

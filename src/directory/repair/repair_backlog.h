@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/clock.h"
+#include "directory/state/catalog.h"
+#include "directory/state/replica_policy.h"
+
+namespace rostrum {
+
+// The versions that a shard has yet to repair, and the nodes that can be expected to take them.
+class RepairBacklog {
+ public:
+  using NodeList = std::vector<NodeId>;
+
+  struct Repair {
+    uint64_t size = 0;
+    TimePoint overdue_time;
+    uint32_t refusal_count = 0;  // For lack of capacity.
+    bool is_active = false;
+    NodeList former_holders;
+  };
+
+  // An existing entry keeps its `overdue_time`.
+  void AddRepair(VersionId id, uint64_t size, NodeList former_holders, TimePoint overdue_time);
+  // Returns null if there is none. The pointer is invalid after the next AddRepair.
+  const Repair* FindRepair(VersionId id) const;
+
+  // These require an entry for `id`. RemoveRepair requires that it is not active.
+  void SetActive(VersionId id, bool is_active);
+  void RecordRefusal(VersionId id) { ++repairs_.at(id).refusal_count; }
+  void RemoveRepair(VersionId id);
+
+  bool IsEmpty() const { return repairs_.empty(); }
+
+  void RecordTargetResult(const ClusterMap& map, NodeId target, bool has_succeeded);
+  // True if `node` is up, and the last repair of its incarnation has not failed.
+  bool IsAcceptingTarget(const ClusterMap& map, NodeId node) const;
+
+  // Of the repairs that are not active.
+  const std::map<NodeId, uint64_t>& bytes_by_former_holder() const {
+    return bytes_by_former_holder_;
+  }
+
+  // Returns the bytes that each target has to reserve: those of the repairs that are not active,
+  // divided among the accepting targets outside `covered_domains`.
+  uint64_t GetBytesPerTarget(const ClusterMap& map, const DomainList& covered_domains);
+
+ private:
+  void AddWaitingBytes(const Repair& repair);
+  void SubtractWaitingBytes(const Repair& repair);
+  void CountTargets(const ClusterMap& map);
+
+  boost::unordered_flat_map<VersionId, Repair> repairs_;
+  uint64_t waiting_bytes_ = 0;
+  std::map<NodeId, uint64_t> bytes_by_former_holder_;
+  std::map<NodeId, Incarnation> failed_targets_;
+  Epoch counted_epoch_{};  // Of the following counts. 0 if they are outdated.
+  size_t target_count_ = 0;
+  std::map<DomainId, size_t> target_counts_by_domain_;
+};
+
+}  // namespace rostrum

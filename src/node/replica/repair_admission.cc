@@ -1,0 +1,231 @@
+#include "node/replica/repair_admission.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/scope_exit.h"
+#include "store/spill_format.h"
+
+namespace rostrum {
+
+RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, Store& store,
+                                 ReplicaClaims& claims, ReplicaOverflow& overflow)
+    : loop_(loop), view_(view), store_(store), claims_(claims), overflow_(overflow) {
+  join_watcher_.Spawn(ReserveAfterJoining());
+}
+
+CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) {
+  if (request.is_overflow) return CopyPurpose::kOverflow;
+  // A name without versions counts as lagging.
+  return request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
+}
+
+Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
+                                        const Attempt& attempt) {
+  if (request.replaces) {
+    // Two compacting nodes would only exchange replicas.
+    if (compaction_bytes_ > 0) co_return Status(ErrorCode::kBackpressure, "the node is compacting");
+    co_return co_await AttemptWithDiskSpace(request, attempt);
+  }
+  ShardReservation& reservation = reservations_[view_.map().GetShard(request.record.object.name)];
+  reservation.share_bytes = request.reserved_bytes;
+  ++reservation.active_count;
+  const ScopeExit end_repair([&] {
+    --reservation.active_count;
+    reservation.expiry_time = MakeExpiryTime();
+  });
+  UpdateReserve();
+  if (expiry_.GetTaskCount() == 0) expiry_.Spawn(ExpireReservations());
+
+  Status status = co_await AttemptWithDiskSpace(request, attempt);
+  if (status.code() == ErrorCode::kBackpressure && request.may_compact && compaction_bytes_ == 0 &&
+      loop_.HasPassed(next_compaction_time_)) {
+    status = co_await AttemptWithCompaction(request, attempt);
+  }
+  if (!status.ok()) {
+    reservation.share_bytes = reservation.formerly_held_bytes = 0;
+    UpdateReserve();
+  }
+  co_return status;
+}
+
+void RepairAdmission::HandleReserveNotice(const ReserveForRepairNotice& notice) {
+  if (ToInteger(notice.shard) >= view_.map().shards.size()) return;
+  ShardReservation& reservation = reservations_[notice.shard];
+  reservation.formerly_held_bytes = notice.byte_count;
+  reservation.notice_expiry_time = MakeExpiryTime();
+  UpdateReserve();
+  if (expiry_.GetTaskCount() == 0) expiry_.Spawn(ExpireReservations());
+}
+
+TimePoint RepairAdmission::MakeExpiryTime() const {
+  return loop_.MakeDeadline(2 * view_.settings().GetSuspicionTimeout());
+}
+
+void RepairAdmission::UpdateReserve() {
+  RepairReserve reserve{.capacity_bytes = joining_bytes_ + compaction_bytes_,
+                        .disk_bytes = reserved_disk_bytes_};
+  for (const auto& [shard, reservation] : reservations_) {
+    reserve.capacity_bytes += std::max(reservation.share_bytes, reservation.formerly_held_bytes);
+  }
+  store_.SetRepairReserve(reserve);
+}
+
+// The puts that wait in a full space would fill a joining node before any shard has reserved its
+// capacity, especially if the shard first has to elect a leader.
+Task<> RepairAdmission::ReserveAfterJoining() {
+  // Puts may take as much as repair may exceed their threshold by (store/admission.h).
+  constexpr uint64_t kPutShareDivisor = 32;
+  for (Incarnation incarnation{};;) {
+    while (view_.local_incarnation() == incarnation) co_await view_.WaitForChange();
+    incarnation = view_.local_incarnation();
+    if (!view_.IsReady() || view_.map().phase != SpacePhase::kRunning) continue;
+    const uint64_t free_bytes = store_.GetFreeCapacity();
+    joining_bytes_ = free_bytes - free_bytes / kPutShareDivisor;
+    UpdateReserve();
+    co_await Sleep(loop_, view_.settings().failure_timeout / 2);
+    joining_bytes_ = 0;
+    UpdateReserve();
+  }
+}
+
+Task<> RepairAdmission::ExpireReservations() {
+  while (!reservations_.empty()) {
+    co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());
+    for (auto entry = reservations_.begin(); entry != reservations_.end();) {
+      ShardReservation& reservation = entry->second;
+      const bool is_idle =
+          reservation.active_count == 0 && loop_.HasPassed(reservation.expiry_time);
+      if (is_idle) reservation.share_bytes = 0;
+      if (loop_.HasPassed(reservation.notice_expiry_time)) reservation.formerly_held_bytes = 0;
+      entry = is_idle && reservation.formerly_held_bytes == 0 ? reservations_.erase(entry)
+                                                              : std::next(entry);
+    }
+    UpdateReserve();
+  }
+  candidates_ = std::vector<ObjectId>();
+}
+
+Task<Status> RepairAdmission::AttemptWithDiskSpace(const ReplicateVersionRequest& request,
+                                                   const Attempt& attempt) {
+  const ObjectDescriptor& object = request.record.object;
+  if (!store_.FindCopy(object.id)) {
+    ROSTRUM_CO_RETURN_IF_ERROR(store_.AdmitReplica(object, GetPurpose(request)));
+  }
+  if (request.durability != Durability::kDisk) co_return co_await attempt();
+  const uint64_t length = BlockLayout(object).GetLength();
+  reserved_disk_bytes_ += length;
+  const ScopeExit release_disk_space([&] {
+    reserved_disk_bytes_ -= length;
+    UpdateReserve();
+  });
+  UpdateReserve();
+  const uint64_t missing_bytes =
+      SubtractSaturating(reserved_disk_bytes_, store_.GetLoad().available_disk_bytes);
+  const NodeUsage usage = store_.GetUsage();
+  if (missing_bytes > 0 && usage.disk_error.empty() && length <= usage.disk_capacity_bytes) {
+    // The store does not reclaim the last few percent of its pack files.
+    co_await FreeDiskSpace(std::min(missing_bytes, length) + length / 8);
+  }
+  co_return co_await attempt();
+}
+
+Task<> RepairAdmission::FreeDiskSpace(uint64_t byte_count) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(5);
+  constexpr int kMaxFailureCount = 64;
+  // A recovered copy of a durable stream has not been synced by this process yet (P1).
+  const Store::CopyFilter is_movable = [this](const Copy& copy) {
+    return view_.map().GetProtection(copy.GetDescriptor().name).durability != Durability::kDisk;
+  };
+  const TimePoint start_time = loop_.GetTime();
+  uint64_t freed_bytes = 0;
+  for (int failure_count = 0; freed_bytes < byte_count && failure_count < kMaxFailureCount;) {
+    const std::shared_ptr<Copy> copy = TakeCandidate(start_time);
+    if (!copy) break;
+    const Result<uint64_t> block_bytes = co_await store_.MoveToMemory(copy, is_movable);
+    if (block_bytes.ok()) {
+      freed_bytes += *block_bytes;
+    } else {
+      ++failure_count;
+    }
+    co_await Sleep(loop_, Duration::zero());  // Nothing above suspends for a copy in RAM.
+  }
+  // The disk's threads remove the files.
+  const TimePoint deadline = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout());
+  while (freed_bytes > 0 && store_.GetLoad().available_disk_bytes < reserved_disk_bytes_ &&
+         !loop_.HasPassed(deadline)) {
+    co_await Sleep(loop_, kPollInterval);
+  }
+}
+
+Task<Status> RepairAdmission::AttemptWithCompaction(const ReplicateVersionRequest& request,
+                                                    const Attempt& attempt) {
+  constexpr int kMaxFailureCount = 8;
+  const uint64_t size = request.record.object.size;
+  compaction_bytes_ = size;
+  const ScopeExit end_compaction([this] {
+    compaction_bytes_ = 0;
+    UpdateReserve();
+  });
+  UpdateReserve();
+
+  Status status(ErrorCode::kBackpressure, "other nodes did not take enough smaller replicas");
+  uint64_t moved_bytes = 0;
+  for (int failure_count = 0; status.code() == ErrorCode::kBackpressure &&
+                              failure_count < kMaxFailureCount && moved_bytes < 2 * size;) {
+    std::shared_ptr<Copy> copy = ChooseSmallerReplica(size);
+    if (!copy) break;
+    const Status move_status = co_await overflow_.MoveReplica(*copy, /*is_overflow=*/false);
+    if (!move_status.ok()) {
+      ++failure_count;
+      continue;
+    }
+    moved_bytes += copy->GetDescriptor().size;
+    copy.reset();  // Frees its memory and its disk space.
+    status = co_await AttemptWithDiskSpace(request, attempt);
+  }
+  // In a space that lacks the capacity, compaction would keep moving replicas back and forth.
+  const Duration failure_timeout = view_.settings().failure_timeout;
+  compaction_backoff_ =
+      status.ok() ? Duration::zero()
+                  : std::clamp(2 * compaction_backoff_, failure_timeout / 4, 8 * failure_timeout);
+  next_compaction_time_ = loop_.MakeDeadline(compaction_backoff_);
+  co_return status;
+}
+
+// Returns a random one, weighted by size: large ones need few moves, but only smaller ones may fit.
+std::shared_ptr<Copy> RepairAdmission::ChooseSmallerReplica(uint64_t size) {
+  constexpr int kSampleSize = 16;
+  const TimePoint start_time = loop_.GetTime();
+  std::shared_ptr<Copy> chosen_copy;
+  uint64_t sampled_bytes = 0;
+  for (int sample_count = 0; sample_count < kSampleSize;) {
+    std::shared_ptr<Copy> copy = TakeCandidate(start_time);
+    if (!copy) break;
+    const uint64_t copy_size = copy->GetDescriptor().size;
+    if (copy_size == 0 || copy_size >= size) continue;
+    ++sample_count;
+    sampled_bytes += copy_size;
+    if (loop_.GenerateRandom() % sampled_bytes < copy_size) chosen_copy = std::move(copy);
+  }
+  return chosen_copy;
+}
+
+std::shared_ptr<Copy> RepairAdmission::TakeCandidate(TimePoint scan_start_time) {
+  // Limits the passes over a node's replicas to a few percent of the loop's time.
+  constexpr Duration kPassIntervalPerReplica = std::chrono::microseconds(5);
+  while (true) {
+    if (candidates_.empty() && next_pass_time_ <= scan_start_time) {
+      candidates_ = claims_.ListObjects();
+      next_pass_time_ = loop_.MakeDeadline((std::ssize(candidates_) + 1) * kPassIntervalPerReplica);
+    }
+    if (candidates_.empty()) return nullptr;
+    const HeldReplica* replica = claims_.Find(candidates_.back());
+    candidates_.pop_back();
+    if (replica != nullptr && claims_.IsCurrent(*replica) && replica->version != 0) {
+      return replica->copy;
+    }
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "node/replica/replica_claims.h"
+#include "node/replica/replica_overflow.h"
+#include "protocol/admission_messages.h"
+
+namespace rostrum {
+
+// Gives repair priority over puts for this node's capacity, and rearranges replicas if the free
+// capacity is in the wrong tier or on other nodes. Capacity stays reserved only while repairs
+// succeed, so a repair that cannot fit never blocks the puts that would drain the space (P4).
+class RepairAdmission {
+ public:
+  // Copies and offers the version. Fails with kBackpressure if it does not fit.
+  using Attempt = std::function<Task<Status>()>;
+
+  RepairAdmission(EventLoop& loop, ClusterView& view, Store& store, ReplicaClaims& claims,
+                  ReplicaOverflow& overflow);
+
+  static CopyPurpose GetPurpose(const ReplicateVersionRequest& request);
+
+  // Reserves capacity for `request` and the shard's further repairs, and runs `attempt` at least
+  // once.
+  Task<Status> RunRepair(const ReplicateVersionRequest& request, const Attempt& attempt);
+  void HandleReserveNotice(const ReserveForRepairNotice& notice);
+
+ private:
+  struct ShardReservation {
+    uint64_t share_bytes = 0;          // From the last request.
+    uint64_t formerly_held_bytes = 0;  // From the last notice.
+    TimePoint notice_expiry_time;
+    size_t active_count = 0;
+    TimePoint expiry_time;  // Applies while no repair is active.
+  };
+
+  TimePoint MakeExpiryTime() const;
+  void UpdateReserve();
+  Task<> ReserveAfterJoining();
+  Task<> ExpireReservations();
+
+  Task<Status> AttemptWithDiskSpace(const ReplicateVersionRequest& request, const Attempt& attempt);
+  // Moves about `byte_count` bytes of replicas that need not be durable from the disk to RAM.
+  Task<> FreeDiskSpace(uint64_t byte_count);
+
+  // Moves smaller replicas to other nodes until the repair fits.
+  Task<Status> AttemptWithCompaction(const ReplicateVersionRequest& request,
+                                     const Attempt& attempt);
+  std::shared_ptr<Copy> ChooseSmallerReplica(uint64_t size);
+
+  // Returns the next listed replica of the current pass over them, or null. A scan that began at
+  // `scan_start_time` starts at most one new pass.
+  std::shared_ptr<Copy> TakeCandidate(TimePoint scan_start_time);
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  Store& store_;
+  ReplicaClaims& claims_;
+  ReplicaOverflow& overflow_;
+  std::map<GroupId, ShardReservation> reservations_;
+  uint64_t joining_bytes_ = 0;
+  uint64_t reserved_disk_bytes_ = 0;
+  uint64_t compaction_bytes_ = 0;  // The size of the repair for which replicas are moving, or 0.
+  Duration compaction_backoff_{};
+  TimePoint next_compaction_time_;
+  std::vector<ObjectId> candidates_;
+  TimePoint next_pass_time_;
+  TaskGroup expiry_;
+  TaskGroup join_watcher_;
+};
+
+}  // namespace rostrum

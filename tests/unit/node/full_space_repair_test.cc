@@ -1,0 +1,150 @@
+// Repair in a space without spare capacity, with whole nodes in simulated time.
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "support/simulated_session.h"
+#include "support/test_objects.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kSmallBytes = 7 * kKiB;
+constexpr uint64_t kLargeBytes = 63 * kKiB;
+constexpr Duration kCallTimeout = 500ms;
+
+class FullSpaceRepairTest : public testing::Test {
+ protected:
+  // Each node is in its own rack. The client uses the first.
+  void StartSpace(uint32_t node_count) {
+    space_.emplace(
+        loop_, SimulatedSpaceOptions{.node_count = node_count,
+                                     .rack_count = node_count,
+                                     .store = {.ram_bytes = 256 * kKiB, .disk_bytes = 160 * kKiB}});
+    ASSERT_TRUE(space_->Initialize().ok());
+    ConnectClient();
+    loop_.RunFor(5s);
+  }
+
+  void ConnectClient() {
+    session_.emplace(loop_, GetHost(0));
+    while (!loop_.RunTask(session_->SendHello()).ok()) loop_.RunFor(10ms);
+  }
+
+  SimulatedHost& GetHost(size_t index) { return space_->hosts()[index]; }
+
+  template <typename Request>
+  Result<typename Request::Reply> Call(Request request) {
+    request.timeout = kCallTimeout;
+    return loop_.RunTask(session_->Call(request, kCallTimeout));
+  }
+
+  void ChangeStream(const std::string& stream, const session::StreamChange& change) {
+    session::ChangeStreamRequest request{
+        .id = {ClientId{1}, ++call_count_}, .stream = stream, .change = change};
+    while (const auto change_count = Call(request)->retry_change_count) {
+      request.known_change_count = *change_count;
+    }
+  }
+
+  bool TryPut(const std::string& name, uint64_t size) {
+    const Bytes data = MakeTestContents(MakeTestObject(call_count_, size));
+    const session::PutInlineRequest request{
+        {PutId{ClientId{1}, ++call_count_}, name, size}, data, ComputeChecksum(data)};
+    return Call(request).ok();
+  }
+
+  // Returns the number of puts before the first refusal.
+  Version PutUntilRefused(const std::string& name, uint64_t size) {
+    Version put_count = 0;
+    while (TryPut(name, size)) ++put_count;
+    return put_count;
+  }
+
+  // With two replicas, puts would be refused while one node still has capacity.
+  Version FillEveryNode() {
+    ChangeStream("snapshot", StreamOptions{.tolerated_failures = 0});
+    return PutUntilRefused("snapshot/0", kSmallBytes);
+  }
+
+  void ExpectReadable(const std::string& name, Version version_count) {
+    for (Version version = 1; version <= version_count; ++version) {
+      const auto reply = Call(session::GetRequest{.name = name, .selector = {.version = version}});
+      ASSERT_TRUE(reply.ok()) << reply.status().message();
+      EXPECT_EQ(ComputeChecksum(std::get<Bytes>(reply->location)), reply->info.checksum);
+    }
+  }
+
+  void RestartWithoutCopies(SimulatedHost& host) {
+    space_->CrashNode(host);
+    host.object_disk.files.clear();
+    space_->StartNode(host);
+    ASSERT_TRUE(loop_.RunUntil([&] { return host.process->node->view().IsReady(); }, 60s));
+  }
+
+  // Returns the number of under-protected versions after repair has had a minute.
+  uint64_t CountUnrepairedVersions() {
+    loop_.RunFor(60s);
+    const Result<SpaceStatus> status = Call(session::StatusRequest{});
+    uint64_t version_count = 0;
+    for (const auto& [name, stream] : status->streams)
+      version_count += stream.under_protected_count;
+    return version_count;
+  }
+
+  SimulatedLoop loop_;
+  std::optional<SimulatedSpace> space_;
+  std::optional<SimulatedSession> session_;
+  uint64_t call_count_ = 0;
+};
+
+TEST_F(FullSpaceRepairTest, PutsDoNotTakeTheCapacityOfAReturnedNode) {
+  StartSpace(4);
+  ChangeStream("scratch", StreamOptions{.tolerated_failures = 0});
+  PutUntilRefused("snapshot/0", kSmallBytes);
+  for (size_t index = 1; index < 4; ++index) {
+    GetHost(index).object_disk.conditions = {.min_delay = 500ms, .max_delay = 500ms};
+  }
+  RestartWithoutCopies(GetHost(0));
+  ConnectClient();
+  for (int round = 0; round < 20; ++round) PutUntilRefused("scratch/0", kSmallBytes);
+  EXPECT_EQ(CountUnrepairedVersions(), 0);
+  EXPECT_TRUE(TryPut("model", kSmallBytes));
+}
+
+TEST_F(FullSpaceRepairTest, DurableReplicaDisplacesSpilledOnesFromAFullDisk) {
+  StartSpace(3);
+  ChangeStream("checkpoint", StreamOptions{});
+  const Version version_count = FillEveryNode();
+  ASSERT_TRUE(TryPut("checkpoint/0", 4 * kSmallBytes));
+  ChangeStream("checkpoint", StreamUpdate{.durability = Durability::kDisk});
+  EXPECT_EQ(CountUnrepairedVersions(), 0);
+  ExpectReadable("snapshot/0", version_count);
+}
+
+TEST_F(FullSpaceRepairTest, SmallReplicasMoveUntilALargeOneFits) {
+  StartSpace(8);
+  ChangeStream("model", StreamOptions{.tolerated_failures = 0});
+  ASSERT_TRUE(TryPut("model", kLargeBytes));
+  const Version version_count = FillEveryNode();
+  ChangeStream("model", StreamUpdate{.tolerated_failures = 1});
+  EXPECT_EQ(CountUnrepairedVersions(), 0);
+  ExpectReadable("snapshot/0", version_count);
+}
+
+TEST_F(FullSpaceRepairTest, RepairThatCannotFitLetsTheSpaceDrain) {
+  StartSpace(4);
+  const Version version_count = PutUntilRefused("snapshot/0", kSmallBytes);
+  space_->CrashNode(GetHost(3));
+  EXPECT_GT(CountUnrepairedVersions(), 0);
+  EXPECT_FALSE(TryPut("snapshot/0", kSmallBytes));
+  for (Version version = 1; version <= version_count / 2; ++version) {
+    ASSERT_TRUE(TryPut("reduced/0", kSmallBytes / 8));
+    ASSERT_TRUE(Call(session::RetireRequest{"snapshot/0", version}).ok());
+  }
+  EXPECT_EQ(CountUnrepairedVersions(), 0);
+}
+
+}  // namespace
+}  // namespace rostrum
