@@ -178,9 +178,19 @@ void RepairScheduler::AssignSource(VersionId id) {
   ready_sources_.insert(*best_node);
 }
 
+bool RepairScheduler::CanStartTransfer(const Source& source) const {
+  // The window allows one large transfer, so a slow target would leave the source's link idle.
+  constexpr size_t kMinOverdueTransferCount = 3;
+  if (source.queues.empty()) return false;
+  if (!source.window.IsFull()) return true;
+  const RepairBacklog::Repair* repair = backlog_.FindRepair(source.queues.begin()->second.front());
+  return source.active_count < kMinOverdueTransferCount &&
+         (repair == nullptr || context_.loop().HasPassed(repair->overdue_time));
+}
+
 bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   Source& source = sources_[source_node];
-  if (source.queues.empty() || source.window.IsFull()) return false;
+  if (!CanStartTransfer(source)) return false;
   std::deque<VersionId>& queue = source.queues.begin()->second;
   const VersionId id = queue.front();
   queue.pop_front();
@@ -196,6 +206,7 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
     const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};
     active_transfers_.emplace(id, transfer);
     backlog_.SetActive(id, true);
+    ++source.active_count;
     source.window.StartTransfer(transfer.size);
     targets_[*target].active_bytes += transfer.size;
     targets_[*target].transfers.Spawn(RunTransfer(transfer));
@@ -240,6 +251,7 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
     attempts.Spawn(
         ResolveFuture(context_.rpc().Call(transfer.target, request, deadline), first_reply));
     co_await first_reply.Wait(loop.MakeDeadline(interval));
+    MarkSourceReady(transfer.source);  // Its queue may have become overdue.
   }
   const Result<LoadReport>& reply = first_reply.GetValue();
   FinishTransfer(transfer);
@@ -264,10 +276,15 @@ void RepairScheduler::RecordTargetFailure(const Transfer& transfer, ErrorCode co
 void RepairScheduler::FinishTransfer(const Transfer& transfer) {
   backlog_.SetActive(transfer.version, false);
   active_transfers_.erase(transfer.version);
+  --sources_[transfer.source].active_count;
   sources_[transfer.source].window.FinishTransfer(transfer.size,
                                                   context_.loop().GetTime() - transfer.start_time);
   targets_[transfer.target].active_bytes -= transfer.size;
-  ready_sources_.insert(transfer.source);
+  MarkSourceReady(transfer.source);
+}
+
+void RepairScheduler::MarkSourceReady(NodeId source_node) {
+  ready_sources_.insert(source_node);
   work_added_.NotifyAll();
 }
 

@@ -37,6 +37,7 @@ class RepairScheduler {
     // By the number of domains that have a replica, so the most endangered versions come first.
     std::map<size_t, std::deque<VersionId>> queues;
     size_t queued_count = 0;
+    size_t active_count = 0;
     std::conditional_t<kUsesFixedWindow, FixedRepairWindow, AdaptiveRepairWindow> window;
   };
 
@@ -68,11 +69,13 @@ class RepairScheduler {
 
   Task<> DispatchRepairs();
   void AssignSource(VersionId id);
+  bool CanStartTransfer(const Source& source) const;
   // Returns false if the source has an empty queue or a full window.
   bool StartNextTransfer(NodeId source_node);
   ReplicateVersionRequest MakeRequest(const Transfer& transfer);
   Task<> RunTransfer(Transfer transfer);
   void FinishTransfer(const Transfer& transfer);
+  void MarkSourceReady(NodeId source_node);
   void RecordTargetFailure(const Transfer& transfer, ErrorCode code);
 
   void DeferVersion(VersionId id);

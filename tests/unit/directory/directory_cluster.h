@@ -43,6 +43,7 @@ class FakeHolder {
   std::map<ObjectId, ReplicaId> copies;
   std::vector<std::pair<TimePoint, VersionRecord>> replication_requests;
   Duration transfer_time = std::chrono::milliseconds(10);
+  std::map<Version, TimePoint> overdue_times;
   bool is_full = false;
 
  private:
@@ -62,6 +63,10 @@ class FakeHolder {
   Task<Result<LoadReport>> ReplicateVersion(ReplicateVersionRequest request) {
     if (is_full) co_return Status(ErrorCode::kBackpressure, "the node is full");
     replication_requests.emplace_back(loop_.GetTime(), request.record);
+    if (request.time_until_overdue) {
+      overdue_times.emplace(request.record.version,
+                            loop_.MakeDeadline(*request.time_until_overdue));
+    }
     co_await Sleep(loop_, transfer_time);
     auto offer = OfferCopy(request.record.object.id);
     const Result<OfferReplicasRequest::Reply> decisions = co_await offer;

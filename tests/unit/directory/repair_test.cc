@@ -21,6 +21,16 @@ class RepairTest : public DirectoryClusterTest {
 
   uint64_t CountUnderProtected() { return GetShardStatus().streams["s"].under_protected_count; }
 
+  size_t CountOverdueVersions() const {
+    size_t version_count = 0;
+    for (const auto& [node, process] : processes_) {
+      for (const auto& [version, time] : process->holder.overdue_times) {
+        if (loop_.HasPassed(time)) ++version_count;
+      }
+    }
+    return version_count;
+  }
+
   // Returns the versions that the running nodes were asked to replicate, oldest request first.
   std::vector<Version> ListRepairedVersions() const {
     std::multimap<TimePoint, Version> requests;
@@ -101,6 +111,25 @@ TEST_F(RepairTest, ResumesWhenATargetHasCapacityAgain) {
   GetHolder(7).is_full = false;
   loop_.RunFor(seconds(3));
   EXPECT_EQ(GetHolder(7).copies.size(), 3);
+}
+
+TEST_F(RepairTest, SlowRepairBecomesOverdueAndUsesSeveralTargets) {
+  PutVersions(10, {5, 6});
+  for (const auto& [node, process] : processes_) process->holder.transfer_time = seconds(60);
+  KillNode(5);
+  loop_.RunFor(seconds(5));
+  EXPECT_EQ(CountOverdueVersions(), 0);
+  loop_.RunFor(seconds(2));
+  EXPECT_EQ(CountOverdueVersions(), 3);
+}
+
+TEST_F(RepairTest, SlowDrainIsNeverOverdue) {
+  PutVersions(10, {5, 6});
+  for (const auto& [node, process] : processes_) process->holder.transfer_time = seconds(60);
+  SetNodeState(5, NodeState::kDraining);
+  loop_.RunFor(seconds(30));
+  EXPECT_THAT(ListRepairedVersions(), testing::Not(IsEmpty()));
+  EXPECT_EQ(CountOverdueVersions(), 0);
 }
 
 TEST_F(RepairTest, MovesEveryReplicaOffADrainingNode) {
