@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "store/pack_batch.h"
 #include "store/spill_format.h"
 
 namespace rostrum {
@@ -30,9 +31,14 @@ Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
   ShardReservation& reservation = reservations_[view_.map().GetShard(request.record.object.name)];
   reservation.share_bytes = request.reserved_bytes;
   ++reservation.active_count;
+  // The store allocates an inline copy only after its bytes have arrived.
+  const uint64_t inline_bytes = request.record.object.IsInline() ? request.record.object.size : 0;
+  inline_bytes_ += inline_bytes;
   const ScopeExit end_repair([&] {
     --reservation.active_count;
     reservation.expiry_time = MakeExpiryTime();
+    inline_bytes_ -= inline_bytes;
+    UpdateReserve();
   });
   UpdateReserve();
   if (expiry_.GetTaskCount() == 0) expiry_.Spawn(ExpireReservations());
@@ -42,10 +48,7 @@ Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
       loop_.HasPassed(next_compaction_time_)) {
     status = co_await AttemptWithCompaction(request, attempt);
   }
-  if (!status.ok()) {
-    reservation.share_bytes = reservation.formerly_held_bytes = 0;
-    UpdateReserve();
-  }
+  if (!status.ok()) reservation.share_bytes = reservation.formerly_held_bytes = 0;
   co_return status;
 }
 
@@ -63,7 +66,7 @@ TimePoint RepairAdmission::MakeExpiryTime() const {
 }
 
 void RepairAdmission::UpdateReserve() {
-  RepairReserve reserve{.capacity_bytes = joining_bytes_ + compaction_bytes_,
+  RepairReserve reserve{.capacity_bytes = joining_bytes_ + inline_bytes_ + compaction_bytes_,
                         .disk_bytes = reserved_disk_bytes_};
   for (const auto& [shard, reservation] : reservations_) {
     reserve.capacity_bytes += std::max(reservation.share_bytes, reservation.formerly_held_bytes);
@@ -106,20 +109,28 @@ Task<> RepairAdmission::ExpireReservations() {
   candidates_ = std::vector<ObjectId>();
 }
 
+std::shared_ptr<void> RepairAdmission::ReserveDiskSpace(uint64_t byte_count) {
+  reserved_disk_bytes_ += byte_count;
+  UpdateReserve();
+  return {this, [byte_count](RepairAdmission* admission) {
+            admission->reserved_disk_bytes_ -= byte_count;
+            admission->UpdateReserve();
+          }};
+}
+
 Task<Status> RepairAdmission::AttemptWithDiskSpace(const ReplicateVersionRequest& request,
                                                    const Attempt& attempt) {
   const ObjectDescriptor& object = request.record.object;
   if (!store_.FindCopy(object.id)) {
     ROSTRUM_CO_RETURN_IF_ERROR(store_.AdmitReplica(object, GetPurpose(request)));
   }
-  if (request.durability != Durability::kDisk) co_return co_await attempt();
+  if (request.durability != Durability::kDisk) {
+    // An admitted replica needs the disk only if the free RAM is fragmented or pinned.
+    const Status status = co_await attempt();
+    if (status.code() != ErrorCode::kBackpressure || !request.may_compact) co_return status;
+  }
   const uint64_t length = BlockLayout(object).GetLength();
-  reserved_disk_bytes_ += length;
-  const ScopeExit release_disk_space([&] {
-    reserved_disk_bytes_ -= length;
-    UpdateReserve();
-  });
-  UpdateReserve();
+  const auto reservation = ReserveDiskSpace(length);
   const uint64_t missing_bytes =
       SubtractSaturating(reserved_disk_bytes_, store_.GetLoad().available_disk_bytes);
   const NodeUsage usage = store_.GetUsage();
@@ -130,19 +141,23 @@ Task<Status> RepairAdmission::AttemptWithDiskSpace(const ReplicateVersionRequest
   co_return co_await attempt();
 }
 
-Task<> RepairAdmission::FreeDiskSpace(uint64_t byte_count) {
-  constexpr Duration kPollInterval = std::chrono::milliseconds(5);
-  constexpr int kMaxFailureCount = 64;
+Task<Result<uint64_t>> RepairAdmission::MoveToMemory(std::shared_ptr<Copy> replica) {
   // A recovered copy of a durable stream has not been synced by this process yet (P1).
   const Store::CopyFilter is_movable = [this](const Copy& copy) {
     return view_.map().GetProtection(copy.GetDescriptor().name).durability != Durability::kDisk;
   };
+  return store_.MoveToMemory(std::move(replica), is_movable);
+}
+
+Task<> RepairAdmission::FreeDiskSpace(uint64_t byte_count) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(5);
+  constexpr int kMaxFailureCount = 64;
   const TimePoint start_time = loop_.GetTime();
   uint64_t freed_bytes = 0;
   for (int failure_count = 0; freed_bytes < byte_count && failure_count < kMaxFailureCount;) {
     const std::shared_ptr<Copy> copy = TakeCandidate(start_time);
     if (!copy) break;
-    const Result<uint64_t> block_bytes = co_await store_.MoveToMemory(copy, is_movable);
+    const Result<uint64_t> block_bytes = co_await MoveToMemory(copy);
     if (block_bytes.ok()) {
       freed_bytes += *block_bytes;
     } else {
@@ -175,7 +190,7 @@ Task<Status> RepairAdmission::AttemptWithCompaction(const ReplicateVersionReques
                               failure_count < kMaxFailureCount && moved_bytes < 2 * size;) {
     std::shared_ptr<Copy> copy = ChooseSmallerReplica(size);
     if (!copy) break;
-    const Status move_status = co_await overflow_.MoveReplica(*copy, /*is_overflow=*/false);
+    const Status move_status = co_await MoveToAnotherNode(copy);
     if (!move_status.ok()) {
       ++failure_count;
       continue;
@@ -191,6 +206,19 @@ Task<Status> RepairAdmission::AttemptWithCompaction(const ReplicateVersionReques
                   : std::clamp(2 * compaction_backoff_, failure_timeout / 4, 8 * failure_timeout);
   next_compaction_time_ = loop_.MakeDeadline(compaction_backoff_);
   co_return status;
+}
+
+Task<Status> RepairAdmission::MoveToAnotherNode(std::shared_ptr<Copy> replica) {
+  std::shared_ptr<void> reservation;
+  if (PackBatch::IsPackable(replica->GetDescriptor())) {
+    // Its departure would free nothing of a block that it shares. So the block moves to RAM, and
+    // spill writes the other copies again afterwards.
+    const Result<uint64_t> block_bytes = co_await MoveToMemory(replica);
+    ROSTRUM_CO_RETURN_IF_ERROR(block_bytes);
+    reservation = ReserveDiskSpace(*block_bytes);
+  }
+  if (claims_.Find(replica->GetDescriptor().id) == nullptr) co_return Status();
+  co_return co_await overflow_.MoveReplica(*replica, /*is_overflow=*/false);
 }
 
 // Returns a random one, weighted by size: large ones need few moves, but only smaller ones may fit.

@@ -43,6 +43,9 @@ class RepairAdmission {
   Task<> ReserveAfterJoining();
   Task<> ExpireReservations();
 
+  // Spill leaves `byte_count` more bytes free until the result is destroyed.
+  std::shared_ptr<void> ReserveDiskSpace(uint64_t byte_count);
+  Task<Result<uint64_t>> MoveToMemory(std::shared_ptr<Copy> replica);
   Task<Status> AttemptWithDiskSpace(const ReplicateVersionRequest& request, const Attempt& attempt);
   // Moves about `byte_count` bytes of replicas that need not be durable from the disk to RAM.
   Task<> FreeDiskSpace(uint64_t byte_count);
@@ -50,6 +53,7 @@ class RepairAdmission {
   // Moves smaller replicas to other nodes until the repair fits.
   Task<Status> AttemptWithCompaction(const ReplicateVersionRequest& request,
                                      const Attempt& attempt);
+  Task<Status> MoveToAnotherNode(std::shared_ptr<Copy> replica);
   std::shared_ptr<Copy> ChooseSmallerReplica(uint64_t size);
 
   // Returns the next listed replica of the current pass over them, or null. A scan that began at
@@ -63,6 +67,7 @@ class RepairAdmission {
   ReplicaOverflow& overflow_;
   std::map<GroupId, ShardReservation> reservations_;
   uint64_t joining_bytes_ = 0;
+  uint64_t inline_bytes_ = 0;  // Of the active repairs.
   uint64_t reserved_disk_bytes_ = 0;
   uint64_t compaction_bytes_ = 0;  // The size of the repair for which replicas are moving, or 0.
   Duration compaction_backoff_{};

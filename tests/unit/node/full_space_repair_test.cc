@@ -14,14 +14,15 @@ constexpr uint64_t kSmallBytes = 7 * kKiB;
 constexpr uint64_t kLargeBytes = 63 * kKiB;
 constexpr Duration kCallTimeout = 500ms;
 
-class FullSpaceRepairTest : public testing::Test {
+// The parameter is the seed.
+class FullSpaceRepairTest : public testing::TestWithParam<int> {
  protected:
   // Each node is in its own rack. The client uses the first.
-  void StartSpace(uint32_t node_count) {
+  void StartSpace(uint32_t node_count, uint64_t ram_bytes = 256 * kKiB) {
     space_.emplace(
         loop_, SimulatedSpaceOptions{.node_count = node_count,
                                      .rack_count = node_count,
-                                     .store = {.ram_bytes = 256 * kKiB, .disk_bytes = 160 * kKiB}});
+                                     .store = {.ram_bytes = ram_bytes, .disk_bytes = 160 * kKiB}});
     ASSERT_TRUE(space_->Initialize().ok());
     ConnectClient();
     loop_.RunFor(5s);
@@ -93,13 +94,13 @@ class FullSpaceRepairTest : public testing::Test {
     return version_count;
   }
 
-  SimulatedLoop loop_;
+  SimulatedLoop loop_{static_cast<uint64_t>(GetParam())};
   std::optional<SimulatedSpace> space_;
   std::optional<SimulatedSession> session_;
   uint64_t call_count_ = 0;
 };
 
-TEST_F(FullSpaceRepairTest, PutsDoNotTakeTheCapacityOfAReturnedNode) {
+TEST_P(FullSpaceRepairTest, PutsDoNotTakeTheCapacityOfAReturnedNode) {
   StartSpace(4);
   ChangeStream("scratch", StreamOptions{.tolerated_failures = 0});
   PutUntilRefused("snapshot/0", kSmallBytes);
@@ -113,8 +114,9 @@ TEST_F(FullSpaceRepairTest, PutsDoNotTakeTheCapacityOfAReturnedNode) {
   EXPECT_TRUE(TryPut("model", kSmallBytes));
 }
 
-TEST_F(FullSpaceRepairTest, DurableReplicaDisplacesSpilledOnesFromAFullDisk) {
-  StartSpace(3);
+TEST_P(FullSpaceRepairTest, DurableReplicaDisplacesSpilledOnesFromAFullDisk) {
+  StartSpace(
+      3, 640 * kKiB);  // As in any real arena, the readers' eighth holds a block of a pack file.
   ChangeStream("checkpoint", StreamOptions{});
   const Version version_count = FillEveryNode();
   ASSERT_TRUE(TryPut("checkpoint/0", 4 * kSmallBytes));
@@ -123,7 +125,7 @@ TEST_F(FullSpaceRepairTest, DurableReplicaDisplacesSpilledOnesFromAFullDisk) {
   ExpectReadable("snapshot/0", version_count);
 }
 
-TEST_F(FullSpaceRepairTest, SmallReplicasMoveUntilALargeOneFits) {
+TEST_P(FullSpaceRepairTest, SmallReplicasMoveUntilALargeOneFits) {
   StartSpace(8);
   ChangeStream("model", StreamOptions{.tolerated_failures = 0});
   ASSERT_TRUE(TryPut("model", kLargeBytes));
@@ -133,7 +135,7 @@ TEST_F(FullSpaceRepairTest, SmallReplicasMoveUntilALargeOneFits) {
   ExpectReadable("snapshot/0", version_count);
 }
 
-TEST_F(FullSpaceRepairTest, RepairThatCannotFitLetsTheSpaceDrain) {
+TEST_P(FullSpaceRepairTest, RepairThatCannotFitLetsTheSpaceDrain) {
   StartSpace(4);
   const Version version_count = PutUntilRefused("snapshot/0", kSmallBytes);
   space_->CrashNode(GetHost(3));
@@ -145,6 +147,8 @@ TEST_F(FullSpaceRepairTest, RepairThatCannotFitLetsTheSpaceDrain) {
   }
   EXPECT_EQ(CountUnrepairedVersions(), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullSpaceRepairTest, testing::Range(1, 4));
 
 }  // namespace
 }  // namespace rostrum
