@@ -15,6 +15,7 @@ namespace rostrum::raft {
 namespace {
 
 constexpr std::string_view kGroupPrefix = "group-";
+constexpr Duration kTransferInterval = std::chrono::milliseconds(2);  // About 32 MB/s.
 
 // Each group has its own log thread, so its syncs wait neither for other groups nor for snapshots.
 struct GroupFiles {
@@ -94,6 +95,11 @@ class FileStorage : public Storage {
     });
   }
 
+  Task<> AwaitTransferTurn() override {
+    last_turn_time_ = std::max(loop_.GetTime(), last_turn_time_ + kTransferInterval);
+    return Sleep(loop_, loop_.GetTimeUntil(last_turn_time_));
+  }
+
   Task<Status> RunInBackground(GroupId group, std::function<Status()> job) override {
     return GetFiles(group).snapshot_thread.Run(loop_, std::move(job));
   }
@@ -129,6 +135,7 @@ class FileStorage : public Storage {
   std::filesystem::path directory_;
   std::function<void()> on_log_write_;
   std::map<GroupId, StoredGroup> stored_groups_;
+  TimePoint last_turn_time_;
   FileReclaimer reclaimer_;
   std::map<GroupId, GroupFiles> groups_;
 };

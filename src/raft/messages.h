@@ -80,6 +80,7 @@ struct SnapshotPartRequest {
   uint32_t part_index = 0;
   Bytes data;
   uint64_t checksum = 0;
+  bool is_paced = false;  // The recipient may delay its reply.
 };
 
 }  // namespace rostrum::raft

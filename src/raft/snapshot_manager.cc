@@ -67,6 +67,7 @@ Task<Result<EmptyReply>> SnapshotManager::ReceivePart(SnapshotPartRequest reques
   if (request.part_index < request.metadata.part_count) {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.storage.WriteSnapshotPart(
         context_.group, request.part_index, std::move(request.data)));
+    if (request.is_paced) co_await context_.storage.AwaitTransferTurn();
   } else {
     const Future<Status> commit = StartCommit(std::move(request.metadata));
     co_await commit.Wait();
@@ -160,6 +161,10 @@ Task<Status> SnapshotManager::RestoreParts(SnapshotMetadata snapshot,
       context_.ReportFailure(status);
       co_return status;
     }
+    // A group without a leader may be waiting for this member.
+    if (index >= kUnpacedPartCount && core_.leader_node() && !IsTransferUrgent(core_.self())) {
+      co_await context_.storage.AwaitTransferTurn();
+    }
   }
   co_return Status();
 }
@@ -172,6 +177,14 @@ Task<> SnapshotManager::SendSnapshot(MemberId recipient) {
   context_.NotifyChange();
 }
 
+// Commits may depend on a voter, and a log that grows quickly would replace the snapshot before a
+// paced transfer ends.
+bool SnapshotManager::IsTransferUrgent(MemberId recipient) const {
+  const EntryLog& log = core_.log();
+  return std::ranges::count(log.GetConfiguration().voters, recipient) > 0 ||
+         log.CountBytes(snapshot_.position.index, log.GetLastIndex()) > snapshot_.byte_count;
+}
+
 Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata snapshot) {
   EventLoop& loop = context_.rpc.loop();
   SnapshotPartRequest request{context_.group, recipient, loop.GenerateRandom(), snapshot};
@@ -182,11 +195,12 @@ Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata sna
       ROSTRUM_CO_RETURN_IF_ERROR(part);
       request.data = std::move(*part);
     }
+    request.is_paced = request.part_index >= kUnpacedPartCount && !IsTransferUrgent(recipient);
     request.checksum = ComputeChecksum(request.data);
     const TimePoint deadline =
         loop.MakeDeadline(kPartTimeoutFactor * context_.options.election_timeout);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(recipient.node, request, deadline));
-    if (request.part_index >= kUnpacedPartCount) co_await Sleep(loop, kPausePerPart);
+    if (request.is_paced) co_await context_.storage.AwaitTransferTurn();
   }
   co_return Status();
 }

@@ -42,6 +42,7 @@ class SnapshotManager {
   Task<> RestoreSnapshot();
   Task<Status> RestoreParts(SnapshotMetadata snapshot, const std::shared_ptr<SnapshotSink>& sink);
   Task<> SendSnapshot(MemberId recipient);
+  bool IsTransferUrgent(MemberId recipient) const;
   Task<Status> SendParts(MemberId recipient, SnapshotMetadata snapshot);
   // The commit continues if the caller is cancelled, so that `snapshot_` follows the storage.
   Future<Status> StartCommit(SnapshotMetadata snapshot);

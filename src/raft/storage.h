@@ -37,6 +37,10 @@ class Storage {
   virtual Task<Result<Bytes>> ReadSnapshotPart(GroupId group, LogIndex snapshot_index,
                                                uint32_t part_index) = 0;
 
+  // Returns when the next part of a snapshot may be sent, received or restored. The groups take
+  // turns, because they share the node's disk and loop.
+  virtual Task<> AwaitTransferTurn() = 0;
+
   // These keep a restore off the loop, which may lead other groups. They count as snapshot
   // operations.
   virtual Task<Status> RunInBackground(GroupId group, std::function<Status()> job) = 0;

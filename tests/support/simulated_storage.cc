@@ -54,6 +54,8 @@ Task<Result<Bytes>> SimulatedStorage::ReadSnapshotPart(GroupId group, raft::LogI
   co_return files.snapshot_parts.at(part_index);
 }
 
+Task<> SimulatedStorage::AwaitTransferTurn() { return Sleep(loop_, DrawLatency()); }
+
 Task<Status> SimulatedStorage::RunInBackground(GroupId /*group*/, std::function<Status()> job) {
   co_await Sleep(loop_, DrawLatency());
   co_return job();

@@ -44,6 +44,7 @@ class SimulatedStorage : public raft::Storage {
   Task<Status> CommitSnapshot(GroupId group, raft::SnapshotMetadata metadata) override;
   Task<Result<Bytes>> ReadSnapshotPart(GroupId group, raft::LogIndex snapshot_index,
                                        uint32_t part_index) override;
+  Task<> AwaitTransferTurn() override;
   Task<Status> RunInBackground(GroupId group, std::function<Status()> job) override;
   void ReleaseInBackground(GroupId /*group*/, std::shared_ptr<void> /*object*/) override {}
 
