@@ -28,3 +28,12 @@ The command and rounds are those of [spill-victims.md](spill-victims.md).
 Local spill also writes more than both replicas of the whole stalled stream's backlog, 3.84 GB:
 analysis falls behind, so its input spills too. The price of moving is one more transfer for about
 half of the producers' bytes. Each move costs a lookup and a call, so it is weak for tiny objects.
+
+At the default sizes, with the 18 s stall of the same entry:
+
+| | Moving and forwarding | `--local-spill-only` |
+| --- | --- | --- |
+| Put p99 during the stall, ms | 16, 9, 40 | 277, 273, 290 |
+| Hand-off p50 of the snapshots during the stall | 5.6, 4.7, 7.3 ms | 7.4, 7.7, 7.5 s |
+| Written, GB | 4.50, 4.49, 4.50 | 5.47, 5.49, 5.38 |
+| Read back, GB | 1.72, 1.70, 1.73 | 3.16, 3.04, 3.10 |

@@ -31,7 +31,21 @@ Three runs of the final design on an otherwise idle VM read 350, 367 and 352 MB/
 the busiest at 95%, 98% and 98% of fio's rate, and drained in 27, 26 and 28 s. On the overloaded VM
 they read 368, 304 and 299 MB/s (busiest disk 39.0, 39.1 and 24.4 MB/s), and drained in 28, 34 and 37 s.
 
+## Subscriptions
+
+A subscription at first prefetched only into its own node. It now shares the holder loads, and starts
+them only when its client takes an event, so that a stalled subscriber keeps no RAM of the holders. The
+window shrinks when a holder declines, or when a load is over 5 s early.
+
+The expected gain was that of the gets. With `--stall analysis --training-ranks 0` and a 14 s stall, one
+run each, all disks read 269 MB/s before and 276 MB/s after, and the backlog drained in 3.8 and 3.1 s. The
+busiest disk was at its limit in both. A longer stall, of which RAM holds less, was not compared.
+
 ## What limits it now
 
-The consumers' own disks, because a local replica is always read locally. Subscriptions prefetch only
-into their own node; with six subscribers and 64 KiB objects that saturated all six disks.
+The consumers' own disks, because a local replica is always read locally.
+
+With 64 KiB objects, read-back once fell to 49% of fio's rate, which was first taken for too little
+read-ahead. A trace of such a run showed idle disks, and log syncs of 5.6 ms on the overloaded VM. The
+benchmark's consumers commit one acknowledgement at a time, so each reads 64 KiB per commit. With syncs of
+1 ms the same read path reached 87% to 97%.

@@ -71,5 +71,5 @@ not confirmed, and did not recur on the idle VM.
 
 The p99 misses had been attributed to the load, but all three runs on the idle VM miss too. CPU
 contention on its host does not explain the worst: the VM's cores waited 0.2 s in that run, against
-8.9 and 86 s in the others. The host's disk latency was not recorded. The next step is to record
-log sync times beside the slow puts.
+8.9 and 86 s in the others. The host's disk latency was not recorded.
+[spill-put-latency.md](spill-put-latency.md) traces the slow puts, and changes points 2 and 3 of the design.

@@ -28,3 +28,19 @@ Next use reads 25% to 48% less, as expected. The difference in put time was not 
 cause was not isolated. The policy also chooses what overflows, and a replica moves only if its
 estimate exceeds a second. Under LRU that estimate is its age, and a producer's arena here fills in
 about that time, so LRU probably delays overflow.
+
+## At the default sizes
+
+`rostrum bench spill --periods 230 --stall-period 51 --stall-duration 18s`, in three alternating rounds on
+a busy VM, after the changes of [spill-put-latency.md](spill-put-latency.md):
+
+| | Next use | `--lru-eviction` |
+| --- | --- | --- |
+| Put p99 during the stall, ms | 16, 9, 40 | 18, 7, 33 |
+| Written, GB | 4.50, 4.49, 4.50 | 4.66, 4.66, 4.66 |
+| Read back, GB | 1.72, 1.70, 1.73 | 2.12, 2.17, 2.15 |
+| Time to drain, s | 7.0, 6.2, 6.5 | 9.1, 6.8, 8.1 |
+
+The difference in put time is gone with twice the arena, which supports that explanation. Next use reads
+20% less and drains 9% to 23% sooner. It saves at most the size of the RAM, so its share falls as the
+stall grows.

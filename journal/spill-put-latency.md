@@ -1,0 +1,104 @@
+# Where puts lose time during a stall
+
+## Problem
+
+With [paced spill](spill-pacing.md), put p99 during the stall of `bench spill` was still 1.24, 3.96 and
+1.34 times that before it on an idle VM, and 93 to 204 ms with 64 KiB objects. The target is 1.2.
+
+## Method
+
+A temporary build timed each put's phases, each log sync and each disk job. One short run with 4 MB
+objects on a busy VM, p50 / p99 in ms:
+
+| Simulation ranks' puts | Before the stall | During it |
+| --- | --- | --- |
+| Reservation and copy | 1.5 / 3.8 | 1.5 / 4.4 |
+| Rest of the replica's transfer | 1.4 / 5.6 | 1.5 / 5.1 |
+| Commit | 3.5 / 10.5 | **4.1 / 14.3** |
+| One voter's log sync | 1.5 / 6.7 | **2.3 / 38.7** |
+
+Only the commit changes. That disposed of the first guesses: no target declined, no put was forwarded,
+the copy met no cold pages, creating and allocating a file took 0.2 ms, and the filesystem has no journal
+through which spill could entangle the log. Four causes remained.
+
+## 1. Measuring the limit saturates the disk
+
+The pacer found the cgroup's limit by exceeding it for half a second, 20 times in 14 s over ten nodes. A
+log sync then waited up to 100 ms, and a commit lost a voter or, when measurements coincided, its quorum.
+
+A node now reads the limit and the bytes written from its cgroup twice a second, and spills at 95% of the
+limit less what the log and other processes wrote. No measurement ran in a 53 s stall, log sync p99 was
+10 ms, and the rate stayed at 37.6 MB/s. Measuring remains for limits that are not declared, such as a
+cloud volume's.
+
+## 2. Spill writes coincide with commits
+
+A burst of puts starts the spill and the moves, so they run just when the burst commits, and a sync
+flushes the whole device. On an idle VM, a program synced ten logs beside twelve writers of 27 MB/s:
+
+| Writers | Sync p50 | p90 | p99, ms |
+| --- | --- | --- | --- |
+| None | 0.90 | 1.08 | 1.3 |
+| 512 KiB writes | 0.94 | 2.90 | 5.0 |
+| The same with `O_DSYNC` | 0.81 | 2.92 | 4.6 |
+| 128 KiB writes | 0.85 | 1.20 | 10.6 |
+| 512 KiB, paused from the start of the sync | 0.85 | 2.22 | 4.1 |
+| **512 KiB, paused from 2 ms before it** | 0.80 | 1.03 | 1.2 |
+
+The pause has to start before the sync, so a node also pauses when it reserves a copy for a put. To compare
+variants under the same noise, one build switched between them every second of one stall. Put times in ms:
+
+| Cumulative | Busy VM, p50 / p90 / p99 | Idle VM |
+| --- | --- | --- |
+| Before the stall | 4.8 / 6.9 / 8.2 | 4.5 / 5.6 / 6.7 |
+| Declared limit | 5.8 / 8.9 / 15 | 5.0 / 10.7 / 33 |
+| Writes of 5 ms of the rate, not 20 ms | 5.6 / 9.0 / 16 | 5.0 / 13.6 / 34 |
+| Spill pauses for commits | 5.2 / 9.0 / 18 | 4.9 / 10.1 / 42 |
+| **So do moves** | 5.4 / 8.5 / 15 | 4.7 / 8.7 / 58 |
+| Plus a sync of each spill file | 5.6 / 8.6 / 18 | 4.7 / 6.4 / 12 |
+
+The p99 of 650 samples belongs to cause 3, and does not rank the variants. Smaller writes gained nothing
+by themselves. The sync of each file was left out: it gained nothing on the busy VM, its log sync p99 on
+the idle one was the same 29 ms, and it would add a journal commit per object on most filesystems. It is
+the first thing to try again.
+
+A pause is repaid from a token bucket and ends at 25 ms of debt, so it costs no rate. It therefore does
+nothing while commits never stop, or while spill runs flat out on a disk without a rate limit.
+
+## 3. The twelve disks are one virtual device
+
+In the idle VM's run, the 60 slowest puts all came in the last 14 s of the stall, after about 14 GB. The
+device then completed the writes of all nodes together, about every 6 ms, where a write had taken 0.4 ms,
+and log syncs took 30 to 40 ms. That looks like a limit or writeback on the host, which the guest cannot
+see. The guess that it starts at a fixed number of bytes was wrong: fio wrote 18 GB at the same rate on the
+busy VM without such a step. No schedule helps while it lasts, because the device has no time to spare.
+
+## 4. Small puts went to a saturated disk
+
+The first 64 KiB workload had 24 ranks on six nodes:
+
+```sh
+rostrum bench spill --nodes 6 --racks 3 --ram 32MB --disk-rate 10MB --simulation-ranks 24 \
+    --analysis-ranks 6 --training-ranks 0 --snapshot-size 64KiB --size-spread 0 --period 56ms \
+    --periods 300 --stall analysis --stall-period 86 --stall-duration 12s
+```
+
+| One run each, busy VM | Put p99 before / during, ms | Commit p99 during | Declined deliveries |
+| --- | --- | --- | --- |
+| At first | 57 / 220 | 103 | 3,900 |
+| Declared limit | 19 / 298 | 6.6 | 3,615 |
+| Four objects in each block of a pack file | 15 / 209 | 16 | 3,617 |
+| Forwarding by trial allocation, and no deliveries for a second after a refusal | 29 / 22 | 14 | 252 |
+| The same with one object in each block again, and pauses; load average 140 | 135 / 139 | Not traced | Not traced |
+
+- A node with some free RAM, but no 64 KiB that it could allocate, did not forward the put. It wrote it to
+  its own disk, behind 600 ms of spill.
+- Each put first sent its bytes to the stalled consumer. The refusal also replaced that node's load report,
+  which placement needs to fill the nodes evenly.
+- A header and its padding add 6% to a 64 KiB object. Larger blocks save most of that, but were reverted:
+  in the test that keeps a few objects of each pack file, a full node could reuse a quarter of the space
+  that it had freed, and not over 90%.
+
+That workload writes 60 MB/s of blocks and about 6 MB/s of logs to 60 MB/s of disks, so its puts must slow down
+once RAM is full. The target assumes that all disks together keep up, and the workload in
+docs/performance.md now has the default's proportions.
