@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -18,12 +17,9 @@ namespace rostrum {
 // reused and differ between replicas, so no decision may depend on their values. Single-threaded.
 template <typename Id, typename Row>
 class SnapshotTable {
-  static constexpr uint32_t kRowsPerPage = 128;
-
-  struct Page {
-    std::bitset<kRowsPerPage> is_occupied;
-    std::array<Row, kRowsPerPage> rows{};
-  };
+  // A page fills a size class of the allocator, which would round 16,400 bytes up by a quarter.
+  static constexpr uint32_t kRowsPerPage = 8192 / sizeof(Row);
+  using Page = std::array<Row, kRowsPerPage>;
 
  public:
   static constexpr uint32_t kMaxRowCount = 1U << 28;
@@ -32,7 +28,7 @@ class SnapshotTable {
   // write to a row that the cursor has not reached gives the cursor a copy of that row.
   class Cursor {
    public:
-    explicit Cursor(const SnapshotTable& table) : table_(table), end_id_{table.id_count_} {
+    explicit Cursor(const SnapshotTable& table) : table_(table), end_id_{table.GetIdCount()} {
       table_.cursors_.push_back(this);
     }
     Cursor(const Cursor&) = delete;
@@ -74,59 +70,55 @@ class SnapshotTable {
   SnapshotTable& operator=(const SnapshotTable&) = delete;
   ~SnapshotTable() { ROSTRUM_CHECK(cursors_.empty()); }
 
-  size_t GetRowCount() const { return id_count_ - free_ids_.size(); }
+  size_t GetRowCount() const { return GetIdCount() - free_ids_.size(); }
+  bool Contains(Id id) const { return ToInteger(id) < GetIdCount() && is_occupied_[ToInteger(id)]; }
 
-  bool Contains(Id id) const {
-    return ToInteger(id) < id_count_ && pages_[GetPageIndex(id)]->is_occupied[GetRowIndex(id)];
+  const Row& GetRow(Id id) const { return GetSlot(id); }
+  Row& GetMutableRow(Id id) {
+    for (Cursor* cursor : cursors_) cursor->PreserveRow(id);
+    return GetSlot(id);
   }
-
-  const Row& GetRow(Id id) const { return pages_[GetPageIndex(id)]->rows[GetRowIndex(id)]; }
-  Row& GetMutableRow(Id id) { return GetMutablePage(id).rows[GetRowIndex(id)]; }
 
   Id InsertRow(Row row) {
     if (free_ids_.empty()) AddFreeId();
     const Id id = free_ids_.back();
     free_ids_.pop_back();
-    Page& page = GetMutablePage(id);
-    page.is_occupied.set(GetRowIndex(id));
-    page.rows[GetRowIndex(id)] = std::move(row);
+    GetMutableRow(id) = std::move(row);
+    is_occupied_[ToInteger(id)] = true;
     return id;
   }
 
   Row EraseRow(Id id) {
-    Page& page = GetMutablePage(id);
-    page.is_occupied.reset(GetRowIndex(id));
+    Row row = std::exchange(GetMutableRow(id), Row{});
+    is_occupied_[ToInteger(id)] = false;
     free_ids_.push_back(id);
-    return std::exchange(page.rows[GetRowIndex(id)], Row{});
+    return row;
   }
 
   // Inserts a row that a Cursor returned. Returns false unless `id` is above every earlier id.
   bool RestoreRow(Id id, Row row) {
-    if (ToInteger(id) < id_count_ || ToInteger(id) >= kMaxRowCount) return false;
-    while (id_count_ <= ToInteger(id)) AddFreeId();
+    if (ToInteger(id) < GetIdCount() || ToInteger(id) >= kMaxRowCount) return false;
+    while (GetIdCount() <= ToInteger(id)) AddFreeId();
     InsertRow(std::move(row));
     return true;
   }
 
  private:
-  static uint32_t GetPageIndex(Id id) { return ToInteger(id) / kRowsPerPage; }
-  static uint32_t GetRowIndex(Id id) { return ToInteger(id) % kRowsPerPage; }
+  uint32_t GetIdCount() const { return is_occupied_.size(); }
+  Row& GetSlot(Id id) const {
+    return (*pages_[ToInteger(id) / kRowsPerPage])[ToInteger(id) % kRowsPerPage];
+  }
 
   void AddFreeId() {
-    if (id_count_ % kRowsPerPage == 0) pages_.push_back(std::make_unique<Page>());
-    free_ids_.push_back(Id{id_count_++});
+    if (GetIdCount() % kRowsPerPage == 0) pages_.push_back(std::make_unique<Page>());
+    free_ids_.push_back(Id{GetIdCount()});
+    is_occupied_.push_back(false);
   }
 
-  // The caller may change only the row `id`.
-  Page& GetMutablePage(Id id) {
-    for (Cursor* cursor : cursors_) cursor->PreserveRow(id);
-    return *pages_[GetPageIndex(id)];
-  }
-
+  std::vector<bool> is_occupied_;  // Indexed by id.
   std::vector<std::unique_ptr<Page>> pages_;
   mutable std::vector<Cursor*> cursors_;
   std::vector<Id> free_ids_;
-  uint32_t id_count_ = 0;
 };
 
 }  // namespace rostrum
