@@ -24,12 +24,13 @@ os.environ.update(SETTINGS | os.environ)
 
 def start_servers(setup: Setup) -> None:
     addresses = ["--rpc_address=127.0.0.1", "--metrics_host=127.0.0.1"]
-    subprocess.Popen(["mooncake_master", f"--rpc_port={MASTER_PORT}", *addresses])
-    while True:
+    master = subprocess.Popen(["mooncake_master", f"--rpc_port={MASTER_PORT}", *addresses])
+    while master.poll() is None:
         with socket.socket() as probe:
             if probe.connect_ex(("127.0.0.1", MASTER_PORT)) == 0:
-                break
+                return
         time.sleep(0.05)
+    raise RuntimeError(f"mooncake_master exited with code {master.returncode}")
 
 
 def check_result(operation: str, result: int) -> None:
