@@ -24,7 +24,8 @@ even if the application modifies its array meanwhile.
 machine. On the benchmark machine its switch changed nothing, and the scheduler and NUMA got the
 blame. Then a microbenchmark died there with an illegal instruction: both machines report "AMD EPYC",
 but that one is a Zen 3, and had run the fallback all along. The kernel now needs only AVX2 and
-VPCLMULQDQ. Other processors use the blockwise fallback.
+VPCLMULQDQ, and has an AVX-512 variant again ([cpu-per-byte](cpu-per-byte.md)). Other processors use
+the blockwise fallback.
 
 **An extra copy is faster in the receiver.** `recv` into the arena reads each destination line before
 it writes it. Receiving into a 256 KiB buffer and storing from there with the fused kernel avoids

@@ -51,13 +51,12 @@ Each row compares variants within one run. Rows come from different runs.
   12 GB/s (one run). Twice that would exceed the roofline and raw TCP.
 - **The worst rounds.** SST's fastest rounds give 3.8 times at 300 MB and 2.5 times at 30 MB.
 
-## What timing every operation found
+[cpu-per-byte](cpu-per-byte.md) continues with the first two, and
+[every-operation](every-operation.md) covers the other operations.
 
-- A transposed 300 MB matrix took 3.3 times as long to put as a contiguous one, and a Fortran-order
-  cube 3.9 times (on a loaded machine). With tiles they take 1.8 and 2.9 times. The next step would
-  be a vectorized transposition.
-- A 4 GB put with `durability="disk"` failed after 60 s. A replica that was syncing received no
-  bytes, so after 0.8 s the coordinator hedged it. Once the hedge had all its bytes too, the
-  coordinator cancelled the older target as redundant, and the cycle repeated. Now a complete copy is
-  never cancelled as redundant, and its sync gets time in proportion to its size. The failure ended
-  that run, so the table of operations has no 4 GB column.
+## An unfair setting for Ray
+
+All eight pairs shared two Ray nodes, as they share two Rostrum nodes. That gave an aligned p99 of
+1,400 ms and, on 16 cores of a Zen 5, 1.45 GB/s: the rate of one pair. Eight times the bytes in
+flight and RPC threads, with immediate frees, gave 1.04 GB/s. With two nodes for each pair it reaches
+5.3 GB/s there, and a p99 of 524 ms on the Zen 3, so the suite now does that.

@@ -1,0 +1,103 @@
+# CPU time per delivered byte
+
+## Problem
+
+One 300 MB pair cost 0.78 CPU-seconds per GB against 0.55 for ADIOS2 SST, and the campaign 1.71. Eight pairs reached
+1.7 times Mooncake's rate, and the aim was twice. [handoff-speed](handoff-speed.md) blamed memory bandwidth for all
+three, on a Zen 3 that moves 95 GB/s. Unless stated otherwise, the work below used 16 cores of a shared **Zen 5**
+virtual machine, where a copy reaches 100 GB/s, or 200 GB/s of traffic. Conclusions from one did not carry over to the
+other.
+
+## Where the time went
+
+`perf record` of one 300 MB pair, in CPU-seconds per GB:
+
+| Stage | Before | What it does |
+| --- | ---: | --- |
+| Producer | 0.10 | The fused copy and checksum |
+| Sending node | 0.23 | Touches no payload byte: 0.05 for page references, the rest for packets and wakeups |
+| Receiving node | 0.31 | 0.09 for the kernel's copy, 0.09 for the fused store, 0.13 for packets and wakeups |
+| Consumer | 0.09 | Verification |
+| Commit and coordination | 0.04 | |
+
+So 45% was overhead per packet, page and wakeup, which the roofline had ignored.
+
+## A prototype of the pipeline
+
+One process with the same four stages and no protocol. Totals vary by about 0.04 between runs, so only the larger
+differences mean anything. The first group is the median of five transfers, the second of three alternating such runs.
+
+| Variant | CPU-s/GB | Packets / acknowledgements per MiB |
+| --- | ---: | --- |
+| As the product was | 0.56, 0.60 | 19 / 5 |
+| One stream and one thread per stage (57 ms instead of 21) | 0.46 | 21 / 5 |
+| Wake the receiver only for a whole chunk (`SO_RCVLOWAT`) | 0.59 | 23 / 8 |
+| The same with one chunk requested, so that the two ends never contend | 0.68 | 31 / 16 |
+| The same with two, and a 32 KiB receive buffer in the L1 cache | 0.64 | 25 / 12 |
+| | | |
+| As the product was | 0.63 | 19 / 5 |
+| `TCP_CORK`, no low watermark | 0.60 | 17 / 5 |
+| The same with 4 MiB per request | 0.54 | 16 / 4 |
+| The same with AVX-512 instead | 0.56 | 17 / 5 |
+| The same with `splice` or `vmsplice` through a 1 MiB pipe instead | 0.59, 0.57 | 17 / 5 |
+| The same with `send` instead | 0.81 | 17 / 7 |
+| The same with both ends of a stream on one core instead | 0.49 | 17 / 5 |
+
+**A wrong guess:** fewer receiver wakeups should have been cheaper. A low watermark makes Linux acknowledge more often,
+and the sender then emits more partial packets. That observation led to the cork.
+
+`vmsplice` gained no more than the noise, and large pipes count against a limit that the user's other processes share.
+Both ends on one core exist only on loopback. Neither went into the product.
+
+## Fewer crossings of the memory bus: failed
+
+The idea was to keep the producer only a few MiB ahead of the receiver and to use cached stores, so that the transfer and
+the verification read from a cache. Eight pairs in the prototype:
+
+| Variant | GB/s | CPU-s/GB | Of which producer / receiver / consumer |
+| --- | ---: | ---: | --- |
+| Non-temporal stores, unpaced | 21.9 | 0.59 | 0.13 / 0.23 / 0.09 |
+| Vector stores into the cache, 4 MiB ahead | 16.1 | 0.68 | 0.19 / 0.25 / 0.08 |
+| `rep movsb`, 4 MiB ahead, direct `recv`, each chunk verified at once | 17.6 | 0.66 | 0.16 / 0.24 / 0.09 |
+| The sender copies, on the receiver's core | 15.8 | 0.61 | - / 0.17 / 0.08 |
+
+The producer pays for its cached stores, and the readers gain nothing unless they run on the writer's core. The probable
+reason is that an EPYC has one L3 cache per eight cores, which this guest cannot see, so most readers are on another die.
+Between real hosts the network card reads the bytes in any case. The remaining crossings are required: two replicas are
+written, and I6 has the consumer read the memory that it will use.
+
+## What each change gained
+
+Twelve spaces took turns with 25 hand-offs each; medians.
+
+| Cumulative change | CPU-s/GB | Sender / receiver / consumer | Context switches per GB |
+| --- | ---: | --- | ---: |
+| Before | 0.60 | 0.18 / 0.24 / 0.077 | 1,990 |
+| One page-aligned receive buffer per thread, and prefetching 4 KiB ahead | 0.61 | 0.16 / 0.23 / 0.072 | 1,860 |
+| The AVX-512 kernel | 0.59 | 0.17 / 0.21 / 0.066 | 1,880 |
+| Requests of 4 MiB, shrinking towards the end | 0.54 | 0.15 / 0.22 / 0.063 | 1,370 |
+| `TCP_CORK` while the next chunk is ready | 0.52 | 0.16 / 0.19 / 0.063 | 1,300 |
+
+A later run gave 0.76 before and 0.67 after, and 23.0 against 19.7 ms. These changed nothing beyond the noise, against
+0.54: 8 MiB requests (0.55), four streams (0.56), four sending threads (0.55), two client threads (0.53), verification
+in batches of 32 MiB (0.55), and `recv` straight into the arena (0.56; but 0.72 against 0.67 in the later run).
+
+## Why the campaign costs more than a pair
+
+A profile of `bench campaign --period 2s`, which reported 1.09 under the profiler and 0.95 without:
+
+| Part | CPU-s/GB |
+| --- | ---: |
+| Transfer threads | 0.49 |
+| The clients' copies and checksums | 0.19 |
+| Commits, acknowledgements and coordination | 0.11 |
+| Heartbeats of 5 consensus groups and 8 nodes: a tenth of a core | 0.12 |
+| Unmapping the payload buffers when the ranks end | 0.07 |
+| Generating and comparing payloads, which was never counted | (0.32) |
+
+**The method was wrong in one respect.** The unmapping is the benchmark's own work, and is now left out. The guess that
+generation and comparison explained the figure was wrong too. Heartbeats cost the same whatever is delivered, so their
+share grows with the period: about 0.3 at the default 5 s, where eight nodes deliver only 0.37 GB/s.
+
+The `paced` case of `python -m handoff` gives the peers the campaign's six aligned snapshots and its period. It has three
+nodes, so it understates the heartbeats of the campaign's eight.

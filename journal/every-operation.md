@@ -1,0 +1,62 @@
+# What timing every operation found
+
+`python -m operations` times each operation from C++, Python and the command line, from 100 bytes to 4 GB. Figures are
+from 16 cores of a shared Zen 5 virtual machine.
+
+**The first limits were not limits.** They were `numpy.copyto` and TCP with `send` from array to array, and a put beat them
+by up to half. They are now the bare checksum kernels, and `sendfile` between two cached blocks.
+
+## Transposed arrays
+
+A transposed matrix took 1.8 times as long to put as a contiguous one, and a Fortran-order cube 2.9 times. Copying went
+element by element, and each batch was checksummed twice.
+
+Storing such arrays column-major would cost nothing, and the format allows it. But then a `.T` in a Python producer would
+change the layout that a C consumer receives, so the put still transposes. It gathers 128 rows of 256 bytes with
+prefetching, and transposes them in 16-byte vectors. Milliseconds for about 300 MB on one thread, best of three:
+
+| Array | Before | After |
+| --- | ---: | ---: |
+| 8660 x 8660, 4 bytes | 169 | 51 |
+| 8192 x 8192, 4 bytes | 224 | 73 |
+| 17320 x 17320, 1 byte | 425 | 60 |
+| Cube, 4 bytes | 312 | 83 |
+| Cube, 8 bytes | 128 | 61 |
+| 12,500,000 x 3 in Fortran order, 8 bytes | 323 | 47 |
+
+Tiles of 64 or 512 rows and longer prefetch distances were within the noise. The cube stays slowest: a batch is at most a
+sixteenth of the object, so that the transfer overlaps it, and then it reads only about 100 bytes of each source row.
+
+## A get with a copy
+
+It took 19 ms for 300 MB against 8 ms with `out`, and 630 ms against 81 ms for 4 GB. The difference is the kernel
+providing and zeroing new pages. The process now keeps the last buffer that the application released, and marks it with
+`MADV_FREE`, so that the kernel can take it back. One buffer suffices for a loop of gets. Its first limit of 1 GiB left
+4 GB as the worst gap in the table, so the limit is a sixteenth of the RAM. The price is that the buffer counts as
+resident; `ROSTRUM_SPARE_BUFFER_BYTES=0` avoids that. The first get of a size still pays for new pages.
+
+## `rostrum get` to a file
+
+Writing 302 MB to the page cache of ext4, median and range of five runs in ms:
+
+| `write` | After `fallocate` | 4 threads | Both | `fallocate`, `mmap` and 4 threads |
+| --- | --- | --- | --- | --- |
+| 228 (107 to 954) | **87 (64 to 100)** | 115 (106 to 125) | 90 (84 to 230) | 234 (228 to 254) |
+
+Threads were expected to help, but add nothing to the preallocation, which is all that the command now does. The first
+column ran first and includes the cost of memory that the virtual machine had not used before, so the true gain is nearer
+to a quarter.
+
+## The command line's floor
+
+Every call defined the options of all commands, benchmarks included. Stopping at the selected one took `rostrum stat
+--help` from 8.9 ms to 7.0 and 7.5 ms, where `true` takes 2.6 ms. The rest is a flat profile of `exec`, page faults and the
+loading of nine shared libraries. Static linking would remove a part, and was not tried. A script that makes many calls
+should use a client library.
+
+## Disk durability at 4 GB
+
+Such a put once failed after 60 s. A replica that was syncing received no bytes, so after 0.8 s the coordinator hedged it.
+Once the hedge had all its bytes too, the coordinator cancelled the older target as redundant, and the cycle repeated. Now
+a complete copy is never cancelled as redundant, and its sync gets time in proportion to its size. Large puts run at the
+disk's rate.
