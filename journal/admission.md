@@ -31,13 +31,8 @@ left, and were now repaired first, so the large one's reserve was never free. Le
 the reserve would deadlock a pipeline whose space has lost a node. Repair now subtracts what the
 smaller streams' puts could have taken, so it reaches the states that puts can, in any order. A test
 with new names then failed again, because those had been admitted as lagging; the repair of a first
-version has a lower threshold for that reason. Repair still waits for retirements if the surviving
-nodes lack the capacity, or if new puts take the returned capacity before repair does.
-
-The latter is unsolved, and long runs of `test_tolerated_faults_in_a_full_space` fail on it. Making a
-node's puts leave what its last refused repair needs was tried, and all four seeds
-still failed: in the three that were examined, every node was nearly full. Puts would have to stop from the
-failure until repair ends. Full disks can also block a `durability="disk"` repair while RAM is free.
+version has a lower threshold for that reason. Thresholds alone did not
+suffice in long runs; [repair in a full space](repair-in-a-full-space.md) describes what else it took.
 
 ## Quotas
 
