@@ -80,12 +80,34 @@ Task<Status> BulkServer::WaitWithKeepalive(BulkStream& stream, const Future<T>& 
   }
 }
 
-Task<Status> BulkServer::WaitForBackgroundAdmission(BulkStream& stream, TrafficClass traffic_class,
-                                                    uint64_t size) {
+Task<Status> BulkServer::AdmitBackgroundChunk(EventLoop& loop, const BulkHeader& request,
+                                              Read& read, uint64_t size) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(4);
+  if (std::exchange(read.send_slot, nullptr)) {
+    send_slots_.RecordChunkTime(loop.GetTime() - read.send_slot_time);
+  }
+  // Relays limit their uploads themselves, and do not require complete copies.
+  const bool needs_slot =
+      request.traffic_class == TrafficClass::kBackground && request.requires_complete_copy != 0;
+  if (!needs_slot) co_return co_await gate_.AdmitBackgroundChunk(loop, request.traffic_class, size);
+  while (true) {
+    read.send_slot_time = loop.GetTime();
+    read.send_slot = send_slots_.TryAcquireSlot(gate_.HasRecentForeground(read.send_slot_time),
+                                                read.send_slot_time);
+    if (read.send_slot &&
+        gate_.TryAdmitBackgroundChunk(request.traffic_class, size, read.send_slot_time)) {
+      co_return Status();
+    }
+    read.send_slot.reset();
+    co_await Sleep(loop, kPollInterval);
+  }
+}
+
+Task<Status> BulkServer::WaitForBackgroundAdmission(BulkStream& stream, const BulkHeader& request,
+                                                    Read& read, uint64_t size) {
   const Future<Status> admission(stream.loop());
   TaskGroup task;
-  task.Spawn(
-      ResolveFuture(gate_.AdmitBackgroundChunk(stream.loop(), traffic_class, size), admission));
+  task.Spawn(ResolveFuture(AdmitBackgroundChunk(stream.loop(), request, read, size), admission));
   co_return co_await WaitWithKeepalive(stream, admission);
 }
 
@@ -120,8 +142,7 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
   for (uint32_t index = request.chunk_index; index < end_index; ++index) {
     const uint64_t size = copy->GetDescriptor().GetChunkLength(index);
     if (request.traffic_class != TrafficClass::kForeground) {
-      ROSTRUM_CO_RETURN_IF_ERROR(
-          co_await WaitForBackgroundAdmission(stream, request.traffic_class, size));
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForBackgroundAdmission(stream, request, read, size));
     }
     const Future<Result<ChunkBuffer>> future(stream.loop());
     copy->ReadChunk(index, MakeThreadSafeSetter(stream.loop(), future));

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "transfer/chunk_writer.h"
+#include "transfer/send_slots.h"
 #include "transfer/serial_send_order.h"
 #include "transfer/served_copies.h"
 #include "transfer/tcp_transfer.h"
@@ -41,6 +42,8 @@ class BulkServer {
   struct Read {
     std::shared_ptr<Copy> copy;
     std::shared_ptr<void> foreground;  // Null for a background read.
+    std::shared_ptr<void> send_slot;
+    TimePoint send_slot_time;
     std::unique_ptr<ChunkSender> sender;
     std::shared_ptr<void> sent_memory;  // The kernel may still reference it (I7).
   };
@@ -55,8 +58,10 @@ class BulkServer {
   Task<Status> ServeUntilIdle(BulkStream& stream, ConnectionState& state);
   Task<Status> SendChunks(BulkStream& stream, const BulkHeader& request, Read& read);
   Task<> WaitForSendOrder(EventLoop& loop, const ObjectDescriptor& object, uint32_t index);
-  Task<Status> WaitForBackgroundAdmission(BulkStream& stream, TrafficClass traffic_class,
+  Task<Status> WaitForBackgroundAdmission(BulkStream& stream, const BulkHeader& request, Read& read,
                                           uint64_t size);
+  Task<Status> AdmitBackgroundChunk(EventLoop& loop, const BulkHeader& request, Read& read,
+                                    uint64_t size);
   Task<Status> ReceiveChunk(BulkStream& stream, const BulkHeader& request, Upload& upload);
   Task<Status> FinishUpload(BulkStream& stream, Upload upload);
   template <typename T>
@@ -69,6 +74,7 @@ class BulkServer {
   const int arena_descriptor_;
   SerialSendOrder send_order_;
   TrafficGate gate_;
+  SendSlots send_slots_;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };
 

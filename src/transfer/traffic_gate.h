@@ -30,11 +30,10 @@ class TrafficGate {
   std::shared_ptr<void> BeginForeground(TimePoint now);
   void RecordForegroundChunk(uint64_t size, TimePoint now);
   Task<Status> AdmitBackgroundChunk(EventLoop& loop, TrafficClass traffic_class, uint64_t size);
+  bool TryAdmitBackgroundChunk(TrafficClass traffic_class, uint64_t size, TimePoint now);
   bool HasRecentForeground(TimePoint now) const;
 
  private:
-  bool TryAdmitBackgroundChunk(TrafficClass traffic_class, uint64_t size, TimePoint now);
-
   mutable std::mutex mutex_;
   uint32_t foreground_count_ = 0;
   TimePoint last_foreground_time_;

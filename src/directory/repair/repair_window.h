@@ -23,18 +23,21 @@ class AdaptiveRepairWindow {
   void FinishTransfer(uint64_t size, Duration transfer_time) {
     --active_count_;
     active_cost_ -= GetCost(size);
-    count_limit_ = std::clamp(count_limit_ + (transfer_time < kTargetTime ? 1 : -1), 1, kMaxCount);
+    count_limit_ =
+        std::clamp(count_limit_ + (transfer_time < kTargetTime ? 1 : -1), kMinCount, kMaxCount);
   }
 
  private:
   static constexpr Duration kTargetTime = std::chrono::milliseconds(100);
+  // One transfer sends while the other connects or commits.
+  static constexpr int kMinCount = 2;
   static constexpr int kMaxCount = 256;
   // Slow log syncs also lengthen a transfer, so 64 small objects are always allowed.
   static constexpr uint64_t kMinWindowCost = 256 * kKiB;
 
   static uint64_t GetCost(uint64_t size) { return std::max(size, kMinWindowCost / 64); }
 
-  int count_limit_ = 1;
+  int count_limit_ = kMinCount;
   int active_count_ = 0;
   uint64_t active_cost_ = 0;
 };
