@@ -17,7 +17,7 @@ peer grants the one that it has sent least often, or refuses. Two other swarms w
 piece to every neighbour costs about ten messages per piece. Offers from sources with a free slot need a handshake to
 decline, during which the slot is idle. The request with refusal takes 1.1 calls per piece in the steady state, because a
 reader stays with its source. Three downloads per reader, at most four uploads per source, and a small chance of leaving
-a source with four, converge on three of each. These constants were reasoned, and not swept.
+a source with four, converge on three of each. These constants were reasoned; the sweep below raised them.
 
 Slowest read of `--readers 20 --size 100MB`, in T. The designs alternated; the three scenarios, which are bound by
 their own links, ran side by side.
@@ -71,16 +71,80 @@ VM's cores ran for 1,993, 844 and 658 s, and waited for 1,461, 1,243 and 380 s. 
 per GB, 300 links of 25 MB/s need 30 cores. CPU saturation is thus the likely cause, but was not confirmed, and
 failovers were not counted. The run that took 1.31 T differs in both link rate (8 MB/s) and failure timeout (16 s).
 
-## Open
+## Why it collapsed
 
-- Run `--readers 300 --link-rate 8MB` at the default failure timeout, which separates those two differences.
-- A hand-off beside a broadcast loses 0.2 to 0.4 s at p99 on 25 MB/s links, which made it 1.61 times slower for 15 MB
-  in one run. Four chunks in flight account for 0.16 s; the rest is probably a retransmission timeout of a small message
-  that a full queue dropped. The next step is to cap the receive window of background connections.
-- 6,000 polls a second slowed a lone put's p50 by 12% and its p99 by 1% in one run on the otherwise idle VM; 600 waiting
-  clients did not slow it (0.99 at p50). On the loaded VM the p50 ratios were 1.33 and 0.77.
-  A node could share one lookup among its clients.
-- A lone reader uses one holder, and so is limited by that pair's path.
+**The machine was not the limit.** `shaped_tcp_benchmark` carries the same 300 x 200 MB in 1.03 T at 2.1 CPU-seconds
+per GB, which is half of the 32 cores.
+
+**Nor was an even shortage of CPU**, which was the guess. 48 readers of 80 MB on 2 cores took 1.92 T with the old code,
+and a holder sent 1.1 copies. What a busy host does to a VM is uneven: it stops some cores for a long time.
+`--stalled-percent` imitates that by pausing some nodes for 1 s, and reproduced both symptoms on an idle set of cores.
+
+| `--readers 32 --size 120MB --stalled-percent 30`, one run each | Slowest read | Copies from a holder | Copies sent per reader |
+| --- | --- | --- | --- |
+| A read stays on the node that it failed over to | 3.37 T | 2.00 | 1.32 |
+| **It returns to its own node** | 1.45 T | 1.04 | 1.00 |
+
+A client left its node after 400 ms, waited for another node to get the object, and downloaded it from there, although
+its own node had it by then. The client only looked for its own node between calls. It now also does so during a get or
+a download, and starts again there. After a real restart of the node, that can waste one partial download.
+
+Further changes close the other paths to the holders. They have deterministic tests, and were not timed one by one.
+
+- A client does not leave a local node whose session thread is runnable, for up to the failure timeout. Before this
+  and the return, 25 clients on each of 12 nodes took 5.6 T at a load average of 130.
+- A reader whose tracker did not answer assumed that it was alone, and fetched everything from the holders. But a tracker
+  is slow exactly when 300 readers connect to it. Such a reader now asks for pieces, which the holders limit.
+- A fetch gave up, and discarded its pieces, 0.8 s after its last piece if the holders were silent. It now waits 2.4 s.
+
+With the return and the last two of these, 300 readers took 1.49 T, 1.46 T with slow readers and 1.44 T with frozen ones.
+
+## Pieces at a time
+
+That left no margin. A trace of 64 readers showed 2.5 of three downloads active: a reader spends the rest asking for
+grants, through queues that its own traffic fills. One run each, 64 readers:
+
+| Downloads / most uploads | No receive window | 10 ms window | 20 ms window |
+| --- | --- | --- | --- |
+| 3 / 4 | 1.25 T | 1.36 T | |
+| 3 / 5 | | 1.38 T | |
+| 4 / 5 | | 1.31 T | 1.18 T |
+| **5 / 6** | **1.15 T** | 1.28 T | |
+| 6 / 7 | | | 1.15 T |
+
+More downloads were expected to delay the start, because each piece takes longer to reach its next hop. The first
+piece arrived after about 0.4 s in every variant. They do cost 12% more CPU, and delay hand-offs on the same node:
+`background-traffic.md` has that, and the window.
+
+## CPU per byte
+
+In a profile of 75 readers on 8 cores, interrupts took almost half of the busy time, mostly for the emulated links, and
+copies and checksums 6%. No other function stood out: a piece caused about fifteen wakeups, each with cold caches. Node
+CPU-seconds per GB for `--readers 32 --size 120MB`, side by side:
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Before | 3.51 | 3.38 | 3.45 |
+| The reader wakes once per background chunk, not per 256 KiB | 3.09 | 2.92 | 3.03 |
+| And the source sets no idle timer after it | 2.97 | 2.84 | 2.92 |
+
+Larger packets (`tcp_min_tso_segs=7`) changed nothing for plain TCP.
+
+## A lone reader
+
+On separate machines, a lone reader got 30 to 60 MB/s from its one holder. It now takes chunks from all holders through one
+queue (`holder_fetch.cc`). Giving each holder half would run at twice the slower one's rate. Fetching from both ends
+needs no shared queue, but sends every stream's window twice where they meet.
+
+The other suspect was the request window. This kernel has no netem, so a small program delayed packets between two TUN
+devices (MTU 60,000). MB/s for `rostrum get` of 400 MB, one run each:
+
+| Round trip | One holder, 1 thread | Both, 1 thread | Both, 4 threads | One plain TCP stream |
+| --- | --- | --- | --- | --- |
+| 2 ms | 604 | 916 | 691 | 1,227 |
+| 10 ms | 148 | 295 | 498 | 314 |
+
+So the round trip does not explain 60 MB/s, and the window stays at 2 MiB per stream.
 
 ## The test network
 
