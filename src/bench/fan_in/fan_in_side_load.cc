@@ -16,20 +16,38 @@ constexpr const char* kConsumerGroup = "analysis";
 constexpr int64_t kWarmupStepCount = 2;
 constexpr int64_t kBaselineStepCount = 5;
 
-Status TimeCommits(Client& client, const CallOptions& call, std::vector<double>& samples) {
+// Short phases keep the drift of the disk's latency out of the comparison.
+constexpr Duration kPollPhaseDuration = 500ms;
+constexpr int kPollPhaseCount = 20;
+
+// Returns how long the pollers remain active after `time`; not positive while they pause. The
+// phases follow the machine's clock, so a concurrent run with one poller serves as a control.
+Duration GetRemainingPollTime(TimePoint time) {
+  return kPollPhaseDuration - time.time_since_epoch() % (2 * kPollPhaseDuration);
+}
+
+Status TimeCommits(std::vector<double>& alone, std::vector<double>& loaded, Client& client,
+                   const CallOptions& call) {
   Bytes payload(kKiB);
-  for (const TimePoint end_time = Clock::now() + 1s; Clock::now() < end_time;) {
-    FillPayload(samples.size(), payload);
+  const TimePoint end_time = Clock::now() + kPollPhaseCount * kPollPhaseDuration;
+  while (Clock::now() < end_time) {
+    FillPayload(alone.size() + loaded.size(), payload);
     const TimePoint start_time = Clock::now();
     ROSTRUM_RETURN_IF_ERROR(client.Put("model/metrics", ByteView(payload), {}, call));
-    samples.push_back(ToSeconds(Clock::now() - start_time));
+    const bool has_pollers = GetRemainingPollTime(start_time) > Duration::zero();
+    (has_pollers ? loaded : alone).push_back(ToSeconds(Clock::now() - start_time));
   }
   return {};
 }
 
-Status PollModel(Duration interval, TimePoint time, Client& client, const CallOptions& call) {
+Status PollModel(Duration interval, TimePoint time, Client& client, CallOptions call) {
   const GetOptions options{.selector = {.newer_than = 1}, .wait = interval == Duration::zero()};
-  for (; SleepUntil(time, call); time += interval) {
+  while (SleepUntil(time, call)) {
+    const Duration remaining_time = GetRemainingPollTime(Clock::now());
+    // A waiting poller makes one call per active phase.
+    time = options.wait ? Clock::now() + remaining_time + kPollPhaseDuration : time + interval;
+    if (remaining_time <= Duration::zero()) continue;
+    if (options.wait) call.timeout = remaining_time;
     const Result<Object> model = client.Get(kModelName, options, call);
     if (model.code() != ErrorCode::kNotFound) return model.status();
   }
@@ -53,24 +71,19 @@ void AddComparison(Report& report, const std::string& key, const std::string& la
 
 Status MeasurePollers(const FanInConfig& config, const BenchSpace& space,
                       const ShapedNetwork& network, Report& report) {
-  constexpr int kRoundCount = 6;
+  ClientThreads pollers(space, network);
+  const TimePoint start_time = Clock::now();
+  for (uint32_t i = 0; i < config.pollers; ++i) {
+    const TimePoint first_time = start_time + config.poll_interval * i / config.pollers;
+    pollers.Start(1 + i % config.reader_nodes,
+                  std::bind_front(PollModel, config.poll_interval, first_time));
+  }
   std::vector<double> alone;
   std::vector<double> loaded;
-  for (int round = 0; round < kRoundCount; ++round) {
-    const bool has_pollers = round % 2 == 1;
-    ClientThreads pollers(space, network);
-    for (uint32_t i = 0; has_pollers && i < config.pollers; ++i) {
-      const TimePoint first_time = Clock::now() + config.poll_interval * i / config.pollers;
-      pollers.Start(1 + i % config.reader_nodes,
-                    std::bind_front(PollModel, config.poll_interval, first_time));
-    }
-    ClientThreads writer(space, network);
-    writer.Start(0, [&](Client& client, const CallOptions& call) {
-      return TimeCommits(client, call, has_pollers ? loaded : alone);
-    });
-    ROSTRUM_RETURN_IF_ERROR(writer.Join());
-    ROSTRUM_RETURN_IF_ERROR(pollers.Stop());
-  }
+  ClientThreads writer(space, network);
+  writer.Start(0, std::bind_front(TimeCommits, std::ref(alone), std::ref(loaded)));
+  ROSTRUM_RETURN_IF_ERROR(writer.Join());
+  ROSTRUM_RETURN_IF_ERROR(pollers.Stop());
   AddComparison(report, "commit", "1 KiB put", alone, loaded);
   return {};
 }
