@@ -97,7 +97,8 @@ Further changes close the other paths to the holders. They have deterministic te
   is slow exactly when 300 readers connect to it. Such a reader now asks for pieces, which the holders limit.
 - A fetch gave up, and discarded its pieces, 0.8 s after its last piece if the holders were silent. It now waits 2.4 s.
 
-With the return and the last two of these, 300 readers took 1.49 T, 1.46 T with slow readers and 1.44 T with frozen ones.
+With the return, the last two of these, and the receive window of `background-traffic.md`,
+300 readers took 1.49 T, 1.46 T with slow readers and 1.44 T with frozen ones.
 
 ## Pieces at a time
 
@@ -129,6 +130,10 @@ CPU-seconds per GB for `--readers 32 --size 120MB`, side by side:
 | And the source sets no idle timer after it | 2.97 | 2.84 | 2.92 |
 
 Larger packets (`tcp_min_tso_segs=7`) changed nothing for plain TCP.
+
+With five pieces and these savings, 300 readers took 1.42 T. That is much less gain than at 64 readers, probably
+because the nodes then keep about 20 of the 32 cores busy; the run was not traced. On 10 cores they took 2.36 T, and a
+holder still sent 1.09 copies.
 
 ## A lone reader
 

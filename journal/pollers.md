@@ -12,7 +12,7 @@ another VM.
 | --- | --- | --- |
 | Every poll is a read-index round | 1.12 | 1.01 |
 | The leader holds repeated polls for up to 10 ms, and answers them after one round | 1.06, 1.05 | 1.30, 1.29 |
-| **Another node combines the polls into one lookup per 5 ms** | @P50 | @P99 |
+| **Another node combines the polls into one lookup per 5 ms** | 1.06, 1.11, 1.04 | 1.08, 1.19, 1.06 |
 
 **Batching at the leader** was expected to be enough, because it removes four of the six messages per poll. It halved
 the cost at p50 and created a worse one at p99, probably from commits that arrive during a burst of 60 replies. It has
@@ -26,5 +26,12 @@ to matter would block each rank for tens of milliseconds. And 600 ranks on 600 n
 leader's load is then 200 lookups a second for any number of pollers. The aggregator has no state, so a node that gets
 no answer in 100 ms asks the shard itself. Only a lookup that repeats one that found nothing takes this path, so an
 ordinary get pays nothing. The cost is one more hop and up to 5 ms for each poll.
+
+**The method was faulty too.** In those last runs, 600 *waiting* clients, which send almost nothing, gave p50 ratios of
+1.02, 1.15 and 1.08. Each loaded second began right after 600 clients had connected, and three of them do not average
+out the disk. The pollers now stay connected, and pause for every other half second. On a shared VM, waiting then gave
+1.02, and polling 1.02 and 1.05 (p99: 1.13 and 1.29). A second space with one poller, timed in the same phases, gave 1.04
+and 1.05 (p99: 0.94 and 1.19). So what remains at p50 is the pollers' use of the shared cores, and not of the shard. The
+p99 needs more runs, with the pollers on other machines.
 
 **Not covered.** A rank that polls with a `stat` of the latest version always finds one, and goes to the shard.
