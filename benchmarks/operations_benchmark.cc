@@ -8,13 +8,10 @@
 #include <stdexcept>
 #include <thread>
 
-#include "base/checksum.h"
 #include "base/errors.h"
 #include "bench/payload.h"
-#include "bench/statistics.h"
+#include "call_timing.h"
 #include "client/memory/memory_region.h"
-#include "client/memory/object_memory.h"
-#include "client/worker_pool.h"
 #include "rostrum/client.h"
 
 namespace rostrum {
@@ -22,31 +19,6 @@ namespace {
 
 constexpr int kNodeCount = 5;
 constexpr int64_t kItemSize = sizeof(uint32_t);
-
-void ThrowIfError(const Status& status) {
-  if (!status.ok()) throw std::runtime_error(status.message());
-}
-
-template <typename T>
-T GetValue(Result<T> result) {
-  ThrowIfError(result.status());
-  return std::move(*result);
-}
-
-// `finish` gets each result of `function`, outside the timing.
-template <typename Function, typename Finish>
-void TimeCalls(std::string_view operation, int repeat_count, Function function, Finish finish) {
-  using Clock = std::chrono::steady_clock;
-  std::vector<double> times;
-  for (int i = 0; i < repeat_count; ++i) {
-    const Clock::time_point start_time = Clock::now();
-    const auto result = function();
-    times.push_back(std::chrono::duration<double, std::milli>(Clock::now() - start_time).count());
-    ThrowIfError(result.status());
-    finish(result);
-  }
-  fmt::print("{}\t{}\n", operation, ComputePercentile(times, 50).value_or(0));
-}
 
 class OperationTimer {
  public:
@@ -68,7 +40,6 @@ class OperationTimer {
   void TimeGets();
   void TimeSmallPutUnderLoad();
   void TimeMetadata();
-  void TimeMemoryPasses();
 
  private:
   Client& GetLocalClient() { return clients_.at("n0"); }
@@ -200,34 +171,6 @@ void OperationTimer::TimeSmallPutUnderLoad() {
       [](const auto& /*info*/) { std::this_thread::sleep_for(std::chrono::milliseconds(5)); });
 }
 
-// The bare kernels, on as many threads as a client uses.
-void OperationTimer::TimeMemoryPasses() {
-  const ByteView source = elements_.bytes;
-  const auto output = GetValue(client::AllocatePrivateMemory(source.size()));
-  std::ranges::fill(output.bytes, std::byte{1});
-  const auto workers = std::make_shared<client::WorkerPool>();
-  for (const bool copies : {false, true}) {
-    const auto process_block = [&](uint32_t index, client::CallContext& /*call*/) {
-      const uint64_t offset = index * kMiB;
-      const ByteView block = source.subspan(offset, std::min(kMiB, source.size() - offset));
-      if (copies) {
-        CopyWithChecksum(block, output.bytes.subspan(offset, block.size()),
-                         client::ChooseStoreMode(source.size()));
-      } else {
-        ComputeChecksum(block);
-      }
-      return Status();
-    };
-    const auto run_pass = [&] {
-      client::CallContext call(CallOptions{});
-      return workers->ForEachIndex(DivideRoundingUp(source.size(), kMiB),
-                                   client::WorkerPool::ChooseThreadCount(source.size()), call,
-                                   process_block);
-    };
-    TimeCalls(copies ? "copy" : "read", repeat_count_, run_pass, [](const Status& /*status*/) {});
-  }
-}
-
 void OperationTimer::TimeMetadata() {
   Client& client = GetLocalClient();
   const auto time_calls = [&](std::string_view operation, const auto& function) {
@@ -255,20 +198,16 @@ int main(int argc, char** argv) {
   uint64_t side = 0;
   int repeat_count = 0;
   bool times_metadata = false;
-  bool times_memory = false;
   CLI::App app("Time the C++ client's operations");
   app.add_option("SPACE", space, "Space directory")->required();
   app.add_option("SIDE", side, "Rows and columns of the matrix")->required();
   app.add_option("REPEAT_COUNT", repeat_count, "Calls of each operation")->required();
   app.add_flag("--metadata", times_metadata, "Time the operations that move no data");
-  app.add_flag("--memory", times_memory, "Time one checksum and one copy of the matrix");
   CLI11_PARSE(app, argc, argv);
 
   rostrum::OperationTimer timer(space, side, repeat_count);
   if (times_metadata) {
     timer.TimeMetadata();
-  } else if (times_memory) {
-    timer.TimeMemoryPasses();
   } else {
     timer.TimePuts();
     timer.TimeGets();

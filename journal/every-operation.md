@@ -4,7 +4,8 @@
 from 16 cores of a shared Zen 5 virtual machine.
 
 **The first limits were not limits.** They were `numpy.copyto` and TCP with `send` from array to array, and a put beat them
-by up to half. They are now the bare checksum kernels, and `sendfile` between two cached blocks.
+by up to half. `sendfile` from Python was no faster. They are now the bare checksum kernels, and `sendfile` between two cached
+blocks from C++.
 
 ## Transposed arrays
 

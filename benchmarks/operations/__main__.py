@@ -1,6 +1,6 @@
 """Time every client operation on a local space of five nodes, and print Markdown tables.
 
-Each figure is the median in milliseconds. `rostrum` and `operations_benchmark` must be on the PATH.
+Each figure is the median in milliseconds. The executables of the build must be on the PATH.
 """
 
 import argparse
@@ -44,9 +44,8 @@ def main() -> None:
         columns = {}
         for size in map(int, arguments.sizes):
             workload = Workload(space, size)
-            columns[f"{size:,} B"] = {"limit": limits.measure_data_limits(workload)} | {
-                client: dict(TIMERS[client](workload).time_data_operations()) for client in clients
-            }
+            column = {name: dict(TIMERS[name](workload).time_data_operations()) for name in clients}
+            columns[f"{size:,} B"] = column | {"limit": limits.measure_data_limits(workload)}
         print_table([client for client in clients if client != "CLI"], columns)
         if "CLI" in clients:
             print_table(["CLI"], columns)

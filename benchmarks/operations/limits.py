@@ -2,62 +2,19 @@
 
 import mmap
 import os
-import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from operations.programs import CppTimer
+from operations.programs import read_timings
 from operations.workload import Workload
 
 MIB = 1 << 20
 DISK_BLOCK_BYTES = 4096
-MAX_STREAM_COUNT = 8
 
 
-class CachedTcpStream:
-    """Moves `size` bytes from one cached block to another, without a copy on the sending side."""
-
-    def __init__(self, size: int) -> None:
-        self.block_sizes = [min(MIB, size - offset) for offset in range(0, size, MIB)]
-        self.buffer = bytearray(os.urandom(MIB))
-        self.file = os.fdopen(os.open("/dev/shm", os.O_RDWR | os.O_TMPFILE), "wb", buffering=0)
-        self.file.write(self.buffer)
-        with socket.socket() as listener:
-            self.receiver = socket.socket()
-            for endpoint in listener, self.receiver:
-                endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-                endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            listener.bind(("127.0.0.1", 0))
-            listener.listen()
-            self.receiver.connect(listener.getsockname())
-            self.sender = listener.accept()[0]
-
-    def send_blocks(self) -> None:
-        for block_size in self.block_sizes:
-            unsent_size = block_size
-            while unsent_size > 0:
-                unsent_size -= os.sendfile(self.sender.fileno(), self.file.fileno(), 0, unsent_size)
-
-    def receive_blocks(self) -> None:
-        for block_size in self.block_sizes:
-            self.receiver.recv_into(self.buffer, block_size, socket.MSG_WAITALL)
-
-
-def time_tcp_transfer(workload: Workload) -> float:
-    size = workload.array.nbytes
-    stream_count = max(1, min(MAX_STREAM_COUNT, size // (2 * MIB)))
-    streams = [CachedTcpStream(size // stream_count) for _ in range(stream_count)]
-    tasks = [task for stream in streams for task in (stream.send_blocks, stream.receive_blocks)]
-
-    def run_tasks() -> None:
-        futures = [threads.submit(task) for task in tasks[:-1]]
-        tasks[-1]()
-        for future in futures:
-            future.result()
-
-    with ThreadPoolExecutor(len(tasks)) as threads:
-        return workload.time_calls(run_tasks)
+def time_primitives(workload: Workload) -> dict[str, float]:
+    return dict(read_timings("limits_benchmark", workload.array.nbytes, workload.repeat_count))
 
 
 def time_cached_write(workload: Workload) -> float:
@@ -100,7 +57,7 @@ def time_log_sync(workload: Workload) -> float:
 def measure_metadata_limits(workload: Workload) -> dict[str, float]:
     small_workload = Workload(workload.space, 100)
     # From the client to its node, to the shard's leader, to a follower, and back.
-    lookup = 6 * time_tcp_transfer(small_workload)
+    lookup = 6 * time_primitives(small_workload)["transfer"]
     return {
         "stat": lookup,
         "ack": lookup + time_log_sync(small_workload),
@@ -112,9 +69,8 @@ def measure_metadata_limits(workload: Workload) -> dict[str, float]:
 def measure_data_limits(workload: Workload) -> dict[str, float]:
     fixed_costs = measure_metadata_limits(workload)
     lookup, commit = fixed_costs["stat"], fixed_costs["ack"]
-    memory_passes = dict(CppTimer(workload).run_benchmark("--memory"))
-    read, copy = memory_passes["read"], memory_passes["copy"]
-    transfer = time_tcp_transfer(workload)
+    primitives = time_primitives(workload)
+    read, copy, transfer = primitives["read"], primitives["copy"], primitives["transfer"]
     plain_puts = [
         "put",
         "put of 100 named arrays",

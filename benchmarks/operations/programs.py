@@ -10,6 +10,12 @@ import rostrum
 from operations.workload import Timings, Workload, retire_latest, run_cli
 
 
+def read_timings(*command: object) -> Timings:
+    for line in subprocess.check_output(list(map(str, command)), text=True).splitlines():
+        operation, milliseconds = line.split("\t")
+        yield operation, float(milliseconds)
+
+
 class CommandLineTimer:
     """Each time includes the start of the process and its connection."""
 
@@ -52,10 +58,7 @@ class CppTimer:
 
     def run_benchmark(self, *options: str) -> Timings:
         arguments = self.workload.space, len(self.workload.array), self.workload.repeat_count
-        command = ["operations_benchmark", *map(str, arguments), *options]
-        for line in subprocess.check_output(command, text=True).splitlines():
-            operation, milliseconds = line.split("\t")
-            yield operation, float(milliseconds)
+        return read_timings("operations_benchmark", *arguments, *options)
 
     def time_data_operations(self) -> Timings:
         return self.run_benchmark()
