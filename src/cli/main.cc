@@ -54,8 +54,8 @@ int RunCommandLine(int argument_count, char** arguments) {
 
 // jemalloc reads this symbol. Free pages return to the kernel after 1 s instead of 10 s, because
 // the node shares its host's memory with the application.
-extern "C" [[gnu::visibility("default")]] const char* const malloc_conf =
-    "dirty_decay_ms:1000";  // NOLINT(readability-identifier-naming)
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] const char* const malloc_conf = "dirty_decay_ms:1000";
 
 int main(int argc, char** argv) {
   try {

@@ -72,6 +72,8 @@ void EpollLoop::Post(Callback callback) {
 }
 
 void EpollLoop::PostOrRun(Callback callback) {
+  // With 0, each loop runs only on its own thread. That costs a wakeup per call, but a profile then
+  // attributes CPU time to the right plane (journal/small-object-latency.md).
   static const bool kIsEnabled = GetTuningValue("ROSTRUM_INLINE_COMPLETIONS", 1) != 0;
   std::unique_lock run_lock(run_mutex_, std::defer_lock);
   if (kIsEnabled && current_loop == nullptr) {
