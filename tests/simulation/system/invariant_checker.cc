@@ -112,12 +112,21 @@ std::string InvariantChecker::DescribeUnprotectedVersion() {
     const ShardState& state = entry.second.state;
     ForEachVersion(state, [&](const std::string& name, VersionRow row) {
       std::string holders;
+      const size_t listed_count = row.replicas.size();
       for (const Replica& replica : std::exchange(row.replicas, {})) {
         const SimulatedHost& host = space_.GetHost(replica.node);
         if (host.process && !space_.network().IsPaused(host.id)) row.replicas.push_back(replica);
         holders += fmt::format(" {}.{}", host.contact.name, ToInteger(replica.incarnation));
       }
+      if (row.is_lost) lost_objects_.insert(row.object);
       if (row.is_lost || IsProtected(state, name, row)) return;
+      // An old disk can restore a lost version with one replica, and stop again before the repair.
+      // After a cold start, the version then waits minutes for that holder.
+      const auto is_live = [&](const Replica& replica) { return replica.IsLive(state.map()); };
+      if (lost_objects_.contains(row.object) && row.replicas.size() < listed_count &&
+          std::ranges::none_of(row.replicas, is_live)) {
+        return;
+      }
       description = fmt::format("version {} of {} is neither protected nor lost; its holders are{}",
                                 row.version, name, holders);
     });

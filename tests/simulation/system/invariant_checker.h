@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "directory/state/shard_state.h"
@@ -42,6 +43,7 @@ class InvariantChecker {
   SimulatedSpace& space_;
   std::map<GroupId, Group> groups_;
   std::map<std::pair<NodeId, Incarnation>, uint32_t> start_counts_;
+  std::set<ObjectId> lost_objects_;  // Including those that were restored.
 };
 
 }  // namespace rostrum::simulation
