@@ -41,7 +41,8 @@ that has plenty of capacity.
 | The backlog omits active transfers | 1 of 100 seeds left one version. An inline copy is allocated only when its bytes arrive. | The target reserves it meanwhile. |
 | The disk test with a 256 KiB arena | 59 of 100 seeds failed: the free RAM was smaller than one 64 KiB block. | The test's arena is 640 KiB. A real one is at least 16 MB. |
 
-All four tests then passed with 100 seeds each.
+All four tests then passed with 100 seeds each. The unchanged fault test passed all eight of its eight-minute runs
+(seeds 8 to 12), four of them before the last three rows above.
 
 ## Limits
 
