@@ -33,5 +33,66 @@ transfer threads. The profile is flat: half of the node's time is in system call
 Polling was expected to win. In traces the kernel often put a woken thread on its waker's core, where
 it would wait for the polling to end.
 
-What remains is structural: committing while the replica is still in flight would break I1, and
-syncing on the consensus thread would let a slow disk delay heartbeats. Neither is worth 0.1 ms.
+## A second attempt
+
+These runs used 16 cores of a shared 32-core VM with a load average of 30 to 480, whose disk other
+clusters were syncing too. Rounds of one binary differed by up to a factor of two, which is more
+than any single change gained.
+
+A trace of scheduler events and system calls (`perf record -e sched:sched_switch -e
+sched:sched_waking -e raw_syscalls:sys_enter`) divided one 4 KiB hand-off as follows, in microseconds:
+
+| Stage | Ends at | Wakeups |
+| --- | ---: | ---: |
+| Python and the client, until the request is sent | 118 | |
+| The producer's node stores its copy | 296 | 1 |
+| The replica's node stores and claims its copy | 421 | 1 |
+| The producer's node sends the commit | 510 | 1 |
+| The leader appends it | 705 | 1 |
+| A follower passes it to its log thread | 961 | 2 |
+| The write and the flush | 1,435 | 2 |
+| The follower replies | 1,508 | 1 |
+| The leader applies the entry and sends the event | 1,735 | 1 |
+| The consumer's node opens the object | 1,937 | 1 |
+| The consumer verifies and wraps it | before 2,362 | 1 |
+
+Waking an idle virtual core took 40 to 120 microseconds, and 10 to 25 in the waker. The floor is the
+sync and six messages (client, replica, leader, follower and back, consumer's node) plus the reply to
+the consumer. The design has one message more, and three hand-overs between threads.
+
+Medians in ms, with the range of the rounds:
+
+| Change | Logs on | With | Without | Decision |
+| --- | --- | --- | --- | --- |
+| Appends go at once only to a majority | disk | 1.62 (1.08 to 2.56) | 1.95 (1.27 to 2.05) | Kept, for its [put rate](small-put-rate.md) |
+| | tmpfs | 1.20 (1.15 to 1.36) | 1.12 (0.95 to 1.18) | |
+| The log thread runs the sleeping consensus loop | tmpfs | 1.20 (1.15 to 1.36) | 1.23 (0.96 to 1.28) | Kept: within the noise, but the trace has one wakeup fewer |
+| The data thread runs the sleeping consensus loop, and a transfer thread the data loop | tmpfs | 1.10 (1.07 to 1.15) | 1.11 (1.04 to 1.30) | Removed |
+| The same, 1 MB | tmpfs | 2.10 (2.05 to 2.23) | 1.81 (1.71 to 2.07) | |
+| Polling for 500 microseconds, now with `sched_yield` | disk | 1.96 (1.69 to 3.25) | 2.25 (1.74 to 2.45) | Off: 2.4 times the CPU time |
+| The same, 1 MB | disk | 2.43 (2.27 to 2.85) | 2.94 (2.30 to 3.18) | |
+| Everything kept, here and for the put rate | tmpfs | 1.20 (1.15 to 1.36) | 1.42 (1.11 to 1.53) | Valkey: 0.95 |
+| | disk | 1.62 (1.08 to 2.56) | 1.88 (1.28 to 2.31) | Valkey: 1.25 |
+| | disk, later | 2.25 (1.74 to 2.45) | 2.18 (2.01 to 2.63) | Valkey: 1.25 |
+| The same, 1 MB | disk, later | 2.94 (2.30 to 3.18) | 2.88 (2.59 to 3.16) | Valkey: 2.79 |
+
+Two reorderings were not measured alone. Replies leave before other output, because the consumer's
+node renewed its long poll 38 microseconds before it answered its client. A follower does not apply
+a partial batch while the leader waits for its sync.
+
+Deferred appends have a price: a commit waits for the chosen followers, not for the fastest ones.
+That shows on tmpfs. On a disk, the saved syncs make up for it. They have not been measured between
+separate machines.
+
+The sync itself did not improve. Medians of 300 alternating calls on the busy disk, in microseconds:
+a buffered write and `fdatasync` 501, `O_DIRECT` and `fdatasync` 494, `O_DIRECT | O_DSYNC` 500, the
+same with 512 bytes 558, and through Linux AIO 544, of which the submission took 53.
+
+The wrong guess was that hand-overs between threads were the cheap part to remove. Each is about 4%
+of the time, and a borrowed thread probably loses part of that to its cold caches.
+
+## What remains
+
+- The replica's holder could send the commit itself, which saves one message.
+- A follower could sync on its consensus thread while a standby thread serves the loop.
+- Logging the record while the replica is in flight would save two messages, but breaks I1.

@@ -1,0 +1,55 @@
+# The rate of small puts
+
+`rostrum bench put-rate` gave 74,000 to 85,000 puts a second on an idle machine, and the aim is
+200,000. With 8 nodes, each plane has 8 threads, so the aim allows 40 microseconds per put on the data
+plane, and 40 on the consensus plane for all five voters together. The 20 voters of 4 shards do not
+divide evenly over 8 nodes, so the real allowance for consensus is nearer 30.
+
+Unless stated otherwise, the runs below took 2 or 3 s on 16 cores of a shared 32-core VM under heavy
+load. Most had their logs on tmpfs, to separate CPU time from a disk that others were using.
+
+## The profile
+
+Microseconds of CPU time per put, by thread, from `perf record`. One run per row, on tmpfs:
+
+| Build | Puts per second | Data | Consensus | Log | Client |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| At the start | 50,000 | 95 | 92 | 8 | 27 |
+| Deferred appends, timers and resumptions without allocations, faster varints | 55,800 | 85 | 80 | 9 | 24 |
+| and glibc with `tcache_count=2000` | 53,100 | 87 | 82 | 10 | 31 |
+| or glibc with huge pages | 54,100 | 91 | 85 | 9 | 27 |
+| or mimalloc 2.0 | 68,600 | 73 | 74 | 9 | 25 |
+| or mimalloc with huge pages | 69,000 | 73 | 73 | 8 | 26 |
+| or jemalloc with huge pages | 63,000 | 74 | 75 | 9 | 24 |
+| or **jemalloc 5.3** | 74,100 | 67 | 65 | 8 | 21 |
+
+An earlier comparison had mimalloc ahead of jemalloc (56,000, 51,000, and 47,800 with glibc), so the
+two are not distinguishable here. With jemalloc, 100 idle nodes use a median of 13.6 MB each beyond
+the arena, where an earlier run with glibc had 11.8 MB. Only the executable links it. The benchmark's
+clients run in that executable, so an application's clients keep their own allocator's cost.
+
+The guess that TLB misses dominate in a virtual machine was wrong: huge pages gained nothing.
+
+## Other changes
+
+| Change | Result |
+| --- | --- |
+| Appends go at once only to a majority, and to the others after 1 ms | On disk, alternating: 59,500, 59,400 and 54,000 against 52,700, 47,700 and 52,900 |
+| Drop requests wait 5 ms for a batch; the log preallocates 64 writes ahead; the client checks waiting puts every 5 ms instead of at each reply | Not measured alone. Together, no change beyond the noise on tmpfs: 68 on the data plane and 66 on consensus. The shard's indexes were also replaced between those runs. |
+| Decode a batch of 64 entries, and look up their names, objects and put ids in separate short loops before applying them | 68.2 and 62.6 on consensus against 66.5 and 63.9. Removed. Boost's hash tables offer no prefetch of a slot, and whole lookups apparently overlap too little. |
+
+## The limit
+
+With all 32 cores and tmpfs, the benchmark used 13.5 cores at 75,000 puts a second, and the four
+busiest threads were consensus threads, at 74% to 86%. About half of a consensus thread's time goes
+to applying entries: five voters each spend 6 microseconds, spread evenly over about 20 lookups that
+look like cache misses (this VM has no performance counters). A quarter is in the kernel. On the data
+plane a third is in the kernel, and no function of ours has more than 4%. On the shared disk, the same
+build gave 54,500.
+
+So tuning does not reach 200,000; it needs less work per put, or more threads:
+
+- One consensus loop per shard, since most cores are idle.
+- One coordination, message and log entry for a batch of puts, which shares the coroutine frames and
+  the sends.
+- Pipelined commits of one name. They are serial now, so a busy name stalls a client's whole window.
