@@ -70,8 +70,8 @@ nothing while commits never stop, or while spill runs flat out on a disk without
 In the idle VM's run, the 60 slowest puts all came in the last 14 s of the stall, after about 14 GB. The
 device then completed the writes of all nodes together, about every 6 ms, where a write had taken 0.4 ms,
 and log syncs took 30 to 40 ms. That looks like a limit or writeback on the host, which the guest cannot
-see. The guess that it starts at a fixed number of bytes was wrong: fio wrote 18 GB at the same rate on the
-busy VM without such a step. No schedule helps while it lasts, because the device has no time to spare.
+see. It does not always happen: fio wrote 18 GB at the same rate on the busy VM without such a step, and so
+did two of the three final runs. None of the variants above kept log syncs fast while it lasted.
 
 ## 4. Small puts went to a saturated disk
 
@@ -102,3 +102,20 @@ rostrum bench spill --nodes 6 --racks 3 --ram 32MB --disk-rate 10MB --simulation
 That workload writes 60 MB/s of blocks and about 6 MB/s of logs to 60 MB/s of disks, so its puts must slow down
 once RAM is full. The target assumes that all disks together keep up, and the workload in
 docs/performance.md now has the default's proportions.
+
+## Result
+
+| Three runs on an idle VM | Before | After |
+| --- | --- | --- |
+| Put p99 ratio, 4 MB objects | 1.24, 3.96, 1.34 | 1.05, 1.61, 1.00 |
+| Put p99 ratio, 64 KiB objects (the new workload) | Not run | 1.34, 1.16, 1.16 |
+| Read-back from all disks, MB/s | 350, 367, 352 | 326, 282, 335 |
+| Time to drain, s | 27, 26, 28 | 27, 34, 28 |
+
+The 1.61 is cause 3 again, in the last 12 s, and this time the kernel's statistics of the device show it. The
+remedy to try is a second device for the consensus logs. The 1.34 is 0.8 ms, and was not traced. Neither was
+the lower read-back rate; the two columns are from different VMs, and other changes lie between them.
+
+Without a rate limit, one Python client put 16 times the RAM of three nodes, in sizes from 1 byte to 80 MiB,
+while another read the oldest. The disk wrote 718, 651 and 800 MB/s and read 381, 343 and 430 MB/s at once.
+Just before each run, fio only wrote, at 1,347, 1,576 and 941 MB/s.
