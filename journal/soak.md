@@ -35,3 +35,33 @@ My explanation is that voters collect on the nodes that never fail, and that eac
 bounded deduplication window and log. I did not record the voters over time, so the run does not rule
 out a leak of up to about 50 kB per failure and node. The next step is the full 45 minutes, with the
 number of groups on the stable rack in each sample.
+
+## The full 45 minutes, twice
+
+Both runs had 90 failures and exactly 90 declared deaths, every payload correct and no failed call. They
+shared 16 cores with compilers and tests (load average 40 to 250), which sets the latency tail.
+
+| Minute | Shard voters on the 4 stable nodes | Their private memory (MB) | Their descriptors | All disks (MiB) | p50 (ms) | p99 (ms) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 5 | 37, 41 | 309, 318 | 84, 94 | 3.0, 3.5 | 21, 14 |
+| 9 | 5 | 43, 48 | 367, 366 | 76, 72 | 4.3, 3.2 | 21, 13 |
+| 15 | 5 | 50, 56 | 357, 358 | 87, 82 | 4.4, 3.7 | 19, 16 |
+| 21 | 5 | 50, 57 | 380, 381 | 82, 81 | 3.4, 3.4 | 15, 12 |
+| 27 | 5 | 50, 57 | 354, 357 | 97, 88 | 3.9, 3.4 | 24, 14 |
+| 33 | 6 | 54, 63 | 385, 382 | 79, 76 | 3.1, 3.9 | 20, 82 |
+| 39 | 6 | 59, 68 | 409, 389 | 88, 84 | 3.3, 4.0 | 14, 41 |
+| 45 | 6 | 58, 70 | 378, 370 | 90, 81 | 3.2, 2.4 | 15, 12 |
+
+The worst sample had a p99 of 124 ms, and the slowest cycle took 0.78 s. Memory is flat from minute 15
+until the rack gains a voter, so the explanation above holds for that step. It does not cover the growth
+before minute 15, so the second run also preloaded a library that logs `mallinfo2` every 5 s:
+
+| Stable node | Allocated bytes, minimum per 5 minutes, from minute 5 to 45 (MB) | Heap size at the end (MB) |
+| --- | --- | --- |
+| n0 | 4.13, 4.12, 4.23, 4.22, 4.32, 4.43, 4.39, 4.50 | 11 |
+| n4, which has the step | 3.90, 3.92, 4.01, 4.06, 4.14, 4.28, 8.00, 8.25 | 17 |
+| n8 | 4.05, 4.05, 4.06, 4.16, 4.18, 4.15, 4.18, 4.16 | 18 |
+| n12 | 6.31, 6.42, 6.38, 6.76, 6.84, 7.01, 6.99, 6.73 | 25 |
+
+So most of the resident growth is free memory that the allocator keeps after a peak. Allocated memory drifts
+by at most 0.6 MB per node over a week's failures. I did not find out whether that is a leak or a pool that fills.
