@@ -96,3 +96,18 @@ record its own members' ids, votes and last positions in the space directory. If
 the next start, nothing was forgotten, so the member keeps its id and this is ordinary Raft: a plain
 majority suffices. The node deletes the record before it uses it, or a later rollback to exactly that
 state would pass the check.
+
+## A promotion that raced with a removal
+
+One system seed in 20,000 left the controller without a leader although only one rack had failed. A death
+shrank the group from five voters to three, and the node's return 5 ms later grew it again. The leader had sent
+both removed members a `RemovalNotice`, and then promoted them on acknowledgements that they had sent before
+it arrived. They erased their logs and took new member ids. With a third voter dead, the new configuration had
+two valid members of five, and the old one of three needs every member to recover.
+
+I first suspected the restart phase, because the symptom was a node that was never declared dead. Logging
+each candidate's configuration showed the stale ids.
+
+A member obeys a notice only if its log ends at or before the notice's index. So the leader now promotes only a
+member that has acknowledged a later entry than its last notice, and appends an empty entry if there is none.
+Notices of earlier leaders were already covered, since a learner must have this term's first entry.

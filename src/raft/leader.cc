@@ -80,7 +80,8 @@ void Leader::HandleRejection(MemberId sender, const AppendRejection& rejection) 
 void Leader::NotifyIfRemoved(NodeId node) {
   if (!IsConfigurationCommitted() || !log_.GetConfiguration().IsStable()) return;
   if (IsReplicationTarget(node)) return;
-  state_.Send({node}, RemovalNotice{log_.GetPosition(log_.commit_index())});
+  removal_index_ = log_.commit_index();
+  state_.Send({node}, RemovalNotice{log_.GetPosition(removal_index_)});
 }
 
 bool Leader::Tick() {
@@ -239,7 +240,14 @@ void Leader::AdvanceConfiguration() {
   ready_members.reserve(peers_.size() + 1);
   ready_members.push_back(state_.self);
   for (const Peer& peer : peers_) {
-    if (IsReady(peer)) ready_members.push_back(peer.id);
+    if (!IsReady(peer) || std::ranges::count(current.voters, peer.id) > 0) continue;
+    // A RemovalNotice may be in flight, and would erase the member unless it has a later entry.
+    if (peer.match_index > removal_index_) {
+      ready_members.push_back(peer.id);
+    } else if (log_.GetLastIndex() == removal_index_) {
+      Propose(NoOperation{});
+      return;
+    }
   }
   if (auto voters = PlanNextVoters(current.voters, ready_members, state_.placement)) {
     Configuration joint{std::move(*voters), current.voters};

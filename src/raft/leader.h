@@ -101,7 +101,8 @@ class Leader {
   std::vector<MemberId> snapshot_requests_;
   // Timeouts count ticks and not time, so a stall of this member's own loop does not expire them.
   uint64_t tick_count_ = 0;
-  LogIndex catch_up_index_;  // A peer that has this entry lags by less than a heartbeat interval.
+  LogIndex catch_up_index_;   // A peer that has this entry lags by less than a heartbeat interval.
+  LogIndex removal_index_{};  // Of the latest RemovalNotice.
   uint64_t read_round_ = 0;
   bool has_unsent_read_ = false;
   std::optional<Transfer> transfer_;

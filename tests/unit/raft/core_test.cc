@@ -96,6 +96,25 @@ TEST_F(CoreTest, DeferredFollowerReplacesASilentOne) {
   EXPECT_EQ(TakeRecipients(), std::vector{kThird.node});
 }
 
+TEST_F(CoreTest, DoesNotPromoteAMemberThatARemovalNoticeCanStillErase) {
+  constexpr MemberId kRemoved{NodeId{4}, 1};
+  WinTerm3();
+  ASSERT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 4), LogIndex{4});
+  core_.leader()->NotifyIfRemoved(kRemoved.node);
+  ASSERT_EQ(TakeMessage<RemovalNotice>().value().committed, MakePosition(3, 4));
+
+  core_.SetPlacement({{kSelf.node, kSecond.node, kRemoved.node},
+                      [](NodeId node) { return DomainId{ToInteger(node)}; },
+                      [](NodeId /*node*/) { return false; }});
+  core_.TakeMessages();
+  for (const uint64_t match_index : {4, 5}) {
+    EXPECT_EQ(core_.log().GetConfiguration().voters.back(), kThird);
+    Receive(kRemoved, 3, AppendReply{.match_index = LogIndex{match_index}, .can_lead = true});
+    core_.TakeMessages();
+  }
+  EXPECT_EQ(core_.log().GetConfiguration().voters.back(), kRemoved);
+}
+
 TEST_F(CoreTest, AppendsANoOperationOnElection) {
   WinTerm3();
   EXPECT_TRUE(core_.log().GetEntry(LogIndex{4}) == (Entry{Term{3}, NoOperation{}}));
