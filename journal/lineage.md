@@ -55,3 +55,10 @@ With less competing work, the first of six versions was readable 4.85 to 4.90 s 
 last after 5.28 to 5.33 s, against a target of 5.2 s. The three earlier runs gave 4.7 to 5.3 s and 6.0 to
 6.6 s. The put's advantage mostly disappeared (6.2 to 7.7 ms against 7.4 to 16.5 ms), so on loopback
 lineage saves memory and traffic, and little time.
+
+## Samples that blocked regeneration
+
+One fault test waited 60 s for a regeneration, on an overloaded machine. We explained it by reading, and did not
+reproduce it: a sample waits for an input that itself needs regeneration. Once overdue, it also went to the second
+worker, and none was left. Samples now leave one worker free. A test with a blocking recipe shows the double
+assignment before the change. A recipe's only worker can still wait for such an input until its 60 s timeout.

@@ -1,6 +1,8 @@
 """Lineage with calls that a history cannot describe. The other scenarios are in tests/faults."""
 
 import os
+import threading
+import time
 
 import numpy as np
 import pytest
@@ -50,6 +52,36 @@ def test_deleted_input_still_regenerates_its_output(cluster):
     client.delete_stream("input")
     fetched = client.get(info.name, info.version)
     assert (fetched.version, fetched.checksum) == (info.version, info.checksum)
+
+
+def test_blocked_sample_leaves_a_worker_for_regeneration(cluster):
+    is_unblocked = threading.Event()
+    is_unblocked.set()
+    blocked_threads = set()
+
+    def repeat_when_unblocked(inputs, parameters):
+        if not is_unblocked.is_set():
+            blocked_threads.add(threading.get_ident())
+        is_unblocked.wait()
+        return repeat_bytes(inputs, parameters)
+
+    input_data = os.urandom(200_000)
+    put_dependent_output(cluster, repeat_when_unblocked, input_data)
+    producer = cluster.connect("n6")
+
+    def offer_sample():
+        producer.put("output", input_data * 3, lineage=rostrum.Lineage("expand", [("input/0", 1)]))
+        return blocked_threads
+
+    is_unblocked.clear()
+    try:
+        cluster.wait_until(offer_sample, description="a sample to start")
+        time.sleep(4)  # The sample is overdue after about one failure_timeout.
+        offer_sample()
+        time.sleep(1)
+        assert len(blocked_threads) == 1
+    finally:
+        is_unblocked.set()
 
 
 def test_arrays_regenerate(cluster):

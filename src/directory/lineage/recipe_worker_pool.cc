@@ -171,11 +171,22 @@ const RecipeWorkerPool::Worker* RecipeWorkerPool::FindExecutor(const Job& job) c
   return executor;
 }
 
+// A sample can wait for an input that needs regeneration, so samples never occupy the last of
+// several workers.
+bool RecipeWorkerPool::CanRunSample(const Worker& worker, NodeId producer) const {
+  if (worker.node.value_or(producer) == producer) return false;
+  bool is_only_worker = true;
+  for (const auto& [id, other] : workers_) {
+    if (&other == &worker || !IsAlive(other)) continue;
+    if (!other.assignment || !other.assignment->is_sample) return true;
+    is_only_worker = false;
+  }
+  return is_only_worker;
+}
+
 bool RecipeWorkerPool::CanAssign(const Job& job, WorkerId worker_id) const {
   if (IsFinal(job.last_result.outcome) || job.tried_workers.contains(worker_id)) return false;
-  if (job.producer && workers_.at(worker_id).node.value_or(*job.producer) == *job.producer) {
-    return false;
-  }
+  if (job.producer && !CanRunSample(workers_.at(worker_id), *job.producer)) return false;
   const Worker* executor = FindExecutor(job);
   return executor == nullptr || IsOverdue(*executor);
 }

@@ -69,6 +69,7 @@ class RecipeWorkerPool {
   bool IsOverdue(const Worker& worker) const;
   // Returns null unless a live worker runs `job`. Prefers one that is not overdue.
   const Worker* FindExecutor(const Job& job) const;
+  bool CanRunSample(const Worker& worker, NodeId producer) const;
   bool CanAssign(const Job& job, WorkerId worker_id) const;
   std::list<Job>::iterator FindJob(ObjectId output, bool is_sample);
   void FinishAssignment(Worker& worker, const JobResult& result);
