@@ -77,3 +77,4 @@ instead, and back when the third returns.
 - **A node could keep a stale port of a healthy peer for ever**, in one of 12,000 seeds. It accepts an
   unmapped endpoint while the peer is dead, and took the map's again only when the peer's *process* changed.
   A paused peer rejoins as the same process. Now every new incarnation restores the map's endpoint.
+- **A delayed duplicate of a drain's stop request ended the node's next process.** It now names the incarnation.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/errors.h"
 #include "cluster/leader_client.h"
@@ -30,6 +31,7 @@ struct StopProcessRequest {
   using Reply = EmptyReply;
 
   bool discard = false;
+  std::optional<Incarnation> incarnation;  // If set, a restarted node ignores the request.
 };
 
 struct AdminContext {

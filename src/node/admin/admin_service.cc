@@ -27,10 +27,12 @@ class AdminServiceImpl final : public AdminService {
     });
     handlers_.Register(this, &AdminServiceImpl::HandleFlush);
     handlers_.Register<StopProcessRequest>([this](StopProcessRequest request) {
-      tasks_.Spawn(StopProcess(request.discard));
+      if (request.incarnation.value_or(last_incarnation_) == last_incarnation_) {
+        tasks_.Spawn(StopProcess(request.discard));
+      }
       return EmptyReply{};
     });
-    tasks_.Spawn(RecordJoinTimes());
+    tasks_.Spawn(RecordJoins());
   }
 
   std::unique_ptr<RpcHandlers> RegisterSession(Dispatcher& dispatcher) override {
@@ -57,11 +59,12 @@ class AdminServiceImpl final : public AdminService {
     co_return EmptyReply{};
   }
 
-  Task<> RecordJoinTimes() {
+  Task<> RecordJoins() {
     while (true) {
-      const Incarnation incarnation = context_.view.local_incarnation();
       co_await context_.view.WaitForChange();
-      if (context_.view.local_incarnation() != incarnation) join_time_ = context_.loop.GetTime();
+      if (context_.view.local_incarnation() <= last_incarnation_) continue;
+      last_incarnation_ = context_.view.local_incarnation();
+      join_time_ = context_.loop.GetTime();
     }
   }
 
@@ -103,6 +106,7 @@ class AdminServiceImpl final : public AdminService {
 
   AdminContext context_;
   AdminCallbacks callbacks_;
+  Incarnation last_incarnation_{};  // Of this process.
   TimePoint join_time_;
   TaskGroup tasks_;
   RpcHandlers handlers_;

@@ -72,8 +72,8 @@ Task<Status> FlushNodes(AdminContext context, const std::vector<NodeId>& nodes,
 }
 
 // This node stops last. A node may exit before its reply is sent, so errors mean nothing.
-Task<> StopNodes(AdminContext context, const std::vector<NodeId>& nodes, bool discard) {
-  const StopProcessRequest request{discard};
+Task<> StopNodes(AdminContext context, const std::vector<NodeId>& nodes,
+                 const StopProcessRequest& request) {
   const NodeId local_node = context.rpc.local_node();
   std::vector<Task<Result<EmptyReply>>> calls;
   for (const NodeId node : nodes) {
@@ -135,7 +135,8 @@ Task<Result<EmptyReply>> ShutDownSpace(AdminContext context, session::ShutdownRe
     std::ignore = co_await SetStopping(context, false);
     co_return status;
   }
-  co_await StopNodes(context, nodes, request.discard);
+  const StopProcessRequest stop{request.discard};
+  co_await StopNodes(context, nodes, stop);
   co_return EmptyReply{};
 }
 
@@ -168,7 +169,8 @@ Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest r
         request.node_name);
   }
   const std::vector<NodeId> nodes = {node};
-  co_await StopNodes(context, nodes, /*discard=*/false);
+  const StopProcessRequest stop{.incarnation = change.incarnation};
+  co_await StopNodes(context, nodes, stop);
   co_return EmptyReply{};
 }
 
