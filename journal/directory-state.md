@@ -19,7 +19,12 @@ the same time, one run each unless stated. Sizes are exact; times are good to pe
 The price is that row ids differ between replicas, so no decision may depend on them. That rule shaped the
 deduplication horizon of deleted names and the order of sweeps. `ShardSnapshotTest` compares a replica that
 restored a snapshot, taken while commands applied, with one that did not. The last part of a restore sorts
-the indexes, which takes 175 to 240 ms on the new voter and is the longest pause that remains there.
+the indexes, which takes 175 to 240 ms, so restores later [left the loop](metadata-latency.md).
+
+That move also replaced the shared pages. A restored page belongs to the restoring thread's allocator arena, and
+copy-on-write would have moved the table into the loop's arena page by page, leaving holes behind. That was reasoned,
+not measured. Now the table keeps its pages, and a write hands the old row to a snapshot that has not read it yet.
+Beginning a snapshot of 2.5 million versions went from 1.06 ms to 0.01 ms.
 
 ## Memory
 
@@ -27,6 +32,29 @@ A version's row is 168 bytes with two replicas inline. A published version witho
 there are no retired ranges to store. With indexes the heap grows by 241 bytes per version at 2.5 million,
 and by 282 at 250,000, where the fixed deduplication window shows. A million names with one version each
 cost 605 bytes per version: the target holds for versions, not for names.
+
+A live replica adds the Raft log and 60 bytes per put of the last 20 s, and had 332 and 336 bytes at a million
+versions. So the rows were redesigned. The savings per change are computed from the layouts; the totals are measured.
+
+| Change | Bytes saved |
+| --- | --- |
+| The object index stores only row ids, and reads the keys from the rows | About 35 per version |
+| Attributes behind a pointer, which costs a version that has some 24 more | 24 per version |
+| `InlineVector` for the replicas, with a header of 8 bytes and not 24 | 16 per version |
+| `InlineVector` for a name's two indexes and two histories, so that one version allocates nothing | About 175 per name |
+| Acknowledgements and the deletion state behind a pointer | 80 per name |
+| A two-level B-tree of ids for `std::set`, and an id-only hash index | About 65 per name |
+
+| Measured | Before | After |
+| --- | --- | --- |
+| Heap per version, 2.5 million versions | 241 | 163 |
+| Heap per version, a million names (the 605 above had grown) | 702 | 290 |
+| Time of 2.5 million commits, and the longest | 10.6 s, 6.2 ms | 10.1 s, 2.2 ms |
+| Longest commit with a million names, a rehash before | 27 ms | 1.2 ms |
+| Resident per version in a live replica, a million versions | 336 | 259, 272 |
+
+Linking jemalloc then raised the last figure to 325: a page of 128 rows and their bitmap had 16,400 bytes, just above a
+size class. Pages of at most 8,192 bytes gave 270 to 287. With one version per name a live replica still has 474.
 
 ## Wrong guess: stream changes are rare, so they may be slow
 
@@ -41,9 +69,32 @@ Every replica would have paused at once, for longer than `failure_timeout`. Spre
 counters that do not depend on the stream's options (acknowledged versions per group, instead of
 unacknowledged ones), and names that can be hidden before their versions are gone.
 
-A node failure is still one entry, so that `status` is exact as soon as the map applies. With 1,000 nodes it
-takes 2 to 5 ms. With 8 nodes, and so 625,000 replicas of the shard on the failed one, it took 350 ms.
-Prefetching rows gained nothing (417 and 383 ms). Visiting them in table order gave 254 ms and was kept.
+A node failure at first stayed one entry, so that `status` was exact as soon as the map applied. With 1,000 nodes it
+took 2 to 5 ms. With 8 nodes, and so 625,000 replicas of the shard on the failed one, it took 350 ms.
+Prefetching rows gained nothing (417 and 383 ms). Visiting them in table order gave 254 ms.
+
+## A node failure in steps
+
+254 ms is most of an election timeout, and stops every shard on the loop. A sweep in the log needs an order that all
+replicas share, which row ids are not.
+
+| Option | Verdict |
+| --- | --- |
+| Sweep by name and version, as for a stream | Not built: it visits all 2.5 million versions to find a node's few thousand, and delays repair by seconds |
+| The leader lists the objects in entries | Not built: thousands of commits, during which `status` is wrong or late |
+| Health is computed where a decision needs it, and the counters are a cache that each replica refreshes | Chosen |
+
+A failure only lowers health, so it needs no change of replicated state. The exception is a drain: a version that is
+protected without the draining node must drop that replica, and the leader lists those few in a tick. `status` waits
+for the refresh. For 625,000 replicas the pause went from 223 ms to 179 ms with the new indexes, and to 0.34 ms in steps,
+which take 168 ms in total.
+
+Reading the old code for this showed a divergence. During a stream's sweep the recorded health was stale, except on a
+replica that had just restored a snapshot, and a pin's result depended on it.
+
+A subscription's registration had the same shape: 302 ms for a million names. It now adds 1,024 names per batch, and
+the longest batch took 1.6 ms, or 14 ms on an overloaded machine. Two steps remain proportional to the names: decoding
+the positions in a registration, and hiding the names of a deleted stream (0.5 to 0.8 s for a million).
 
 ## Ordered maps on the commit path
 
@@ -52,20 +103,6 @@ of the machine. A client's timestamps increase, so a hash table of each (name, c
 chain to older ones, answers both the duplicate check and the call order check with one probe. Names got a
 hash index beside the sorted one. Together they took 400,000 commits, with their encoding, from 2.08, 2.04 and 1.67 s
 to 1.37, 1.06 and 1.08 s in alternating runs. They were not measured separately.
-
-## Latency during snapshots and voter changes
-
-Short parts were not enough. On a live cluster, `bench metadata` showed a put p99 of 2 to 5 times that of an empty
-space during a snapshot, and 18 to 154 times while a voter was added. Reading the code gave three suspects, and all
-three were changed: parts were written and sent without a pause; compaction freed a million log entries in one
-call; and a new voter that already led one shard replayed the other shards' logs 1,024 entries at a time. They are
-still guesses. The one run with them was on a busy machine, where even the empty space had a put p99 of 236 ms. While
-a voter was added, its put p99 was 124 ms, and its get p99 was 37 ms, or 6.2 times that of the empty space.
-A timeline of the slow calls should come next, because the
-transfer of leadership to the new voter may be the larger part.
-
-The one attempt at ten million versions stopped at four million with backpressure: four holders with small arenas
-may each have only two million copies. The benchmark now sizes its arenas for that, and has not been run again.
 
 ## Time
 

@@ -59,7 +59,7 @@ TEST(SnapshotTableTest, CursorIgnoresWritesBetweenItsReads) {
   };
   for (int round = 0; round < 50; ++round) {
     write_random_row();
-    const std::map<RowId, uint64_t> expected = rows;
+    const std::map<RowId, uint64_t> expected(rows.begin(), rows.end());
     std::map<RowId, uint64_t> actual;
     SnapshotTable<RowId, uint64_t>::Cursor cursor(table);
     for (auto entry = cursor.ReadNextRow(); entry.second != nullptr; entry = cursor.ReadNextRow()) {
