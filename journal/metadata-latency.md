@@ -71,7 +71,8 @@ While voters are added, the replay of the log binds. I had assumed that the lear
 backlog arrives during the restore, and is then applied as fast as the loop allows, on a node that leads another shard.
 In a profile of the final code, on a busy machine, 19 of the 20 longest runs of samples, of 18 to 102 ms, were two
 consensus threads applying entries. Next should be a pause between those batches, or a replay on the snapshot thread.
-The twentieth was 22 ms in `CopyEntries`, which the window should have prevented; that is unexplained.
+The twentieth was 22 ms in `CopyEntries`, which the window should have prevented. By the code, a reply
+that ends a probe without advancing the match index leaves the window at its full 4 MiB once.
 It may be the pause of 30 to 50 ms that every run on the
 idle VM had, at both sizes.
 
