@@ -101,3 +101,25 @@ share grows with the period: about 0.3 at the default 5 s, where eight nodes del
 
 The `paced` case of `python -m handoff` gives the peers the campaign's six aligned snapshots and its period. It has three
 nodes, so it understates the heartbeats of the campaign's eight.
+
+## The result depends on the machine
+
+Three alternating rounds, CPU-seconds per GB unless stated:
+
+| | Zen 5, shared | Zen 3, idle |
+| --- | --- | --- |
+| Paced, Rostrum | 0.69, 0.71, 0.75 | 1.19, 1.19, 1.35 |
+| Paced, SST | 0.74, 0.76, 0.90 | 0.84, 0.87, 0.92 |
+| One pair, Rostrum | 0.56, 0.67, 0.69 | 0.68, 0.70, 0.82 |
+| One pair, SST | 0.57, 0.65, 0.73 | 0.48, 0.51, 0.53 |
+| Saturated GB/s, Rostrum | 25.3, 27.4, 33.2 | 19.8, 20.9, 21.2 |
+| Saturated GB/s, Mooncake | 13.5, 14.9, 15.2 | 11.7, 12.0, 12.0 |
+
+A first single round on the Zen 5 gave 2.5 times Mooncake's rate, which the three rounds did not confirm. There the
+changes raised the rate of eight pairs from 23.9 to 26.4 GB/s. On the Zen 3 they gained no measurable rate (22.0 and 19.7
+against 19.7 and 20.3 GB/s) and 6% of the CPU time, because its memory bus binds: raw TCP, with no replica and no
+checksum, reaches 21.4 GB/s there and costs 0.97 in an aligned burst, which is also more than SST paced.
+
+**Both targets remain missed on the Zen 3, and the rate on both.** The next thing to try for the CPU time is a budget of
+copying threads for each node, since threads beyond those that fill the memory bus only wait. For the rate, producer and
+consumer need separate hosts, where each bus carries two or three of the five crossings.

@@ -3,9 +3,9 @@
 `python -m operations` times each operation from C++, Python and the command line, from 100 bytes to 4 GB. Figures are
 from 16 cores of a shared Zen 5 virtual machine.
 
-**The first limits were not limits.** They were `numpy.copyto` and TCP with `send` from array to array, and a put beat them
-by up to half. `sendfile` from Python was no faster. They are now the bare checksum kernels, and `sendfile` between two cached
-blocks from C++.
+**The limits are estimates.** The first ones were `numpy.copyto` and TCP with `send` from array to array, and a put beat
+them by up to half. They are now the bare checksum kernels, and `sendfile` between two cached blocks. A large put still
+beats that transfer by a third, for a reason that was not found.
 
 ## Transposed arrays
 
@@ -59,5 +59,16 @@ should use a client library.
 
 Such a put once failed after 60 s. A replica that was syncing received no bytes, so after 0.8 s the coordinator hedged it.
 Once the hedge had all its bytes too, the coordinator cancelled the older target as redundant, and the cycle repeated. Now
-a complete copy is never cancelled as redundant, and its sync gets time in proportion to its size. Large puts run at the
-disk's rate.
+a complete copy is never cancelled as redundant, and its sync gets time in proportion to its size. On this machine, large
+puts run at the disk's rate.
+
+## Gaps that remain
+
+On the idle Zen 3 of [the current table](../docs/performance.md#operations):
+
+- From 300 MB, a transposed matrix still takes 1.5 to 2.5 times a plain put, and the cube 2.2 to 2.7 times. Their stores
+  go through the cache, and the checksum is a second pass. Storing tiles with the fused kernel would need a running
+  checksum for each plane.
+- A put with disk durability takes 1.3 to 2.5 times the bare synced writes. It was not profiled there.
+- A 100-byte put takes 4 to 5 ms beside puts of 300 MB or 4 GB, instead of 1 ms. It does not queue behind them, or it would
+  take 100 ms; the cause of the rest is not known.
