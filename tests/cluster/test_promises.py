@@ -136,3 +136,11 @@ def test_p4_full_space_refuses_puts_and_evicts_nothing(start_cluster):
         assert bytes(client.get("snapshot/0", version=version).data) == make_payload(version, size)
         client.ack("snapshot/0", version, group="analysis")
     assert client.put("snapshot/0", make_payload(0, size)).version == versions[-1] + 1
+
+
+def test_put_follows_a_protection_that_rises_before_its_commit(shared_cluster, stream):
+    client = shared_cluster.connect()
+    client.create_stream(stream, tolerated_failures=0)
+    writer = client.allocate(f"{stream}/0", 1_000_000, "u1", timeout=5)
+    client.update_stream(stream, tolerated_failures=1)
+    assert len(writer.commit().replicas) == 2

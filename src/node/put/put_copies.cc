@@ -102,6 +102,7 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
       co_return claims;
     }
     if (services_.loop.HasPassed(deadline)) break;
+    if (GetProtection().replica_count != maintained_replica_count_) target_changed_.NotifyAll();
     co_await targets_updated_.Wait(deadline);
   }
   co_return DescribeFailure();
@@ -174,6 +175,7 @@ Task<> PutCopies::MaintainTargets() {
     RemoveFailedTargets();
     RemoveRedundantTargets();
     if (entry_failure_.ok()) AddTargets();
+    maintained_replica_count_ = GetProtection().replica_count;
     targets_updated_.NotifyAll();
 
     TimePoint wake_time = retry_time_;

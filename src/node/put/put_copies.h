@@ -109,8 +109,9 @@ class PutCopies {
   std::shared_ptr<Copy> local_copy_;
   std::optional<DomainId> local_domain_;  // Set while the local copy counts as protection.
   std::optional<NodeId> entry_node_;
-  std::vector<NodeId> failed_nodes_;    // Not tried again before `retry_time_`.
-  TimePoint retry_time_ = kNoDeadline;  // Set while no candidate is left.
+  std::vector<NodeId> failed_nodes_;       // Not tried again before `retry_time_`.
+  TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
+  uint32_t maintained_replica_count_ = 0;  // An update of the stream can require more.
   bool is_lagging_ = false;
   Status last_refusal_;
   Status entry_failure_;  // The only copy that receives the client's bytes is gone.

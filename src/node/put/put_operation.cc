@@ -138,9 +138,10 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
 
 Status PutOperation::TranslateCommitError(const Status& error) const {
   // The shard checks the PutId before these, and would refuse a delayed request in the same way.
+  // A closed stream would not, once it has been deleted.
   const bool is_final = error.code() == ErrorCode::kAlreadyExists ||
                         error.code() == ErrorCode::kStaleSequence ||
-                        error.code() == ErrorCode::kInvalidArgument;
+                        (error.code() == ErrorCode::kInvalidArgument && !has_unanswered_commit_);
   if (is_final) return error;
   if (has_unanswered_commit_ || error.code() == ErrorCode::kOutcomeUnknown) {
     return MakeError(ErrorCode::kOutcomeUnknown, "the put of {:?} may have committed: {}",
