@@ -91,6 +91,16 @@ same with 512 bytes 558, and through Linux AIO 544, of which the submission took
 The wrong guess was that hand-overs between threads were the cheap part to remove. Each is about 4%
 of the time, and a borrowed thread probably loses part of that to its cold caches.
 
+On an idle Zen 3 machine, the final build took 1.02, 1.28 and 1.11 ms for 4 KiB against Valkey's 0.62,
+0.64 and 0.68, and 2.01, 2.42 and 2.26 ms for 1 MB against 2.25, 2.40 and 2.11. Both aims are still
+missed, and the times are within the noise of those at the top of this page. Back-to-back calls on five
+nodes did not change either: stat took 0.37 to 0.39 ms against 0.33 to 0.42 before, and ack 1.1 to
+1.2 ms against 1.0 to 1.6.
+
+A lone five-voter commit in `raft_benchmark` took 0.69 to 0.81 ms, where an earlier run under another
+load had 0.52 to 0.55. Those runs did not alternate, so deferred appends may or may not be the cause.
+In alternating runs on five nodes, an ack took 1.11 to 1.21 ms with them and 1.12 to 1.38 without.
+
 ## What remains
 
 - The replica's holder could send the commit itself, which saves one message.

@@ -38,6 +38,9 @@ The guess that TLB misses dominate in a virtual machine was wrong: huge pages ga
 | Drop requests wait 5 ms for a batch; the log preallocates 64 writes ahead; the client checks waiting puts every 5 ms instead of at each reply | Not measured alone. Together, no change beyond the noise on tmpfs: 68 on the data plane and 66 on consensus. The shard's indexes were also replaced between those runs. |
 | Decode a batch of 64 entries, and look up their names, objects and put ids in separate short loops before applying them | 68.2 and 62.6 on consensus against 66.5 and 63.9. Removed. Boost's hash tables offer no prefetch of a slot, and whole lookups apparently overlap too little. |
 
+All changes together, alternating on all 32 cores and the shared disk: 59,000, 63,800 and 63,200
+against 57,700, 51,700 and 47,500, or 1.02 to 1.33 times. The idle machine was not measured again.
+
 ## The limit
 
 With all 32 cores and tmpfs, the benchmark used 13.5 cores at 75,000 puts a second, and the four
