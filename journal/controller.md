@@ -78,3 +78,6 @@ instead, and back when the third returns.
   unmapped endpoint while the peer is dead, and took the map's again only when the peer's *process* changed.
   A paused peer rejoins as the same process. Now every new incarnation restores the map's endpoint.
 - **A delayed duplicate of a drain's stop request ended the node's next process.** It now names the incarnation.
+- **A recovered controller that nobody could join**, in one of 80,000 seeds. Most voters had restarted, so their
+  old processes were expired suspects, and every node concluded "lost" without sending its join. Joins now
+  ignore that conclusion.

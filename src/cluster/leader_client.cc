@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
+#include "cluster/controller_messages.h"
 #include "cluster/request_forwarder.h"
 
 namespace rostrum {
@@ -97,7 +98,9 @@ TimePoint LeaderCall::SendNextAttempt() {
   if (!view_.map().HasGroup(group_)) return kNoDeadline;
   const bool is_leader_pending =
       leader && view_.IsResponsive(*leader) && GetTarget(*leader).is_pending;
-  if (!is_leader_pending && IsGroupLost(view_.snapshot(), group_)) {
+  // A recovered controller looks lost until its restarted voters have joined.
+  const bool is_join = std::string_view(type_.name) == JoinRequest::kType.name;
+  if (!is_join && !is_leader_pending && IsGroupLost(view_.snapshot(), group_)) {
     result_ =
         MakeError(ErrorCode::kLost, "{} has lost a majority of its voters", DescribeGroup(group_));
     return start_time_;

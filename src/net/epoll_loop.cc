@@ -126,8 +126,8 @@ bool EpollLoop::IsCurrentThread() const { return current_loop == this; }
 
 void EpollLoop::Run() {
   std::array<epoll_event, kMaxEventsPerIteration> events{};
-  // Polling after an event saves the wakeup for a prompt reply. It is off because in a virtual
-  // machine it delayed the threads that it had woken; try it on bare metal with cores reserved for
+  // Polling after an event saves the wakeup for a prompt reply. It gains about 15% of a small
+  // hand-off, and is off because it takes 2.4 times the CPU. Turn it on if cores are reserved for
   // the node (journal/small-object-latency.md).
   const std::chrono::microseconds poll_time(GetTuningValue("ROSTRUM_BUSY_POLL_MICROSECONDS", 0));
   TimePoint poll_deadline;

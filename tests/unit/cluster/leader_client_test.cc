@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "cluster/controller_messages.h"
 #include "protocol/directory_messages.h"
 #include "support/simulated_network.h"
 #include "unit/cluster/test_maps.h"
@@ -124,6 +125,17 @@ TEST_F(LeaderClientTest, OnlyANodeThatIsNotIsolatedReportsALostShard) {
   EXPECT_EQ(CallShard(), ErrorCode::kLost);
   snapshot_.is_isolated = true;
   EXPECT_EQ(CallShard(), ErrorCode::kUnavailable);
+}
+
+TEST_F(LeaderClientTest, SendsAJoinToAGroupThatLooksLost) {
+  snapshot_.suspects.insert(voters_.begin(), voters_.end());
+  snapshot_.expired_suspects = snapshot_.suspects;
+  ASSERT_EQ(CallShard(), ErrorCode::kLost);
+  for (RpcHandlers& handlers : handlers_) {
+    handlers.Register<JoinRequest>([](const JoinRequest& /*request*/) { return MapChangeReply{}; });
+  }
+  const JoinRequest request;
+  EXPECT_TRUE(loop_.RunTask(client_.Call(kShard, request, loop_.MakeDeadline(4s))).ok());
 }
 
 }  // namespace
