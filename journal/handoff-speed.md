@@ -40,6 +40,25 @@ Each row compares variants within one run. Rows come from different runs.
 | CPU-s/GB, one pair | 1.04 (0.93 to 1.04) | 0.78 (0.68 to 0.79) | 0.55 (0.46 to 0.82) |
 | CPU-s/GB, saturated | 1.68 (1.62 to 1.87) | 1.30 (1.26 to 1.34) | 1.36 (1.26 to 1.36) |
 
+The comparison was repeated at d6bb3bc with `rostrum bench handoff`, so from C++. Each cell has the three
+alternating runs.
+
+| Case | Baseline | d6bb3bc |
+| --- | --- | --- |
+| 4 KiB, p50, ms | 1.20, 1.32, 1.39 | 1.03, 1.25, 1.13 |
+| 1 MB | 2.24, 2.40, 2.39 | 1.95, 2.76, 2.22 |
+| 30 MB | 13.2, 13.1, 13.9 | 5.87, 6.50, 6.27 |
+| 300 MB | 94.4, 97.8, 102 | 22.7, 28.0, 29.8 |
+| CPU-s/GB at 300 MB | 0.96, 0.98, 0.95 | 0.69, 0.82, 0.88 |
+| 8 saturated pairs on 16 nodes, GB/s | 8.9, 8.4, 8.4 | **8.2, 8.0, 8.3** |
+| Their p50 and p99, s | 0.35 to 0.37, 0.49 to 0.56 | 0.16 to 0.18, **2.0 to 2.5** |
+
+The last two rows are worse than the baseline, although the Python suite reaches 21 GB/s. This benchmark gives a
+node an arena of six objects, and the run spills. With four pairs on a busy machine, it wrote 1.8 GB and blocked
+a put for 3.8 s; with `--ram 5GB` it wrote nothing, the worst hand-off took 0.33 s, and the rate was 9.0 GB/s
+instead of 3.1. Our guess is that a put goes straight to disk when it could have waited 100 ms for the next
+acknowledgement. It is not traced, and not fixed.
+
 ## Misses
 
 - **CPU per GB.** The aim was to use less than SST. At saturation the two are level; for one pair

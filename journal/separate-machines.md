@@ -84,9 +84,44 @@ Two of our own mistakes cost the missing rows:
 The drain ran at about 6 GB/s, far below the network's 21. Over half of the names changed members between
 consecutive versions while it lasted, which discards prefetched copies. That is the first suspect.
 
+## A second series, on 64 and 320 machines
+
+These runs followed the backoff in [group assignment](group-assignment.md), fetching from every holder, and a
+larger share for overdue repair. We could not afford 1,000 machines again. 320 machines in 8 racks give a rack
+of 40, and about as many bytes to repair per survivor as 1.2 TB does on 2,000. `docs/performance.md` has the
+tables. The history checker found no violation in any of the five campaigns.
+
+**Throughput.** "Until the last delivery" measures one pair, so we added the bytes delivered during the 40 s in
+which puts are due. By the new measure Rostrum has 97% and 96% of raw TCP. By the old one it has 82% and 67%,
+where the first series had 105% and 92%. On 320 machines the hand-off p50 stayed at 4.7 to 4.8 s in all eight
+bursts (raw TCP: 4.1 to 4.3 s), while the worst grew from 14 to 55 s (raw TCP: 12 to 25 s). Two of the 192 raw TCP
+senders failed, which lowers that reference by 1%.
+
+**The drain.** After a 45 s stall on 64 machines, 2 of 468 deliveries changed members, and the backlog drained at
+1.8 to 3.5 GB/s; raw TCP had delivered 2.1 GB/s of the 2.3 offered. We have no run of this size without the backoff,
+so only the simulator isolates its gain. The worst put of a burst took 10.6 to 15.0 s from the stall on, against
+10.9 s before it: 1.38 times, which misses 1.2.
+
+**Readers of 2 GB, on 64 machines.** Three lone readers took 13.5, 24.8 and 24.8 s (43.6 s in the first series).
+The last of 38 simultaneous readers took 24.0 s (30.1 s).
+
+**A rack.** Every node first put 2 GB in 200 MB objects. All 640 and 3,200 read back identical afterwards.
+
+| Seconds after the freeze | 6 | 13 | 20 | 24 | 28 | 33 | 38 | 47 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Under-protected versions, 64 machines | 174 | 110 | 61 | 29 | 10 | 7 | 3 to 5 | 0 |
+| 320 machines, with three transfers per overdue source | 803 | 577 | about 150 | 56 | 17 | 4 | 0 | |
+
+Both miss 30 s because of the last few objects. One object needs 11 s on half of a slow pair's rate, so we suspect
+those pairs, but we did not trace the transfers. The hand-off p50 rose from 2.3 to at most 3.4 s.
+
+The worst hand-offs, 57 s, went to analysis ranks whose own node was frozen. They keep running and download from
+the holders, one object at a time and without prefetch, yet get a full share of the names. Among the other ranks
+the worst was 21.5 s, on a curve that had been rising before the failure.
+
 ## Next
 
-1. Stop rebalancing a group by rate while it has a backlog, and measure the drain on 64 machines.
-2. Have a lone reader fetch from every holder, and move a name away from a slow pair.
-3. Give repair more than a tenth of a saturated link once it is overdue.
-4. Repeat the full-rate and rack runs with a barrier between runs that every host must reach.
+1. Hedge a repair transfer that is much slower than the others with a second target.
+2. Give fewer names to a member without a local node, and move a name away from a slow pair. Only then will this
+   network have a steady state against which to measure a silent failure.
+3. Repeat the full-rate and rack runs on 1,000 machines.

@@ -65,3 +65,6 @@ before minute 15, so the second run also preloaded a library that logs `mallinfo
 
 So most of the resident growth is free memory that the allocator keeps after a peak. Allocated memory drifts
 by at most 0.6 MB per node over a week's failures. I did not find out whether that is a leak or a pool that fills.
+
+A third run, after the executable had changed to jemalloc, confirms the allocator's part. The stable nodes used 53,
+55, 52, 51, 50, 60, 60 and 57 MB at the minutes of the first table, with the sixth voter again from minute 33.
