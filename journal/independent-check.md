@@ -50,17 +50,15 @@ No wrong byte, stale read, gap, early retirement or loss within the protection l
 3. **Repair stalls in a full space.** With three streams filled to backpressure, one node came back
    empty, and 6 of 248 versions stayed under-protected although they had fit before. Small streams take
    the free capacity, and the large stream's reserve is then never free. Relaxing the test was tried and
-   reverted. Repair's reserve now discounts what smaller streams have taken, but **the stall is not fully
-   fixed**: with the first form of that change, 2 of 3 eight-minute runs (seeds 7 and 8) still left one
-   durable version under-protected for 120 s. The unconfirmed cause is that new puts refill the returned
-   node first. The next step is to refuse puts while a repair is being refused.
+   reverted. Discounting what smaller streams had taken was not enough: 2 of 3 eight-minute runs still
+   stalled. [Repair in a full space](repair-in-a-full-space.md) has the remaining causes and their fix.
 4. **A slow node caused needless repair after `down` and `up`**, which showed under TSan. Repair now waits
    for a holder that is scanning its disk.
 
 Two reported violations were wrong rules. An acknowledged put listed no replicas, because the version had
 been consumed and retired before a failover delivered the reply. And an unreplicated version was lost after
 the repair had finished, while its only holder was still frozen; histories now distinguish `repair` from
-`recovery`. As a result of the first, a short list of replicas is a violation only outside faults.
+`recovery`.
 
 ## Runs
 
@@ -90,15 +88,58 @@ These changes to tests were checked against what they replaced.
 - The Raft checker counts a snapshot's term as synced. That is sound, because loading a disk raises its
   term to the snapshot's.
 
-## Not covered
+## The second check
 
-The checker has no rules for `update_stream`, `delete_stream`, `retire_after_step`, `list` or
-`find_complete_step`. Only direct tests and the simulator exercise those.
+The first check had no rules for `update_stream`, `delete_stream`, `retire_after_step`, `list` or
+`find_complete_step`. The promises were listed again from the documentation, before reading the checker.
+The comparison showed three more gaps: no step ever repeated, no put raced with `close_stream`, and a
+*lost* result of `subscribe` or `poll` was never examined. **Three of the bugs below were in those gaps, and one
+of them lost acknowledged data.**
 
-## After the last fixes
+### Design
 
-`tests/faults` passed, and so did 18-minute random runs with drains and shutdowns, and beyond the
-protection level. The run with partitions aborted after 12 minutes, when the harness tried to wipe a data
-directory that a killed node had not yet recreated. Its history was never checked, and its logs report lost
-versions, which we expect from the unprotected stream but did not confirm. With the harness fixed, a
-3-minute run passed. The long run is still to be repeated, as is the one in a full space.
+| Question | Choice | Alternative, and why not |
+| --- | --- | --- |
+| A deletion reuses version numbers | Rename the stream after each deletion, and apply the old rules to each lifetime. A write that overlaps a deletion counts as possible on both sides; such a read is dropped. | Teaching each rule about deletions touches all of them. |
+| Settings change, and a change can time out | Per setting, the interval in which each value can have applied. Any combination excuses a result. | One policy per stream cannot express a shard that lags. |
+| Who changes a stream | One owner per stream, with readers and writers on another node. | With several owners, overlapping calls would leave the settings undecided most of the time. |
+
+The checker takes 13 CPU-seconds for 790,000 records, without parsing.
+
+### What it found
+
+All of these are fixed.
+
+| Bug | Found by |
+| --- | --- |
+| **Data loss:** a `delete_stream` or `update_stream` that had timed out on a frozen node took effect after its repetition and later puts. | Writing the rule: it needed a time after which such a call can have no effect, and the service had none. Random faults never hit it, so `test_delayed_calls.py` scripts it. |
+| **Wrong data:** a subscription of a deleted stream delivered the recreated stream's version with the same number. | `DELETION_UNDONE`: 8 times in 7 minutes |
+| After a crash, `find_complete_step` returned a step whose versions were about to be declared lost. | Asking what "readable" means during the grace period. The checker cannot see this one. |
+| `drain` never finished if a lost version listed an earlier incarnation of the node. | The first run that mixed drains with excess faults |
+| A retried lineage put reported `protection="replicas"` with one replica. | The tightened `UNDER_PROTECTED` |
+| The message fuzzer had silently lost the administrative messages when their header moved to a subdirectory. | Reading its build file |
+
+Two reports were wrong rules. A deletion turns queued data events into `retired` events, which P4 allows.
+And a put whose retry meets a closed stream ends at once with an unknown outcome, which is accurate but was
+counted as a timeout.
+
+### The first check's allowances
+
+| Allowance | Verdict |
+| --- | --- |
+| Heap limits are skipped under sanitizers | Kept. The release build enforces them, and resident memory under a sanitizer measures its quarantine. |
+| Any short replica list during a fault | **Too wide; it hid a bug.** Now each missing replica needs its own failed domain, and a retired version must list none. |
+| An unreplicated version can be lost for 5 s after a recovery | Narrowed to versions that existed before the recovery. No promise bounds the time in which a returning holder offers its copies, so some margin is needed. |
+
+One weakness remains: a loss is excused by faults of any nodes, not only of the version's holders, because
+overflow moves replicas unseen.
+
+### The losses in the run with partitions
+
+An earlier long run had aborted with lost versions in its logs. The repetition (20 minutes, 284 faults,
+790,419 records) passed, and all 159 lost results were in the stream without replicas. Of the 89 that named an
+acknowledged version, 80 followed a fault of its first holder. Eight came from a fault that the harness did
+not record: copying a data directory had frozen the holder for 7 s. It is recorded now. The last fits a move by
+overflow. A separate run that looked up every holder before each fault saw 87 moves, and 915 of its 916
+losses were on a failed node. The exception was in a round with two faults and no lookup between them, so a move
+is likely there too, but not proven.

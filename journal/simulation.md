@@ -40,12 +40,11 @@ restarted node listens on a new port.
 | A drained node kept running, or draining, when the drain was interrupted. It now exits once drained; an unfinished drain must be repeated | 24 in 3,000 | `drain` as a fault |
 | A delayed request reserved a copy that a delayed notice then leaked | 8 in 5,000 | Requiring empty stores at the end |
 | After one failed `fsync`, a copy could never become durable | 1 in 3,000 | Failing disks |
+| The same for a copy that is larger than the arena | 1 in 101,500 | More seeds |
 | Repair took turns among holders without disk space for ever | 1 in 7,000 | Small nodes, changes of durability |
 | A lost last request of a snapshot transfer left a voter behind for 10 s | About 1 in 10,000 host seeds | More seeds |
+| A node kept a peer's old port for ever after that peer had been paused, declared dead and had rejoined. Only an undelivered drop showed it | 1 in 12,000 | More seeds |
 | A removed member that had partly rebuilt its log never erased it | Core seed 47 | |
-
-Still open: a copy that is larger than the arena cannot be rewritten after a failed `fsync`. It stays
-readable, and repair uses another node if one exists. One seed in 101,500, with a single node, shows it.
 
 No seed has produced wrong bytes, a stale read, a repeated commit or a lost Raft entry.
 
@@ -59,6 +58,19 @@ No seed has produced wrong bytes, a stale read, a repeated commit or a lost Raft
 - My first limit for repair with a rack down, 20 s, was below the 16 to 24 s after which a lost repair
   request is repeated. Raising the limit to 28 s hid that delay. The scheduler now repeats the
   request after 2 s without cancelling it, and the limit is 20 s again.
+- Seed 3621 demanded a durable put while both nodes with a disk were draining. The first explanation, that the
+  test does not restart drained nodes, was wrong: it does, but two drains that had timed out committed
+  after that step. A draining node now counts as a pending repair.
+- With a rack still down, the simulator demanded a verdict on every version within 20 s. A rolled-back disk
+  can restore a lost version and stop again, and after a cold start that version rightly waits minutes for
+  its holder. Only that case is exempt, and only until every node runs.
+
+## Seed 57467
+
+One paused node of three cost a shard its majority. Log lines in a build of that commit (5536074), which leave
+the random sequence unchanged, showed why: the last request of a snapshot transfer to a restarted voter got no
+answer, and its 10 s timeout outlasted the 4 s before the next fault. With only that timeout changed to today's
+2 s, the transfer is repeated in time and the seed passes.
 
 ## Mutations
 
@@ -111,9 +123,10 @@ tests in `tests/unit/raft` cover the classic Raft faults directly.
 | --- | --- | --- | --- |
 | Core | 5fe449a | 1 to 100,000 | 0, in 4.8 million commits, 251,000 recoveries (each seed's founding is one), 361,000 stale disks and 159,000 snapshot transfers |
 | Host | 5fe449a | 1 to 100,000 | 0 |
-| System | 5536074 | 1 to 101,500 | 3: the minority's recovery, the open `fsync` case, and a shard without a majority, probably from the slow snapshot retry. Each ended its range of 250 seeds early. |
+| System | 5536074 | 1 to 101,500 | 3: the minority's recovery, the `fsync` of a large copy, and seed 57467. Each ended its range of 250 seeds early. |
 | System | 5fe449a | 101,501 to 141,500 | 0 |
-| System | d41e630 | 1 to 3,621 | 1, still open: in seed 3621 the faults drain both nodes that have a disk, so a durable put is refused. The refusal is right, and the test should restart those nodes first. |
+| System | 2744e0c | 1 to 20,000 | 1: seed 3621 |
+| System | Four later commits, up to c677d86 | 20,001 to 52,000 | 3: the old port, and seeds 40766 and 49738 |
 
 ## 10,000 nodes
 
