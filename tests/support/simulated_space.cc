@@ -100,6 +100,7 @@ Task<Status> SimulatedSpace::MarkInitialized() {
 }
 
 Task<> SimulatedSpace::ShutDownProcess(SimulatedHost& host) {
+  Log(LogLevel::kInfo, "{} shuts down", host.contact.name);
   SimulatedProcess& process = *host.process;
   co_await Sleep(process.loop, Duration::zero());
   process.node->StopClaiming();

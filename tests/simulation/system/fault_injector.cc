@@ -1,6 +1,7 @@
 #include "simulation/system/fault_injector.h"
 
 #include <array>
+#include <type_traits>
 
 #include "base/log.h"
 #include "support/simulated_session.h"
@@ -8,6 +9,8 @@
 namespace rostrum::simulation {
 
 using std::chrono::milliseconds;
+
+constexpr int kMaxMessageDelayMs = 8000;
 
 void FaultInjector::BeginPhase(bool stays_within_tolerance) {
   static constexpr auto kFaults = std::to_array<Fault>({
@@ -43,7 +46,7 @@ void FaultInjector::BeginPhase(bool stays_within_tolerance) {
 
   if (DrawBelow(2) == 0) return;
   const double probability = std::array{0.002, 0.02, 0.1}[DrawBelow(3)];
-  const Duration delay = milliseconds(std::array{20, 500, 8000}[DrawBelow(3)]);
+  const Duration delay = milliseconds(std::array{20, 500, kMaxMessageDelayMs}[DrawBelow(3)]);
   Log(LogLevel::kWarning, "fault: lose, repeat and delay {} of the messages", probability);
   network_.SetConditions({.loss_probability = probability,
                           .duplication_probability = probability,
@@ -121,6 +124,10 @@ Task<> FaultInjector::SendAdminRequest(SimulatedHost& host, Request request) {
   const Result<EmptyReply> reply = co_await session.Call(request, request.timeout);
   Log(LogLevel::kWarning, "{}: {}", Request::kType.name,
       reply.ok() ? "done" : reply.status().message());
+  // A node that a delayed request stops still belongs to this phase's faults.
+  if constexpr (std::is_same_v<Request, session::ShutdownRequest>) {
+    co_await Sleep(space_.loop(), milliseconds(kMaxMessageDelayMs));
+  }
 }
 
 void FaultInjector::DrainHost(SimulatedHost& host) {
