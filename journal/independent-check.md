@@ -93,7 +93,7 @@ These changes to tests were checked against what they replaced.
 The first check had no rules for `update_stream`, `delete_stream`, `retire_after_step`, `list` or
 `find_complete_step`. The promises were listed again from the documentation, before reading the checker.
 The comparison showed three more gaps: no step ever repeated, no put raced with `close_stream`, and a
-*lost* result of `subscribe` or `poll` was never examined. **Three of the bugs below were in those gaps, and one
+*lost* result of `subscribe` or `poll` was never examined. **Five of the bugs below were in those gaps, and one
 of them lost acknowledged data.**
 
 ### Design
@@ -117,6 +117,9 @@ All of these are fixed.
 | After a crash, `find_complete_step` returned a step whose versions were about to be declared lost. | Asking what "readable" means during the grace period. The checker cannot see this one. |
 | `drain` never finished if a lost version listed an earlier incarnation of the node. | The first run that mixed drains with excess faults |
 | A retried lineage put reported `protection="replicas"` with one replica. | The tightened `UNDER_PROTECTED` |
+| Samples whose inputs awaited regeneration could occupy every worker for 60 s. | One timeout under ASan, explained by reading |
+| A put waited for its whole timeout if its stream's protection rose before its commit. | Stream changes under TSan |
+| A put that a closed stream had refused became visible after the deletion. | `UNCOMMITTED_VISIBLE` under TSan, once |
 | The message fuzzer had silently lost the administrative messages when their header moved to a subdirectory. | Reading its build file |
 
 Two reports were wrong rules. A deletion turns queued data events into `retired` events, which P4 allows.
@@ -143,3 +146,35 @@ not record: copying a data directory had frozen the holder for 7 s. It is record
 overflow. A separate run that looked up every holder before each fault saw 87 moves, and 915 of its 916
 losses were on a failed node. The exception was in a round with two faults and no lookup between them, so a move
 is likely there too, but not proven.
+
+### Final runs
+
+Each fix that a run prompted made a new commit, so the longest runs precede the last three small fixes. All ran
+on a shared 32-core machine, beside builds and simulators.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 7df52e8 | All six random-fault cases, 30 minutes each, 1.6 million records | No wrong answer, but **three cases failed**: 193 calls exceeded their 30 s timeout, and 4 returned over 20 s late. |
+| 7df52e8 | `tests/faults` under TSan | No sanitizer report. Two tests failed, on the last two bugs of puts above. |
+| 7df52e8 | Six fuzzers, 5 minutes and 2.8 to 9.2 million inputs each | No failure |
+| fac5398 | All six random-fault cases, 24 minutes each, 3.6 million records | Passed |
+| fac5398 | `tests/faults` in the release build, under ASan with UBSan, and under TSan | Passed |
+| d6bb3bc | `tests/faults` | Passed |
+| d6bb3bc | Both cases with stream changes, 7 minutes each, 850,000 records | No violation, but **one case failed** on one put; see below. |
+| d6f9042 | `tests/faults` and `tests/history` | **One of 193 failed**, on a repeated regeneration; see below. |
+
+[Simulation](simulation.md) has the seeds and mutations.
+
+The first run was starved by a mistake: the kernel shared 16 cores equally among terminal sessions, so `nice`
+did not favour the six clusters over seven other jobs, at a load average of 310. They completed about an eighth
+of the usual fault rounds. All timeouts but one fell in that period, and that one has the symptoms of the rising
+protection. That starvation explains the others is an inference. Puts with a quota were the first to time out.
+
+**Still open:** when a node dies under several asynchronous puts to one name, a later put can commit before an
+earlier one's retry. The earlier one then ends with an unknown outcome, long before its timeout. That answer is
+accurate, but the put should succeed, and the random-fault tests fail on it. It happened once in all these runs.
+Holding later puts until such a retry has finished should fix it.
+
+**Also open:** `test_many_readers_and_a_subscriber_cause_one_regeneration` once counted two executions of the
+recipe. Every reader had the right bytes. A shard changed its leader 15 ms after the holder's death, and jobs are
+soft state, so the new leader probably issued the job again. That is not proven.

@@ -44,6 +44,9 @@ restarted node listens on a new port.
 | Repair took turns among holders without disk space for ever | 1 in 7,000 | Small nodes, changes of durability |
 | A lost last request of a snapshot transfer left a voter behind for 10 s | About 1 in 10,000 host seeds | More seeds |
 | A node kept a peer's old port for ever after that peer had been paused, declared dead and had rejoined. Only an undelivered drop showed it | 1 in 12,000 | More seeds |
+| A leader promoted a member to which its removal notice was still in flight, and the controller stalled | 1 in 20,000 | More seeds |
+| A delayed stop request of a drain ended the node's next process | 1 in 20,000 | More seeds |
+| A restarted process led the recovered controller while it was suspect. Every node took the controller for lost and never sent its join | 1 in 104,000 | More seeds |
 | A removed member that had partly rebuilt its log never erased it | Core seed 47 | |
 
 No seed has produced wrong bytes, a stale read, a repeated commit or a lost Raft entry.
@@ -64,6 +67,8 @@ No seed has produced wrong bytes, a stale read, a repeated commit or a lost Raft
 - With a rack still down, the simulator demanded a verdict on every version within 20 s. A rolled-back disk
   can restore a lost version and stop again, and after a cold start that version rightly waits minutes for
   its holder. Only that case is exempt, and only until every node runs.
+- A stop request of `down` that was delayed by 7 s stopped a node in the next phase, which counted as within
+  the tolerance. The phase now lasts until such requests have arrived.
 
 ## Seed 57467
 
@@ -74,7 +79,8 @@ answer, and its 10 s timeout outlasted the 4 s before the next fault. With only 
 
 ## Mutations
 
-`tests/simulation/run_mutations.py` detected all 31, and each seed passes without its mutation.
+`tests/simulation/run_mutations.py` detected all 31, and each seed passes without its mutation. The table is
+from the first run; a run at fac5398 detected all 31 again.
 
 | Mutation | First seed | Symptom |
 | --- | --- | --- |
@@ -126,7 +132,11 @@ tests in `tests/unit/raft` cover the classic Raft faults directly.
 | System | 5536074 | 1 to 101,500 | 3: the minority's recovery, the `fsync` of a large copy, and seed 57467. Each ended its range of 250 seeds early. |
 | System | 5fe449a | 101,501 to 141,500 | 0 |
 | System | 2744e0c | 1 to 20,000 | 1: seed 3621 |
-| System | Four later commits, up to c677d86 | 20,001 to 52,000 | 3: the old port, and seeds 40766 and 49738 |
+| System | Four later commits, up to c677d86 | 20,001 to 52,000 | 3: the old port, the removal notice and the drain's stop request |
+| Core and host | fac5398 | 1 to 100,000 | 0 |
+| System | fac5398 | 1 to 100,000 | 0 |
+| System | d6bb3bc | 100,001 to 104,000 | 1: the joins that were never sent |
+| System | d6f9042 | 100,001 to 108,000 | 0 |
 
 ## 10,000 nodes
 
