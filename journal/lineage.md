@@ -62,3 +62,12 @@ One fault test waited 60 s for a regeneration, on an overloaded machine. We expl
 reproduce it: a sample waits for an input that itself needs regeneration. Once overdue, it also went to the second
 worker, and none was left. Samples now leave one worker free. A test with a blocking recipe shows the double
 assignment before the change. A recipe's only worker can still wait for such an input until its 60 s timeout.
+
+## One regeneration that ran twice
+
+The test that 100 readers cause one regeneration failed once. In 72 timed repetitions, 4 ran the recipe twice, about
+60 ms apart. A death starts the regeneration and also moves voters, and the log of the failed run shows a shard changing
+leaders 40 ms after it. Jobs are soft state, so a new leader assigns the job again. A leader now assigns no regeneration
+during its first report interval (0.5 s), and 168 of 168 repetitions passed. That adds up to 0.5 s to a recovery that
+coincides with a leader change. A recipe that takes longer can still run twice then, because a worker's report does not
+name its job.

@@ -7,6 +7,8 @@ namespace rostrum {
 
 RecipeRegistry::RecipeRegistry(const LeaderContext& context)
     : context_(context),
+      first_regeneration_time_(
+          context.loop().MakeDeadline(RecipeWorkerPool::GetReportInterval(context))),
       discovery_end_time_(
           context.loop().MakeDeadline(RecipeWorkerPool::GetWorkerTimeout(context))) {}
 
@@ -55,6 +57,12 @@ Task<Result<WorkerInstruction>> RecipeRegistry::Serve(ReportWorkerRequest reques
 }
 
 Task<Result<JobResult>> RecipeRegistry::Serve(RegenerateRequest request) {
+  // A worker may be finishing this job for the previous leader. The caller checks that, and asks
+  // again.
+  if (!context_.loop().HasPassed(first_regeneration_time_)) {
+    co_await Sleep(context_.loop(), context_.loop().GetTimeUntil(first_regeneration_time_));
+    co_return JobResult();
+  }
   const auto pool = OpenPool(request.job.lineage.recipe);
   ROSTRUM_CO_RETURN_IF_ERROR(pool);
   const TimePoint deadline =
