@@ -12,6 +12,10 @@
 namespace rostrum {
 namespace {
 
+const GroupSummary& GetSummary(const SpaceStatus& status, GroupId group) {
+  return group == kControllerGroup ? status.controller : status.shards.at(ToInteger(group));
+}
+
 // A new or restarted voter does not vote until it has caught up (I8).
 Status CheckVotersPromoted(const ClusterView& view, GroupId group, const GroupSummary& summary) {
   const ClusterMap& map = view.map();
@@ -39,8 +43,6 @@ GroupSummary SummarizeGroup(const ClusterView& view, GroupId group, const Result
   if (reply.ok()) {
     summary.leader = view.map().GetNodeName(reply->leader);
     if constexpr (requires { reply->usage; }) summary.usage = reply->usage;
-    const Status promotion = CheckVotersPromoted(view, group, summary);
-    if (!promotion.ok()) problems.push_back(promotion.message());
   } else {
     problems.push_back(
         fmt::format("{}; silent voters: {}; {}", reply.status().message(), silent_voters,
@@ -98,6 +100,11 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   if (status.problems.size() > node_problem_count && !rejoined_nodes.empty()) {
     status.problems.push_back(DescribeRejoins(rejoined_nodes));
   }
+  // This follows from any other problem, and matters once the space otherwise looks healthy.
+  for (const GroupId group : view.map().ListGroups()) {
+    const Status promotion = CheckVotersPromoted(view, group, GetSummary(status, group));
+    if (!promotion.ok() && status.problems.empty()) status.problems.push_back(promotion.message());
+  }
 }
 
 Task<NodeStatus> QueryNode(AdminContext context, NodeEntry entry, TimePoint deadline,
@@ -121,8 +128,7 @@ Status CheckReadiness(const SpaceStatus& status, const ClusterView& view,
                       uint32_t expected_node_count) {
   const ClusterMap& map = view.map();
   for (const GroupId group : map.ListGroups()) {
-    const GroupSummary& summary =
-        group == kControllerGroup ? status.controller : status.shards.at(ToInteger(group));
+    const GroupSummary& summary = GetSummary(status, group);
     if (summary.leader.empty())
       return MakeError(ErrorCode::kUnavailable, "{} has no leader among its voters {}",
                        DescribeGroup(group), summary.voters);
