@@ -149,7 +149,7 @@ is likely there too, but not proven.
 
 ### Final runs
 
-Each fix that a run prompted made a new commit, so the longest runs precede the last three small fixes. All ran
+Each fix that a run prompted made a new commit, so the longest runs precede the last five small fixes. All ran
 on a shared 32-core machine, beside builds and simulators.
 
 | Commit | Run | Result |
@@ -175,6 +175,4 @@ earlier one's retry. The earlier one then ends with an unknown outcome, long bef
 accurate, but the put should succeed, and the random-fault tests fail on it. It happened once in all these runs.
 Holding later puts until such a retry has finished should fix it.
 
-**Also open:** `test_many_readers_and_a_subscriber_cause_one_regeneration` once counted two executions of the
-recipe. Every reader had the right bytes. A shard changed its leader 15 ms after the holder's death, and jobs are
-soft state, so the new leader probably issued the job again. That is not proven.
+The repeated regeneration was then reproduced and fixed; see [lineage](lineage.md).
