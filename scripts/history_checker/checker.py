@@ -4,10 +4,13 @@ import dataclasses
 from collections import Counter
 from collections.abc import Iterator
 
+from history_checker.backlog_checks import BacklogChecker
 from history_checker.listing_checks import check_complete_step, check_listed_names, expand_listings
 from history_checker.loss_checks import LossChecker, find_outages
 from history_checker.name_history import NameHistory
-from history_checker.put_checks import check_closure, check_puts
+from history_checker.part_checks import check_parts
+from history_checker.put_checks import check_closure, check_puts, find_closure_interval
+from history_checker.quota_checks import check_quota
 from history_checker.read_checks import check_reads
 from history_checker.records import (
     NEVER,
@@ -27,13 +30,14 @@ _READ_RESULTS = _COMMON_RESULTS | {"not_found", "retired", "lost"}
 _PUT_ERRORS = {"backpressure", "outcome_unknown", "already_exists", "stale_sequence"}
 _RESULTS_BY_OPERATION = {
     "put": _COMMON_RESULTS | _PUT_ERRORS | {"invalid_argument"},  # See check_closure.
-    "get": _READ_RESULTS,
+    "get": _READ_RESULTS | {"invalid_argument"},  # See check_parts.
     "stat": _READ_RESULTS,
     "ack": _COMMON_RESULTS | {"lost", "not_found"},
     "retire": _COMMON_RESULTS | {"lost", "not_found"},
     "subscribe": _COMMON_RESULTS | {"lost"},
     "poll": _COMMON_RESULTS | {"lost"},
     "list": _COMMON_RESULTS | {"lost"},
+    "list_unacknowledged": _COMMON_RESULTS | {"lost"},
     "find_complete_step": _COMMON_RESULTS | {"lost"},
     "retire_after_step": _COMMON_RESULTS | {"lost"},
     "create_stream": _COMMON_RESULTS | {"already_exists"},
@@ -44,6 +48,7 @@ _RESULTS_BY_OPERATION = {
 _NAME_OPERATIONS = ("put", "get", "stat", "list_entry", "ack", "retire", "poll")
 # Separates a hang from the scheduling delays of an overloaded host.
 _TIMEOUT_MARGIN_NS = 20_000_000_000
+_REPLY_MARGIN_NS = 10_000_000
 _MAX_EXAMPLES_PER_RULE = 3
 
 
@@ -77,7 +82,7 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
     histories: dict[str, NameHistory] = {}
     for calls in group_records(records, lambda record: get_stream(record.name)).values():
         stream_histories = _build_name_histories(calls, options)
-        yield from _check_stream(calls, stream_histories, loss_checker)
+        yield from _check_stream(calls, stream_histories, loss_checker, tolerance_ns)
         histories |= stream_histories
 
     subscription_checker = SubscriptionChecker(records, histories, tolerance_ns)
@@ -103,20 +108,29 @@ def _build_name_histories(calls: list[Record], options: CheckOptions) -> dict[st
 
 
 def _check_stream(
-    calls: list[Record], histories: dict[str, NameHistory], loss_checker: LossChecker
+    calls: list[Record],
+    histories: dict[str, NameHistory],
+    loss_checker: LossChecker,
+    tolerance_ns: int,
 ) -> Iterator[Violation]:
     closures = [call for call in calls if call.operation == "close_stream"]
     for history in histories.values():
         yield from check_puts(history)
         yield from check_closure(history, closures)
         yield from check_reads(history)
+        yield from check_parts(history)
         yield from loss_checker.check_protection(history)
         yield from loss_checker.check_losses(history)
+    yield from check_quota(histories.values(), loss_checker, tolerance_ns)
+    closure_interval = find_closure_interval(closures, tolerance_ns)
+    backlog_checker = BacklogChecker(histories, closure_interval, loss_checker)
     names = sorted(histories)
     for call in calls:
         if (call.operation, call.result) == ("find_complete_step", "ok"):
             matches = [histories[name] for name in match_names(names, call.name)]
             yield from check_complete_step(call, matches, loss_checker)
+        elif (call.operation, call.result) == ("list_unacknowledged", "ok"):
+            yield from backlog_checker.check_backlog(call)
 
 
 def _check_result(record: Record) -> Iterator[Violation]:
@@ -129,6 +143,14 @@ def _check_result(record: Record) -> Iterator[Violation]:
     deadline_ns = record.call_ns + record.details.get("timeout_ns", NEVER) + _TIMEOUT_MARGIN_NS
     if deadline_ns < record.return_ns < NEVER:
         yield Violation(Rule.TIMEOUT_IGNORED, record)
+    # A node answers shortly before the timeout, so that the client receives the reason.
+    is_early = (
+        record.return_ns - record.call_ns
+        < record.details.get("timeout_ns", 0) // 2 - _REPLY_MARGIN_NS
+    )
+    timeout_result = "not_found" if record.details.get("wait") else "backpressure"
+    if is_early and record.result == timeout_result:
+        yield Violation(Rule.EARLY_TIMEOUT, record)
 
 
 def format_report(records: list[Record], violations: list[Violation]) -> str:

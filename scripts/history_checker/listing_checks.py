@@ -53,8 +53,7 @@ def check_complete_step(
 
 def _can_be_readable(history: NameHistory, step: int, call: Record) -> bool:
     return any(
-        not history.find_retirement_proof(version, call.call_ns)
-        and not history.is_retirement_due(version, call.call_ns)
+        not history.must_be_retired(version, call.call_ns)
         for version in history.find_step_versions(step, call)
     )
 

@@ -82,6 +82,14 @@ class LossChecker:
         self._tolerance_ns = tolerance_ns
         self._get_excesses = functools.cache(self._find_excesses)
 
+    def find_affected_domains(self, call: Record) -> set[object]:
+        """Return the domains in which a node can have failed or stopped during `call`."""
+        return {
+            domain
+            for outage in self._outages
+            for domain in outage.find_affected_domains(call, self._tolerance_ns)
+        }
+
     def check_protection(self, history: NameHistory) -> Iterator[Violation]:
         for put in history.puts:
             if put.result != "ok" or (domains := put.details.get("domains")) is None:
@@ -93,9 +101,7 @@ class LossChecker:
             if not domains and history.get_earliest_retirement(put.version) <= put.return_ns:
                 continue
             # It also omits the replicas that have failed, each of which was in another domain.
-            possible_domains = set(domains).union(
-                *(outage.find_affected_domains(put, self._tolerance_ns) for outage in self._outages)
-            )
+            possible_domains = self.find_affected_domains(put).union(domains)
             if not len(domains) <= policy.tolerated_failures < len(possible_domains):
                 yield Violation(Rule.UNDER_PROTECTED, put)
 

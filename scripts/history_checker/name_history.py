@@ -112,6 +112,10 @@ class NameHistory:
             for policy in self.policies.find_policies(time_ns, time_ns)
         )
 
+    def must_be_retired(self, version: int, time_ns: int) -> bool:
+        has_proof = self.find_retirement_proof(version, time_ns) is not None
+        return has_proof or self.is_retirement_due(version, time_ns)
+
     def find_selectable_versions(self, read: Record) -> Sequence[int]:
         """Return the versions that the selector of `read` can have matched, in increasing order."""
         if version := read.details.get("version"):

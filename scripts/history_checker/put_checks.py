@@ -18,15 +18,21 @@ def check_puts(history: NameHistory) -> Iterator[Violation]:
         yield from _check_call_order(history, puts)
 
 
+def find_closure_interval(closures: list[Record], tolerance_ns: int) -> tuple[int, int]:
+    """Return the times between which the close_stream calls in `closures` took effect."""
+    start_ns = min((call.call_ns for call in closures), default=NEVER)
+    end_ns = min((call.return_ns for call in closures if call.result == "ok"), default=NEVER)
+    return start_ns - tolerance_ns, end_ns + tolerance_ns
+
+
 def check_closure(history: NameHistory, closures: list[Record]) -> Iterator[Violation]:
     """Check that puts are refused after the stream's close_stream calls, and not before them."""
-    start_ns = min((call.call_ns for call in closures), default=NEVER) - history.tolerance_ns
-    end_ns = min((call.return_ns for call in closures if call.result == "ok"), default=NEVER)
+    start_ns, end_ns = find_closure_interval(closures, history.tolerance_ns)
     for put in history.puts:
         if put.result == "invalid_argument" and put.return_ns < start_ns:
             yield Violation(Rule.UNEXPECTED_ERROR, put)
     for key, record in history.first_by_payload.items():
-        if history.earliest_commit_by_payload.get(key, -NEVER) > end_ns:
+        if history.earliest_commit_by_payload.get(key, -NEVER) + history.tolerance_ns > end_ns:
             yield Violation(Rule.PUT_AFTER_CLOSE, record, *closures)
 
 

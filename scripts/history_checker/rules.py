@@ -25,6 +25,9 @@ class Rule(enum.Enum):
     DELETION_UNDONE = "A put is visible both before and after the deletion of its stream"
     PUT_AFTER_CLOSE = "A put that began after the closure of its stream committed"
     WRONG_LISTING = "A listing omits a live name, or has an unordered, repeated or unmatched one"
+    WRONG_BACKLOG = "list_unacknowledged differs from the group's live, unacknowledged versions"
+    WRONG_PART = "A partial read returned a part that its version lacks, or refused one that it has"
+    QUOTA_EXCEEDED = "A put took the live versions of its stream beyond max_bytes"
     INCOMPLETE_STEP = "find_complete_step returned a step that too few names had"
     STALE_STEP = "find_complete_step missed a higher step that was complete throughout the call"
     UNCOMMITTED_VISIBLE = "A version is visible whose put failed or had not been called"
@@ -33,6 +36,7 @@ class Rule(enum.Enum):
     COMMIT_ORDER = "A put has a lower version than one that preceded it"
     WRONG_SEQUENCE_ERROR = "No other put explains already_exists or stale_sequence"
     UNEXPECTED_ERROR = "A valid call failed with an error that its operation does not have"
+    EARLY_TIMEOUT = "A put stopped waiting for capacity, or a get for a version, before its timeout"
     TIMEOUT_IGNORED = "A call returned long after its timeout"
 
 
@@ -43,6 +47,9 @@ RULES_FOR_COMPLETE_HISTORIES = frozenset(
         Rule.EARLY_END,
         Rule.EARLY_RETIREMENT,
         Rule.WRONG_LISTING,
+        Rule.WRONG_BACKLOG,
+        Rule.WRONG_PART,
+        Rule.QUOTA_EXCEEDED,
         Rule.INCOMPLETE_STEP,
         Rule.STALE_STEP,
         Rule.UNCOMMITTED_VISIBLE,

@@ -21,6 +21,7 @@ class StreamPolicy:
     keep_last: int | None = None
     min_age_ns: int | None = None
     durability: str = "memory"
+    max_bytes: int | None = None
 
 
 @dataclasses.dataclass(frozen=True)
@@ -71,6 +72,11 @@ class PolicyTimeline:
             min(policy.tolerated_failures for policy in policies),
             durability="disk" if is_durable else "memory",
         )
+
+    def find_largest_quota(self, start_ns: int, end_ns: int) -> int | None:
+        """Return None if the stream can have been without a quota."""
+        quotas = [policy.max_bytes for policy in self.find_policies(start_ns, end_ns)]
+        return None if None in quotas else max(quota or 0 for quota in quotas)
 
     def _parse_settings(self, call: Record) -> dict[str, Any]:
         settings = dict(self._defaults) if call.operation == "create_stream" else {}

@@ -12,11 +12,12 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pull_workload
 import stream_workload
 import workload
 from harness import make_environment, spawn_process
 from history_checker import CheckOptions, check_history, format_report, read_history
-from recording_client import HistoryWriter, RecordingClient
+from recording_client import HistoryWriter, RecordingClient, check_result
 
 # Only a hang exceeds this on an overloaded machine. In seconds.
 CALL_TIMEOUT = 30
@@ -41,10 +42,17 @@ class CheckedRun:
     """`client` is for the test's own calls, which become part of the history.
 
     With `changes_streams`, each worker also runs a poller and the roles of stream_workload.
+    With `pulls_backlog`, it also runs those of pull_workload.
     """
 
     def __init__(
-        self, cluster, seed=0, call_rate=20, call_timeout=CALL_TIMEOUT, changes_streams=False
+        self,
+        cluster,
+        seed=0,
+        call_rate=20,
+        call_timeout=CALL_TIMEOUT,
+        changes_streams=False,
+        pulls_backlog=False,
     ):
         self.cluster = cluster
         self.directory = cluster.directory / "history"
@@ -52,14 +60,16 @@ class CheckedRun:
         self.workers = {}
         self._indexes = itertools.count(1)
         self._config = {"seed": seed, "call_rate": call_rate, "timeout": call_timeout}
-        self._config["changes_streams"] = changes_streams
+        self._config |= {"changes_streams": changes_streams, "pulls_backlog": pulls_backlog}
         self._abandoned_streams = []
         self.faults = {}
         self._disk_snapshots = {}
         self._initial_status = cluster.get_status()
         self.client = self.connect(cluster.nodes[0])
         for stream, policy in workload.STREAMS.items():
-            assert self.client.create_stream(stream, **policy)["result"] == "ok"
+            check_result(self.client.create_stream(stream, **policy))
+        if pulls_backlog:
+            check_result(self.client.create_stream(pull_workload.STREAM, **pull_workload.SETTINGS))
 
     def connect(self, node, timeout=CALL_TIMEOUT, **options):
         history = HistoryWriter(self.directory, f"driver-{next(self._indexes)}")
@@ -270,7 +280,7 @@ class CheckedRun:
             lambda: len(select.select(outputs, [], [], 0)[0]) == len(outputs), "the writers to stop"
         )
         for stream in workload.STREAMS:
-            assert self.client.close_stream(stream)["result"] == "ok"
+            check_result(self.client.close_stream(stream))
         self._wait_until(
             lambda: all(process.poll() == 0 for process in processes), "the subscriptions to end"
         )

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import rostrum
 import workload
-from recording_client import LARGE_NAME, LARGE_SIZE, generate_payload
+from recording_client import LARGE_NAME, LARGE_SIZE, check_result, generate_payload
 
 RECIPE = "expand"
 INPUT_SIZES = range(100, 8_000)
@@ -103,7 +103,7 @@ class LineageSpace:
 
     def retire_version(self, put):
         record = self.client.retire(put.name, put.version)
-        assert record["result"] == "ok", record
+        check_result(record)
 
     def fail_holder(self, kind):
         self.run.inject_fault(kind, [self.holder])
@@ -117,12 +117,12 @@ class LineageSpace:
 
     def check_readable(self, put):
         record = self.client.get(put.name, version=put.version)
-        assert record["result"] == "ok", record
+        check_result(record)
         assert (record["version"], record["checksum"]) == (put.version, put.checksum)
 
     def check_lost(self, put, reason):
         record = self.client.get(put.name, version=put.version)
-        assert record["result"] == "lost", record
+        check_result(record, "lost")
         assert reason in record["message"]
 
     def finish_and_check(self, allow_loss=False):
@@ -150,7 +150,7 @@ class LineageSpace:
         )
 
     def parse_put(self, record):
-        assert record["result"] == "ok", record
+        check_result(record)
         return CommittedPut(
             *(record[key] for key in ("name", "version", "step", "checksum")),
             protection=record.get("kind", "replicas"),

@@ -13,6 +13,8 @@ import rostrum
 
 LARGE_NAME = "large/0"
 LARGE_SIZE = 24_000_000  # Of each version of LARGE_NAME. It exceeds the socket buffers.
+PUT_LAYOUTS = {"bytes": "bytes", "dict": ["head", "tail"], "async": "array", "allocate": "array"}
+_ARRAY_SLICES = {"head": slice(5), "tail": slice(5, None)}
 # Each row has a probability and a size range. Objects up to 65,536 bytes travel inside messages.
 _SIZE_CLASSES = [
     (0.05, 0, 2),
@@ -29,6 +31,16 @@ def generate_payload(name, step, tag=0):
     _, low, high = generator.choice(_SIZE_CLASSES, p=[row[0] for row in _SIZE_CLASSES])
     size = LARGE_SIZE if name == LARGE_NAME else generator.integers(low, high)
     return generator.bit_generator.random_raw(size // 8 + 1).view(np.uint8)[:size]
+
+
+def select_part(payload, array=None, offset=0, length=None):
+    return payload[_ARRAY_SLICES[array]] if array else payload[offset:][:length]
+
+
+def check_result(record, expected="ok"):
+    """Return `record`. The message is a string, because pytest abbreviates any other value."""
+    assert record["result"] == expected, f"expected {expected}: {record}"
+    return record
 
 
 def describe_version(info):
@@ -137,7 +149,7 @@ class RecordingClient:
         options = {"step": step, "attrs": labels, "timeout": self.timeout}
         options |= {"sequence": step if has_sequence else None, "lineage": lineage}
         details = self._add_timeout({"method": method, "has_sequence": has_sequence})
-        details["client"] = self._client_index
+        details |= {"client": self._client_index, "layout": PUT_LAYOUTS[method]}
         record = self.history.record_call("put", name=name, **labels, details=details)
         with self.history.record_error(record):
             wait_for_commit = self._submit_put(name, payload, method, options)
@@ -162,13 +174,15 @@ class RecordingClient:
     def put(self, name, step, **options):
         return self.start_put(name, step, **options)()
 
-    def get(self, name, copy=True, out=None, is_audit=False, **selector):
-        """The record of a successful get also has the "object"."""
-        with self._record("get", selector | {"is_audit": is_audit}, name=name) as record:
-            result = self.client.get(name, copy=copy, out=out, timeout=self.timeout, **selector)
+    def get(self, name, copy=True, out=None, is_audit=False, part=(), **selector):
+        """`part` has the options of a partial read. A successful record also has the "object"."""
+        details = selector | {"is_audit": is_audit} | ({"part": part} if part else {})
+        options = selector | dict(part)
+        with self._record("get", details, name=name) as record:
+            result = self.client.get(name, copy=copy, out=out, timeout=self.timeout, **options)
             record.update(describe_version(result))
         if record["result"] == "ok":
-            self.verify_object(name, result)
+            self.verify_object(name, result, **dict(part))
             record["object"] = result
         return record
 
@@ -182,6 +196,13 @@ class RecordingClient:
         with self._record("list", name=pattern) as record:
             infos = self.client.list(pattern, self.timeout)
             record["details"]["entries"] = list(map(describe_version, infos))
+        return record
+
+    def list_unacknowledged(self, pattern, group):
+        with self._record("list_unacknowledged", name=pattern, group=group) as record:
+            backlog = self.client.list_unacknowledged(pattern, group, self.timeout)
+            ranges = [(name, item.start, item.stop - 1) for name, item in backlog.ranges]
+            record["details"] |= {"ranges": ranges, "stream_closed": backlog.stream_closed}
         return record
 
     def find_complete_step(self, pattern, name_count):
@@ -234,13 +255,14 @@ class RecordingClient:
             poll["event"].ack(self.timeout)
         return record
 
-    def verify_object(self, name, result):
+    def verify_object(self, name, result, **part):
         data = result.data
         content = np.concatenate([data["head"], data["tail"]]) if isinstance(data, dict) else data
         tag = (result.attrs or {}).get("tag", 0)
         labels = {"step": result.step} | describe_tag(tag)
+        expected = select_part(generate_payload(name, result.step, tag), **part)
         is_intact = (result.name, result.attrs) == (name, labels) and np.array_equal(
-            np.frombuffer(content, np.uint8), generate_payload(name, result.step, tag)
+            np.frombuffer(content, np.uint8), expected
         )
         outcome = "ok" if is_intact else "corruption"
         self.history.record_note("verify", outcome, **describe_version(result))
@@ -260,7 +282,8 @@ class RecordingClient:
                 return info
 
             return commit_and_overwrite
-        data = {"head": payload[:5], "tail": payload[5:]} if method == "dict" else payload.data
+        arrays = {array: select_part(payload, array) for array in _ARRAY_SLICES}
+        data = arrays if method == "dict" else payload.data
         return lambda: self.client.put(name, data, **options)
 
     def _add_timeout(self, details):

@@ -13,7 +13,7 @@ import pytest
 
 from arena_search import has_bytes
 from harness import wait_until
-from recording_client import LARGE_NAME, generate_payload
+from recording_client import LARGE_NAME, check_result, generate_payload
 
 STAGES = {
     "put": ["reserved", "transferring", "commit sent", "commit in the leader's log", "committed"],
@@ -65,7 +65,7 @@ class StagedCall:
             self.run.inject_fault(kind, [victim])
             self.resume_nodes(keep=victim)
         record = self.future.result()
-        assert record["result"] == "ok", record
+        check_result(record)
         assert self.run.client.get(LARGE_NAME).get("version") == record["version"]
         self.run.recover_space()
         return was_running

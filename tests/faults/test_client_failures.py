@@ -14,7 +14,7 @@ import large_object_client
 from arena_search import has_bytes
 from harness import make_environment, spawn_process, wait_until
 from payloads import sum_node_field
-from recording_client import LARGE_NAME, generate_payload
+from recording_client import LARGE_NAME, check_result, generate_payload
 
 
 class ClientProcess:
@@ -86,8 +86,8 @@ def test_put_is_refused_when_only_one_failure_domain_has_capacity(create_cluster
         cluster.get_node(name).options |= {"ram": "128MB", "disk": "256MB"}
     run = start_run(cluster.start())
     client = run.connect(cluster.get_node("n0"), timeout=2)
-    assert client.put(LARGE_NAME, step=1)["result"] == "backpressure"
-    assert client.get(LARGE_NAME)["result"] == "not_found"
+    check_result(client.put(LARGE_NAME, step=1), "backpressure")
+    check_result(client.get(LARGE_NAME), "not_found")
     run.finish_and_check()
 
 
@@ -111,7 +111,7 @@ def test_reader_on_the_node_of_a_paused_writer_gets_the_previous_version(start_c
     with freeze_writer_halfway(run, run.cluster.get_node("n0")) as (writer, previous_version):
         for copy in (True, False):
             assert run.client.get(LARGE_NAME, copy=copy)["version"] == previous_version
-        assert run.client.get(LARGE_NAME, version=previous_version + 1)["result"] == "not_found"
+        check_result(run.client.get(LARGE_NAME, version=previous_version + 1), "not_found")
         writer.resume()
         writer.process.wait()
     assert run.client.get(LARGE_NAME)["version"] == previous_version + 1
@@ -130,7 +130,7 @@ def test_frozen_reader_gets_no_bytes_from_reused_memory(start_cluster, start_run
         reader.freeze_when(reader.is_in_call)
         verified_count = reader.count_verified_objects()
         for step in itertools.islice(steps, 3):  # An arena holds two versions.
-            assert run.client.put(LARGE_NAME, step)["result"] == "ok"
+            check_result(run.client.put(LARGE_NAME, step))
         reader.resume()
         wait_until(lambda: reader.count_verified_objects() > verified_count)
 

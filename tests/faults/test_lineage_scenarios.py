@@ -12,7 +12,7 @@ import pytest
 import recipe_program
 from harness import EXECUTABLE, make_environment, spawn_process
 from lineage_space import RECIPE, LineageSpace, expand_inputs
-from recording_client import LARGE_NAME, describe_version, generate_payload
+from recording_client import LARGE_NAME, check_result, describe_version, generate_payload
 
 
 @pytest.fixture
@@ -231,9 +231,9 @@ def test_unsuitable_workers_inputs_and_streams_cause_replicas(space):
     space.start_workers(nodes=["n2"])
     space.put_dependent_output("output/0", [source])
 
-    assert space.client.create_stream("unprotected", tolerated_failures=0)["result"] == "ok"
+    check_result(space.client.create_stream("unprotected", tolerated_failures=0))
     assert len(space.put_output("output/1", [space.put_input("unprotected/0")]).holders) == 2
-    assert space.client.create_stream("durable", durability="disk")["result"] == "ok"
+    check_result(space.client.create_stream("durable", durability="disk"))
     assert len(space.put_output("durable/0", [source]).holders) == 2
     assert len(space.put_output("output/2", [source._replace(name="unpublished")]).holders) == 2
     space.fail_holder("kill")
@@ -270,7 +270,7 @@ def test_retired_input_is_freed_after_its_output_takes_replicas(space):
     source = space.put_input(LARGE_NAME)
     output = space.put_dependent_output("output/0", [source])
     space.retire_version(source)
-    assert space.client.get(source.name)["result"] == "retired"
+    check_result(space.client.get(source.name), "retired")
     space.wait_for_replicas(output)
     space.finish_and_check_freed(source)
 

@@ -2,6 +2,8 @@
 
 import pytest
 
+from recording_client import check_result
+
 
 def list_rack_nodes(cluster, *racks):
     return [node for node in cluster.nodes if node.rack in racks]
@@ -78,10 +80,10 @@ def test_p5_both_holders_fail(start_cluster, start_run, kind):
     run.start_workers(cluster.nodes[:3])
     put = run.client.put("single", step=1)
     run.inject_fault(kind, list(map(cluster.get_node, put["details"]["nodes"])))
-    assert run.client.get("single")["result"] == "lost"
+    check_result(run.client.get("single"), "lost")
     run.wait_for_progress()
     run.recover_space(allow_loss=kind == "wipe")
-    assert run.client.get("single")["result"] == ("lost" if kind == "wipe" else "ok")
+    check_result(run.client.get("single"), "lost" if kind == "wipe" else "ok")
     assert run.client.put("single", step=2)["version"] == 2
     run.finish_and_check()
 

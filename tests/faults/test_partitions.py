@@ -4,6 +4,8 @@ import threading
 
 import pytest
 
+from recording_client import check_result
+
 
 @pytest.mark.parametrize("direction", ["both", "outbound", "inbound"])
 def test_rack_of_a_leader_is_partitioned(create_cluster, shape_network, start_run, direction):
@@ -25,7 +27,7 @@ def test_rack_of_a_leader_is_partitioned(create_cluster, shape_network, start_ru
     if direction != "outbound":
         network.block_traffic(majority, minority)
     assert majority_client.put("single", step=2)["version"] == 2
-    assert majority_client.get("single", version=1)["result"] == "ok"
+    check_result(majority_client.get("single", version=1))
     # The former leader has a replica of version 1, and must not return it as the latest.
     for step, minority_client.timeout in enumerate([0.3, 2], start=3):
         assert minority_client.get("single").get("version") != 1
@@ -47,7 +49,7 @@ def test_two_racks_reach_each_other_only_through_a_third(create_cluster, shape_n
     network.block_traffic(first, second)
     network.block_traffic(second, first)
     for index in range(16):
-        assert run.client.put(f"bridge/{index}", step=1)["result"] == "ok"
+        check_result(run.client.put(f"bridge/{index}", step=1))
         run.wait_for_progress(call_count=1 if index % 8 == 0 else 0)
     network.heal_partitions()
     run.recover_space()
@@ -65,10 +67,10 @@ def test_deposed_leader_resumes_behind_a_partition(create_cluster, shape_network
         writer = run.connect(next(node for node in cluster.nodes if node != leader))
         with network.enter_host(leader):
             reader = run.connect(leader)
-        assert reader.put("single", step)["result"] == "ok"
+        check_result(reader.put("single", step))
         run.inject_fault("freeze", [leader])
         network.isolate_nodes([leader])
-        assert writer.put("single", step + 1)["result"] == "ok"
+        check_result(writer.put("single", step + 1))
         threading.Timer(0.02, leader.resume).start()
         reader.timeout = 0.3
         assert reader.stat("single").get("step") != step

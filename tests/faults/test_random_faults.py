@@ -111,7 +111,7 @@ def run_rounds(create_cluster, shape_network, start_run):
             failure_timeout=f"{FAILURE_TIMEOUT}s",
         )
         network = shape_network(cluster) if has_partitions else None
-        run = start_run(cluster.start(), seed=SEED, **run_options)
+        run = start_run(cluster.start(), seed=SEED, pulls_backlog=True, **run_options)
         run.start_workers(cluster.nodes[:4])
         generator = random.Random(SEED)
         deadline = time.monotonic() + DURATION
@@ -119,6 +119,9 @@ def run_rounds(create_cluster, shape_network, start_run):
             generator.choice(rounds)(generator, run, network)
         records = run.finish_and_check()
         assert any(record.kind == "lineage" for record in records)
+        successes = [record for record in records if record.result == "ok"]
+        assert any("part" in record.details for record in successes)
+        assert any(record.details.get("ranges") for record in successes)
 
     return run_random_rounds
 

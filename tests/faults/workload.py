@@ -20,9 +20,10 @@ from pathlib import Path
 
 import numpy as np
 
+import pull_workload
 import rostrum
 import stream_workload
-from recording_client import HistoryWriter, RecordingClient, generate_payload
+from recording_client import PUT_LAYOUTS, HistoryWriter, RecordingClient, generate_payload
 
 STREAMS = {
     "archive": {},
@@ -40,7 +41,7 @@ SEQUENCED_STREAM = "snapshot"
 LINEAGE_STREAM = "feature"
 NAMES_PER_STREAM = 8
 ARCHIVED_VERSION_COUNT = 50
-PUT_METHODS = ["bytes", "dict", "async", "allocate"]
+PUT_METHODS = list(PUT_LAYOUTS)
 
 
 class Role:
@@ -228,6 +229,16 @@ def main():
             start_role("owner", stream_workload.run_stream_lifetimes),
             start_role("visitor", stream_workload.make_concurrent_calls, list(STREAMS), node=node),
             start_role("follower", stream_workload.follow_stream, node=node),
+        ]
+    if config["pulls_backlog"]:
+        backlogs = [(item, group) for group, items in GROUP_PATTERNS.items() for item in items]
+        if config["changes_streams"]:
+            stream = stream_workload.get_stream_name(config["index"])
+            backlogs += [(f"{stream}/*", stream_workload.GROUP)] * len(backlogs)
+        threads += [
+            start_role("filler", pull_workload.fill_quota),
+            start_role("puller", pull_workload.pull_backlog, backlogs),
+            start_role("slicer", pull_workload.read_parts, list(STREAMS)),
         ]
     sys.stdin.read()
     stopped.set()

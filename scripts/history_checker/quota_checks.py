@@ -1,0 +1,71 @@
+"""Checks that no put takes the live versions of a stream beyond its max_bytes."""
+
+import dataclasses
+import heapq
+from collections.abc import Iterable, Iterator
+
+from history_checker.loss_checks import LossChecker
+from history_checker.name_history import NameHistory
+from history_checker.records import Record
+from history_checker.rules import Rule, Violation
+
+# A put that lasts longer can have spanned a change of leader without any recorded fault.
+_ELECTION_TIMEOUT_NS = 400_000_000
+
+
+@dataclasses.dataclass(frozen=True)
+class _LiveVersion:
+    """A version that was live from the return of `proof` until at least `retirement_ns`."""
+
+    proof: Record
+    retirement_ns: int
+    max_bytes: int | None = None  # Set if `proof` is a put that had a quota throughout.
+    had_one_leader: bool = False
+
+
+def check_quota(
+    histories: Iterable[NameHistory], loss_checker: LossChecker, tolerance_ns: int
+) -> Iterator[Violation]:
+    """Check the `histories` of all names of one stream."""
+    versions = (item for history in histories for item in _list_versions(history, loss_checker))
+    live_versions: list[tuple[int, int, _LiveVersion]] = []
+    live_bytes = 0
+    for index, version in enumerate(sorted(versions, key=lambda item: item.proof.return_ns)):
+        heapq.heappush(live_versions, (version.retirement_ns, index, version))
+        live_bytes += version.proof.size
+        while live_versions and live_versions[0][0] <= version.proof.return_ns:
+            live_bytes -= heapq.heappop(live_versions)[2].proof.size
+        # This upper bound avoids a sum for each put to a stream that is far below its quota.
+        if version.max_bytes is None or live_bytes + version.proof.size <= version.max_bytes:
+            continue
+        total_bytes = version.proof.size + sum(
+            other.proof.size
+            for _, _, other in live_versions
+            if _must_count(other, version, tolerance_ns)
+        )
+        if total_bytes > version.max_bytes:
+            explanation = f"{total_bytes} bytes exceed max_bytes {version.max_bytes}."
+            yield Violation(Rule.QUOTA_EXCEEDED, version.proof, explanation=explanation)
+
+
+def _list_versions(history: NameHistory, loss_checker: LossChecker) -> Iterator[_LiveVersion]:
+    puts = {put.version: put for put in history.puts if put.result == "ok"}
+    for version, proof in (history.first_by_version | puts).items():
+        retirement_ns = history.get_earliest_retirement(version)
+        max_bytes = history.policies.find_largest_quota(proof.call_ns, proof.return_ns)
+        if version not in puts or max_bytes is None:
+            yield _LiveVersion(proof, retirement_ns)
+            continue
+        is_short = proof.return_ns - proof.call_ns < _ELECTION_TIMEOUT_NS
+        had_one_leader = is_short and not loss_checker.find_affected_domains(proof)
+        yield _LiveVersion(proof, retirement_ns, max_bytes, had_one_leader)
+
+
+def _must_count(other: _LiveVersion, version: _LiveVersion, tolerance_ns: int) -> bool:
+    """Return whether the quota covers both versions. Two leaders can admit concurrent puts."""
+    return other is not version and (
+        other.proof.return_ns + tolerance_ns < version.proof.call_ns
+        or (
+            other.had_one_leader and version.had_one_leader and other.max_bytes == version.max_bytes
+        )
+    )
