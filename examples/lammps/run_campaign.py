@@ -41,6 +41,8 @@ def run_campaign(cleanup: contextlib.ExitStack, options: argparse.Namespace) -> 
     client.create_stream("snapshot", until_consumed=["analysis"], keep_last=3)
     client.create_stream("reduced", until_consumed=["training"])
     client.create_stream("model", keep_last=1)
+    nodes = json.loads(subprocess.check_output(["rostrum", "status", "--json"]))["nodes"]
+    node_pid = next(node["pid"] for node in nodes if node["name"] == "n1")
 
     rendezvous = f"file://{os.environ['ROSTRUM_SPACE']}/rendezvous?world_size=2"
     python = sys.executable
@@ -55,9 +57,7 @@ def run_campaign(cleanup: contextlib.ExitStack, options: argparse.Namespace) -> 
         if simulation.poll():
             sys.exit("the simulation failed")
         time.sleep(0.02)
-    nodes = json.loads(subprocess.check_output(["rostrum", "status", "--json"]))["nodes"]
-    node_pid = next(node["pid"] for node in nodes if node["name"] == "n1")
-    rank_pid = int(subprocess.check_output(["pgrep", "-P", str(simulation.pid)]).split()[1])
+    rank_pid = client.stat("snapshot/1").attrs["pid"]
     print("campaign: killing node n1 with its simulation and analysis ranks", flush=True)
     for pid in (node_pid, rank_pid, reducers.pop().pid):
         os.kill(pid, signal.SIGKILL)

@@ -40,6 +40,7 @@ while step < last_step:
     atom_count = simulation.extract_global("nlocal")
     atoms = {field: simulation.numpy.extract_atom(field)[:atom_count] for field in ("id", "x", "v")}
     attrs = {"energy": simulation.get_thermo("pe"), "box_length": simulation.get_thermo("lx")}
+    attrs["pid"] = os.getpid()  # run_campaign.py kills one rank.
     if pending_put:
         pending_put.result()  # With one put in flight, a failure loses at most two periods.
     pending_put = client.put_async(f"snapshot/{rank}", atoms, step=step, attrs=attrs)
