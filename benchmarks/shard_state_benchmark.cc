@@ -119,6 +119,16 @@ class ShardWorkload {
     PublishMap();
   }
 
+  // Retires the newest tenth of the versions.
+  void RetireAfterStep() {
+    RetireAfterStepRequest request{
+        {}, "snapshot/*", static_cast<int64_t>(put_count_ * 9 / 10), state_.time()};
+    while (const auto cursor = Apply(request)) {
+      request.cursor = *cursor;
+      ConfirmDrops();
+    }
+  }
+
   void DeleteStream() {
     map_.streams["snapshot"] = {.deletion_epoch = GetSuccessor(map_.epoch)};
     PublishMap();
@@ -225,6 +235,7 @@ void MeasureCapacity(const Options& options) {
   report_time("node failure", [&] { workload.RestartRandomNode(); });
   report_time("repair", [&] { workload.RepairVersions(); });
   report_time("stream update", [&] { workload.UpdateStream(); });
+  report_time("retire_after_step", [&] { workload.RetireAfterStep(); });
   report_time("stream deletion", [&] { workload.DeleteStream(); });
 }
 

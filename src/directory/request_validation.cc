@@ -62,6 +62,10 @@ Status ValidateRequest(const RetireRequest& request) {
 }
 
 Status ValidateRequest(const RetireAfterStepRequest& request) {
+  if (!request.cursor.name.empty() && !MatchesPattern(request.pattern, request.cursor.name)) {
+    return MakeError(ErrorCode::kInvalidArgument, "cursor {:?} does not match pattern {:?}",
+                     request.cursor.name, request.pattern);
+  }
   return ValidatePattern(request.pattern);
 }
 

@@ -105,14 +105,23 @@ struct RetireRequest {
   Epoch call_epoch{};
 };
 
+// Visits a bounded number of versions. The caller repeats it with the cursor of each reply, until a
+// reply has none.
 struct RetireAfterStepRequest {
+  // The versions of `name` up to `max_version`, and the later names, have not been visited.
+  struct Cursor {
+    std::string name;
+    Version max_version = 0;
+  };
+
   static constexpr MessageType kType{Plane::kConsensus, "RetireAfterStep"};
-  using Reply = EmptyReply;
+  using Reply = std::optional<Cursor>;
 
   GroupId shard{};
   std::string pattern;
   int64_t step = 0;
   Duration call_log_time{};  // Versions that committed later are not retired.
+  Cursor cursor;
 };
 
 // Returns, in name order, the latest record of up to `limit` matching names after `start_after`.

@@ -67,6 +67,10 @@ class ShardStateDriver {
     ASSERT_TRUE(Apply(TickCommand{}).ok());
   }
 
+  void FinishSweep() {
+    while (state.IsSweeping()) AdvanceTime({});
+  }
+
   ReplicaClaim MakeClaim(uint64_t node, Durability durability = Durability::kMemory) {
     return {{NodeId{node}, map.nodes[NodeId{node}].incarnation, Generation{++counter_}},
             durability};

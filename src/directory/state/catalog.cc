@@ -50,7 +50,8 @@ VersionRecord Catalog::MakeRecord(VersionId id) const {
 }
 
 std::optional<NameId> Catalog::FindName(std::string_view name) const {
-  return hashed_names_.FindId(name);
+  const std::optional<NameId> id = hashed_names_.FindId(name);
+  return id && IsNameDeleted(*id) ? std::nullopt : id;
 }
 
 void Catalog::VisitNames(std::string_view pattern, std::string_view start_after,
@@ -111,27 +112,58 @@ std::span<const VersionId> Catalog::GetVersionsByStep(NameId name, int64_t max_s
 }
 
 NameId Catalog::AddName(std::string name) {
+  const std::string stream(GetStreamName(name));
   const NameId id = names_.InsertRow({.name = std::move(name)});
+  // The key is above the deletions of `stream`, and below those of every later stream.
+  auto deletion = deleted_names_.lower_bound({stream + '\0', Epoch{}});
+  if (deletion != deleted_names_.begin() && (--deletion)->first.stream == stream) {
+    GetMutableName(id).details.GetMutableValue().previous_deletion_epoch = deletion->first.epoch;
+    hashed_names_.EraseId(id);  // A deleted name with the same text.
+  }
   ROSTRUM_CHECK(IndexName(id));
   return id;
 }
 
-void Catalog::MarkNameDeleted(NameId id) {
-  const uint64_t number = deleted_names_.empty() ? 1 : deleted_names_.rbegin()->first + 1;
-  sorted_names_.EraseId(id);
-  hashed_names_.EraseId(id);
-  GetMutableName(id).details.GetMutableValue().deletion_number = number;
-  deleted_names_.emplace_hint(deleted_names_.end(), number, id);
+bool Catalog::DeleteNames(const std::string& stream, Epoch epoch) {
+  constexpr char kSeparatorSuccessor = '/' + 1;
+  SortedNameSet names = sorted_names_.ExtractRange(stream + '/', stream + kSeparatorSuccessor);
+  if (const std::optional<NameId> id = FindName(stream)) {
+    sorted_names_.EraseId(*id);
+    names.InsertId(*id);
+  }
+  if (names.size() == 0) return false;
+  deleted_names_.emplace(StreamDeletion{stream, epoch}, std::move(names));
+  return true;
 }
 
-std::optional<NameId> Catalog::FindOldestDeletedName() const {
-  return deleted_names_.empty() ? std::nullopt : std::optional(deleted_names_.begin()->second);
+std::optional<NameId> Catalog::FindNextDeletedName() const {
+  if (deleted_names_.empty()) return std::nullopt;
+  return deleted_names_.begin()->second.GetLastId();
 }
 
-void Catalog::EraseDeletedName(NameId id) {
+void Catalog::EraseNextDeletedName() {
+  SortedNameSet& names = deleted_names_.begin()->second;
+  const NameId id = names.GetLastId();
+  names.EraseId(id);
+  if (names.size() == 0) deleted_names_.erase(deleted_names_.begin());
+  if (hashed_names_.FindId(GetName(id).name) == id) hashed_names_.EraseId(id);
+  EraseName(id);
+}
+
+// A name belongs to the first deletion of its stream after it was added.
+std::optional<StreamDeletion> Catalog::FindDeletion(NameId id) const {
+  if (deleted_names_.empty()) return std::nullopt;
+  const NameRow& row = GetName(id);
+  const StreamDeletion previous{std::string(GetStreamName(row.name)),
+                                row.details->previous_deletion_epoch};
+  const auto next = deleted_names_.upper_bound(previous);
+  if (next == deleted_names_.end() || next->first.stream != previous.stream) return std::nullopt;
+  return next->first;
+}
+
+void Catalog::EraseName(NameId id) {
   ROSTRUM_CHECK(GetVersions(id).empty());
   name_indexes_[ToInteger(id)] = {};
-  deleted_names_.erase(GetName(id).details->deletion_number);
   memory_bytes_ -= EstimateMemory(names_.EraseRow(id));
 }
 
@@ -151,7 +183,7 @@ void Catalog::RemoveVersion(VersionId id) {
   objects_.EraseId(id);
   const VersionRow row = versions_.EraseRow(id);
   memory_bytes_ -= EstimateMemory(row);
-  if (GetName(row.name).details->is_detached) EraseDeletedName(row.name);
+  if (GetName(row.name).details->is_detached) EraseName(row.name);
 }
 
 void Catalog::SupersedeStep(VersionId id) {
@@ -196,6 +228,19 @@ void Catalog::RemoveFromName(VersionId id) {
   }
 }
 
+std::vector<StreamDeletion> Catalog::ListDeletions() const {
+  std::vector<StreamDeletion> deletions;
+  deletions.reserve(deleted_names_.size());
+  for (const auto& [deletion, names] : deleted_names_) deletions.push_back(deletion);
+  return deletions;
+}
+
+void Catalog::RestoreDeletions(const std::vector<StreamDeletion>& deletions) {
+  for (const StreamDeletion& deletion : deletions) {
+    deleted_names_.try_emplace(deletion, NameKey{&names_});
+  }
+}
+
 bool Catalog::RestoreName(NameId id, NameRow row) {
   return names_.RestoreRow(id, std::move(row)) && IndexName(id);
 }
@@ -220,8 +265,7 @@ bool Catalog::IndexName(NameId id) {
   name_indexes_.resize(std::max<size_t>(name_indexes_.size(), ToInteger(id) + 1));
   memory_bytes_ += EstimateMemory(GetName(id));
   if (GetName(id).details->is_detached) return true;
-  const uint64_t deletion_number = GetName(id).details->deletion_number;
-  if (deletion_number != 0) return deleted_names_.emplace(deletion_number, id).second;
+  if (const auto deletion = FindDeletion(id)) return deleted_names_.at(*deletion).InsertId(id);
   return hashed_names_.InsertId(id) && sorted_names_.InsertId(id);
 }
 

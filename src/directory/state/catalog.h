@@ -30,8 +30,10 @@ struct NameDetails {
   boost::container::flat_map<std::string, VersionSet, std::less<>> acknowledgements;  // By group.
   // The live versions that a group has acknowledged as lost, and so has not consumed.
   std::map<Version, std::set<std::string>> lost_acknowledgements;
-  uint64_t deletion_number = 0;  // Orders the deleted names that await erasure. 0 for other names.
-  bool is_detached = false;      // The row only names one detached version, and is not indexed.
+  // The newest deletion of the stream that was unfinished when the name was added, if there was
+  // one.
+  Epoch previous_deletion_epoch{};
+  bool is_detached = false;  // The row only names one detached version, and is not indexed.
 };
 
 // What a shard remembers about a name until its stream is deleted.
@@ -68,6 +70,13 @@ struct VersionRow {
   bool is_lost = false;
   SparseField<std::string> attributes;
   ReplicaList replicas;
+};
+
+struct StreamDeletion {
+  std::string stream;
+  Epoch epoch{};
+
+  auto operator<=>(const StreamDeletion&) const = default;
 };
 
 using VersionIdList = InlineVector<VersionId, 2>;
@@ -111,11 +120,15 @@ class Catalog {
   std::span<const VersionId> GetVersionsByStep(NameId name, int64_t max_step) const;
 
   NameId AddName(std::string name);
-  // Hides the name from FindName and VisitNames. Its versions stay until they are removed.
-  void MarkNameDeleted(NameId id);
-  std::optional<NameId> FindOldestDeletedName() const;
+  // Hides the stream's names from FindName and VisitNames without visiting them. Their rows and
+  // versions stay until they are erased. `epoch` must exceed that of the stream's last deletion.
+  // Returns false if the stream has no name.
+  bool DeleteNames(const std::string& stream, Epoch epoch);
+  bool IsNameDeleted(NameId id) const { return FindDeletion(id).has_value(); }
+  // Every replica returns the deleted names in the same order.
+  std::optional<NameId> FindNextDeletedName() const;
   // Requires that the name has no live version.
-  void EraseDeletedName(NameId id);
+  void EraseNextDeletedName();
   // Assigns the name's next version number to `row`.
   VersionId AppendVersion(VersionRow row);
   void RemoveVersion(VersionId id);
@@ -127,7 +140,11 @@ class Catalog {
   // `object` must have the same bytes as the version's present object.
   void ReplaceObject(VersionId id, const ObjectDescriptor& object, const ReplicaList& replicas);
 
-  // Restore all names before the versions. These return false for an inconsistent row.
+  // Returns the deletions that still have names.
+  std::vector<StreamDeletion> ListDeletions() const;
+  // Restore the deletions, then all names, then the versions.
+  void RestoreDeletions(const std::vector<StreamDeletion>& deletions);
+  // These return false for an inconsistent row.
   bool RestoreName(NameId id, NameRow row);
   bool RestoreVersion(VersionId id, VersionRow row);
   // Sorts the indexes, because rows are restored in id order.
@@ -151,6 +168,10 @@ class Catalog {
     const VersionTable* versions;
   };
 
+  using SortedNameSet = SortedIdSet<NameId, NameKey>;
+
+  std::optional<StreamDeletion> FindDeletion(NameId id) const;
+  void EraseName(NameId id);
   bool IndexName(NameId id);
   bool IndexVersion(VersionId id);
   void RemoveFromName(VersionId id);
@@ -158,10 +179,10 @@ class Catalog {
 
   NameTable names_;
   VersionTable versions_;
-  SortedIdSet<NameId, NameKey> sorted_names_{NameKey{&names_}};
-  HashIndex<NameId, NameKey> hashed_names_{NameKey{&names_}};
-  std::map<uint64_t, NameId> deleted_names_;  // By deletion number.
-  std::deque<NameIndex> name_indexes_;        // Indexed by NameId.
+  SortedNameSet sorted_names_{NameKey{&names_}};
+  HashIndex<NameId, NameKey> hashed_names_{NameKey{&names_}};  // May also have deleted names.
+  std::map<StreamDeletion, SortedNameSet> deleted_names_;      // No set is empty.
+  std::deque<NameIndex> name_indexes_;                         // Indexed by NameId.
   HashIndex<VersionId, ObjectKey> objects_{ObjectKey{&versions_}};
   uint64_t memory_bytes_ = 0;
 };

@@ -28,6 +28,7 @@ class HashIndex {
 
   // Returns false if an id with the same key is present.
   bool InsertId(Id id) { return partitions_[GetPartitionIndex(id)].insert(id).second; }
+  // Erases whichever id has the key of `id`.
   void EraseId(Id id) { partitions_[GetPartitionIndex(id)].erase(id); }
 
  private:

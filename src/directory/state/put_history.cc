@@ -36,8 +36,8 @@ void PutHistory::AddPut(PutId put, const VersionRow& version) {
   commit_order_.push_back(table_.InsertRow(row));
 }
 
-void PutHistory::InheritHorizon(const NameRow& name) {
-  header_.shared_horizon = std::max(header_.shared_horizon, name.put_horizon);
+void PutHistory::ShareHorizons() {
+  header_.shared_horizon = header_.max_horizon;
   header_.put_count_at_deletion = header_.evicted_count + commit_order_.size();
 }
 
@@ -57,6 +57,7 @@ void PutHistory::EvictPuts(Duration now) {
     uint64_t& horizon =
         is_after_deletion ? catalog_.GetMutableName(row.name).put_horizon : header_.shared_horizon;
     horizon = std::max(horizon, row.put.timestamp);
+    header_.max_horizon = std::max(header_.max_horizon, horizon);
     ++header_.evicted_count;
   }
 }

@@ -42,6 +42,7 @@ class PutHistory {
     // stale. It applies to every name.
     uint64_t shared_horizon = 0;
     uint64_t put_count_at_deletion = 0;
+    uint64_t max_horizon = 0;  // Of all names.
   };
 
   explicit PutHistory(Catalog& catalog) : catalog_(catalog) {}
@@ -55,8 +56,8 @@ class PutHistory {
                            ClientId client) const;
 
   void AddPut(PutId put, const VersionRow& version);
-  // Call before the name is deleted.
-  void InheritHorizon(const NameRow& name);
+  // Call when names are deleted, because their horizons are.
+  void ShareHorizons();
 
   std::optional<Duration> GetNextEvictionTime() const;
   void EvictPuts(Duration now);

@@ -7,12 +7,12 @@ namespace rostrum {
 bool Retention::AllowsRetirement(VersionId id, Duration now) const {
   const VersionRow& row = catalog_.GetVersion(id);
   const NameRow& name = catalog_.GetName(row.name);
-  if (name.details->is_detached) return false;
-  const StreamOptions& options = map_.GetStream(name.name).options;
-  if (options.until_consumed.empty() && !options.keep_last && !options.min_age) return false;
-  if (options.keep_last && name.latest_version - row.version < *options.keep_last) return false;
-  if (options.min_age && now - row.commit_time < *options.min_age) return false;
-  return std::ranges::all_of(options.until_consumed, [&](const std::string& group) {
+  const StreamOptions* options = FindOptions(row.name);
+  if (options == nullptr) return false;
+  if (options->until_consumed.empty() && !options->keep_last && !options->min_age) return false;
+  if (options->keep_last && name.latest_version - row.version < *options->keep_last) return false;
+  if (options->min_age && now - row.commit_time < *options->min_age) return false;
+  return std::ranges::all_of(options->until_consumed, [&](const std::string& group) {
     return name.HasConsumed(group, row.version);
   });
 }
@@ -35,13 +35,42 @@ void Retention::RetireAllowedVersions(NameId name, VersionRange range, Duration 
   for (const VersionId id : ids) RetireVersion(id);
 }
 
-void Retention::ScheduleAgeCheck(VersionId id, Duration now) {
+RetireAfterStepRequest::Reply Retention::RetireAfterStep(const RetireAfterStepRequest& request) {
+  std::vector<VersionId> retired_ids;
+  size_t visit_count = 0;
+  RetireAfterStepRequest::Reply next_cursor;
+  // Newest first, so that each removal is at the end of its name's indexes.
+  const auto visit_name = [&](NameId name, Version max_version) {
+    std::span<const VersionId> ids = catalog_.GetVersions(name, {.last = max_version});
+    for (; ++visit_count < kMaxVisitCount && retired_ids.size() < kMaxRetirementCount;
+         ids = ids.first(ids.size() - 1)) {
+      if (ids.empty()) return true;
+      const VersionRow& row = catalog_.GetVersion(ids.back());
+      if (row.commit_time <= request.call_log_time && row.step_state != StepState::kAbsent &&
+          row.step > request.step) {
+        retired_ids.push_back(ids.back());
+      }
+      max_version = row.version - 1;
+    }
+    next_cursor = {std::string(catalog_.GetName(name).name), max_version};
+    return false;
+  };
+  const std::optional<NameId> first_name = catalog_.FindName(request.cursor.name);
+  if (!first_name || visit_name(*first_name, request.cursor.max_version)) {
+    catalog_.VisitNames(request.pattern, request.cursor.name,
+                        [&](NameId name) { return visit_name(name, kMaxVersion); });
+  }
+  for (const VersionId id : retired_ids) RetireVersion(id);
+  return next_cursor;
+}
+
+void Retention::ScheduleAgeCheck(VersionId id) {
   constexpr size_t kMinCompactionSize = 65536;
-  PushAgeCheck(id, now);
+  PushAgeCheck(id);
   if (age_checks_.size() < kMinCompactionSize + 2 * catalog_.versions().GetRowCount()) return;
   age_checks_ = {};
   for (const NameId name : catalog_.ListNames("*")) {
-    for (const VersionId version : catalog_.GetVersions(name)) PushAgeCheck(version, now);
+    for (const VersionId version : catalog_.GetVersions(name)) PushAgeCheck(version);
   }
 }
 
@@ -49,21 +78,37 @@ std::optional<Duration> Retention::GetNextAgeCheckTime() const {
   return age_checks_.empty() ? std::nullopt : std::optional(age_checks_.top().first);
 }
 
+// Obsolete and repeated entries, and the order of equal times, differ between replicas. So the
+// limit counts the distinct times of the valid entries.
 void Retention::RunAgeChecks(Duration now) {
-  while (!age_checks_.empty() && age_checks_.top().first <= now) {
-    const VersionId id = age_checks_.top().second;
-    age_checks_.pop();
-    if (catalog_.versions().Contains(id) && AllowsRetirement(id, now)) RetireVersion(id);
+  size_t time_count = 0;
+  for (; !age_checks_.empty() && age_checks_.top().first <= now; age_checks_.pop()) {
+    const auto [time, id] = age_checks_.top();
+    if (!catalog_.versions().Contains(id) || GetMinAgeTime(id) != time) continue;
+    if (time > age_check_time_ && ++time_count > kMaxRetirementCount) return;
+    age_check_time_ = time;
+    if (AllowsRetirement(id, now)) RetireVersion(id);
   }
+  age_check_time_ = now;
 }
 
-void Retention::PushAgeCheck(VersionId id, Duration now) {
-  const std::optional<Duration> min_age =
-      map_.GetStream(catalog_.GetNameOf(id).name).options.min_age;
-  const Duration commit_time = catalog_.GetVersion(id).commit_time;
-  if (min_age && now - commit_time < *min_age && *min_age < Duration::max() - commit_time) {
-    age_checks_.emplace(commit_time + *min_age, id);
-  }
+const StreamOptions* Retention::FindOptions(NameId name) const {
+  const NameRow& row = catalog_.GetName(name);
+  if (row.details->is_detached || catalog_.IsNameDeleted(name)) return nullptr;
+  return &map_.GetStream(row.name).options;
+}
+
+std::optional<Duration> Retention::GetMinAgeTime(VersionId id) const {
+  const VersionRow& row = catalog_.GetVersion(id);
+  const StreamOptions* options = FindOptions(row.name);
+  const std::optional<Duration> min_age = options == nullptr ? std::nullopt : options->min_age;
+  if (!min_age || *min_age >= Duration::max() - row.commit_time) return std::nullopt;
+  return row.commit_time + *min_age;
+}
+
+void Retention::PushAgeCheck(VersionId id) {
+  const std::optional<Duration> time = GetMinAgeTime(id);
+  if (time && *time > age_check_time_) age_checks_.emplace(*time, id);
 }
 
 }  // namespace rostrum

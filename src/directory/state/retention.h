@@ -13,6 +13,10 @@ namespace rostrum {
 // Retires versions by the retention conditions of their streams. Times are log times.
 class Retention {
  public:
+  // Limits of one call of RetireAfterStep or RunAgeChecks, so that it takes a few milliseconds.
+  static constexpr size_t kMaxRetirementCount = 2048;
+  static constexpr size_t kMaxVisitCount = 4 * kMaxRetirementCount;
+
   Retention(const ClusterMap& map, Catalog& catalog, LineageTable& lineage,
             ReplicaTracker& replicas)
       : map_(map), catalog_(catalog), lineage_(lineage), replicas_(replicas) {}
@@ -23,16 +27,25 @@ class Retention {
   // again after a pin is released.
   void RetireVersion(VersionId id);
   void RetireAllowedVersions(NameId name, VersionRange range, Duration now);
+  RetireAfterStepRequest::Reply RetireAfterStep(const RetireAfterStepRequest& request);
 
-  // Has RunAgeChecks check the version once it reaches its stream's min_age, unless it has.
-  void ScheduleAgeCheck(VersionId id, Duration now);
+  // Has RunAgeChecks check the version once it reaches its stream's min_age, unless it had by
+  // `age_check_time()`.
+  void ScheduleAgeCheck(VersionId id);
   std::optional<Duration> GetNextAgeCheckTime() const;
   void RunAgeChecks(Duration now);
+
+  // Every check that was due by this time has run.
+  Duration age_check_time() const { return age_check_time_; }
+  void RestoreAgeCheckTime(Duration time) { age_check_time_ = time; }
 
  private:
   using AgeCheck = std::pair<Duration, VersionId>;
 
-  void PushAgeCheck(VersionId id, Duration now);
+  // Returns null for a detached or deleted name, to which no condition applies.
+  const StreamOptions* FindOptions(NameId name) const;
+  std::optional<Duration> GetMinAgeTime(VersionId id) const;
+  void PushAgeCheck(VersionId id);
 
   const ClusterMap& map_;
   Catalog& catalog_;
@@ -40,6 +53,7 @@ class Retention {
   ReplicaTracker& replicas_;
   // Keeps the entries of versions that retired early, until they are due or outnumber the others.
   std::priority_queue<AgeCheck, std::vector<AgeCheck>, std::greater<>> age_checks_;
+  Duration age_check_time_{};
 };
 
 }  // namespace rostrum

@@ -23,6 +23,8 @@ struct SnapshotHeader {
   ClaimLedger::FenceMap fences;
   StreamSweeper::CursorMap sweep_cursors;
   LineageTable::RecipeMap recipes;
+  std::vector<StreamDeletion> deletions;
+  Duration age_check_time{};
 };
 
 // Returns no value once `cursor` has no more rows.
@@ -62,7 +64,8 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
           PartKind::kHeader, kFormatVersion,
           SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
                          state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
-                         state.sweeper_.cursors(), state.lineage_.recipes()}))),
+                         state.sweeper_.cursors(), state.lineage_.recipes(),
+                         state.catalog_.ListDeletions(), state.retention_.age_check_time()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -135,13 +138,15 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.claims_.RestoreFences(std::move(header.fences));
   state.sweeper_.RestoreCursors(std::move(header.sweep_cursors));
   state.lineage_.recipes() = std::move(header.recipes);
+  state.catalog_.RestoreDeletions(header.deletions);
+  state.retention_.RestoreAgeCheckTime(header.age_check_time);
   return decoder.Finish();
 }
 
 bool ShardRestorer::RestoreVersion(VersionId id, VersionRow row, ShardState& state) {
   if (!state.catalog_.RestoreVersion(id, std::move(row))) return false;
   state.replicas_.AddVersion(id);
-  state.retention_.ScheduleAgeCheck(id, state.time_);
+  state.retention_.ScheduleAgeCheck(id);
   return true;
 }
 

@@ -153,7 +153,7 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
          .state = request.pins ? OutputState::kDependent : OutputState::kIndependent});
   }
   replicas_.AddVersion(id);
-  retention_.ScheduleAgeCheck(id, time_);
+  retention_.ScheduleAgeCheck(id);
   effects_.has_new_version = true;
   CommitReply reply = MakeCommitReply(id);
 
@@ -252,18 +252,8 @@ Result<EmptyReply> ShardState::Apply(const RetireRequest& request) {
   return EmptyReply{};
 }
 
-Result<EmptyReply> ShardState::Apply(const RetireAfterStepRequest& request) {
-  std::vector<VersionId> ids;
-  for (const NameId name : catalog_.ListNames(request.pattern)) {
-    for (const VersionId id : catalog_.GetVersions(name)) {
-      const VersionRow& row = catalog_.GetVersion(id);
-      if (row.commit_time > request.call_log_time) break;
-      if (row.step_state != StepState::kAbsent && row.step > request.step) ids.push_back(id);
-    }
-  }
-  // Newest first, so that each removal is at the end of its name's indexes.
-  std::for_each(ids.rbegin(), ids.rend(), [this](VersionId id) { retention_.RetireVersion(id); });
-  return EmptyReply{};
+Result<RetireAfterStepRequest::Reply> ShardState::Apply(const RetireAfterStepRequest& request) {
+  return retention_.RetireAfterStep(request);
 }
 
 Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest& request) {
@@ -319,7 +309,7 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
     // The map keeps only the newest deleted streams, so a lagging shard may see just the removal.
     if (entry ? entry->deletion_epoch > map_.epoch
               : map_.GetStream(stream).state != StreamState::kDeleted) {
-      DeleteStream(stream);
+      if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareHorizons();
     } else if (entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
       sweeper_.StartSweep(stream);
     }
@@ -339,13 +329,6 @@ void ShardState::EndIncarnations(const UpdateMapCommand& command) {
     const bool is_still_live =
         entry && entry->state != NodeState::kDead && map_.IsLive(node, entry->incarnation);
     if (!is_still_live) claims_.ForgetNode(node);
-  }
-}
-
-void ShardState::DeleteStream(const std::string& stream) {
-  for (const NameId name : catalog_.ListStreamNames(stream)) {
-    puts_.InheritHorizon(catalog_.GetName(name));
-    catalog_.MarkNameDeleted(name);
   }
 }
 

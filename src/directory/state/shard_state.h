@@ -55,7 +55,7 @@ class ShardState {
   Result<EmptyReply> Apply(const AckRequest& request);
   Result<EmptyReply> Apply(const RestoreNameRequest& request);
   Result<EmptyReply> Apply(const RetireRequest& request);
-  Result<EmptyReply> Apply(const RetireAfterStepRequest& request);
+  Result<RetireAfterStepRequest::Reply> Apply(const RetireAfterStepRequest& request);
   Result<OfferReplicasRequest::Reply> Apply(const OfferReplicasRequest& request);
   Result<EmptyReply> Apply(const ReportBadReplicaRequest& request);
   Result<EmptyReply> Apply(const UpdateMapCommand& command);
@@ -78,7 +78,6 @@ class ShardState {
   void UpdateLostAcknowledgements(NameId name, const AckRequest& request);
   void CompactAcknowledgements(NameId name, VersionSet& acknowledged) const;
 
-  void DeleteStream(const std::string& stream);
   void EndIncarnations(const UpdateMapCommand& command);
 
   Duration time_{};

@@ -19,6 +19,8 @@ class SortedIdSet {
   explicit SortedIdSet(GetKey get_key) : get_key_(get_key) {}
 
   size_t size() const { return size_; }
+  // Requires an id.
+  Id GetLastId() const { return leaves_.back().last_id; }
 
   // Returns false if an id with the same key is present.
   bool InsertId(Id id) {
@@ -49,6 +51,21 @@ class SortedIdSet {
     }
     leaf->last_id = leaf->ids.back();
     if (leaf->ids.size() <= leaf->ids.capacity() / 4) leaf->ids.shrink_to_fit();
+  }
+
+  // Moves the ids with keys from `min_key` up to, but excluding, `end_key` into a new set. The time
+  // is proportional to the number of leaves.
+  SortedIdSet ExtractRange(const auto& min_key, const auto& end_key) {
+    const ptrdiff_t first_index = SplitBefore(min_key);
+    const ptrdiff_t end_index = SplitBefore(end_key);
+    const auto first = leaves_.begin() + first_index;
+    const auto end = leaves_.begin() + end_index;
+    SortedIdSet range(get_key_);
+    std::move(first, end, std::back_inserter(range.leaves_));
+    leaves_.erase(first, end);
+    for (const Leaf& leaf : range.leaves_) range.size_ += leaf.ids.size();
+    size_ -= range.size_;
+    return range;
   }
 
   // Visits the ids whose key is at least `min_key`, until `visit` returns false. `visit` must not
@@ -84,6 +101,16 @@ class SortedIdSet {
     leaf->ids.resize(kept_count);
     leaf->last_id = leaf->ids.back();
     leaves_.insert(leaf + 1, std::move(upper_leaf));
+  }
+
+  // Makes the first id whose key is at least `key` start a leaf, and returns that leaf's index.
+  ptrdiff_t SplitBefore(const auto& key) {
+    if (leaves_.empty()) return 0;
+    const auto [leaf, position] = FindLowerBound(leaves_, key);
+    const ptrdiff_t index = leaf - leaves_.begin();
+    if (position == leaf->ids.begin()) return index;
+    if (position != leaf->ids.end()) SplitLeaf(leaf, position - leaf->ids.begin());
+    return index + 1;
   }
 
   [[no_unique_address]] GetKey get_key_;

@@ -8,11 +8,11 @@ void StreamSweeper::RunStep(Duration now) {
       if (!AdvanceCursor(entry->first, entry->second, now)) cursors_.erase(entry);
       continue;
     }
-    const NameId name = catalog_.FindOldestDeletedName().value();
+    const NameId name = catalog_.FindNextDeletedName().value();
     if (const std::span<const VersionId> ids = catalog_.GetVersions(name); !ids.empty()) {
       retention_.RetireVersion(ids.back());
     } else {
-      catalog_.EraseDeletedName(name);
+      catalog_.EraseNextDeletedName();
     }
   }
 }
@@ -27,7 +27,7 @@ bool StreamSweeper::AdvanceCursor(const std::string& stream, Cursor& cursor, Dur
     if (retention_.AllowsRetirement(id, now)) {
       retention_.RetireVersion(id);
     } else {
-      retention_.ScheduleAgeCheck(id, now);
+      retention_.ScheduleAgeCheck(id);
       replicas_.ReassessVersion(id);
     }
     return true;

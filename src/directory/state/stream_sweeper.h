@@ -27,7 +27,7 @@ class StreamSweeper {
       : catalog_(catalog), replicas_(replicas), retention_(retention) {}
 
   const CursorMap& cursors() const { return cursors_; }
-  bool HasWork() const { return !cursors_.empty() || catalog_.FindOldestDeletedName(); }
+  bool HasWork() const { return !cursors_.empty() || catalog_.FindNextDeletedName(); }
 
   void StartSweep(const std::string& stream) { cursors_[stream] = {.name = stream}; }
   void RunStep(Duration now);

@@ -51,6 +51,17 @@ Task<Result<StepCandidate>> FindStepCandidate(LeaderClient& leaders, CountStepsR
   }
 }
 
+Task<Status> RetireAfterStepInShard(LeaderClient& leaders, RetireAfterStepRequest request,
+                                    TimePoint deadline) {
+  while (true) {
+    auto reply = co_await leaders.Call(request.shard, request, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    RetireAfterStepRequest::Reply& cursor = *reply;
+    if (!cursor) co_return Status();
+    request.cursor = std::move(*cursor);
+  }
+}
+
 }  // namespace
 
 MetadataHandlers::MetadataHandlers(SessionContext& context)
@@ -185,15 +196,15 @@ Task<Result<EmptyReply>> MetadataHandlers::RetireAfterStep(
     co_return MakeError(ErrorCode::kInvalidArgument, "the request has {} clocks for {} shards",
                         request.clocks.size(), view_.map().shards.size());
   }
-  std::vector<Task<Result<EmptyReply>>> calls;
+  std::vector<Task<Status>> calls;
   for (uint32_t index = 0; index < request.clocks.size(); ++index) {
     const RetireAfterStepRequest retire{GroupId{index}, request.pattern, request.step,
                                         request.clocks[index].log_time};
-    calls.push_back(leaders_.Call(retire.shard, retire, loop_.MakeDeadline(request.timeout)));
+    calls.push_back(RetireAfterStepInShard(leaders_, retire, loop_.MakeDeadline(request.timeout)));
   }
   auto all_calls = RunAll(loop_, std::move(calls));
-  const auto replies = co_await all_calls;
-  for (const Result<EmptyReply>& reply : replies) ROSTRUM_CO_RETURN_IF_ERROR(reply);
+  const std::vector<Status> statuses = co_await all_calls;
+  for (const Status& status : statuses) ROSTRUM_CO_RETURN_IF_ERROR(status);
   co_return EmptyReply{};
 }
 

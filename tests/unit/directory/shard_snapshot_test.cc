@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <random>
 
 #include "support/shard_state_driver.h"
@@ -89,6 +90,25 @@ class ShardSnapshotTest : public testing::TestWithParam<int>, public ShardStateD
     for (int index = 0; index < count; ++index) ApplyRandomCommand();
   }
 
+  // Takes a snapshot, and runs `apply_commands` after each of its parts.
+  void ExpectEqualReplicaAfterRestore(const std::function<void()>& apply_commands) {
+    const size_t snapshot_index = log.size();
+    const Bytes state_at_snapshot = EncodeLogicalState(state);
+    ShardSnapshotSource source(state);
+    ShardState restored_state;
+    while (const std::optional<Bytes> part = source.ReadNextPart()) {
+      ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored_state).ok());
+      apply_commands();
+    }
+    ASSERT_TRUE(EncodeLogicalState(restored_state) == state_at_snapshot);
+    for (size_t index = snapshot_index; index < log.size(); ++index) {
+      ASSERT_EQ(restored_state.ApplyEntry(*Decode<ShardLogEntry>(Encode(log[index]))),
+                replies[index]);
+    }
+    RefreshAllHealth(restored_state);
+    EXPECT_TRUE(EncodeLogicalState(restored_state) == EncodeLogicalState(state));
+  }
+
  private:
   std::mt19937_64 random_{static_cast<uint64_t>(GetParam())};
   std::vector<CommitRequest> puts_;
@@ -106,21 +126,34 @@ TEST_P(ShardSnapshotTest, SnapshotIsUnaffectedByConcurrentCommands) {
   map.streams["updated"].options = {.keep_last = 9, .min_age = std::chrono::seconds(20)};
   DeleteStream("deleted");
   ASSERT_TRUE(state.IsSweeping());
-  const size_t snapshot_index = log.size();
-  const Bytes state_at_snapshot = EncodeLogicalState(state);
-  ShardSnapshotSource source(state);
-  ShardState restored_state;
-  while (const std::optional<Bytes> part = source.ReadNextPart()) {
-    ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored_state).ok());
-    ApplyRandomCommands(80);
+  ExpectEqualReplicaAfterRestore([this] { ApplyRandomCommands(80); });
+}
+
+TEST_P(ShardSnapshotTest, SnapshotSeparatesUnfinishedDeletionsOfOneStream) {
+  for (int round = 0; round < 3; ++round) {
+    DeleteStream("s");
+    for (size_t index = 0; index < 4 * StreamSweeper::kStepSize; ++index) {
+      PutVersion("s/" + std::to_string(DrawBelow(2000)));
+    }
   }
-  ASSERT_TRUE(EncodeLogicalState(restored_state) == state_at_snapshot);
-  for (size_t index = snapshot_index; index < log.size(); ++index) {
-    ASSERT_EQ(restored_state.ApplyEntry(*Decode<ShardLogEntry>(Encode(log[index]))),
-              replies[index]);
-  }
-  RefreshAllHealth(restored_state);
-  EXPECT_TRUE(EncodeLogicalState(restored_state) == EncodeLogicalState(state));
+  // These options must not apply to the deleted versions.
+  DeclareStream("s", {.min_age = std::chrono::seconds(1)});
+  ASSERT_EQ(state.catalog().ListDeletions().size(), 2);
+  ExpectEqualReplicaAfterRestore([this] {
+    PutVersion("s/" + std::to_string(DrawBelow(2000)));
+    AdvanceTime(std::chrono::seconds(1));
+  });
+}
+
+TEST_P(ShardSnapshotTest, SnapshotKeepsTheAgeChecksThatASweepPostponed) {
+  DeclareStream("s", {.min_age = std::chrono::seconds(1)});
+  PutVersion("s/a");
+  for (size_t index = 0; index < 3 * StreamSweeper::kStepSize; ++index) PutVersion("t/a");
+  DeclareStream("t", {.keep_last = 1 + DrawBelow(100)});
+  AdvanceTime(std::chrono::seconds(2));
+  ASSERT_TRUE(LookUp("s/a").ok());
+  ExpectEqualReplicaAfterRestore([this] { AdvanceTime({}); });
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kRetired);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ShardSnapshotTest, testing::Range(0, 8));

@@ -14,6 +14,15 @@ namespace {
 
 enum class RowId : uint32_t {};
 
+std::vector<uint32_t> ListIds(const SortedIdSet<uint32_t>& set, uint32_t min_id) {
+  std::vector<uint32_t> ids;
+  set.VisitIds(min_id, [&](uint32_t id) {
+    ids.push_back(id);
+    return true;
+  });
+  return ids;
+}
+
 TEST(SortedIdSetTest, MatchesASetThroughSplitsAndErasedLeaves) {
   constexpr uint32_t kIdCount = 2000;
   std::mt19937 random(1);
@@ -32,12 +41,27 @@ TEST(SortedIdSetTest, MatchesASetThroughSplitsAndErasedLeaves) {
     ASSERT_EQ(actual.size(), expected.size());
     if (step % 50 != 0) continue;
     const uint32_t min_id = random() % kIdCount;
-    std::vector<uint32_t> visited_ids;
-    actual.VisitIds(min_id, [&](uint32_t visited_id) {
-      visited_ids.push_back(visited_id);
-      return true;
-    });
-    ASSERT_EQ(visited_ids, std::vector(expected.lower_bound(min_id), expected.end()));
+    ASSERT_EQ(ListIds(actual, min_id), std::vector(expected.lower_bound(min_id), expected.end()));
+  }
+}
+
+TEST(SortedIdSetTest, ExtractsRangesAtAndBetweenLeafBoundaries) {
+  constexpr uint32_t kIdCount = 1000;
+  for (const uint32_t min_id : {0, 1, 254, 255, 256, 999, 1000}) {
+    for (const uint32_t id_count : {0, 1, 255, 600, 2000}) {
+      SortedIdSet<uint32_t> set;
+      std::vector<uint32_t> expected_inside;
+      std::vector<uint32_t> expected_outside;
+      for (uint32_t id = 0; id < kIdCount; ++id) {
+        set.InsertId(id);
+        (id >= min_id && id < min_id + id_count ? expected_inside : expected_outside).push_back(id);
+      }
+      const SortedIdSet<uint32_t> range = set.ExtractRange(min_id, min_id + id_count);
+      ASSERT_EQ(ListIds(range, 0), expected_inside);
+      ASSERT_EQ(ListIds(set, 0), expected_outside);
+      ASSERT_EQ(range.size(), expected_inside.size());
+      ASSERT_EQ(set.size(), expected_outside.size());
+    }
   }
 }
 
