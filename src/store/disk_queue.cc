@@ -30,6 +30,16 @@ Task<Status> DiskQueue::Run(DiskJob job) {
   return AwaitValue(result);
 }
 
+void DiskQueue::CancelSpill(ObjectId object) {
+  lanes_[ToInteger(IoClass::kWrite)].waiting.remove_if([&](Request& request) {
+    if (request.job.spilled_object != object) return false;
+    handle_->Post([on_done = std::move(request.on_done)] {
+      on_done({ErrorCode::kCancelled, "the spill was cancelled"});
+    });
+    return true;
+  });
+}
+
 void DiskQueue::StartJobs(Lane& lane) {
   while (!lane.waiting.empty() && lane.running.size() < lane.max_running_count &&
          lane.running_bytes < lane.max_running_bytes) {

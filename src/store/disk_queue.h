@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/task.h"
+#include "protocol/records.h"
 #include "store/disk.h"
 #include "store/loop_handle.h"
 #include "store/write_pacer.h"
@@ -20,7 +21,8 @@ struct DiskJob {
   uint64_t byte_count = 0;
   // Runs on a disk thread. It must own what it uses, because it can outlast its caller (I7).
   std::function<Status(Disk&)> run;
-  bool is_spill = false;  // A write that nothing waits for.
+  bool is_spill = false;                   // A write that nothing waits for.
+  std::optional<ObjectId> spilled_object;  // Set if the write spills only this object.
 };
 
 // What spill needs at the moment.
@@ -56,6 +58,8 @@ class DiskQueue {
   void Submit(DiskJob job, Callback on_done);
   // Submits `job` at once, and not when the task starts.
   Task<Status> Run(DiskJob job);
+  // Fails the waiting jobs whose `spilled_object` is `object` with kCancelled.
+  void CancelSpill(ObjectId object);
 
  private:
   struct Request {

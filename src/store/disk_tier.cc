@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kChunkWindowSize = 4;
 
 Status MakeDiskFullError() { return {ErrorCode::kBackpressure, "the disk tier has no space"}; }
+Status MakeRemovalError() { return {ErrorCode::kNotFound, "the copy was removed"}; }
 
 }  // namespace
 
@@ -81,7 +82,8 @@ Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
   EncodeBlockHeader({location.block->file, 0, {{object, copy->GetChunkChecksums()}}},
                     header->bytes());
   ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(location.block, 0, header->bytes(), header,
-                                                   /*is_spill=*/memory != nullptr));
+                                                   /*is_spill=*/memory != nullptr,
+                                                   memory ? copy.get() : nullptr));
   location.block->objects.assign(1, object.id);
   space_.MarkWritten(*location.block);
   copy->SetDiskLocation(std::move(location));
@@ -89,12 +91,12 @@ Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
 }
 
 Task<Status> DiskTier::SpillChunk(StoredCopy& copy, const DiskLocation& location, uint32_t index) {
-  if (!copy.is_in_store) co_return Status(ErrorCode::kNotFound, "the copy was removed");
+  if (!copy.is_in_store) co_return MakeRemovalError();
   const std::shared_ptr<ArenaBuffer> memory = copy.PinMemory();
   if (!memory) co_return co_await RelocateChunk(copy, location, index);
   const uint64_t offset = location.offset + copy.GetDescriptor().GetChunkOffset(index);
   co_return co_await WriteSectors(location.block, offset, memory->GetChunk(index), memory,
-                                  /*is_spill=*/true);
+                                  /*is_spill=*/true, &copy);
 }
 
 Task<Status> DiskTier::RelocateChunk(StoredCopy& copy, const DiskLocation& location,
@@ -127,18 +129,22 @@ Task<Status> DiskTier::WriteBatch(PackBatch batch) {
 }
 
 Task<Status> DiskTier::WriteSectors(std::shared_ptr<DiskBlock> block, uint64_t offset,
-                                    ByteView data, std::shared_ptr<void> pin, bool is_spill) {
+                                    ByteView data, std::shared_ptr<void> pin, bool is_spill,
+                                    const StoredCopy* spilled_copy) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.AwaitFileCreation(*block));
   ByteView remaining(data.data(), AlignUp(data.size(), kSectorBytes));
   while (!remaining.empty()) {
+    if (spilled_copy != nullptr && !spilled_copy->is_in_store) co_return MakeRemovalError();
     const ByteView sectors =
         is_spill ? remaining.first(std::min(remaining.size(), queue_.GetSpillWriteSize()))
                  : remaining;
     const auto write_sectors = [block, offset, sectors, pin](Disk& disk) {
       return disk.Write(block->file, offset, sectors);
     };
-    auto write = queue_.Run({IoClass::kWrite, sectors.size(), write_sectors, is_spill});
-    const Status status = co_await write;
+    DiskJob job{IoClass::kWrite, sectors.size(), write_sectors, is_spill};
+    if (spilled_copy != nullptr) job.spilled_object = spilled_copy->GetDescriptor().id;
+    const Status status = co_await queue_.Run(std::move(job));
+    if (status.code() == ErrorCode::kCancelled) co_return MakeRemovalError();
     if (!status.ok()) {
       space_.RecordWriteError(status);
       co_return status;

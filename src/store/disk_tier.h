@@ -50,7 +50,8 @@ class DiskTier {
   Task<Status> RelocateChunk(StoredCopy& copy, const DiskLocation& location, uint32_t index);
   // Writes `data` and the rest of its last sector. `pin` keeps that memory valid.
   Task<Status> WriteSectors(std::shared_ptr<DiskBlock> block, uint64_t offset, ByteView data,
-                            std::shared_ptr<void> pin, bool is_spill = false);
+                            std::shared_ptr<void> pin, bool is_spill = false,
+                            const StoredCopy* spilled_copy = nullptr);
   // Reads the sectors that cover a chunk to `sectors`, which `pin` keeps valid.
   Task<Result<ChunkBuffer>> ReadChunk(const StoredCopy& copy, const DiskLocation& location,
                                       uint32_t index, std::byte* sectors,

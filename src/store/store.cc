@@ -114,6 +114,8 @@ class TieredStore final : public Store {
 
   void RemoveCopy(ObjectId object) override {
     table_.Remove(object);
+    // Paced writes would pin the whole copy for seconds, while its removal lowers their rate.
+    queue_.CancelSpill(object);
     capacity_changed_.NotifyAll();
   }
 

@@ -39,6 +39,19 @@ TEST_F(SpillTest, PromptlyRemovedCopiesNeverTouchTheDisk) {
   EXPECT_EQ(disk_.write_count, 0);
 }
 
+TEST_F(SpillTest, RemovalDuringAPacedSpillFreesTheMemoryAtOnce) {
+  const ObjectList objects = PutObjects(2304 * kKiB, 2);  // Below Watermark::kFullRate.
+  ASSERT_GT(store_->GetUsage().disk_written_bytes, 0);
+  ASSERT_LT(store_->GetUsage().disk_written_bytes, kMiB);
+
+  for (const ObjectDescriptor& object : objects) store_->RemoveCopy(object.id);
+  loop_.RunFor(2 * disk_.conditions.max_delay);
+  EXPECT_EQ(store_->GetUsage().ram_used_bytes, 0);
+  loop_.RunFor(std::chrono::seconds(1));
+  EXPECT_TRUE(disk_.files.empty());
+  EXPECT_EQ(store_->GetUsage().disk_error, "");
+}
+
 TEST_F(SpillTest, SmallCopiesShareWrites) {
   const ObjectList objects = PutObjects(4 * kKiB, 4000);
   EXPECT_LT(disk_.write_count, objects.size() / 16);  // The smallest paced write is 64 KiB.
