@@ -61,13 +61,24 @@ lineage saves memory and traffic, and little time.
 One fault test waited 60 s for a regeneration, on an overloaded machine. We explained it by reading, and did not
 reproduce it: a sample waits for an input that itself needs regeneration. Once overdue, it also went to the second
 worker, and none was left. Samples now leave one worker free. A test with a blocking recipe shows the double
-assignment before the change. A recipe's only worker can still wait for such an input until its 60 s timeout.
+assignment before the change.
+
+That did not help when the sample's worker is the only one that can regenerate. A test reproduced this: freeze the holder of
+a version, then put an output of that version. A short timeout on a sample's reads would also abort samples of large inputs,
+and such a recipe would never be verified. Instead, the reply to a busy worker's report says that a regeneration waits for
+it, which cancels the sample's reads. It costs the regeneration at most one report interval.
 
 ## One regeneration that ran twice
 
 The test that 100 readers cause one regeneration failed once. In 72 timed repetitions, 4 ran the recipe twice, about
 60 ms apart. A death starts the regeneration and also moves voters, and the log of the failed run shows a shard changing
-leaders 40 ms after it. Jobs are soft state, so a new leader assigns the job again. A leader now assigns no regeneration
-during its first report interval (0.5 s), and 168 of 168 repetitions passed. That adds up to 0.5 s to a recovery that
-coincides with a leader change. A recipe that takes longer can still run twice then, because a worker's report does not
-name its job.
+leaders 40 ms after it. Jobs are soft state, so a new leader assigned the job again.
+
+| Option | Result |
+| --- | --- |
+| A new leader assigns no regeneration for one report interval (0.5 s) | 168 of 168 repetitions passed. It delays every recovery that coincides with a leader change, and a longer recipe still runs twice. Removed. |
+| A worker's report names its job | Not sufficient alone. An idle worker's long poll reaches the new leader at once, and a busy worker's report up to 0.5 s later. |
+| **The report names the job, and each assignment of a regeneration commits first** | The new leader reserves that job alone for its worker, and assigns the others without delay. It costs one log entry per regeneration. |
+
+The report also covers a job that ends during the election, which the output's shard may still be asking for.
+`NewLeaderDoesNotRepeatARunningRegeneration` fails without the reservation, and also if the reported job is ignored.

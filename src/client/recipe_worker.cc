@@ -93,6 +93,7 @@ void RecipeWorker::Impl::SendReports() {
 void RecipeWorker::Impl::FollowInstruction(std::unique_lock<std::mutex>& lock,
                                            WorkerInstruction instruction) {
   if (instruction.may_exit) is_stopped_ = true;
+  should_abort_sample_ = instruction.should_abort_sample;
   if (instruction.job && !report_.IsBusy()) {
     assigned_job_ = std::move(instruction.job);
     report_.last_assignment = instruction.assignment;
@@ -179,7 +180,8 @@ void RecipeWorker::Impl::FinishJob(JobOutcome outcome, std::string_view message)
 }
 
 client::CallContext RecipeWorker::Impl::MakeCallContext() const {
-  return client::CallContext({kDefaultTimeout, [this] { return is_stopped_.load(); }});
+  return client::CallContext(
+      {kDefaultTimeout, [this] { return is_stopped_ || should_abort_sample_; }});
 }
 
 Result<RecipeTask> RecipeWorker::TakeTask() { return impl_->TakeTask(); }

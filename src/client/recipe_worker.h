@@ -41,6 +41,7 @@ class RecipeWorker::Impl : public std::enable_shared_from_this<Impl> {
   const std::shared_ptr<client::Session> session_;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> is_stopped_ = false;
+  std::atomic<bool> should_abort_sample_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
   WorkerReport report_;

@@ -110,23 +110,32 @@ struct SampleNotice {
 enum class WorkerId : uint64_t {};
 enum class AssignmentId : uint64_t {};
 
+// One execution of a job by one worker.
+struct JobAssignment {
+  AssignmentId id{};
+  ObjectId output;
+  bool is_sample = false;
+};
+
 struct WorkerReport {
   std::string recipe;
   WorkerId worker{};
-  AssignmentId last_assignment{};
-  JobResult result;         // Of `last_assignment`.
-  bool is_leaving = false;  // It still takes jobs, but no longer counts as protection.
+  JobAssignment last_assignment;  // An earlier leader may have made it.
+  JobResult result;               // Of `last_assignment`.
+  bool is_leaving = false;        // It still takes jobs, but no longer counts as protection.
 
   bool IsBusy() const {
-    return last_assignment != AssignmentId{} && result.outcome == JobOutcome::kPending;
+    return last_assignment.id != AssignmentId{} && result.outcome == JobOutcome::kPending;
   }
 };
 
 struct WorkerInstruction {
-  AssignmentId assignment{};
+  JobAssignment assignment;
   std::optional<RecipeJob> job;
   Duration report_interval{};  // The longest pause between the reports of a busy worker.
   bool may_exit = false;       // No output relies on this leaving worker.
+  // A regeneration waits for this worker, so it aborts its sample if that still waits for an input.
+  bool should_abort_sample = false;
 };
 
 // A worker's heartbeat. The reply to an idle, known worker waits briefly for a job.

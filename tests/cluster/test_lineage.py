@@ -15,10 +15,10 @@ def cluster(start_cluster):
     return start_cluster(7, failure_timeout="2s")
 
 
-def put_dependent_output(cluster, function, input_data):
+def put_dependent_output(cluster, function, input_data, worker_nodes=("n1", "n2")):
     """Return a version of "output" that derives from "input/0" and has one replica, on n6."""
-    for node in cluster.nodes[1:3]:
-        node.connect().register_recipe("expand", function)
+    for node in worker_nodes:
+        cluster.connect(node).register_recipe("expand", function)
     client, producer = cluster.connect("n0"), cluster.connect("n6")
     client.put("input/0", input_data)
     client.create_stream("output", keep_last=1)
@@ -82,6 +82,33 @@ def test_blocked_sample_leaves_a_worker_for_regeneration(cluster):
         assert len(blocked_threads) == 1
     finally:
         is_unblocked.set()
+
+
+def test_sample_yields_to_the_regeneration_of_its_input(cluster):
+    is_frozen = threading.Event()
+
+    def repeat_until_frozen(inputs, parameters):
+        if is_frozen.is_set():
+            raise RuntimeError("this worker no longer runs the recipe")
+        return repeat_bytes(inputs, parameters)
+
+    # The samples of this client's puts go to the other worker, which alone can regenerate.
+    client = cluster.connect("n2")
+    client.register_recipe("expand", repeat_until_frozen)
+    input_data = os.urandom(200_000)
+    info = put_dependent_output(cluster, repeat_bytes, input_data, worker_nodes=["n1"])
+    client.create_stream("derived", keep_last=1)
+    lineage = rostrum.Lineage("expand", [(info.name, info.version)])
+
+    def offer_sample_until_regenerated():
+        client.put("derived", input_data * 9, lineage=lineage)
+        return len(cluster.get_holders(client.stat(info.name, info.version))) == 2
+
+    is_frozen.set()
+    cluster.nodes[6].freeze()
+    # The sample's read of its input has a timeout of 60 s.
+    cluster.wait_until(offer_sample_until_regenerated, timeout=40, description="the regeneration")
+    assert client.get(info.name, info.version).checksum == info.checksum
 
 
 def test_arrays_regenerate(cluster):

@@ -104,6 +104,15 @@ Result<EmptyReply> LineageMachine::Apply(const RecordTrustCommand& command) {
   return EmptyReply{};
 }
 
+Result<EmptyReply> LineageMachine::Apply(const RecordAssignmentCommand& command) {
+  const auto entry = table_.recipes().find(command.recipe);
+  if (entry == table_.recipes().end()) return EmptyReply{};
+  std::map<WorkerId, ObjectId>& outputs = entry->second.assigned_outputs;
+  for (const WorkerId worker : command.expired_workers) outputs.erase(worker);
+  outputs[command.worker] = command.output;
+  return EmptyReply{};
+}
+
 void LineageMachine::ConvertOutput(ObjectId object) {
   const OutputRow* output = table_.FindOutput(object);
   if (output == nullptr || output->state != OutputState::kDependent) return;

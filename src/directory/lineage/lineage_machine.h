@@ -27,6 +27,7 @@ class LineageMachine {
 
   // On a recipe's shard.
   Result<EmptyReply> Apply(const RecordTrustCommand& command);
+  Result<EmptyReply> Apply(const RecordAssignmentCommand& command);
 
  private:
   void ConvertOutput(ObjectId object);

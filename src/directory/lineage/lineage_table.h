@@ -49,6 +49,8 @@ struct RecipeRow {
   RecipeTrust trust = RecipeTrust::kUnverified;  // On the recipe's shard.
   Duration run_time{};                           // Of the job that verified it.
   uint64_t regeneration_count = 0;               // Of this shard's versions.
+  // On the recipe's shard: the output that each worker was last assigned to regenerate.
+  std::map<WorkerId, ObjectId> assigned_outputs;
 };
 
 // A shard's replicated lineage data. It is apart from the Catalog, so that versions without lineage

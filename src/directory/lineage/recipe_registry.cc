@@ -7,8 +7,6 @@ namespace rostrum {
 
 RecipeRegistry::RecipeRegistry(const LeaderContext& context)
     : context_(context),
-      first_regeneration_time_(
-          context.loop().MakeDeadline(RecipeWorkerPool::GetReportInterval(context))),
       discovery_end_time_(
           context.loop().MakeDeadline(RecipeWorkerPool::GetWorkerTimeout(context))) {}
 
@@ -49,6 +47,12 @@ Task<Result<WorkerInstruction>> RecipeRegistry::Serve(ReportWorkerRequest reques
       context_.loop().MakeDeadline(RecipeWorkerPool::GetReportInterval(context_));
   while (true) {
     WorkerInstruction instruction = (*pool)->InstructWorker(request.report);
+    if (instruction.job && !instruction.assignment.is_sample) {
+      auto proposal = context_.Propose(
+          (*pool)->MakeAssignmentCommand(request.report.worker, instruction.assignment.output));
+      const Result<EmptyReply> result = co_await proposal;
+      ROSTRUM_CO_RETURN_IF_ERROR(result);
+    }
     if (instruction.job || !*waits_for_job || context_.loop().HasPassed(deadline)) {
       co_return instruction;
     }
@@ -57,19 +61,12 @@ Task<Result<WorkerInstruction>> RecipeRegistry::Serve(ReportWorkerRequest reques
 }
 
 Task<Result<JobResult>> RecipeRegistry::Serve(RegenerateRequest request) {
-  // A worker may be finishing this job for the previous leader. The caller checks that, and asks
-  // again.
-  if (!context_.loop().HasPassed(first_regeneration_time_)) {
-    co_await Sleep(context_.loop(), context_.loop().GetTimeUntil(first_regeneration_time_));
-    co_return JobResult();
-  }
   const auto pool = OpenPool(request.job.lineage.recipe);
   ROSTRUM_CO_RETURN_IF_ERROR(pool);
   const TimePoint deadline =
       context_.loop().MakeDeadline(RecipeWorkerPool::GetReportInterval(context_));
   while (true) {
-    JobResult result =
-        (*pool)->PollRegeneration(request.job, IsDiscoveringWorkers() || context_.IsColdStart());
+    JobResult result = (*pool)->PollRegeneration(request.job);
     if (result.outcome != JobOutcome::kPending || context_.loop().HasPassed(deadline)) {
       co_return result;
     }
@@ -106,7 +103,8 @@ Result<std::shared_ptr<RecipeWorkerPool>> RecipeRegistry::OpenPool(const std::st
     return MakeError(ErrorCode::kBackpressure, "recipe {:?} exceeds the limit of {} per shard",
                      recipe, LineageTable::kMaxRecipeCount);
   }
-  const auto pool = pools_[recipe] = std::make_shared<RecipeWorkerPool>(context_, recipe);
+  const auto pool = pools_[recipe] =
+      std::make_shared<RecipeWorkerPool>(context_, recipe, discovery_end_time_);
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RemoveExpiredEntries());
   return pool;
 }

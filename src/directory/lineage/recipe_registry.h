@@ -29,7 +29,6 @@ class RecipeRegistry {
   Task<> RemoveExpiredEntries();
 
   const LeaderContext& context_;
-  TimePoint first_regeneration_time_;
   // Until then, workers that reported to the previous leader may not have found this one.
   TimePoint discovery_end_time_;
   std::map<std::string, std::shared_ptr<RecipeWorkerPool>> pools_;

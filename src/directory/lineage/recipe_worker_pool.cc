@@ -48,8 +48,8 @@ std::optional<RecordTrustCommand> RecipeWorkerPool::AssessReport(const WorkerRep
     command.trust = RecipeTrust::kMismatched;
   } else if (const auto worker = workers_.find(report.worker); worker != workers_.end()) {
     const std::optional<Assignment>& assignment = worker->second.assignment;
-    if (assignment && assignment->id == report.last_assignment && assignment->is_sample &&
-        report.result.outcome == JobOutcome::kReproduced) {
+    if (assignment && assignment->id == report.last_assignment.id && assignment->is_sample &&
+        !assignment->is_inherited && report.result.outcome == JobOutcome::kReproduced) {
       command.trust = RecipeTrust::kVerified;
       command.run_time = context_.loop().GetTime() - assignment->start_time;
     }
@@ -69,12 +69,19 @@ Result<bool> RecipeWorkerPool::AcceptReport(const WorkerReport& report,
   worker.expiry = context_.loop().MakeDeadline(GetWorkerTimeout(context_));
   worker.is_leaving |= report.is_leaving;
   if (report.IsBusy()) {
-    // An earlier leader made the assignment.
     if (!worker.assignment) {
-      worker.assignment = {.id = report.last_assignment, .start_time = context_.loop().GetTime()};
+      worker.assignment = {report.last_assignment, context_.loop().GetTime(),
+                           /*is_inherited=*/true};
     }
-  } else if (worker.assignment && worker.assignment->id == report.last_assignment) {
+  } else if (worker.assignment && worker.assignment->id == report.last_assignment.id) {
     FinishAssignment(worker, report.result);
+  }
+  if (!report.last_assignment.is_sample) {
+    const ObjectId output = report.last_assignment.output;
+    if (report.result.outcome == JobOutcome::kReproduced) worker.regenerated_output = output;
+    if (const auto job = FindJob(output, false); job != jobs_.end()) {
+      AdoptExecution(*job, report.worker, worker);
+    }
   }
   return is_known && !report.IsBusy() && !worker.is_leaving;
 }
@@ -82,7 +89,14 @@ Result<bool> RecipeWorkerPool::AcceptReport(const WorkerReport& report,
 WorkerInstruction RecipeWorkerPool::InstructWorker(const WorkerReport& report) {
   WorkerInstruction instruction{.report_interval = GetReportInterval(context_)};
   const auto worker = workers_.find(report.worker);
-  if (worker == workers_.end() || report.IsBusy()) return instruction;
+  if (worker == workers_.end()) return instruction;
+  if (report.IsBusy()) {
+    instruction.should_abort_sample =
+        report.last_assignment.is_sample && std::ranges::any_of(jobs_, [&](const Job& job) {
+          return !job.producer && CanAssign(job, report.worker);
+        });
+    return instruction;
+  }
   std::optional<Assignment>& assignment = worker->second.assignment;
   auto job = jobs_.end();
   if (assignment) job = FindJob(assignment->output, assignment->is_sample);  // The reply was lost.
@@ -92,21 +106,32 @@ WorkerInstruction RecipeWorkerPool::InstructWorker(const WorkerReport& report) {
                                [&](const Job& next) { return CanAssign(next, report.worker); });
     if (job == jobs_.end()) return instruction;
     job->tried_workers.insert(report.worker);
-    assignment = {AssignmentId{context_.loop().GenerateRandom() | 1}, job->description.output.id,
-                  job->producer.has_value(), context_.loop().GetTime()};
+    assignment = {{AssignmentId{context_.loop().GenerateRandom() | 1}, job->description.output.id,
+                   job->producer.has_value()},
+                  context_.loop().GetTime()};
   }
-  instruction.assignment = assignment.value().id;
+  instruction.assignment = static_cast<const JobAssignment&>(assignment.value());
   instruction.job = job->description;
   return instruction;
 }
 
-JobResult RecipeWorkerPool::PollRegeneration(const RecipeJob& description,
-                                             bool is_discovering_workers) {
+RecordAssignmentCommand RecipeWorkerPool::MakeAssignmentCommand(WorkerId worker_id,
+                                                                ObjectId output) const {
+  RecordAssignmentCommand command{recipe_, worker_id, output};
+  if (IsDiscoveringWorkers()) return command;
+  for (const auto& [id, assigned_output] : GetRecipeRow().assigned_outputs) {
+    if (!workers_.contains(id)) command.expired_workers.push_back(id);
+  }
+  return command;
+}
+
+JobResult RecipeWorkerPool::PollRegeneration(const RecipeJob& description) {
   auto job = FindJob(description.output.id, false);
   if (job == jobs_.end()) {
     if (jobs_.size() >= kMaxJobCount) return {};
     const bool has_sample = !jobs_.empty() && jobs_.back().producer;
     job = jobs_.insert(has_sample ? std::prev(jobs_.end()) : jobs_.end(), {description});
+    for (const auto& [id, worker] : workers_) AdoptExecution(*job, id, worker);
     changed_.NotifyAll();
   }
   job->expiry = context_.loop().MakeDeadline(4 * context_.GetFailureTimeout());
@@ -115,7 +140,10 @@ JobResult RecipeWorkerPool::PollRegeneration(const RecipeJob& description,
     const bool has_untried_worker = std::ranges::any_of(workers_, [&](const auto& entry) {
       return IsAlive(entry.second) && !job->tried_workers.contains(entry.first);
     });
-    if (is_discovering_workers || has_untried_worker || FindExecutor(*job) != nullptr) return {};
+    if (IsDiscoveringWorkers() || context_.IsColdStart() || has_untried_worker ||
+        FindExecutor(*job) != nullptr) {
+      return {};
+    }
     if (result.outcome == JobOutcome::kPending) {
       result = {JobOutcome::kFailed, fmt::format("recipe {:?} has no worker", recipe_)};
     }
@@ -138,10 +166,11 @@ void RecipeWorkerPool::OfferSample(const RecipeJob& job, NodeId producer) {
   changed_.NotifyAll();
 }
 
-RecipeRow RecipeWorkerPool::GetRecipeRow() const {
+const RecipeRow& RecipeWorkerPool::GetRecipeRow() const {
+  static const RecipeRow kUnknownRecipe;
   const LineageTable::RecipeMap& recipes = context_.state().lineage().recipes();
   const auto entry = recipes.find(recipe_);
-  return entry == recipes.end() ? RecipeRow() : entry->second;
+  return entry == recipes.end() ? kUnknownRecipe : entry->second;
 }
 
 bool RecipeWorkerPool::IsAlive(const Worker& worker) const {
@@ -171,8 +200,8 @@ const RecipeWorkerPool::Worker* RecipeWorkerPool::FindExecutor(const Job& job) c
   return executor;
 }
 
-// A sample can wait for an input that needs regeneration, so samples never occupy the last of
-// several workers.
+// A sample cannot be aborted once the recipe runs, so samples leave one of several workers free for
+// regenerations.
 bool RecipeWorkerPool::CanRunSample(const Worker& worker, NodeId producer) const {
   if (worker.node.value_or(producer) == producer) return false;
   bool is_only_worker = true;
@@ -184,9 +213,21 @@ bool RecipeWorkerPool::CanRunSample(const Worker& worker, NodeId producer) const
   return is_only_worker;
 }
 
+bool RecipeWorkerPool::IsReservedForAnotherWorker(const Job& job, WorkerId worker_id) const {
+  if (job.producer || !IsDiscoveringWorkers()) return false;
+  bool is_reserved = false;
+  for (const auto& [id, output] : GetRecipeRow().assigned_outputs) {
+    if (output != job.description.output.id || job.tried_workers.contains(id)) continue;
+    if (id == worker_id) return false;
+    is_reserved = true;
+  }
+  return is_reserved;
+}
+
 bool RecipeWorkerPool::CanAssign(const Job& job, WorkerId worker_id) const {
   if (IsFinal(job.last_result.outcome) || job.tried_workers.contains(worker_id)) return false;
   if (job.producer && !CanRunSample(workers_.at(worker_id), *job.producer)) return false;
+  if (IsReservedForAnotherWorker(job, worker_id)) return false;
   const Worker* executor = FindExecutor(job);
   return executor == nullptr || IsOverdue(*executor);
 }
@@ -196,6 +237,15 @@ std::list<RecipeWorkerPool::Job>::iterator RecipeWorkerPool::FindJob(ObjectId ou
   return std::ranges::find_if(jobs_, [&](const Job& job) {
     return job.description.output.id == output && job.producer.has_value() == is_sample;
   });
+}
+
+void RecipeWorkerPool::AdoptExecution(Job& regeneration, WorkerId worker_id, const Worker& worker) {
+  const ObjectId output = regeneration.description.output.id;
+  if (worker.assignment && !worker.assignment->is_sample && worker.assignment->output == output) {
+    regeneration.tried_workers.insert(worker_id);
+  }
+  // The regenerated copy has a new id, so `output` never needs a second regeneration.
+  if (worker.regenerated_output == output) regeneration.last_result = {JobOutcome::kReproduced};
 }
 
 void RecipeWorkerPool::FinishAssignment(Worker& worker, const JobResult& result) {

@@ -12,10 +12,16 @@ namespace rostrum {
 
 // The workers and jobs of one recipe, as soft state on the leader of the recipe's shard. Idle
 // workers pull jobs. A job goes to another worker when its worker fails, is silent or is overdue.
+//
+// A new leader does not repeat a running regeneration: it reserves the job for the worker that the
+// log names, until that worker's report says which job it runs or has finished.
 class RecipeWorkerPool {
  public:
-  RecipeWorkerPool(const LeaderContext& context, std::string recipe)
-      : context_(context), recipe_(std::move(recipe)), changed_(context.loop()) {}
+  RecipeWorkerPool(const LeaderContext& context, std::string recipe, TimePoint discovery_end_time)
+      : context_(context),
+        recipe_(std::move(recipe)),
+        discovery_end_time_(discovery_end_time),
+        changed_(context.loop()) {}
 
   // Workers report at this interval, and no request waits for longer.
   static Duration GetReportInterval(const LeaderContext& context) {
@@ -35,9 +41,11 @@ class RecipeWorkerPool {
   // Returns true if the reply should wait for a job.
   Result<bool> AcceptReport(const WorkerReport& report, std::optional<NodeId> node);
   WorkerInstruction InstructWorker(const WorkerReport& report);
+  // Commit the command before sending an instruction that assigns a regeneration.
+  RecordAssignmentCommand MakeAssignmentCommand(WorkerId worker_id, ObjectId output) const;
 
   // Adds the regeneration unless it exists. Removes it when it returns a final result.
-  JobResult PollRegeneration(const RecipeJob& description, bool is_discovering_workers);
+  JobResult PollRegeneration(const RecipeJob& description);
   void OfferSample(const RecipeJob& job, NodeId producer);
 
  private:
@@ -49,11 +57,9 @@ class RecipeWorkerPool {
     JobResult last_result;
   };
 
-  struct Assignment {
-    AssignmentId id{};
-    ObjectId output;
-    bool is_sample = false;
+  struct Assignment : JobAssignment {
     TimePoint start_time;
+    bool is_inherited = false;  // An earlier leader made it, some time before `start_time`.
   };
 
   struct Worker {
@@ -62,20 +68,26 @@ class RecipeWorkerPool {
     bool is_leaving = false;
     bool has_failed = false;  // Its last execution raised an error.
     std::optional<Assignment> assignment;
+    std::optional<ObjectId> regenerated_output;  // Of its last successful regeneration.
   };
 
-  RecipeRow GetRecipeRow() const;
+  const RecipeRow& GetRecipeRow() const;
+  bool IsDiscoveringWorkers() const { return !context_.loop().HasPassed(discovery_end_time_); }
   bool IsAlive(const Worker& worker) const;
   bool IsOverdue(const Worker& worker) const;
   // Returns null unless a live worker runs `job`. Prefers one that is not overdue.
   const Worker* FindExecutor(const Job& job) const;
   bool CanRunSample(const Worker& worker, NodeId producer) const;
+  bool IsReservedForAnotherWorker(const Job& job, WorkerId worker_id) const;
   bool CanAssign(const Job& job, WorkerId worker_id) const;
   std::list<Job>::iterator FindJob(ObjectId output, bool is_sample);
+  // Records in `regeneration` that `worker` runs or has finished it, whichever leader assigned it.
+  static void AdoptExecution(Job& regeneration, WorkerId worker_id, const Worker& worker);
   void FinishAssignment(Worker& worker, const JobResult& result);
 
   const LeaderContext& context_;
   std::string recipe_;
+  TimePoint discovery_end_time_;  // By then, every live worker has reported to this leader.
   std::map<WorkerId, Worker> workers_;
   std::list<Job> jobs_;  // Regenerations in order of arrival, then at most one sample.
   Duration longest_run_time_{};

@@ -97,12 +97,21 @@ struct RecordTrustCommand {
   Duration run_time{};
 };
 
-using ShardCommand =
-    std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
-                 OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
-                 ConfirmDropsCommand, MarkLostCommand, TickCommand, PinInputRequest,
-                 ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
-                 FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest>;
+// Commits before `worker` receives the regeneration of `output`.
+struct RecordAssignmentCommand {
+  using Reply = EmptyReply;
+
+  std::string recipe;
+  WorkerId worker{};
+  ObjectId output;
+  std::vector<WorkerId> expired_workers;  // Their assignments are erased.
+};
+
+using ShardCommand = std::variant<
+    CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest, OfferReplicasRequest,
+    ReportBadReplicaRequest, UpdateMapCommand, ConfirmDropsCommand, MarkLostCommand, TickCommand,
+    PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
+    FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand>;
 
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic
