@@ -37,3 +37,24 @@ A target is hedged after eight times the mean reply time, clamped to 100 to 400 
 target more than it needs while it has a local copy, since congestion at the producer stalls every
 target alike. [The campaign on separate machines](separate-machines.md) explains why a hedge is later
 redirected to the name's new consumer.
+
+## A target that fails after its claim
+
+The coordinator first polled a target only until it had the claim. I assumed that the shard's check
+of the claims covers any later failure. It does not if the put never reaches the shard. A fault test
+failed once with `BackpressureError` after its whole 30 s timeout, in an almost empty space, and 48
+repetitions passed. The logs gave the sequence:
+
+1. The producer's node had restarted 0.1 s earlier and still reserved its capacity for repair, so the
+   client uploaded to another node.
+2. That node claimed its copy and was killed before the second replica had fetched all of it.
+3. Each replacement for the second replica was sent to the dead source, until the timeout. The
+   error was the only refusal that the put had seen.
+
+A simulated test reproduced it at once. Writing it showed a second fault with the same cause: a
+claimed copy's 16 s lease was not renewed, so with three replicas and transfers longer than that, one
+complete replica expired while the other was being replaced, indefinitely.
+
+`PutCopies::RenewClaim` now polls a claimed target every 100 ms while other copies are incomplete.
+The attempt ends within 1 s, and the client uploads again. A put that commits within 100 ms of its
+first claim sends no further message.

@@ -346,6 +346,26 @@ Task<> PutCopies::DriveTarget(Target& target) {
     target_changed_.NotifyAll();
     request.wait_time = poll_interval;
   }
+  if (!object_.IsInline()) co_await RenewClaim(target, request);
+}
+
+// While other copies are incomplete, a claimed one must keep its lease. It may also be their only
+// source, so its failure cannot wait for the shard's check of the claims.
+Task<> PutCopies::RenewClaim(Target& target, StoreReplicaRequest& request) {
+  EventLoop& loop = services_.loop;
+  const Duration interval = services_.view.settings().GetSuspicionTimeout() / 4;
+  request.wait_time = Duration::zero();
+  while (true) {
+    co_await Sleep(loop, interval);
+    if (CoversEnoughDomains(&PutCopies::IsClaimed)) continue;
+    if (!services_.view.IsResponsive(target.node)) break;
+    const Result<StoreReplicaReply> reply =
+        co_await services_.rpc.Call(target.node, request, loop.MakeDeadline(interval));
+    const bool is_unanswered =
+        reply.code() == ErrorCode::kUnavailable || reply.code() == ErrorCode::kOutcomeUnknown;
+    if (!is_unanswered && !(reply.ok() && reply->claim)) break;
+  }
+  FailTarget(target, Status(ErrorCode::kUnavailable, "the node is suspect or has lost the copy"));
 }
 
 std::vector<NodeId> PutCopies::ListSources(const Target& target) const {

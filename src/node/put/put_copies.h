@@ -92,6 +92,7 @@ class PutCopies {
   void AddTarget(NodeId node, bool is_for_consumer);
   Task<> FollowConsumers();
   Task<> DriveTarget(Target& target);
+  Task<> RenewClaim(Target& target, StoreReplicaRequest& request);
   std::vector<NodeId> ListSources(const Target& target) const;
   void FailTarget(Target& target, Status failure);
 

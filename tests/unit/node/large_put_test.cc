@@ -16,6 +16,9 @@ constexpr Duration kTimeout = 60s;
 
 class LargePutTest : public testing::Test {
  protected:
+  explicit LargePutTest(const SpaceSettings& settings = {.shard_count = 2})
+      : space_(loop_, {.node_count = 24, .rack_count = 24, .settings = settings}) {}
+
   void SetUp() override {
     ASSERT_TRUE(space_.Initialize().ok());
     for (const SimulatedHost& host : space_.hosts())
@@ -37,8 +40,8 @@ class LargePutTest : public testing::Test {
     ASSERT_TRUE(loop_.RunTask(OpenSession(host_index).Call(request, kTimeout)).ok());
   }
 
-  void WriteObject() {
-    const session::BeginPutRequest request{{put_, "snapshot/0", kObjectBytes}, kTimeout};
+  void WriteObject(uint64_t size = kObjectBytes) {
+    const session::BeginPutRequest request{{put_, "snapshot/0", size}, kTimeout};
     const ObjectDescriptor object = loop_.RunTask(producer_->Call(request, kTimeout))->object;
     const auto memory = producer_->host().process->store->FindCopy(object.id)->PinMemory();
     session::ChunksWrittenNotice notice{.put = put_};
@@ -49,17 +52,53 @@ class LargePutTest : public testing::Test {
     checksum_ = CombineChecksums(notice.checksums, object.chunk_size, object.size);
   }
 
-  std::vector<std::string> CommitAndListHolders() {
+  // Uploads the object to another node, because the producer's node has no capacity. Returns that
+  // node when it has claimed its copy, and the second copy is incomplete.
+  SimulatedHost& UploadObject() {
+    Store& local_store = *producer_->host().process->store;
+    local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
+    const session::BeginPutRequest request{{put_, "snapshot/0", kObjectBytes}, kTimeout};
+    const auto reply = loop_.RunTask(producer_->Call(request, kTimeout));
+    SimulatedHost& host =
+        space_.GetHost(std::get<session::RemoteLocation>(reply->location).nodes.front().GetId());
+    const std::shared_ptr<Copy> copy = host.process->store->FindCopy(reply->object.id);
+    for (uint32_t index = 0; index < reply->object.GetChunkCount(); ++index) {
+      copy->MarkChunkReady(index, ComputeChecksum(copy->PinMemory()->GetChunk(index)));
+    }
+    checksum_ = copy->GetChecksum().value();
+    loop_.RunFor(200ms);
+    return host;
+  }
+
+  void CreateStream(const StreamOptions& options) {
+    const session::ChangeStreamRequest request{
+        .id = {ClientId{2}, 1}, .stream = "snapshot", .change = options, .timeout = kTimeout};
+    ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kTimeout)).ok());
+  }
+
+  Result<session::PutReply> CommitPut() {
     const session::CommitPutRequest request{
         .put = put_, .checksum = checksum_, .timeout = kTimeout, .final_id = put_};
-    const auto reply = loop_.RunTask(producer_->Call(request, kTimeout));
+    return loop_.RunTask(producer_->Call(request, kTimeout));
+  }
+
+  // The client needs the rest of its timeout to upload the object again.
+  void ExpectPromptRetryableFailure() {
+    const TimePoint start_time = loop_.GetTime();
+    EXPECT_EQ(CommitPut().code(), ErrorCode::kUnavailable);
+    EXPECT_LT(loop_.GetTime() - start_time, 1s);
+  }
+
+  std::vector<std::string> CommitAndListHolders() {
+    const Result<session::PutReply> reply = CommitPut();
+    if (!reply.ok()) return {};
     std::vector<std::string> holders;
     for (const ReplicaInfo& replica : reply->info.value().replicas) holders.push_back(replica.node);
     return holders;
   }
 
   SimulatedLoop loop_;
-  SimulatedSpace space_{loop_, {.node_count = 24, .rack_count = 24}};
+  SimulatedSpace space_;
   std::deque<SimulatedSession> sessions_;
   SimulatedSession* producer_ = nullptr;
   PutId put_{ClientId{1}, 1};
@@ -73,12 +112,7 @@ TEST_F(LargePutTest, ReplicaGoesToTheConsumer) {
 }
 
 TEST_F(LargePutTest, CommitsIfEveryDiskNeedsSecondsToSync) {
-  const session::ChangeStreamRequest request{
-      .id = {ClientId{2}, 1},
-      .stream = "snapshot",
-      .change = StreamOptions{.durability = Durability::kDisk},
-      .timeout = kTimeout};
-  ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kTimeout)).ok());
+  CreateStream({.durability = Durability::kDisk});
   for (SimulatedHost& host : space_.hosts()) {
     host.process->transfer->SetLinkRate(10 * kObjectBytes);
     host.object_disk.conditions = {.min_delay = 2s, .max_delay = 3s};
@@ -107,6 +141,31 @@ TEST_F(LargePutTest, TransferFollowsTheNameOfAFailedConsumer) {
   JoinGroup(2);
   space_.CrashNode(space_.hosts()[1], SimulatedNetwork::FailureMode::kSilent);
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n2"));
+}
+
+TEST_F(LargePutTest, AttemptEndsIfTheOnlyCompleteCopyBecomesSilent) {
+  space_.CrashNode(UploadObject(), SimulatedNetwork::FailureMode::kSilent);
+  ExpectPromptRetryableFailure();
+}
+
+TEST_F(LargePutTest, AttemptEndsIfTheOnlyCompleteCopyIsLostInARestart) {
+  SimulatedHost& host = UploadObject();
+  space_.CrashNode(host);
+  space_.StartNode(host);
+  ExpectPromptRetryableFailure();
+}
+
+class ThreeReplicaPutTest : public LargePutTest {
+ protected:
+  ThreeReplicaPutTest() : LargePutTest({.tolerated_failures = 2, .shard_count = 2}) {}
+};
+
+TEST_F(ThreeReplicaPutTest, CompleteReplicaIsKeptDuringASlowTransferOfAnother) {
+  JoinGroup(1);
+  // The consumer's replica is complete at once. The third takes 24 s, and a lease lasts 16 s.
+  for (const size_t index : {0, 1}) space_.hosts()[index].process->transfer->SetLinkRate(kGiB);
+  WriteObject(6 * kObjectBytes);
+  EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1", testing::_));
 }
 
 }  // namespace
