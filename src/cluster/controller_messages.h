@@ -32,6 +32,8 @@ struct BootstrapRequest {
 // runs under the name, and with kInvalidArgument if the node has no failure domain.
 struct JoinRequest {
   static constexpr MessageType kType{Plane::kConsensus, "controller.Join"};
+  // A recovered controller looks lost until its restarted voters have joined.
+  static constexpr bool kIgnoresGroupLoss = true;
   using Reply = MapChangeReply;
 
   NodeContact contact;

@@ -4,7 +4,6 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
-#include "cluster/controller_messages.h"
 #include "cluster/request_forwarder.h"
 
 namespace rostrum {
@@ -25,13 +24,13 @@ bool IsGroupLost(const ClusterSnapshot& snapshot, GroupId group) {
 class LeaderCall {
  public:
   LeaderCall(Rpc& rpc, ClusterView& view, GroupId group, MessageType type, Bytes payload,
-             Duration wait_time)
+             LeaderCallOptions options)
       : rpc_(rpc),
         view_(view),
         group_(group),
         type_(type),
         payload_(std::move(payload)),
-        wait_time_(wait_time),
+        options_(options),
         suspicion_timeout_(view.settings().GetSuspicionTimeout()),
         start_time_(rpc.loop().GetTime()),
         changed_(rpc.loop()) {
@@ -72,7 +71,7 @@ class LeaderCall {
   GroupId group_;
   MessageType type_;
   Bytes payload_;
-  Duration wait_time_;
+  LeaderCallOptions options_;
   Duration suspicion_timeout_;
   TimePoint start_time_;
   std::optional<NodeId> announced_leader_;
@@ -98,9 +97,7 @@ TimePoint LeaderCall::SendNextAttempt() {
   if (!view_.map().HasGroup(group_)) return kNoDeadline;
   const bool is_leader_pending =
       leader && view_.IsResponsive(*leader) && GetTarget(*leader).is_pending;
-  // A recovered controller looks lost until its restarted voters have joined.
-  const bool is_join = std::string_view(type_.name) == JoinRequest::kType.name;
-  if (!is_join && !is_leader_pending && IsGroupLost(view_.snapshot(), group_)) {
+  if (!options_.ignores_group_loss && !is_leader_pending && IsGroupLost(view_.snapshot(), group_)) {
     result_ =
         MakeError(ErrorCode::kLost, "{} has lost a majority of its voters", DescribeGroup(group_));
     return start_time_;
@@ -138,8 +135,8 @@ TimePoint LeaderCall::SendIfDue(Target& target) {
   if (now < target.retry_time) return target.retry_time;
   if (std::exchange(target.is_pending, true)) ++target.resend_count;
   // The interval doubles, so that resends add little to the load of a leader that is only slow.
-  target.retry_time =
-      AddTimeout(now + suspicion_timeout_ * (2 << std::min(target.resend_count, 10U)), wait_time_);
+  target.retry_time = AddTimeout(
+      now + suspicion_timeout_ * (2 << std::min(target.resend_count, 10U)), options_.wait_time);
   tasks_.Spawn(RunAttempt(target.node));
   return target.retry_time;
 }
@@ -171,7 +168,7 @@ Task<> LeaderCall::ForwardThroughFollowers() {
     }
     if (followers.empty()) continue;
 
-    const TimePoint deadline = AddTimeout(loop.MakeDeadline(2 * delay), wait_time_);
+    const TimePoint deadline = AddTimeout(loop.MakeDeadline(2 * delay), options_.wait_time);
     const ForwardRequest request{*leader, std::string(type_.name), payload_,
                                  loop.GetTimeUntil(deadline)};
     ++unanswered_count_;
@@ -203,9 +200,9 @@ Task<> LeaderCall::WatchView() {
 LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view) : rpc_(rpc), view_(view) {}
 
 Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, Bytes payload,
-                                              Duration wait_time, TimePoint deadline,
+                                              LeaderCallOptions options, TimePoint deadline,
                                               bool* had_unknown_outcome) {
-  LeaderCall call(rpc_, view_, group, type, std::move(payload), wait_time);
+  LeaderCall call(rpc_, view_, group, type, std::move(payload), options);
   while (!call.result() && !rpc_.loop().HasPassed(deadline)) {
     const TimePoint wake_time = std::min(call.SendNextAttempt(), deadline);
     co_await call.WaitForChange(wake_time);

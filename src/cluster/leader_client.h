@@ -10,6 +10,11 @@
 
 namespace rostrum {
 
+struct LeaderCallOptions {
+  Duration wait_time{};             // The leader may hold a long poll for this long.
+  bool ignores_group_loss = false;  // The call tries the voters instead of failing with kLost.
+};
+
 // Sends idempotent requests to the leader of the controller or of a shard. It resends a request as
 // soon as another leader is announced, so a call never waits for a timeout on a silent leader.
 class LeaderClient {
@@ -23,10 +28,13 @@ class LeaderClient {
   Task<Result<typename Request::Reply>> Call(GroupId group, const Request& request,
                                              TimePoint deadline,
                                              bool* had_unknown_outcome = nullptr) {
-    Duration wait_time{};  // The leader may hold a long poll for this long.
-    if constexpr (requires { request.wait_time; }) wait_time = request.wait_time;
+    LeaderCallOptions options;
+    if constexpr (requires { request.wait_time; }) options.wait_time = request.wait_time;
+    if constexpr (requires { Request::kIgnoresGroupLoss; }) {
+      options.ignores_group_loss = Request::kIgnoresGroupLoss;
+    }
     return DecodeReply<typename Request::Reply>(CallEncoded(
-        group, Request::kType, Encode(request), wait_time, deadline, had_unknown_outcome));
+        group, Request::kType, Encode(request), options, deadline, had_unknown_outcome));
   }
 
   // Sets `request.shard` to the shard of `request.name`, and calls it.
@@ -50,7 +58,7 @@ class LeaderClient {
 
  private:
   Task<Result<Bytes>> CallEncoded(GroupId group, MessageType type, Bytes payload,
-                                  Duration wait_time, TimePoint deadline,
+                                  LeaderCallOptions options, TimePoint deadline,
                                   bool* had_unknown_outcome);
 
   Rpc& rpc_;

@@ -127,7 +127,8 @@ void MapWriter::PrepareStreamChange(PendingChange& pending, ClusterMap& next,
   const bool has_later_change = state_.HasLaterChange(request.stream, request.known_change_count) ||
                                 std::ranges::find(new_outcomes, request.stream,
                                                   &RequestOutcome::stream) != new_outcomes.end();
-  auto previous_streams = next.streams;
+  decltype(next.streams) previous_streams;
+  if (has_later_change) previous_streams = next.streams;
   pending.status = ChangeStream(next, request.stream, request.change);
   // A request without effect needs no retry, so hundreds of ranks can create one stream at once.
   pending.is_superseded = has_later_change && next.streams != previous_streams;
