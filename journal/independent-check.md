@@ -170,9 +170,9 @@ did not favour the six clusters over seven other jobs, at a load average of 310.
 of the usual fault rounds. All timeouts but one fell in that period, and that one has the symptoms of the rising
 protection. That starvation explains the others is an inference. Puts with a quota were the first to time out.
 
-**Still open:** when a node dies under several asynchronous puts to one name, a later put can commit before an
+**Fixed later:** when a node dies under several asynchronous puts to one name, a later put can commit before an
 earlier one's retry. The earlier one then ends with an unknown outcome, long before its timeout. That answer is
 accurate, but the put should succeed, and the random-fault tests fail on it. It happened once in all these runs.
-Holding later puts until such a retry has finished should fix it.
+[Decisions on puts](put-decisions.md) has the cause and the fix.
 
 The repeated regeneration was then reproduced and fixed; see [lineage](lineage.md).

@@ -58,10 +58,13 @@ class CallContext {
     return is_interrupted_() ? Status(ErrorCode::kCancelled, "the call was interrupted") : Status();
   }
 
-  // Sleeps for a time that grows with the number of attempts that have failed.
-  Status SleepBeforeRetry(uint32_t failure_count) {
+  // Returns a delay that grows with the number of attempts that have failed.
+  static Duration GetRetryDelay(uint32_t failure_count) {
     constexpr Duration kDelayIncrement = std::chrono::milliseconds(5);
-    std::this_thread::sleep_for(std::min(kDelayIncrement * (failure_count - 1), kCheckInterval));
+    return std::min(kDelayIncrement * (failure_count - 1), kCheckInterval);
+  }
+  Status SleepBeforeRetry(uint32_t failure_count) {
+    std::this_thread::sleep_for(GetRetryDelay(failure_count));
     return CheckInterruption();
   }
 

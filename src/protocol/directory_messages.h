@@ -17,7 +17,7 @@ namespace rostrum {
 enum class CommitOutcome : uint8_t {
   kCommitted,    // By this request, or by an earlier one with the same PutId.
   kUnprotected,  // The valid claims do not meet the stream's protection.
-  kExpired,      // The PutId is too old to check, or a later put of its client has committed.
+  kExpired,      // The PutId is too old to check, or a later put of its client is decided.
 };
 
 struct CommitReply {
@@ -38,8 +38,9 @@ struct InputPins {
   uint32_t depth = 0;            // The longest chain of regenerations that ends in this version.
 };
 
-// Assigns the next version of `object.name`. Fails with kAlreadyExists or kStaleSequence for
-// `sequence`, kBackpressure at the shard's memory budget, and kInvalidArgument on a closed stream.
+// Assigns the next version of `object.name`. Fails with kBackpressure at the shard's memory budget.
+// It refuses a `sequence` with kAlreadyExists or kStaleSequence, and a closed stream with
+// kInvalidArgument. After those three codes, no request with the same PutId commits.
 struct CommitRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Commit"};
   using Reply = CommitReply;
@@ -57,6 +58,9 @@ struct CommitRequest {
   std::optional<InputPins> pins;  // With them, the one claim that they name suffices.
   // If set, `object` replaces this object of an existing version, and no version is assigned.
   std::optional<ObjectId> regenerated_object;
+  // The timestamp of the client's preceding put to the name, if that is unfinished. The request
+  // fails with kUnavailable until the shard has committed or refused that put.
+  std::optional<uint64_t> predecessor_timestamp;
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.

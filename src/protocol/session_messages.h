@@ -80,14 +80,16 @@ struct PutHeader {
   VersionMetadata metadata;
   std::optional<uint64_t> sequence;
   std::optional<Lineage> lineage;
-  std::optional<ObjectId> regenerated_object;  // See CommitRequest.
+  std::optional<ObjectId> regenerated_object;     // See CommitRequest.
+  std::optional<uint64_t> predecessor_timestamp;  // See CommitRequest.
 };
 
 struct PutReply {
-  // If empty, this attempt committed nothing because its PutId has expired. The client repeats the
-  // put with a timestamp of at least `min_timestamp`, unless an earlier attempt may have committed.
-  std::optional<VersionInfo> info;
+  std::optional<VersionInfo> info;  // Set if the put has committed.
+  // Without `info` and `refusal`, the PutId has expired. The client repeats the put with at least
+  // this timestamp, unless an earlier attempt may have committed.
   uint64_t min_timestamp = 0;
+  Status refusal;  // If it is an error, no attempt of the put has committed or ever will.
 };
 
 struct PutInlineRequest {
@@ -133,7 +135,9 @@ struct CommitPutRequest {
   PutId put;  // As in BeginPut.
   uint64_t checksum = 0;
   Duration timeout{};
-  PutId final_id;  // Differs from `put` for an allocation.
+  // These two replace the values in the header of BeginPut.
+  PutId final_id;
+  std::optional<uint64_t> predecessor_timestamp;
 };
 
 struct AbortPutNotice {

@@ -28,6 +28,29 @@ def test_delayed_rollback_spares_the_next_run(start_cluster):
         client.get("snapshot/0", version=2)
 
 
+@pytest.mark.parametrize(
+    ("sequence", "error"),
+    [
+        (5, rostrum.AlreadyExistsError),
+        (4, rostrum.StaleSequenceError),
+        (None, rostrum.InvalidArgumentError),
+    ],
+)
+def test_duplicate_of_a_refused_put_does_not_commit_after_a_deletion(
+    start_cluster, sequence, error
+):
+    cluster = start_cluster(5)
+    client = cluster.connect("n4")
+    client.put("snapshot/0", b"first run", sequence=5)
+    client.close_stream("snapshot")
+    cluster.nodes[4].freeze()
+    with pytest.raises(error):
+        client.put("snapshot/0", b"refused", sequence=sequence)
+    client.delete_stream("snapshot")
+    resume_and_drain_requests(cluster.nodes[4])
+    assert client.put("snapshot/0", b"second run").version == 1
+
+
 def test_event_of_a_deleted_stream_does_not_acknowledge_a_new_version(shared_cluster):
     client = shared_cluster.connect()
     client.create_stream("snapshot", until_consumed=["analysis"])

@@ -1,6 +1,7 @@
 #include "client/put/put_operation.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "protocol/lineage_messages.h"
 #include "protocol/names.h"
@@ -11,12 +12,6 @@ namespace {
 // A put that used up its timeout while it waited for capacity still gets this long to commit,
 // which avoids an unknown outcome.
 constexpr Duration kMinCommitTimeout = kReplyMargin / 2;
-
-// An attempt ends early if a node that it cannot do without fails.
-bool CanRetry(const Status& error, const CallContext& call) {
-  return (error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kOutcomeUnknown) &&
-         !call.HasExpired();
-}
 
 }  // namespace
 
@@ -86,6 +81,7 @@ PutOperation::Outcome PutOperation::Advance(CallContext& call) {
   }
   const Result<std::shared_ptr<Connection>> connection = session_->connections->GetConnection(call);
   if (!connection.ok()) return MakeFinalError(connection.status());
+  if (Clock::now() < retry_time_) return std::nullopt;
   if (!ticket_->CanBeginAttempt(connection->get()) && !call.HasExpired()) return std::nullopt;
   const Status status = SendOnConnection(*connection, call);
   if (status.ok() || AbortAttempt(status, **connection, call)) return std::nullopt;
@@ -93,7 +89,10 @@ PutOperation::Outcome PutOperation::Advance(CallContext& call) {
 }
 
 Status PutOperation::BeginAttempt(const Connection& connection, CallContext& call) {
-  if (attempt_count_ > 0) ROSTRUM_RETURN_IF_ERROR(call.SleepBeforeRetry(attempt_count_));
+  if (attempt_count_ > 0) {
+    std::this_thread::sleep_until(retry_time_);
+    ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
+  }
   const Result<PutId> id = ticket_->BeginAttempt(&connection, call);
   is_refused_by_order_ = !id.ok();
   ROSTRUM_RETURN_IF_ERROR(id);
@@ -131,6 +130,7 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
   ROSTRUM_RETURN_IF_ERROR(BeginAttempt(*connection, call));
   auto request = std::make_shared<session::PutInlineRequest>();
   request->header = header_;
+  request->header.predecessor_timestamp = ticket_->GetPredecessorTimestamp();
   request->data.resize(header_.size);
   request->checksum = source_.ReadWithChecksum(0, request->data);
   request->timeout = call.GetRemainingTime();
@@ -161,7 +161,10 @@ Status PutOperation::WriteAndCommit(PutReservation& reservation, CallContext& ca
     source_checksum_ = *checksum;
   }
   const Duration timeout = std::max(call.GetRemainingTime(), kMinCommitTimeout);
-  auto commit = reservation.SendCommit(header_.id, *checksum, timeout);
+  // The wait for capacity and the write can outlast the shard's deduplication window.
+  if (!may_have_committed_) header_.id = ticket_->RenewId();
+  auto commit =
+      reservation.SendCommit(header_.id, ticket_->GetPredecessorTimestamp(), *checksum, timeout);
   ROSTRUM_RETURN_IF_ERROR(commit);
   ticket_->MarkRequestSent(reservation.connection().get());
   commit_ = std::move(*commit);
@@ -172,41 +175,53 @@ Status PutOperation::WriteAndCommit(PutReservation& reservation, CallContext& ca
 bool PutOperation::AbortAttempt(const Status& error, const Connection& connection,
                                 const CallContext& call) {
   reservation_.reset();
-  if (ticket_) ticket_->EndAttempt(false);
+  if (ticket_) MarkAttemptEnded();
   if (is_refused_by_order_) return false;
   return IsConnectionFailure(error, connection) || CanRetry(error, call);
 }
 
 PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const CallContext& call) {
   PendingReply<session::PutReply> commit = std::exchange(commit_, std::nullopt).value();
+  MarkAttemptEnded();
   if (!commit.HasReply()) {
     may_have_committed_ = true;
-    ticket_->EndAttempt(true);
     if (IsConnectionFailure(wait_status, *commit.connection())) return std::nullopt;
     return MakeFinalError(wait_status);
   }
   Result<Received<session::PutReply>> reply = commit.TakeReply();
   if (!reply.ok()) {
     may_have_committed_ |= reply.code() == ErrorCode::kOutcomeUnknown;
-    ticket_->EndAttempt(may_have_committed_);
     if (CanRetry(reply.status(), call)) return std::nullopt;
     return MakeFinalError(reply.status());
   }
-  std::optional<VersionInfo>& info = reply->message.info;
-  ticket_->EndAttempt(info.has_value());
+  auto& [info, min_timestamp, refusal] = reply->message;
   if (info) return std::move(*info);
+  if (!refusal.ok()) return refusal;
   if (may_have_committed_) {
     return MakeFinalError({ErrorCode::kUnavailable, "its id is too old to check"});
   }
-  ticket_->DiscardTimestamp(reply->message.min_timestamp);
+  ticket_->DiscardTimestamp(min_timestamp);
   return std::nullopt;
 }
 
+void PutOperation::MarkAttemptEnded() {
+  ticket_->EndAttempt();
+  retry_time_ = Clock::now() + CallContext::GetRetryDelay(attempt_count_);
+}
+
+// An attempt ends early if a node that it cannot do without fails, if the attempt of the preceding
+// put has failed, or if the shard is full. The last is an answer only if nothing may have
+// committed.
+bool PutOperation::CanRetry(const Status& error, const CallContext& call) const {
+  const ErrorCode code = error.code();
+  return (code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown ||
+          (code == ErrorCode::kBackpressure && may_have_committed_)) &&
+         !call.HasExpired();
+}
+
 Status PutOperation::MakeFinalError(const Status& error) const {
-  // The shard checks the sequence only of a put that has not committed, and would refuse a delayed
-  // attempt in the same way. The other two codes do not state that the put has not committed.
+  // These two codes do not state that the put has not committed.
   const bool is_accurate =
-      error.code() == ErrorCode::kAlreadyExists || error.code() == ErrorCode::kStaleSequence ||
       error.code() == ErrorCode::kCancelled || error.code() == ErrorCode::kOutcomeUnknown;
   if (is_accurate || !may_have_committed_) return error;
   return MakeError(ErrorCode::kOutcomeUnknown, "the put of {:?} may have committed: {}",

@@ -64,6 +64,8 @@ class PutOperation {
   bool AbortAttempt(const Status& error, const Connection& connection, const CallContext& call);
   // Ends the attempt whose commit has a reply, or has none because of `wait_status`.
   Outcome EndAttempt(const Status& wait_status, const CallContext& call);
+  void MarkAttemptEnded();
+  bool CanRetry(const Status& error, const CallContext& call) const;
   Status MakeFinalError(const Status& error) const;
 
   const std::shared_ptr<Session> session_;
@@ -75,6 +77,7 @@ class PutOperation {
   TimePoint commit_deadline_;
   std::unique_ptr<PutSequencer::Ticket> ticket_;
   uint32_t attempt_count_ = 0;
+  TimePoint retry_time_;  // No attempt begins before it.
   bool is_refused_by_order_ = false;
   bool may_have_committed_ = false;
 };

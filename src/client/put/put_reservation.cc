@@ -117,12 +117,13 @@ Result<uint64_t> PutReservation::WriteSharedMemory(const ObjectMemory& source,
   return CombineChecksums(checksums, object.chunk_size, object.size);
 }
 
-Result<PendingReply<session::PutReply>> PutReservation::SendCommit(PutId final_id,
-                                                                   uint64_t checksum,
-                                                                   Duration timeout) {
+Result<PendingReply<session::PutReply>> PutReservation::SendCommit(
+    PutId final_id, std::optional<uint64_t> predecessor_timestamp, uint64_t checksum,
+    Duration timeout) {
   abort_guard_->connection.reset();
   return PendingReply<session::PutReply>::Start(
-      connection(), session::CommitPutRequest{abort_guard_->put, checksum, timeout, final_id});
+      connection(), session::CommitPutRequest{abort_guard_->put, checksum, timeout, final_id,
+                                              predecessor_timestamp});
 }
 
 }  // namespace rostrum::client

@@ -29,8 +29,9 @@ class PutReservation {
   // The node replicates each chunk while the next ones are written.
   Result<uint64_t> WriteObject(const ObjectMemory& source, Session& session,
                                uint32_t attempt_number, CallContext& call);
-  Result<PendingReply<session::PutReply>> SendCommit(PutId final_id, uint64_t checksum,
-                                                     Duration timeout);
+  Result<PendingReply<session::PutReply>> SendCommit(PutId final_id,
+                                                     std::optional<uint64_t> predecessor_timestamp,
+                                                     uint64_t checksum, Duration timeout);
 
  private:
   struct AbortGuard;

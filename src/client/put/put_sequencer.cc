@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <utility>
 
 namespace rostrum::client {
 
@@ -38,11 +39,9 @@ PutSequencer::Ticket::~Ticket() {
 }
 
 bool PutSequencer::Ticket::IsUnblocked(const Connection* connection) const {
-  const auto is_sent = [connection](const Entry& entry) { return entry.connection == connection; };
-  if (!std::all_of(queue_->second.begin(), entry_, is_sent)) return false;
-  // A new timestamp exceeds those of later puts, so their outcomes must be known first.
-  return entry_->timestamp || std::none_of(std::next(entry_), queue_->second.end(),
-                                           std::mem_fn(&Entry::is_attempt_running));
+  if (entry_->timestamp != 0) return entry_ == queue_->second.begin();
+  return std::all_of(queue_->second.begin(), entry_,
+                     [connection](const Entry& entry) { return entry.connection == connection; });
 }
 
 bool PutSequencer::Ticket::CanBeginAttempt(const Connection* connection) const {
@@ -60,15 +59,8 @@ Result<PutId> PutSequencer::Ticket::BeginAttempt(const Connection* connection, C
                      "another put of {:?} by this client had not finished at the timeout",
                      queue_->first);
   }
-  if (!entry_->timestamp && entry_->is_superseded) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "the put of {:?} expired, and a later put by this client superseded it",
-                     queue_->first);
-  }
-  const uint64_t timestamp = entry_->timestamp ? *entry_->timestamp : sequencer_.AdvanceClock();
-  entry_->timestamp = timestamp;
-  entry_->is_attempt_running = true;
-  return PutId{sequencer_.client_, timestamp};
+  if (std::exchange(entry_->needs_timestamp, false)) entry_->timestamp = sequencer_.AdvanceClock();
+  return PutId{sequencer_.client_, entry_->timestamp};
 }
 
 void PutSequencer::Ticket::MarkRequestSent(const Connection* connection) {
@@ -77,19 +69,23 @@ void PutSequencer::Ticket::MarkRequestSent(const Connection* connection) {
   sequencer_.entry_changed_.notify_all();
 }
 
-void PutSequencer::Ticket::EndAttempt(bool may_have_committed) {
+std::optional<uint64_t> PutSequencer::Ticket::GetPredecessorTimestamp() const {
   const std::lock_guard lock(sequencer_.mutex_);
-  entry_->is_attempt_running = false;
-  entry_->connection = nullptr;
-  if (may_have_committed) {
-    std::for_each(queue_->second.begin(), entry_, [](Entry& entry) { entry.is_superseded = true; });
+  if (entry_ == queue_->second.begin()) return std::nullopt;
+  return std::prev(entry_)->timestamp;
+}
+
+PutId PutSequencer::Ticket::RenewId() {
+  const std::lock_guard lock(sequencer_.mutex_);
+  if (std::all_of(std::next(entry_), queue_->second.end(), std::mem_fn(&Entry::needs_timestamp))) {
+    entry_->timestamp = sequencer_.AdvanceClock();
   }
-  sequencer_.entry_changed_.notify_all();
+  return {sequencer_.client_, entry_->timestamp};
 }
 
 void PutSequencer::Ticket::DiscardTimestamp(uint64_t min_timestamp) {
   const std::lock_guard lock(sequencer_.mutex_);
-  entry_->timestamp.reset();
+  entry_->needs_timestamp = true;
   sequencer_.last_timestamp_ = std::max(sequencer_.last_timestamp_, min_timestamp);
 }
 

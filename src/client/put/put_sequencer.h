@@ -18,15 +18,15 @@ class Connection;
 // Assigns PutIds, and decides when a put may send an attempt, so that one client's puts to a name
 // commit in call order or not at all. Thread-safe.
 //
-// A shard refuses a timestamp below one that has committed, so it suffices that a name's timestamps
-// increase in call order. To avoid such refusals, attempts also reach each node in call order.
+// A shard refuses a timestamp below one that it has decided, so it suffices that a name's
+// timestamps increase in call order. Each commit names the preceding unfinished put, and the shard
+// decides that one first, so a later put cannot make the id of an unfinished one expire.
 class PutSequencer {
  private:
   struct Entry {
-    std::optional<uint64_t> timestamp;  // Empty before the first attempt and after an expiry.
-    bool is_attempt_running = false;
+    uint64_t timestamp = 0;                  // Of the latest attempt. 0 before the first.
+    bool needs_timestamp = true;             // Before the first attempt, and after an expiry.
     const Connection* connection = nullptr;  // Set once the running attempt's request is sent.
-    bool is_superseded = false;              // A later put may have committed.
   };
   using Queues = std::map<std::string, std::list<Entry>>;
 
@@ -41,10 +41,16 @@ class PutSequencer {
 
     // True if BeginAttempt would not block.
     bool CanBeginAttempt(const Connection* connection) const;
-    // Waits until every earlier put has sent its request on `connection` or has finished.
+    // A first attempt waits until every earlier put has sent its request on `connection` or has
+    // finished. A retry waits until they have finished, so that their failures cannot fail it.
     Result<PutId> BeginAttempt(const Connection* connection, CallContext& call);
     void MarkRequestSent(const Connection* connection);
-    void EndAttempt(bool may_have_committed);
+    void EndAttempt() { MarkRequestSent(nullptr); }
+    // These two require a running attempt.
+    std::optional<uint64_t> GetPredecessorTimestamp() const;
+    // Returns a new id, or the current one if a later put has named it as its predecessor. Requires
+    // that no attempt may have committed (I2).
+    PutId RenewId();
     // Has the next attempt use a new timestamp, of at least `min_timestamp`. Requires that no
     // attempt may have committed (I2).
     void DiscardTimestamp(uint64_t min_timestamp);

@@ -4,13 +4,13 @@
 
 namespace rostrum {
 
-std::optional<Version> PutHistory::FindCommittedVersion(std::string_view name, PutId put) const {
+const PutHistory::Row* PutHistory::FindPut(std::string_view name, PutId put) const {
   // A client's timestamps increase in commit order, so a new put visits one row.
   const Row* row = FindNewestPut({HashText(name), put.client});
   while (row != nullptr && row->put.timestamp > put.timestamp && row->predecessor_distance > 0) {
     row = FindRow(row->serial_number - row->predecessor_distance);
   }
-  return row != nullptr && row->put == put ? std::optional(row->version) : std::nullopt;
+  return row != nullptr && row->put == put ? row : nullptr;
 }
 
 uint64_t PutHistory::GetMinTimestamp(std::string_view name, std::optional<NameId> name_id,
@@ -24,14 +24,26 @@ uint64_t PutHistory::GetMinTimestamp(std::string_view name, std::optional<NameId
 }
 
 void PutHistory::AddPut(PutId put, const VersionRow& version) {
-  Row row{.serial_number = header_.evicted_count + commit_order_.size(),
-          .name_hash = HashText(catalog_.GetName(version.name).name),
-          .put = put,
-          .version = version.version,
-          .commit_time = version.commit_time,
-          .name = version.name};
+  AppendRow({.name_hash = HashText(catalog_.GetName(version.name).name),
+             .put = put,
+             .version = version.version,
+             .commit_time = version.commit_time,
+             .name = version.name});
+}
+
+void PutHistory::AddRefusal(PutId put, std::string_view name, std::optional<NameId> name_id,
+                            ErrorCode refusal, Duration now) {
+  AppendRow({.name_hash = HashText(name),
+             .put = put,
+             .commit_time = now,
+             .name = name_id,
+             .refusal = refusal});
+}
+
+void PutHistory::AppendRow(Row row) {
+  row.serial_number = header_.evicted_count + commit_order_.size();
   const auto newest =
-      newest_serial_numbers_.try_emplace({row.name_hash, put.client}, row.serial_number).first;
+      newest_serial_numbers_.try_emplace({row.name_hash, row.put.client}, row.serial_number).first;
   row.predecessor_distance = row.serial_number - std::exchange(newest->second, row.serial_number);
   commit_order_.push_back(table_.InsertRow(row));
 }
@@ -53,9 +65,9 @@ void PutHistory::EvictPuts(Duration now) {
     commit_order_.pop_front();
     const auto newest = newest_serial_numbers_.find({row.name_hash, row.put.client});
     if (newest->second == row.serial_number) newest_serial_numbers_.erase(newest);
-    const bool is_after_deletion = row.serial_number >= header_.put_count_at_deletion;
+    const bool has_valid_name = row.name && row.serial_number >= header_.put_count_at_deletion;
     uint64_t& horizon =
-        is_after_deletion ? catalog_.GetMutableName(row.name).put_horizon : header_.shared_horizon;
+        has_valid_name ? catalog_.GetMutableName(*row.name).put_horizon : header_.shared_horizon;
     horizon = std::max(horizon, row.put.timestamp);
     header_.max_horizon = std::max(header_.max_horizon, horizon);
     ++header_.evicted_count;

@@ -12,7 +12,8 @@
 
 namespace rostrum {
 
-// The bounded window of recent commits that makes a put commit at most once (I2).
+// The bounded window of recent commits and refusals. It makes the first decision on a put final
+// (I2), also after the deletion of the put's stream has removed the reason for a refusal.
 class PutHistory {
  public:
   // A put is evicted once it is older than kMinAge and not among the newest kMinPutCount.
@@ -30,9 +31,10 @@ class PutHistory {
     PutId put;
     Version version = 0;
     Duration commit_time{};
-    NameId name{};
+    std::optional<NameId> name;  // Empty if the put was refused and its name did not exist.
     // The distance, in serial numbers, to the client's previous put of the name. 0 without one.
     uint32_t predecessor_distance = 0;
+    ErrorCode refusal = ErrorCode::kOk;  // kOk if the put has committed as `version`.
   };
   using Table = SnapshotTable<RowId, Row>;
 
@@ -50,12 +52,15 @@ class PutHistory {
   const Header& header() const { return header_; }
   const Table& table() const { return table_; }
 
-  std::optional<Version> FindCommittedVersion(std::string_view name, PutId put) const;
-  // Returns the lowest timestamp that is new for certain, and follows the commits of `client`.
+  // Returns null if the put is undecided, or has been evicted.
+  const Row* FindPut(std::string_view name, PutId put) const;
+  // Returns the lowest timestamp that is new for certain, and follows the decided puts of `client`.
   uint64_t GetMinTimestamp(std::string_view name, std::optional<NameId> name_id,
                            ClientId client) const;
 
   void AddPut(PutId put, const VersionRow& version);
+  void AddRefusal(PutId put, std::string_view name, std::optional<NameId> name_id,
+                  ErrorCode refusal, Duration now);
   // Call when names are deleted, because their horizons are.
   void ShareHorizons();
 
@@ -68,6 +73,7 @@ class PutHistory {
  private:
   using Key = std::pair<uint64_t, ClientId>;  // The name's hash comes first.
 
+  void AppendRow(Row row);
   // These return null if there is no such put, or it has been evicted.
   const Row* FindRow(uint64_t serial_number) const;
   const Row* FindNewestPut(const Key& key) const;

@@ -59,15 +59,23 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   const std::string& name = request.object.name;
   const std::optional<NameId> name_id = catalog_.FindName(name);
   // The PutId comes before the sequence, so that a retry is not taken for a repeated put (I2).
-  if (const std::optional<Version> version = puts_.FindCommittedVersion(name, request.put)) {
-    const auto id = name_id ? catalog_.FindVersion(*name_id, *version) : std::nullopt;
-    return id ? MakeCommitReply(*id) : CommitReply{.version = *version};
+  if (const PutHistory::Row* put = puts_.FindPut(name, request.put)) {
+    return RepeatDecision(*put, request, name_id);
   }
   const uint64_t min_timestamp = puts_.GetMinTimestamp(name, name_id, request.put.client);
   if (request.put.timestamp < min_timestamp) {
     return CommitReply{.outcome = CommitOutcome::kExpired, .min_timestamp = min_timestamp};
   }
-  ROSTRUM_RETURN_IF_ERROR(CheckAdmission(request, name_id));
+  // A decision on this put would make the id of its predecessor expire.
+  if (request.predecessor_timestamp &&
+      puts_.FindPut(name, {request.put.client, *request.predecessor_timestamp}) == nullptr) {
+    return Status(ErrorCode::kUnavailable, "the client's preceding put has not committed");
+  }
+  if (const Status refusal = CheckSequenceAndStream(request, name_id); !refusal.ok()) {
+    puts_.AddRefusal(request.put, name, name_id, refusal.code(), time_);
+    return refusal;
+  }
+  ROSTRUM_RETURN_IF_ERROR(CheckAdmission(request));
 
   const ReplicaList replicas = replicas_.FilterClaims(request.claims);
   Protection protection = map_.GetProtection(name);
@@ -87,7 +95,22 @@ CommitReply ShardState::MakeCommitReply(VersionId id) const {
           .relies_on_lineage = lineage_.FindRegenerableOutput(row.object) != nullptr};
 }
 
-Status ShardState::CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const {
+Result<CommitReply> ShardState::RepeatDecision(const PutHistory::Row& put,
+                                               const CommitRequest& request,
+                                               std::optional<NameId> name) const {
+  if (put.refusal == ErrorCode::kOk) {
+    const auto id = name ? catalog_.FindVersion(*name, put.version) : std::nullopt;
+    return id ? MakeCommitReply(*id) : CommitReply{.version = put.version};
+  }
+  const Status refusal = CheckSequenceAndStream(request, name);
+  if (refusal.code() == put.refusal) return refusal;
+  return MakeError(put.refusal, "an earlier attempt of the put of {:?} was refused for its {}",
+                   request.object.name,
+                   put.refusal == ErrorCode::kInvalidArgument ? "closed stream" : "sequence");
+}
+
+Status ShardState::CheckSequenceAndStream(const CommitRequest& request,
+                                          std::optional<NameId> name) const {
   if (request.sequence && name) {
     ROSTRUM_RETURN_IF_ERROR(CheckSequence(catalog_.GetName(*name), *request.sequence));
   }
@@ -95,6 +118,10 @@ Status ShardState::CheckAdmission(const CommitRequest& request, std::optional<Na
     return MakeError(ErrorCode::kInvalidArgument, "name {:?} is in the closed stream {:?}",
                      request.object.name, GetStreamName(request.object.name));
   }
+  return {};
+}
+
+Status ShardState::CheckAdmission(const CommitRequest& request) const {
   if (map_.phase == SpacePhase::kStopping) {
     return {ErrorCode::kUnavailable, "the space is shutting down"};
   }

@@ -67,7 +67,11 @@ class ShardState {
     return lineage_machine_.Apply(command);
   }
 
-  Status CheckAdmission(const CommitRequest& request, std::optional<NameId> name) const;
+  Result<CommitReply> RepeatDecision(const PutHistory::Row& put, const CommitRequest& request,
+                                     std::optional<NameId> name) const;
+  // An error of this check is final for the put. After one of CheckAdmission, a retry can commit.
+  Status CheckSequenceAndStream(const CommitRequest& request, std::optional<NameId> name) const;
+  Status CheckAdmission(const CommitRequest& request) const;
   bool HasMemoryFor(std::string_view name) const;
   CommitReply MakeCommitReply(VersionId id) const;
   CommitReply PublishVersion(const CommitRequest& request, NameId name,

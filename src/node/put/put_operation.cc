@@ -17,6 +17,12 @@ constexpr uint64_t kMaxOptimisticBytes = 32 * kMiB;
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(200);
 
+// See CommitRequest.
+bool IsFinalRefusal(ErrorCode code) {
+  return code == ErrorCode::kAlreadyExists || code == ErrorCode::kStaleSequence ||
+         code == ErrorCode::kInvalidArgument;
+}
+
 }  // namespace
 
 Task<Status> PutOperation::Reserve(TimePoint deadline) {
@@ -64,8 +70,11 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
 
 Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
   Result<CommitReply> reply = co_await CommitClaims(checksum, deadline);
-  if (quota_charge_) quota_charge_->SetCommitPending(!reply.ok() && has_unanswered_commit_);
+  if (quota_charge_) {
+    quota_charge_->SetCommitPending(!reply.ok() && !is_refused_ && has_unanswered_commit_);
+  }
   quota_charge_.reset();
+  if (is_refused_) co_return session::PutReply{.refusal = reply.status()};
   if (!reply.ok()) {
     co_return co_await services_.admission.ExplainBackpressure(
         TranslateCommitError(reply.status()));
@@ -97,7 +106,8 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
                         .metadata = header_.metadata,
                         .sequence = header_.sequence,
                         .lineage = header_.lineage,
-                        .regenerated_object = header_.regenerated_object};
+                        .regenerated_object = header_.regenerated_object,
+                        .predecessor_timestamp = header_.predecessor_timestamp};
   std::optional<ReplicaId> pinning_claim;
   while (true) {
     Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);
@@ -121,6 +131,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     request.claims = std::move(*claims);
     Result<CommitReply> reply =
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
+    is_refused_ = IsFinalRefusal(reply.code());
     if (!reply.ok() || reply->outcome != CommitOutcome::kUnprotected) co_return reply;
     if (pinning_claim && std::ranges::count(reply->replicas, *pinning_claim) == 0) {
       co_return Status(ErrorCode::kUnavailable, "the release of a pin has fenced the first copy");
@@ -137,12 +148,6 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
 }
 
 Status PutOperation::TranslateCommitError(const Status& error) const {
-  // The shard checks the PutId before these, and would refuse a delayed request in the same way.
-  // A closed stream would not, once it has been deleted.
-  const bool is_final = error.code() == ErrorCode::kAlreadyExists ||
-                        error.code() == ErrorCode::kStaleSequence ||
-                        (error.code() == ErrorCode::kInvalidArgument && !has_unanswered_commit_);
-  if (is_final) return error;
   if (has_unanswered_commit_ || error.code() == ErrorCode::kOutcomeUnknown) {
     return MakeError(ErrorCode::kOutcomeUnknown, "the put of {:?} may have committed: {}",
                      header_.name, error.message());

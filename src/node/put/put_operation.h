@@ -18,7 +18,10 @@ class PutOperation {
       : services_(services), header_(std::move(header)), inline_data_(std::move(inline_data)) {}
 
   const std::string& name() const { return header_.name; }
-  void SetId(PutId id) { header_.id = id; }
+  void SetOrder(PutId id, std::optional<uint64_t> predecessor_timestamp) {
+    header_.id = id;
+    header_.predecessor_timestamp = predecessor_timestamp;
+  }
 
   // Reserves the copies and starts their replication. Must succeed before the calls below.
   Task<Status> Reserve(TimePoint deadline);
@@ -38,6 +41,7 @@ class PutOperation {
   std::optional<QuotaCharge> quota_charge_;
   std::optional<PutCopies> copies_;
   bool has_unanswered_commit_ = false;
+  bool is_refused_ = false;  // The shard has decided that no attempt of the put commits.
 };
 
 }  // namespace rostrum

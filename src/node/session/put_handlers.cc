@@ -66,7 +66,7 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   const auto entry = open_puts_.extract(request.put);
   if (!entry) co_return Status(ErrorCode::kInvalidArgument, "CommitPut names no open put");
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
-  entry.mapped()->operation.SetId(request.final_id);
+  entry.mapped()->operation.SetOrder(request.final_id, request.predecessor_timestamp);
   co_return co_await CommitInOrder(*entry.mapped(), request.checksum, deadline);
 }
 

@@ -14,9 +14,9 @@ class FailoverTest : public ClientFixture {
   using ClientFixture::ClientFixture;
 
   // Returns the id of a put whose commit the local node received and never answered.
-  PutId CrashDuringCommit(std::optional<PutFuture>& future) {
+  PutId CrashDuringCommit(std::optional<PutFuture>& future, const CallOptions& call = {}) {
     node_->Access([](FakeNode::State& state) { state.holds_commits = true; });
-    future = *client_.PutAsync("name", small_data_);
+    future = *client_.PutAsync("name", small_data_, {}, call);
     EXPECT_TRUE(WaitUntil([&] { return !node_->GetState().commit_requests.empty(); }));
     const PutId id = node_->GetState().commit_requests.at(0);
     node_.reset();
@@ -38,23 +38,56 @@ TEST_F(FailoverTest, ResendsAPutWithTheSameId) {
   EXPECT_THAT(other_node_.GetState().commit_requests, testing::ElementsAre(id));
 }
 
-TEST_F(FailoverTest, ARefusalAfterAnUnansweredCommitIsAnUnknownOutcome) {
+TEST_F(FailoverTest, LaterPutsDoNotOvertakeARetryThatFails) {
+  constexpr size_t kPutCount = 6;
+  node_->Access([](FakeNode::State& state) { state.holds_commits = true; });
+  other_node_.Access([](FakeNode::State& state) { state.holds_commits = true; });
+  std::vector<PutFuture> futures = {*client_.PutAsync("name", small_data_)};
+  ASSERT_TRUE(WaitUntil([&] { return !node_->GetState().commit_requests.empty(); }));
+  node_.reset();
+  ASSERT_TRUE(WaitUntil([&] { return !other_node_.GetState().commit_requests.empty(); }));
+  while (futures.size() < kPutCount) futures.push_back(*client_.PutAsync("name", small_data_));
+  ASSERT_TRUE(
+      WaitUntil([&] { return other_node_.GetState().commit_requests.size() == kPutCount; }));
+  other_node_.Access([](FakeNode::State& state) {
+    state.holds_commits = false;
+    state.unavailable_commit_count = 1;
+  });
+  for (size_t i = 0; i < kPutCount; ++i) {
+    const Result<VersionInfo> info = futures[i].Wait();
+    ASSERT_TRUE(info.ok()) << info.status().message();
+    EXPECT_EQ(info->version, i + 1);
+  }
+}
+
+TEST_F(FailoverTest, BackpressureAfterAnUnansweredCommitIsAnUnknownOutcomeAtTheTimeout) {
+  other_node_.Access([](FakeNode::State& state) {
+    state.commit_error = {ErrorCode::kBackpressure, "full"};
+  });
+  std::optional<PutFuture> future;
+  CrashDuringCommit(future, {.timeout = milliseconds(100)});
+  EXPECT_EQ(future.value().Wait().code(), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(client_.Put("name", small_data_).code(), ErrorCode::kBackpressure);
+}
+
+TEST_F(FailoverTest, BackpressureAfterAnUnansweredCommitIsRetried) {
   other_node_.Access([](FakeNode::State& state) {
     state.commit_error = {ErrorCode::kBackpressure, "full"};
   });
   std::optional<PutFuture> future;
   CrashDuringCommit(future);
-  EXPECT_EQ(future.value().Wait().code(), ErrorCode::kOutcomeUnknown);
-  EXPECT_EQ(client_.Put("name", small_data_).code(), ErrorCode::kBackpressure);
+  ASSERT_TRUE(WaitUntil([&] { return !other_node_.GetState().commit_requests.empty(); }));
+  other_node_.Access([](FakeNode::State& state) { state.commit_error = {}; });
+  EXPECT_EQ(future.value().Wait().code(), ErrorCode::kOk);
 }
 
-TEST_F(FailoverTest, AStaleSequenceAfterAnUnansweredCommitIsFinal) {
+TEST_F(FailoverTest, ARefusalAfterAnUnansweredCommitIsFinal) {
   other_node_.Access([](FakeNode::State& state) {
-    state.commit_error = {ErrorCode::kStaleSequence, "stale"};
+    state.refusal = {ErrorCode::kInvalidArgument, "closed"};
   });
   std::optional<PutFuture> future;
   CrashDuringCommit(future);
-  EXPECT_EQ(future.value().Wait().code(), ErrorCode::kStaleSequence);
+  EXPECT_EQ(future.value().Wait().code(), ErrorCode::kInvalidArgument);
 }
 
 TEST_F(FailoverTest, APutThatMayHaveCommittedNeverGetsANewId) {

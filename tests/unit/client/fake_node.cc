@@ -54,7 +54,7 @@ class FakeNode::Session {
     session::ObjectReply object = DescribeObject(request.header);
     object.info.checksum = request.checksum;
     object.location = std::move(request.data);
-    return node_.Commit(request.header.id, std::move(object));
+    return node_.Commit(request.header.id, request.header.predecessor_timestamp, std::move(object));
   }
 
   Result<session::BeginPutReply> BeginPut(const session::BeginPutRequest& request) {
@@ -66,7 +66,7 @@ class FakeNode::Session {
   Task<Result<session::PutReply>> CommitPut(session::CommitPutRequest request) {
     session::ObjectReply object = open_puts_.at(request.put);
     object.info.checksum = request.checksum;
-    return node_.Commit(request.final_id, std::move(object));
+    return node_.Commit(request.final_id, request.predecessor_timestamp, std::move(object));
   }
 
   Task<Result<session::ObjectReply>> GetObject(session::GetRequest request) {
@@ -169,12 +169,22 @@ void FakeNode::Pause() {
   is_paused.wait();
 }
 
-Task<Result<session::PutReply>> FakeNode::Commit(PutId id, session::ObjectReply object) {
+Task<Result<session::PutReply>> FakeNode::Commit(PutId id,
+                                                 std::optional<uint64_t> predecessor_timestamp,
+                                                 session::ObjectReply object) {
   state_.commit_requests.push_back(id);
   while (state_.holds_commits) co_await state_changed_.Wait(kNoDeadline);
   ROSTRUM_CO_RETURN_IF_ERROR(state_.commit_error);
-  session::PutReply reply{.min_timestamp = state_.min_timestamp};
-  if (id.timestamp < state_.min_timestamp) co_return reply;
+  if (state_.unavailable_commit_count > 0) {
+    --state_.unavailable_commit_count;
+    co_return Status(ErrorCode::kUnavailable, "the first copy failed");
+  }
+  session::PutReply reply{.min_timestamp = state_.min_timestamp, .refusal = state_.refusal};
+  if (id.timestamp < state_.min_timestamp || !reply.refusal.ok()) co_return reply;
+  if (predecessor_timestamp && !committed_timestamps_.contains(*predecessor_timestamp)) {
+    co_return Status(ErrorCode::kUnavailable, "the preceding put has not committed");
+  }
+  committed_timestamps_.insert(id.timestamp);
   state_.min_timestamp = id.timestamp + 1;
   object.info.version = state_.versions.size() + 1;
   reply.info = object.info;

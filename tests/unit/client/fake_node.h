@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,10 +27,12 @@ class FakeNode {
     uint32_t abort_count = 0;
     uint32_t corruption_report_count = 0;
 
-    bool holds_commits = false;        // Commits wait until it is false.
-    Status commit_error;               // If set, commits fail with it.
-    uint64_t min_timestamp = 0;        // Older PutIds have expired.
-    uint32_t corrupt_reply_count = 0;  // The next replies with an object get a wrong checksum.
+    bool holds_commits = false;             // Commits wait until it is false.
+    Status refusal;                         // If set, commits are refused with it.
+    Status commit_error;                    // If set, commits fail with it.
+    uint32_t unavailable_commit_count = 0;  // The next commits fail with kUnavailable.
+    uint64_t min_timestamp = 0;             // Older PutIds have expired.
+    uint32_t corrupt_reply_count = 0;       // The next replies with an object get a wrong checksum.
     std::optional<session::OpenArrivalReply> arrival;  // Reset when a client opens it.
   };
 
@@ -56,13 +59,15 @@ class FakeNode {
  private:
   class Session;
 
-  Task<Result<session::PutReply>> Commit(PutId id, session::ObjectReply object);
+  Task<Result<session::PutReply>> Commit(PutId id, std::optional<uint64_t> predecessor_timestamp,
+                                         session::ObjectReply object);
   std::vector<Extent> AllocateExtents(const ObjectDescriptor& object);
 
   LoopbackNode node_;
   FileDescriptor arena_;
   uint64_t allocated_bytes_ = 0;
   State state_;
+  std::set<uint64_t> committed_timestamps_;
   Notifier state_changed_;
   std::shared_ptr<void> pin_counter_ = std::make_shared<int>();
   std::list<Session> sessions_;

@@ -65,6 +65,19 @@ TEST_F(PutTest, ExpiredAsynchronousPutsAreRepeatedInCallOrder) {
   EXPECT_EQ(CopyBytes(client_.Get("name")->bytes), large_data_);
 }
 
+TEST_F(PutTest, ALargePutTakesItsTimestampAfterItsReservation) {
+  node_->Pause();
+  uint64_t reservation_time = 0;
+  const auto resume_node = [&] {
+    if (reservation_time > 0) return false;
+    reservation_time = Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+    node_->Resume();
+    return false;
+  };
+  ASSERT_TRUE(client_.Put("name", large_data_, {}, {.is_interrupted = resume_node}).ok());
+  EXPECT_GE(node_->GetState().commit_requests.at(0).timestamp, reservation_time);
+}
+
 TEST_F(PutTest, OutstandingAsynchronousPutsAreBounded) {
   node_->Access([](FakeNode::State& state) { state.holds_commits = true; });
   std::vector<PutFuture> futures;

@@ -157,6 +157,41 @@ TEST_F(ShardVersionsTest, PutDoesNotCommitAgainAfterItsStreamIsDeleted) {
   EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kNotFound);
 }
 
+TEST_F(ShardVersionsTest, RefusedPutDoesNotCommitAfterItsStreamIsDeleted) {
+  ASSERT_EQ(PutSequence(5), ErrorCode::kOk);
+  map.streams["s"].state = StreamState::kClosed;
+  PublishMap();
+  std::vector<std::pair<CommitRequest, ErrorCode>> refusals = {
+      {MakeCommit("s/a"), ErrorCode::kAlreadyExists},
+      {MakeCommit("s/a"), ErrorCode::kStaleSequence},
+      {MakeCommit("s/a"), ErrorCode::kInvalidArgument},
+      {MakeCommit("s/new"), ErrorCode::kInvalidArgument}};
+  refusals[0].first.sequence = 5;
+  refusals[1].first.sequence = 4;
+  for (const auto& [put, code] : refusals) EXPECT_EQ(Apply(put).code(), code);
+  DeleteStream("s");
+  for (const auto& [put, code] : refusals) EXPECT_EQ(Apply(put).code(), code);
+  EvictPutHistory();
+  for (const auto& [put, code] : refusals) EXPECT_EQ(Apply(put)->outcome, CommitOutcome::kExpired);
+  EXPECT_EQ(PutSequence(4), ErrorCode::kOk);
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
+}
+
+TEST_F(ShardVersionsTest, PutIsNotDecidedBeforeItsPredecessor) {
+  ASSERT_EQ(PutSequence(5), ErrorCode::kOk);
+  const CommitRequest first = MakeCommit("s/a");
+  CommitRequest second = MakeCommit("s/a");
+  second.sequence = 5;
+  second.predecessor_timestamp = first.put.timestamp;
+  CommitRequest third = MakeCommit("s/a");
+  third.predecessor_timestamp = second.put.timestamp;
+  EXPECT_EQ(Apply(second).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(Apply(first)->version, 2);
+  EXPECT_EQ(Apply(third).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(Apply(second).code(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(Apply(third)->version, 3);
+}
+
 TEST_F(ShardVersionsTest, SequenceOutlivesRetirement) {
   DeclareStream("s", {.keep_last = 1});
   for (const uint64_t sequence : {0, 10, 20, 21}) EXPECT_EQ(PutSequence(sequence), ErrorCode::kOk);
