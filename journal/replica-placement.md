@@ -58,3 +58,7 @@ complete replica expired while the other was being replaced, indefinitely.
 `PutCopies::RenewClaim` now polls a claimed target every 100 ms while other copies are incomplete.
 The attempt ends within 1 s, and the client uploads again. A put that commits within 100 ms of its
 first claim sends no further message.
+
+The system simulator had passed 100,000 seeds with this fault, because it accepts a timeout while any
+node is failing. `SingleFailureTest` now bounds the time of each request through one failure. Without
+the fix it fails at its eighth seed; with it, 5,400 seeds pass.

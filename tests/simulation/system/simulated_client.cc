@@ -75,7 +75,9 @@ template <RequestMessage Request>
 Task<Result<typename Request::Reply>> SimulatedClient::Call(Request& request) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await Connect());
   request.timeout = kTimeout;
+  const TimePoint start_time = loop_.GetTime();
   Result<typename Request::Reply> reply = co_await session_->Call(request, kTimeout);
+  max_reply_time_ = std::max(max_reply_time_, loop_.GetTime() - start_time);
   if (!reply.ok()) {
     Log(LogLevel::kInfo, "{} on {}: {}", Request::kType.name, session_->host().contact.name,
         reply.status().message());
@@ -242,7 +244,7 @@ Task<Status> SimulatedClient::SetDurability(std::string stream, Durability durab
 }
 
 Task<> SimulatedClient::ServeRecipe(SimulatedHost& host) {
-  only_host_ = &host;
+  PinToHost(host);
   session::ReportWorkerRequest request{{kRecipe, WorkerId{loop_.GenerateRandom()}}};
   while (true) {
     const Result<WorkerInstruction> instruction = co_await Call(request);

@@ -18,6 +18,8 @@ class SimulatedClient {
 
   // The next operation starts on `host`.
   void MoveToHost(SimulatedHost& host);
+  // Disables failover. Call it before the first operation.
+  void PinToHost(SimulatedHost& host) { only_host_ = &host; }
 
   // With an `input`, the put has a lineage.
   Task<Status> PutObject(std::string name, uint64_t size,
@@ -33,6 +35,8 @@ class SimulatedClient {
   Task<> ServeRecipe(SimulatedHost& host);
   // The highest version of `name` that ConsumeEvents has received.
   Version GetPosition(const std::string& name) const;
+  // The longest time for which any request waited for its node's reply.
+  Duration max_reply_time() const { return max_reply_time_; }
 
  private:
   PutId CreateCallId();
@@ -58,7 +62,8 @@ class SimulatedClient {
   ClientId id_;
   uint64_t last_timestamp_ = 0;
   SimulatedHost* next_host_ = nullptr;
-  SimulatedHost* only_host_ = nullptr;  // A worker fails with its host.
+  SimulatedHost* only_host_ = nullptr;
+  Duration max_reply_time_{};
   std::optional<SimulatedSession> session_;
   session::SubscribeRequest subscription_;
   bool is_subscribed_ = false;  // On `session_`.
