@@ -94,7 +94,25 @@ leave a member with too many names behind for ever, and give nothing to a member
   everything that the others are processing. The wait adds to the failure hand-off of names whose leader and
   consumer failed together, and is the first thing to shorten if that figure needs it.
 
-## Known cost
+## A million names
 
-Registration visits a pattern's names in one step on the consensus loop. With 1,000,000 names on 4 shards, a
-subscription without a group took about 140 ms per shard. Later polls do not depend on the name count.
+A new subscription first visited a pattern's names in one step on the consensus loop: about 140 ms per shard, with
+1,000,000 names on 4 shards. That scan now takes 1,024 names per step.
+
+The registration that follows a leader change carries a position for every name, and was still one message. Its step was
+longer than the election timeout of 400 ms, so it could cause the next leader change. `subscription_benchmark`, with a
+million names on one shard, three alternating runs:
+
+| Longest step | Without a group | A member that claims every name |
+| --- | --- | --- |
+| One message (`--names-per-page 1000000`) | 686, 593, 714 ms | 2.33, 1.98, 2.37 s |
+| **Pages of 4,096 names** | 3.2, 1.7, 1.9 ms | 8.9, 7.2, 7.0 ms |
+
+Applying one large message in steps would have left its decoding in one. Pages of 1,024 names took 1.2 to 2.2 ms, but each
+page costs a round trip, which is slow on a saturated link. The pages can outlast the 80 ms claim period, after which the
+names in the later pages would go to other members, so each full page restarts the period.
+
+Removing a member is still one pass over the group's assignments. It took 0.67 to 0.96 s per million names, and takes 0.35
+to 0.47 s now that it no longer queues a release of each name for a subscriber that is being destroyed. Only names that are
+unacknowledged, or were published in the last two minutes, count. The next step would be to keep a removed member as a
+tombstone, and move its names 1,024 at a time.

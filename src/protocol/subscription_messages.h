@@ -52,8 +52,14 @@ struct SubscriptionSpec {
   Epoch start_epoch{};  // Streams deleted after this epoch deliver nothing more.
 };
 
+// Bounds the time for which one RegisterSubscriberRequest occupies the leader's consensus loop.
+inline constexpr size_t kMaxNamesPerRegistrationPage = 4096;
+
 // Replaces the subscription's registration with a lower (`spec.attempt`, `sequence`). Fails with
 // kCancelled if the leader has a higher one, and with kBackpressure at its subscriber limit.
+//
+// The node sends the names in pages, each after the reply to the previous one, and fetches no event
+// before the last reply. A page fails with kNotFound if the leader does not have the earlier ones.
 struct RegisterSubscriberRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RegisterSubscriber"};
   using Reply = SubscriberToken;
@@ -67,6 +73,7 @@ struct RegisterSubscriberRequest {
   // The names that the previous leader had assigned to this group member.
   std::map<std::string, ByteRate> claims;
   ByteRate other_shards_load = 0;
+  uint64_t page_index = 0;
 };
 
 struct UnregisterSubscriberNotice {

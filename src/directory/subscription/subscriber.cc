@@ -22,14 +22,21 @@ Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
       token_{loop.GenerateRandom()},
       registration_sequence_(request.sequence),
       last_request_{.other_shards_load = request.other_shards_load},
-      last_request_time_(loop.GetTime()),
       changed_(loop) {
-  for (const auto& [name, position] : request.positions) {
-    const Cursor cursor{.position = position, .is_claimed = request.claims.contains(name)};
-    cursors_.emplace_hint(cursors_.end(), name, cursor);
-  }
+  AddPage(request, loop.GetTime());
   if (!spec_.group.empty()) return;
   for (const std::string& pattern : spec_.patterns) existing_names_.AddPattern(pattern);
+}
+
+void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
+  for (const auto& [name, position] : page.positions) {
+    // The name may have been granted since the first page, but none of its events has been sent.
+    Cursor& cursor = cursors_.try_emplace(cursors_.end(), name)->second;
+    cursor.position = position;
+    cursor.is_claimed = page.claims.contains(name);
+  }
+  ++page_count_;
+  last_request_time_ = now;
 }
 
 bool Subscriber::MatchesName(std::string_view name) const {
@@ -61,6 +68,16 @@ void Subscriber::RevokeName(std::string_view name) {
   if (cursor == cursors_.end()) return;
   cursor->second.is_granted = false;
   if (cursor->second.is_claimed) RequestRelease(name, kUnconditionalRelease);
+}
+
+void Subscriber::RevokeAllNames() {
+  for (auto& [name, cursor] : cursors_) {
+    cursor.is_granted = false;
+    if (cursor.is_claimed) {
+      pending_releases_.insert_or_assign(pending_releases_.end(), name, kUnconditionalRelease);
+    }
+  }
+  NotifyChange();
 }
 
 void Subscriber::RequestRelease(std::string_view name, Version max_position) {

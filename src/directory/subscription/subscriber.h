@@ -31,6 +31,10 @@ class Subscriber {
   uint64_t registration_sequence() const { return registration_sequence_; }
   const FetchEventsRequest& last_request() const { return last_request_; }
   TimePoint last_request_time() const { return last_request_time_; }
+  uint64_t page_count() const { return page_count_; }
+
+  // Stores the positions and claims of the registration's next page.
+  void AddPage(const RegisterSubscriberRequest& page, TimePoint now);
 
   bool MatchesName(std::string_view name) const;
   // Returns the highest version of `name` that the node may have.
@@ -42,6 +46,7 @@ class Subscriber {
   void GrantName(std::string_view name, ByteRate rate);
   // Stops sending the events of `name`, and has the node discard those that it has queued.
   void RevokeName(std::string_view name);
+  void RevokeAllNames();
   // Has the node discard them only if its client has received no version above `max_position`.
   void RequestRelease(std::string_view name, Version max_position);
   // True if the node has been sent an event of `name` since it last released the name.
@@ -89,6 +94,7 @@ class Subscriber {
   Incarnation incarnation_;
   SubscriberToken token_;
   uint64_t registration_sequence_;
+  uint64_t page_count_ = 0;
 
   NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
   CursorMap cursors_;

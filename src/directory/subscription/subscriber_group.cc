@@ -54,11 +54,9 @@ SubscriberGroup::SubscriberGroup(EventLoop& loop, const EventSource& source, Gro
       group_(std::move(group)),
       claim_deadline_(claim_deadline) {}
 
-void SubscriberGroup::AddMember(Subscriber& subscriber,
-                                const std::map<std::string, ByteRate>& claims) {
-  std::unique_ptr<Member>& member = members_[subscriber.spec().id];
-  member = std::make_unique<Member>(Member{subscriber, FindDomain(subscriber.node())});
-  for (const auto& [name, rate] : claims) ClaimName(*member, name, rate);
+void SubscriberGroup::AddMember(Subscriber& subscriber) {
+  members_[subscriber.spec().id] =
+      std::make_unique<Member>(Member{subscriber, FindDomain(subscriber.node())});
   for (const std::string& pattern : subscriber.spec().patterns) {
     if (!patterns_.AddPattern(pattern, subscriber.spec().id)) continue;
     existing_names_.AddPattern(pattern);
@@ -67,27 +65,31 @@ void SubscriberGroup::AddMember(Subscriber& subscriber,
   RestartRebalancing();
 }
 
-void SubscriberGroup::ClaimName(Member& member, std::string_view name, ByteRate rate) {
-  if (!member.subscriber.MatchesName(name)) return;  // Its stream has been deleted.
+void SubscriberGroup::ClaimName(Subscriber& subscriber, std::string_view name, ByteRate rate) {
+  if (!subscriber.MatchesName(name)) return;  // Its stream has been deleted.
+  Member& member = *members_.at(subscriber.spec().id);
   Entry& entry = AddEntry(name, rate);
   const Member* owner = entry.second.owner;
-  if (owner != nullptr && owner->subscriber.HasClaim(name)) {
-    member.subscriber.RevokeName(name);
+  if (owner != nullptr && owner != &member && owner->subscriber.HasClaim(name)) {
+    subscriber.RevokeName(name);
     return;
   }
   SetTarget(entry.second, &member, rate);
   SetOwner(entry, &member);
 }
 
+void SubscriberGroup::ExtendClaimPeriod(Duration period) {
+  if (!loop_.HasPassed(claim_deadline_)) claim_deadline_ = loop_.MakeDeadline(period);
+}
+
 void SubscriberGroup::RemoveMember(Subscriber& subscriber) {
   const Member* member = members_.at(subscriber.spec().id).get();
   for (Entry& entry : assignments_) {
-    const Assignment& assignment = entry.second;
-    if (assignment.owner == member && assignment.target == member) {
-      AssignName(entry, nullptr);
-      EnqueueUnassigned(entry.first);
-    } else if (assignment.owner == member) {
-      AssignName(entry, assignment.target);
+    Assignment& assignment = entry.second;
+    if (assignment.owner == member) {
+      assignment.owner = nullptr;
+      AssignName(entry, assignment.target == member ? nullptr : assignment.target);
+      if (assignment.owner == nullptr) EnqueueUnassigned(entry.first);
     } else if (assignment.target == member) {
       AssignName(entry, assignment.owner);
     }
@@ -277,6 +279,7 @@ void SubscriberGroup::ScheduleAssignment() {
 Task<> SubscriberGroup::AssignQueuedNames() {
   while (HasUnassignedNames()) {
     co_await Sleep(loop_, loop_.GetTimeUntil(claim_deadline_));
+    if (!loop_.HasPassed(claim_deadline_)) continue;
     existing_names_.VisitNextNames(
         source_, [this](std::string_view name) { unassigned_names_.emplace_back(name); });
     for (size_t count = 0; count < kMaxNamesPerStep && !unassigned_names_.empty(); ++count) {

@@ -28,8 +28,14 @@ class SubscriberGroup {
   SubscriberGroup(EventLoop& loop, const EventSource& source, GroupId shard, std::string group,
                   TimePoint claim_deadline);
 
-  void AddMember(Subscriber& subscriber, const std::map<std::string, ByteRate>& claims);
-  // The member's names move without waiting for its acknowledgements.
+  void AddMember(Subscriber& subscriber);
+  // Returns a name to the member that had it under the previous leader, unless another member has
+  // been sent its events since. Requires HasMember(subscriber).
+  void ClaimName(Subscriber& subscriber, std::string_view name, ByteRate rate);
+  // Moves the claim deadline to `period` from now, unless it has passed.
+  void ExtendClaimPeriod(Duration period);
+  // The member's names move without waiting for its acknowledgements. If `subscriber` stays
+  // registered, the caller revokes them.
   void RemoveMember(Subscriber& subscriber);
   bool HasMember(const Subscriber& subscriber) const;
   bool IsEmpty() const { return members_.empty(); }
@@ -77,7 +83,6 @@ class SubscriberGroup {
   // Returns the assigned entry of a name that is being published, or null if no member matches it.
   Entry* ActivateName(std::string_view name, uint64_t size, NodeId producer);
   Entry& AddEntry(std::string_view name, ByteRate rate);
-  void ClaimName(Member& member, std::string_view name, ByteRate rate);
 
   // Returns null if no member matches the name.
   Member* ChooseMember(const Entry& entry) const;

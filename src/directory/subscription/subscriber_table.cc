@@ -11,6 +11,12 @@ namespace {
 constexpr size_t kMaxSubscriberCount = 65536;
 constexpr size_t kMaxConsumerHintCount = 4;
 
+std::strong_ordering CompareRegistrations(const RegisterSubscriberRequest& request,
+                                          const Subscriber& existing) {
+  return std::pair(request.spec.attempt, request.sequence) <=>
+         std::pair(existing.spec().attempt, existing.registration_sequence());
+}
+
 }  // namespace
 
 SubscriberTable::SubscriberTable(EventLoop& loop, ClusterView& view, const EventSource& source,
@@ -21,9 +27,11 @@ SubscriberTable::SubscriberTable(EventLoop& loop, ClusterView& view, const Event
 
 // Without this period, the first member to register would receive every version that the others
 // are still processing.
-void SubscriberTable::StartClaimPeriod() {
-  claim_deadline_ = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 5);
+Duration SubscriberTable::GetClaimPeriod() const {
+  return view_.settings().GetSuspicionTimeout() / 5;
 }
+
+void SubscriberTable::StartClaimPeriod() { claim_deadline_ = loop_.MakeDeadline(GetClaimPeriod()); }
 
 bool SubscriberTable::IsDeletedFor(const SubscriptionSpec& spec, std::string_view pattern) const {
   return source_.GetAppliedMap().GetStream(pattern).deletion_epoch > spec.start_epoch;
@@ -86,11 +94,11 @@ std::vector<NodeId> SubscriberTable::FindConsumers(std::string_view name, uint64
 }
 
 Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRequest request) {
+  if (request.page_index > 0) return ContinueRegistration(request);
   SubscriptionSpec& spec = request.spec;
   if (const auto entry = subscribers_.find(spec.id); entry != subscribers_.end()) {
     const Subscriber& existing = entry->second;
-    const auto order = std::pair(spec.attempt, request.sequence) <=>
-                       std::pair(existing.spec().attempt, existing.registration_sequence());
+    const std::strong_ordering order = CompareRegistrations(request, existing);
     if (std::is_lt(order)) return Status(ErrorCode::kCancelled, "the subscription is superseded");
     if (std::is_eq(order)) return existing.token();
     RemoveSubscriber(entry);
@@ -107,11 +115,26 @@ Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRe
       ungrouped_patterns_.AddPattern(pattern, spec.id);
     }
   } else if (view_.IsResponsive(subscriber.node())) {
-    JoinGroup(subscriber, request.claims);
-  } else {
-    for (const auto& [name, rate] : request.claims) subscriber.RevokeName(name);
+    JoinGroup(subscriber);
   }
+  ClaimNames(subscriber, request);
   if (monitor_.GetTaskCount() == 0) monitor_.Spawn(MonitorSubscribers());
+  return subscriber.token();
+}
+
+Result<SubscriberToken> SubscriberTable::ContinueRegistration(
+    const RegisterSubscriberRequest& page) {
+  const auto entry = subscribers_.find(page.spec.id);
+  if (entry == subscribers_.end() || std::is_neq(CompareRegistrations(page, entry->second)) ||
+      page.page_index > entry->second.page_count()) {
+    return MakeError(ErrorCode::kNotFound,
+                     "the registration's pages before page_index {} are unknown", page.page_index);
+  }
+  Subscriber& subscriber = entry->second;
+  // A duplicate must not move a cursor back (P3).
+  if (page.page_index < subscriber.page_count()) return subscriber.token();
+  subscriber.AddPage(page, loop_.GetTime());
+  ClaimNames(subscriber, page);
   return subscriber.token();
 }
 
@@ -137,13 +160,25 @@ SubscriberGroup* SubscriberTable::FindGroup(const Subscriber& subscriber) {
   return entry != groups_.end() && entry->second.HasMember(subscriber) ? &entry->second : nullptr;
 }
 
-void SubscriberTable::JoinGroup(Subscriber& subscriber,
-                                const std::map<std::string, ByteRate>& claims) {
+void SubscriberTable::JoinGroup(Subscriber& subscriber) {
   const std::string& name = subscriber.spec().group;
   if (name.empty() || FindGroup(subscriber) != nullptr) return;
   const auto entry = groups_.try_emplace(name, loop_, source_, shard_, name, claim_deadline_).first;
-  entry->second.AddMember(subscriber, claims);
+  entry->second.AddMember(subscriber);
   subscriber.NotifyChange();
+}
+
+void SubscriberTable::ClaimNames(Subscriber& subscriber, const RegisterSubscriberRequest& page) {
+  SubscriberGroup* group = FindGroup(subscriber);
+  const bool may_have_next_page = page.positions.size() == kMaxNamesPerRegistrationPage;
+  if (group != nullptr && may_have_next_page) group->ExtendClaimPeriod(GetClaimPeriod());
+  for (const auto& [name, rate] : page.claims) {
+    if (group == nullptr) {
+      subscriber.RevokeName(name);
+    } else {
+      group->ClaimName(subscriber, name, rate);
+    }
+  }
 }
 
 void SubscriberTable::LeaveGroup(Subscriber& subscriber) {
@@ -171,9 +206,10 @@ Task<> SubscriberTable::MonitorSubscribers() {
         continue;
       }
       if (view_.IsResponsive(subscriber.node())) {
-        JoinGroup(subscriber, {});
-      } else {
+        JoinGroup(subscriber);
+      } else if (FindGroup(subscriber) != nullptr) {
         LeaveGroup(subscriber);
+        subscriber.RevokeAllNames();
       }
       next_expiry = std::min(next_expiry, expiry);
       ++entry;

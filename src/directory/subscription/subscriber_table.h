@@ -39,11 +39,14 @@ class SubscriberTable : public ShardSubscriptions {
 
   bool IsDeletedFor(const SubscriptionSpec& spec, std::string_view pattern) const;
   bool IsClosed(std::string_view pattern) const;
+  Duration GetClaimPeriod() const;
   void StartClaimPeriod();
+  Result<SubscriberToken> ContinueRegistration(const RegisterSubscriberRequest& page);
 
   // Returns null unless `subscriber` is currently a member of its group.
   SubscriberGroup* FindGroup(const Subscriber& subscriber);
-  void JoinGroup(Subscriber& subscriber, const std::map<std::string, ByteRate>& claims);
+  void JoinGroup(Subscriber& subscriber);
+  void ClaimNames(Subscriber& subscriber, const RegisterSubscriberRequest& page);
   void LeaveGroup(Subscriber& subscriber);
   SubscriberMap::iterator RemoveSubscriber(SubscriberMap::iterator entry);
   Task<> MonitorSubscribers();

@@ -37,8 +37,8 @@ void SubscriptionChannel::Start() { tasks_.Spawn(Run()); }
 Task<> SubscriptionChannel::Run() {
   while (true) {
     while (!context_.view.IsReady()) co_await context_.view.WaitForChange();
-    auto registration = context_.leaders.Call(shard_, MakeRegistration(), kNoDeadline);
-    const Result<SubscriberToken> token = co_await registration;
+    const Result<SubscriberToken> token = co_await SendRegistration();
+    if (token.code() == ErrorCode::kNotFound) continue;
     status_ = token.status();
     if (token.ok()) {
       token_ = *token;
@@ -52,20 +52,27 @@ Task<> SubscriptionChannel::Run() {
   }
 }
 
-RegisterSubscriberRequest SubscriptionChannel::MakeRegistration() {
-  RegisterSubscriberRequest request{.shard = shard_,
-                                    .spec = context_.spec,
-                                    .sequence = ++sequence_,
-                                    .node = context_.view.local_node(),
-                                    .incarnation = context_.view.local_incarnation(),
-                                    .other_shards_load = other_shards_load_};
-  for (const auto& [name, state] : names_) {
-    request.positions.emplace_hint(request.positions.end(), name, state.received_position);
-    if (state.claimed_rate != 0) {
-      request.claims.emplace_hint(request.claims.end(), name, state.claimed_rate);
+Task<Result<SubscriberToken>> SubscriptionChannel::SendRegistration() {
+  RegisterSubscriberRequest page{.shard = shard_,
+                                 .spec = context_.spec,
+                                 .sequence = ++sequence_,
+                                 .node = context_.view.local_node(),
+                                 .incarnation = context_.view.local_incarnation(),
+                                 .other_shards_load = other_shards_load_};
+  // Only a batch adds a name or changes what the pages say, and none is fetched meanwhile.
+  for (auto entry = names_.begin();; ++page.page_index) {
+    page.positions.clear();
+    page.claims.clear();
+    for (; entry != names_.end() && page.positions.size() < kMaxNamesPerRegistrationPage; ++entry) {
+      const auto& [name, state] = *entry;
+      page.positions.emplace_hint(page.positions.end(), name, state.received_position);
+      if (state.claimed_rate != 0) {
+        page.claims.emplace_hint(page.claims.end(), name, state.claimed_rate);
+      }
     }
+    Result<SubscriberToken> token = co_await context_.leaders.Call(shard_, page, kNoDeadline);
+    if (!token.ok() || entry == names_.end()) co_return token;
   }
-  return request;
 }
 
 Task<> SubscriptionChannel::FetchBatches() {

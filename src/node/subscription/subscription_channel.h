@@ -53,7 +53,8 @@ class SubscriptionChannel {
   };
 
   Task<> Run();
-  RegisterSubscriberRequest MakeRegistration();
+  // Fails with kNotFound if the leader has changed between two pages.
+  Task<Result<SubscriberToken>> SendRegistration();
   // Returns once the leader no longer knows the registration.
   Task<> FetchBatches();
   Task<> SendRequest(std::optional<Result<EventBatch>>& reply);

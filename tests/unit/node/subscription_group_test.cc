@@ -195,6 +195,37 @@ TEST_F(SubscriptionGroupTest, SilentFailureOfALeaderRedeliversOnlyItsMembersVers
   EXPECT_THAT(redelivered, testing::UnorderedElementsAreArray(expected));
 }
 
+TEST_F(SubscriptionGroupTest, NewLeaderWaitsForEveryPageOfClaims) {
+  constexpr size_t kNameCount = 4 * kMaxNamesPerRegistrationPage;
+  StartCluster(8, /*shard_count=*/1);
+  StartMembers(1, "a/*");
+  consumers_[0].acknowledges = false;
+  RunPeriod(kNameCount);
+  StartPolling(Subscribe(5, {"a/*"}, "g"));
+
+  network_.SetConditions({.min_delay = 20ms, .max_delay = 20ms});  // The pages take 160 ms.
+  ChangeLeader(0, 7);
+  // Each step applies at most one page, and none assigns the names that are not claimed yet.
+  for (int step = 0; step < 16; ++step) {
+    const uint64_t lookup_count = GetLookupCount();
+    loop_.RunFor(10ms);
+    EXPECT_LE(GetLookupCount() - lookup_count, 2 * kMaxNamesPerRegistrationPage);
+  }
+  loop_.RunFor(5s);
+  EXPECT_THAT(GetEventCounts(), ElementsAre(kNameCount, 0));
+}
+
+TEST_F(SubscriptionGroupTest, LateClaimKeepsANameThatItsMemberWasAssignedMeanwhile) {
+  constexpr size_t kNameCount = kMaxNamesPerRegistrationPage + 1;
+  StartCluster(8, /*shard_count=*/1);
+  StartMembers(1, "a/*");
+  consumers_[0].acknowledges = false;
+  RunPeriod(kNameCount);
+  network_.SetConditions({.min_delay = 50ms, .max_delay = 50ms});  // The claim period is 80 ms.
+  ChangeLeader(0, 7);
+  RunPeriod(kNameCount);
+}
+
 TEST_F(SubscriptionGroupTest, VoluntaryHandoverWaitsForAcknowledgementsWithoutPausingTheName) {
   StartCluster(8);
   StartMembers(1, "a/*");

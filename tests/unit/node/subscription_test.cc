@@ -113,6 +113,25 @@ TEST_F(SubscriptionTest, CostOfAnEventDoesNotGrowWithTheNameCount) {
   EXPECT_LE(GetLookupCount() - lookup_count, 2);
 }
 
+// ConsumeBatch fails on a repeated version.
+TEST_F(SubscriptionTest, RegistrationInPagesSurvivesDuplicatesAndLeaderChanges) {
+  constexpr size_t kNameCount = 10 * kMaxNamesPerRegistrationPage;  // Three pages per shard.
+  CommitBurst("a", kNameCount);
+  TestConsumer& consumer = Subscribe(5, {"a/*"});
+  StartPolling(consumer);
+  loop_.RunFor(2s);
+  network_.SetConditions({.min_delay = 1ms, .max_delay = 1ms, .duplication_probability = 1});
+  for (const size_t leader_index : {6, 7}) {
+    for (size_t shard = 0; shard < 4; ++shard) ChangeLeader(shard, leader_index);
+    loop_.RunFor(4ms);  // The leader has the first page only.
+  }
+  CommitBurst("a", kNameCount);
+  loop_.RunFor(5s);
+  CommitVersion("a/5000");  // It is in the second page.
+  loop_.RunFor(1s);
+  EXPECT_EQ(consumer.events.size(), 2 * kNameCount + 1);
+}
+
 TEST_F(SubscriptionTest, EndsOnceEveryStreamIsClosedAndDelivered) {
   TestConsumer& consumer = Subscribe(5, {"a/*", "b/*"});
   StartPolling(consumer);
