@@ -77,6 +77,7 @@ Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
 
 Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum,
                                                                TimePoint deadline) {
+  is_written_ = true;
   std::optional<ReplicaClaim> local_claim;
   if (local_domain_) {
     const Result<ReplicaClaim> claim = co_await ClaimLocalCopy(checksum, deadline);
@@ -330,7 +331,8 @@ Task<> PutCopies::DriveTarget(Target& target) {
 
     services_.hedge.RecordReplyTime(GetRemainingTime(reply_due_time, loop.GetTime()));
     services_.placer.RecordLoad(target.node, reply->load);
-    const bool awaits_client = !local_copy_ || local_copy_->GetReadyBytes() < object_.size;
+    const bool awaits_client =
+        local_copy_ ? local_copy_->GetReadyBytes() < object_.size : !is_written_;
     if (awaits_client || reply->received_bytes > target.state.received_bytes) {
       const bool is_syncing =
           request.durability == Durability::kDisk && reply->received_bytes == object_.size;

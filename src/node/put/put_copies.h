@@ -114,6 +114,7 @@ class PutCopies {
   TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
   uint32_t maintained_replica_count_ = 0;  // An update of the stream can require more.
   bool is_lagging_ = false;
+  bool is_written_ = false;  // The client has sent the whole object.
   Status last_refusal_;
   Status entry_failure_;  // The only copy that receives the client's bytes is gone.
   Version committed_version_ = 0;

@@ -20,6 +20,8 @@ constexpr std::array kObjectSizes{uint64_t{100}, 600 * kKiB, 2 * kMiB};
 constexpr uint64_t kLinkBytesPerSecond = 20 * kMiB;
 // Half of the default `failure_timeout`.
 constexpr Duration kMaxDelay = seconds(2);
+constexpr std::array kFaults{"kill",      "silence",     "restart",      "pause",      "isolate",
+                             "terminate", "block input", "block output", "stall disks"};
 
 class SingleFailureSimulator {
  public:
@@ -70,8 +72,7 @@ class SingleFailureSimulator {
 
   void FailVictim() {
     using FailureMode = SimulatedNetwork::FailureMode;
-    const std::string_view fault =
-        std::array{"kill", "silence", "restart", "pause", "isolate", "terminate"}[DrawBelow(6)];
+    const std::string_view fault = kFaults[DrawBelow(kFaults.size())];
     Log(LogLevel::kWarning, "fault: {} {}", fault, victim_.contact.name);
     if (fault == "kill" || fault == "restart") space_.CrashNode(victim_, FailureMode::kReset);
     if (fault == "restart") space_.StartNode(victim_);
@@ -79,6 +80,16 @@ class SingleFailureSimulator {
     if (fault == "pause") space_.network().PauseNode(victim_.id);
     if (fault == "isolate") space_.network().IsolateNode(victim_.id);
     if (fault == "terminate") space_.TerminateNode(victim_);
+    for (const SimulatedHost& peer : space_.hosts()) {
+      if (&peer == &victim_) continue;
+      if (fault == "block input") space_.network().BlockLink(peer.id, victim_.id);
+      if (fault == "block output") space_.network().BlockLink(victim_.id, peer.id);
+    }
+    if (fault == "stall disks") {
+      constexpr Duration kDelay = seconds(100);
+      victim_.object_disk.conditions = {.min_delay = kDelay, .max_delay = kDelay};
+      victim_.process->raft_storage->SetConditions({.min_latency = kDelay, .max_latency = kDelay});
+    }
   }
 
   Task<> HandOffObjects(std::string name) {

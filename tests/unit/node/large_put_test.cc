@@ -155,6 +155,14 @@ TEST_F(LargePutTest, AttemptEndsIfTheOnlyCompleteCopyIsLostInARestart) {
   ExpectPromptRetryableFailure();
 }
 
+TEST_F(LargePutTest, UploadedCopyIsHedgedIfItsSyncHangs) {
+  CreateStream({.durability = Durability::kDisk});
+  JoinGroup(1);
+  space_.hosts()[1].object_disk.conditions = {.min_delay = 100s, .max_delay = 101s};
+  ASSERT_EQ(UploadObject().contact.name, "n1");
+  EXPECT_THAT(CommitAndListHolders(), ElementsAre(testing::Ne("n1"), testing::Ne("n1")));
+}
+
 class ThreeReplicaPutTest : public LargePutTest {
  protected:
   ThreeReplicaPutTest() : LargePutTest({.tolerated_failures = 2, .shard_count = 2}) {}
