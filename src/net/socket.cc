@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -183,6 +185,12 @@ TcpPath GetTcpPath(const FileDescriptor& socket) {
   socklen_t size = sizeof(info);
   getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return {std::chrono::microseconds(info.tcpi_min_rtt), info.tcpi_advmss};
+}
+
+uint64_t GetSendQueueBytes(const FileDescriptor& socket) {
+  int byte_count = 0;
+  ioctl(socket.get(), SIOCOUTQ, &byte_count);
+  return byte_count;
 }
 
 Status CheckPeerUser(const FileDescriptor& socket) {

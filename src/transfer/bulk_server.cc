@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/errors.h"
+#include "base/tuning.h"
 
 namespace rostrum {
 namespace {
@@ -12,6 +13,14 @@ constexpr Duration kIdleDelay = std::chrono::milliseconds(10);
 constexpr int kKeepalivesPerSilenceTimeout = 4;
 
 Status MakeNoCopyError() { return {ErrorCode::kNotFound, "the node has no copy of the object"}; }
+
+// Without the window, a repair needs no ramp-up and no polling. It is on because whole chunks delay
+// every commit on slow links. Turn it off if the network gives small messages their own queue
+// (journal/repair-latency.md).
+bool IsSendWindowEnabled() {
+  static const bool kIsEnabled = GetTuningValue("ROSTRUM_SEND_WINDOW", 1) != 0;
+  return kIsEnabled;
+}
 
 }  // namespace
 
@@ -90,10 +99,11 @@ Task<Status> BulkServer::AdmitBackgroundChunk(EventLoop& loop, const BulkHeader&
   const bool needs_slot =
       request.traffic_class == TrafficClass::kBackground && request.requires_complete_copy != 0;
   if (!needs_slot) co_return co_await gate_.AdmitBackgroundChunk(loop, request.traffic_class, size);
+  if (!read.start_time) read.start_time = loop.GetTime();
+  const std::shared_ptr<void> waiter = send_slots_.AddWaiter(*read.start_time);
   while (true) {
     read.send_slot_time = loop.GetTime();
-    read.send_slot = send_slots_.TryAcquireSlot(gate_.HasRecentForeground(read.send_slot_time),
-                                                read.send_slot_time);
+    read.send_slot = send_slots_.TryAcquireSlot(*read.start_time, read.send_slot_time);
     if (read.send_slot &&
         gate_.TryAdmitBackgroundChunk(request.traffic_class, size, read.send_slot_time)) {
       co_return Status();
@@ -159,7 +169,12 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
     const bool is_next_ready = read.foreground && chunk->arena_offset && index + 1 < end_index &&
                                copy->IsChunkReady(index + 1);
     if (is_next_ready) stream.SetCorked(true);
-    auto send = stream.SendChunk(request.object, index, std::move(*chunk), *read.sender);
+    if (read.send_slot && !read.send_window && IsSendWindowEnabled()) {
+      read.send_window =
+          std::make_unique<SendWindow>(GetTcpPath(stream.socket()), stream.loop().GetTime());
+    }
+    auto send = stream.SendChunk(request.object, index, std::move(*chunk), *read.sender,
+                                 read.send_window.get());
     ROSTRUM_CO_RETURN_IF_ERROR(co_await send);
     stream.SetCorked(is_next_ready);
     co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.

@@ -41,9 +41,11 @@ class BulkServer {
   // Lasts until kEndReads, or until the reader has stalled.
   struct Read {
     std::shared_ptr<Copy> copy;
-    std::shared_ptr<void> foreground;  // Null for a background read.
+    std::shared_ptr<void> foreground;     // Null for a background read.
+    std::optional<TimePoint> start_time;  // When the read first needed a slot.
     std::shared_ptr<void> send_slot;
     TimePoint send_slot_time;
+    std::unique_ptr<SendWindow> send_window;  // Only for a read that takes slots.
     std::unique_ptr<ChunkSender> sender;
     std::shared_ptr<void> sent_memory;  // The kernel may still reference it (I7).
   };

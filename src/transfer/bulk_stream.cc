@@ -137,22 +137,47 @@ Task<Status> BulkStream::SendFrame(const BulkHeader& header, ByteView payload) {
 }
 
 Task<Status> BulkStream::SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk,
-                                   ChunkSender& sender) {
+                                   ChunkSender& sender, SendWindow* window) {
   const BulkHeader header{.type = BulkFrameType::kChunk,
                           .payload_size = static_cast<uint32_t>(chunk.data.size()),
                           .object = object,
                           .chunk_index = index,
                           .checksum = chunk.checksum};
+  uint64_t end_position = 0;  // Of the part that is being sent.
   SendFunction send_some = SendSome;
+  Bytes private_payload;
   if (chunk.arena_offset) {
-    const uint64_t end_offset = *chunk.arena_offset + chunk.data.size();
-    send_some = [&sender, end_offset](const FileDescriptor& socket, SendBuffers& buffers) {
-      return sender.Send(socket, buffers, end_offset);
+    send_some = [&](const FileDescriptor& socket, SendBuffers& buffers) {
+      return sender.Send(socket, buffers, *chunk.arena_offset + end_position);
     };
+  } else if (window != nullptr) {  // A slow link must not block this node's disk reads.
+    private_payload = CopyBytes(chunk.data);
+    chunk = {.data = private_payload};
   }
-  auto send = SendBytes({ViewBytes(header), chunk.data},
-                        chunk.arena_offset ? nullptr : std::move(chunk.pin), std::move(send_some));
-  co_return co_await send;
+  ByteView unsent_header = ViewBytes(header);
+  do {
+    ByteView part = chunk.data.subspan(end_position);
+    if (window != nullptr) {
+      const uint64_t part_size = co_await WaitForWindow(*window, part.size());
+      part = part.first(part_size);
+    }
+    end_position += part.size();
+    auto send = SendBytes({std::exchange(unsent_header, {}), part},
+                          chunk.arena_offset ? nullptr : std::exchange(chunk.pin, {}), send_some);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await send);
+  } while (end_position < chunk.data.size());
+  co_return Status();
+}
+
+Task<uint64_t> BulkStream::WaitForWindow(SendWindow& window, uint64_t max_bytes) {
+  const TimePoint deadline = loop().MakeDeadline(silence_timeout_);
+  while (!loop().HasPassed(deadline)) {
+    const uint64_t byte_count =
+        window.AdmitBytes(max_bytes, GetSendQueueBytes(socket()), loop().GetTime());
+    if (byte_count > 0) co_return byte_count;
+    co_await Sleep(loop(), SendWindow::kPollInterval);
+  }
+  co_return max_bytes;
 }
 
 Task<Status> BulkStream::SendStatus(Status status) {

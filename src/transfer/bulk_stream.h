@@ -7,6 +7,7 @@
 #include "net/bulk_frame.h"
 #include "store/copy.h"
 #include "transfer/chunk_sender.h"
+#include "transfer/send_window.h"
 
 namespace rostrum {
 
@@ -43,7 +44,9 @@ class BulkStream {
   Task<Status> DiscardPayload(uint32_t size);
 
   Task<Status> SendFrame(const BulkHeader& header, ByteView payload = {});
-  Task<Status> SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk, ChunkSender& sender);
+  // Sends the payload in the parts that `window` admits, or at once if it is null.
+  Task<Status> SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk, ChunkSender& sender,
+                         SendWindow* window);
   Task<Status> SendStatus(Status status);
   // A corked socket sends only full packets. Any frame other than a chunk uncorks it.
   void SetCorked(bool is_corked);
@@ -54,6 +57,9 @@ class BulkStream {
   TimePoint GetReceiveDeadline(TimePoint start_time) const;
   Task<Result<size_t>> ReceiveSegment(MutableByteView buffer);
   Task<Result<size_t>> ReceiveBatch(MutableByteView buffer, TimePoint deadline);
+  // Returns how many of `max_bytes` to send next: all of them after the silence timeout, so that
+  // SendBytes deals with a peer that has stopped receiving.
+  Task<uint64_t> WaitForWindow(SendWindow& window, uint64_t max_bytes);
   // `staging_pin` is set if the payload is in one of the store's few disk buffers.
   Task<Status> SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin,
                          SendFunction send_some = SendSome);

@@ -4,11 +4,23 @@
 
 namespace rostrum {
 
-std::shared_ptr<void> SendSlots::TryAcquireSlot(bool has_foreground, TimePoint now) {
+std::shared_ptr<void> SendSlots::AddWaiter(TimePoint read_start_time) {
   const std::lock_guard lock(mutex_);
-  // A second slot keeps the link busy while the first chunk goes to a busy reader.
-  const int slot_count = std::max(slot_count_, has_foreground ? 1 : 2);
-  if (used_count_ >= slot_count && now < last_acquire_time_ + kStallTimeout) return nullptr;
+  return {this, [entry = waiter_start_times_.insert(read_start_time)](SendSlots* slots) {
+            const std::lock_guard remove_lock(slots->mutex_);
+            slots->waiter_start_times_.erase(entry);
+          }};
+}
+
+std::shared_ptr<void> SendSlots::TryAcquireSlot(TimePoint read_start_time, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  const int free_count =
+      std::max(slot_count_ - used_count_, now < last_acquire_time_ + kStallTimeout ? 0 : 1);
+  if (free_count == 0 ||
+      std::distance(waiter_start_times_.begin(),
+                    waiter_start_times_.lower_bound(read_start_time)) >= free_count) {
+    return nullptr;
+  }
   ++used_count_;
   last_acquire_time_ = now;
   return {this, [](SendSlots* slots) {
@@ -20,8 +32,8 @@ std::shared_ptr<void> SendSlots::TryAcquireSlot(bool has_foreground, TimePoint n
 void SendSlots::RecordChunkTime(Duration chunk_time) {
   constexpr int kMaxSlotCount = 256;
   const std::lock_guard lock(mutex_);
-  slot_count_ = std::clamp(chunk_time < kTargetChunkTime ? slot_count_ + 1 : slot_count_ / 2, 1,
-                           kMaxSlotCount);
+  slot_count_ = std::clamp(chunk_time < kTargetChunkTime ? slot_count_ + 1 : slot_count_ / 2,
+                           kMinSlotCount, kMaxSlotCount);
 }
 
 }  // namespace rostrum

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "base/clock.h"
 
@@ -16,15 +17,21 @@ class SendSlots {
   // If no slot has been taken for this long, the readers that hold them count as stalled.
   static constexpr Duration kStallTimeout = std::chrono::milliseconds(130);
 
-  // Returns null if no slot is free. The slot is held until the result is destroyed.
-  // `has_foreground` is true if the link has recently carried foreground chunks.
-  std::shared_ptr<void> TryAcquireSlot(bool has_foreground, TimePoint now);
+  // The read that began at `read_start_time` waits for a slot until the result is destroyed.
+  std::shared_ptr<void> AddWaiter(TimePoint read_start_time);
+  // Returns null unless a slot is left after every older waiter has one, so that objects complete
+  // one after another. The slot is held until the result is destroyed.
+  std::shared_ptr<void> TryAcquireSlot(TimePoint read_start_time, TimePoint now);
   // `chunk_time` lasts from the acquisition of a slot until the reader's next request.
   void RecordChunkTime(Duration chunk_time);
 
  private:
+  // A second slot keeps the link busy while the first chunk goes to a busy reader.
+  static constexpr int kMinSlotCount = 2;
+
   std::mutex mutex_;
-  int slot_count_ = 1;
+  std::multiset<TimePoint> waiter_start_times_;
+  int slot_count_ = kMinSlotCount;
   int used_count_ = 0;
   TimePoint last_acquire_time_;
 };

@@ -187,6 +187,18 @@ TEST_F(TcpTransferTest, StreamsThroughTheDiskOfANodeWithLessRam) {
   EXPECT_TRUE(target_.HasIntactCopy(object_));
 }
 
+TEST_F(TcpTransferTest, RepairReceivesChunksInPartsFromRamAndFromDisk) {
+  source_.StoreObject(object_);
+  TransferNode small("small", 4 * kMiB);
+  for (const auto& [holder, receiver] : {std::pair(&source_, &small), {&small, &target_}}) {
+    receiver->AddPeer(*holder);
+    const FetchOptions options{.traffic_class = TrafficClass::kBackground,
+                               .holders = {holder->GetId()}};
+    ASSERT_TRUE(receiver->StartFetch(object_, {}, options).get().ok());
+  }
+  EXPECT_TRUE(target_.HasIntactCopy(object_));
+}
+
 TEST_F(TcpTransferTest, ClientUploadsAndThenDownloadsThroughARemoval) {
   source_.CreateCopy(object_);
   const auto client = ConnectClient();
