@@ -30,6 +30,8 @@ class ConsumerHints {
   struct Hint {
     std::vector<NodeId> nodes;
     TimePoint inline_resume_time;
+    TimePoint put_start_time;  // Of the last put that was not inline.
+    TimePoint update_time;     // A put updates the hint when it commits.
   };
 
   EventLoop& loop_;

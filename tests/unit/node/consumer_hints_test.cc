@@ -1,5 +1,6 @@
 #include "node/put/consumer_hints.h"
 
+#include "protocol/subscription_messages.h"
 #include "replica_fixture.h"
 
 namespace rostrum {
@@ -19,6 +20,23 @@ TEST_F(ConsumerHintsTest, DeclinedDeliverySuspendsTheHintOfInlineObjectsForASeco
   EXPECT_THAT(loop_.RunTask(hints.FindConsumers(large_object)), ElementsAre(kSecond));
   loop_.RunFor(std::chrono::seconds(1));
   EXPECT_THAT(loop_.RunTask(hints.FindConsumers(inline_object)), ElementsAre(kSecond));
+}
+
+TEST_F(ConsumerHintsTest, AsksTheShardOnlyAfterASlowPut) {
+  RpcHandlers shard(network_.GetRpc(kShardLeader, Plane::kConsensus).dispatcher());
+  shard.Register<FindConsumersRequest>(
+      [](const FindConsumersRequest&) -> Result<std::vector<NodeId>> {
+        return std::vector{kThird};
+      });
+  ConsumerHints hints(loop_, GetProcess(kFirst).view, GetProcess(kFirst).leaders);
+  const ObjectDescriptor object = MakeTestObject(1, kMiB, "stream/0");
+  for (const auto& [put_milliseconds, expected_node] :
+       {std::pair(0, kSecond), {500, kThird}, {5, kSecond}}) {
+    loop_.RunFor(std::chrono::milliseconds(put_milliseconds));
+    hints.RecordConsumers("stream/0", {kSecond});
+    loop_.RunFor(std::chrono::seconds(5));
+    EXPECT_THAT(loop_.RunTask(hints.FindConsumers(object)), ElementsAre(expected_node));
+  }
 }
 
 }  // namespace
