@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/checksum.h"
+
 namespace rostrum {
 
 class SimulatedSession::Channel : public SessionChannel {
@@ -34,6 +36,22 @@ Task<Status> SimulatedSession::SendHello() {
   const Result<session::HelloReply> reply = co_await Call(request, Duration::zero());
   if (reply.ok() && reply->is_ready) co_return Status();
   co_return MakeError(ErrorCode::kUnavailable, "node {} is not ready", host_.contact.name);
+}
+
+Task<session::CommitPutRequest> SimulatedSession::WriteObject(session::BeginPutRequest request) {
+  const auto reply = co_await Call(request, request.timeout);
+  const ObjectDescriptor& object = reply->object;
+  const auto memory = host_.process->store->FindCopy(object.id)->PinMemory();
+  session::ChunksWrittenNotice notice{.put = request.header.id};
+  for (uint32_t index = 0; index < object.GetChunkCount(); ++index) {
+    notice.checksums.push_back(ComputeChecksum(memory->GetChunk(index)));
+  }
+  Send(notice);
+  co_return session::CommitPutRequest{
+      .put = notice.put,
+      .checksum = CombineChecksums(notice.checksums, object.chunk_size, object.size),
+      .timeout = request.timeout,
+      .final_id = notice.put};
 }
 
 Task<Result<Bytes>> SimulatedSession::CallEncoded(MessageType type, Bytes payload,

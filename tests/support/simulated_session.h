@@ -32,6 +32,8 @@ class SimulatedSession {
 
   // Requests other than those of admin_messages.h need a successful hello first.
   Task<Status> SendHello();
+  // Begins a put of whatever its arena memory contains, and returns the request that commits it.
+  Task<session::CommitPutRequest> WriteObject(session::BeginPutRequest request);
 
  private:
   class Channel;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/future.h"
+#include "base/scope_exit.h"
 #include "protocol/admission_messages.h"
 
 namespace rostrum {
@@ -18,6 +19,8 @@ constexpr uint32_t kRefusalCountBeforeCompaction = 8;
 constexpr int kMaxStepsPerCallback = 256;
 // A transfer that is slower than this is given to another target.
 constexpr uint64_t kMinBytesPerSecond = 256 * kKiB;
+// A transfer is slow if its remainder needs this many times as long as a restart at the best rate.
+constexpr double kMinHedgeSpeedup = 3;
 
 }  // namespace
 
@@ -61,6 +64,12 @@ bool RepairScheduler::ReassessRepair(VersionId id) {
 
 bool RepairScheduler::IsUsableSource(const Replica& replica) const {
   return replica.IsLive(state_.map()) && context_.view().IsResponsive(replica.node);
+}
+
+bool RepairScheduler::HasUsableReplica(VersionId id, NodeId node) const {
+  const ReplicaList& replicas = state_.catalog().GetVersion(id).replicas;
+  const auto replica = std::ranges::find(replicas, node, &Replica::node);
+  return replica != replicas.end() && IsUsableSource(*replica);
 }
 
 DomainList RepairScheduler::ListProtectingDomains(VersionId id) const {
@@ -113,7 +122,7 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
 
 uint64_t RepairScheduler::EstimateTargetLoad(NodeId node, uint64_t size) {
   // Hand-offs converge on the downlinks of subscribers' nodes, while most others are idle.
-  constexpr uint64_t kTransfersPerSubscriberNode = 4;
+  constexpr uint64_t kTransfersPerSubscriberNode = 8;
   if (context_.loop().HasPassed(subscriber_nodes_expiry_time_)) {
     subscriber_nodes_ = subscriptions_.ListSubscriberNodes();
     subscriber_nodes_expiry_time_ = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
@@ -178,19 +187,9 @@ void RepairScheduler::AssignSource(VersionId id) {
   ready_sources_.insert(*best_node);
 }
 
-bool RepairScheduler::CanStartTransfer(const Source& source) const {
-  // The window allows one large transfer, so a slow target would leave the source's link idle.
-  constexpr size_t kMinOverdueTransferCount = 3;
-  if (source.queues.empty()) return false;
-  if (!source.window.IsFull()) return true;
-  const RepairBacklog::Repair* repair = backlog_.FindRepair(source.queues.begin()->second.front());
-  return source.active_count < kMinOverdueTransferCount &&
-         (repair == nullptr || context_.loop().HasPassed(repair->overdue_time));
-}
-
 bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   Source& source = sources_[source_node];
-  if (!CanStartTransfer(source)) return false;
+  if (source.queues.empty() || source.window.IsFull()) return false;
   std::deque<VersionId>& queue = source.queues.begin()->second;
   const VersionId id = queue.front();
   queue.pop_front();
@@ -199,17 +198,13 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   if (!ReassessRepair(id)) return true;
 
   const VersionRow& row = state_.catalog().GetVersion(id);
-  const auto replica = std::ranges::find(row.replicas, source_node, &Replica::node);
-  if (replica == row.replicas.end() || !IsUsableSource(*replica)) {
+  if (!HasUsableReplica(id, source_node)) {
     AssignSource(id);
   } else if (const std::optional<NodeId> target = ChooseTarget(id)) {
     const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};
-    active_transfers_.emplace(id, transfer);
     backlog_.SetActive(id, true);
-    ++source.active_count;
     source.window.StartTransfer(transfer.size);
-    targets_[*target].active_bytes += transfer.size;
-    targets_[*target].transfers.Spawn(RunTransfer(transfer));
+    tasks_.Spawn(RunTransfer(transfer));
   } else {
     DeferVersion(id);
   }
@@ -237,32 +232,94 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
 }
 
 Task<> RepairScheduler::RunTransfer(Transfer transfer) {
-  const ReplicateVersionRequest request = MakeRequest(transfer);
+  ReplicateVersionRequest request = MakeRequest(transfer);
+  const bool moves_chunks =
+      !request.record.object.IsInline() &&
+      std::ranges::count(request.record.replicas, transfer.target, &ReplicaId::node) == 0;
+  RepairRace race(context_.rpc(), request.record.object, GetHedgeInterval());
+  race.StartAttempt(transfer.target, RequestReplica(transfer, std::move(request)));
+  TaskGroup hedging;
+  if (moves_chunks) hedging.Spawn(HedgeSlowTransfer(transfer, race));
+  const Status status = co_await AwaitValue(race.outcome());
+  if (status.ok() && moves_chunks) {
+    const double seconds = ToSeconds(context_.loop().GetTime() - transfer.start_time);
+    max_bytes_per_second_ =
+        std::max(max_bytes_per_second_, static_cast<double>(transfer.size) / seconds);
+  }
+  FinishTransfer(transfer);
+  if (!ReassessRepair(transfer.version)) co_return;
+  if (status.code() == ErrorCode::kCancelled) {
+    EnqueueVersion(transfer.version);
+  } else {
+    DeferVersion(transfer.version);
+  }
+}
+
+Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersionRequest request) {
   EventLoop& loop = context_.loop();
-  const Duration timeout = 4 * context_.GetFailureTimeout() +
-                           std::chrono::seconds(request.record.object.size / kMinBytesPerSecond);
+  const Duration timeout =
+      4 * context_.GetFailureTimeout() + std::chrono::seconds(transfer.size / kMinBytesPerSecond);
   const TimePoint deadline = loop.MakeDeadline(timeout);
-  const Future<Result<LoadReport>> first_reply(loop);
-  TaskGroup attempts;
+  Target& target = targets_[transfer.target];
+  const auto first_reply = target.pending_replies.emplace(target.pending_replies.end(), loop);
+  target.active_bytes += transfer.size;
+  const ScopeExit end_request([&] {
+    target.active_bytes -= transfer.size;
+    target.pending_replies.erase(first_reply);
+  });
+  TaskGroup calls;
   // A repeated request joins the target's running fetch, so a lost one does not cost the whole
   // timeout.
-  for (Duration interval = context_.GetFailureTimeout() / 2; !first_reply.IsReady();
+  for (Duration interval = context_.GetFailureTimeout() / 2; !first_reply->IsReady();
        interval *= 2) {
-    attempts.Spawn(
-        ResolveFuture(context_.rpc().Call(transfer.target, request, deadline), first_reply));
-    co_await first_reply.Wait(loop.MakeDeadline(interval));
-    MarkSourceReady(transfer.source);  // Its queue may have become overdue.
+    calls.Spawn(
+        ResolveFuture(context_.rpc().Call(transfer.target, request, deadline), *first_reply));
+    co_await first_reply->Wait(loop.MakeDeadline(interval));
   }
-  const Result<LoadReport>& reply = first_reply.GetValue();
-  FinishTransfer(transfer);
-  if (reply.ok())
-    backlog_.RecordTargetResult(state_.map(), transfer.target, /*has_succeeded=*/true);
-  if (!ReassessRepair(transfer.version)) co_return;
+  const Status status = first_reply->GetValue().status();
   // kAlreadyExists means that the target may still find the copy on its disk.
-  if (!reply.ok() && reply.code() != ErrorCode::kAlreadyExists) {
-    RecordTargetFailure(transfer, reply.code());
+  if (status.ok()) {
+    backlog_.RecordTargetResult(state_.map(), transfer.target, /*has_succeeded=*/true);
+  } else if (status.code() != ErrorCode::kAlreadyExists && status.code() != ErrorCode::kCancelled) {
+    RecordTargetFailure(transfer, status.code());
   }
-  DeferVersion(transfer.version);
+  co_return status;
+}
+
+// A hedge takes bandwidth from the source's other transfers. So it waits until none of them has
+// ended for a while, and each hedge that gains nothing doubles the source's delay.
+Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
+  EventLoop& loop = context_.loop();
+  Source& source = sources_[transfer.source];
+  while (true) {
+    co_await Sleep(loop, GetHedgeInterval());
+    if (max_bytes_per_second_ == 0 || !loop.HasPassed(source.next_hedge_time)) continue;
+    const std::optional<double> remaining_seconds = co_await race.EstimateRemainingSeconds();
+    if (race.targets().empty() || !NeedsRepair(transfer.version) ||
+        !HasUsableReplica(transfer.version, transfer.source)) {
+      co_return;
+    }
+    const double restart_seconds = static_cast<double>(transfer.size) / max_bytes_per_second_;
+    // Until it is overdue, a transfer may be waiting for the source's older ones (SendSlots).
+    const bool is_slow =
+        remaining_seconds ? *remaining_seconds > kMinHedgeSpeedup * restart_seconds
+                          : loop.HasPassed(transfer.start_time + 2 * context_.GetFailureTimeout());
+    if (!is_slow || !loop.HasPassed(source.next_hedge_time)) continue;
+    const NodeId slow_target = race.targets().front();
+    transfer.target = ChooseTarget(transfer.version).value_or(slow_target);
+    if (transfer.target == slow_target) continue;
+
+    ReplicateVersionRequest request = MakeRequest(transfer);
+    request.may_compact = false;
+    source.next_hedge_time = loop.MakeDeadline(GetHedgeInterval());
+    race.StartAttempt(transfer.target, RequestReplica(transfer, std::move(request)));
+    co_await race.CancelSlowerAttempt();
+    source.hedge_backoff = std::ranges::count(race.targets(), slow_target) == 0
+                               ? Duration::zero()
+                               : std::clamp(2 * source.hedge_backoff, 2 * GetHedgeInterval(),
+                                            4 * context_.GetFailureTimeout());
+    source.next_hedge_time = loop.MakeDeadline(source.hedge_backoff);
+  }
 }
 
 void RepairScheduler::RecordTargetFailure(const Transfer& transfer, ErrorCode code) {
@@ -275,16 +332,11 @@ void RepairScheduler::RecordTargetFailure(const Transfer& transfer, ErrorCode co
 
 void RepairScheduler::FinishTransfer(const Transfer& transfer) {
   backlog_.SetActive(transfer.version, false);
-  active_transfers_.erase(transfer.version);
-  --sources_[transfer.source].active_count;
-  sources_[transfer.source].window.FinishTransfer(transfer.size,
-                                                  context_.loop().GetTime() - transfer.start_time);
-  targets_[transfer.target].active_bytes -= transfer.size;
-  MarkSourceReady(transfer.source);
-}
-
-void RepairScheduler::MarkSourceReady(NodeId source_node) {
-  ready_sources_.insert(source_node);
+  Source& source = sources_[transfer.source];
+  source.window.FinishTransfer(transfer.size, context_.loop().GetTime() - transfer.start_time);
+  source.next_hedge_time =
+      std::max(source.next_hedge_time, context_.loop().MakeDeadline(GetHedgeInterval()));
+  ready_sources_.insert(transfer.source);
   work_added_.NotifyAll();
 }
 
@@ -317,14 +369,11 @@ Task<> RepairScheduler::ReserveOnFormerHolders() {
 Task<> RepairScheduler::CancelTransfersToFailedTargets() {
   while (true) {
     co_await context_.view().WaitForChange();
-    std::vector<Transfer> cancelled_transfers;
-    for (const auto& [id, transfer] : active_transfers_) {
-      if (!context_.view().IsResponsive(transfer.target)) cancelled_transfers.push_back(transfer);
-    }
-    for (const Transfer& transfer : cancelled_transfers) {
-      targets_[transfer.target].transfers.CancelAll();
-      FinishTransfer(transfer);
-      EnqueueVersion(transfer.version);
+    for (const auto& [node, target] : targets_) {
+      if (target.pending_replies.empty() || context_.view().IsResponsive(node)) continue;
+      for (const auto& reply : target.pending_replies) {
+        reply.SetValue(Status(ErrorCode::kCancelled, "the target is unresponsive"));
+      }
     }
   }
 }

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <deque>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -12,6 +12,7 @@
 #include "directory/leader_context.h"
 #include "directory/repair/fixed_repair_window.h"
 #include "directory/repair/repair_backlog.h"
+#include "directory/repair/repair_race.h"
 #include "directory/repair/repair_window.h"
 #include "directory/subscription/subscription_service.h"
 
@@ -37,7 +38,8 @@ class RepairScheduler {
     // By the number of domains that have a replica, so the most endangered versions come first.
     std::map<size_t, std::deque<VersionId>> queues;
     size_t queued_count = 0;
-    size_t active_count = 0;
+    TimePoint next_hedge_time;  // Postponed by each transfer that ends, and by each hedge.
+    Duration hedge_backoff{};
     std::conditional_t<kUsesFixedWindow, FixedRepairWindow, AdaptiveRepairWindow> window;
   };
 
@@ -45,13 +47,13 @@ class RepairScheduler {
     uint64_t active_bytes = 0;
     TimePoint demoted_until;
     TimePoint excluded_until;  // Set when a request fails.
-    TaskGroup transfers;
+    std::list<Future<Result<LoadReport>>> pending_replies;
   };
 
   struct Transfer {
     VersionId version{};
     NodeId source{};
-    NodeId target{};
+    NodeId target{};  // A hedge is a copy of the transfer with another target.
     uint64_t size = 0;
     TimePoint start_time;
   };
@@ -60,6 +62,7 @@ class RepairScheduler {
   // Returns true if the version needs a new transfer. Ends its repair if it needs none at all.
   bool ReassessRepair(VersionId id);
   bool IsUsableSource(const Replica& replica) const;
+  bool HasUsableReplica(VersionId id, NodeId node) const;
   DomainList ListProtectingDomains(VersionId id) const;
   bool CanAddProtection(NodeId node, const DomainList& covered_domains) const;
   bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
@@ -69,13 +72,16 @@ class RepairScheduler {
 
   Task<> DispatchRepairs();
   void AssignSource(VersionId id);
-  bool CanStartTransfer(const Source& source) const;
   // Returns false if the source has an empty queue or a full window.
   bool StartNextTransfer(NodeId source_node);
   ReplicateVersionRequest MakeRequest(const Transfer& transfer);
   Task<> RunTransfer(Transfer transfer);
+  // Fails with kCancelled if the target becomes unresponsive.
+  Task<Status> RequestReplica(Transfer transfer, ReplicateVersionRequest request);
+  Task<> HedgeSlowTransfer(Transfer transfer, RepairRace& race);
+  bool IsSlow(const Transfer& transfer, uint64_t received_bytes) const;
+  Duration GetHedgeInterval() const { return context_.GetFailureTimeout() / 8; }
   void FinishTransfer(const Transfer& transfer);
-  void MarkSourceReady(NodeId source_node);
   void RecordTargetFailure(const Transfer& transfer, ErrorCode code);
 
   void DeferVersion(VersionId id);
@@ -93,7 +99,7 @@ class RepairScheduler {
   // when it is taken, and `deferred_versions_` merges the duplicates that remain.
   std::deque<VersionId> unassigned_versions_;
   boost::unordered_flat_set<VersionId> deferred_versions_;
-  boost::unordered_flat_map<VersionId, Transfer> active_transfers_;
+  double max_bytes_per_second_ = 0;  // Of the completed transfers.
   std::map<NodeId, Source> sources_;
   std::set<NodeId> ready_sources_;  // These may be able to start a transfer.
   Notifier work_added_;

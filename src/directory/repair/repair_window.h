@@ -29,8 +29,8 @@ class AdaptiveRepairWindow {
 
  private:
   static constexpr Duration kTargetTime = std::chrono::milliseconds(100);
-  // One transfer sends while the other connects or commits.
-  static constexpr int kMinCount = 2;
+  // A source sends two transfers at a time (SendSlots), while the third connects or commits.
+  static constexpr int kMinCount = 3;
   static constexpr int kMaxCount = 256;
   // Slow log syncs also lengthen a transfer, so 64 small objects are always allowed.
   static constexpr uint64_t kMinWindowCost = 256 * kKiB;

@@ -1,5 +1,7 @@
 #include "node/replica/replica_holder.h"
 
+#include <map>
+
 #include "base/errors.h"
 #include "base/for_each_index.h"
 #include "base/scope_exit.h"
@@ -7,6 +9,7 @@
 #include "node/replica/replica_overflow.h"
 #include "node/replica/replica_receiver.h"
 #include "protocol/read_ahead_messages.h"
+#include "protocol/repair_messages.h"
 
 namespace rostrum {
 namespace {
@@ -29,6 +32,8 @@ class ReplicaService final : public ReplicaHolder {
         handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &ReplicaService::HandleDropReplicas);
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
+    handlers_.Register(this, &ReplicaService::HandleGetRepairProgress);
+    handlers_.Register(this, &ReplicaService::HandleCancelRepair);
     handlers_.Register(this, &ReplicaService::HandleReadInline);
     handlers_.Register(this, &ReplicaService::HandleLoadCopy);
     handlers_.Register(this, &ReplicaService::HandleCopyRead);
@@ -74,6 +79,8 @@ class ReplicaService final : public ReplicaHolder {
   }
 
  private:
+  using CopyResult = Result<std::shared_ptr<Copy>>;
+
   Result<std::vector<uint64_t>> HandleListChunkChecksums(const ListChunkChecksumsRequest& request) {
     const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
     if (copy && copy->GetChecksum()) return copy->GetChunkChecksums();
@@ -118,13 +125,9 @@ class ReplicaService final : public ReplicaHolder {
       ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
       co_await VerifyCopy(object);  // The scrub does not cover cache copies.
     }
-    const CopyPurpose purpose = RepairAdmission::GetPurpose(request);
-    const TimePoint overdue_time =
-        request.time_until_overdue ? loop_.MakeDeadline(*request.time_until_overdue) : kNoDeadline;
-    const auto copy =
-        co_await fetcher_.Fetch(request.record, purpose, loop_.GetTime(), overdue_time);
+    const CopyResult copy = co_await FetchUnlessCancelled(request);
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
-    ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, purpose));
+    ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, RepairAdmission::GetPurpose(request)));
 
     const Result<ReplicaClaim> claim = co_await verifier_.ClaimCopy(*copy, request.durability);
     const HeldReplica* replica = claims_.Find(object);
@@ -136,6 +139,29 @@ class ReplicaService final : public ReplicaHolder {
     if (is_listed) co_return Status();
     co_return MakeError(ErrorCode::kNotFound, "the shard did not accept version {} of {:?}",
                         request.record.version, request.record.object.name);
+  }
+
+  Task<CopyResult> FetchUnlessCancelled(const ReplicateVersionRequest& request) {
+    const TimePoint overdue_time =
+        request.time_until_overdue ? loop_.MakeDeadline(*request.time_until_overdue) : kNoDeadline;
+    const auto entry = fetch_results_.emplace(request.record.object.id, Future<CopyResult>(loop_));
+    const ScopeExit remove_entry([&] { fetch_results_.erase(entry); });
+    TaskGroup fetch;
+    fetch.Spawn(ResolveFuture(fetcher_.Fetch(request.record, RepairAdmission::GetPurpose(request),
+                                             loop_.GetTime(), overdue_time),
+                              entry->second));
+    co_return co_await AwaitValue(entry->second);
+  }
+
+  Result<uint64_t> HandleGetRepairProgress(const GetRepairProgressRequest& request) {
+    const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
+    return copy ? copy->GetReadyBytes() : 0;
+  }
+
+  void HandleCancelRepair(const CancelRepairNotice& notice) {
+    for (auto [entry, end] = fetch_results_.equal_range(notice.object); entry != end; ++entry) {
+      entry->second.SetValue(Status(ErrorCode::kCancelled, "the shard chose another target"));
+    }
   }
 
   Task<Result<Bytes>> HandleReadInline(ReadInlineRequest request) {
@@ -180,6 +206,7 @@ class ReplicaService final : public ReplicaHolder {
   ObjectFetcher& fetcher_;
   TransferCounters& inline_counters_;
   size_t flush_count_ = 0;
+  std::multimap<ObjectId, Future<CopyResult>> fetch_results_;  // One per running request.
   ReplicaClaims claims_;
   ReplicaOfferer offerer_;
   ReplicaVerifier verifier_;

@@ -67,7 +67,7 @@ TEST_F(RepairTest, VersionWithFewestReplicasComesFirst) {
   KillNode(5);
   KillNode(8);
   loop_.RunFor(milliseconds(8));
-  EXPECT_THAT(ListRepairedVersions(), testing::AllOf(testing::SizeIs(4), testing::Contains(21)));
+  EXPECT_THAT(ListRepairedVersions(), testing::AllOf(testing::SizeIs(6), testing::Contains(21)));
   loop_.RunFor(seconds(1));
   EXPECT_EQ(CountUnderProtected(), 0);
 }
@@ -79,7 +79,7 @@ TEST_F(RepairTest, SkipsVersionsThatRetireInTheQueue) {
   loop_.RunFor(milliseconds(3));
   ASSERT_TRUE(CallShard(AckRequest{{}, "s/a", "g", 1, 20}).ok());
   loop_.RunFor(seconds(1));
-  EXPECT_EQ(ListRepairedVersions().size(), 2);
+  EXPECT_EQ(ListRepairedVersions().size(), 3);
   for (const auto& [node, process] : processes_) EXPECT_THAT(process->holder.copies, IsEmpty());
 }
 

@@ -23,7 +23,7 @@ int MeasureConcurrency(uint64_t size, Duration latency, Duration time_per_object
 
 TEST(RepairWindowTest, AdaptiveWindowQueuesAboutItsTargetTime) {
   EXPECT_NEAR(MeasureConcurrency<AdaptiveRepairWindow>(kMiB, {}, milliseconds(1)), 100, 2);
-  EXPECT_EQ(MeasureConcurrency<AdaptiveRepairWindow>(kMiB, {}, milliseconds(400)), 2);
+  EXPECT_EQ(MeasureConcurrency<AdaptiveRepairWindow>(kMiB, {}, milliseconds(400)), 3);
   EXPECT_EQ(MeasureConcurrency<AdaptiveRepairWindow>(16, milliseconds(500), {}), 64);
 }
 

@@ -42,14 +42,7 @@ class LargePutTest : public testing::Test {
 
   void WriteObject(uint64_t size = kObjectBytes) {
     const session::BeginPutRequest request{{put_, "snapshot/0", size}, kTimeout};
-    const ObjectDescriptor object = loop_.RunTask(producer_->Call(request, kTimeout))->object;
-    const auto memory = producer_->host().process->store->FindCopy(object.id)->PinMemory();
-    session::ChunksWrittenNotice notice{.put = put_};
-    for (uint32_t index = 0; index < object.GetChunkCount(); ++index) {
-      notice.checksums.push_back(ComputeChecksum(memory->GetChunk(index)));
-    }
-    producer_->Send(notice);
-    checksum_ = CombineChecksums(notice.checksums, object.chunk_size, object.size);
+    checksum_ = loop_.RunTask(producer_->WriteObject(request)).checksum;
   }
 
   // Uploads the object to another node, because the producer's node has no capacity. Returns that
