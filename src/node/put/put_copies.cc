@@ -323,7 +323,10 @@ Task<> PutCopies::DriveTarget(Target& target) {
   TimePoint progress_deadline = loop.MakeDeadline(progress_timeout);
   while (!target.state.claim) {
     const TimePoint reply_due_time = loop.MakeDeadline(request.wait_time);
-    target.stall_time = std::min(reply_due_time + services_.hedge.GetTimeout(), progress_deadline);
+    const Duration hedge_timeout = target.is_reserved && !object_.IsInline()
+                                       ? services_.hedge.GetTimeoutDuringTransfer()
+                                       : services_.hedge.GetTimeout();
+    target.stall_time = std::min(reply_due_time + hedge_timeout, progress_deadline);
     const TimePoint call_deadline = loop.MakeDeadline(settings.failure_timeout);
     const Result<StoreReplicaReply> reply =
         co_await services_.rpc.Call(target.node, request, call_deadline);
