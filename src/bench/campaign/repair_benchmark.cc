@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <numeric>
 
 #include "base/errors.h"
 #include "bench/fan_in/fan_in_run.h"
@@ -71,6 +72,12 @@ Status RepairBenchmark::PutRetainedVersions(BenchSpace& space) {
 Status RepairBenchmark::VerifyRetainedVersions(BenchSpace& space) const {
   const Result<SpaceStatus> status = space.FetchStatus();
   ROSTRUM_RETURN_IF_ERROR(status);
+  // Nothing is timed any more, so the links need not be slow.
+  constexpr uint64_t kLinkRateFactor = 10;
+  std::vector<uint32_t> hosts(options_.campaign.space.local.node_count);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  ROSTRUM_RETURN_IF_ERROR(
+      network_.SetLinkRate(hosts, kLinkRateFactor * options_.link_bytes_per_second));
   const std::vector<NodeContact> nodes = ListUpNodes(*status);
   ClientThreads threads(space, network_);
   for (size_t first = 0; first < nodes.size(); ++first) {
