@@ -122,13 +122,15 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
 
 uint64_t RepairScheduler::EstimateTargetLoad(NodeId node, uint64_t size) {
   // Hand-offs converge on the downlinks of subscribers' nodes, while most others are idle.
-  constexpr uint64_t kTransfersPerSubscriberNode = 8;
+  constexpr uint64_t kTransfersPerBusyNode = 8;
   if (context_.loop().HasPassed(subscriber_nodes_expiry_time_)) {
     subscriber_nodes_ = subscriptions_.ListSubscriberNodes();
     subscriber_nodes_expiry_time_ = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
   }
-  return targets_[node].active_bytes +
-         (subscriber_nodes_.contains(node) ? kTransfersPerSubscriberNode * size : 0);
+  const Target& target = targets_[node];
+  const bool is_busy =
+      subscriber_nodes_.contains(node) || !context_.loop().HasPassed(target.slow_until);
+  return target.active_bytes + (is_busy ? kTransfersPerBusyNode * size : 0);
 }
 
 std::optional<NodeId> RepairScheduler::SampleTarget(const DomainList& covered_domains) {
@@ -265,6 +267,8 @@ Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersion
   target.active_bytes += transfer.size;
   const ScopeExit end_request([&] {
     target.active_bytes -= transfer.size;
+    const bool has_lost_race = !first_reply->IsReady();
+    if (has_lost_race) target.slow_until = loop.MakeDeadline(4 * context_.GetFailureTimeout());
     target.pending_replies.erase(first_reply);
   });
   TaskGroup calls;
@@ -293,18 +297,13 @@ Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
   Source& source = sources_[transfer.source];
   while (true) {
     co_await Sleep(loop, GetHedgeInterval());
-    if (max_bytes_per_second_ == 0 || !loop.HasPassed(source.next_hedge_time)) continue;
+    if (!loop.HasPassed(source.next_hedge_time)) continue;
     const std::optional<double> remaining_seconds = co_await race.EstimateRemainingSeconds();
     if (race.targets().empty() || !NeedsRepair(transfer.version) ||
         !HasUsableReplica(transfer.version, transfer.source)) {
       co_return;
     }
-    const double restart_seconds = static_cast<double>(transfer.size) / max_bytes_per_second_;
-    // Until it is overdue, a transfer may be waiting for the source's older ones (SendSlots).
-    const bool is_slow =
-        remaining_seconds ? *remaining_seconds > kMinHedgeSpeedup * restart_seconds
-                          : loop.HasPassed(transfer.start_time + 2 * context_.GetFailureTimeout());
-    if (!is_slow || !loop.HasPassed(source.next_hedge_time)) continue;
+    if (!IsSlow(transfer, remaining_seconds) || !loop.HasPassed(source.next_hedge_time)) continue;
     const NodeId slow_target = race.targets().front();
     transfer.target = ChooseTarget(transfer.version).value_or(slow_target);
     if (transfer.target == slow_target) continue;
@@ -320,6 +319,17 @@ Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
                                             4 * context_.GetFailureTimeout());
     source.next_hedge_time = loop.MakeDeadline(source.hedge_backoff);
   }
+}
+
+bool RepairScheduler::IsSlow(const Transfer& transfer,
+                             std::optional<double> remaining_seconds) const {
+  if (remaining_seconds == 0) return false;
+  // A transfer without any progress may be waiting for the source's older ones (SendSlots).
+  if (!remaining_seconds || max_bytes_per_second_ == 0) {
+    return context_.loop().HasPassed(transfer.start_time + 2 * context_.GetFailureTimeout());
+  }
+  return *remaining_seconds >
+         kMinHedgeSpeedup * static_cast<double>(transfer.size) / max_bytes_per_second_;
 }
 
 void RepairScheduler::RecordTargetFailure(const Transfer& transfer, ErrorCode code) {

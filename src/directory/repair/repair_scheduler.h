@@ -47,6 +47,7 @@ class RepairScheduler {
     uint64_t active_bytes = 0;
     TimePoint demoted_until;
     TimePoint excluded_until;  // Set when a request fails.
+    TimePoint slow_until;      // Set when another target was faster.
     std::list<Future<Result<LoadReport>>> pending_replies;
   };
 
@@ -79,7 +80,7 @@ class RepairScheduler {
   // Fails with kCancelled if the target becomes unresponsive.
   Task<Status> RequestReplica(Transfer transfer, ReplicateVersionRequest request);
   Task<> HedgeSlowTransfer(Transfer transfer, RepairRace& race);
-  bool IsSlow(const Transfer& transfer, uint64_t received_bytes) const;
+  bool IsSlow(const Transfer& transfer, std::optional<double> remaining_seconds) const;
   Duration GetHedgeInterval() const { return context_.GetFailureTimeout() / 8; }
   void FinishTransfer(const Transfer& transfer);
   void RecordTargetFailure(const Transfer& transfer, ErrorCode code);
