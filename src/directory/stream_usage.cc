@@ -48,8 +48,8 @@ Task<> SpaceUsageReader::RunQueries() {
     for (const Result<ShardStatus>& reply : replies) {
       if (reply.ok()) {
         AddStreamStatuses(*reply, usage->streams);
-      } else if (reply.code() != ErrorCode::kLost) {
-        usage->is_complete = false;
+      } else {
+        usage->is_complete = false;  // Even a lost shard can return with its versions.
       }
     }
     result->SetValue(std::move(usage));

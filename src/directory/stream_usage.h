@@ -19,7 +19,7 @@ std::string DescribeStreamUsage(std::string_view stream, const StreamStatus& sta
 
 struct SpaceUsage {
   std::map<std::string, StreamStatus> streams;
-  bool is_complete = true;  // Every shard has answered or is lost.
+  bool is_complete = true;  // Every shard has answered.
 };
 
 class SpaceUsageReader {

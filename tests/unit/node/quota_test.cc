@@ -14,6 +14,9 @@ constexpr Duration kTimeout = 3s;
 
 class QuotaTest : public testing::Test {
  protected:
+  explicit QuotaTest(uint32_t node_count = 6)
+      : space_(loop_, {.node_count = node_count, .settings = {.shard_count = 4}}) {}
+
   void SetUp() override {
     ASSERT_TRUE(space_.Initialize().ok());
     const ClusterView& view = space_.hosts().front().process->node->view();
@@ -54,7 +57,7 @@ class QuotaTest : public testing::Test {
   }
 
   SimulatedLoop loop_;
-  SimulatedSpace space_{loop_, {.settings = {.shard_count = 4}}};
+  SimulatedSpace space_;
   SimulatedHost* ledger_host_ = nullptr;
   std::deque<SimulatedSession> sessions_;  // With each of the other hosts.
   uint64_t put_count_ = 0;
@@ -97,6 +100,32 @@ TEST_F(QuotaTest, RenewedChargeCountsOnce) {
   const session::CommitPutRequest commit = BeginLargePut();
   loop_.RunFor(1s);
   EXPECT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).ok());
+}
+
+// No node votes in two groups.
+class DisjointShardsQuotaTest : public QuotaTest {
+ protected:
+  DisjointShardsQuotaTest() : QuotaTest(/*node_count=*/30) {}
+};
+
+TEST_F(DisjointShardsQuotaTest, VersionsOfAShardThatHasLostItsVotersStillCount) {
+  const ClusterMap map = ledger_host_->process->node->view().map();
+  const auto get_next_shard = [&] {
+    return map.GetShard("limited/" + std::to_string(put_count_ + 1));
+  };
+  while (get_next_shard() == map.GetShard("limited")) ++put_count_;
+  const GroupId lost_shard = get_next_shard();
+  SimulatedSession session(loop_, *ledger_host_);
+  ASSERT_TRUE(loop_.RunTask(session.SendHello()).ok());
+  ASSERT_TRUE(loop_.RunTask(StartInlinePut(session, kMaxInlineBytes)).ok());
+  for (const NodeId voter : map.GetPlacement(lost_shard).voters) {
+    space_.CrashNode(space_.GetHost(voter));
+  }
+  loop_.RunFor(3 * space_.options().settings.failure_timeout);
+
+  while (get_next_shard() == lost_shard) ++put_count_;
+  EXPECT_THAT(loop_.RunTask(StartInlinePut(session, kMaxInlineBytes)).status().message(),
+              testing::HasSubstr("the usage of stream \"limited\" was not known"));
 }
 
 }  // namespace
