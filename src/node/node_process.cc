@@ -102,14 +102,16 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       CreateSeedSource(network_->GetRpc(Plane::kControl).loop(), space_, options_.join_endpoints);
 
   if (!options_.allows_any_filesystem) ROSTRUM_RETURN_IF_ERROR(CheckIsOnLocalDisk(directory));
-  const StoreOptions store_options{.ram_bytes = options_.ram_bytes,
-                                   .disk_bytes = options_.disk_bytes,
-                                   .max_copy_count = options_.max_copy_count,
-                                   .directory = directory / "spill",
-                                   .use_huge_pages = options_.use_huge_pages,
-                                   .use_lru_eviction = options_.use_lru_eviction,
-                                   .use_local_spill_only = options_.use_local_spill_only,
-                                   .use_unpaced_spill = options_.use_unpaced_spill};
+  const StoreOptions store_options{
+      .ram_bytes = options_.ram_bytes,
+      .disk_bytes = options_.disk_bytes,
+      .max_copy_count = options_.max_copy_count,
+      .directory = directory / "spill",
+      .use_huge_pages = options_.use_huge_pages,
+      .use_frame_allocator = GetTuningValue("ROSTRUM_FRAME_ALLOCATOR", 0) != 0,
+      .use_lru_eviction = options_.use_lru_eviction,
+      .use_local_spill_only = options_.use_local_spill_only,
+      .use_unpaced_spill = options_.use_unpaced_spill};
   ROSTRUM_RETURN_IF_ERROR(
       Assign(store_, Store::Open(network_->GetRpc(Plane::kData).loop(), store_options)));
   // The node shares its cores with the application.

@@ -10,8 +10,7 @@
 namespace rostrum {
 namespace {
 
-constexpr uint64_t kSlabBytes = 256 * kKiB;
-constexpr uint64_t kSlabUnitBytes = 32;
+constexpr uint64_t kInlineUnitBytes = 32;
 
 uint64_t GetPageSize() { return getpagesize(); }
 
@@ -35,8 +34,8 @@ class Arena::Buffer final : public ArenaBuffer {
         allocation_number_(++arena_->allocation_count_),
         size_(object.size),
         chunk_size_(object.chunk_size),
-        is_in_slab_(object.IsInline()) {}
-  ~Buffer() override { arena_->Free(extents_, is_in_slab_); }
+        is_inline_(object.IsInline()) {}
+  ~Buffer() override { arena_->Free(extents_, is_inline_); }
 
   uint64_t GetAllocationNumber() const override { return allocation_number_; }
   const std::vector<Extent>& GetExtents() const override { return extents_; }
@@ -65,75 +64,49 @@ class Arena::Buffer final : public ArenaBuffer {
   uint64_t allocation_number_;
   uint64_t size_;
   uint32_t chunk_size_;
-  bool is_in_slab_;
+  bool is_inline_;
 };
 
-Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, bool use_huge_pages) {
+Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, bool use_huge_pages,
+                                                   ArenaAllocatorFactory create_allocator) {
   if (size < kMinArenaBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "--ram {} is below the minimum of {}",
                      FormatSize(size), FormatSize(kMinArenaBytes));
   }
   ROSTRUM_RETURN_IF_ERROR(CheckMemoryLimit(size));
-  auto arena = std::make_shared<Arena>(size);
+  auto arena = std::make_shared<Arena>(size, create_allocator);
   Result<FileDescriptor> file = MapSharedMemory(arena->memory_.bytes(), use_huge_pages);
   ROSTRUM_RETURN_IF_ERROR(file);
   arena->file_ = std::move(*file);
   return arena;
 }
 
-Arena::Arena(uint64_t size) : memory_(AlignDown(size, GetPageSize()), kHugePageBytes) {
-  pages_.Free({0, GetCapacity()});
-}
+Arena::Arena(uint64_t size, ArenaAllocatorFactory create_allocator)
+    : memory_(AlignDown(size, GetPageSize()), kHugePageBytes),
+      allocator_(create_allocator(GetCapacity())) {}
 
 std::shared_ptr<ArenaBuffer> Arena::Allocate(const ObjectDescriptor& object) {
-  const uint64_t length = GetFootprint(object);
+  std::unique_lock lock(mutex_);
   std::vector<Extent> extents =
-      object.IsInline() ? AllocateInSlab(length) : AllocatePages(length, object.chunk_size);
+      allocator_->Allocate({GetFootprint(object), object.chunk_size, object.IsInline()});
+  lock.unlock();
   if (extents.empty()) return nullptr;
   return std::make_shared<Buffer>(shared_from_this(), object, std::move(extents));
 }
 
 uint64_t Arena::GetFootprint(const ObjectDescriptor& object) {
   return AlignUp(std::max<uint64_t>(object.size, 1),
-                 object.IsInline() ? kSlabUnitBytes : GetPageSize());
+                 object.IsInline() ? kInlineUnitBytes : GetPageSize());
 }
 
 uint64_t Arena::GetFreeBytes() const {
   const std::scoped_lock lock(mutex_);
-  return pages_.free_bytes() + slab_space_.free_bytes();
+  return allocator_->GetFreeBytes();
 }
 
-std::vector<Extent> Arena::AllocatePages(uint64_t length, uint64_t chunk_size) {
+void Arena::Free(const std::vector<Extent>& extents, bool is_inline) {
   const std::scoped_lock lock(mutex_);
-  if (length > pages_.free_bytes()) return {};
-  if (const std::optional<Extent> extent = pages_.AllocateBestFit(length)) return {*extent};
-  return pages_.AllocateScattered(length, chunk_size);
-}
-
-std::vector<Extent> Arena::AllocateInSlab(uint64_t length) {
-  const std::scoped_lock lock(mutex_);
-  while (true) {
-    if (const std::optional<Extent> extent = slab_space_.AllocateBestFit(length)) return {*extent};
-    std::optional<Extent> slab = pages_.AllocateFromTop(kSlabBytes);
-    if (!slab) slab = pages_.AllocateBestFit(AlignUp(length, GetPageSize()));
-    if (!slab) return {};
-    slab_space_.Free(*slab);
-  }
-}
-
-void Arena::Free(const std::vector<Extent>& extents, bool is_in_slab) {
-  const std::scoped_lock lock(mutex_);
-  if (!is_in_slab) {
-    for (const Extent& extent : extents) pages_.Free(extent);
-    return;
-  }
-  // Pages leave the slabs in large runs, or as a run that no inline object shares a page with.
-  const Extent range = slab_space_.Free(extents.front());
-  const uint64_t start = AlignUp(range.offset, GetPageSize());
-  const uint64_t end = AlignDown(range.GetEnd(), GetPageSize());
-  if (end < start + std::min(kSlabBytes, range.length)) return;
-  slab_space_.AllocateExtent({start, end - start});
-  pages_.Free({start, end - start});
+  allocator_->Free(extents, is_inline);
 }
 
 }  // namespace rostrum

@@ -8,24 +8,25 @@
 
 #include "base/file_descriptor.h"
 #include "store/aligned_memory.h"
+#include "store/arena_allocator.h"
 #include "store/arena_buffer.h"
-#include "store/range_allocator.h"
 
 namespace rostrum {
 
 inline constexpr uint64_t kMinArenaBytes = 16'000'000;
 
-// The RAM tier. Objects that clients map get whole pages from the low end. Inline objects are
-// packed into slabs from the high end, so that they do not fragment the rest. Thread-safe.
+// The RAM tier. Objects that clients map get whole pages, and inline ones share them. Thread-safe.
 class Arena : public std::enable_shared_from_this<Arena> {
  public:
   // Creates an arena in a memfd, which clients can map.
-  static Result<std::shared_ptr<Arena>> CreateShared(uint64_t size, bool use_huge_pages);
+  static Result<std::shared_ptr<Arena>> CreateShared(
+      uint64_t size, bool use_huge_pages,
+      ArenaAllocatorFactory create_allocator = CreateBestFitAllocator);
 
   // Creates an arena in private memory, which costs nothing until it is used.
-  explicit Arena(uint64_t size);
+  explicit Arena(uint64_t size, ArenaAllocatorFactory create_allocator = CreateBestFitAllocator);
 
-  // Returns one extent if possible, several if the free memory is fragmented, and otherwise null.
+  // Returns a buffer of one or more extents, or null if the object does not fit.
   // Unless the object is inline, the extents are whole pages.
   std::shared_ptr<ArenaBuffer> Allocate(const ObjectDescriptor& object);
 
@@ -40,16 +41,13 @@ class Arena : public std::enable_shared_from_this<Arena> {
  private:
   class Buffer;
 
-  std::vector<Extent> AllocatePages(uint64_t length, uint64_t chunk_size);
-  std::vector<Extent> AllocateInSlab(uint64_t length);
-  void Free(const std::vector<Extent>& extents, bool is_in_slab);
+  void Free(const std::vector<Extent>& extents, bool is_inline);
 
   AlignedMemory memory_;
   FileDescriptor file_;
   std::atomic<uint64_t> allocation_count_ = 0;
   mutable std::mutex mutex_;
-  RangeAllocator pages_;
-  RangeAllocator slab_space_;
+  std::unique_ptr<ArenaAllocator> allocator_;
 };
 
 }  // namespace rostrum

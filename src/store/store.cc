@@ -34,6 +34,10 @@ uint64_t GetMaxCopyCount(const StoreOptions& options) {
   return std::max<uint64_t>(2'000'000, options.ram_bytes / kKiB);
 }
 
+ArenaAllocatorFactory ChooseAllocator(const StoreOptions& options) {
+  return options.use_frame_allocator ? CreateFrameAllocator : CreateBestFitAllocator;
+}
+
 class TieredStore final : public Store {
  public:
   TieredStore(EventLoop& loop, const StoreOptions& options, std::shared_ptr<Arena> arena,
@@ -362,14 +366,16 @@ Result<std::unique_ptr<Store>> OpenTieredStore(EventLoop& loop, const StoreOptio
 Result<std::unique_ptr<Store>> Store::Open(EventLoop& loop, const StoreOptions& options) {
   Result<std::unique_ptr<Disk>> disk = OpenFileDisk(options.directory);
   ROSTRUM_RETURN_IF_ERROR(disk);
-  auto arena = Arena::CreateShared(options.ram_bytes, options.use_huge_pages);
+  auto arena =
+      Arena::CreateShared(options.ram_bytes, options.use_huge_pages, ChooseAllocator(options));
   ROSTRUM_RETURN_IF_ERROR(arena);
   return OpenTieredStore(loop, options, std::move(*arena), std::move(*disk));
 }
 
 Result<std::unique_ptr<Store>> Store::Open(EventLoop& loop, const StoreOptions& options,
                                            std::unique_ptr<Disk> disk) {
-  return OpenTieredStore(loop, options, std::make_shared<Arena>(options.ram_bytes),
+  return OpenTieredStore(loop, options,
+                         std::make_shared<Arena>(options.ram_bytes, ChooseAllocator(options)),
                          std::move(disk));
 }
 

@@ -42,6 +42,10 @@ struct StoreOptions {
   // With 2 MiB pages, a client's first access to the arena is as fast as later ones. Turn it off if
   // compacting the host's memory makes the start slow. See journal/arena-pages.md.
   bool use_huge_pages = true;
+  // Allocates fixed frames and size classes instead of best-fit ranges, which is faster for inline
+  // objects. It is off because it scatters large objects and wastes more of the arena. It suits a
+  // large arena of inline objects with few sizes. See journal/arena-allocator.md.
+  bool use_frame_allocator = false;
   // Evicts by recency, and not by next use. It is off because it evicts first what a stalled
   // consumer reads first. It suits consumers that skip to the newest versions of a stream with
   // `until_consumed`. See journal/spill-victims.md.

@@ -16,8 +16,26 @@ std::shared_ptr<ArenaBuffer> Allocate(Arena& arena, uint64_t size) {
   return arena.Allocate(MakeTestObject(1, size));
 }
 
-TEST(ArenaTest, ReusesAFreedExtentBeforeUntouchedMemory) {
-  const auto arena = std::make_shared<Arena>(64 * kMiB);
+void ExpectValidExtents(const ObjectDescriptor& object, const std::vector<Extent>& extents) {
+  uint64_t total_length = 0;
+  for (const Extent& extent : extents) {
+    EXPECT_EQ(total_length % object.chunk_size, 0);
+    EXPECT_TRUE(object.IsInline() || extent.offset % getpagesize() == 0);
+    total_length += extent.length;
+  }
+  EXPECT_EQ(total_length, Arena::GetFootprint(object));
+}
+
+using ArenaAllocatorTest = testing::TestWithParam<bool>;
+
+std::shared_ptr<Arena> CreateArena(uint64_t size, bool use_frames) {
+  return std::make_shared<Arena>(size, use_frames ? CreateFrameAllocator : CreateBestFitAllocator);
+}
+
+INSTANTIATE_TEST_SUITE_P(UseFrames, ArenaAllocatorTest, testing::Bool());
+
+TEST_P(ArenaAllocatorTest, ReusesAFreedExtentBeforeUntouchedMemory) {
+  const auto arena = CreateArena(64 * kMiB, GetParam());
   auto first = Allocate(*arena, 4 * kMiB);
   const auto second = Allocate(*arena, 4 * kMiB);
   const uint64_t first_offset = first->GetExtents().front().offset;
@@ -36,10 +54,7 @@ TEST(ArenaTest, ScattersAnObjectOverFragmentedMemory) {
   ASSERT_NE(buffer, nullptr);
   const std::vector<Extent>& extents = buffer->GetExtents();
   ASSERT_GT(extents.size(), 1);
-  for (size_t index = 0; index + 1 < extents.size(); ++index) {
-    EXPECT_EQ(extents[index].offset % getpagesize(), 0);
-    EXPECT_EQ(extents[index].length % object.chunk_size, 0);
-  }
+  ExpectValidExtents(object, extents);
 }
 
 TEST(ArenaTest, InlineObjectsDoNotFragmentLargeOnes) {
@@ -54,13 +69,37 @@ TEST(ArenaTest, InlineObjectsDoNotFragmentLargeOnes) {
   EXPECT_EQ(Allocate(*arena, 58 * kMiB)->GetExtents().size(), 1);
 }
 
-TEST(ArenaTest, RandomAllocationsNeverOverlapAndLeakNothing) {
-  const auto arena = std::make_shared<Arena>(16 * kMiB);
+TEST(ArenaTest, FramesHoldALargeObjectInAnyOrder) {
+  const auto arena = CreateArena(32 * kMiB, /*use_frames=*/true);
+  BufferList buffers;
+  while (auto buffer = Allocate(*arena, 2 * kMiB)) buffers.push_back(buffer);
+  for (size_t index = 0; index < buffers.size(); index += 2) buffers[index].reset();
+  EXPECT_EQ(Allocate(*arena, 16 * kMiB + 1), nullptr);
+  EXPECT_EQ(Allocate(*arena, 16 * kMiB)->GetExtents().size(), 8);
+}
+
+TEST(ArenaTest, FrameServesOneSizeClassUntilItIsEmpty) {
+  const auto arena = CreateArena(2 * kMiB, /*use_frames=*/true);
+  BufferList buffers;
+  while (auto buffer = Allocate(*arena, 1000)) buffers.push_back(buffer);
+  EXPECT_EQ(buffers.size(), 2048);
+  buffers.resize(1);
+  EXPECT_NE(Allocate(*arena, 900), nullptr);
+  EXPECT_EQ(Allocate(*arena, 2000), nullptr);
+  buffers.clear();
+  EXPECT_NE(Allocate(*arena, 2000), nullptr);
+}
+
+TEST_P(ArenaAllocatorTest, RandomAllocationsNeverOverlapAndLeakNothing) {
+  // With either size, some of the allocations fail.
+  const auto arena = CreateArena((GetParam() ? 96 : 16) * kMiB, GetParam());
   std::mt19937_64 random(1);
   BufferList buffers(200);
   for (int step = 0; step < 5000; ++step) {
     const uint64_t size = random() % (uint64_t{1} << (random() % 23));
-    buffers[random() % buffers.size()] = Allocate(*arena, size);
+    const auto new_buffer = Allocate(*arena, size);
+    if (new_buffer) ExpectValidExtents(MakeTestObject(1, size), new_buffer->GetExtents());
+    buffers[random() % buffers.size()] = new_buffer;
     std::vector<Extent> extents;
     for (const auto& buffer : buffers) {
       if (buffer) std::ranges::copy(buffer->GetExtents(), std::back_inserter(extents));
@@ -70,7 +109,8 @@ TEST(ArenaTest, RandomAllocationsNeverOverlapAndLeakNothing) {
     ASSERT_EQ(std::ranges::adjacent_find(extents, overlaps), extents.end());
   }
   buffers.clear();
-  EXPECT_NE(Allocate(*arena, 16 * kMiB), nullptr);
+  EXPECT_EQ(arena->GetFreeBytes(), arena->GetCapacity());
+  EXPECT_NE(Allocate(*arena, arena->GetCapacity()), nullptr);
 }
 
 TEST(ArenaTest, SharedArenaIsVisibleThroughItsDescriptorAndCannotShrink) {

@@ -73,6 +73,24 @@ TEST_F(SpillTest, LruKeepsTheNewestVersionsInMemory) {
   ExpectIntact(objects);
 }
 
+TEST_F(SpillTest, FrameAllocatorSpillsAndReloadsObjectsOfEverySize) {
+  options_ = {.ram_bytes = 16 * kMiB, .disk_bytes = 64 * kMiB, .use_frame_allocator = true};
+  RestartStore();
+  ObjectList objects;
+  for (const uint64_t size : {1000, 100'000, 2'500'000, 3'500'000}) {
+    std::ranges::copy(PutObjects(size, 5), std::back_inserter(objects));
+  }
+  ASSERT_EQ(objects.size(), 20);
+  loop_.RunFor(std::chrono::seconds(5));
+  for (const ObjectDescriptor& object : objects) {
+    EXPECT_TRUE(LoadObject(object).ok());
+    ExpectIntact({object});
+    RemoveObjects({object});
+  }
+  EXPECT_GT(store_->GetUsage().disk_read_bytes, 0);
+  EXPECT_EQ(store_->GetUsage().ram_used_bytes, 0);
+}
+
 TEST_F(SpillTest, StalledStreamDoesNotPushAPromptOneToDisk) {
   PutObjects(kMiB, 16, "stalled/0");
   RemoveObjects(PutObjects(kMiB, 2, "prompt/0"));
