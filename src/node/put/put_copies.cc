@@ -11,6 +11,10 @@ namespace {
 
 // A target reports no progress while it syncs. It is hedged if its disk is slower than this.
 constexpr uint64_t kMinSyncBytesPerSecond = 100 * kMiB;
+// From this size, a consumer's node is not hedged before the failure detector would suspect it. A
+// hedge of a node that is only descheduled sends the object twice, and the hand-off from one that
+// has failed waits for the detector anyway. See journal/replica-placement.md.
+constexpr uint64_t kMinGraceBytes = 16 * kMiB;
 // After this many refusals in a row the space counts as full, which bounds the cost of a put in a
 // large, full space.
 constexpr size_t kMaxFailedNodeCount = 2 * kPeerSetSize;
@@ -127,8 +131,10 @@ void PutCopies::MarkCommitted(Version version, std::vector<ReplicaId> replicas) 
 }
 
 bool PutCopies::IsActive(const Target& target) const {
-  return target.failure.ok() &&
-         (target.state.claim || !services_.loop.HasPassed(target.stall_time));
+  if (!target.failure.ok()) return false;
+  if (target.state.claim || !services_.loop.HasPassed(target.stall_time)) return true;
+  return !services_.loop.HasPassed(target.grace_deadline) &&
+         services_.view.IsResponsive(target.node);
 }
 
 bool PutCopies::IsReserved(const Target& target) const {
@@ -184,7 +190,9 @@ Task<> PutCopies::MaintainTargets() {
       if (target.state.claim) continue;
       // A stalled target is checked against the failure detector.
       const TimePoint check_time = services_.loop.MakeDeadline(services_.hedge.GetTimeout() / 2);
-      wake_time = std::min(wake_time, IsActive(target) ? target.stall_time : check_time);
+      const bool is_stalled = services_.loop.HasPassed(target.stall_time);
+      wake_time = std::min(wake_time, is_stalled ? check_time : target.stall_time);
+      if (is_stalled && IsActive(target)) wake_time = std::min(wake_time, target.grace_deadline);
     }
     co_await target_changed_.Wait(wake_time);
   }
@@ -327,6 +335,10 @@ Task<> PutCopies::DriveTarget(Target& target) {
                                        ? services_.hedge.GetTimeoutDuringTransfer()
                                        : services_.hedge.GetTimeout();
     target.stall_time = std::min(reply_due_time + hedge_timeout, progress_deadline);
+    if (target.is_for_consumer && object_.size >= kMinGraceBytes) {
+      target.grace_deadline =
+          std::min(loop.MakeDeadline(settings.GetSuspicionTimeout()), progress_deadline);
+    }
     const TimePoint call_deadline = loop.MakeDeadline(settings.failure_timeout);
     const Result<StoreReplicaReply> reply =
         co_await services_.rpc.Call(target.node, request, call_deadline);

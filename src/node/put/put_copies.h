@@ -57,7 +57,8 @@ class PutCopies {
     bool is_reserved = false;
     bool is_submitted = false;  // Its claim was in the latest result of AwaitClaims.
     StoreReplicaReply state;
-    TimePoint stall_time;  // Without a reply or progress by then, it is hedged.
+    TimePoint stall_time;      // Without a reply or progress by then, it is hedged.
+    TimePoint grace_deadline;  // Until then, it is hedged only if its node is also suspect.
     Status failure;
     TaskGroup driver;
   };

@@ -16,8 +16,9 @@ constexpr Duration kTimeout = 60s;
 
 class LargePutTest : public testing::Test {
  protected:
-  explicit LargePutTest(const SpaceSettings& settings = {.shard_count = 2})
-      : space_(loop_, {.node_count = 24, .rack_count = 24, .settings = settings}) {}
+  explicit LargePutTest(const SpaceSettings& settings = {.shard_count = 2},
+                        const StoreOptions& store = SimulatedSpaceOptions().store)
+      : space_(loop_, {.node_count = 24, .rack_count = 24, .settings = settings, .store = store}) {}
 
   void SetUp() override {
     ASSERT_TRUE(space_.Initialize().ok());
@@ -154,6 +155,41 @@ TEST_F(LargePutTest, UploadedCopyIsHedgedIfItsSyncHangs) {
   space_.hosts()[1].object_disk.conditions = {.min_delay = 100s, .max_delay = 101s};
   ASSERT_EQ(UploadObject().contact.name, "n1");
   EXPECT_THAT(CommitAndListHolders(), ElementsAre(testing::Ne("n1"), testing::Ne("n1")));
+}
+
+// The consumer's node, n1, stops answering before the put of an object that is costly to send
+// twice.
+class PausedConsumerTest : public LargePutTest {
+ protected:
+  static constexpr uint64_t kCostlyBytes = 16 * kMiB;
+
+  PausedConsumerTest() : LargePutTest({.shard_count = 2}, {.ram_bytes = 4 * kCostlyBytes}) {}
+
+  void SetUp() override {
+    LargePutTest::SetUp();
+    for (const SimulatedHost& host : space_.hosts()) host.process->transfer->SetLinkRate(kGiB);
+    JoinGroup(1);
+    space_.network().PauseNode(space_.hosts()[1].id);
+  }
+
+  Task<> ResumeConsumer(Duration delay) {
+    co_await Sleep(loop_, delay);
+    space_.network().ResumeNode(space_.hosts()[1].id);
+  }
+};
+
+TEST_F(PausedConsumerTest, ShortPauseCausesNoHedge) {
+  TaskGroup tasks;
+  tasks.Spawn(ResumeConsumer(250ms));
+  WriteObject(kCostlyBytes);
+  EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
+}
+
+TEST_F(PausedConsumerTest, LongPauseDelaysThePutByTheSuspicionTimeout) {
+  const TimePoint start_time = loop_.GetTime();
+  WriteObject(kCostlyBytes);
+  EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", testing::Ne("n1")));
+  EXPECT_LT(loop_.GetTime() - start_time, SpaceSettings().GetSuspicionTimeout() + 200ms);
 }
 
 class ThreeReplicaPutTest : public LargePutTest {
