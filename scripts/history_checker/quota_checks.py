@@ -31,14 +31,17 @@ def check_quota(
     live_versions: list[tuple[int, int, _LiveVersion]] = []
     live_bytes = 0
     for index, version in enumerate(sorted(versions, key=lambda item: item.proof.return_ns)):
+        # Another put can have taken the share of a version that retired before its put returned.
+        if version.retirement_ns <= version.proof.return_ns:
+            continue
         heapq.heappush(live_versions, (version.retirement_ns, index, version))
         live_bytes += version.proof.size
         while live_versions and live_versions[0][0] <= version.proof.return_ns:
             live_bytes -= heapq.heappop(live_versions)[2].proof.size
         # This upper bound avoids a sum for each put to a stream that is far below its quota.
-        if version.max_bytes is None or live_bytes + version.proof.size <= version.max_bytes:
+        if version.max_bytes is None or live_bytes <= version.max_bytes:
             continue
-        total_bytes = version.proof.size + sum(
+        total_bytes = sum(
             other.proof.size
             for _, _, other in live_versions
             if _must_count(other, version, tolerance_ns)
@@ -63,7 +66,7 @@ def _list_versions(history: NameHistory, loss_checker: LossChecker) -> Iterator[
 
 def _must_count(other: _LiveVersion, version: _LiveVersion, tolerance_ns: int) -> bool:
     """Return whether the quota covers both versions. Two leaders can admit concurrent puts."""
-    return other is not version and (
+    return other is version or (
         other.proof.return_ns + tolerance_ns < version.proof.call_ns
         or (
             other.had_one_leader and version.had_one_leader and other.max_bytes == version.max_bytes

@@ -46,6 +46,14 @@ def test_concurrent_puts_exceed_the_quota_only_during_a_fault(has_fault):
     assert history.check() == (set() if has_fault else {Rule.QUOTA_EXCEEDED})
 
 
+def test_version_that_retires_before_its_put_returns_frees_quota():
+    history = History(max_bytes=8)
+    history.put(1, return_ns=1000)
+    history.add("retire", version=1)
+    history.put(1, name="s/b")
+    assert not history.check()
+
+
 def test_changed_quota_applies_to_later_puts():
     history = History(1, max_bytes=8)
     history.change_stream("update", max_bytes=None)
