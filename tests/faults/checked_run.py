@@ -199,9 +199,6 @@ class CheckedRun:
             for record in records
             if record.result in ("unavailable", "outcome_unknown", "backpressure")
             and record.details.get("timeout_ns", 0) >= CALL_TIMEOUT * 1e9
-            # Not a timeout: a closure refused the retry, and the first attempt can still commit
-            # after a deletion.
-            and "is in the closed stream" not in record.message
         ]
         assert allow_unavailable or not timed_out, "\n".join(timed_out[:10])
         return records
