@@ -17,24 +17,23 @@
 namespace rostrum {
 namespace {
 
-constexpr size_t kNamesPerClient = 1024;
-
 struct PutRateOptions {
   BenchSpaceOptions space;
   uint64_t size = kKiB;
   uint32_t client_count = 16;
+  uint32_t name_count = 1024;
   uint32_t window = 128;
   Duration duration = std::chrono::seconds(5);
   bool print_json = false;
 };
 
-// One client. Name i has weight 1 / sqrt(i + 1), so the busiest is 32 times as busy as the last.
+// One client. Name i has weight 1 / sqrt(i + 1), so the first is 32 times as busy as name 1,023.
 class PutLoad {
  public:
   PutLoad(const PutRateOptions& options, Client client, const std::string& prefix)
       : options_(options), client_(std::move(client)), random_(std::random_device()()) {
     std::vector<double> weights;
-    for (size_t index = 0; index < kNamesPerClient; ++index) {
+    for (size_t index = 0; index < options.name_count; ++index) {
       names_.push_back({fmt::format("{}/{}", prefix, index)});
       weights.push_back(1 / std::sqrt(index + 1));
     }
@@ -169,9 +168,10 @@ Status RunPutRate(const PutRateOptions& options) {
   ROSTRUM_RETURN_IF_ERROR(file_rate);
   if (IsInterrupted()) return {ErrorCode::kCancelled, "interrupted"};
 
-  Report report(
-      "put-rate",
-      {{"size", options.size}, {"clients", options.client_count}, {"window", options.window}});
+  Report report("put-rate", {{"size", options.size},
+                             {"clients", options.client_count},
+                             {"names", options.name_count},
+                             {"window", options.window}});
   report.AddCount("puts_per_second", "Puts per second", std::llround(*put_rate));
   report.AddCount("synced_files_per_second", "Synced files per second", std::llround(*file_rate));
   report.AddNumber("rate_ratio", "Ratio", *put_rate / *file_rate);
@@ -188,6 +188,9 @@ void AddPutRateCommand(CLI::App& bench) {
   command.add_option("--clients", options->client_count, "Clients, spread over the nodes")
       ->capture_default_str()
       ->check(CLI::Range(1, 4096));
+  command.add_option("--names", options->name_count, "Names per client")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 65536));
   command.add_option("--window", options->window, "Unacknowledged puts per client")
       ->capture_default_str()
       ->check(CLI::Range(1, 4096));

@@ -9,11 +9,17 @@
 
 namespace rostrum {
 
-// Makes one session's puts to each name commit in the order of their arrival, while their bytes
-// move concurrently.
+// Makes one session's puts to each name send their commits in the order of their arrival, while
+// their bytes move concurrently.
 class CommitOrder {
  private:
-  using Queues = std::map<std::string, std::list<Notifier>, std::less<>>;
+  struct Entry {
+    explicit Entry(EventLoop& loop) : predecessor_changed(loop) {}
+
+    Notifier predecessor_changed;
+    bool is_commit_sent = false;
+  };
+  using Queues = std::map<std::string, std::list<Entry>, std::less<>>;
 
  public:
   // A put's position in its name's queue.
@@ -27,23 +33,33 @@ class CommitOrder {
     Ticket& operator=(const Ticket&) = delete;
 
     ~Ticket() {
-      const bool was_first = IsFirst();
+      NotifySuccessor();
       queue_->second.erase(position_);
-      if (queue_->second.empty()) {
-        queues_.erase(queue_);
-      } else if (was_first) {
-        queue_->second.front().NotifyAll();
-      }
+      if (queue_->second.empty()) queues_.erase(queue_);
     }
 
-    bool IsFirst() const { return position_ == queue_->second.begin(); }
-    // Requires that the ticket is not first.
-    Notifier::Waiter WaitUntilFirst(TimePoint deadline) { return position_->Wait(deadline); }
+    // True once the earlier puts have finished or, if `is_pipelined`, have sent their commits.
+    bool CanCommit(bool is_pipelined) const {
+      return position_ == queue_->second.begin() ||
+             (is_pipelined && std::prev(position_)->is_commit_sent);
+    }
+    Notifier::Waiter WaitForPredecessor(TimePoint deadline) {
+      return position_->predecessor_changed.Wait(deadline);
+    }
+    void MarkCommitSent() {
+      position_->is_commit_sent = true;
+      NotifySuccessor();
+    }
 
    private:
+    void NotifySuccessor() {
+      const auto successor = std::next(position_);
+      if (successor != queue_->second.end()) successor->predecessor_changed.NotifyAll();
+    }
+
     Queues& queues_;
     Queues::iterator queue_;
-    std::list<Notifier>::iterator position_;
+    std::list<Entry>::iterator position_;
   };
 
   explicit CommitOrder(EventLoop& loop) : loop_(loop) {}

@@ -69,6 +69,18 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
 }
 
 Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
+  CommitOrder::Ticket& ticket = ticket_.value();
+  // The shard keeps the order even if the preceding commit fails or is delayed. The client then
+  // repeats this put, which is cheap only if it is inline.
+  const bool is_pipelined = header_.predecessor_timestamp && copies_->object().IsInline();
+  while (!ticket.CanCommit(is_pipelined) && !services_.loop.HasPassed(deadline)) {
+    co_await ticket.WaitForPredecessor(deadline);
+  }
+  if (!ticket.CanCommit(is_pipelined)) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "an earlier put of {:?} by this client had not finished at the timeout",
+                        header_.name);
+  }
   Result<CommitReply> reply = co_await CommitClaims(checksum, deadline);
   if (quota_charge_) {
     quota_charge_->SetCommitPending(!reply.ok() && !is_refused_ && has_unanswered_commit_);
@@ -129,6 +141,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     }
     request.epoch = view.map().epoch;
     request.claims = std::move(*claims);
+    ticket_.value().MarkCommitSent();
     Result<CommitReply> reply =
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
     is_refused_ = IsFinalRefusal(reply.code());

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "node/put/commit_order.h"
 #include "node/put/put_copies.h"
 #include "node/put/quota_charge.h"
 #include "protocol/directory_messages.h"
@@ -17,8 +18,11 @@ class PutOperation {
   PutOperation(PutServices& services, session::PutHeader header, Bytes inline_data)
       : services_(services), header_(std::move(header)), inline_data_(std::move(inline_data)) {}
 
-  const std::string& name() const { return header_.name; }
-  void SetOrder(PutId id, std::optional<uint64_t> predecessor_timestamp) {
+  // The first call fixes the put's position in `order`.
+  void EnterOrder(CommitOrder& order) {
+    if (!ticket_) ticket_.emplace(order, header_.name);
+  }
+  void SetId(PutId id, std::optional<uint64_t> predecessor_timestamp) {
     header_.id = id;
     header_.predecessor_timestamp = predecessor_timestamp;
   }
@@ -28,7 +32,8 @@ class PutOperation {
 
   const PutCopies& copies() const { return copies_.value(); }
 
-  // Waits for the copies to be complete with `checksum`, and commits the version.
+  // Waits for the session's earlier puts to the name and for complete copies with `checksum`, and
+  // commits the version. Requires EnterOrder.
   Task<Result<session::PutReply>> Commit(uint64_t checksum, TimePoint deadline);
 
  private:
@@ -38,6 +43,7 @@ class PutOperation {
   PutServices& services_;
   session::PutHeader header_;
   const Bytes inline_data_;
+  std::optional<CommitOrder::Ticket> ticket_;
   std::optional<QuotaCharge> quota_charge_;
   std::optional<PutCopies> copies_;
   bool has_unanswered_commit_ = false;

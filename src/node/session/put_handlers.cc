@@ -22,7 +22,7 @@ Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
   OpenPut put(*this, std::move(request.header), std::move(request.data));
   ROSTRUM_CO_RETURN_IF_ERROR(co_await put.operation.Reserve(deadline));
-  co_return co_await CommitInOrder(put, request.checksum, deadline);
+  co_return co_await put.operation.Commit(request.checksum, deadline);
 }
 
 Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequest request) {
@@ -66,22 +66,12 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   const auto entry = open_puts_.extract(request.put);
   if (!entry) co_return Status(ErrorCode::kInvalidArgument, "CommitPut names no open put");
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
-  entry.mapped()->operation.SetOrder(request.final_id, request.predecessor_timestamp);
-  co_return co_await CommitInOrder(*entry.mapped(), request.checksum, deadline);
+  PutOperation& operation = entry.mapped()->operation;
+  operation.EnterOrder(order_);
+  operation.SetId(request.final_id, request.predecessor_timestamp);
+  co_return co_await operation.Commit(request.checksum, deadline);
 }
 
 void PutHandlers::AbortPut(const session::AbortPutNotice& notice) { open_puts_.erase(notice.put); }
-
-Task<Result<session::PutReply>> PutHandlers::CommitInOrder(OpenPut& put, uint64_t checksum,
-                                                           TimePoint deadline) {
-  if (!put.ticket) put.ticket.emplace(order_, put.operation.name());
-  if (!put.ticket->IsFirst()) co_await put.ticket->WaitUntilFirst(deadline);
-  if (!put.ticket->IsFirst()) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "an earlier put of {:?} by this client had not finished at the timeout",
-                        put.operation.copies().object().name);
-  }
-  co_return co_await put.operation.Commit(checksum, deadline);
-}
 
 }  // namespace rostrum

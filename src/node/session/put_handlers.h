@@ -20,10 +20,9 @@ class PutHandlers {
     OpenPut(PutHandlers& handlers, session::PutHeader header, Bytes inline_data,
             bool is_allocation = false)
         : operation(handlers.services_, std::move(header), std::move(inline_data)) {
-      if (!is_allocation) ticket.emplace(handlers.order_, operation.name());
+      if (!is_allocation) operation.EnterOrder(handlers.order_);
     }
 
-    std::optional<CommitOrder::Ticket> ticket;  // An allocation has none until its commit.
     PutOperation operation;
     bool is_in_shared_memory = false;
   };
@@ -33,9 +32,6 @@ class PutHandlers {
   void MarkChunksWritten(const session::ChunksWrittenNotice& notice);
   Task<Result<session::PutReply>> CommitPut(session::CommitPutRequest request);
   void AbortPut(const session::AbortPutNotice& notice);
-
-  Task<Result<session::PutReply>> CommitInOrder(OpenPut& put, uint64_t checksum,
-                                                TimePoint deadline);
 
   SessionContext& context_;
   PutServices& services_;

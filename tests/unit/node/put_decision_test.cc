@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(3);
 constexpr ClientId kClient{1};
+constexpr uint64_t kChainLength = 64;
 
 class PutDecisionTest : public testing::Test {
  protected:
@@ -22,6 +23,22 @@ class PutDecisionTest : public testing::Test {
   Task<Result<session::PutReply>> StartPut(size_t session_index, session::PutHeader header) {
     const session::PutInlineRequest request{std::move(header), {}, ComputeChecksum({}), kTimeout};
     return sessions_[session_index].Call(request, kTimeout);
+  }
+
+  // The put with timestamp i follows the one with timestamp i - 1.
+  static session::PutHeader MakeChainedHeader(uint64_t timestamp) {
+    session::PutHeader header{{kClient, timestamp}, "s"};
+    if (timestamp > 1) header.predecessor_timestamp = timestamp - 1;
+    return header;
+  }
+
+  // Runs the puts with timestamps 1 to kChainLength concurrently.
+  std::vector<Result<session::PutReply>> RunChain(size_t session_index) {
+    std::vector<Task<Result<session::PutReply>>> puts;
+    for (uint64_t timestamp = 1; timestamp <= kChainLength; ++timestamp) {
+      puts.push_back(StartPut(session_index, MakeChainedHeader(timestamp)));
+    }
+    return loop_.RunTask(RunAll(loop_, std::move(puts)));
   }
 
   SimulatedLoop loop_;
@@ -51,6 +68,31 @@ TEST_F(PutDecisionTest, PutBehindAnAbortedAttemptWaitsForItsRetry) {
 
   EXPECT_EQ(loop_.RunTask(StartPut(0, {begin.header.id, "s"}))->info.value().version, 1);
   EXPECT_EQ(loop_.RunTask(StartPut(0, successor))->info.value().version, 2);
+}
+
+TEST_F(PutDecisionTest, InlinePutsOfOneNameShareTheirRoundTrips) {
+  constexpr Duration kDelay = std::chrono::milliseconds(1);
+  space_.network().SetConditions({.min_delay = kDelay, .max_delay = kDelay});
+  const TimePoint start_time = loop_.GetTime();
+  Version version = 0;
+  for (const auto& reply : RunChain(0)) EXPECT_EQ(reply->info.value().version, ++version);
+  EXPECT_LT(loop_.GetTime() - start_time, kChainLength * kDelay);
+}
+
+TEST_F(PutDecisionTest, ReorderedCommitsFailAndTheirRetriesCommitInOrder) {
+  const ClusterView& view = space_.hosts()[0].process->node->view();
+  const size_t follower_index =
+      view.FindLeader(view.map().GetShard("s")) == view.local_node() ? 1 : 0;
+  space_.network().SetConditions(
+      {.reordering_probability = 0.2, .max_reordering_delay = std::chrono::milliseconds(20)});
+  std::vector<Result<session::PutReply>> replies = RunChain(follower_index);
+  EXPECT_GT(std::ranges::count(replies, ErrorCode::kUnavailable, &Result<session::PutReply>::code),
+            0);
+  for (uint64_t timestamp = 1; timestamp <= kChainLength; ++timestamp) {
+    Result<session::PutReply>& reply = replies[timestamp - 1];
+    if (!reply.ok()) reply = loop_.RunTask(StartPut(follower_index, MakeChainedHeader(timestamp)));
+    EXPECT_EQ(reply->info.value().version, timestamp);
+  }
 }
 
 }  // namespace
