@@ -7,93 +7,12 @@
 #include "arguments.h"
 #include "blocking_call.h"
 #include "buffers.h"
+#include "conversions.h"
 
 namespace rostrum::python {
 namespace {
 
 using ClientHandle = Handle<Client>;
-
-nb::object ExportLineage(const std::optional<Lineage>& lineage) {
-  if (!lineage) return nb::none();
-  nb::list inputs;
-  for (const auto& [name, version] : lineage->inputs) inputs.append(nb::make_tuple(name, version));
-  return nb::make_tuple(lineage->recipe, inputs, lineage->parameters);
-}
-
-nb::tuple ExportInfo(const VersionInfo& info) {
-  nb::list replicas;
-  for (const ReplicaInfo& replica : info.replicas)
-    replicas.append(nb::make_tuple(replica.node, replica.rack));
-  return nb::make_tuple(info.name, info.version, info.step, info.size, info.checksum,
-                        info.attributes, replicas, ExportLineage(info.lineage),
-                        info.relies_on_lineage);
-}
-
-nb::tuple ExportObject(const Object& object) {
-  return nb::make_tuple(ExportInfo(object.info), ExportPayload(object));
-}
-
-// `value` is None or (recipe, [(name, version)], parameters).
-std::optional<Lineage> ToLineage(nb::handle value) {
-  if (value.is_none()) return std::nullopt;
-  Lineage lineage{.recipe = std::string(ToText("recipe", value[0])),
-                  .parameters = std::string(ToText("parameters", value[2]))};
-  for (const nb::handle input : nb::object(value[1])) {
-    lineage.inputs.push_back({std::string(ToText("the name of an input", input[0])),
-                              ToNumber<Version>("the version of an input", input[1])});
-  }
-  return lineage;
-}
-
-// `options` is (step, attributes, sequence, lineage).
-PutOptions ToPutOptions(nb::handle options) {
-  return {.step = ToOptionalNumber<int64_t>("step", options[0]),
-          .attributes = std::string(ToText("attrs", options[1])),
-          .sequence = ToOptionalNumber<uint64_t>("sequence", options[2]),
-          .lineage = ToLineage(options[3])};
-}
-
-// `selector` is (version, step, newer_than).
-VersionSelector ToSelector(nb::handle selector) {
-  return {.version = ToOptionalNumber<Version>("version", selector[0]),
-          .step = ToOptionalNumber<int64_t>("step", selector[1]),
-          .newer_than = ToOptionalNumber<Version>("newer_than", selector[2])};
-}
-
-// `part` is (array, offset, length).
-ObjectPart ToObjectPart(nb::handle part) {
-  return {.array = part[0].is_none() ? std::nullopt
-                                     : std::optional<std::string>(ToText("array", part[0])),
-          .offset = ToOptionalNumber<uint64_t>("offset", part[1]),
-          .length = ToOptionalNumber<uint64_t>("length", part[2])};
-}
-
-// Sets the fields of a StreamOptions or StreamUpdate that `values` contains.
-template <typename Options>
-Options ToStreamSettings(const nb::dict& values) {
-  Options options;
-  for (const auto& [key, value] : values) {
-    const std::string name(ToText("setting", key));
-    const char* const parameter = name.c_str();
-    if (name == "until_consumed") {
-      options.until_consumed =
-          value.is_none() ? std::vector<std::string>() : ToTextList(parameter, value);
-    } else if (name == "keep_last") {
-      options.keep_last = ToOptionalNumber<uint64_t>(parameter, value);
-    } else if (name == "min_age") {
-      options.min_age = ToOptionalDuration(parameter, value);
-    } else if (name == "tolerated_failures") {
-      options.tolerated_failures = ToOptionalNumber<uint32_t>(parameter, value);
-    } else if (name == "durability") {
-      options.durability = ToEnum<Durability>(parameter, value, "memory", "disk");
-    } else if (name == "max_bytes") {
-      options.max_bytes = ToOptionalNumber<uint64_t>(parameter, value);
-    } else {
-      RaiseInvalidArgument("keyword", key, "a parameter of create_stream");
-    }
-  }
-  return options;
-}
 
 ClientHandle Connect(const nb::bytes& space, nb::handle node, bool use_shared_memory,
                      nb::handle timeout) {

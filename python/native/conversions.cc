@@ -1,0 +1,65 @@
+#include "conversions.h"
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+
+#include "buffers.h"
+
+namespace rostrum::python {
+namespace {
+
+nb::object ExportLineage(const std::optional<Lineage>& lineage) {
+  if (!lineage) return nb::none();
+  nb::list inputs;
+  for (const auto& [name, version] : lineage->inputs) inputs.append(nb::make_tuple(name, version));
+  return nb::make_tuple(lineage->recipe, inputs, lineage->parameters);
+}
+
+// `value` is None or (recipe, [(name, version)], parameters).
+std::optional<Lineage> ToLineage(nb::handle value) {
+  if (value.is_none()) return std::nullopt;
+  Lineage lineage{.recipe = std::string(ToText("recipe", value[0])),
+                  .parameters = std::string(ToText("parameters", value[2]))};
+  for (const nb::handle input : nb::object(value[1])) {
+    lineage.inputs.push_back({std::string(ToText("the name of an input", input[0])),
+                              ToNumber<Version>("the version of an input", input[1])});
+  }
+  return lineage;
+}
+
+}  // namespace
+
+nb::tuple ExportInfo(const VersionInfo& info) {
+  nb::list replicas;
+  for (const ReplicaInfo& replica : info.replicas)
+    replicas.append(nb::make_tuple(replica.node, replica.rack));
+  return nb::make_tuple(info.name, info.version, info.step, info.size, info.checksum,
+                        info.attributes, replicas, ExportLineage(info.lineage),
+                        info.relies_on_lineage);
+}
+
+nb::tuple ExportObject(const Object& object) {
+  return nb::make_tuple(ExportInfo(object.info), ExportPayload(object));
+}
+
+PutOptions ToPutOptions(nb::handle options) {
+  return {.step = ToOptionalNumber<int64_t>("step", options[0]),
+          .attributes = std::string(ToText("attrs", options[1])),
+          .sequence = ToOptionalNumber<uint64_t>("sequence", options[2]),
+          .lineage = ToLineage(options[3])};
+}
+
+VersionSelector ToSelector(nb::handle selector) {
+  return {.version = ToOptionalNumber<Version>("version", selector[0]),
+          .step = ToOptionalNumber<int64_t>("step", selector[1]),
+          .newer_than = ToOptionalNumber<Version>("newer_than", selector[2])};
+}
+
+ObjectPart ToObjectPart(nb::handle part) {
+  return {.array = part[0].is_none() ? std::nullopt
+                                     : std::optional<std::string>(ToText("array", part[0])),
+          .offset = ToOptionalNumber<uint64_t>("offset", part[1]),
+          .length = ToOptionalNumber<uint64_t>("length", part[2])};
+}
+
+}  // namespace rostrum::python
