@@ -154,7 +154,7 @@ def _check_result(record: Record) -> Iterator[Violation]:
 
 
 def format_report(records: list[Record], violations: list[Violation]) -> str:
-    """Describe what the history contains, the first violations of each rule, and the verdict."""
+    """Describe what the history contains, the first violations of each rule, and the result."""
     lines = []
     for operation, calls in sorted(group_records(records, lambda call: call.operation).items()):
         outcomes = Counter(call.kind or call.result for call in calls).most_common()

@@ -18,7 +18,6 @@ void PrintJsonLine(const nlohmann::json& value) {
 
 Status ApplyRequest(const ShapedNetwork& network, const nlohmann::json& request) {
   const std::string action = request.at("action");
-  if (action == "set_rate") return network.SetLinkRate(request.at("hosts"), request.at("rate"));
   if (action == "isolate") return network.IsolateHosts(request.at("hosts"));
   if (action == "block") {
     return network.BlockTraffic(request.at("sources"), request.at("destinations"));

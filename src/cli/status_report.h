@@ -1,4 +1,4 @@
-// Presents the status of a space to people and to programs.
+// Formats the status of a space as text and as JSON.
 #pragma once
 
 #include <cstddef>

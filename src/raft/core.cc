@@ -45,7 +45,7 @@ void Core::SetCanLead(bool can_lead, TimePoint now) {
   if (leader_node_) {
     SendAppendReply();
   } else if (can_lead && HasLog()) {
-    // A pre-vote cannot disturb a leader, so a restarted member need not wait to hear from one.
+    // A pre-vote cannot disrupt a leader, so a restarted member need not wait for its heartbeat.
     deadline_ = std::min(deadline_, now + GetCandidacyDelay());
   }
 }

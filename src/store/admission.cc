@@ -10,7 +10,7 @@ uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_
   // which is split between two tiers, would fit none, so the stream leaves up to three of its own
   // size, but at most a quarter of the capacity.
   const uint64_t reserve = std::max(stream_bytes / 8, std::min(3 * size, stream_bytes / 3));
-  // Even a stream of new names, all of which count as lagging, leaves room for the next stage.
+  // Even a stream of new names, all of which count as lagging, leaves capacity for the next stage.
   const uint64_t min_reserve = std::max(stream_bytes / 16, std::min(2 * size, stream_bytes / 4));
   switch (purpose) {
     case CopyPurpose::kLaggingPut:

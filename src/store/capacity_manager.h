@@ -46,7 +46,7 @@ class CapacityManager {
   uint64_t GetFreeCapacity() const;
   // Free, or reclaimable without a disk write.
   uint64_t GetAvailableMemory() const;
-  // False if neither a running spill nor the release of pins can make room for `object`.
+  // False if neither a running spill nor the release of pins can free capacity for `object`.
   bool MayGainMemory(const ObjectDescriptor& object) const;
   LoadReport GetLoad() const;
 

@@ -82,7 +82,7 @@ class CopyTable {
   PartitionedMap<ObjectId, std::shared_ptr<StoredCopy>> copies_;
   std::array<ResidentSet, kResidencyCount> resident_sets_;
   std::map<std::string, uint64_t, std::less<>> stream_bytes_;
-  // By the hash of the name. A collision only disturbs the eviction order.
+  // By the hash of the name. A collision only changes the eviction order.
   std::unordered_map<uint64_t, NameBacklog> backlogs_;
   boost::intrusive::list<CopyState> cache_copies_;  // By access time.
   uint64_t incoming_bytes_ = 0;

@@ -13,7 +13,7 @@
 namespace rostrum {
 namespace {
 
-// A further stream costs two thread wakeups, which less than this does not repay.
+// A further stream costs two thread wakeups, which fewer bytes than this do not amortize.
 constexpr uint64_t kMinBytesPerStream = 2 * kMiB;
 // Linux queues about 128 KiB of each stream at the sender's interface. Streams slower than this
 // overflow that queue together, and one whose packet is dropped there pauses for 200 ms.

@@ -48,9 +48,6 @@ class ShapedNetwork:
         with self.enter_host(node):
             return node.connect()
 
-    def set_link_rate(self, nodes, bytes_per_second):
-        self._apply_request(action="set_rate", hosts=nodes, rate=bytes_per_second)
-
     def isolate_nodes(self, nodes):
         self._apply_request(action="isolate", hosts=nodes)
 

@@ -91,7 +91,7 @@ def test_full_space_is_repaired_once_its_capacity_is_back(start_cluster, until_c
     cluster.wait_for_status(lambda status: status["versions"]["under_protected"] == 0, timeout=30)
 
 
-def test_repair_that_cannot_finish_leaves_room_for_the_next_stage(start_cluster):
+def test_repair_that_cannot_finish_leaves_capacity_for_the_next_stage(start_cluster):
     cluster = start_cluster(4, failure_timeout="2s", **SMALL_NODE)
     client = cluster.connect("n0")
     client.put("model", b"x")

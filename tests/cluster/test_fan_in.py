@@ -11,7 +11,7 @@ import pytest
 from harness import run_cli
 
 OBJECT_SIZE = 16_000_000
-# One transfer takes 4 s, so a fault lands in the middle of it.
+# One transfer takes 4 s, so a fault occurs in the middle of it.
 LINK_RATE = "4MB"
 # Long enough for a node's clients to fail over.
 PAUSE_SECONDS = 1

@@ -21,7 +21,7 @@ REFUSAL_TIMEOUT = 20
 
 @pytest.fixture
 def open_socket(shared_cluster, stream):
-    """A function that connects to node n0, which must be unharmed while the sockets are open."""
+    """A function that connects to node n0, which must keep serving while the sockets are open."""
     node = shared_cluster.get_node("n0")
     entry = node.get_status()
     with contextlib.ExitStack() as sockets:

@@ -61,7 +61,9 @@ def list_unacknowledged(client, stream):
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
-def test_ranks_take_equal_steps_and_leftovers_stay(shared_cluster, client, stream, start_method):
+def test_ranks_take_equal_steps_and_leave_the_remainder(
+    shared_cluster, client, stream, start_method
+):
     loader_options = {"batch_size": 2, "num_workers": 2, "multiprocessing_context": start_method}
     ranks = train(shared_cluster, 4, {"pattern": f"{stream}/*"}, loader_options)
     assert [len(batches) for batches in ranks] == [12] * 4

@@ -107,7 +107,7 @@ def test_version_beyond_keep_last_does_not_complete_a_step():
     assert history.check() == {Rule.INCOMPLETE_STEP}
 
 
-def test_only_a_possible_loss_excuses_a_lower_step():
+def test_only_a_possible_loss_permits_a_lower_step():
     history = create_two_names()
     fault = history.fail_domains("r0", "r1")
     find_complete_step(history, 1)

@@ -278,7 +278,7 @@ Status CampaignDriver::ReportProgress() {
   return {};
 }
 
-// Room for three bursts on the busiest node, so that prompt consumers cause no spill.
+// Capacity for three bursts on the busiest node, so that prompt consumers cause no spill.
 uint64_t ChooseRamBytes(const CampaignConfig& config, uint32_t node_count) {
   const uint64_t produced_count = DivideRoundingUp(config.simulation_ranks, node_count);
   const uint64_t consumed_count = DivideRoundingUp(config.analysis_ranks, node_count) *
@@ -345,8 +345,8 @@ Status RunCampaign(CampaignOptions options, const ReportExtension& extend_report
   }
   if (IsInterrupted()) return {ErrorCode::kCancelled, "interrupted"};
   if (options.role.empty()) {
-    const Status verdict = PrintCampaignReport(reader, options.print_json, extend_report);
-    if (status.ok()) status = verdict;
+    const Status report_status = PrintCampaignReport(reader, options.print_json, extend_report);
+    if (status.ok()) status = report_status;
   }
   if (!status.ok()) (*space)->KeepDiagnostics();
   return status;

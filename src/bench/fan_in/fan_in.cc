@@ -77,7 +77,7 @@ class FanInDriver {
   std::vector<uint32_t> ListNodes(NodeRole role) const;
   // Returns when the readers of role kReader have finished. The others are interrupted.
   Status RunBroadcast();
-  Status DisturbBroadcast();
+  Status InjectMidTransferEvents();
   void SignalNodes(const std::vector<uint32_t>& nodes, int signal_number);
   void ReportReads();
   void ReportTraffic(const SpaceStatus& before, const SpaceStatus& after);
@@ -178,12 +178,12 @@ Status FanInDriver::RunBroadcast() {
           .Start(node, std::bind_front(ReadModel, config_.subscribe, std::ref(read)));
     }
   }
-  ROSTRUM_RETURN_IF_ERROR(DisturbBroadcast());
+  ROSTRUM_RETURN_IF_ERROR(InjectMidTransferEvents());
   ROSTRUM_RETURN_IF_ERROR(readers.Join());
   return impaired_readers.Stop();
 }
 
-Status FanInDriver::DisturbBroadcast() {
+Status FanInDriver::InjectMidTransferEvents() {
   SleepUntil(start_time_ + config_.GetTransferTime() * 2 / 5, {kNoTimeout, IsInterrupted});
   if (config_.frozen_percent > 0) {
     std::vector<uint32_t> nodes = ListNodes(NodeRole::kFrozenReader);

@@ -226,7 +226,7 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   request.may_compact = repair.refusal_count >= kRefusalCountBeforeCompaction;
   request.reserved_bytes =
       backlog_.GetBytesPerTarget(state_.map(), ListProtectingDomains(transfer.version));
-  // A drain endangers no version, so it is never overdue.
+  // A drain lowers no version's protection, so it is never overdue.
   if (state_.replicas().GetHealth(transfer.version) == Health::kUnderProtected) {
     request.time_until_overdue = context_.loop().GetTimeUntil(repair.overdue_time);
   }

@@ -35,7 +35,7 @@ class RepairScheduler {
   static constexpr bool kUsesFixedWindow = false;
 
   struct Source {
-    // By the number of domains that have a replica, so the most endangered versions come first.
+    // By the number of domains that have a replica, so the least protected versions come first.
     std::map<size_t, std::deque<VersionId>> queues;
     size_t queued_count = 0;
     TimePoint next_hedge_time;  // Postponed by each transfer that ends, and by each hedge.

@@ -1,4 +1,4 @@
-// The steps that lineage adds to a put. After any doubt or delay, the put takes replicas instead.
+// The steps that lineage adds to a put. After any error or timeout, the put takes replicas instead.
 #pragma once
 
 #include <optional>

@@ -17,7 +17,7 @@ struct HeldReplica {
   Version version = 0;  // Set once the shard is known to list the claim.
 };
 
-// The copies that this node deletes only on the verdict of their shards (I3).
+// The copies that this node deletes only on the decision of their shards (I3).
 class ReplicaClaims {
  public:
   ReplicaClaims(ClusterView& view, Store& store) : view_(view), store_(store) {}

@@ -23,10 +23,10 @@ Task<> ReplicaOfferer::SendOffers(GroupId shard) {
         .shard = shard, .epoch = view_.map().epoch, .decided_below = claims_.GetDecidedBound()};
     for (const QueuedOffer& queued_offer : batch) request.offers.push_back(queued_offer.offer);
     const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
-    const auto verdicts = co_await leaders_.Call(shard, request, deadline);
-    if (verdicts.ok() && verdicts->size() == batch.size()) {
+    const auto decisions = co_await leaders_.Call(shard, request, deadline);
+    if (decisions.ok() && decisions->size() == batch.size()) {
       for (size_t index = 0; index < batch.size(); ++index) {
-        ApplyVerdict(batch[index], (*verdicts)[index]);
+        ApplyDecision(batch[index], (*decisions)[index]);
       }
     } else {
       queue.insert(queue.begin(), batch.begin(), batch.end());
@@ -51,7 +51,8 @@ std::vector<ReplicaOfferer::QueuedOffer> ReplicaOfferer::TakeBatch(std::deque<Qu
   return batch;
 }
 
-void ReplicaOfferer::ApplyVerdict(const QueuedOffer& queued_offer, std::optional<Version> version) {
+void ReplicaOfferer::ApplyDecision(const QueuedOffer& queued_offer,
+                                   std::optional<Version> version) {
   const ReplicaOffer& offer = queued_offer.offer;
   queued_offer.is_listed.SetValue(version.has_value());
   HeldReplica* replica = claims_.Find(offer.object, offer.claim.id);

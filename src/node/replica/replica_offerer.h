@@ -11,13 +11,13 @@
 
 namespace rostrum {
 
-// Asks the shards for their verdicts on this node's claims, in batches, and applies them.
+// Asks the shards for their decisions on this node's claims, in batches, and applies them.
 class ReplicaOfferer {
  public:
   ReplicaOfferer(EventLoop& loop, ClusterView& view, LeaderClient& leaders, ReplicaClaims& claims)
       : loop_(loop), view_(view), leaders_(leaders), claims_(claims) {}
 
-  // Repeats the offer until there is a verdict or the claim's incarnation ends. The result says
+  // Repeats the offer until there is a decision or the claim's incarnation ends. The result says
   // whether the shard lists the replica.
   Future<bool> Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces = std::nullopt);
 
@@ -29,7 +29,7 @@ class ReplicaOfferer {
 
   Task<> SendOffers(GroupId shard);
   std::vector<QueuedOffer> TakeBatch(std::deque<QueuedOffer>& queue);
-  void ApplyVerdict(const QueuedOffer& queued_offer, std::optional<Version> version);
+  void ApplyDecision(const QueuedOffer& queued_offer, std::optional<Version> version);
 
   EventLoop& loop_;
   ClusterView& view_;

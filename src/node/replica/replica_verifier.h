@@ -24,7 +24,7 @@ class ReplicaVerifier {
   // if it fails or is cancelled, the copy may be claimed, and needs a commit or ResolveClaim.
   Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability);
 
-  // Gets the shard's verdict in the background, unless the replica is current and listed.
+  // Gets the shard's decision in the background, unless the replica is current and listed.
   void ResolveClaim(const HeldReplica& replica);
 
   bool has_recovered() const { return has_recovered_; }

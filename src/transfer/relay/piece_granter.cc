@@ -61,7 +61,7 @@ Result<PieceGrant> PieceGranter::TryGrantPiece(const GrantPieceRequest& request)
   }
   if (upload_count >= upload_limit || pieces.empty()) return PieceGrant{.is_busy = true};
 
-  // Random among equals, so that neighbours have different pieces to exchange. The alternatives
+  // Random among equals, so that neighbors have different pieces to exchange. The alternatives
   // cover the pieces that the reader's other sources grant at the same moment.
   std::ranges::shuffle(pieces, std::minstd_rand(loop_.GenerateRandom()));
   const auto end = pieces.begin() + std::min<ptrdiff_t>(std::ssize(pieces), kMaxDownloadCount);

@@ -123,11 +123,11 @@ TEST(ControllerTest, SurvivesTheSuccessiveDeathsOfAllInitialVoters) {
   ForEachSeed(2, [](uint64_t seed) {
     TestSpace test(seed, 15, 5);
     const std::vector<NodeId> voters = test.GetView(kFirstNode).map().controller.voters;
-    const NodeId witness = test.ListNodes(voters).front();
+    const NodeId observer = test.ListNodes(voters).front();
     for (const NodeId voter : voters) {
       test.space().CrashNode(test.space().GetHost(voter), SimulatedNetwork::FailureMode::kSilent);
       test.loop().RunFor(6s);
-      const ClusterMap& map = test.GetView(witness).map();
+      const ClusterMap& map = test.GetView(observer).map();
       for (const GroupId group : map.ListGroups()) {
         EXPECT_EQ(map.GetPlacement(group).active_voters.size(), 5);
         EXPECT_FALSE(map.GetPlacement(group).active_voters.contains(voter));

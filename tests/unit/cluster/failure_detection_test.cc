@@ -13,7 +13,7 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 constexpr NodeId kSubject = MakeNodeId("n0");  // It leads the controller.
-constexpr NodeId kWitness = MakeNodeId("n1");
+constexpr NodeId kObserver = MakeNodeId("n1");
 
 TEST(FailureDetectionTest, EveryNodeSuspectsASilentControllerLeaderWithin450Milliseconds) {
   ForEachSeed(3, [](uint64_t seed) {
@@ -23,7 +23,7 @@ TEST(FailureDetectionTest, EveryNodeSuspectsASilentControllerLeaderWithin450Mill
     EXPECT_TRUE(test.RunUntilAll(
         others, [](const ClusterView& view) { return !view.IsResponsive(kSubject); }, 450ms));
     const auto is_dead = [](const ClusterView& view) { return view.map().IsDead(kSubject); };
-    EXPECT_FALSE(test.RunUntilAll({kWitness}, is_dead, 3300ms));
+    EXPECT_FALSE(test.RunUntilAll({kObserver}, is_dead, 3300ms));
     EXPECT_TRUE(test.RunUntilAll(others, is_dead, 500ms));
   });
 }
@@ -34,9 +34,9 @@ TEST(FailureDetectionTest, ARackDiesInOneEpochAndRejoinsWithNewIncarnations) {
     const std::vector<NodeId> rack = test.ListRack("r0");
     for (const NodeId node : rack) test.network().PauseNode(node);
     ASSERT_TRUE(test.RunUntilAll(
-        {kWitness}, [](const ClusterView& view) { return view.map().ListLiveNodes().size() < 40; },
+        {kObserver}, [](const ClusterView& view) { return view.map().ListLiveNodes().size() < 40; },
         5s));
-    EXPECT_THAT(test.GetView(kWitness).map().ListLiveNodes(),
+    EXPECT_THAT(test.GetView(kObserver).map().ListLiveNodes(),
                 ::testing::UnorderedElementsAreArray(test.ListNodes(rack)));
 
     test.loop().RunFor(5s);
@@ -54,10 +54,10 @@ TEST(FailureDetectionTest, AStalledNodeRefutesItsSuspicionAndReportsNobody) {
   ForEachSeed(10, [](uint64_t seed) {
     TestSpace test(seed, 9, 3);
     test.network().PauseNode(kSubject);
-    EXPECT_THAT(test.RecordSuspects(kWitness, 3s), ElementsAre(kSubject));
+    EXPECT_THAT(test.RecordSuspects(kObserver, 3s), ElementsAre(kSubject));
     test.network().ResumeNode(kSubject);
     EXPECT_TRUE(test.RunUntilHealthy(100ms));
-    EXPECT_THAT(test.RecordSuspects(kWitness, 5s), IsEmpty());
+    EXPECT_THAT(test.RecordSuspects(kObserver, 5s), IsEmpty());
     EXPECT_EQ(test.GetView(kSubject).local_incarnation(), Incarnation{1});
   });
 }
@@ -69,9 +69,9 @@ TEST(FailureDetectionTest, AStallOfEveryNodeCausesNoSuspicion) {
     test.loop().RunFor(20s);
     for (const NodeId node : test.ListNodes()) {
       test.network().ResumeNode(node);
-      EXPECT_THAT(test.RecordSuspects(kWitness, 15ms), IsEmpty());
+      EXPECT_THAT(test.RecordSuspects(kObserver, 15ms), IsEmpty());
     }
-    EXPECT_THAT(test.RecordSuspects(kWitness, 5s), IsEmpty());
+    EXPECT_THAT(test.RecordSuspects(kObserver, 5s), IsEmpty());
   });
 }
 
@@ -80,7 +80,7 @@ TEST(FailureDetectionTest, OneBrokenLinkMakesNobodySuspect) {
     TestSpace test(seed, 12, 4);
     test.network().BlockLink(kSubject,
                              SelectNeighbors(test.GetView(kSubject).map(), kSubject).front());
-    EXPECT_THAT(test.RecordSuspects(kWitness, 60s), IsEmpty());
+    EXPECT_THAT(test.RecordSuspects(kObserver, 60s), IsEmpty());
   });
 }
 
@@ -96,9 +96,9 @@ TEST(FailureDetectionTest, OnlyTheMinoritySideOfAOneWayPartitionDies) {
     EXPECT_TRUE(test.RunUntilAll(
         minority, [](const ClusterView& view) { return view.snapshot().is_isolated; }, 1500ms));
     test.loop().RunFor(6s);
-    EXPECT_THAT(test.GetView(kWitness).map().ListLiveNodes(),
+    EXPECT_THAT(test.GetView(kObserver).map().ListLiveNodes(),
                 ::testing::UnorderedElementsAreArray(majority));
-    EXPECT_FALSE(test.GetView(kWitness).snapshot().is_isolated);
+    EXPECT_FALSE(test.GetView(kObserver).snapshot().is_isolated);
 
     test.network().HealPartitions();
     EXPECT_TRUE(test.RunUntilHealthy(3s));
@@ -109,10 +109,10 @@ TEST(FailureDetectionTest, OnlyTheMinoritySideOfAOneWayPartitionDies) {
 
 TEST(FailureDetectionTest, ANodeWhoseNeighborsAllFailStaysAMember) {
   TestSpace test(1, 60, 10);
-  const std::vector<NodeId> neighbors = SelectNeighbors(test.GetView(kWitness).map(), kWitness);
+  const std::vector<NodeId> neighbors = SelectNeighbors(test.GetView(kObserver).map(), kObserver);
   for (const NodeId node : neighbors) test.network().PauseNode(node);
   test.loop().RunFor(6s);
-  const ClusterView& view = test.GetView(kWitness);
+  const ClusterView& view = test.GetView(kObserver);
   EXPECT_THAT(view.map().ListLiveNodes(),
               ::testing::UnorderedElementsAreArray(test.ListNodes(neighbors)));
   EXPECT_EQ(view.local_incarnation(), Incarnation{1});

@@ -31,13 +31,13 @@ ReplicaFixture::ReplicaFixture() {
 void ReplicaFixture::RegisterShardHandlers() {
   shard_.Register<OfferReplicasRequest>([this](const OfferReplicasRequest& request) {
     ++offer_request_count_;
-    OfferReplicasRequest::Reply verdicts;
+    OfferReplicasRequest::Reply decisions;
     for (const ReplicaOffer& offer : request.offers) {
       offers_.push_back(offer);
       const Version version = offer.object.counter;
-      verdicts.push_back(records_.contains(version) ? std::optional(version) : std::nullopt);
+      decisions.push_back(records_.contains(version) ? std::optional(version) : std::nullopt);
     }
-    return verdicts;
+    return decisions;
   });
   shard_.Register<ReportBadReplicaRequest>([this](const ReportBadReplicaRequest& request) {
     bad_replicas_.push_back(request.replica);

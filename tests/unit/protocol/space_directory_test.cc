@@ -20,7 +20,7 @@ TEST(SpaceSettingsTest, FormattedSettingsParseToTheSameValues) {
   }
 }
 
-TEST(SpaceSettingsTest, AcceptsFilesAsPeopleTypeThem) {
+TEST(SpaceSettingsTest, AcceptsFormattingVariants) {
   const Result<SpaceSettings> settings = ParseSettings(
       "\xEF\xBB\xBF# comment\r\n\r\n  Tolerated-Failures\t=\"2\"  # two\r\nFAILURE_DOMAIN = ' "
       "Rack'\r\n"

@@ -51,7 +51,7 @@ TEST_F(DiskFaultTest, FullFilesystemGivesBackpressureUntilThereIsSpace) {
   ExpectIntact(objects);
 }
 
-TEST_F(DiskFaultTest, HungDiskFailsReadsWithoutCondemningTheCopy) {
+TEST_F(DiskFaultTest, HungDiskFailsReadsWithoutDeletingTheCopy) {
   const ObjectDescriptor object = *PutObject(10 * kMiB);
   store_->SetReadErrorHandler([](ObjectId /*object*/) { ADD_FAILURE(); });
   disk_.conditions.min_delay = disk_.conditions.max_delay = seconds(100);
