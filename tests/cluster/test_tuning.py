@@ -1,18 +1,31 @@
 """Large hand-offs, with the default designs and with the alternatives behind switches."""
 
-import numpy as np
+import sys
+
 import pytest
 
+from harness import SOURCE_DIRECTORY, make_environment, run_program
+
 ALTERNATIVES = {
+    "ROSTRUM_AVX512": "0",
+    "ROSTRUM_BATCH_BYTES": "0",
     "ROSTRUM_BUSY_POLL_MICROSECONDS": "50",
+    "ROSTRUM_CHUNK_COUNT": "8",
+    "ROSTRUM_CLIENT_THREADS": "1",
     "ROSTRUM_DEFERRED_APPENDS": "0",
+    "ROSTRUM_EARLY_VERIFICATION": "0",
+    "ROSTRUM_FRAME_ALLOCATOR": "1",
+    "ROSTRUM_HOST_CONGESTION_CONTROL": "1",
     "ROSTRUM_INLINE_COMPLETIONS": "0",
     "ROSTRUM_MAX_CHUNK_BYTES": "131072",
-    "ROSTRUM_AVX512": "0",
+    "ROSTRUM_NON_TEMPORAL_BYTES": "1000000000",
+    "ROSTRUM_NON_TEMPORAL_RECEIVE": "0",
+    "ROSTRUM_RECEIVE_WINDOW_LIMIT": "1",
     "ROSTRUM_REQUEST_BYTES": "0",
-    "ROSTRUM_SPARE_BUFFER_BYTES": "0",
     "ROSTRUM_SEND_METHOD": "2",
+    "ROSTRUM_SEND_WINDOW": "0",
     "ROSTRUM_SERIAL_SENDS": "1",
+    "ROSTRUM_SPARE_BUFFER_BYTES": "0",
     "ROSTRUM_STREAMS": "1",
 }
 
@@ -24,16 +37,6 @@ def test_a_waiting_subscriber_receives_concurrent_large_objects(
     for name, value in switches.items():
         monkeypatch.setenv(name, value)
     cluster = start_cluster(3, rack_count=3, ram="400MB")
-    producer = cluster.connect("n0")
-    producer.create_stream("large", until_consumed=["group"])
-    subscription = cluster.connect("n1").subscribe(["large/*"], group="group", copy=False)
-    random = np.random.default_rng(1)
-
-    for _ in range(3):
-        arrays = {"large/a": random.random(9_000_001), "large/b": random.random((700, 2003)).T}
-        futures = [producer.put_async(name, array) for name, array in arrays.items()]
-        for future in futures:
-            event = subscription.poll(60)
-            assert np.array_equal(event.object.data, arrays[event.name])
-            future.result()
-            event.ack()
+    # A client reads its switches once per process.
+    program = SOURCE_DIRECTORY / "tests/cluster/programs/hand_off_large_objects.py"
+    run_program(sys.executable, program, env=make_environment(cluster.space))
