@@ -3,7 +3,6 @@
 #include <cmath>
 #include <cstring>
 
-#include "base/bytes.h"
 #include "base/clock.h"
 
 namespace rostrum::c_api {

@@ -3,7 +3,6 @@
 #include <memory>
 #include <thread>
 
-#include "base/file.h"
 #include "cli/commands.h"
 #include "cli/status_report.h"
 #include "cli/status_source.h"

@@ -10,7 +10,6 @@
 #include "base/clock.h"
 #include "cli/commands.h"
 #include "cli/http_server.h"
-#include "cli/status_report.h"
 #include "cli/status_source.h"
 
 namespace rostrum {

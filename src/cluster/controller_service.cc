@@ -1,6 +1,5 @@
 #include "cluster/controller_service.h"
 
-#include "base/errors.h"
 #include "base/log.h"
 #include "cluster/discovery.h"
 #include "cluster/map_changes.h"

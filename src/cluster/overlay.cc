@@ -1,7 +1,6 @@
 #include "cluster/overlay.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace rostrum {
 namespace {

@@ -5,7 +5,6 @@
 #include <net/if.h>
 #include <netdb.h>
 
-#include <algorithm>
 #include <array>
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/network_v4.hpp>

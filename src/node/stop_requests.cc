@@ -5,7 +5,6 @@
 #include <sys/signalfd.h>
 
 #include <array>
-#include <cerrno>
 #include <csignal>
 
 #include "base/errors.h"

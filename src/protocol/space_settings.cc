@@ -7,7 +7,6 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
-#include <cmath>
 #include <set>
 #include <sstream>
 

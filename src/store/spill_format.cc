@@ -7,7 +7,6 @@
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "protocol/codec.h"
-#include "protocol/names.h"
 
 namespace rostrum {
 namespace {

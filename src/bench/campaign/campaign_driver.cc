@@ -11,7 +11,6 @@
 #include "bench/campaign/campaign_report.h"
 #include "bench/fault_injector.h"
 #include "bench/run_summary.h"
-#include "bench/statistics.h"
 #include "console/interrupt.h"
 #include "protocol/names.h"
 

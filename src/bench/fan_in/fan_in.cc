@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "bench/fan_in/fan_in_side_load.h"
 #include "bench/payload.h"
-#include "bench/statistics.h"
 #include "console/interrupt.h"
 #include "launch/stop_space.h"
 

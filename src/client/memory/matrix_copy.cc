@@ -6,8 +6,6 @@
 #include <type_traits>
 #include <utility>
 
-#include "base/bytes.h"
-
 namespace rostrum::client {
 namespace {
 

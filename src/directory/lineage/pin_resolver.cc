@@ -1,6 +1,5 @@
 #include "directory/lineage/pin_resolver.h"
 
-#include <algorithm>
 #include <chrono>
 #include <map>
 

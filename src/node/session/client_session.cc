@@ -1,7 +1,5 @@
 #include "node/session/client_session.h"
 
-#include "base/errors.h"
-
 namespace rostrum {
 namespace {
 

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/errors.h"
 #include "base/future.h"
 #include "store/copy_completion.h"
 #include "transfer/relay/reader_tracker.h"

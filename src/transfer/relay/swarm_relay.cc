@@ -1,6 +1,5 @@
 #include <map>
 
-#include "base/errors.h"
 #include "base/scope_exit.h"
 #include "transfer/relay/piece_granter.h"
 #include "transfer/relay/relay.h"

@@ -1,8 +1,6 @@
 // Scripted versions of failures that random seeds reach too rarely for a quick test run.
 #include <gtest/gtest.h>
 
-#include <algorithm>
-
 #include "support/simulated_space.h"
 
 namespace rostrum::simulation {

@@ -1,9 +1,6 @@
 // Repair scheduling and loss detection on the leader of a shard.
 #include <gmock/gmock.h>
 
-#include <algorithm>
-#include <set>
-
 #include "unit/directory/directory_cluster.h"
 
 namespace rostrum {

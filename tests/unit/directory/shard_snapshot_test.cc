@@ -1,7 +1,6 @@
 // A replica that restores a snapshot and replays the log must equal one that applied every entry.
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <functional>
 #include <random>
 
