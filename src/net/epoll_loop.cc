@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
@@ -19,6 +20,7 @@ constexpr int kMaxEventsPerIteration = 256;
 constexpr int kMaxCallbackRoundsPerIteration = 16;
 
 thread_local const EpollLoop* current_loop = nullptr;
+thread_local bool is_running_borrowed_loop = false;  // Inside PostOrRun, which must not nest.
 
 uint64_t GenerateSeed() {
   std::random_device device;
@@ -76,16 +78,18 @@ void EpollLoop::PostOrRun(Callback callback) {
   // attributes CPU time to the right plane (journal/small-object-latency.md).
   static const bool kIsEnabled = GetTuningValue("ROSTRUM_INLINE_COMPLETIONS", 1) != 0;
   std::unique_lock run_lock(run_mutex_, std::defer_lock);
-  if (kIsEnabled && current_loop == nullptr) {
+  if (kIsEnabled && !is_running_borrowed_loop && !IsCurrentThread()) {
     // While `is_sleeping_` is true, no earlier callback is waiting.
     const std::lock_guard lock(mutex_);
     if (is_sleeping_ && !is_stopped_) std::ignore = run_lock.try_lock();
   }
   if (!run_lock) return Post(std::move(callback));
-  current_loop = this;
+  const EpollLoop* const calling_loop = std::exchange(current_loop, this);
+  is_running_borrowed_loop = true;
   posted_callbacks_.push_back(std::move(callback));
   FinishIteration();
-  current_loop = nullptr;
+  is_running_borrowed_loop = false;
+  current_loop = calling_loop;
   if (!PrepareToSleep()) eventfd_write(wakeup_event_.get(), 1);
 }
 
@@ -95,8 +99,8 @@ TimerId EpollLoop::StartTimer(TimePoint deadline, Callback callback) {
 
 void EpollLoop::CancelTimer(TimerId timer) { timers_.RemoveTimer(timer); }
 
-void EpollLoop::ScheduleFlush(Callback callback, bool is_urgent) {
-  (is_urgent ? urgent_flush_callbacks_ : flush_callbacks_).push_back(std::move(callback));
+void EpollLoop::ScheduleFlush(FlushStage stage, Callback callback) {
+  flush_callbacks_.at(static_cast<size_t>(stage)).push_back(std::move(callback));
 }
 
 void EpollLoop::Start(std::string thread_name) {
@@ -157,12 +161,11 @@ void EpollLoop::FinishIteration() {
   for (int i = 0; i < kMaxCallbackRoundsPerIteration && !posted_callbacks_.empty(); ++i) {
     RunCallbacks(posted_callbacks_);
   }
-  RunCallbacks(urgent_flush_callbacks_);
-  RunCallbacks(flush_callbacks_);
+  for (std::vector<Callback>& callbacks : flush_callbacks_) RunCallbacks(callbacks);
 }
 
 bool EpollLoop::PrepareToSleep() {
-  if (!posted_callbacks_.empty() || !urgent_flush_callbacks_.empty() || !flush_callbacks_.empty()) {
+  if (!posted_callbacks_.empty() || !std::ranges::all_of(flush_callbacks_, std::ranges::empty)) {
     return false;
   }
   if (const TimePoint deadline = timers_.GetNextDeadline(); deadline != kNoDeadline) {

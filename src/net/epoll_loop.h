@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <memory>
@@ -18,6 +19,13 @@ namespace rostrum {
 
 class DescriptorWatch;
 
+// The kinds of output, in the order in which an iteration flushes them.
+enum class FlushStage : uint8_t {
+  kReplies,     // A reply ends a wait.
+  kRequests,    // Beside a reply, they are mostly cleanup, or the next long poll.
+  kOtherLoops,  // The flush may run another loop's iteration, for which no socket should wait.
+};
+
 // An EventLoop on its own thread and the real clock. One iteration handles the ready descriptors,
 // the expired timers, the posted callbacks and then the flush callbacks. Before Start and after
 // Stop, the thread that owns the loop may call every method.
@@ -35,8 +43,7 @@ class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoo
   void CancelTimer(TimerId timer) override;
 
   // Runs `callback` at the end of this iteration, so that one write carries all of its output.
-  // The urgent callbacks run first.
-  void ScheduleFlush(Callback callback, bool is_urgent);
+  void ScheduleFlush(FlushStage stage, Callback callback);
 
   void Start(std::string thread_name);
   // Joins the thread. Discards the callbacks that were posted, or will be.
@@ -69,8 +76,7 @@ class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoo
   boost::unordered_flat_map<uint64_t, DescriptorWatch*> watches_;
   TimerQueue timers_;
   std::vector<Callback> posted_callbacks_;
-  std::vector<Callback> urgent_flush_callbacks_;
-  std::vector<Callback> flush_callbacks_;
+  std::array<std::vector<Callback>, 3> flush_callbacks_;  // By FlushStage.
   std::vector<Callback> running_callbacks_;
 
   std::mutex mutex_;  // Guards the next three members.

@@ -53,8 +53,8 @@ void FrameConnection::SendFrame(uint32_t type_id, uint64_t call_id, ByteView pay
     auto write_queue = [weak_self = weak_from_this()] {
       if (const auto self = weak_self.lock()) self->WriteQueue();
     };
-    // A reply ends a wait. The requests beside it are mostly cleanup, or the next long poll.
-    loop_.ScheduleFlush(std::move(write_queue), /*is_urgent=*/is_server_);
+    loop_.ScheduleFlush(is_server_ ? FlushStage::kReplies : FlushStage::kRequests,
+                        std::move(write_queue));
   }
   const FrameHeader header{static_cast<uint32_t>(payload.size()), type_id, call_id};
   for (const ByteView part : {ViewBytes(header), payload}) {

@@ -109,15 +109,45 @@ Status TcpRpc::SendLocally(Plane plane, OutgoingMessage message, PendingCall& ca
   const uint64_t size = sizeof(message) + message.payload.size();
   receiver.queued_local_bytes_ += size;
   call.was_sent = true;
-  receiver.loop().Post([this, &receiver, size, message = std::move(message)] {
+  PostToPlane(receiver, [this, &receiver, size, message = std::move(message)] {
     receiver.queued_local_bytes_ -= size;
     Responder responder;
     if (message.call != CallId{}) {
-      responder = [this, id = message.call](Bytes reply) { PostReply(id, std::move(reply)); };
+      responder = [this, &receiver, id = message.call](Bytes reply) {
+        receiver.PostToPlane(*this, [this, id, reply = std::move(reply)]() mutable {
+          FinishCall(id, std::move(reply));
+        });
+      };
     }
     receiver.dispatcher().Dispatch(message.type_id, message.payload, std::move(responder));
   });
   return {};
+}
+
+void TcpRpc::PostToPlane(TcpRpc& receiver, EventLoop::Callback callback) {
+  if (&receiver == this) return loop().Post(std::move(callback));
+  std::vector<EventLoop::Callback>& batch = local_batches_[&receiver];
+  if (batch.empty()) {
+    epoll_loop_.ScheduleFlush(FlushStage::kOtherLoops,
+                              [this, &receiver] { FlushToPlane(receiver); });
+  }
+  batch.push_back(std::move(callback));
+}
+
+void TcpRpc::FlushToPlane(TcpRpc& receiver) {
+  std::vector<EventLoop::Callback> batch = std::exchange(local_batches_[&receiver], {});
+  // A lone request to a local shard is proposed without a wakeup (journal/small-object-latency.md).
+  // With several, the data plane is busy and needs its thread. The other planes never lend theirs.
+  const bool may_run =
+      batch.size() == 1 && IsOnPlane(Plane::kData) && receiver.IsOnPlane(Plane::kConsensus);
+  auto run_batch = [batch = std::move(batch)] {
+    for (const EventLoop::Callback& callback : batch) callback();
+  };
+  if (may_run) {
+    receiver.loop().PostOrRun(std::move(run_batch));
+  } else {
+    receiver.loop().Post(std::move(run_batch));
+  }
 }
 
 Status TcpRpc::SendRemotely(LinkKey destination, OutgoingMessage message, PendingCall& call) {

@@ -55,9 +55,13 @@ class TcpRpc : public Rpc {
   Status SendLocally(Plane plane, OutgoingMessage message, PendingCall& call);
   Status SendRemotely(LinkKey destination, OutgoingMessage message, PendingCall& call);
 
+  // Runs `callback` on the loop of `receiver`, together with the others of this iteration.
+  void PostToPlane(TcpRpc& receiver, EventLoop::Callback callback);
+  void FlushToPlane(TcpRpc& receiver);
+  bool IsOnPlane(Plane plane) const { return local_planes_.at(ToInteger(plane)).get() == this; }
+
   std::optional<PendingCall> TakeCall(CallId call);
   void FinishCall(CallId call, Result<Bytes> reply);
-  // Thread-safe.
   void PostReply(CallId call, Result<Bytes> reply);
 
   Task<> ConnectLink(LinkKey key, Link& link);
@@ -69,6 +73,7 @@ class TcpRpc : public Rpc {
   const PlaneArray& local_planes_;
   Duration acknowledgement_timeout_;
   std::atomic<uint64_t> queued_local_bytes_ = 0;  // Posted to this loop and not yet dispatched.
+  boost::unordered_flat_map<const TcpRpc*, std::vector<EventLoop::Callback>> local_batches_;
   uint64_t call_count_ = 0;
   boost::unordered_flat_map<CallId, PendingCall> calls_;
   boost::unordered_flat_map<LinkKey, std::shared_ptr<Link>> links_;

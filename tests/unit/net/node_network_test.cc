@@ -34,6 +34,12 @@ struct ControlEchoRequest {
   std::string text;
 };
 
+// The reply is the number of earlier requests.
+struct CountRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "Count"};
+  using Reply = uint32_t;
+};
+
 // Answers the test messages on its planes and on one client session.
 class EchoNode : public LoopbackNode {
  public:
@@ -41,6 +47,7 @@ class EchoNode : public LoopbackNode {
       : LoopbackNode(std::move(name), token) {
     const auto echo_text = [](const auto& request) { return request.text; };
     control_handlers_.Register<ControlEchoRequest>(echo_text);
+    consensus_handlers_.Register<CountRequest>([this](CountRequest) { return request_count_++; });
     session_handlers_.Register<EchoRequest>(echo_text);
     data_handlers_.Register<EchoRequest>(echo_text);
     data_handlers_.Register(this, &EchoNode::HandleHang);
@@ -73,10 +80,12 @@ class EchoNode : public LoopbackNode {
 
   FileDescriptor arena_{memfd_create("arena", MFD_CLOEXEC)};
   std::vector<uint32_t> sequences_;
+  uint32_t request_count_ = 0;
   Dispatcher session_dispatcher_;
   std::unique_ptr<SessionChannel> session_;
   RpcHandlers session_handlers_{session_dispatcher_};
   RpcHandlers control_handlers_{GetRpc(Plane::kControl).dispatcher()};
+  RpcHandlers consensus_handlers_{GetRpc(Plane::kConsensus).dispatcher()};
   RpcHandlers data_handlers_{GetRpc().dispatcher()};
 };
 
@@ -227,6 +236,16 @@ TEST_F(NodeNetworkTest, BadConnectionsAreClosedAndAffectNoOther) {
   EXPECT_TRUE(IsClosedWithoutReply(*oversized));
   EXPECT_EQ(*client_.CallEcho(server_id_), "text");
   EXPECT_TRUE(IsClosedWithoutReply(stalled));
+}
+
+TEST_F(NodeNetworkTest, LoneAndBatchedCallsToALocalPlaneKeepTheirOrder) {
+  const NodeId node = client_.GetRpc().local_node();
+  uint32_t expected_count = 0;
+  for (size_t round = 0; round < 200; ++round) {
+    std::vector<std::future<Result<uint32_t>>> replies(1 + round % 4);
+    for (auto& reply : replies) reply = client_.StartCall(node, CountRequest{});
+    for (auto& reply : replies) EXPECT_EQ(*reply.get(), expected_count++);
+  }
 }
 
 }  // namespace
