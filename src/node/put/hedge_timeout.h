@@ -18,10 +18,6 @@ class HedgeTimeout {
     return std::clamp(kReplyTimeFactor * mean_reply_time_, max_timeout_ / 4, max_timeout_);
   }
 
-  // A request to a node that is receiving chunks queues behind them, which idle nodes' reply times
-  // do not predict.
-  Duration GetTimeoutDuringTransfer() const { return std::min(2 * GetTimeout(), max_timeout_); }
-
   void RecordReplyTime(Duration reply_time) {
     mean_reply_time_ += (std::min(reply_time, max_timeout_) - mean_reply_time_) / kSmoothingFactor;
   }

@@ -11,9 +11,7 @@ namespace {
 
 // A target reports no progress while it syncs. It is hedged if its disk is slower than this.
 constexpr uint64_t kMinSyncBytesPerSecond = 100 * kMiB;
-// From this size, a consumer's node is not hedged before the failure detector would suspect it. A
-// hedge of a node that is only descheduled sends the object twice, and the hand-off from one that
-// has failed waits for the detector anyway. See journal/replica-placement.md.
+// From this size, sending an object twice costs more than waiting for its consumer's node.
 constexpr uint64_t kMinGraceBytes = 16 * kMiB;
 // After this many refusals in a row the space counts as full, which bounds the cost of a put in a
 // large, full space.
@@ -143,6 +141,14 @@ bool PutCopies::IsReserved(const Target& target) const {
 
 bool PutCopies::IsClaimed(const Target& target) const {
   return target.state.claim && IsActive(target);
+}
+
+// A late reply usually means that the node was descheduled, or that the request queued behind
+// chunks. A hedge would then repeat a transfer, or make the consumer fetch the object after the
+// commit. See journal/replica-placement.md.
+bool PutCopies::IsCostlyToHedge(const Target& target) const {
+  return (target.is_reserved && !object_.IsInline()) ||
+         (target.is_for_consumer && object_.size >= kMinGraceBytes);
 }
 
 bool PutCopies::IsDomainCovered(DomainId domain) const {
@@ -331,13 +337,10 @@ Task<> PutCopies::DriveTarget(Target& target) {
   TimePoint progress_deadline = loop.MakeDeadline(progress_timeout);
   while (!target.state.claim) {
     const TimePoint reply_due_time = loop.MakeDeadline(request.wait_time);
-    const Duration hedge_timeout = target.is_reserved && !object_.IsInline()
-                                       ? services_.hedge.GetTimeoutDuringTransfer()
-                                       : services_.hedge.GetTimeout();
-    target.stall_time = std::min(reply_due_time + hedge_timeout, progress_deadline);
-    if (target.is_for_consumer && object_.size >= kMinGraceBytes) {
+    target.stall_time = std::min(reply_due_time + services_.hedge.GetTimeout(), progress_deadline);
+    if (IsCostlyToHedge(target)) {
       target.grace_deadline =
-          std::min(loop.MakeDeadline(settings.GetSuspicionTimeout()), progress_deadline);
+          std::min(reply_due_time + settings.GetSuspicionTimeout(), progress_deadline);
     }
     const TimePoint call_deadline = loop.MakeDeadline(settings.failure_timeout);
     const Result<StoreReplicaReply> reply =

@@ -70,6 +70,7 @@ class PutCopies {
   bool IsReserved(const Target& target) const;
   bool IsClaimed(const Target& target) const;
 
+  bool IsCostlyToHedge(const Target& target) const;
   Protection GetProtection() const {
     Protection protection = services_.view.map().GetProtection(object_.name);
     if (relies_on_lineage_) protection.replica_count = 1;
