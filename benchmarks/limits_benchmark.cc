@@ -88,8 +88,7 @@ void TimeLimits(uint64_t size, int repeat_count) {
     return Status();
   });
   time_tasks("copy", block_count, thread_count, [&](uint32_t index) {
-    CopyWithChecksum(get_block(input, index), get_block(output, index),
-                     client::ChooseStoreMode(size));
+    CopyWithChecksum(get_block(input, index), get_block(output, index), ChooseStoreMode(size));
     return Status();
   });
 

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "base/tuning.h"
 #include "base/vector_checksum.h"
 
 namespace rostrum {
@@ -37,6 +38,13 @@ uint64_t CopyWithChecksum(ByteView source, MutableByteView destination, StoreMod
                                       checksum);
   const size_t tail_offset = head_size + body_size;
   return CopyInBlocks(source.subspan(tail_offset), destination.subspan(tail_offset), checksum);
+}
+
+StoreMode ChooseStoreMode(uint64_t object_size) {
+  // A smaller object is still in a cache when its next stage reads it (journal/copy-path.md).
+  static const uint64_t kMinNonTemporalBytes =
+      GetTuningValue("ROSTRUM_NON_TEMPORAL_BYTES", 8 * kMiB);
+  return object_size < kMinNonTemporalBytes ? StoreMode::kCached : StoreMode::kNonTemporal;
 }
 
 }  // namespace rostrum

@@ -17,4 +17,6 @@ enum class StoreMode : uint8_t {
 uint64_t CopyWithChecksum(ByteView source, MutableByteView destination, StoreMode mode,
                           uint64_t prefix_checksum = 0);
 
+StoreMode ChooseStoreMode(uint64_t object_size);
+
 }  // namespace rostrum

@@ -7,7 +7,6 @@
 #include <array>
 
 #include "base/checksum.h"
-#include "base/checksum_copy.h"
 #include "base/errors.h"
 #include "base/tuning.h"
 #include "base/vector_checksum.h"
@@ -21,9 +20,9 @@ constexpr size_t kPageBytes = 4 * kKiB;
 
 // The kernel's copy reads each line of its destination first. For the chunks of a large object, it
 // is cheaper to receive into a cached buffer and to store the bytes while checksumming them.
-bool ShouldBypassCaches(size_t payload_size) {
+bool ShouldBypassCaches(StoreMode mode) {
   static const bool kIsEnabled = GetTuningValue("ROSTRUM_NON_TEMPORAL_RECEIVE", 1) != 0;
-  return kIsEnabled && payload_size == kMaxChunkBytes && crc::FindFastestKernel() != nullptr;
+  return kIsEnabled && mode == StoreMode::kNonTemporal && crc::FindFastestKernel() != nullptr;
 }
 
 // The streams of a thread share one buffer, so that it stays in the core's L2 cache. None suspends
@@ -65,8 +64,8 @@ Task<Result<BulkHeader>> BulkStream::ReceiveHeader() {
   co_return header;
 }
 
-Task<Result<uint64_t>> BulkStream::ReceivePayload(MutableByteView buffer) {
-  const bool is_staged = ShouldBypassCaches(buffer.size());
+Task<Result<uint64_t>> BulkStream::ReceivePayload(MutableByteView buffer, StoreMode mode) {
+  const bool is_staged = ShouldBypassCaches(mode);
   uint64_t checksum = 0;
   for (size_t offset = 0; offset < buffer.size();) {
     const MutableByteView rest = buffer.subspan(offset);

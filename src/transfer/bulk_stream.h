@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/checksum_copy.h"
 #include "net/async_socket.h"
 #include "net/bulk_frame.h"
 #include "store/copy.h"
@@ -40,7 +41,8 @@ class BulkStream {
   // Skips keepalive frames, and returns the error that a kStatus frame carries.
   Task<Result<BulkHeader>> ReceiveHeader();
   // Fills `buffer` and returns its checksum.
-  Task<Result<uint64_t>> ReceivePayload(MutableByteView buffer);
+  Task<Result<uint64_t>> ReceivePayload(MutableByteView buffer,
+                                        StoreMode mode = StoreMode::kCached);
   Task<Status> DiscardPayload(uint32_t size);
 
   Task<Status> SendFrame(const BulkHeader& header, ByteView payload = {});

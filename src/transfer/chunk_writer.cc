@@ -25,7 +25,8 @@ Task<Status> ChunkWriter::ReceiveChunk(BulkStream& stream, const BulkHeader& hea
     co_return co_await stream.DiscardPayload(header.payload_size);
   }
 
-  const Result<uint64_t> checksum = co_await stream.ReceivePayload(buffer->data);
+  const Result<uint64_t> checksum =
+      co_await stream.ReceivePayload(buffer->data, ChooseStoreMode(copy.GetDescriptor().size));
   ROSTRUM_CO_RETURN_IF_ERROR(checksum);
   received_bytes_ += header.payload_size;
   chunk_error = VerifyChunkChecksum(header, *checksum);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "base/tuning.h"
 
 namespace rostrum::client {
 
@@ -15,13 +14,6 @@ uint64_t WritePadding(MutableByteView padding, uint64_t prefix_checksum) {
 }
 
 }  // namespace
-
-StoreMode ChooseStoreMode(uint64_t object_size) {
-  // A smaller object is still in a cache when its next stage reads it (journal/copy-path.md).
-  static const uint64_t kMinNonTemporalBytes =
-      GetTuningValue("ROSTRUM_NON_TEMPORAL_BYTES", 8 * kMiB);
-  return object_size < kMinNonTemporalBytes ? StoreMode::kCached : StoreMode::kNonTemporal;
-}
 
 void ObjectMemory::AddSegment(uint64_t offset, StridedArray array) {
   if (array.size() > 0) segments_.push_back({offset, std::move(array)});

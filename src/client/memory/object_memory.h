@@ -11,8 +11,6 @@
 
 namespace rostrum::client {
 
-StoreMode ChooseStoreMode(uint64_t object_size);
-
 // Maps the stored bytes of an object to memory in this process: the caller's arrays, extents of the
 // arena, or a private buffer. Bytes that no segment covers read as zero and ignore writes.
 class ObjectMemory {
