@@ -48,7 +48,6 @@ _RESULTS_BY_OPERATION = {
 _NAME_OPERATIONS = ("put", "get", "stat", "list_entry", "ack", "retire", "poll")
 # Separates a hang from the scheduling delays of an overloaded host.
 _TIMEOUT_MARGIN_NS = 20_000_000_000
-_REPLY_MARGIN_NS = 10_000_000
 _MAX_EXAMPLES_PER_RULE = 3
 
 
@@ -143,13 +142,8 @@ def _check_result(record: Record) -> Iterator[Violation]:
     deadline_ns = record.call_ns + record.details.get("timeout_ns", NEVER) + _TIMEOUT_MARGIN_NS
     if deadline_ns < record.return_ns < NEVER:
         yield Violation(Rule.TIMEOUT_IGNORED, record)
-    # A node answers shortly before the timeout, so that the client receives the reason.
-    is_early = (
-        record.return_ns - record.call_ns
-        < record.details.get("timeout_ns", 0) // 2 - _REPLY_MARGIN_NS
-    )
     timeout_result = "not_found" if record.details.get("wait") else "backpressure"
-    if is_early and record.result == timeout_result:
+    if record.result == timeout_result and record.return_ns < record.get_earliest_expiry():
         yield Violation(Rule.EARLY_TIMEOUT, record)
 
 

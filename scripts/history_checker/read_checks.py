@@ -13,7 +13,9 @@ def check_reads(history: NameHistory) -> Iterator[Violation]:
     for records in group_records(history.records, lambda record: record.process).values():
         timelines = history.timeline, CommitTimeline(records, tolerance_ns=0)
         for read in filter(Record.is_read, records):
-            proofs = (timeline.find_highest_before(read.call_ns) for timeline in timelines)
+            has_waited = read.result == "not_found" and read.details.get("wait")
+            time_ns = read.get_earliest_expiry() if has_waited else read.call_ns
+            proofs = (timeline.find_highest_before(time_ns) for timeline in timelines)
             yield from _check_selection(history, read, *max(proofs, key=lambda proof: proof[0]))
     yield from _check_missing_targets(history)
     yield from _check_retention(history)

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 FORMAT_VERSION = 1
 NEVER = 1 << 63  # Later than every recorded time.
+_REPLY_MARGIN_NS = 10_000_000
 
 Key = TypeVar("Key")
 PayloadKey = tuple[int, int]
@@ -58,6 +59,10 @@ class Record:
     def can_have_committed(self) -> bool:
         results = "ok", "outcome_unknown", "cancelled", "pending"
         return self.operation == "put" and self.result in results
+
+    def get_earliest_expiry(self) -> int:
+        """Return when a node may stop waiting, so that its reason arrives before the timeout."""
+        return self.call_ns + max(0, int(self.details.get("timeout_ns", 0)) // 2 - _REPLY_MARGIN_NS)
 
     def get_payload_key(self) -> PayloadKey:
         """Return what identifies a put, and its repetitions, among those of one name."""

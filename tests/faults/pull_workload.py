@@ -1,4 +1,4 @@
-"""Workload roles that fill a stream to its quota, drain it by pulling, and make partial reads."""
+"""Workload roles for quotas, consumers that pull, gets that wait, and partial reads."""
 
 import itertools
 import time
@@ -12,6 +12,7 @@ SETTINGS = {"until_consumed": [GROUP], "max_bytes": 5_000_000}
 PAUSE_PERIOD = 4
 PAUSE_DURATION = 2
 MAX_PUT_TIMEOUT = 0.3
+MAX_WAIT_TIMEOUT = 3
 
 
 def fill_quota(role, stopped):
@@ -42,6 +43,16 @@ def pull_backlog(role, stopped, other_backlogs):
                 client.retire(name, version)
             else:
                 client.ack(name, version, GROUP)
+
+
+def wait_for_versions(role, stopped, streams):
+    """Await the next version of a busy name, so that faults interrupt the wait."""
+    for _ in role.iterate_until(stopped):
+        name = f"{role.random.choice(streams)}/0"
+        role.client.timeout = min(role.client.timeout, MAX_WAIT_TIMEOUT)
+        if version := role.client.stat(name).get("version"):
+            selector = role.random.choice([{"newer_than": version}, {"version": version + 1}])
+            role.client.get(name, wait=True, **selector)
 
 
 def read_parts(role, stopped, streams):

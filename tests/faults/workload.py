@@ -238,6 +238,7 @@ def main():
         threads += [
             start_role("filler", pull_workload.fill_quota),
             start_role("puller", pull_workload.pull_backlog, backlogs),
+            start_role("waiter", pull_workload.wait_for_versions, list(STREAMS)),
             start_role("slicer", pull_workload.read_parts, list(STREAMS)),
         ]
     sys.stdin.read()

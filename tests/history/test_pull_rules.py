@@ -185,3 +185,11 @@ def test_call_waits_until_its_timeout(operation, result, details):
     assert history.check() == {Rule.EARLY_TIMEOUT}
     call.return_ns = 10**9
     assert not history.check()
+
+
+@pytest.mark.parametrize(("put_ns", "expected"), [(10**8, {Rule.VERSION_MISSING}), (10**9, set())])
+def test_get_that_waits_finds_a_version_that_commits_meanwhile(put_ns, expected):
+    history = History()
+    history.fail_get("not_found", wait=True, timeout_ns=10**9).return_ns = 10**9 + 10
+    history.put(1, return_ns=put_ns)
+    assert history.check() == expected
