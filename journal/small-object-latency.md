@@ -101,8 +101,43 @@ A lone five-voter commit in `raft_benchmark` took 0.69 to 0.81 ms, where an earl
 load had 0.52 to 0.55. Those runs did not alternate, so deferred appends may or may not be the cause.
 In alternating runs on five nodes, an ack took 1.11 to 1.21 ms with them and 1.12 to 1.38 without.
 
+## A third attempt
+
+The earlier comparisons could not resolve 4%, because whole rounds alternated. This time one three-node
+space per variant ran at once, and the variants took turns in random order, five hand-offs each. Identical
+builds then differed by at most 2.6%, although the machine's load average was about 100 and the medians
+were 2.2 to 4.5 ms.
+
+Each figure is one run's median, relative to the unchanged build in that run. The shard's leader was on the
+producer's node.
+
+| Change | 4 KiB | 1 MB | Decision |
+| --- | --- | --- | --- |
+| A: wake the log thread and other planes only after the sockets are flushed | 1.00 | 1.00 | Kept for the planes, because B needs it |
+| B: the data thread runs the sleeping consensus loop for a lone request | 0.97 | 1.01 | **Kept.** It helps only a producer on the leader's node. |
+| A and B | 0.93, 0.95 | 0.98, 0.98 | |
+| A, and C: an idle consensus thread syncs the log itself, while a standby thread watches its epoll descriptor | 0.97 | 0.98 | Removed: about 2%, for a further thread and a second way to run every loop |
+| A, B and C | 0.97 | 0.96 | |
+| A, B, and D: a subscriber verifies objects from 512 KiB during their commit, and Python caches the dtype | 0.97, 0.95 | 0.96, 0.96 | Removed: about 2% at 1 MB, for two more requests per object and waiting subscriber |
+| A to D | 0.93, 0.94 | 0.95, 0.94 | |
+| Each node bound to one core, with no change to the code | 0.88 | 0.85 | An estimate of what all hand-overs inside a node cost |
+
+So the second attempt was wrong to conclude that B gains nothing, but right that hand-overs are not the way to the
+aim: all of them together are about the 12% that separate 1.7 times Valkey from 1.5.
+
+## The floor
+
+In two traced 4 KiB hand-offs of 1.7 and 1.8 ms, the follower's sync took 0.26 and 0.37 ms, the producer's library 0.05 and
+0.06, and the consumer's 0.14 and 0.18. The other 1.2 ms were eight messages and two hand-overs, about 0.12 ms each: 20 to 65
+microseconds in `sendmsg`, 30 to 90 for an idle virtual core to wake, and 20 to 70 of code with cold caches. Valkey's whole
+hand-off took 0.9 to 1.15 ms in that run, untraced. It syncs nothing.
+
 ## What remains
 
-- The replica's holder could send the commit itself, which saves one message.
-- A follower could sync on its consensus thread while a standby thread serves the loop.
-- Logging the record while the replica is in flight would save two messages, but breaks I1.
+- The replica's holder could send the commit itself, which saves one message of the eight, or about 6%. The leader would
+  have to merge it with the coordinator's own request, and every such put would have an unknown outcome from the moment that it
+  is sent to the holder.
+- Logging the record while the replica is in flight would save two messages at 4 KiB, and 0.6 ms at 1 MB, which is the only
+  change large enough for both aims. It breaks I1: a new leader would find a record whose replica may never have arrived, and
+  could not tell it from an acknowledged version whose holder has failed since.
+- At 1 MB, the first byte leaves 0.2 ms after the client has written the last, because the target pulls. The source could push.

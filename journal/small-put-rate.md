@@ -55,4 +55,27 @@ So tuning does not reach 200,000; it needs less work per put, or more threads:
 - One consensus loop per shard, since most cores are idle.
 - One coordination, message and log entry for a batch of puts, which shares the coroutine frames and
   the sends.
-- Pipelined commits of one name. They are serial now, so a busy name stalls a client's whole window.
+
+## Pipelined commits of one name
+
+A node sent a client's next commit to a name only after the reply to the previous one. Since the shard
+[checks each put's predecessor](put-decisions.md), an inline put waits only until the previous commit has been sent. If that
+one fails or is overtaken, the client repeats the later puts one by one. Larger puts stay serial, because repeating them
+costs a copy.
+
+Alternating runs of 1.5 s on all 32 cores, with a load average above 100:
+
+| Load | Serial | Pipelined |
+| --- | --- | --- |
+| One client and one name, logs on disk | 846, 698, 648 | 23,300, 14,300, 22,600 |
+| The default, logs on disk | 59,400, 62,000 | 66,000, 58,400 |
+| The default, logs on tmpfs; the second column also batches the messages between a node's planes | 67,700, 66,600, 66,900 | 72,700, 72,600, 59,800 |
+
+The guess was that the busiest names stalled each client's window in the default load too. They do not: its rate is
+unchanged within the noise. Keeping the log threads out of the consensus loop, to spare the state's cache lines, gained
+nothing either (66,800 and 29,900 against 66,000 and 66,800).
+
+At 67,000 puts a second on 64 names per client and tmpfs, a put took 72 microseconds on the data plane, 65 on consensus, 10 in the log
+threads and 31 in the client. The eight data threads were about 60% busy, and the busiest consensus thread 72%. **Eight data threads at 72
+microseconds allow 111,000 puts a second**, so a consensus loop per shard cannot reach the aim, and was not built. No function
+of ours has more than 3% of that time. What is left is to coordinate a batch of puts as one: one copy, one claim and one log entry.
