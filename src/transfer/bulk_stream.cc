@@ -174,7 +174,7 @@ Task<uint64_t> BulkStream::WaitForWindow(SendWindow& window, uint64_t max_bytes)
     const uint64_t byte_count =
         window.AdmitBytes(max_bytes, GetSendQueueBytes(socket()), loop().GetTime());
     if (byte_count > 0) co_return byte_count;
-    co_await Sleep(loop(), SendWindow::kPollInterval);
+    co_await Sleep(loop(), window.GetPollInterval());
   }
   co_return max_bytes;
 }

@@ -1,6 +1,7 @@
 #include "transfer/send_window.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rostrum {
 namespace {
@@ -17,6 +18,7 @@ SendWindow::SendWindow(const TcpPath& path, TimePoint now)
     : interval_(2 * path.min_round_trip_time + kQueueDelay),
       min_window_bytes_(std::max(kMinWindowBytes, kMinSegmentCount * path.segment_size)),
       window_bytes_(min_window_bytes_),
+      last_admission_time_(now),
       interval_start_time_(now) {}
 
 uint64_t SendWindow::AdmitBytes(uint64_t max_bytes, uint64_t queued_bytes, TimePoint now) {
@@ -31,7 +33,13 @@ uint64_t SendWindow::AdmitBytes(uint64_t max_bytes, uint64_t queued_bytes, TimeP
   }
   const uint64_t byte_count = std::min(max_bytes, SubtractSaturating(window_bytes_, queued_bytes));
   interval_bytes_ += byte_count;
+  if (byte_count > 0) admission_gap_ = now - std::exchange(last_admission_time_, now);
   return byte_count;
+}
+
+// The window can grow only if it is refilled several times within kQueueDelay.
+Duration SendWindow::GetPollInterval() const {
+  return std::clamp(admission_gap_ / 3, kQueueDelay / 4, kQueueDelay);
 }
 
 }  // namespace rostrum

@@ -15,9 +15,9 @@ struct LinkUse {
   Duration max_queue_delay{};
 };
 
-// Sends for two seconds over a FIFO link, in steps of the poll interval.
+// Sends for two seconds over a FIFO link, in steps of the shortest poll interval.
 LinkUse SimulateLink(uint64_t bytes_per_second, Duration round_trip_time) {
-  constexpr Duration kStep = SendWindow::kPollInterval;
+  constexpr Duration kStep = 1ms;
   const uint64_t bytes_per_step = bytes_per_second / (1s / kStep);
   SendWindow window({round_trip_time, 1448}, TimePoint());
   std::deque<uint64_t> pending_acknowledgements(round_trip_time / kStep);
@@ -58,6 +58,16 @@ TEST(SendWindowTest, BurstOnlyDoublesTheWindowAndAPauseResetsIt) {
   for (int count = 0; count < 10; ++count) window.AdmitBytes(kGiB, 0, TimePoint());
   EXPECT_EQ(window.AdmitBytes(kGiB, 0, TimePoint() + SendWindow::kQueueDelay), 2 * min_bytes);
   EXPECT_EQ(window.AdmitBytes(kGiB, 0, TimePoint() + 1s), min_bytes);
+}
+
+TEST(SendWindowTest, PollsLessOftenOnlyWhileThePathIsSlow) {
+  SendWindow window({}, TimePoint());
+  TimePoint now = TimePoint() + 100ms;
+  window.AdmitBytes(kGiB, 0, now);
+  EXPECT_EQ(window.GetPollInterval(), 4ms);
+  for (int count = 0; count < 2; ++count)
+    window.AdmitBytes(kGiB, 0, now += window.GetPollInterval());
+  EXPECT_EQ(window.GetPollInterval(), 1ms);
 }
 
 }  // namespace
