@@ -92,7 +92,7 @@ Relative to the busiest source, that is 8.5 times before and 3.6 times after. Th
 on those links. Our first attempt at this comparison used 600 kB snapshots and gave 14.1 against 10.8 s, presumably
 because repair used the gaps between the puts.
 
-## What limits it now
+## What limited it then
 
 In the burst during repair, the slowest put takes 1.3 to 1.5 s instead of 0.7 to 0.8 s. The histories show that the
 rest is small messages: a consumer's 6 kB put and its acknowledgement each take up to 0.35 s, and it handles its three
@@ -100,7 +100,7 @@ snapshots in sequence. Repair fills the link of nearly every node, the voters' i
 FIFO queue in which a 256 KiB chunk takes 105 ms. The benchmark scales sizes and rates by 1/500 but not the chunks;
 at 10 Gbit/s a chunk takes under 1 ms.
 
-Next we would send background chunks in smaller parts, and keep repair targets away from voters.
+[Hand-offs during a repair](repair-latency.md) continues from here, and revises the numbers of slots and transfers.
 
 ## Not built
 

@@ -121,7 +121,8 @@ the worst was 21.5 s, on a curve that had been rising before the failure.
 
 ## Next
 
-1. Hedge a repair transfer that is much slower than the others with a second target.
+1. Hedge a repair transfer that is much slower than the others with a second target
+   ([since built](repair-hedging.md)).
 2. Give fewer names to a member without a local node, and move a name away from a slow pair. Only then will this
    network have a steady state against which to measure a silent failure.
 3. Repeat the full-rate and rack runs on 1,000 machines.
