@@ -56,7 +56,9 @@ void Leader::HandleReply(MemberId sender, const AppendReply& reply) {
   if (peer == nullptr || reply.match_index > log_.GetLastIndex()) return;
   peer->can_lead = reply.can_lead;
   peer->read_round = std::max(peer->read_round, reply.read_round);
-  if (reply.match_index > peer->match_index) peer->progress_index = log_.GetLastIndex();
+  if (reply.match_index > peer->match_index || peer->mode == Mode::kProbe) {
+    peer->progress_index = log_.GetLastIndex();
+  }
   peer->match_index = std::max(peer->match_index, reply.match_index);
   peer->sent_index = std::max(peer->sent_index, peer->match_index);
   if (peer->mode == Mode::kProbe) {
