@@ -122,8 +122,10 @@ Status MetadataBenchmark::FillSpaces() {
 Status MetadataBenchmark::MeasureVoterAddition() {
   LatencyProbe probe(space_, nodes_, population_);
   std::this_thread::sleep_for(kWarmupTime);
-  const TimePoint start_time = Clock::now();
+  // The fork pauses this process, and so the probe's threads. It returns when the node has just
+  // been executed.
   ROSTRUM_RETURN_IF_ERROR(space_.local_space()->StartNode(kNodeCount - 1));
+  const TimePoint start_time = Clock::now();
   ROSTRUM_RETURN_IF_ERROR(WaitForStatus([](const SpaceStatus& status) {
     return ListUpNodes(status).size() == kNodeCount &&
            std::ranges::all_of(status.shards, [](const GroupSummary& shard) {
