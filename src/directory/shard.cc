@@ -19,6 +19,14 @@ class TrackedSnapshotSource : public ShardSnapshotSource {
   bool& is_active_;
 };
 
+ShardLogEntry DecodeEntry(ByteView command) {
+  Result<ShardLogEntry> entry = Decode<ShardLogEntry>(command);
+  // The log is checksummed, so only a newer build can have written such an entry. Skipping it would
+  // make this replica diverge.
+  ROSTRUM_CHECK(entry.ok());
+  return std::move(*entry);
+}
+
 }  // namespace
 
 Status MakeNotLeaderError(GroupId shard) {
@@ -138,21 +146,18 @@ Task<> Shard::RefreshHealth() {
 }
 
 Bytes Shard::Apply(ByteView command) {
-  const Result<ShardLogEntry> entry = Decode<ShardLogEntry>(command);
-  // The log is checksummed, so only a newer build can have written such an entry. Skipping it would
-  // make this replica diverge.
-  ROSTRUM_CHECK(entry.ok());
+  const ShardLogEntry entry = DecodeEntry(command);
   const bool was_sweeping = state_->IsSweeping();
-  Bytes reply = state_->ApplyEntry(*entry);
+  Bytes reply = state_->ApplyEntry(entry);
   ScheduleHealthRefresh();
   if (!leader_) return reply;
 
-  leader_->OnCommandApplied(entry->command);
+  leader_->OnCommandApplied(entry.command);
   if (state_->effects().has_new_version) {
     const auto notifier =
-        version_notifiers_.find(std::get<CommitRequest>(entry->command).object.name);
+        version_notifiers_.find(std::get<CommitRequest>(entry.command).object.name);
     if (notifier != version_notifiers_.end()) notifier->second.NotifyAll();
-  } else if (std::holds_alternative<UpdateMapCommand>(entry->command) ||
+  } else if (std::holds_alternative<UpdateMapCommand>(entry.command) ||
              was_sweeping != state_->IsSweeping()) {
     map_applied_.NotifyAll();
   }
@@ -169,8 +174,11 @@ std::unique_ptr<raft::SnapshotSink> Shard::BeginRestore() {
   const auto decode_part = [](ByteView part, std::unique_ptr<ShardState>& state) {
     return ShardRestorer::RestorePart(part, *state);
   };
+  const auto apply_command = [](ByteView command, std::unique_ptr<ShardState>& state) {
+    state->ApplyEntry(DecodeEntry(command));
+  };
   return std::make_unique<raft::SwappingSnapshotSink<std::unique_ptr<ShardState>>>(
-      state_, decode_part, std::make_unique<ShardState>());
+      state_, decode_part, std::make_unique<ShardState>(), apply_command);
 }
 
 void Shard::OnLeadershipStarted(raft::Term term) {

@@ -238,6 +238,7 @@ void Core::HandleMessage(MemberId sender, AppendRequest& request) {
   // Entries after `matched_index_` may be left over from another leader.
   matched_index_ = std::max(matched_index_, last_index);
   state_.log.CommitThrough(std::min(request.commit_index, matched_index_));
+  leader_commit_index_ = request.commit_index;
 
   // FinishWrite acknowledges new entries. Heartbeats and reads do not wait for the disk.
   const bool needs_reply = request.entries.empty() || request.read_round > read_round_ ||

@@ -30,6 +30,7 @@ class Core {
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
   std::optional<NodeId> leader_node() const { return leader_node_; }
+  bool LacksCommittedEntries() const { return log().commit_index() < leader_commit_index_; }
   // When Tick is due.
   TimePoint deadline() const { return std::min(deadline_, deferral_deadline_); }
   // A leader contradicted a committed entry, which takes more stale disks than are tolerated.
@@ -107,6 +108,7 @@ class Core {
   std::optional<NodeId> leader_node_;
   TimePoint leader_contact_time_;
   LogIndex matched_index_{};
+  LogIndex leader_commit_index_{};  // In the latest AppendRequest.
   LogIndex acknowledged_index_{};
   uint64_t read_round_ = 0;
 

@@ -23,6 +23,8 @@ class SnapshotSource {
  public:
   virtual ~SnapshotSource() = default;
 
+  // Does a fraction of the work of ReadNextPart. Returns true once nothing is left to prepare.
+  virtual bool PrepareNextPart() { return true; }
   // Returns the next part, of about 64 KiB, or no value after the last.
   virtual std::optional<Bytes> ReadNextPart() = 0;
 };
@@ -30,10 +32,13 @@ class SnapshotSource {
 // Builds a state from the parts of a snapshot, apart from its StateMachine.
 class SnapshotSink {
  public:
-  // These two run on a background thread, one at a time, and must not use the StateMachine.
+  // These three run on a background thread, one at a time, and must not use the StateMachine.
   virtual ~SnapshotSink() = default;
   virtual Status AddPart(ByteView part) = 0;
+  // Changes the complete state as StateMachine::Apply would. Requires CanApplyCommands.
+  virtual void ApplyCommand(ByteView /*command*/) {}
 
+  virtual bool CanApplyCommands() const { return false; }
   // Exchanges the StateMachine's state for this one.
   virtual void InstallState() = 0;
 };
@@ -43,16 +48,24 @@ template <typename State>
 class SwappingSnapshotSink final : public SnapshotSink {
  public:
   using PartDecoder = Status (*)(ByteView part, State& state);
+  using CommandApplier = void (*)(ByteView command, State& state);
 
-  SwappingSnapshotSink(State& target, PartDecoder decode_part, State empty_state = {})
-      : target_(target), decode_part_(decode_part), state_(std::move(empty_state)) {}
+  SwappingSnapshotSink(State& target, PartDecoder decode_part, State empty_state = {},
+                       CommandApplier apply_command = nullptr)
+      : target_(target),
+        decode_part_(decode_part),
+        apply_command_(apply_command),
+        state_(std::move(empty_state)) {}
 
   Status AddPart(ByteView part) override { return decode_part_(part, state_); }
+  void ApplyCommand(ByteView command) override { apply_command_(command, state_); }
+  bool CanApplyCommands() const override { return apply_command_ != nullptr; }
   void InstallState() override { std::swap(target_, state_); }
 
  private:
   State& target_;
   PartDecoder decode_part_;
+  CommandApplier apply_command_;
   State state_;
 };
 

@@ -176,6 +176,10 @@ Task<> Member::WriteLog(LogWrite write) {
     co_await Sleep(context_.rpc.loop(), kFullDiskRetryDelay);
     status = co_await context_.storage.WriteLog(context_.group, shared_write);
   }
+  // The leader sends the next piece of a learner's backlog when this one is acknowledged.
+  if (core_.LacksCommittedEntries() && snapshots_.IsCatchUpPaced()) {
+    co_await context_.storage.AwaitTransferTurn();
+  }
   if (status.ok()) {
     core_.FinishWrite(context_.GetTime());
     has_finished_write_ = true;

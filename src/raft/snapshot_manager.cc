@@ -16,7 +16,7 @@ namespace {
 // In election timeouts. A commit that takes longer still finishes.
 constexpr int kPartTimeoutFactor = 5;
 // Leaves the disk and the event loop to commits for most of a snapshot's duration.
-constexpr Duration kPausePerPart = std::chrono::milliseconds(2);
+constexpr Duration kPausePerSlice = std::chrono::microseconds(250);
 constexpr uint32_t kUnpacedPartCount = 16;
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(5);
 
@@ -60,6 +60,11 @@ void SnapshotManager::Advance() {
 
 bool SnapshotManager::NeedsRestore() const {
   return context_.applied_index < core_.log().GetBaseIndex();
+}
+
+// A group without a leader may be waiting for this member.
+bool SnapshotManager::IsCatchUpPaced() const {
+  return core_.leader_node() && core_.leader() == nullptr && !IsTransferUrgent(core_.self());
 }
 
 Task<Result<EmptyReply>> SnapshotManager::ReceivePart(SnapshotPartRequest request) {
@@ -120,8 +125,10 @@ Task<> SnapshotManager::TakeSnapshot() {
       retry_time_ = context_.GetTime() + kWriteRetryDelay;
       co_return;
     }
-    if (++snapshot.part_count > kUnpacedPartCount)
-      co_await Sleep(context_.rpc.loop(), kPausePerPart);
+    if (++snapshot.part_count <= kUnpacedPartCount) continue;
+    do {
+      co_await Sleep(context_.rpc.loop(), kPausePerSlice);
+    } while (!source->PrepareNextPart());
   }
   // The snapshot is in progress for as long as `source` exists.
   const Future<Status> commit = StartCommit(std::move(snapshot));
@@ -135,13 +142,14 @@ void SnapshotManager::ResetStateMachine() {
 }
 
 Task<> SnapshotManager::RestoreSnapshot() {
-  const LogIndex index = snapshot_.position.index;
+  LogIndex index = snapshot_.position.index;
   ResetStateMachine();  // The member never has the memory of two states.
   std::shared_ptr<SnapshotSink> sink = context_.state_machine->BeginRestore();
   const ScopeExit release_sink(
       [&] { context_.storage.ReleaseInBackground(context_.group, std::move(sink)); });
   const Status status = co_await RestoreParts(snapshot_, sink);
   if (status.ok()) {
+    if (sink->CanApplyCommands()) index = co_await ReplayLog(index, sink);
     sink->InstallState();
     context_.applied_index = index;
   }
@@ -161,12 +169,40 @@ Task<Status> SnapshotManager::RestoreParts(SnapshotMetadata snapshot,
       context_.ReportFailure(status);
       co_return status;
     }
-    // A group without a leader may be waiting for this member.
-    if (index >= kUnpacedPartCount && core_.leader_node() && !IsTransferUrgent(core_.self())) {
+    if (index >= kUnpacedPartCount && IsCatchUpPaced()) {
       co_await context_.storage.AwaitTransferTurn();
     }
   }
   co_return Status();
+}
+
+// A learner's backlog takes up to seconds to apply, and the loop may lead other groups.
+Task<LogIndex> SnapshotManager::ReplayLog(LogIndex index,
+                                          const std::shared_ptr<SnapshotSink>& sink) {
+  const EntryLog& log = core_.log();
+  // A newer snapshot may replace the log during any suspension.
+  for (bool is_last_batch = false;
+       !is_last_batch && IsCatchUpPaced() && index >= log.GetBaseIndex();) {
+    if (index >= log.commit_index()) {
+      if (!core_.LacksCommittedEntries()) break;
+      co_await context_.changed.Wait();
+      continue;
+    }
+    std::vector<Entry> entries = log.CopyEntries(index, context_.options.catch_up_bytes);
+    entries.resize(std::min(entries.size(), log.commit_index() - index));
+    index = index + entries.size();
+    is_last_batch = index == log.commit_index() && !core_.LacksCommittedEntries();
+    Task<Status> replay =
+        context_.storage.RunInBackground(context_.group, [sink, entries = std::move(entries)] {
+          for (const Entry& entry : entries) {
+            if (const auto* command = std::get_if<Bytes>(&entry.payload))
+              sink->ApplyCommand(*command);
+          }
+          return Status();
+        });
+    std::ignore = co_await replay;
+  }
+  co_return index;
 }
 
 Task<> SnapshotManager::SendSnapshot(MemberId recipient) {

@@ -19,6 +19,8 @@ class SnapshotManager {
   void Advance();
   // While true, the state machine's contents are incomplete and no command may be applied.
   bool NeedsRestore() const;
+  // True if nothing waits for this member, so its catch-up yields to the node's other groups.
+  bool IsCatchUpPaced() const;
 
   Task<Result<EmptyReply>> ReceivePart(SnapshotPartRequest request);
 
@@ -41,6 +43,8 @@ class SnapshotManager {
   void ResetStateMachine();
   Task<> RestoreSnapshot();
   Task<Status> RestoreParts(SnapshotMetadata snapshot, const std::shared_ptr<SnapshotSink>& sink);
+  // Applies entries after `index` to `sink`, and returns the last index that `sink` includes.
+  Task<LogIndex> ReplayLog(LogIndex index, const std::shared_ptr<SnapshotSink>& sink);
   Task<> SendSnapshot(MemberId recipient);
   bool IsTransferUrgent(MemberId recipient) const;
   Task<Status> SendParts(MemberId recipient, SnapshotMetadata snapshot);

@@ -40,7 +40,12 @@ std::unique_ptr<raft::SnapshotSource> ListStateMachine::BeginSnapshot() {
 
 std::unique_ptr<raft::SnapshotSink> ListStateMachine::BeginRestore() {
   ROSTRUM_CHECK(!is_leader_);
-  return std::make_unique<raft::SwappingSnapshotSink<State>>(state_, DecodePart);
+  const auto apply_command = [](ByteView command, State& state) {
+    state.values.push_back(*Decode<uint64_t>(command));
+    ++state.replayed_command_count;
+  };
+  return std::make_unique<raft::SwappingSnapshotSink<State>>(state_, DecodePart, State(),
+                                                             apply_command);
 }
 
 Status ListStateMachine::DecodePart(ByteView part, State& state) {

@@ -18,6 +18,8 @@ class ListStateMachine : public raft::StateMachine {
  public:
   const std::vector<uint64_t>& values() const { return state_.values; }
   uint64_t restored_part_count() const { return state_.restored_part_count; }
+  // The commands that the last restore applied in the background.
+  uint64_t replayed_command_count() const { return state_.replayed_command_count; }
 
   Bytes Apply(ByteView command) override;
   std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override;
@@ -29,6 +31,7 @@ class ListStateMachine : public raft::StateMachine {
   struct State {
     std::vector<uint64_t> values;
     uint64_t restored_part_count = 0;
+    uint64_t replayed_command_count = 0;
   };
 
   static Status DecodePart(ByteView part, State& state);

@@ -108,6 +108,41 @@ TEST_F(HostTest, LaggingFollowerReceivesASnapshot) {
   EXPECT_LT(cluster_.GetDisk(NodeId{1}).groups[RaftCluster::kGroup].stored.entries.size(), 100);
 }
 
+// Node 6 replaces node 5, and needs a snapshot and the entries after it.
+class LearnerTest : public HostTest {
+ protected:
+  static constexpr NodeId kLearner{6};
+
+  void SetUp() override {
+    HostTest::SetUp();
+    CommitValues(3000);
+    const SnapshotMetadata& snapshot =
+        cluster_.GetDisk(NodeId{1}).groups[RaftCluster::kGroup].stored.snapshot;
+    do {
+      CommitValues(10);
+      loop_.RunFor(seconds(1));
+    } while (GetLeader().GetStatus().applied_index < snapshot.position.index + 10);
+    cluster_.StartNode(kLearner);
+    std::vector<NodeId> voters = MakeNodes(1, 4);
+    voters.push_back(kLearner);
+    cluster_.SetPlacement(voters);
+  }
+};
+
+TEST_F(LearnerTest, ReplaysItsBacklogInTheBackground) {
+  ExpectValuesOnEveryVoter();
+  EXPECT_GE(cluster_.GetProcess(kLearner).state_machine.replayed_command_count(), 10);
+}
+
+TEST_F(LearnerTest, BecomesAVoterWhileCommitsContinue) {
+  for (int count = 0; !cluster_.HasConverged(); ++count) {
+    ASSERT_LT(count, 10'000);
+    CommitValues(1);
+    loop_.RunFor(milliseconds(1));
+  }
+  ExpectValuesOnEveryVoter();
+}
+
 TEST_F(HostTest, PausesAndPartitionsOfFollowersCauseNoElection) {
   const Term term = GetGroup(1).GetStatus().term;
   cluster_.network().IsolateNode(NodeId{5});
