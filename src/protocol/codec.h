@@ -36,7 +36,7 @@ template <template <typename...> typename Template, typename... Args>
 inline constexpr bool kIsInstance<Template<Args...>, Template> = true;
 
 template <typename T>
-concept ByteString = std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>;
+concept ByteString = std::is_same_v<T, Bytes> || requires(T text) { text.substr().c_str(); };
 template <typename T>
 concept TupleLike = requires { std::tuple_size<T>::value; };
 template <typename T>

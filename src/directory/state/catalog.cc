@@ -11,17 +11,8 @@ namespace rostrum {
 namespace {
 
 // Constants instead of sizeof, so that every build makes the same backpressure decisions.
-uint64_t EstimateMemory(const NameRow& row) { return 400 + row.name.size(); }
+uint64_t EstimateMemory(const NameRow& row) { return 400 + row.name().size(); }
 uint64_t EstimateMemory(const VersionRow& row) { return 250 + row.attributes->size(); }
-
-// Extracts each key once, because every extraction is a cache miss.
-void SortByKey(VersionIdList& ids, auto get_key) {
-  std::vector<std::pair<decltype(get_key(VersionId{})), VersionId>> keyed_ids;
-  keyed_ids.reserve(ids.size());
-  for (const VersionId id : ids) keyed_ids.emplace_back(get_key(id), id);
-  std::ranges::sort(keyed_ids);
-  for (size_t index = 0; index < ids.size(); ++index) ids[index] = keyed_ids[index].second;
-}
 
 }  // namespace
 
@@ -39,11 +30,11 @@ bool NameRow::HasConsumed(const std::string& group, Version version) const {
 
 VersionRecord Catalog::MakeRecord(VersionId id) const {
   const VersionRow& row = GetVersion(id);
-  VersionRecord record{
-      .object = {row.object, GetName(row.name).name, row.size, 1U << row.chunk_size_log2},
-      .version = row.version,
-      .checksum = row.checksum,
-      .metadata = {.kind = row.kind, .attributes = row.attributes.GetValue()}};
+  VersionRecord record{.object = {row.object, std::string(GetName(row.name).name()), row.size,
+                                  1U << row.chunk_size_log2},
+                       .version = row.version,
+                       .checksum = row.checksum,
+                       .metadata = {.kind = row.kind, .attributes = row.attributes.GetValue()}};
   if (row.step_state != StepState::kAbsent) record.metadata.step = row.step;
   record.replicas = ListReplicaIds(row.replicas);
   return record;
@@ -57,7 +48,7 @@ std::optional<NameId> Catalog::FindName(std::string_view name) const {
 void Catalog::VisitNames(std::string_view pattern, std::string_view start_after,
                          const std::function<bool(NameId)>& visit) const {
   sorted_names_.VisitIds(std::max(GetPatternPrefix(pattern), start_after), [&](NameId id) {
-    const std::string& name = GetName(id).name;
+    const std::string_view name = GetName(id).name();
     return name == start_after || (MatchesPattern(pattern, name) && visit(id));
   });
 }
@@ -86,34 +77,9 @@ std::optional<VersionId> Catalog::FindVersion(NameId name, Version version) cons
   return ids.empty() ? std::nullopt : std::optional(ids.front());
 }
 
-std::span<const VersionId> Catalog::GetVersions(NameId name, VersionRange range) const {
-  const std::span<const VersionId> ids = name_indexes_[ToInteger(name)].by_version;
-  if (ids.empty()) return {};
-  const auto get_version = [this](VersionId id) { return GetVersion(id).version; };
-  const Version lowest = get_version(ids.front());
-  const Version highest = get_version(ids.back());
-  // The index of a version is its distance from `lowest`, less the retired versions in between. So
-  // the search is only as wide as their count, which is 0 when versions retire in order.
-  const uint64_t retired_count = highest - lowest + 1 - ids.size();
-  const auto find_lower_bound = [&](Version version) {
-    const uint64_t distance = std::clamp(version, lowest, highest + 1) - lowest;
-    return std::ranges::lower_bound(ids.data() + (distance - std::min(distance, retired_count)),
-                                    ids.data() + std::min(distance, ids.size()), version, {},
-                                    get_version);
-  };
-  return {find_lower_bound(range.first), find_lower_bound(std::min(range.last, highest) + 1)};
-}
-
-std::span<const VersionId> Catalog::GetVersionsByStep(NameId name, int64_t max_step) const {
-  const std::span<const VersionId> ids = name_indexes_[ToInteger(name)].by_step;
-  const auto get_step = [this](VersionId id) { return GetVersion(id).step; };
-  if (ids.empty() || get_step(ids.back()) <= max_step) return ids;
-  return {ids.begin(), std::ranges::upper_bound(ids, max_step, {}, get_step)};
-}
-
-NameId Catalog::AddName(std::string name) {
+NameId Catalog::AddName(std::string_view name) {
   const std::string stream(GetStreamName(name));
-  const NameId id = names_.InsertRow({.name = std::move(name)});
+  const NameId id = names_.InsertRow({.text = {name.data(), name.size()}});
   // The key is above the deletions of `stream`, and below those of every later stream.
   auto deletion = deleted_names_.lower_bound({stream + '\0', Epoch{}});
   if (deletion != deleted_names_.begin() && (--deletion)->first.stream == stream) {
@@ -146,7 +112,7 @@ void Catalog::EraseNextDeletedName() {
   const NameId id = names.GetLastId();
   names.EraseId(id);
   if (names.size() == 0) deleted_names_.erase(deleted_names_.begin());
-  if (hashed_names_.FindId(GetName(id).name) == id) hashed_names_.EraseId(id);
+  if (hashed_names_.FindId(GetName(id).name()) == id) hashed_names_.EraseId(id);
   EraseName(id);
 }
 
@@ -154,7 +120,7 @@ void Catalog::EraseNextDeletedName() {
 std::optional<StreamDeletion> Catalog::FindDeletion(NameId id) const {
   if (deleted_names_.empty()) return std::nullopt;
   const NameRow& row = GetName(id);
-  const StreamDeletion previous{std::string(GetStreamName(row.name)),
+  const StreamDeletion previous{std::string(GetStreamName(row.name())),
                                 row.details->previous_deletion_epoch};
   const auto next = deleted_names_.upper_bound(previous);
   if (next == deleted_names_.end() || next->first.stream != previous.stream) return std::nullopt;
@@ -162,19 +128,19 @@ std::optional<StreamDeletion> Catalog::FindDeletion(NameId id) const {
 }
 
 void Catalog::EraseName(NameId id) {
-  ROSTRUM_CHECK(GetVersions(id).empty());
-  name_indexes_[ToInteger(id)] = {};
+  version_index_.EraseName(id);
   memory_bytes_ -= EstimateMemory(names_.EraseRow(id));
 }
 
 VersionId Catalog::AppendVersion(VersionRow row) {
   NameRow& name = GetMutableName(row.name);
   row.version = ++name.latest_version;
-  const bool has_step = row.step_state == StepState::kCurrent;
-  if (has_step) name.steps.Append(row.step);
+  if (row.step_state == StepState::kCurrent) name.steps.Append(row.step);
   const VersionId id = versions_.InsertRow(std::move(row));
-  ROSTRUM_CHECK(IndexVersion(id));
-  if (has_step) IndexStep(id);
+  ROSTRUM_CHECK(IndexObject(id));
+  if (const std::optional<VersionId> superseded = version_index_.AppendVersion(id)) {
+    GetMutableVersion(*superseded).step_state = StepState::kSuperseded;
+  }
   return id;
 }
 
@@ -189,20 +155,19 @@ void Catalog::RemoveVersion(VersionId id) {
 void Catalog::SupersedeStep(VersionId id) {
   VersionRow& row = GetMutableVersion(id);
   if (row.step_state != StepState::kCurrent) return;
-  auto& by_step = name_indexes_[ToInteger(row.name)].by_step;
-  by_step.erase(&GetVersionsByStep(row.name, row.step).back());
+  version_index_.RemoveStep(id);
   row.step_state = StepState::kSuperseded;
 }
 
 void Catalog::DetachVersion(VersionId id) {
   RemoveFromName(id);
-  const NameId name = names_.InsertRow({.name = GetNameOf(id).name});
+  const NameId name = names_.InsertRow({.text = GetNameOf(id).text});
   GetMutableName(name).details.GetMutableValue().is_detached = true;
   IndexName(name);
-  name_indexes_[ToInteger(name)].by_version.push_back(id);
   VersionRow& row = GetMutableVersion(id);
   row.name = name;
   if (row.step_state == StepState::kCurrent) row.step_state = StepState::kSuperseded;
+  version_index_.AppendVersion(id);
 }
 
 void Catalog::ReplaceObject(VersionId id, const ObjectDescriptor& object,
@@ -218,11 +183,7 @@ void Catalog::ReplaceObject(VersionId id, const ObjectDescriptor& object,
 
 void Catalog::RemoveFromName(VersionId id) {
   const VersionRow& row = GetVersion(id);
-  NameIndex& index = name_indexes_[ToInteger(row.name)];
-  index.by_version.erase(GetVersions(row.name, {row.version, row.version}).data());
-  if (row.step_state == StepState::kCurrent) {
-    index.by_step.erase(&GetVersionsByStep(row.name, row.step).back());
-  }
+  version_index_.RemoveVersion(id);
   if (GetName(row.name).details->lost_acknowledgements.contains(row.version)) {
     GetMutableName(row.name).details.GetMutableValue().lost_acknowledgements.erase(row.version);
   }
@@ -247,44 +208,21 @@ bool Catalog::RestoreName(NameId id, NameRow row) {
 
 bool Catalog::RestoreVersion(VersionId id, VersionRow row) {
   if (!names_.Contains(row.name) || !versions_.RestoreRow(id, std::move(row))) return false;
-  const VersionRow& restored = GetVersion(id);
-  if (restored.step_state == StepState::kCurrent) {
-    name_indexes_[ToInteger(restored.name)].by_step.push_back(id);
-  }
-  return IndexVersion(id);
-}
-
-void Catalog::FinishRestore() {
-  for (NameIndex& index : name_indexes_) {
-    SortByKey(index.by_version, [this](VersionId id) { return GetVersion(id).version; });
-    SortByKey(index.by_step, [this](VersionId id) { return GetVersion(id).step; });
-  }
+  version_index_.RestoreVersion(id);
+  return IndexObject(id);
 }
 
 bool Catalog::IndexName(NameId id) {
-  name_indexes_.resize(std::max<size_t>(name_indexes_.size(), ToInteger(id) + 1));
+  version_index_.AddName(id);
   memory_bytes_ += EstimateMemory(GetName(id));
   if (GetName(id).details->is_detached) return true;
   if (const auto deletion = FindDeletion(id)) return deleted_names_.at(*deletion).InsertId(id);
   return hashed_names_.InsertId(id) && sorted_names_.InsertId(id);
 }
 
-bool Catalog::IndexVersion(VersionId id) {
-  const VersionRow& row = GetVersion(id);
-  name_indexes_[ToInteger(row.name)].by_version.push_back(id);
-  memory_bytes_ += EstimateMemory(row);
+bool Catalog::IndexObject(VersionId id) {
+  memory_bytes_ += EstimateMemory(GetVersion(id));
   return objects_.InsertId(id);
-}
-
-void Catalog::IndexStep(VersionId id) {
-  const VersionRow& row = GetVersion(id);
-  auto& by_step = name_indexes_[ToInteger(row.name)].by_step;
-  const size_t index = GetVersionsByStep(row.name, row.step).size();
-  if (index > 0 && GetVersion(by_step[index - 1]).step == row.step) {
-    GetMutableVersion(std::exchange(by_step[index - 1], id)).step_state = StepState::kSuperseded;
-  } else {
-    by_step.insert(by_step.begin() + index, id);
-  }
 }
 
 }  // namespace rostrum

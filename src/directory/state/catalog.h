@@ -1,76 +1,20 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "directory/state/catalog_rows.h"
 #include "directory/state/hash_index.h"
-#include "directory/state/number_history.h"
-#include "directory/state/replica_policy.h"
-#include "directory/state/snapshot_table.h"
 #include "directory/state/sorted_id_set.h"
-#include "directory/state/sparse_field.h"
-#include "protocol/version_set.h"
+#include "directory/state/version_index.h"
 
 namespace rostrum {
-
-enum class NameId : uint32_t {};
-enum class VersionId : uint32_t {};
-
-// The part of a NameRow that a name without consumers does not need.
-struct NameDetails {
-  boost::container::flat_map<std::string, VersionSet, std::less<>> acknowledgements;  // By group.
-  // The live versions that a group has acknowledged as lost, and so has not consumed.
-  std::map<Version, std::set<std::string>> lost_acknowledgements;
-  // The newest deletion of the stream that was unfinished when the name was added, if there was
-  // one.
-  Epoch previous_deletion_epoch{};
-  bool is_detached = false;  // The row only names one detached version, and is not indexed.
-};
-
-// What a shard remembers about a name until its stream is deleted.
-struct NameRow {
-  std::string name;
-  Version latest_version = 0;
-  uint64_t put_horizon = 0;  // The highest timestamp that PutHistory has evicted for this name.
-  NumberHistory sequences;
-  NumberHistory steps;
-  SparseField<NameDetails> details;
-
-  const VersionSet& GetAcknowledgements(std::string_view group) const;
-  bool HasConsumed(const std::string& group, Version version) const;
-};
-
-enum class StepState : uint8_t {
-  kAbsent,
-  kCurrent,
-  kSuperseded,  // A higher version, live or retired, has the same step.
-};
-
-// A live version. This struct is most of a shard's memory, so it is free of padding.
-struct VersionRow {
-  ObjectId object;
-  Version version = 0;
-  uint64_t size = 0;
-  uint64_t checksum = 0;
-  Duration commit_time{};
-  int64_t step = 0;
-  NameId name{};
-  StepState step_state = StepState::kAbsent;
-  PayloadKind kind = PayloadKind::kBytes;
-  uint8_t chunk_size_log2 = 0;
-  bool is_lost = false;
-  SparseField<std::string> attributes;
-  ReplicaList replicas;
-};
 
 struct StreamDeletion {
   std::string stream;
@@ -78,10 +22,6 @@ struct StreamDeletion {
 
   auto operator<=>(const StreamDeletion&) const = default;
 };
-
-using VersionIdList = InlineVector<VersionId, 2>;
-using NameTable = SnapshotTable<NameId, NameRow>;
-using VersionTable = SnapshotTable<VersionId, VersionRow>;
 
 // The names and live versions of one shard, and their indexes. A published version without a row is
 // retired, so retired versions take no memory.
@@ -115,11 +55,15 @@ class Catalog {
   std::optional<VersionId> FindVersion(NameId name, Version version) const;
   // These two results are invalid once a version of `name` is added or removed.
   // Returns the live versions in `range`, in version order.
-  std::span<const VersionId> GetVersions(NameId name, VersionRange range = {}) const;
+  std::span<const VersionId> GetVersions(NameId name, VersionRange range = {}) const {
+    return version_index_.GetVersions(name, range);
+  }
   // Returns the live versions with a current step of at most `max_step`, in step order.
-  std::span<const VersionId> GetVersionsByStep(NameId name, int64_t max_step) const;
+  std::span<const VersionId> GetVersionsByStep(NameId name, int64_t max_step) const {
+    return version_index_.GetVersionsByStep(name, max_step);
+  }
 
-  NameId AddName(std::string name);
+  NameId AddName(std::string_view name);
   // Hides the stream's names from FindName and VisitNames without visiting them. Their rows and
   // versions stay until they are erased. `epoch` must exceed that of the stream's last deletion.
   // Returns false if the stream has no name.
@@ -148,16 +92,11 @@ class Catalog {
   bool RestoreName(NameId id, NameRow row);
   bool RestoreVersion(VersionId id, VersionRow row);
   // Sorts the indexes, because rows are restored in id order.
-  void FinishRestore();
+  void FinishRestore() { version_index_.FinishRestore(); }
 
  private:
-  struct NameIndex {
-    VersionIdList by_version;
-    VersionIdList by_step;
-  };
-
   struct NameKey {
-    std::string_view operator()(NameId id) const { return names->GetRow(id).name; }
+    std::string_view operator()(NameId id) const { return names->GetRow(id).name(); }
 
     const NameTable* names;
   };
@@ -173,16 +112,15 @@ class Catalog {
   std::optional<StreamDeletion> FindDeletion(NameId id) const;
   void EraseName(NameId id);
   bool IndexName(NameId id);
-  bool IndexVersion(VersionId id);
+  bool IndexObject(VersionId id);
   void RemoveFromName(VersionId id);
-  void IndexStep(VersionId id);
 
   NameTable names_;
   VersionTable versions_;
   SortedNameSet sorted_names_{NameKey{&names_}};
   HashIndex<NameId, NameKey> hashed_names_{NameKey{&names_}};  // May also have deleted names.
   std::map<StreamDeletion, SortedNameSet> deleted_names_;      // No set is empty.
-  std::deque<NameIndex> name_indexes_;                         // Indexed by NameId.
+  VersionIndex version_index_{versions_};
   HashIndex<VersionId, ObjectKey> objects_{ObjectKey{&versions_}};
   uint64_t memory_bytes_ = 0;
 };

@@ -28,6 +28,12 @@ class HashIndex {
 
   // Returns false if an id with the same key is present.
   bool InsertId(Id id) { return partitions_[GetPartitionIndex(id)].insert(id).second; }
+  // Inserts `id`, and erases any other id with its key.
+  void ReplaceId(Id id) {
+    Partition& partition = partitions_[GetPartitionIndex(id)];
+    partition.erase(id);
+    partition.insert(id);
+  }
   // Erases whichever id has the key of `id`.
   void EraseId(Id id) { partitions_[GetPartitionIndex(id)].erase(id); }
 

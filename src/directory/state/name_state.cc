@@ -21,7 +21,7 @@ struct NameHistory {
 
 NameState DescribeName(const Catalog& catalog, NameId name) {
   const NameRow& row = catalog.GetName(name);
-  NameState state{.name = row.name,
+  NameState state{.name = std::string(row.name()),
                   .latest_version = row.latest_version,
                   .acknowledgements = {row.details->acknowledgements.begin(),
                                        row.details->acknowledgements.end()}};

@@ -14,7 +14,7 @@ struct Run {
 };
 
 Run GetRun(const NumberHistory& history, size_t index) {
-  const uint64_t* words = &history.words[index * kWordsPerRun];
+  const uint64_t* words = history.words.begin() + index * kWordsPerRun;
   return words + 1 == history.words.end() ? Run{words[0], words[0]}
                                           : Run{words[0], words[1], words[2]};
 }
@@ -51,11 +51,11 @@ void NumberHistory::Append(uint64_t number) {
       words.push_back(run.stride);
     }
     if (number > run.last && number - run.last == run.stride) {
-      words[words.size() - 2] = number;
+      words.GetMutableElements()[words.size() - 2] = number;
       return;
     }
   }
-  while (GetRunCount() == kMaxRunCount) words.erase(words.begin());
+  while (GetRunCount() == kMaxRunCount) words.GetMutableElements().erase(words.begin());
   words.push_back(number);
 }
 

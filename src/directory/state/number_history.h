@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/inline_vector.h"
+#include "directory/state/word_list.h"
 
 namespace rostrum {
 
@@ -14,7 +14,7 @@ struct NumberHistory {
 
   // The first number, the last number and the stride of each run, oldest first. The newest run has
   // only its first word until it has a second number, so a name with one version allocates nothing.
-  InlineVector<uint64_t, 1> words;
+  WordList words;
 
   size_t GetRunCount() const;
   // Requires a run.

@@ -3,95 +3,103 @@
 #include <algorithm>
 
 namespace rostrum {
+namespace {
+
+uint64_t MakeKey(std::string_view name, ClientId client) {
+  return HashText(name) ^ ToInteger(client);
+}
+
+}  // namespace
 
 const PutHistory::Row* PutHistory::FindPut(std::string_view name, PutId put) const {
-  // A client's timestamps increase in commit order, so a new put visits one row.
-  const Row* row = FindNewestPut({HashText(name), put.client});
-  while (row != nullptr && row->put.timestamp > put.timestamp && row->predecessor_distance > 0) {
-    row = FindRow(row->serial_number - row->predecessor_distance);
+  // A client's timestamps increase in log order, so a new put visits one row.
+  std::optional<RowId> id = newest_rows_.FindId(MakeKey(name, put.client));
+  while (id && rows_.Contains(*id)) {
+    const Row& row = rows_.GetRow(*id);
+    if (row.timestamp == put.timestamp) return &row;
+    if (row.timestamp < put.timestamp || row.predecessor_distance == 0) break;
+    id = RowId{ToInteger(*id) - row.predecessor_distance};
   }
-  return row != nullptr && row->put == put ? row : nullptr;
+  return nullptr;
 }
 
 uint64_t PutHistory::GetMinTimestamp(std::string_view name, std::optional<NameId> name_id,
                                      ClientId client) const {
   uint64_t horizon = header_.shared_horizon;
   if (name_id) horizon = std::max(horizon, catalog_.GetName(*name_id).put_horizon);
-  if (const Row* row = FindNewestPut({HashText(name), client})) {
-    horizon = std::max(horizon, row->put.timestamp);
+  if (const std::optional<RowId> id = newest_rows_.FindId(MakeKey(name, client))) {
+    horizon = std::max(horizon, rows_.GetRow(*id).timestamp);
   }
   return horizon + 1;
 }
 
 void PutHistory::AddPut(PutId put, const VersionRow& version) {
-  AppendRow({.name_hash = HashText(catalog_.GetName(version.name).name),
-             .put = put,
+  AppendRow({.key = MakeKey(catalog_.GetName(version.name).name(), put.client),
+             .timestamp = put.timestamp,
              .version = version.version,
-             .commit_time = version.commit_time,
-             .name = version.name});
+             .name = version.name},
+            version.commit_time);
 }
 
 void PutHistory::AddRefusal(PutId put, std::string_view name, std::optional<NameId> name_id,
                             ErrorCode refusal, Duration now) {
-  AppendRow({.name_hash = HashText(name),
-             .put = put,
-             .commit_time = now,
-             .name = name_id,
-             .refusal = refusal});
+  AppendRow({.key = MakeKey(name, put.client),
+             .timestamp = put.timestamp,
+             .name = name_id.value_or(kNoName),
+             .refusal = refusal},
+            now);
 }
 
-void PutHistory::AppendRow(Row row) {
-  row.serial_number = header_.evicted_count + commit_order_.size();
-  const auto newest =
-      newest_serial_numbers_.try_emplace({row.name_hash, row.put.client}, row.serial_number).first;
-  row.predecessor_distance = row.serial_number - std::exchange(newest->second, row.serial_number);
-  commit_order_.push_back(table_.InsertRow(row));
+void PutHistory::AppendRow(Row row, Duration now) {
+  header_.newest_time_ms = now / std::chrono::milliseconds(1);
+  row.time_ms = static_cast<uint32_t>(header_.newest_time_ms);
+  const RowId id = rows_.GetEndId();
+  if (const std::optional<RowId> predecessor = newest_rows_.FindId(row.key)) {
+    row.predecessor_distance = ToInteger(id) - ToInteger(*predecessor);
+  }
+  rows_.PushRow(row);
+  newest_rows_.ReplaceId(id);
 }
 
 void PutHistory::ShareHorizons() {
   header_.shared_horizon = header_.max_horizon;
-  header_.put_count_at_deletion = header_.evicted_count + commit_order_.size();
+  header_.put_count_at_deletion = header_.evicted_count + rows_.size();
 }
 
 std::optional<Duration> PutHistory::GetNextEvictionTime() const {
-  if (commit_order_.size() <= kMinPutCount) return std::nullopt;
-  const Duration commit_time = table_.GetRow(commit_order_.front()).commit_time;
-  return commit_order_.size() > kMaxPutCount ? commit_time : commit_time + kMinAge;
+  if (rows_.size() <= kMinPutCount) return std::nullopt;
+  // An age above 49 days wraps around, which can only delay the eviction, by at most kMinAge.
+  const uint32_t age_ms =
+      static_cast<uint32_t>(header_.newest_time_ms) - rows_.GetRow(rows_.front_id()).time_ms;
+  const Duration put_time = std::chrono::milliseconds(header_.newest_time_ms - age_ms);
+  return rows_.size() > kMaxPutCount ? put_time : put_time + kMinAge;
 }
 
 void PutHistory::EvictPuts(Duration now) {
   while (GetNextEvictionTime().value_or(Duration::max()) <= now) {
-    const Row row = table_.EraseRow(commit_order_.front());
-    commit_order_.pop_front();
-    const auto newest = newest_serial_numbers_.find({row.name_hash, row.put.client});
-    if (newest->second == row.serial_number) newest_serial_numbers_.erase(newest);
-    const bool has_valid_name = row.name && row.serial_number >= header_.put_count_at_deletion;
+    const RowId id = rows_.front_id();
+    if (newest_rows_.FindId(rows_.GetRow(id).key) == id) newest_rows_.EraseId(id);
+    const Row row = rows_.PopRow();
+    const bool has_valid_name =
+        row.name != kNoName && header_.evicted_count >= header_.put_count_at_deletion;
     uint64_t& horizon =
-        has_valid_name ? catalog_.GetMutableName(*row.name).put_horizon : header_.shared_horizon;
-    horizon = std::max(horizon, row.put.timestamp);
+        has_valid_name ? catalog_.GetMutableName(row.name).put_horizon : header_.shared_horizon;
+    horizon = std::max(horizon, row.timestamp);
     header_.max_horizon = std::max(header_.max_horizon, horizon);
     ++header_.evicted_count;
   }
 }
 
+void PutHistory::RestoreHeader(const Header& header) {
+  header_ = header;
+  rows_ = Queue(static_cast<RowId>(header.evicted_count));
+}
+
 bool PutHistory::RestoreRow(RowId id, const Row& row) {
-  const uint64_t index = row.serial_number - header_.evicted_count;
-  if (index > kMaxPutCount || !table_.RestoreRow(id, row)) return false;
-  commit_order_.resize(std::max(commit_order_.size(), index + 1));
-  commit_order_[index] = id;
-  uint64_t& newest = newest_serial_numbers_[{row.name_hash, row.put.client}];
-  newest = std::max(newest, row.serial_number);
+  if (id != rows_.GetEndId()) return false;
+  rows_.PushRow(row);
+  newest_rows_.ReplaceId(id);
   return true;
-}
-
-const PutHistory::Row* PutHistory::FindRow(uint64_t serial_number) const {
-  if (serial_number < header_.evicted_count) return nullptr;
-  return &table_.GetRow(commit_order_[serial_number - header_.evicted_count]);
-}
-
-const PutHistory::Row* PutHistory::FindNewestPut(const Key& key) const {
-  const auto entry = newest_serial_numbers_.find(key);
-  return entry == newest_serial_numbers_.end() ? nullptr : FindRow(entry->second);
 }
 
 }  // namespace rostrum

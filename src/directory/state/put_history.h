@@ -1,14 +1,12 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <chrono>
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <string_view>
-#include <utility>
 
 #include "directory/state/catalog.h"
+#include "directory/state/snapshot_queue.h"
 
 namespace rostrum {
 
@@ -19,24 +17,25 @@ class PutHistory {
   // A put is evicted once it is older than kMinAge and not among the newest kMinPutCount.
   static constexpr size_t kMinPutCount = 16384;
   static constexpr Duration kMinAge = std::chrono::seconds(20);
-  // 10 s at 50,000 commits per second, which is ten failovers, in about 30 MB.
+  // 10 s at 50,000 commits per second, which is ten failovers, in about 25 MB.
   static constexpr size_t kMaxPutCount = 500'000;
 
   enum class RowId : uint32_t {};
 
+  static constexpr NameId kNoName{UINT32_MAX};
+
   struct Row {
-    uint64_t serial_number = 0;
-    // Identifies the name after the deletion of its stream, when `name` is stale.
-    uint64_t name_hash = 0;
-    PutId put;
+    // The hash of the name and the client. It outlives the deletion of the stream, unlike `name`.
+    uint64_t key = 0;
+    uint64_t timestamp = 0;  // Of the PutId.
     Version version = 0;
-    Duration commit_time{};
-    std::optional<NameId> name;  // Empty if the put was refused and its name did not exist.
-    // The distance, in serial numbers, to the client's previous put of the name. 0 without one.
+    uint32_t time_ms = 0;   // The low bits of the log time of the decision.
+    NameId name = kNoName;  // kNoName if the put was refused and its name did not exist.
+    // The distance, in row ids, to the previous put with the same key. 0 without one.
     uint32_t predecessor_distance = 0;
     ErrorCode refusal = ErrorCode::kOk;  // kOk if the put has committed as `version`.
   };
-  using Table = SnapshotTable<RowId, Row>;
+  using Queue = SnapshotQueue<RowId, Row>;
 
   struct Header {
     uint64_t evicted_count = 0;
@@ -44,13 +43,14 @@ class PutHistory {
     // stale. It applies to every name.
     uint64_t shared_horizon = 0;
     uint64_t put_count_at_deletion = 0;
-    uint64_t max_horizon = 0;  // Of all names.
+    uint64_t max_horizon = 0;     // Of all names.
+    uint64_t newest_time_ms = 0;  // The log time of the newest row.
   };
 
   explicit PutHistory(Catalog& catalog) : catalog_(catalog) {}
 
   const Header& header() const { return header_; }
-  const Table& table() const { return table_; }
+  const Queue& rows() const { return rows_; }
 
   // Returns null if the put is undecided, or has been evicted.
   const Row* FindPut(std::string_view name, PutId put) const;
@@ -67,22 +67,22 @@ class PutHistory {
   std::optional<Duration> GetNextEvictionTime() const;
   void EvictPuts(Duration now);
 
-  void RestoreHeader(const Header& header) { header_ = header; }
+  void RestoreHeader(const Header& header);
   bool RestoreRow(RowId id, const Row& row);
 
  private:
-  using Key = std::pair<uint64_t, ClientId>;  // The name's hash comes first.
+  struct RowKey {
+    uint64_t operator()(RowId id) const { return rows->GetRow(id).key; }
 
-  void AppendRow(Row row);
-  // These return null if there is no such put, or it has been evicted.
-  const Row* FindRow(uint64_t serial_number) const;
-  const Row* FindNewestPut(const Key& key) const;
+    const Queue* rows;
+  };
+
+  void AppendRow(Row row, Duration now);
 
   Catalog& catalog_;
   Header header_;
-  Table table_;
-  std::deque<RowId> commit_order_;
-  boost::unordered_flat_map<Key, uint64_t> newest_serial_numbers_;
+  Queue rows_;  // In log order. The first id is the low bits of `header_.evicted_count`.
+  HashIndex<RowId, RowKey> newest_rows_{RowKey{&rows_}};
 };
 
 }  // namespace rostrum

@@ -13,7 +13,7 @@ Health ReplicaTracker::GetHealth(VersionId id) const {
 }
 
 Protection ReplicaTracker::GetPromisedProtection(VersionId id) const {
-  Protection protection = map_.GetProtection(catalog_.GetNameOf(id).name);
+  Protection protection = map_.GetProtection(catalog_.GetNameOf(id).name());
   protection.replica_count = std::max(
       protection.replica_count, lineage_.GetPinnedReplicaCount(catalog_.GetVersion(id).object));
   return protection;

@@ -52,7 +52,7 @@ RetireAfterStepRequest::Reply Retention::RetireAfterStep(const RetireAfterStepRe
       }
       max_version = row.version - 1;
     }
-    next_cursor = {std::string(catalog_.GetName(name).name), max_version};
+    next_cursor = {std::string(catalog_.GetName(name).name()), max_version};
     return false;
   };
   const std::optional<NameId> first_name = catalog_.FindName(request.cursor.name);
@@ -95,7 +95,7 @@ void Retention::RunAgeChecks(Duration now) {
 const StreamOptions* Retention::FindOptions(NameId name) const {
   const NameRow& row = catalog_.GetName(name);
   if (row.details->is_detached || catalog_.IsNameDeleted(name)) return nullptr;
-  return &map_.GetStream(row.name).options;
+  return &map_.GetStream(row.name()).options;
 }
 
 std::optional<Duration> Retention::GetMinAgeTime(VersionId id) const {

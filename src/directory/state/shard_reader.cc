@@ -68,11 +68,12 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
   if (!ids.empty() && catalog_.GetVersion(ids.back()).step == step) return ids.back();
   const NameRow& row = catalog_.GetName(name);
   if (row.steps.Contains(step)) {
-    return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired", step, row.name);
+    return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired", step,
+                     row.name());
   }
   const bool is_history_complete = row.steps.GetRunCount() < NumberHistory::kMaxRunCount;
   return MakeError(ErrorCode::kNotFound, "step {} of name {:?} has not been published{}", step,
-                   row.name, is_history_complete ? "" : ", or retired too long ago to check");
+                   row.name(), is_history_complete ? "" : ", or retired too long ago to check");
 }
 
 std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
@@ -132,7 +133,7 @@ ShardStatus ShardReader::Read(const ShardStatusRequest& /*request*/) const {
 void ShardReader::VisitNames(std::string_view pattern, std::string_view start_after,
                              const std::function<bool(std::string_view name)>& visit) const {
   catalog_.VisitNames(pattern, start_after,
-                      [&](NameId id) { return visit(catalog_.GetName(id).name); });
+                      [&](NameId id) { return visit(catalog_.GetName(id).name()); });
 }
 
 Version ShardReader::GetLatestVersion(std::string_view name) const {

@@ -9,10 +9,9 @@ namespace rostrum {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-// A part is encoded between two commits, so its size bounds the latency that a snapshot adds.
 constexpr size_t kTargetPartBytes = 64 * kKiB;
-
-enum class PartKind : uint8_t { kHeader, kNames, kVersions, kPuts, kDrops, kEnd, kOutputs, kPins };
+// A slice is encoded between two commits, so its size bounds the latency that a snapshot adds.
+constexpr size_t kSliceBytes = 8 * kKiB;
 
 struct SnapshotHeader {
   Duration time{};
@@ -26,25 +25,6 @@ struct SnapshotHeader {
   std::vector<StreamDeletion> deletions;
   Duration age_check_time{};
 };
-
-// Returns no value once `cursor` has no more rows.
-template <typename Cursor>
-std::optional<Bytes> EncodeRows(PartKind kind, Cursor& cursor) {
-  auto entry = cursor.ReadNextRow();
-  if (entry.second == nullptr) return std::nullopt;
-  Bytes part;
-  part.reserve(kTargetPartBytes + kKiB);
-  Encoder encoder(part);
-  encoder.Write(kind);
-  while (entry.second != nullptr) {
-    encoder.Write(std::optional(entry.first));
-    encoder.Write(*entry.second);
-    if (part.size() >= kTargetPartBytes) break;
-    entry = cursor.ReadNextRow();
-  }
-  encoder.Write(false);
-  return part;
-}
 
 template <typename Id, typename Row>
 Status DecodeRows(Decoder& decoder, auto restore_row) {
@@ -60,8 +40,8 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 }  // namespace
 
 ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
-    : header_part_(Encode(std::tuple(
-          PartKind::kHeader, kFormatVersion,
+    : part_(Encode(std::tuple(
+          SnapshotPartKind::kHeader, kFormatVersion,
           SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
                          state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
                          state.sweeper_.cursors(), state.lineage_.recipes(),
@@ -70,48 +50,77 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
       versions_(state.catalog_.versions()),
-      puts_(state.puts_.table()),
+      puts_(state.puts_.rows()),
       drops_(state.claims_.drops()),
-      end_part_(Encode(PartKind::kEnd)) {}
+      end_part_(Encode(SnapshotPartKind::kEnd)) {}
+
+template <typename Cursor>
+bool ShardSnapshotSource::EncodeRows(SnapshotPartKind kind, Cursor& cursor) {
+  if (!part_.empty() && static_cast<SnapshotPartKind>(part_.front()) != kind) return false;
+  Encoder encoder(part_);
+  for (const size_t slice_end = part_.size() + kSliceBytes; part_.size() < slice_end;) {
+    const auto [id, row] = cursor.ReadNextRow();
+    if (part_.empty()) {
+      if (row == nullptr) return false;
+      part_.reserve(kTargetPartBytes + kKiB);
+      encoder.Write(kind);
+    }
+    if (row != nullptr) {
+      encoder.Write(std::optional(id));
+      encoder.Write(*row);
+    }
+    if (row == nullptr || part_.size() >= kTargetPartBytes) {
+      encoder.Write(false);
+      is_part_complete_ = true;
+      break;
+    }
+  }
+  return true;
+}
+
+bool ShardSnapshotSource::PrepareNextPart() {
+  using enum SnapshotPartKind;
+  if (is_part_complete_) return true;
+  // The health of a restored version depends on its lineage and its pins.
+  const bool has_rows = EncodeRows(kOutputs, outputs_) || EncodeRows(kPins, pins_) ||
+                        EncodeRows(kNames, names_) || EncodeRows(kVersions, versions_) ||
+                        EncodeRows(kPuts, puts_) || EncodeRows(kDrops, drops_);
+  return is_part_complete_ || !has_rows;
+}
 
 std::optional<Bytes> ShardSnapshotSource::ReadNextPart() {
-  if (header_part_) return std::exchange(header_part_, std::nullopt);
-  // The health of a restored version depends on its lineage and its pins.
-  if (auto part = EncodeRows(PartKind::kOutputs, outputs_)) return part;
-  if (auto part = EncodeRows(PartKind::kPins, pins_)) return part;
-  if (auto part = EncodeRows(PartKind::kNames, names_)) return part;
-  if (auto part = EncodeRows(PartKind::kVersions, versions_)) return part;
-  if (auto part = EncodeRows(PartKind::kPuts, puts_)) return part;
-  if (auto part = EncodeRows(PartKind::kDrops, drops_)) return part;
+  while (!PrepareNextPart()) {
+  }
+  if (std::exchange(is_part_complete_, false)) return std::exchange(part_, {});
   return std::exchange(end_part_, std::nullopt);
 }
 
 Status ShardRestorer::RestorePart(ByteView part, ShardState& state) {
   Decoder decoder(part);
-  const auto kind = decoder.ReadValue<PartKind>();
+  const auto kind = decoder.ReadValue<SnapshotPartKind>();
   switch (kind) {
-    case PartKind::kHeader:
+    case SnapshotPartKind::kHeader:
       return RestoreHeader(decoder, state);
-    case PartKind::kOutputs:
+    case SnapshotPartKind::kOutputs:
       return DecodeRows<LineageTable::RowId, OutputRow>(
           decoder, std::bind_front(&LineageTable::RestoreOutput, &state.lineage_));
-    case PartKind::kPins:
+    case SnapshotPartKind::kPins:
       return DecodeRows<LineageTable::RowId, PinRow>(
           decoder, std::bind_front(&LineageTable::RestorePin, &state.lineage_));
-    case PartKind::kNames:
+    case SnapshotPartKind::kNames:
       return DecodeRows<NameId, NameRow>(decoder,
                                          std::bind_front(&Catalog::RestoreName, &state.catalog_));
-    case PartKind::kVersions:
+    case SnapshotPartKind::kVersions:
       return DecodeRows<VersionId, VersionRow>(decoder, [&](VersionId id, VersionRow row) {
         return RestoreVersion(id, std::move(row), state);
       });
-    case PartKind::kPuts:
+    case SnapshotPartKind::kPuts:
       return DecodeRows<PutHistory::RowId, PutHistory::Row>(
           decoder, std::bind_front(&PutHistory::RestoreRow, &state.puts_));
-    case PartKind::kDrops:
+    case SnapshotPartKind::kDrops:
       return DecodeRows<ClaimLedger::DropId, DroppedReplica>(
           decoder, std::bind_front(&ClaimLedger::RestoreDrop, &state.claims_));
-    case PartKind::kEnd:
+    case SnapshotPartKind::kEnd:
       state.catalog_.FinishRestore();
       // The refresh finds the surplus replicas that the snapshot's source had not dropped yet.
       for (const auto& [node, entry] : state.map_.nodes) {

@@ -10,20 +10,37 @@
 
 namespace rostrum {
 
+enum class SnapshotPartKind : uint8_t {
+  kHeader,
+  kNames,
+  kVersions,
+  kPuts,
+  kDrops,
+  kEnd,
+  kOutputs,
+  kPins
+};
+
 // Commands may apply while it is read. The state must outlive it.
 class ShardSnapshotSource : public raft::SnapshotSource {
  public:
   explicit ShardSnapshotSource(const ShardState& state);
 
+  bool PrepareNextPart() override;
   std::optional<Bytes> ReadNextPart() override;
 
  private:
-  std::optional<Bytes> header_part_;
+  // Appends one slice of rows to `part_`. Returns false if `cursor` has no more part.
+  template <typename Cursor>
+  bool EncodeRows(SnapshotPartKind kind, Cursor& cursor);
+
+  Bytes part_;
+  bool is_part_complete_ = true;
   LineageTable::OutputTable::Cursor outputs_;
   LineageTable::PinTable::Cursor pins_;
   NameTable::Cursor names_;
   VersionTable::Cursor versions_;
-  PutHistory::Table::Cursor puts_;
+  PutHistory::Queue::Cursor puts_;
   ClaimLedger::DropTable::Cursor drops_;
   std::optional<Bytes> end_part_;
 };

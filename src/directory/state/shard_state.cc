@@ -19,12 +19,12 @@ Status CheckSequence(const NameRow& name, uint64_t sequence) {
   if (sequence > highest_sequence) return {};
   if (name.sequences.Contains(sequence)) {
     return MakeError(ErrorCode::kAlreadyExists, "sequence {} of name {:?} has already committed",
-                     sequence, name.name);
+                     sequence, name.name());
   }
   return MakeError(ErrorCode::kStaleSequence,
                    "sequence {} of name {:?} is below the highest committed sequence, {}, and "
                    "either never committed or is too old to check",
-                   sequence, name.name, highest_sequence);
+                   sequence, name.name(), highest_sequence);
 }
 
 }  // namespace

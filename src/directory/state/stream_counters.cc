@@ -64,7 +64,7 @@ void StreamCounters::DeclareStream(const std::string& stream,
 
 void StreamCounters::ChangeHealth(VersionId id, Health old_health, Health new_health) {
   if (old_health == new_health || catalog_.IsDetached(id)) return;
-  StreamStatus& status = GetStreamTotals(catalog_.GetNameOf(id).name).status;
+  StreamStatus& status = GetStreamTotals(catalog_.GetNameOf(id).name()).status;
   CountHealth(status, old_health, -1);
   CountHealth(status, new_health, 1);
 }
@@ -73,7 +73,7 @@ void StreamCounters::CountAcknowledgement(NameId name, const std::string& group,
                                           VersionRange range) {
   const NameRow& name_row = catalog_.GetName(name);
   const VersionSet& acknowledged = name_row.GetAcknowledgements(group);
-  StreamUsage& usage = GetStreamTotals(name_row.name).acknowledged[group];
+  StreamUsage& usage = GetStreamTotals(name_row.name()).acknowledged[group];
   for (const VersionId id : catalog_.GetVersions(name, range)) {
     const VersionRow& row = catalog_.GetVersion(id);
     if (!acknowledged.Contains(row.version)) CountUsage(usage, row, 1);
@@ -92,7 +92,7 @@ void StreamCounters::CountVersion(VersionId id, Health health, int64_t delta) {
   const VersionRow& row = catalog_.GetVersion(id);
   const NameRow& name = catalog_.GetName(row.name);
   if (name.details->is_detached) return;
-  Totals& totals = GetStreamTotals(name.name);
+  Totals& totals = GetStreamTotals(name.name());
   CountUsage(totals.status.live, row, delta);
   CountHealth(totals.status, health, delta);
   for (const auto& [group, acknowledged] : name.details->acknowledgements) {

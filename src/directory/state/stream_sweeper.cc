@@ -37,7 +37,7 @@ bool StreamSweeper::AdvanceCursor(const std::string& stream, Cursor& cursor, Dur
     next_name = id;
     return false;
   });
-  if (next_name) cursor = {.name = catalog_.GetName(*next_name).name};
+  if (next_name) cursor = {.name = std::string(catalog_.GetName(*next_name).name())};
   return next_name.has_value();
 }
 

@@ -52,7 +52,7 @@ void InvariantChecker::ForEachVersion(const ShardState& state, Function visit) {
     const std::optional<NameId> name_id = catalog.FindName(name);
     if (!name_id) continue;
     for (const VersionId id : catalog.GetVersions(*name_id)) {
-      visit(catalog.GetName(*name_id).name, catalog.GetVersion(id));
+      visit(name, catalog.GetVersion(id));
     }
   }
 }

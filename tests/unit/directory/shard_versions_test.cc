@@ -148,6 +148,17 @@ TEST_F(ShardVersionsTest, EvictedPutExpiresOnlyOnItsOwnName) {
   EXPECT_EQ(Apply(slow_put)->outcome, CommitOutcome::kCommitted);
 }
 
+TEST_F(ShardVersionsTest, PutKeepsItsMinAgeWhileThe32BitMillisecondsWrapAround) {
+  AdvanceTime(std::chrono::milliseconds(UINT32_MAX) - seconds(1));
+  const CommitRequest put = PutVersion("s/a");
+  AdvanceTime(seconds(2));
+  PutVersions("other", PutHistory::kMinPutCount);
+  AdvanceTime(PutHistory::kMinAge - seconds(3));
+  EXPECT_EQ(Apply(put)->outcome, CommitOutcome::kCommitted);
+  AdvanceTime(seconds(1));
+  EXPECT_EQ(Apply(put)->outcome, CommitOutcome::kExpired);
+}
+
 TEST_F(ShardVersionsTest, PutDoesNotCommitAgainAfterItsStreamIsDeleted) {
   const CommitRequest put = PutVersion("s/a");
   DeleteStream("s");

@@ -6,8 +6,10 @@
 #include <set>
 
 #include "directory/state/number_history.h"
+#include "directory/state/snapshot_queue.h"
 #include "directory/state/snapshot_table.h"
 #include "directory/state/sorted_id_set.h"
+#include "protocol/codec.h"
 
 namespace rostrum {
 namespace {
@@ -91,6 +93,39 @@ TEST(SnapshotTableTest, CursorIgnoresWritesBetweenItsReads) {
       write_random_row();
     }
     ASSERT_EQ(actual, expected);
+  }
+}
+
+TEST(SnapshotQueueTest, CursorKeepsItsRowsWhileIdsWrapAround) {
+  constexpr uint64_t kRowCount = 3000;
+  constexpr uint64_t kFirstValue = UINT32_MAX - kRowCount / 2;
+  SnapshotQueue<RowId, uint64_t> queue(RowId{kFirstValue});
+  for (uint64_t index = 0; index < kRowCount; ++index) queue.PushRow(kFirstValue + index);
+  SnapshotQueue<RowId, uint64_t>::Cursor cursor(queue);
+  for (uint64_t value = kFirstValue; value < kFirstValue + kRowCount; ++value) {
+    const auto expected_id = static_cast<RowId>(value);
+    ASSERT_EQ(queue.PopRow(), value);
+    ASSERT_FALSE(queue.Contains(expected_id));
+    queue.PushRow(value + kRowCount);
+    ASSERT_EQ(queue.GetRow(static_cast<RowId>(value + kRowCount)), value + kRowCount);
+    const auto [id, row] = cursor.ReadNextRow();
+    ASSERT_EQ(id, expected_id);
+    ASSERT_EQ(*row, value);
+  }
+  EXPECT_EQ(cursor.ReadNextRow().second, nullptr);
+}
+
+TEST(WordListTest, KeepsWordsWithAndWithoutTheTopBitThroughCopiesAndEncoding) {
+  constexpr uint64_t kTopBit = uint64_t{1} << 63;
+  for (const uint64_t first_word : {uint64_t{0}, kTopBit - 1, kTopBit, ~uint64_t{0}}) {
+    WordList actual;
+    std::vector<uint64_t> expected;
+    for (uint64_t index = 0; index < 6; ++index) {
+      ASSERT_EQ(Encode(WordList(actual)), Encode(expected));
+      actual = *Decode<WordList>(Encode(actual));
+      actual.push_back(first_word + index);
+      expected.push_back(first_word + index);
+    }
   }
 }
 

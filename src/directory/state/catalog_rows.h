@@ -1,0 +1,75 @@
+// The rows of a Catalog. Snapshots store them, so only append to their fields.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/string.hpp>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "directory/state/number_history.h"
+#include "directory/state/replica_policy.h"
+#include "directory/state/snapshot_table.h"
+#include "directory/state/sparse_field.h"
+#include "protocol/version_set.h"
+
+namespace rostrum {
+
+enum class NameId : uint32_t {};
+enum class VersionId : uint32_t {};
+
+// The part of a NameRow that a name without consumers does not need.
+struct NameDetails {
+  boost::container::flat_map<std::string, VersionSet, std::less<>> acknowledgements;  // By group.
+  // The live versions that a group has acknowledged as lost, and so has not consumed.
+  std::map<Version, std::set<std::string>> lost_acknowledgements;
+  // The newest deletion of the stream that was unfinished when the name was added, if there was
+  // one.
+  Epoch previous_deletion_epoch{};
+  bool is_detached = false;  // The row only names one detached version, and is not indexed.
+};
+
+// What a shard remembers about a name until its stream is deleted.
+struct NameRow {
+  boost::container::string text;  // Has 22 characters in 24 bytes; std::string has 15 in 32.
+  Version latest_version = 0;
+  uint64_t put_horizon = 0;  // The highest timestamp that PutHistory has evicted for this name.
+  NumberHistory sequences;
+  NumberHistory steps;
+  SparseField<NameDetails> details;
+
+  std::string_view name() const { return {text.data(), text.size()}; }
+  const VersionSet& GetAcknowledgements(std::string_view group) const;
+  bool HasConsumed(const std::string& group, Version version) const;
+};
+
+enum class StepState : uint8_t {
+  kAbsent,
+  kCurrent,
+  kSuperseded,  // A higher version, live or retired, has the same step.
+};
+
+// A live version. This struct is most of a shard's memory, so it is free of padding.
+struct VersionRow {
+  ObjectId object;
+  Version version = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  Duration commit_time{};
+  int64_t step = 0;
+  NameId name{};
+  StepState step_state = StepState::kAbsent;
+  PayloadKind kind = PayloadKind::kBytes;
+  uint8_t chunk_size_log2 = 0;
+  bool is_lost = false;
+  SparseField<std::string> attributes;
+  ReplicaList replicas;
+};
+
+using NameTable = SnapshotTable<NameId, NameRow>;
+using VersionTable = SnapshotTable<VersionId, VersionRow>;
+
+}  // namespace rostrum
