@@ -49,3 +49,23 @@ With 64 KiB objects, read-back once fell to 49% of fio's rate, which was first t
 read-ahead. A trace of such a run showed idle disks, and log syncs of 5.6 ms on the overloaded VM. The
 benchmark's consumers commit one acknowledgement at a time, so each reads 64 KiB per commit. With syncs of
 1 ms the same read path reached 87% to 97%.
+
+## A lower rate in later runs
+
+Later runs read 326, 282 and 335 MB/s from all disks, with the busiest still at 40 MB/s. So the total is that disk's
+rate times the ratio of all bytes read to its bytes: 8.8 to 9.2 before, and 7.1 to 8.4 later. We counted the bytes of each
+disk in runs with an eighth of the sizes and rates. The suspect was placement in the least shared domain.
+
+| Version | All bytes read, relative to the busiest disk's |
+| --- | --- |
+| That of the earlier runs | 8.0 |
+| Current | 7.8, 8.4 |
+| Current, without the domain balance | 7.9, 8.8 |
+
+The busiest disk was a consumer's every time. Its share depends on how many replicas it happens to receive, and varies
+by 12% between runs of one version, so these runs show no regression. They are too few to exclude a small one. Four more
+runs, at least one of each version, are left out: their consumers fell behind on the overloaded VM, so that disks were
+read during the stall. Their ratios were 8.4 to 10.1.
+
+Even use of twelve disks would give a ratio of 12. That needs a consumer's node to fetch from another holder while its
+own disk has the longer queue, which the store cannot do for an object of which it has a copy.
