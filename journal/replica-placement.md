@@ -70,3 +70,16 @@ I then gave that test failures that the detector does not see:
 | Blocked input or output, failing disk writes | No slow request |
 | Disks that stop responding | A `durability="disk"` put from a full node timed out. Without a local copy, the coordinator always attributed a lack of progress to the client, so it never hedged. It now does once the client has asked for the commit. |
 | A third of its links blocked | No wrong answer, but some gets and deliveries took over 2 s. A subscription's 4 s long poll must expire before it is forwarded through a follower. I left this, and the test omits it. |
+
+## A lease that ends during an upload
+
+The independent check then saw another put use its whole timeout in a healthy space. Its node had just
+resumed after being declared dead, so the client uploaded to another node under a dead incarnation's
+lease. That lease ended at the next map change, and the coordinator's next poll created a new, empty
+copy, which waited for chunks that the client had already sent. A poll is now marked as a renewal, and
+fails if the lease has ended.
+
+Both faults were unbounded waits on a target that answers but receives nothing. Such a target is now
+also replaced after `failure_timeout`, doubled at each replacement so that a very slow link still
+finishes. By itself that limit ends this attempt after 4.8 s instead of 60 s; the renewal flag ends it at
+once. An early refusal no longer makes a put report backpressure if it had all its reservations.

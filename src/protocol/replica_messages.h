@@ -41,6 +41,8 @@ struct StoreReplicaRequest {
       false;  // The node was chosen because a subscriber on it will read the copy.
   Duration wait_time{};
   bool is_lagging = false;  // See IsNameLaggingRequest.
+  // Fails with kNotFound if the lease has ended. A new copy would lack the uploaded chunks.
+  bool is_renewal = false;
 };
 
 // The coordinator's notice that a put has ended. The holder deletes an unclaimed copy, and asks the

@@ -28,6 +28,7 @@ PutCopies::PutCopies(PutServices& services, ObjectDescriptor object, ByteView in
     : services_(services),
       object_(std::move(object)),
       inline_data_(inline_data),
+      max_stall_time_(services.view.settings().failure_timeout),
       target_changed_(services.loop),
       targets_updated_(services.loop) {}
 
@@ -222,6 +223,7 @@ void PutCopies::RecordFailure(const Target& target) {
     return services_.hints.SuspendInlineDeliveries(object_.name);
   }
   services_.placer.RecordFailure(target.node);
+  last_failure_ = target.failure;
   if (target.node == entry_node_) entry_failure_ = target.failure;
   if (target.failure.code() == ErrorCode::kBackpressure) {
     // A consumer's node that declines a delivery can still take a standby replica.
@@ -356,6 +358,11 @@ Task<> PutCopies::DriveTarget(Target& target) {
           request.durability == Durability::kDisk && reply->received_bytes == object_.size;
       const std::chrono::seconds sync_time(is_syncing ? object_.size / kMinSyncBytesPerSecond : 0);
       progress_deadline = loop.MakeDeadline(progress_timeout + sync_time);
+    } else if (reply->received_bytes < object_.size &&
+               loop.HasPassed(progress_deadline + max_stall_time_)) {
+      max_stall_time_ *= 2;  // A put must also finish on a link that is slower than this.
+      co_return FailTarget(
+          target, Status(ErrorCode::kUnavailable, "the copy has received nothing for seconds"));
     }
     if (!entry_node_ && !object_.IsInline()) entry_node_ = target.node;
     if (request.sources.empty() && !object_.IsInline() && target.node != entry_node_) {
@@ -365,6 +372,7 @@ Task<> PutCopies::DriveTarget(Target& target) {
     target.is_reserved = true;
     target_changed_.NotifyAll();
     request.wait_time = poll_interval;
+    request.is_renewal = true;
   }
   if (!object_.IsInline()) co_await RenewClaim(target, request);
 }
@@ -436,14 +444,24 @@ Status PutCopies::DescribeFailure() const {
                      entry_failure_.message());
   }
   const uint32_t replica_count = GetProtection().replica_count;
-  if (!last_refusal_.ok()) {
+  const size_t reserved_count =
+      std::ranges::count_if(targets_, &Target::is_reserved) + (local_domain_ ? 1 : 0);
+  if (!last_refusal_.ok() && reserved_count < replica_count) {
     return MakeError(ErrorCode::kBackpressure,
                      "no capacity for {:?} ({} bytes) in {} failure domains: {}", object_.name,
                      object_.size, replica_count, last_refusal_.message());
   }
+  std::string details;
+  for (const Target& target : targets_) {
+    const NodeEntry* entry = services_.view.map().FindNode(target.node);
+    if (entry == nullptr) continue;
+    details += fmt::format("; node {:?} has {} of {} bytes", entry->contact.name,
+                           target.state.received_bytes, object_.size);
+  }
+  if (!last_failure_.ok()) details += "; the last failure: " + last_failure_.message();
   return MakeError(ErrorCode::kUnavailable,
-                   "nodes in {} failure domains did not store {:?} before the timeout",
-                   replica_count, object_.name);
+                   "nodes in {} failure domains did not store {:?} before the timeout{}",
+                   replica_count, object_.name, details);
 }
 
 PutEndedNotice PutCopies::MakeEndNotice(NodeId holder) const {

@@ -117,7 +117,9 @@ class PutCopies {
   uint32_t maintained_replica_count_ = 0;  // An update of the stream can require more.
   bool is_lagging_ = false;
   bool is_written_ = false;  // The client has sent the whole object.
+  Duration max_stall_time_;  // A target that answers but stays stalled for this long is replaced.
   Status last_refusal_;
+  Status last_failure_;
   Status entry_failure_;  // The only copy that receives the client's bytes is gone.
   Version committed_version_ = 0;
   std::vector<ReplicaId> committed_replicas_;

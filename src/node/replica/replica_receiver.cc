@@ -71,6 +71,8 @@ Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplica
   std::shared_ptr<Lease> lease;
   if (const auto entry = leases_.find(object); entry != leases_.end()) {
     lease = entry->second;
+  } else if (request.is_renewal) {
+    co_return Status(ErrorCode::kNotFound, "the lease of the copy has ended");
   } else {
     Result<std::shared_ptr<Lease>> new_lease = co_await CreateLease(request);
     ROSTRUM_CO_RETURN_IF_ERROR(new_lease);

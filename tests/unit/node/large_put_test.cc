@@ -48,7 +48,7 @@ class LargePutTest : public testing::Test {
 
   // Uploads the object to another node, because the producer's node has no capacity. Returns that
   // node when it has claimed its copy, and the second copy is incomplete.
-  SimulatedHost& UploadObject() {
+  SimulatedHost& UploadObject(Duration upload_time = {}) {
     Store& local_store = *producer_->host().process->store;
     local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
     const session::BeginPutRequest request{{put_, "snapshot/0", kObjectBytes}, kTimeout};
@@ -56,10 +56,11 @@ class LargePutTest : public testing::Test {
     SimulatedHost& host =
         space_.GetHost(std::get<session::RemoteLocation>(reply->location).nodes.front().GetId());
     const std::shared_ptr<Copy> copy = host.process->store->FindCopy(reply->object.id);
+    loop_.RunFor(upload_time);
     for (uint32_t index = 0; index < reply->object.GetChunkCount(); ++index) {
       copy->MarkChunkReady(index, ComputeChecksum(copy->PinMemory()->GetChunk(index)));
     }
-    checksum_ = copy->GetChecksum().value();
+    checksum_ = copy->GetChecksum().value_or(0);  // The node may have removed the copy.
     loop_.RunFor(200ms);
     return host;
   }
@@ -147,6 +148,25 @@ TEST_F(LargePutTest, AttemptEndsIfTheOnlyCompleteCopyIsLostInARestart) {
   space_.CrashNode(host);
   space_.StartNode(host);
   ExpectPromptRetryableFailure();
+}
+
+TEST_F(LargePutTest, AttemptEndsIfTheLeaseExpiresDuringTheUpload) {
+  // The put begins under an incarnation that has been declared dead.
+  space_.network().IsolateNode(producer_->host().id);
+  loop_.RunFor(6s);
+  space_.network().ReconnectNode(producer_->host().id);
+  UploadObject(/*upload_time=*/2s);
+  ExpectPromptRetryableFailure();
+}
+
+TEST_F(LargePutTest, AttemptEndsIfTheFirstCopyStaysIncomplete) {
+  Store& local_store = *producer_->host().process->store;
+  local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
+  const session::BeginPutRequest request{{put_, "snapshot/0", kObjectBytes}, kTimeout};
+  ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kTimeout)).ok());
+  const TimePoint start_time = loop_.GetTime();
+  EXPECT_THAT(CommitPut().status().message(), testing::HasSubstr("received nothing"));
+  EXPECT_LT(loop_.GetTime() - start_time, 5s);
 }
 
 TEST_F(LargePutTest, UploadedCopyIsHedgedIfItsSyncHangs) {
