@@ -8,9 +8,9 @@
 #include <CLI/CLI.hpp>
 
 #include "base/checksum.h"
+#include "base/checksum_copy.h"
 #include "call_timing.h"
 #include "client/memory/memory_region.h"
-#include "client/memory/object_memory.h"
 #include "client/worker_pool.h"
 #include "net/socket.h"
 #include "store/shared_memory.h"
