@@ -24,12 +24,6 @@ kernel before 6.1 gives.
 
 ## Allocator
 
-Fixed 1 MiB frames would never fragment, but a view needs contiguous addresses, and a mapping
-assembled from scattered frames is a new, cold one. So the allocator is best fit over page ranges,
-and scatters an object only if no range holds it. Best fit also prefers freed ranges to the untouched
-end of the arena, which matters on small pages. Frames were not built.
-
-Objects up to 64 KiB use the same allocator with 32-byte units, inside slabs from the arena's high
-end. Size classes were rejected on paper: 40 classes with one 256 KiB slab each would strand 10 MB of
-a 16 MB arena. With a million 1 KiB copies, the whole store takes 1.1 to 1.7 us to create one, 0.5 to
+[arena-allocator](arena-allocator.md) compares best fit with fixed frames and size classes.
+With a million 1 KiB copies, the whole store takes 1.1 to 1.7 us to create one, 0.5 to
 0.6 us to remove it, and 480 to 550 bytes of heap.

@@ -56,8 +56,7 @@ alternating runs.
 The last two rows are worse than the baseline, although the Python suite reaches 21 GB/s. This benchmark gives a
 node an arena of six objects, and the run spills. With four pairs on a busy machine, it wrote 1.8 GB and blocked
 a put for 3.8 s; with `--ram 5GB` it wrote nothing, the worst hand-off took 0.33 s, and the rate was 9.0 GB/s
-instead of 3.1. Our guess is that a put goes straight to disk when it could have waited 100 ms for the next
-acknowledgement. It is not traced, and not fixed.
+instead of 3.1. [saturated-arena](saturated-arena.md) has the cause and the fix.
 
 ## Misses
 

@@ -83,3 +83,30 @@ Both faults were unbounded waits on a target that answers but receives nothing. 
 also replaced after `failure_timeout`, doubled at each replacement so that a very slow link still
 finishes. By itself that limit ends this attempt after 4.8 s instead of 60 s; the renewal flag ends it at
 once. An early refusal no longer makes a put report backpressure if it had all its reservations.
+
+## Needless hedges under CPU load
+
+The campaign in 10 racks sent 1.04 bytes per delivered byte on a quiet machine, and once 1.23 on an overloaded one. The
+floor is 1.036, because reduced objects and the model are pulled; each repeated snapshot of the 24 adds 0.04.
+
+Even load did not reproduce it: 64 busy loops on the 16 cores left 1.036. Loops with a scheduling group each starved the
+nodes for seconds and gave 1.3 to 2.5 with every variant below; no hedge rule can tell such a node from a failed one.
+Between the two lies a node that is descheduled for less than the suspicion timeout. So we paused each of the 20 nodes with
+`SIGSTOP` for 30 to 250 ms about once a second, and counted events over 48 snapshots of 70 MB, where the floor is 1.02:
+
+| Variant, four alternating runs | Network bytes per byte | Hedges | Fetches after the commit |
+| --- | --- | --- | --- |
+| Before | 1.05, 1.07, 1.20, 1.03 | 2, 1, 7, 2 | 1, 1, 5, 0 |
+| Wait 200 ms instead of 50 for a new name's consumer | 1.07, 1.13, 1.06, 1.03 | 2, 4, 2, 2 | 1, 4, 1, 0 |
+| The same, and 400 ms before hedging the consumer's node | 1.02, 1.04, 1.02, 1.05 | 0 | 0, 1, 0, 1 |
+| | | | |
+| Before, repeated | 1.03, 1.10, 1.10, 1.05 | 0, 6, 8, 2 | 0, 1, 1, 1 |
+| **As built**, without the longer wait for the consumer's name | 1.02, 1.07, 1.02, 1.05 | 0 | 0, 2, 0, 1 |
+
+A hedge after 100 ms often finished before the consumer's node ran again, and that node then fetched the object anew. The
+early hedge also gains little when the node has failed, because its names move only once it is suspect. So a target that
+is costly to hedge now has until its node is suspect, or its reply is 400 ms late: the consumer's node from 16 MiB, and any
+target that is already receiving.
+
+The price is producer blocking in a failure. Three silent failures on a busy machine blocked a put for at most 0.62, 0.44
+and 0.49 s, and their worst hand-offs were 0.12, 0.36 and 0.21 s above the steady state's.
