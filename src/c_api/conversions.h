@@ -2,8 +2,6 @@
 // conversion or call throws CallError, which the entry point turns into its return value.
 #pragma once
 
-#include <optional>
-#include <span>
 #include <stdexcept>
 #include <string>
 #include <utility>

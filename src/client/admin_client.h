@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <utility>
 
 #include "base/errors.h"
 #include "protocol/codec.h"

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
-#include <vector>
 
 #include "cluster/controller_messages.h"
 #include "cluster/discovery.h"

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <vector>
 
 #include "store/copy_table.h"
 #include "store/disk_space.h"

@@ -1,7 +1,6 @@
 // Runs a real NodeNetwork on the loopback interface, and coroutines on its threads.
 #pragma once
 
-#include <functional>
 #include <future>
 #include <memory>
 #include <string>

@@ -1,7 +1,5 @@
 #include "directory/state/name_state.h"
 
-#include <algorithm>
-
 #include "base/errors.h"
 #include "protocol/codec.h"
 

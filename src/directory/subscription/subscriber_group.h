@@ -10,7 +10,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/notifier.h"
 #include "base/task.h"
 #include "directory/subscription/pattern_index.h"
 #include "directory/subscription/subscriber.h"

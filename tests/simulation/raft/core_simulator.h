@@ -6,7 +6,6 @@
 #include <optional>
 #include <random>
 #include <string>
-#include <vector>
 
 #include "raft/core.h"
 #include "simulation/raft/safety_checker.h"
