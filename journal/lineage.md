@@ -82,3 +82,8 @@ leaders 40 ms after it. Jobs are soft state, so a new leader assigned the job ag
 
 The report also covers a job that ends during the election, which the output's shard may still be asking for.
 `NewLeaderDoesNotRepeatARunningRegeneration` fails without the reservation, and also if the reported job is ignored.
+
+Three runs of the example after that change read the last version after 6.23, 5.31 and 5.79 s, which looked like a
+regression. Three more runs with timestamps in the recipe gave 4.79, 6.15 and 4.75 s. Each had exactly six executions. The
+first began within 30 ms of the declaration, and each further one within 0.1 s of its worker's last. In the slow run, the
+recipe itself took up to 1.26 s instead of 0.2 s, at a load average above 60.
