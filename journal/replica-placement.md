@@ -55,7 +55,7 @@ A simulated test reproduced it at once. Writing it showed a second fault with th
 claimed copy's 16 s lease was not renewed, so with three replicas and transfers longer than that, one
 complete replica expired while the other was being replaced, indefinitely.
 
-`PutCopies::RenewClaim` now polls a claimed target every 100 ms while other copies are incomplete.
+`PutTarget::RenewClaim` now polls a claimed target every 100 ms while other copies are incomplete.
 The attempt ends within 1 s, and the client uploads again. A put that commits within 100 ms of its
 first claim sends no further message.
 

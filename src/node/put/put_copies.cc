@@ -9,10 +9,6 @@
 namespace rostrum {
 namespace {
 
-// A target reports no progress while it syncs. It is hedged if its disk is slower than this.
-constexpr uint64_t kMinSyncBytesPerSecond = 100 * kMiB;
-// From this size, sending an object twice costs more than waiting for its consumer's node.
-constexpr uint64_t kMinGraceBytes = 16 * kMiB;
 // After this many refusals in a row the space counts as full, which bounds the cost of a put in a
 // large, full space.
 constexpr size_t kMaxFailedNodeCount = 2 * kPeerSetSize;
@@ -28,13 +24,13 @@ PutCopies::PutCopies(PutServices& services, ObjectDescriptor object, ByteView in
     : services_(services),
       object_(std::move(object)),
       inline_data_(inline_data),
-      max_stall_time_(services.view.settings().failure_timeout),
-      target_changed_(services.loop),
+      progress_{Notifier(services.loop), services.view.settings().failure_timeout},
       targets_updated_(services.loop) {}
 
 PutCopies::~PutCopies() {
-  for (const Target& target : targets_) services_.rpc.Send(target.node, MakeEndNotice(target.node));
-  if (local_copy_) services_.holder.EndPut(MakeEndNotice(services_.view.local_node()));
+  for (const PutTarget& target : targets_)
+    services_.rpc.Send(target.node(), MakeEndNotice(target.node()));
+  if (progress_.local_copy) services_.holder.EndPut(MakeEndNotice(services_.view.local_node()));
 }
 
 Task<> PutCopies::Start(bool may_forward) {
@@ -54,9 +50,9 @@ Task<> PutCopies::Start(bool may_forward) {
                                        : services_.store.CreateCopy(object_, purpose, now);
     Result<std::shared_ptr<Copy>> copy = co_await creation;
     if (copy.ok()) {
-      local_copy_ = std::move(*copy);
+      progress_.local_copy = std::move(*copy);
       local_domain_ = domain;
-      entry_node_ = services_.view.local_node();
+      progress_.entry_node = services_.view.local_node();
     } else if (copy.code() == ErrorCode::kBackpressure) {
       RecordRefusal(copy.status());
     }
@@ -69,9 +65,9 @@ Task<> PutCopies::Start(bool may_forward) {
 
 Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
   while (entry_failure_.ok()) {
-    if (CoversEnoughDomains(&PutCopies::IsReserved)) co_return Status();
+    if (CoversEnoughDomains(&PutTarget::IsReserved)) co_return Status();
     const bool is_exhausted =
-        retry_time_ != kNoDeadline && std::ranges::all_of(targets_, &Target::is_reserved);
+        retry_time_ != kNoDeadline && std::ranges::all_of(targets_, &PutTarget::has_reservation);
     if (is_exhausted || services_.loop.HasPassed(deadline)) break;
     co_await targets_updated_.Wait(deadline);
   }
@@ -80,48 +76,49 @@ Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
 
 Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum,
                                                                TimePoint deadline) {
-  is_written_ = true;
+  progress_.is_written = true;
   std::optional<ReplicaClaim> local_claim;
   if (local_domain_) {
     const Result<ReplicaClaim> claim = co_await ClaimLocalCopy(checksum, deadline);
     if (claim.ok()) {
       local_claim = *claim;
-    } else if (local_copy_->GetChecksum() == checksum) {
+    } else if (progress_.local_copy->GetChecksum() == checksum) {
       // The copy is still a source, for one more remote replica.
       local_domain_.reset();
-      target_changed_.NotifyAll();
+      progress_.target_changed.NotifyAll();
     } else {
       entry_failure_ = claim.status();
     }
   }
   while (entry_failure_.ok()) {
-    for (Target& target : targets_) {
-      if (target.state.claim && target.state.checksum != checksum) {
-        FailTarget(target, Status(ErrorCode::kCorruption, "the copy has another checksum"));
+    for (PutTarget& target : targets_) {
+      if (target.state().claim && target.state().checksum != checksum) {
+        target.MarkFailed(Status(ErrorCode::kCorruption, "the copy has another checksum"));
       }
     }
-    if (CoversEnoughDomains(&PutCopies::IsClaimed)) {
+    if (CoversEnoughDomains(&PutTarget::IsClaimed)) {
       std::vector<ReplicaClaim> claims = SubmitTargetClaims();
       if (local_claim) claims.insert(claims.begin(), *local_claim);
       co_return claims;
     }
     if (services_.loop.HasPassed(deadline)) break;
-    if (GetProtection().replica_count != maintained_replica_count_) target_changed_.NotifyAll();
+    if (GetProtection().replica_count != maintained_replica_count_)
+      progress_.target_changed.NotifyAll();
     co_await targets_updated_.Wait(deadline);
   }
   co_return DescribeFailure();
 }
 
 void PutCopies::DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas) {
-  for (Target& target : targets_) {
-    if (target.is_submitted && !Contains(valid_replicas, target.state.claim->id)) {
-      FailTarget(target, Status(ErrorCode::kUnavailable, "the shard refused the replica"));
+  for (PutTarget& target : targets_) {
+    if (target.is_submitted() && !Contains(valid_replicas, target.state().claim->id)) {
+      target.MarkFailed(Status(ErrorCode::kUnavailable, "the shard refused the replica"));
     }
   }
   if (services_.view.map().FindNode(services_.view.local_node())->state == NodeState::kDraining) {
     local_domain_.reset();
   }
-  target_changed_.NotifyAll();  // The stream's protection may have changed.
+  progress_.target_changed.NotifyAll();  // The stream's protection may have changed.
 }
 
 void PutCopies::MarkCommitted(Version version, std::vector<ReplicaId> replicas) {
@@ -129,41 +126,18 @@ void PutCopies::MarkCommitted(Version version, std::vector<ReplicaId> replicas) 
   committed_replicas_ = std::move(replicas);
 }
 
-bool PutCopies::IsActive(const Target& target) const {
-  if (!target.failure.ok()) return false;
-  if (target.state.claim || !services_.loop.HasPassed(target.stall_time)) return true;
-  return !services_.loop.HasPassed(target.grace_deadline) &&
-         services_.view.IsResponsive(target.node);
-}
-
-bool PutCopies::IsReserved(const Target& target) const {
-  return target.is_reserved && IsActive(target);
-}
-
-bool PutCopies::IsClaimed(const Target& target) const {
-  return target.state.claim && IsActive(target);
-}
-
-// A late reply usually means that the node was descheduled, or that the request queued behind
-// chunks. A hedge would then repeat a transfer, or make the consumer fetch the object after the
-// commit. See journal/replica-placement.md.
-bool PutCopies::IsCostlyToHedge(const Target& target) const {
-  return (target.is_reserved && !object_.IsInline()) ||
-         (target.is_for_consumer && object_.size >= kMinGraceBytes);
-}
-
 bool PutCopies::IsDomainCovered(DomainId domain) const {
-  return domain == local_domain_ || std::ranges::any_of(targets_, [&](const Target& target) {
-           return target.domain == domain && IsActive(target);
+  return domain == local_domain_ || std::ranges::any_of(targets_, [&](const PutTarget& target) {
+           return target.domain() == domain && target.IsActive();
          });
 }
 
 bool PutCopies::CoversEnoughDomains(TargetFilter filter) const {
   boost::container::small_vector<DomainId, 4> domains;
   if (local_domain_) domains.push_back(*local_domain_);
-  for (const Target& target : targets_) {
-    if ((this->*filter)(target) && !Contains(domains, target.domain))
-      domains.push_back(target.domain);
+  for (const PutTarget& target : targets_) {
+    if ((target.*filter)() && !Contains(domains, target.domain()))
+      domains.push_back(target.domain());
   }
   return domains.size() >= GetProtection().replica_count;
 }
@@ -190,74 +164,75 @@ Task<> PutCopies::MaintainTargets() {
     RemoveRedundantTargets();
     if (entry_failure_.ok()) AddTargets();
     maintained_replica_count_ = GetProtection().replica_count;
+    progress_.has_enough_claims = CoversEnoughDomains(&PutTarget::IsClaimed);
     targets_updated_.NotifyAll();
 
     TimePoint wake_time = retry_time_;
-    for (const Target& target : targets_) {
-      if (target.state.claim) continue;
-      // A stalled target is checked against the failure detector.
-      const TimePoint check_time = services_.loop.MakeDeadline(services_.hedge.GetTimeout() / 2);
-      const bool is_stalled = services_.loop.HasPassed(target.stall_time);
-      wake_time = std::min(wake_time, is_stalled ? check_time : target.stall_time);
-      if (is_stalled && IsActive(target)) wake_time = std::min(wake_time, target.grace_deadline);
+    for (const PutTarget& target : targets_) {
+      wake_time = std::min(wake_time, target.GetNextCheckTime());
     }
-    co_await target_changed_.Wait(wake_time);
+    co_await progress_.target_changed.Wait(wake_time);
   }
 }
 
 void PutCopies::RemoveFailedTargets() {
-  targets_.remove_if([&](Target& target) {
-    if (target.failure.ok() && !IsActive(target) && !services_.view.IsResponsive(target.node)) {
-      target.failure = Status(ErrorCode::kUnavailable, "the node is suspect");
+  targets_.remove_if([&](PutTarget& target) {
+    if (target.failure().ok() && !target.IsActive() &&
+        !services_.view.IsResponsive(target.node())) {
+      target.MarkFailed(Status(ErrorCode::kUnavailable, "the node is suspect"));
     }
-    if (target.failure.ok()) return false;
+    if (target.failure().ok()) return false;
     RecordFailure(target);
-    services_.rpc.Send(target.node, MakeEndNotice(target.node));
+    services_.rpc.Send(target.node(), MakeEndNotice(target.node()));
     return true;
   });
 }
 
-void PutCopies::RecordFailure(const Target& target) {
-  if (object_.IsInline() && target.is_for_consumer &&
-      target.failure.code() == ErrorCode::kBackpressure) {
+void PutCopies::RecordFailure(const PutTarget& target) {
+  if (object_.IsInline() && target.is_for_consumer() &&
+      target.failure().code() == ErrorCode::kBackpressure) {
     return services_.hints.SuspendInlineDeliveries(object_.name);
   }
-  services_.placer.RecordFailure(target.node);
-  last_failure_ = target.failure;
-  if (target.node == entry_node_) entry_failure_ = target.failure;
-  if (target.failure.code() == ErrorCode::kBackpressure) {
+  services_.placer.RecordFailure(target.node());
+  last_failure_ = target.failure();
+  if (target.node() == progress_.entry_node) entry_failure_ = target.failure();
+  if (target.failure().code() == ErrorCode::kBackpressure) {
     // A consumer's node that declines a delivery can still take a standby replica.
-    if (target.is_for_consumer) return;
-    RecordRefusal(target.failure);
+    if (target.is_for_consumer()) return;
+    RecordRefusal(target.failure());
   }
-  failed_nodes_.push_back(target.node);
+  failed_nodes_.push_back(target.node());
 }
 
 // When a hedged target recovers, the less advanced transfer would only compete with it.
 void PutCopies::RemoveRedundantTargets() {
   if (object_.IsInline() || targets_.size() < 2) return;
-  const auto least_advanced = std::ranges::min_element(targets_, {}, [this](const Target& target) {
-    return target.state.received_bytes + (target.is_for_consumer ? GetMaxRestartBytes() : 0);
-  });
+  const auto least_advanced =
+      std::ranges::min_element(targets_, {}, [this](const PutTarget& target) {
+        return target.state().received_bytes +
+               (target.is_for_consumer() ? GetMaxRestartBytes() : 0);
+      });
   // A complete copy uses no link, and its sync may be the first to finish.
-  if (least_advanced->state.received_bytes == object_.size || least_advanced->node == entry_node_) {
+  if (least_advanced->state().received_bytes == object_.size ||
+      least_advanced->node() == progress_.entry_node) {
     return;
   }
   const auto successor = std::next(least_advanced);
-  std::list<Target> removed;
+  std::list<PutTarget> removed;
   removed.splice(removed.end(), targets_, least_advanced);
-  if (CoversEnoughDomains(&PutCopies::IsReserved)) {
-    services_.rpc.Send(least_advanced->node, MakeEndNotice(least_advanced->node));
+  if (CoversEnoughDomains(&PutTarget::IsReserved)) {
+    services_.rpc.Send(least_advanced->node(), MakeEndNotice(least_advanced->node()));
   } else {
     targets_.splice(successor, removed);
   }
 }
 
 void PutCopies::AddTargets() {
-  while (!CoversEnoughDomains(&PutCopies::IsActive)) {
+  while (!CoversEnoughDomains(&PutTarget::IsActive)) {
     // Replicas form a pipeline, so each starts once its source has a copy to serve.
-    const bool awaits_source = std::ranges::any_of(
-        targets_, [&](const Target& target) { return IsActive(target) && !target.is_reserved; });
+    const bool awaits_source = std::ranges::any_of(targets_, [&](const PutTarget& target) {
+      return target.IsActive() && !target.has_reservation();
+    });
     if (awaits_source && !object_.IsInline()) return;
     // Congestion at this node stalls every target, and more hedges would make it worse.
     if (targets_.size() > GetProtection().replica_count) return;
@@ -272,7 +247,7 @@ void PutCopies::AddTargets() {
 
 bool PutCopies::IsCandidate(NodeId node, DomainId domain) const {
   return !IsDomainCovered(domain) && !Contains(failed_nodes_, node) &&
-         std::ranges::find(targets_, node, &Target::node) == targets_.end();
+         std::ranges::find(targets_, node, &PutTarget::node) == targets_.end();
 }
 
 bool PutCopies::AddConsumerTarget() {
@@ -295,11 +270,15 @@ bool PutCopies::AddStandbyTarget() {
 }
 
 void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
-  Target& target = targets_.emplace_back();
-  target.node = node;
-  target.domain = services_.view.map().FindNode(node)->domain;
-  target.is_for_consumer = is_for_consumer;
-  target.driver.Spawn(DriveTarget(target));
+  StoreReplicaRequest request{.object = object_,
+                              .durability = GetProtection().durability,
+                              .coordinator = services_.view.local_node(),
+                              .coordinator_incarnation = services_.view.local_incarnation(),
+                              .inline_data = CopyBytes(inline_data_),
+                              .sources = ListSources(),
+                              .is_for_consumer = is_for_consumer,
+                              .is_lagging = is_lagging_};
+  targets_.emplace_back(services_, progress_, node, std::move(request));
 }
 
 // A hedge starts before the shard has moved a failed consumer's name, and the new consumer could
@@ -307,117 +286,38 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
 Task<> PutCopies::FollowConsumers() {
   const Duration interval = services_.view.settings().GetSuspicionTimeout() / 2;
   const auto should_restart_transfer = [this] {
-    return std::ranges::none_of(targets_, &Target::is_for_consumer) &&
-           std::ranges::any_of(targets_, [this](const Target& target) {
-             return IsReserved(target) && target.node != entry_node_ &&
-                    target.state.received_bytes < GetMaxRestartBytes();
+    return std::ranges::none_of(targets_, &PutTarget::is_for_consumer) &&
+           std::ranges::any_of(targets_, [this](const PutTarget& target) {
+             return target.IsReserved() && target.node() != progress_.entry_node &&
+                    target.state().received_bytes < GetMaxRestartBytes();
            });
   };
   while (true) {
     co_await Sleep(services_.loop, interval);
     if (!should_restart_transfer()) continue;
     consumer_nodes_ = co_await services_.hints.RefreshConsumers(object_, 4 * interval);
-    if (should_restart_transfer() && AddConsumerTarget()) target_changed_.NotifyAll();
+    if (should_restart_transfer() && AddConsumerTarget()) progress_.target_changed.NotifyAll();
   }
 }
 
-Task<> PutCopies::DriveTarget(Target& target) {
-  EventLoop& loop = services_.loop;
-  const SpaceSettings& settings = services_.view.settings();
-  const Duration poll_interval = settings.GetSuspicionTimeout() / 4;
-  const Duration progress_timeout = 2 * settings.GetSuspicionTimeout();
-  StoreReplicaRequest request{.object = object_,
-                              .durability = GetProtection().durability,
-                              .coordinator = services_.view.local_node(),
-                              .coordinator_incarnation = services_.view.local_incarnation(),
-                              .inline_data = CopyBytes(inline_data_),
-                              .sources = ListSources(target),
-                              .is_for_consumer = target.is_for_consumer,
-                              // The first reply confirms the reservation.
-                              .wait_time = object_.IsInline() ? poll_interval : Duration::zero(),
-                              .is_lagging = is_lagging_};
-  TimePoint progress_deadline = loop.MakeDeadline(progress_timeout);
-  while (!target.state.claim) {
-    const TimePoint reply_due_time = loop.MakeDeadline(request.wait_time);
-    target.stall_time = std::min(reply_due_time + services_.hedge.GetTimeout(), progress_deadline);
-    if (IsCostlyToHedge(target)) {
-      target.grace_deadline =
-          std::min(reply_due_time + settings.GetSuspicionTimeout(), progress_deadline);
-    }
-    const TimePoint call_deadline = loop.MakeDeadline(settings.failure_timeout);
-    const Result<StoreReplicaReply> reply =
-        co_await services_.rpc.Call(target.node, request, call_deadline);
-    if (!reply.ok()) co_return FailTarget(target, reply.status());
-
-    services_.hedge.RecordReplyTime(GetRemainingTime(reply_due_time, loop.GetTime()));
-    services_.placer.RecordLoad(target.node, reply->load);
-    const bool awaits_client =
-        local_copy_ ? local_copy_->GetReadyBytes() < object_.size : !is_written_;
-    if (awaits_client || reply->received_bytes > target.state.received_bytes) {
-      const bool is_syncing =
-          request.durability == Durability::kDisk && reply->received_bytes == object_.size;
-      const std::chrono::seconds sync_time(is_syncing ? object_.size / kMinSyncBytesPerSecond : 0);
-      progress_deadline = loop.MakeDeadline(progress_timeout + sync_time);
-    } else if (reply->received_bytes < object_.size &&
-               loop.HasPassed(progress_deadline + max_stall_time_)) {
-      max_stall_time_ *= 2;  // A put must also finish on a link that is slower than this.
-      co_return FailTarget(
-          target, Status(ErrorCode::kUnavailable, "the copy has received nothing for seconds"));
-    }
-    if (!entry_node_ && !object_.IsInline()) entry_node_ = target.node;
-    if (request.sources.empty() && !object_.IsInline() && target.node != entry_node_) {
-      co_return FailTarget(target, Status(ErrorCode::kUnavailable, "a hedge took the upload"));
-    }
-    target.state = *reply;
-    target.is_reserved = true;
-    target_changed_.NotifyAll();
-    request.wait_time = poll_interval;
-    request.is_renewal = true;
-  }
-  if (!object_.IsInline()) co_await RenewClaim(target, request);
-}
-
-// While other copies are incomplete, a claimed one must keep its lease. It may also be their only
-// source, so its failure cannot wait for the shard's check of the claims.
-Task<> PutCopies::RenewClaim(Target& target, StoreReplicaRequest& request) {
-  EventLoop& loop = services_.loop;
-  const Duration interval = services_.view.settings().GetSuspicionTimeout() / 4;
-  request.wait_time = Duration::zero();
-  while (true) {
-    co_await Sleep(loop, interval);
-    if (CoversEnoughDomains(&PutCopies::IsClaimed)) continue;
-    if (!services_.view.IsResponsive(target.node)) break;
-    const Result<StoreReplicaReply> reply =
-        co_await services_.rpc.Call(target.node, request, loop.MakeDeadline(interval));
-    const bool is_unanswered =
-        reply.code() == ErrorCode::kUnavailable || reply.code() == ErrorCode::kOutcomeUnknown;
-    if (!is_unanswered && !(reply.ok() && reply->claim)) break;
-  }
-  FailTarget(target, Status(ErrorCode::kUnavailable, "the node is suspect or has lost the copy"));
-}
-
-std::vector<NodeId> PutCopies::ListSources(const Target& target) const {
-  if (object_.IsInline() || !entry_node_) return {};
-  std::vector<NodeId> sources = {*entry_node_};
-  for (const Target& other : targets_) {
-    if (&other != &target && other.node != entry_node_ && IsReserved(other)) {
-      sources.insert(sources.begin(), other.node);
+std::vector<NodeId> PutCopies::ListSources() const {
+  if (object_.IsInline() || !progress_.entry_node) return {};
+  std::vector<NodeId> sources = {*progress_.entry_node};
+  for (const PutTarget& target : targets_) {
+    if (target.node() != progress_.entry_node && target.IsReserved()) {
+      sources.insert(sources.begin(), target.node());
     }
   }
   return sources;
 }
 
-void PutCopies::FailTarget(Target& target, Status failure) {
-  target.failure = std::move(failure);
-  target_changed_.NotifyAll();
-}
-
 Task<Result<ReplicaClaim>> PutCopies::ClaimLocalCopy(uint64_t checksum, TimePoint deadline) {
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitCompletion(services_.loop, local_copy_, deadline));
-  if (local_copy_->GetChecksum() != checksum) {
+  ROSTRUM_CO_RETURN_IF_ERROR(
+      co_await AwaitCompletion(services_.loop, progress_.local_copy, deadline));
+  if (progress_.local_copy->GetChecksum() != checksum) {
     co_return Status(ErrorCode::kCorruption, "the chunks do not match the object's checksum");
   }
-  auto claiming = services_.holder.ClaimCopy(local_copy_, GetProtection().durability);
+  auto claiming = services_.holder.ClaimCopy(progress_.local_copy, GetProtection().durability);
   const auto claim = co_await RunWithDeadline(services_.loop, std::move(claiming), deadline);
   if (claim) co_return *claim;
   co_return Status(ErrorCode::kUnavailable, "the local disk did not sync the copy in time");
@@ -428,12 +328,12 @@ std::vector<ReplicaClaim> PutCopies::SubmitTargetClaims() {
   const size_t required_count = GetProtection().replica_count - (local_domain_ ? 1 : 0);
   boost::container::small_vector<DomainId, 4> domains;
   std::vector<ReplicaClaim> claims;
-  for (Target& target : targets_) {
-    target.is_submitted =
-        claims.size() < required_count && IsClaimed(target) && !Contains(domains, target.domain);
-    if (!target.is_submitted) continue;
-    domains.push_back(target.domain);
-    claims.push_back(*target.state.claim);
+  for (PutTarget& target : targets_) {
+    target.set_is_submitted(claims.size() < required_count && target.IsClaimed() &&
+                            !Contains(domains, target.domain()));
+    if (!target.is_submitted()) continue;
+    domains.push_back(target.domain());
+    claims.push_back(*target.state().claim);
   }
   return claims;
 }
@@ -445,18 +345,18 @@ Status PutCopies::DescribeFailure() const {
   }
   const uint32_t replica_count = GetProtection().replica_count;
   const size_t reserved_count =
-      std::ranges::count_if(targets_, &Target::is_reserved) + (local_domain_ ? 1 : 0);
+      std::ranges::count_if(targets_, &PutTarget::has_reservation) + (local_domain_ ? 1 : 0);
   if (!last_refusal_.ok() && reserved_count < replica_count) {
     return MakeError(ErrorCode::kBackpressure,
                      "no capacity for {:?} ({} bytes) in {} failure domains: {}", object_.name,
                      object_.size, replica_count, last_refusal_.message());
   }
   std::string details;
-  for (const Target& target : targets_) {
-    const NodeEntry* entry = services_.view.map().FindNode(target.node);
+  for (const PutTarget& target : targets_) {
+    const NodeEntry* entry = services_.view.map().FindNode(target.node());
     if (entry == nullptr) continue;
     details += fmt::format("; node {:?} has {} of {} bytes", entry->contact.name,
-                           target.state.received_bytes, object_.size);
+                           target.state().received_bytes, object_.size);
   }
   if (!last_failure_.ok()) details += "; the last failure: " + last_failure_.message();
   return MakeError(ErrorCode::kUnavailable,

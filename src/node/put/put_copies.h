@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/notifier.h"
-#include "node/put/put_services.h"
+#include "node/put/put_target.h"
 
 namespace rostrum {
 
@@ -21,7 +21,7 @@ class PutCopies {
   ~PutCopies();
 
   const ObjectDescriptor& object() const { return object_; }
-  const std::shared_ptr<Copy>& local_copy() const { return local_copy_; }
+  const std::shared_ptr<Copy>& local_copy() const { return progress_.local_copy; }
 
   // Creates the local copy if possible, and starts to place the others. With `may_forward`, it
   // prefers RAM on another node to the local disk.
@@ -32,7 +32,7 @@ class PutCopies {
   Task<Status> AwaitReservations(TimePoint deadline);
 
   // The node to which the client writes the object. Requires the local copy or the reservations.
-  NodeId GetEntryNode() const { return entry_node_.value(); }
+  NodeId GetEntryNode() const { return progress_.entry_node.value(); }
 
   // Returns claims on complete copies with `checksum` in enough domains.
   Task<Result<std::vector<ReplicaClaim>>> AwaitClaims(uint64_t checksum, TimePoint deadline);
@@ -43,34 +43,15 @@ class PutCopies {
   // While it is true, one copy suffices.
   void SetReliesOnLineage(bool relies_on_lineage) {
     relies_on_lineage_ = relies_on_lineage;
-    target_changed_.NotifyAll();
+    progress_.target_changed.NotifyAll();
   }
   bool relies_on_lineage() const { return relies_on_lineage_; }
 
   void MarkCommitted(Version version, std::vector<ReplicaId> replicas);
 
  private:
-  struct Target {
-    NodeId node{};
-    DomainId domain{};
-    bool is_for_consumer = false;
-    bool is_reserved = false;
-    bool is_submitted = false;  // Its claim was in the latest result of AwaitClaims.
-    StoreReplicaReply state;
-    TimePoint stall_time;      // Without a reply or progress by then, it is hedged.
-    TimePoint grace_deadline;  // Until then, it is hedged only if its node is also suspect.
-    Status failure;
-    TaskGroup driver;
-  };
+  using TargetFilter = bool (PutTarget::*)() const;
 
-  using TargetFilter = bool (PutCopies::*)(const Target&) const;
-
-  // Target filters. A claimed target is reserved, and a reserved one is active.
-  bool IsActive(const Target& target) const;
-  bool IsReserved(const Target& target) const;
-  bool IsClaimed(const Target& target) const;
-
-  bool IsCostlyToHedge(const Target& target) const;
   Protection GetProtection() const {
     Protection protection = services_.view.map().GetProtection(object_.name);
     if (relies_on_lineage_) protection.replica_count = 1;
@@ -85,7 +66,7 @@ class PutCopies {
   void RecordRefusal(Status refusal);
   Task<> MaintainTargets();
   void RemoveFailedTargets();
-  void RecordFailure(const Target& target);
+  void RecordFailure(const PutTarget& target);
   void RemoveRedundantTargets();
   void AddTargets();
   bool IsCandidate(NodeId node, DomainId domain) const;
@@ -93,10 +74,7 @@ class PutCopies {
   bool AddStandbyTarget();
   void AddTarget(NodeId node, bool is_for_consumer);
   Task<> FollowConsumers();
-  Task<> DriveTarget(Target& target);
-  Task<> RenewClaim(Target& target, StoreReplicaRequest& request);
-  std::vector<NodeId> ListSources(const Target& target) const;
-  void FailTarget(Target& target, Status failure);
+  std::vector<NodeId> ListSources() const;
 
   Task<Result<ReplicaClaim>> ClaimLocalCopy(uint64_t checksum, TimePoint deadline);
   std::vector<ReplicaClaim> SubmitTargetClaims();
@@ -109,23 +87,19 @@ class PutCopies {
   bool relies_on_lineage_ = false;
   std::vector<NodeId> consumer_nodes_;
   std::vector<NodeId> tried_consumer_nodes_;
-  std::shared_ptr<Copy> local_copy_;
-  std::optional<DomainId> local_domain_;  // Set while the local copy counts as protection.
-  std::optional<NodeId> entry_node_;
+  PutProgress progress_;
+  std::optional<DomainId> local_domain_;   // Set while the local copy counts as protection.
   std::vector<NodeId> failed_nodes_;       // Not tried again before `retry_time_`.
   TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
   uint32_t maintained_replica_count_ = 0;  // An update of the stream can require more.
   bool is_lagging_ = false;
-  bool is_written_ = false;  // The client has sent the whole object.
-  Duration max_stall_time_;  // A target that answers but stays stalled for this long is replaced.
   Status last_refusal_;
   Status last_failure_;
   Status entry_failure_;  // The only copy that receives the client's bytes is gone.
   Version committed_version_ = 0;
   std::vector<ReplicaId> committed_replicas_;
-  Notifier target_changed_;
   Notifier targets_updated_;
-  std::list<Target> targets_;
+  std::list<PutTarget> targets_;
   TaskGroup maintenance_;
 };
 

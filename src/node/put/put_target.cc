@@ -1,0 +1,118 @@
+#include "node/put/put_target.h"
+
+#include <algorithm>
+
+namespace rostrum {
+namespace {
+
+// A target reports no progress while it syncs. It is hedged if its disk is slower than this.
+constexpr uint64_t kMinSyncBytesPerSecond = 100 * kMiB;
+// From this size, sending an object twice costs more than waiting for its consumer's node.
+constexpr uint64_t kMinGraceBytes = 16 * kMiB;
+
+}  // namespace
+
+PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
+                     StoreReplicaRequest request)
+    : services_(services),
+      put_(put),
+      node_(node),
+      domain_(services.view.map().FindNode(node)->domain),
+      request_(std::move(request)),
+      progress_deadline_(services.loop.MakeDeadline(GetProgressTimeout())) {
+  polling_.Spawn(PollUntilClaimed());
+}
+
+bool PutTarget::IsActive() const {
+  if (!failure_.ok()) return false;
+  if (state_.claim || !services_.loop.HasPassed(stall_time_)) return true;
+  return !services_.loop.HasPassed(grace_deadline_) && services_.view.IsResponsive(node_);
+}
+
+TimePoint PutTarget::GetNextCheckTime() const {
+  if (state_.claim) return kNoDeadline;
+  if (!services_.loop.HasPassed(stall_time_)) return stall_time_;
+  const TimePoint check_time = services_.loop.MakeDeadline(services_.hedge.GetTimeout() / 2);
+  return IsActive() ? std::min(check_time, grace_deadline_) : check_time;
+}
+
+void PutTarget::MarkFailed(Status failure) {
+  failure_ = std::move(failure);
+  put_.target_changed.NotifyAll();
+}
+
+Task<> PutTarget::PollUntilClaimed() {
+  EventLoop& loop = services_.loop;
+  const bool is_inline = request_.object.IsInline();
+  // For other objects, the first reply only confirms the reservation.
+  if (is_inline) request_.wait_time = GetPollInterval();
+  while (!state_.claim) {
+    const TimePoint reply_due_time = loop.MakeDeadline(request_.wait_time);
+    SetStallTime(reply_due_time);
+    const TimePoint deadline = loop.MakeDeadline(services_.view.settings().failure_timeout);
+    const Result<StoreReplicaReply> reply = co_await services_.rpc.Call(node_, request_, deadline);
+    if (!reply.ok()) co_return MarkFailed(reply.status());
+
+    services_.hedge.RecordReplyTime(GetRemainingTime(reply_due_time, loop.GetTime()));
+    services_.placer.RecordLoad(node_, reply->load);
+    const Status progress = RecordProgress(reply->received_bytes);
+    if (!progress.ok()) co_return MarkFailed(progress);
+    if (!is_inline && !put_.entry_node) put_.entry_node = node_;
+    if (!is_inline && request_.sources.empty() && node_ != put_.entry_node) {
+      co_return MarkFailed(Status(ErrorCode::kUnavailable, "a hedge took the upload"));
+    }
+    state_ = *reply;
+    request_.wait_time = GetPollInterval();
+    request_.is_renewal = true;
+    put_.target_changed.NotifyAll();
+  }
+  if (!is_inline) co_await RenewClaim();
+}
+
+void PutTarget::SetStallTime(TimePoint reply_due_time) {
+  stall_time_ = std::min(reply_due_time + services_.hedge.GetTimeout(), progress_deadline_);
+  // A late reply usually means that the node was descheduled, or that the request queued behind
+  // chunks. A hedge would then repeat a transfer, or make the consumer fetch the object after the
+  // commit. See journal/replica-placement.md.
+  const bool is_costly_to_hedge = (has_reservation() && !request_.object.IsInline()) ||
+                                  (is_for_consumer() && request_.object.size >= kMinGraceBytes);
+  if (!is_costly_to_hedge) return;
+  grace_deadline_ = std::min(reply_due_time + services_.view.settings().GetSuspicionTimeout(),
+                             progress_deadline_);
+}
+
+Status PutTarget::RecordProgress(uint64_t received_bytes) {
+  const uint64_t size = request_.object.size;
+  const bool awaits_client =
+      put_.local_copy ? put_.local_copy->GetReadyBytes() < size : !put_.is_written;
+  if (awaits_client || received_bytes > state_.received_bytes) {
+    const bool is_syncing = request_.durability == Durability::kDisk && received_bytes == size;
+    const std::chrono::seconds sync_time(is_syncing ? size / kMinSyncBytesPerSecond : 0);
+    progress_deadline_ = services_.loop.MakeDeadline(GetProgressTimeout() + sync_time);
+  } else if (received_bytes < size &&
+             services_.loop.HasPassed(progress_deadline_ + put_.max_stall_time)) {
+    put_.max_stall_time *= 2;  // A put must also finish on a link that is slower than this.
+    return {ErrorCode::kUnavailable, "the copy has received nothing for seconds"};
+  }
+  return {};
+}
+
+// While other copies are incomplete, a claimed one must keep its lease. It may also be their only
+// source, so its failure cannot wait for the shard's check of the claims.
+Task<> PutTarget::RenewClaim() {
+  EventLoop& loop = services_.loop;
+  request_.wait_time = Duration::zero();
+  while (true) {
+    co_await Sleep(loop, GetPollInterval());
+    if (put_.has_enough_claims) continue;
+    if (!services_.view.IsResponsive(node_)) break;
+    const Result<StoreReplicaReply> reply =
+        co_await services_.rpc.Call(node_, request_, loop.MakeDeadline(GetPollInterval()));
+    const bool is_unanswered =
+        reply.code() == ErrorCode::kUnavailable || reply.code() == ErrorCode::kOutcomeUnknown;
+    if (!is_unanswered && !(reply.ok() && reply->claim)) break;
+  }
+  MarkFailed(Status(ErrorCode::kUnavailable, "the node is suspect or has lost the copy"));
+}
+
+}  // namespace rostrum
