@@ -75,8 +75,9 @@ std::optional<Duration> PutHistory::GetNextEvictionTime() const {
   return rows_.size() > kMaxPutCount ? put_time : put_time + kMinAge;
 }
 
-void PutHistory::EvictPuts(Duration now) {
-  while (GetNextEvictionTime().value_or(Duration::max()) <= now) {
+void PutHistory::EvictPuts(Duration now, size_t max_count) {
+  for (size_t count = 0; count < max_count; ++count) {
+    if (GetNextEvictionTime().value_or(Duration::max()) > now) return;
     const RowId id = rows_.front_id();
     if (newest_rows_.FindId(rows_.GetRow(id).key) == id) newest_rows_.EraseId(id);
     const Row row = rows_.PopRow();

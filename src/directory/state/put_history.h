@@ -19,6 +19,8 @@ class PutHistory {
   static constexpr Duration kMinAge = std::chrono::seconds(20);
   // 10 s at 50,000 commits per second, which is ten failovers, in about 25 MB.
   static constexpr size_t kMaxPutCount = 500'000;
+  // The puts of a burst expire together, and must not delay the few requests that follow it.
+  static constexpr size_t kMaxEvictionsPerRequest = 16;
 
   enum class RowId : uint32_t {};
 
@@ -65,7 +67,7 @@ class PutHistory {
   void ShareHorizons();
 
   std::optional<Duration> GetNextEvictionTime() const;
-  void EvictPuts(Duration now);
+  void EvictPuts(Duration now, size_t max_count);
 
   void RestoreHeader(const Header& header);
   bool RestoreRow(RowId id, const Row& row);

@@ -60,7 +60,8 @@ struct MarkLostCommand {
   std::vector<ObjectId> objects;
 };
 
-// Runs one step of the StreamSweeper. On an idle shard it also carries the time for min_age.
+// Runs one step of the StreamSweeper. On an idle shard it also carries the time for min_age and for
+// the eviction of put ids.
 struct TickCommand {
   using Reply = EmptyReply;
 

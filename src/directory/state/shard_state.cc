@@ -35,7 +35,7 @@ Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
   time_ = std::max(time_ + Duration(1), entry.time);
   // A restored replica has age checks for versions that the sweep has not reached; others do not.
   if (sweeper_.cursors().empty()) retention_.RunAgeChecks(time_);
-  puts_.EvictPuts(time_);
+  puts_.EvictPuts(time_, PutHistory::kMaxEvictionsPerRequest);
   return std::visit([this](const auto& command) { return Encode(this->Apply(command)); },
                     entry.command);
 }
@@ -324,6 +324,7 @@ Result<EmptyReply> ShardState::Apply(const TickCommand& command) {
       replicas_.ReassessVersion(*id);
   }
   sweeper_.RunStep(time_);
+  puts_.EvictPuts(time_, StreamSweeper::kStepSize);
   return EmptyReply{};
 }
 

@@ -96,6 +96,16 @@ TEST_F(ShardBoundedWorkTest, RetireAfterStepVisitsABoundedNumberOfNames) {
   EXPECT_EQ(CountVersions(), 0);
 }
 
+TEST_F(ShardBoundedWorkTest, ExpiredPutsAreEvictedInSteps) {
+  PutNames(PutHistory::kMaxEvictionsPerRequest);
+  const CommitRequest put = PutVersion("t/a");
+  PutNames(PutHistory::kMinPutCount);
+  time = state.time() + PutHistory::kMinAge;
+  EXPECT_EQ(Apply(put)->outcome, CommitOutcome::kCommitted);
+  AdvanceTime({});
+  EXPECT_EQ(Apply(put)->outcome, CommitOutcome::kExpired);
+}
+
 TEST_F(ShardBoundedWorkTest, OverdueAgeChecksRunInSteps) {
   DeclareStream("s", {.min_age = std::chrono::seconds(1)});
   PutNames(Retention::kMaxRetirementCount + 10);
