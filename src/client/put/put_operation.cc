@@ -9,8 +9,8 @@
 namespace rostrum::client {
 namespace {
 
-// A put that used up its timeout while it waited for capacity still gets this long to commit,
-// which avoids an unknown outcome.
+// A put that used up its timeout on earlier attempts, or while it waited for capacity, still gets
+// this long to commit, which avoids an unknown outcome.
 constexpr Duration kMinCommitTimeout = kReplyMargin / 2;
 
 }  // namespace
@@ -133,7 +133,8 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
   request->header.predecessor_timestamp = ticket_->GetPredecessorTimestamp();
   request->data.resize(header_.size);
   request->checksum = source_.ReadWithChecksum(0, request->data);
-  request->timeout = call.GetRemainingTime();
+  request->timeout =
+      std::max(call.GetRemainingTime(), attempt_count_ > 1 ? kMinCommitTimeout : Duration::zero());
   source_ = ObjectMemory(request->data);
   source_.SetOwner(request);
   source_checksum_ = request->checksum;
@@ -142,7 +143,7 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
   ROSTRUM_RETURN_IF_ERROR(commit);
   ticket_->MarkRequestSent(connection.get());
   commit_ = std::move(*commit);
-  commit_deadline_ = call.deadline();
+  commit_deadline_ = AddTimeout(Clock::now(), request->timeout);
   return {};
 }
 

@@ -51,6 +51,7 @@ class FakeNode::Session {
   }
 
   Task<Result<session::PutReply>> PutInline(session::PutInlineRequest request) {
+    node_.state_.inline_put_timeouts.push_back(request.timeout);
     session::ObjectReply object = DescribeObject(request.header);
     object.info.checksum = request.checksum;
     object.location = std::move(request.data);

@@ -23,6 +23,7 @@ class FakeNode {
     std::vector<session::ObjectReply> versions;  // Of any name, in commit order.
     std::vector<PutId> commit_requests;
     std::vector<session::SubscribeRequest> subscribe_requests;
+    std::vector<Duration> inline_put_timeouts;
     uint32_t abort_count = 0;
     uint32_t corruption_report_count = 0;
 

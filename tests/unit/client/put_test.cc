@@ -65,6 +65,14 @@ TEST_F(PutTest, ExpiredAsynchronousPutsAreRepeatedInCallOrder) {
   EXPECT_EQ(CopyBytes(client_.Get("name")->bytes), large_data_);
 }
 
+TEST_F(PutTest, ARetryShortlyBeforeTheTimeoutHasTimeToCommit) {
+  constexpr Duration kTimeout = std::chrono::milliseconds(900);
+  node_->Access([](FakeNode::State& state) { state.unavailable_commit_count = UINT32_MAX; });
+  EXPECT_EQ(client_.Put("name", small_data_, {}, {.timeout = kTimeout}).code(),
+            ErrorCode::kUnavailable);
+  EXPECT_GT(node_->GetState().inline_put_timeouts.back(), kTimeout / 2);
+}
+
 TEST_F(PutTest, ALargePutTakesItsTimestampAfterItsReservation) {
   node_->Pause();
   uint64_t reservation_time = 0;
