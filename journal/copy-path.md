@@ -30,7 +30,10 @@ the blockwise fallback.
 **An extra copy is faster in the receiver.** `recv` into the arena reads each destination line before
 it writes it. Receiving into a 256 KiB buffer and storing from there with the fused kernel avoids
 that: 8 aligned puts went from a p99 of 150 ms (145 to 164) to 130 (121 to 143), and from 1.60 to
-1.35 CPU-s/GB.
+1.35 CPU-s/GB. The receiver first did this only for 1 MiB chunks, so from 64 MiB. With the producer's
+threshold of 8 MiB, 30 MB went from 5.93 ms (5.92 to 6.33) to 5.54 (5.41 to 5.72), and from 0.97 to 0.87
+CPU-s/GB. Five later rounds gave 6.44 against 5.95 ms, and the change won each of them; three noisier runs
+of `rostrum bench handoff` showed no difference.
 
 ## Client threads
 

@@ -120,6 +120,29 @@ changes raised the rate of eight pairs from 23.9 to 26.4 GB/s. On the Zen 3 they
 against 19.7 and 20.3 GB/s) and 6% of the CPU time, because its memory bus binds: raw TCP, with no replica and no
 checksum, reaches 21.4 GB/s there and costs 0.97 in an aligned burst, which is also more than SST paced.
 
-**Both targets remain missed on the Zen 3, and the rate on both.** The next thing to try for the CPU time is a budget of
-copying threads for each node, since threads beyond those that fill the memory bus only wait. For the rate, producer and
+**Both targets remain missed on the Zen 3, and the rate on both.** For the rate, producer and
 consumer need separate hosts, where each bus carries two or three of the five crossings.
+
+## A budget of threads: no free gain
+
+In a profile of the paced case on the Zen 3, transfer threads had 5,292 samples, the clients' copy threads 2,768, and all
+consensus, control and coordination threads 364. So heartbeats do not explain the miss. The guess was that threads beyond
+those that fill the memory bus only wait, and that a budget for each node would save their time for nothing. Fixed limits
+show what such a budget could gain. One round each, and two of the default:
+
+| Client threads; transfer threads per node | 8 aligned puts: p99, ms | CPU-s/GB | Saturated, GB/s | CPU-s/GB |
+| --- | ---: | ---: | ---: | ---: |
+| 4; 16 (default) | 122, 127 | 1.33, 1.38 | 19.5, 21.1 | 1.30, 1.41 |
+| 1; 16 | 143 | 1.38 | 20.6 | 1.33 |
+| 4; 8 | 145 | 1.17 | | |
+| 1; 8 | 152 | 1.02 | 18.6 | 1.07 |
+| 1; 4 | 234 | 0.83 | | |
+
+**The guess was wrong.** Limiting the clients alone saves nothing, and every saving beyond that costs time. The last row
+does meet the CPU target: paced, it used 0.78 (0.78 to 0.87) against SST's 0.84 (0.82 to 0.95) and the default's 1.31
+(1.30 to 1.32). But its aligned p99 is only 1.7 times better than SST's, which misses that target instead. The defaults keep
+the time, and no dynamic budget was built.
+
+Nothing else moved the saturated rate: `SCHED_BATCH` for transfer threads gave 20.4 GB/s, two streams per object 19.7, a
+64 KiB receive buffer 19.5, and verification in batches of 32 MiB 20.9. The final three rounds gave 21.6 GB/s beside raw
+TCP's 21.4 and Mooncake's 12.1, so twice Mooncake's rate is 13% above what TCP alone reaches here.

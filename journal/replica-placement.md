@@ -28,7 +28,12 @@ of 1.53 times the hand-off time (range 0.76 to 1.88) and 1.30 times the CPU, for
 
 The consumer's node is the default. It has the shorter hand-off and half the traffic in every case.
 We had expected it to lose once many producers share one consumer, but every byte has to cross that
-consumer's link either way. The price is producer blocking, up to nine times longer at 12 to 1, which
+consumer's link either way. The three remaining fetches were all first versions: the shards had assigned the new names unevenly, and
+[rebalancing](group-assignment.md) moved one while its transfer ran. That happens once per name, but two such moves in a
+run of four periods exceed 1.1. One of three later runs on a quiet machine gave 1.125, which fits that but was not traced.
+The next thing to try is to defer a name's move until its running put has committed.
+
+The price is producer blocking, up to nine times longer at 12 to 1, which
 `put_async` hides.
 
 ## Hedging

@@ -34,7 +34,8 @@ Sixteen streams would give one transfer every thread of a node, and double the s
 
 A 30 MB object has 256 KiB chunks. With 1 MiB (`ROSTRUM_CHUNK_COUNT=16`) and the final kernel it took
 5.5 ms (5.4 to 5.8) instead of 6.2 (6.1 to 6.2). The default stays, because a relay's delay grows with
-the chunk size; that cost was not measured at this size.
+the chunk size: 64 readers of 30 MB took 1.43 T with 256 KiB, 1.61 T with 512 KiB and 1.78 T with 1 MiB (one
+run each).
 
 ## A burst: one object after another, or all at once
 
