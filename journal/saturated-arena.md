@@ -3,7 +3,7 @@
 ## Problem
 
 `rostrum bench handoff --size 300MB --pairs 8 --nodes 16 --saturated --periods 16` had a p99 of 2 to 3 s, against
-0.5 s at the `baseline` tag, which had no disk tier. Each node has room for five objects, and a pair has up to three
+0.5 s at the `baseline` tag, which had no write pacer. Each node has room for five objects, and a pair has up to three
 alive. That crosses the spill watermark, although every version retires within half a second.
 
 **A wrong guess:** that a put should wait briefly for RAM instead of going to disk. That would have hidden the cause.
