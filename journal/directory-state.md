@@ -54,7 +54,24 @@ versions. So the rows were redesigned. The savings per change are computed from 
 | Resident per version in a live replica, a million versions | 336 | 259, 272 |
 
 Linking jemalloc then raised the last figure to 325: a page of 128 rows and their bitmap had 16,400 bytes, just above a
-size class. Pages of at most 8,192 bytes gave 270 to 287. With one version per name a live replica still has 474.
+size class. Pages of at most 8,192 bytes gave 270 to 287. With one version per name a live replica still had 474.
+
+## One version per name
+
+By the layouts, those 474 bytes were about 156 for the version, 134 for the name, 110 for the put's id, and 74 for the Raft log and the allocator.
+
+| Change | Bytes saved, computed |
+| --- | --- |
+| A name's two indexes are one slot of 4 bytes until it has two live versions | 28 per name |
+| Each history is one word: a number, or a tagged pointer | 16 per name |
+| `boost::container::string`, which also keeps 22 characters inline | 8 per name |
+| Put ids in a queue of 40-byte rows, with one hash of name and client, and an id-only index | About 60 per recent put |
+
+The heap went from 291 to 236 bytes per version, and a live replica from 474 to 319, 355 and 334. With 2.5 million names, of which most ids had
+expired, it had 272. With 6,000 names it went from 280, 272 and 278 to 227, 237 and 234 in alternating runs.
+
+Three further savings were not built. Horizons in hashed buckets save 12 bytes, but would let one name's puts expire another's retries. Replicas of
+16 bytes save 16, but limit incarnations and generations. Compacting the log twice as often saves about 25, but doubles the time spent in snapshots.
 
 ## Wrong guess: stream changes are rare, so they may be slow
 
@@ -93,8 +110,31 @@ Reading the old code for this showed a divergence. During a stream's sweep the r
 replica that had just restored a snapshot, and a pin's result depended on it.
 
 A subscription's registration had the same shape: 302 ms for a million names. It now adds 1,024 names per batch, and
-the longest batch took 1.6 ms, or 14 ms on an overloaded machine. Two steps remain proportional to the names: decoding
-the positions in a registration, and hiding the names of a deleted stream (0.5 to 0.8 s for a million).
+the longest batch took 1.6 ms, or 14 ms on an overloaded machine. Decoding the positions in a registration remains
+proportional to the names.
+
+## Deleting a million names
+
+Hiding a deleted stream's names took 0.5 to 0.8 s for a million, in one entry.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the stream's requests until a sweep has hidden every name | Not built: the stream is unavailable for seconds |
+| An epoch in each row, and a filter in every lookup and listing | Not built: 8 bytes per name, and a listing skips a million rows in one call |
+| Move the stream's leaves out of the sorted index, and filter only the hash index | Chosen: the longest entry went from 536 ms to 4.2 ms |
+
+Only a name that is added during an unfinished deletion stores an epoch. The deduplication horizon of the deleted names used to be their maximum, and is
+now that of the whole shard. The shared horizon reached that value anyway once the older puts were evicted.
+
+Of the other commands, `close_stream` visits nothing, and `update_stream` and a node's death already ran in steps. Two did not:
+
+- `retire_after_step` is now paged by the node. A sweep in the state would need a bounded table of unfinished calls. A loop on the leader would start again
+  with every retry of the request. The call was never atomic across shards, and each page spares what committed after the call.
+- The `min_age` checks that a sweep postpones all ran in the entry after it. Limiting them showed a divergence: a replica that was restored
+  during the sweep scheduled no check for a version that was already due, and kept it. The time of the last check is now replicated state.
+
+[The manual](../docs/directory.md#retention-and-time) lists the three calls that are still unbounded. With a million names, the benchmark's node
+failure has one step of 15 to 29 ms, before and after these changes. It is not traced; without glibc's fast bins it took 7 ms in one run.
 
 ## Ordered maps on the commit path
 

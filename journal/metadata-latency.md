@@ -59,22 +59,59 @@ its last part, and now includes the rename, the compaction and the deletion. The
 with fixed phases the same calls collided for a whole round. Pacing also lengthens the window, which lowers the share
 of calls that any single pause hits. The slowest call, which has no such bias, went from 110 ms to 31 to 49 ms.
 
+## Replay, slices and syncs
+
+After those changes, 19 of the 20 longest runs of samples in a profile, of 18 to 102 ms, were consensus threads replaying a
+learner's backlog. The twentieth was `CopyEntries`: a reply that ended a probe left the window at 4 MiB once.
+
+With that fixed, four variants alternated three times on an idle VM, at a million versions. The first encodes a snapshot
+in slices of 8 KiB, paces the writes of the backlog, and replays it on the loop, 16 entries per 250 µs.
+
+| Variant | Snapshot: put | get | Voters: put | get |
+| --- | --- | --- | --- | --- |
+| All three | 1.69, 1.43, 1.17 | 1.44, 1.25, 0.95 | 1.57, 2.27, 1.73 | 1.60, 2.01, 1.82 |
+| `sync_file_range` per part, not `fdatasync` per MiB | 1.48, 1.22, 1.26 | 1.26, 1.02, 1.27 | 1.56, 1.54, 1.77 | 1.68, 1.53, 2.11 |
+| No slices, and unpaced writes of the backlog | 1.37, 1.29, 1.06 | 1.19, 1.29, 1.12 | 1.83, 9.78, 1.43 | 1.74, 13.5, 1.74 |
+| `fdatasync` per 16 MiB, and an unpaced replay | 3.68, 3.22, 2.44 | 1.31, 1.02, 0.91 | 13.2, 3.81, 3.28 | 1.88, 1.68, 1.66 |
+
+- Rare, large syncs are clearly worse. Small ones gained nothing distinguishable, and did harm on a disk that other jobs
+  saturated: waiting for each part's writeback, two runs did not finish their snapshots, in 120 s and about 30 s. The sync per MiB stays.
+- Slices show in no ratio. The get p99 itself averaged 1.65 ms in nine runs with them and 1.82 ms in three without. They stay, on that weak evidence.
+- Pacing the backlog's writes stays for the one run at 10 times without it.
+- Pacing the replay gained nothing. Three groups at 6 µs per entry still kept the loop busy, and entries that arrived after the
+  restore were not paced. So the replay moved to the snapshot thread, and lasts until the learner has the leader's commit index.
+
+The result then alternated with the code that had only the window fix, on a VM whose host was busy.
+
+| While voters are added | Put | Get |
+| --- | --- | --- |
+| Before | 369, 29.7, 5.0 | 28.0, 6.2, 5.4 |
+| After | 1.72, 2.44, 1.95 | 1.98, 2.50, 2.33 |
+| After, with a million names | 193, 1.98, 1.81 | 13.7, 1.97, 1.93 |
+
+The VM's CPUs waited for the host for 17 to 141 s per round, and most in the first, so the gain is overstated. The same runs gave 0.94, 2.05 and 1.18 (put)
+during a snapshot before, and 0.68, 1.54 and 1.68 after, which shows no gain. The two kinds of replay were never compared on one machine.
+
+## Evicting put ids
+
+The steady state's get p99 rose from 1.02 to 1.17 to between 1.17 and 1.60 in the twelve runs above. The fill's put ids expire during that
+phase, at about 230 per request, and their [smaller rows](directory-state.md#one-version-per-name) cost more cache misses per eviction.
+Freed pages also go back to the kernel, and a profile had runs of 4 to 6 ms in TLB shootdowns. Pages of 64 KiB instead of 8 KiB left 1.49 in the
+quietest run. A request now evicts at most 16 ids. That gave 1.21, 1.19 and 0.91, but on a busy machine with a slower fill, so the
+cause is inferred and the fix is not confirmed.
+
 ## What remains
 
-Both targets are still missed.
+Both targets are still missed, and the final code has no run on an idle machine.
 
-During a snapshot of ten million versions the median rises by a sixth and the slowest of 26,000 calls takes 7.6 ms, so no
-long pause is left. The p99 is 0.3 ms (get) and 0.8 ms (put) above the steady state. That fits one part's encoding on the
-loop, up to 0.4 ms, and one sync of the snapshot on the disk that all five nodes share. Smaller parts should come next.
+Every run on a separate VM has a pause, usually of 25 to 50 ms, while voters are added. On the shared machine it is 6 to 11 ms, and in the one run that
+recorded its time it was the driver's own `fork` of the spare node, which stops the probe's threads. So the window now starts after
+the fork; both rows above use that method, and the table of variants the old one. The pause on the separate VMs stayed (33 to 49 ms before, 32 to 42 ms after), so that guess was wrong or
+incomplete. Growth of the descriptor table was another guess, which `strace` did not support. Next should be a scheduler trace of that moment on an idle VM.
 
-While voters are added, the replay of the log binds. I had assumed that the learner's window would pace it, but the
-backlog arrives during the restore, and is then applied as fast as the loop allows, on a node that leads another shard.
-In a profile of the final code, on a busy machine, 19 of the 20 longest runs of samples, of 18 to 102 ms, were two
-consensus threads applying entries. Next should be a pause between those batches, or a replay on the snapshot thread.
-The twentieth was 22 ms in `CopyEntries`, which the window should have prevented. By the code, a reply
-that ends a probe without advancing the match index leaves the window at its full 4 MiB once.
-It may be the pause of 30 to 50 ms that every run on the
-idle VM had, at both sizes.
+Puts also wait for the one disk that five nodes share. Snapshots on a second device would show how much.
+
+The profile had one unrelated pause. Each pass of a holder's scrub lists all of its replicas in one call, which took 11 to 23 ms for 500,000.
 
 ## Ten million versions
 
