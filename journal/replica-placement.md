@@ -115,3 +115,7 @@ target that is already receiving.
 
 The price is producer blocking in a failure. Three silent failures on a busy machine blocked a put for at most 0.62, 0.44
 and 0.49 s, and their worst hand-offs were 0.12, 0.36 and 0.21 s above the steady state's.
+
+A third fault of such forwarded puts appeared in small spaces. A target died, and the only remaining
+domain was the coordinator's, which is never a target. The attempt now ends when no candidate is left,
+and the client's next one tries the local node again.

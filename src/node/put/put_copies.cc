@@ -66,9 +66,7 @@ Task<> PutCopies::Start(bool may_forward) {
 Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
   while (entry_failure_.ok()) {
     if (CoversEnoughDomains(&PutTarget::IsReserved)) co_return Status();
-    const bool is_exhausted =
-        retry_time_ != kNoDeadline && std::ranges::all_of(targets_, &PutTarget::has_reservation);
-    if (is_exhausted || services_.loop.HasPassed(deadline)) break;
+    if (HasNoCandidate() || services_.loop.HasPassed(deadline)) break;
     co_await targets_updated_.Wait(deadline);
   }
   co_return DescribeFailure();
@@ -102,6 +100,11 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
       co_return claims;
     }
     if (services_.loop.HasPassed(deadline)) break;
+    // Only the client's next attempt can place a copy on this node.
+    if (!progress_.local_copy && HasNoCandidate() && LacksReservations()) {
+      co_return MakeError(ErrorCode::kUnavailable, "no other node replaced a failed copy of {:?}",
+                          object_.name);
+    }
     if (GetProtection().replica_count != maintained_replica_count_)
       progress_.target_changed.NotifyAll();
     co_await targets_updated_.Wait(deadline);
@@ -140,6 +143,16 @@ bool PutCopies::CoversEnoughDomains(TargetFilter filter) const {
       domains.push_back(target.domain());
   }
   return domains.size() >= GetProtection().replica_count;
+}
+
+bool PutCopies::HasNoCandidate() const {
+  return retry_time_ != kNoDeadline && std::ranges::all_of(targets_, &PutTarget::has_reservation);
+}
+
+bool PutCopies::LacksReservations() const {
+  const size_t reservation_count =
+      std::ranges::count_if(targets_, &PutTarget::has_reservation) + (local_domain_ ? 1 : 0);
+  return reservation_count < GetProtection().replica_count;
 }
 
 Task<> PutCopies::UpdateIsLagging() {
@@ -344,9 +357,7 @@ Status PutCopies::DescribeFailure() const {
                      entry_failure_.message());
   }
   const uint32_t replica_count = GetProtection().replica_count;
-  const size_t reserved_count =
-      std::ranges::count_if(targets_, &PutTarget::has_reservation) + (local_domain_ ? 1 : 0);
-  if (!last_refusal_.ok() && reserved_count < replica_count) {
+  if (!last_refusal_.ok() && LacksReservations()) {
     return MakeError(ErrorCode::kBackpressure,
                      "no capacity for {:?} ({} bytes) in {} failure domains: {}", object_.name,
                      object_.size, replica_count, last_refusal_.message());

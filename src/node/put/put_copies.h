@@ -61,6 +61,8 @@ class PutCopies {
   uint64_t GetMaxRestartBytes() const { return object_.size / 2; }
   bool IsDomainCovered(DomainId domain) const;
   bool CoversEnoughDomains(TargetFilter filter) const;
+  bool HasNoCandidate() const;
+  bool LacksReservations() const;  // Stalled targets count, too.
 
   Task<> UpdateIsLagging();
   void RecordRefusal(Status refusal);

@@ -169,6 +169,17 @@ TEST_F(LargePutTest, AttemptEndsIfTheFirstCopyStaysIncomplete) {
   EXPECT_LT(loop_.GetTime() - start_time, 5s);
 }
 
+TEST_F(LargePutTest, AttemptEndsIfOnlyTheLocalNodeCouldReplaceATarget) {
+  for (size_t index = 3; index < space_.hosts().size(); ++index) {
+    Store& store = *space_.hosts()[index].process->store;
+    store.SetRepairReserve({.capacity_bytes = store.GetFreeCapacity()});
+  }
+  JoinGroup(1);
+  ASSERT_EQ(UploadObject().contact.name, "n1");
+  space_.CrashNode(space_.hosts()[2]);
+  ExpectPromptRetryableFailure();
+}
+
 TEST_F(LargePutTest, UploadedCopyIsHedgedIfItsSyncHangs) {
   CreateStream({.durability = Durability::kDisk});
   JoinGroup(1);
