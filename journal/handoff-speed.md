@@ -58,6 +58,21 @@ node an arena of six objects, and the run spills. With four pairs on a busy mach
 a put for 3.8 s; with `--ram 5GB` it wrote nothing, the worst hand-off took 0.33 s, and the rate was 9.0 GB/s
 instead of 3.1. [saturated-arena](saturated-arena.md) has the cause and the fix.
 
+The same comparison after that fix:
+
+| Case | Baseline | 103346a |
+| --- | --- | --- |
+| 4 KiB, p50, ms | 1.38, 1.53, 1.60 | 1.30, **1.75**, 1.13 |
+| 1 MB | 2.42, 2.69, 2.76 | **2.69**, 2.71, 2.48 |
+| 30 MB | 14.5, 14.6, 14.0 | 6.09, 6.69, 5.83 |
+| 300 MB | 100, 117, 108 | 27.0, 29.1, 27.9 |
+| CPU-s/GB at 300 MB | 1.02, 1.13, 1.07 | 0.79, 0.87, 0.81 |
+| 8 saturated pairs on 16 nodes, GB/s | 8.4, 8.0, 8.4 | 8.8, 11.8, 11.0 |
+| Their p50, s | 0.37, 0.38, 0.36 | 0.25, 0.25, 0.26 |
+| Their p99, s | 0.52, 0.55, 0.54 | **1.10, 0.75, 0.74** |
+
+The saturated p99 is still worse than the baseline's. Such runs still spill 1 to 2 GB, which is the next suspect.
+
 ## Misses
 
 - **CPU per GB.** The aim was to use less than SST. At saturation the two are level; for one pair

@@ -97,12 +97,20 @@ during a snapshot before, and 0.68, 1.54 and 1.68 after, which shows no gain. Th
 The steady state's get p99 rose from 1.02 to 1.17 to between 1.17 and 1.60 in the twelve runs above. The fill's put ids expire during that
 phase, at about 230 per request, and their [smaller rows](directory-state.md#one-version-per-name) cost more cache misses per eviction.
 Freed pages also go back to the kernel, and a profile had runs of 4 to 6 ms in TLB shootdowns. Pages of 64 KiB instead of 8 KiB left 1.49 in the
-quietest run. A request now evicts at most 16 ids. That gave 1.21, 1.19 and 0.91, but on a busy machine with a slower fill, so the
-cause is inferred and the fix is not confirmed.
+quietest run. A request now evicts at most 16 ids. That gave 1.21, 1.19 and 0.91, on a busy machine with a slower fill, and
+then 1.12, 1.03 and 1.20 on an idle one.
 
 ## What remains
 
-Both targets are still missed, and the final code has no run on an idle machine.
+Both targets are still missed. These runs are from idle VMs of one type, but did not alternate:
+
+| Put p99 ratio | Before the changes above | After |
+| --- | --- | --- |
+| During a snapshot | 1.39, 1.29, 1.43 | 1.66, 1.73, 1.56 |
+| While voters are added | 2.8, 2.2, 4.4 | 17.3, 1.68, 2.39 |
+
+So puts may have become slower during a snapshot, while gets went from 1.38, 1.10 and 1.23 to 1.29, 1.11 and 1.21.
+The sliced snapshot is the first change to compare by itself. The run at 17.3 has no trace.
 
 Every run on a separate VM has a pause, usually of 25 to 50 ms, while voters are added. On the shared machine it is 6 to 11 ms, and in the one run that
 recorded its time it was the driver's own `fork` of the spare node, which stops the probe's threads. So the window now starts after

@@ -119,3 +119,9 @@ and 0.49 s, and their worst hand-offs were 0.12, 0.36 and 0.21 s above the stead
 A third fault of such forwarded puts appeared in small spaces. A target died, and the only remaining
 domain was the coordinator's, which is never a target. The attempt now ends when no candidate is left,
 and the client's next one tries the local node again.
+
+To look for more, I gave half of `SingleFailureTest`'s seeds arenas of only two objects. Of 3,000 seeds,
+17 exceeded its 2 s. One was the simulated client's own 3 s wait for a paused source. In the other 16, the
+failed node's disk stopped responding; I did not trace them. A first copy that goes straight to disk
+cannot be hedged, and the store gives up on a disk only after 10 s. I left that, and the test keeps its
+larger arenas.
