@@ -78,7 +78,11 @@ Result<bool> RecipeWorkerPool::AcceptReport(const WorkerReport& report,
   }
   if (!report.last_assignment.is_sample) {
     const ObjectId output = report.last_assignment.output;
-    if (report.result.outcome == JobOutcome::kReproduced) worker.regenerated_output = output;
+    const AssignmentId id = report.last_assignment.id;
+    if (report.result.outcome == JobOutcome::kReproduced &&
+        std::exchange(worker.last_success, id) != id) {
+      worker.regenerated_output = output;
+    }
     if (const auto job = FindJob(output, false); job != jobs_.end()) {
       AdoptExecution(*job, report.worker, worker);
     }
@@ -147,6 +151,11 @@ JobResult RecipeWorkerPool::PollRegeneration(const RecipeJob& description) {
     if (result.outcome == JobOutcome::kPending) {
       result = {JobOutcome::kFailed, fmt::format("recipe {:?} has no worker", recipe_)};
     }
+  }
+  // A success answers one job. If the holder returned first, the output keeps its id and can need
+  // another regeneration.
+  for (auto& [id, worker] : workers_) {
+    if (worker.regenerated_output == description.output.id) worker.regenerated_output.reset();
   }
   jobs_.erase(job);
   return result;
@@ -244,7 +253,6 @@ void RecipeWorkerPool::AdoptExecution(Job& regeneration, WorkerId worker_id, con
   if (worker.assignment && !worker.assignment->is_sample && worker.assignment->output == output) {
     regeneration.tried_workers.insert(worker_id);
   }
-  // The regenerated copy has a new id, so `output` never needs a second regeneration.
   if (worker.regenerated_output == output) regeneration.last_result = {JobOutcome::kReproduced};
 }
 

@@ -68,7 +68,8 @@ class RecipeWorkerPool {
     bool is_leaving = false;
     bool has_failed = false;  // Its last execution raised an error.
     std::optional<Assignment> assignment;
-    std::optional<ObjectId> regenerated_output;  // Of its last successful regeneration.
+    AssignmentId last_success{};  // Its last successful regeneration, which its reports repeat.
+    std::optional<ObjectId> regenerated_output;  // Of `last_success`, until a job has returned it.
   };
 
   const RecipeRow& GetRecipeRow() const;

@@ -75,6 +75,17 @@ TEST_F(RecipeRegistryTest, NewLeaderDoesNotRepeatARegenerationThatEndedDuringThe
   EXPECT_FALSE(SendReport(idle_worker_).job);
 }
 
+TEST_F(RecipeRegistryTest, OneOutputCanBeRegeneratedTwice) {
+  EXPECT_EQ(PollRegeneration(), JobOutcome::kPending);
+  EXPECT_TRUE(SendReport(executor_).job);
+  executor_.result = {JobOutcome::kReproduced};
+  SendReport(executor_);
+  EXPECT_EQ(PollRegeneration(), JobOutcome::kReproduced);
+  SendReport(executor_);
+  EXPECT_EQ(PollRegeneration(), JobOutcome::kPending);
+  EXPECT_TRUE(SendReport(executor_).job);
+}
+
 TEST_F(RecipeRegistryTest, NewLeaderReassignsARegenerationThatFails) {
   StartRegenerationAndKillLeader();
   SendReport(executor_);
