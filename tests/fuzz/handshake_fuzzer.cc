@@ -1,5 +1,7 @@
 // No input passes either side of the handshake without the token.
 
+#include <tuple>
+
 #include "fuzz/fuzz_target.h"
 #include "net/handshake.h"
 
