@@ -7,7 +7,15 @@ import numpy as np
 import pytest
 
 from harness import EXECUTABLE, run_program
-from payloads import KIB, MIB, check_payload, get_heap_bytes, put_payload, sum_node_field
+from payloads import (
+    KIB,
+    MIB,
+    check_payload,
+    get_heap_bytes,
+    make_payload,
+    put_payload,
+    sum_node_field,
+)
 
 
 def test_prompt_consumer_causes_no_disk_write(start_cluster):
@@ -133,3 +141,22 @@ def test_object_beyond_32_bit_sizes_streams_through_the_disk(start_cluster, disk
     client.put("huge", result.data, timeout=280)
     command = '"$0" get huge --space="$1" --node=n0 --timeout=280 -o - | cmp - "$2"'
     run_program("sh", "-c", command, EXECUTABLE, cluster.space, data.filename)
+
+
+def test_forwarded_put_returns_to_its_own_node_when_a_target_dies(start_cluster):
+    cluster = start_cluster(3, ram="32MB")
+    client = cluster.connect("n0")
+    client.create_stream("pinned", tolerated_failures=0)
+    # These occupy the RAM of n0, so that it forwards a later put to both other nodes.
+    pinned_writers = [client.allocate(f"pinned/{index}", (4_000_000,), "u1") for index in range(6)]
+    size = 10_000_000
+    writers = {name: client.allocate(name, (size,), "u1") for name in ("data/0", "data/1")}
+    for name, writer in writers.items():
+        writer.data[:] = memoryview(make_payload(name, 1, size))
+    cluster.nodes[2].kill()
+    for name, writer in writers.items():
+        assert {replica.node for replica in writer.commit().replicas} == {"n0", "n1"}
+        is_intact = bytes(client.get(name).data) == make_payload(name, 1, size)
+        assert is_intact, f"{name} has wrong bytes"
+    for writer in pinned_writers:
+        writer.abort()
