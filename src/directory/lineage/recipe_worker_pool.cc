@@ -152,8 +152,8 @@ JobResult RecipeWorkerPool::PollRegeneration(const RecipeJob& description) {
       result = {JobOutcome::kFailed, fmt::format("recipe {:?} has no worker", recipe_)};
     }
   }
-  // A success answers one job. If the holder returned first, the output keeps its id and can need
-  // another regeneration.
+  // A reported success answers one job. Only the output's shard knows whether the regenerated copy
+  // committed, and it asks again if not.
   for (auto& [id, worker] : workers_) {
     if (worker.regenerated_output == description.output.id) worker.regenerated_output.reset();
   }
