@@ -92,6 +92,8 @@ void SimulatedNetwork::SimulatedRpc::SendMessage(NodeId node, MessageType type, 
   const uint16_t port = network_.ports_.contains(node)
                             ? network_.FindProcess(local_node())->known_ports[node]
                             : kInitialPort;
+  Bytes consensus_request =
+      type.plane == Plane::kConsensus && caller.rpc != nullptr ? payload : Bytes();
   auto deliver = [this, node, port, type, caller, payload = std::move(payload)] {
     Process* process = network_.FindProcess(node);
     const bool is_port_current = node == local_node() || port == network_.GetPort(node);
@@ -107,7 +109,9 @@ void SimulatedNetwork::SimulatedRpc::SendMessage(NodeId node, MessageType type, 
       });
     }
   };
-  network_.TransmitMessage({local_node(), plane_, node, type.plane}, std::move(deliver));
+  if (network_.TransmitMessage({local_node(), plane_, node, type.plane}, std::move(deliver))) {
+    network_.duplicated_requests_.push_back(std::move(consensus_request));
+  }
 }
 
 void SimulatedNetwork::SimulatedRpc::ReceiveMessage(uint32_t type_id, const Bytes& payload,
@@ -219,19 +223,22 @@ SimulatedNetwork::Process* SimulatedNetwork::FindProcess(NodeId node) const {
   return entry == running_.end() ? nullptr : entry->second;
 }
 
-void SimulatedNetwork::TransmitMessage(const Channel& channel, EventLoop::Callback deliver) {
+bool SimulatedNetwork::TransmitMessage(const Channel& channel, EventLoop::Callback deliver) {
   const auto [source, source_plane, destination, destination_plane] = channel;
   if (source == destination) {
     deliver();  // It only posts to the process's loop.
-    return;
+    return false;
   }
   ++message_count_;
   ++node_message_counts_[source];
   ++node_message_counts_[destination];
-  if (IsLinkBlocked(source, destination) || DrawBernoulli(conditions_.loss_probability)) return;
+  if (IsLinkBlocked(source, destination) || DrawBernoulli(conditions_.loss_probability)) {
+    return false;
+  }
   TimePoint arrival_time =
       loop_.MakeDeadline(DrawDuration(conditions_.min_delay, conditions_.max_delay));
-  if (DrawBernoulli(conditions_.duplication_probability)) {
+  const bool is_duplicated = DrawBernoulli(conditions_.duplication_probability);
+  if (is_duplicated) {
     has_duplicated_ = true;
     transit_loop_.StartTimer(arrival_time + DrawDuration({}, conditions_.max_reordering_delay),
                              deliver);
@@ -243,6 +250,13 @@ void SimulatedNetwork::TransmitMessage(const Channel& channel, EventLoop::Callba
     arrival_time = last_arrival_time = std::max(arrival_time, last_arrival_time);
   }
   transit_loop_.StartTimer(arrival_time, std::move(deliver));
+  return is_duplicated;
+}
+
+bool SimulatedNetwork::HasDuplicatedRequest(ByteView bytes) const {
+  return std::ranges::any_of(duplicated_requests_, [bytes](const Bytes& request) {
+    return !std::ranges::search(request, bytes).empty();
+  });
 }
 
 bool SimulatedNetwork::DrawBernoulli(double probability) {

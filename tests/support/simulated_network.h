@@ -85,6 +85,10 @@ class SimulatedNetwork {
   // Those of them that were sent by or to `node`.
   uint64_t GetMessageCount(NodeId node) { return node_message_counts_[node]; }
 
+  // Whether a request to the consensus plane that contains `bytes` has been duplicated, which a
+  // real Rpc never does.
+  bool HasDuplicatedRequest(ByteView bytes) const;
+
   bool DrawBernoulli(double probability);
 
  private:
@@ -97,8 +101,8 @@ class SimulatedNetwork {
 
   uint16_t GetPort(NodeId node) const;
   Process* FindProcess(NodeId node) const;
-  // Runs `deliver` on the shared loop zero, one or two times.
-  void TransmitMessage(const Channel& channel, EventLoop::Callback deliver);
+  // Runs `deliver` on the shared loop zero, one or two times. Returns true for two.
+  bool TransmitMessage(const Channel& channel, EventLoop::Callback deliver);
   Duration DrawDuration(Duration min, Duration max);
 
   SimulatedLoop& loop_;
@@ -113,6 +117,7 @@ class SimulatedNetwork {
   uint64_t message_count_ = 0;
   boost::unordered_flat_map<NodeId, uint64_t> node_message_counts_;
   bool has_duplicated_ = false;
+  std::vector<Bytes> duplicated_requests_;
   SimulatedProcessLoop transit_loop_;  // Holds the messages in flight.
 };
 

@@ -31,7 +31,8 @@ void PromiseChecker::CheckVersion(const VersionInfo& info, const Bytes* contents
   ASSERT_TRUE(contents == nullptr ||
               (contents->size() == info.size && ComputeChecksum(*contents) == put.checksum))
       << "P2: a client received wrong bytes";
-  ASSERT_FALSE(put.was_refused) << "a put that was reported as refused committed";
+  ASSERT_FALSE(put.was_refused) << "put " << put.number
+                                << " was reported as refused, but committed";
   ASSERT_GE(info.version, put.min_version) << "a version number was reused";
   ASSERT_TRUE(put.version == 0 || put.version == info.version) << "I2: a put committed twice";
   ASSERT_EQ(name.puts.try_emplace(info.version, &put).first->second, &put)

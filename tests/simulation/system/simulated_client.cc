@@ -120,6 +120,8 @@ Task<Status> SimulatedClient::PutObject(std::string name, uint64_t size,
     EXPECT_TRUE(IsNodeFailure(status) || status.code() == ErrorCode::kBackpressure)
         << "unexpected error of a put: " << status.message();
   }
+  // A refusal is final because an Rpc delivers at most once. The node accounts for its own resends.
+  may_have_committed |= space_.network().HasDuplicatedRequest(Encode(request.header.id));
   if (!may_have_committed) PromiseChecker::RecordRefusal(put);
   co_return status;
 }
