@@ -176,3 +176,63 @@ accurate, but the put should succeed, and the random-fault tests fail on it. It 
 [Decisions on puts](put-decisions.md) has the cause and the fix.
 
 The repeated regeneration was then reproduced and fixed; see [lineage](lineage.md).
+
+## The third check
+
+A third reading found four promises without a rule: quotas, `list_unacknowledged`, partial reads, and gets that
+wait. The workload had waited for at most 0.1 s, so a lost notification would have passed. The random-fault tests
+gained a role for each. The whole test suite also ran in a loop, at load averages of 30 to 320 on 14 to 16 cores.
+**Four of its eleven runs failed, three of them on bugs that a 30-minute run of random faults passed over.**
+
+| Question | Choice | Alternative, and why not |
+| --- | --- | --- |
+| A quota may be exceeded across a change of leader, which no history records | A put is always checked against the versions that committed before it began. Concurrent puts count only if both are short and overlap no fault. | Excusing every put during a fault would have hidden the first bug below. |
+| When the service stops waiting | Not before half of the timeout | A node answers early so that its reason arrives in time. Copying its margin would tie the checker to the code. |
+
+### What it found
+
+| Bug, now fixed | Found by |
+| --- | --- |
+| **A quota was exceeded:** a shard that had lost its majority counted as empty, and then returned. | `QUOTA_EXCEEDED`, once in 7 minutes |
+| A put on a rejoining node waited for its whole timeout. The upload's lease had expired with the old incarnation, and the next poll created an empty copy. | The suite. A script that repeats the freeze hung in 7 of 66 rounds, and in 0 of 240 after the fix. My first guess, three stalled targets, was wrong. |
+| A put to a lost shard had an unknown outcome, because its last retry had about 1 ms left. | The suite, and then 2 of 240 repetitions of that test. It was 56 of 1,440 puts, and is now 0. |
+| A put that had been forwarded to other nodes waited for its whole timeout if one died and only its own node could replace it. | The suite. Three nodes reproduce it at once. |
+| A worker's repeated report of a success answered every later request for that output, which was then neither regenerated nor lost. | System seeds 2845 and 10293. The simulated worker reports a refused regeneration as a success; the real one does not, so users may never have met it. |
+| The LAMMPS example could finish before its driver had found the processes to kill. | The suite |
+| The handshake fuzzer no longer compiled. | `make fuzz`, which `make test` does not include |
+
+[Replica placement](replica-placement.md) has the fixes of the puts that waited.
+
+### Changed tests
+
+Each change had a second reviewer.
+
+| Change | Reason |
+| --- | --- |
+| The quota rule skips a version that can have retired before its put returned. | It had added that version to the puts that replaced it. It still rejects the history of the real bug. |
+| The simulator lets a refused put commit if the network duplicated a request with that put's id. | In seeds 47003 and 52876, a commit was sent once, refused, and then applied from the simulated network's copy. The real transport delivers at most once. No seed's run changes. |
+| The mutation that removes the polling of claimed replicas runs against unit tests. | It survived 15 CPU-minutes of `SingleFailureTest`, because the fix of forwarded puts hides it; without that fix, seed 93 fails. Two unit tests detect it. |
+
+The fault tests also lost their exemption for a retry that meets a closed stream.
+
+### Still without a rule
+
+- Late retirement under `until_consumed` or `min_age`; only `keep_last` is checked.
+- Backpressure from a quota that is not full. Abandoned puts hold their share for seconds, which excuses almost any refusal.
+- The new rules reject constructed histories, but no defect was put into the service to try them.
+
+### Runs
+
+The six random-fault cases alone saturate 16 cores, and other runs shared the machine, so the load average was 150 to
+510. No call with a 30 s timeout timed out.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 1c8ed6e | All six random-fault cases, 30 minutes each: 1,620 faults, 3.4 million records | Passed |
+| 28fed14 | The same: 2,392 faults, 7.4 million records | Passed |
+| 28fed14 | `tests/faults` under ASan with UBSan, and under TSan | Passed |
+| 28fed14 | 32 mutations | The simulators detected 31; see above for the other. |
+| 28fed14 | Six fuzzers, 1 minute and 165,000 to 782,000 inputs each | No failure |
+| 393ab8d | 100,000 seeds each of the core, host and system simulators, and 2,000 of `SingleFailureTest` | Passed, except for the two seeds with a duplicated commit |
+| 393ab8d | `tests/faults` under ASan with UBSan | Passed |
+| 393ab8d | `tests/faults` under TSan | No sanitizer report, but **one of 52 failed**: a client process died of `SIGHUP`. Rostrum never sends that signal, and its source is unknown. Four repetitions passed. |
