@@ -236,3 +236,4 @@ The six random-fault cases alone saturate 16 cores, and other runs shared the ma
 | 393ab8d | 100,000 seeds each of the core, host and system simulators, and 2,000 of `SingleFailureTest` | Passed, except for the two seeds with a duplicated commit |
 | 393ab8d | `tests/faults` under ASan with UBSan | Passed |
 | 393ab8d | `tests/faults` under TSan | No sanitizer report, but **one of 52 failed**: a client process died of `SIGHUP`. Rostrum never sends that signal, and its source is unknown. Four repetitions passed. |
+| 393ab8d | All six random-fault cases, 30 minutes each | Four passed. Two were stopped for lack of time after their faults had ended, and have no verdict. |
