@@ -34,7 +34,13 @@ class ChildProcess {
   pid_t process_id_ = 0;
 };
 
-using ForkTest = ClientFixture;
+class ForkTest : public ClientFixture {
+#ifdef __SANITIZE_ADDRESS__
+  void SetUp() override {
+    GTEST_SKIP() << "AddressSanitizer's allocator can deadlock after a multi-threaded fork";
+  }
+#endif
+};
 
 TEST_F(ForkTest, AChildKeepsThePinsOfInheritedViews) {
   ASSERT_TRUE(client_.Put("name", large_data_).ok());
