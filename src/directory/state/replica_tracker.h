@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "directory/lineage/lineage_table.h"
+#include "directory/lineage/state/lineage_table.h"
 #include "directory/state/claim_ledger.h"
 #include "directory/state/shard_effects.h"
 #include "directory/state/stream_counters.h"

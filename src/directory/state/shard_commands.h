@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "directory/lineage/lineage_table.h"
+#include "directory/lineage/state/lineage_table.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"

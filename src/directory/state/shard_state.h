@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "directory/lineage/lineage_machine.h"
+#include "directory/lineage/state/lineage_machine.h"
 #include "directory/state/put_history.h"
 #include "directory/state/shard_commands.h"
 #include "directory/state/stream_sweeper.h"

@@ -1,4 +1,4 @@
-#include "directory/lineage/recipe_worker_pool.h"
+#include "directory/lineage/leader/recipe_worker_pool.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "directory/lineage/regenerator.h"
+#include "directory/lineage/leader/regenerator.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "directory/lineage/recipe_registry.h"
+#include "directory/lineage/leader/recipe_registry.h"
 
 #include "base/errors.h"
 #include "base/log.h"

@@ -1,4 +1,4 @@
-#include "directory/lineage/recipe_monitor.h"
+#include "directory/lineage/leader/recipe_monitor.h"
 
 namespace rostrum {
 

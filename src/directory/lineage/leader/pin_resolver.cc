@@ -1,4 +1,4 @@
-#include "directory/lineage/pin_resolver.h"
+#include "directory/lineage/leader/pin_resolver.h"
 
 #include <chrono>
 #include <map>

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "directory/lineage/recipe_worker_pool.h"
+#include "directory/lineage/leader/recipe_worker_pool.h"
 
 namespace rostrum {
 

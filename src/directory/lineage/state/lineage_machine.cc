@@ -1,4 +1,4 @@
-#include "directory/lineage/lineage_machine.h"
+#include "directory/lineage/state/lineage_machine.h"
 
 #include "base/errors.h"
 

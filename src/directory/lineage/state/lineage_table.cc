@@ -1,4 +1,4 @@
-#include "directory/lineage/lineage_table.h"
+#include "directory/lineage/state/lineage_table.h"
 
 #include <limits>
 
