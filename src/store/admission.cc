@@ -12,11 +12,19 @@ uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_
   const uint64_t reserve = std::max(stream_bytes / 8, std::min(3 * size, stream_bytes / 3));
   // Even a stream of new names, all of which count as lagging, leaves capacity for the next stage.
   const uint64_t min_reserve = std::max(stream_bytes / 16, std::min(2 * size, stream_bytes / 4));
+  const uint64_t repair_reserve = std::midpoint(min_reserve, reserve);
+  const uint64_t next_stage_reserve = min_reserve / 2;
   switch (purpose) {
+    case CopyPurpose::kAwaitedRegeneration:
+      return next_stage_reserve;
+    case CopyPurpose::kRegeneration:
+      return std::min(next_stage_reserve + std::max(size, min_reserve / 8), repair_reserve);
+    case CopyPurpose::kConversion:
+      return 2 * reserve;
     case CopyPurpose::kLaggingPut:
       return min_reserve;
     case CopyPurpose::kRepair:
-      return std::midpoint(min_reserve, reserve);
+      return repair_reserve;
     case CopyPurpose::kLaggingRepair:
       return min_reserve - min_reserve / 4;
     default:

@@ -10,8 +10,10 @@
 
 namespace rostrum {
 
+// True if the copy restores protection, and may therefore use the RepairReserve.
 constexpr bool IsRepairPurpose(CopyPurpose purpose) {
-  return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kLaggingRepair;
+  return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kLaggingRepair ||
+         purpose == CopyPurpose::kRegeneration || purpose == CopyPurpose::kAwaitedRegeneration;
 }
 
 // Returns the capacity that must remain free after a replica of `size` bytes is admitted for a

@@ -14,7 +14,7 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, Cop
     return Reservation{.memory = std::move(memory)};
 
   const bool may_use_disk = purpose == CopyPurpose::kPut || purpose == CopyPurpose::kLaggingPut ||
-                            IsRepairPurpose(purpose);
+                            purpose == CopyPurpose::kConversion || IsRepairPurpose(purpose);
   if (may_use_disk) {
     space_.RefreshFreeSpace();
     DiskLocation location = disk_.AllocateFile(object);

@@ -23,10 +23,13 @@ enum class CopyPurpose : uint8_t {
   // they can release any other.
   kLaggingPut,
   kRepair,
-  kLaggingRepair,  // kRepair of a version that kLaggingPut may have admitted.
-  kOverflow,       // A replica that another node has no RAM for.
-  kRead,           // Cache for a waiting reader.
-  kPrefetch,       // Cache for a reader that has not asked yet.
+  kLaggingRepair,        // kRepair of a version that kLaggingPut may have admitted.
+  kRegeneration,         // The recomputed copy of a version that has no replica.
+  kAwaitedRegeneration,  // kRegeneration of a version that a reader waits for.
+  kConversion,           // A further replica of a version that its lineage still protects.
+  kOverflow,             // A replica that another node has no RAM for.
+  kRead,                 // Cache for a waiting reader.
+  kPrefetch,             // Cache for a reader that has not asked yet.
 };
 
 struct RepairReserve {
