@@ -4,7 +4,6 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <csignal>
 #include <ctime>
 
 #include "base/errors.h"
@@ -16,6 +15,7 @@
 #include "node/node.h"
 #include "node/node_log.h"
 #include "node/stop_requests.h"
+#include "node/stop_signals.h"
 #include "store/filesystem_check.h"
 #include "transfer/tcp_transfer.h"
 
@@ -49,8 +49,8 @@ Status Assign(T& destination, Result<T> result) {
 // A Node with its sockets, threads and files. Members are destroyed before what they use.
 class NodeProcess {
  public:
-  NodeProcess(const SpaceDirectory& space, const NodeOptions& options)
-      : space_(space), options_(options) {}
+  NodeProcess(const SpaceDirectory& space, const NodeOptions& options, FileDescriptor signals)
+      : space_(space), options_(options), stop_requests_(std::move(signals)) {}
   ~NodeProcess() {
     if (network_) network_->Stop();
   }
@@ -61,7 +61,7 @@ class NodeProcess {
 
  private:
   Status OpenResources(const std::filesystem::path& directory);
-  // Runs `step` on the loop of `plane`, and waits for the next request.
+  // Runs `step` on the loop of `plane`, and waits until it ends or the space is discarded.
   StopRequest RunShutdownStep(Plane plane, TaskGroup& tasks, Task<> (NodeProcess::*step)());
   Task<> SyncReplicas();
   Task<> StopConsensus();
@@ -167,31 +167,35 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
 
 StopRequest NodeProcess::RunUntilStopped() {
   StopRequest request = stop_requests_.WaitForRequest();
-  if (request.cause == Cause::kSignal || request.cause == Cause::kShutdown) {
-    Log(LogLevel::kInfo, "syncing replicas to disk before exit; a second signal skips this");
-    request = RunShutdownStep(Plane::kData, data_tasks_, &NodeProcess::SyncReplicas);
-  }
-  if (request.cause == Cause::kShutdown) {
-    request = RunShutdownStep(Plane::kConsensus, consensus_tasks_, &NodeProcess::StopConsensus);
-  }
-  return request;
+  if (request.cause == Cause::kDiscard) return request;
+  Log(LogLevel::kInfo, "syncing replicas to disk before exit; only SIGKILL skips this");
+  StopRequest flush = RunShutdownStep(Plane::kData, data_tasks_, &NodeProcess::SyncReplicas);
+  if (flush.cause == Cause::kDiscard) return flush;
+  // Another process may have this node's name, and with it the right to the shutdown record.
+  if (request.cause == Cause::kFailure) return request;
+  if (!flush.status.ok()) return flush;
+  return RunShutdownStep(Plane::kConsensus, consensus_tasks_, &NodeProcess::StopConsensus);
 }
 
 StopRequest NodeProcess::RunShutdownStep(Plane plane, TaskGroup& tasks,
                                          Task<> (NodeProcess::*step)()) {
   network_->GetRpc(plane).loop().Post([this, &tasks, step] { tasks.Spawn((this->*step)()); });
-  return stop_requests_.WaitForRequest();
+  while (true) {
+    StopRequest request = stop_requests_.WaitForRequest();
+    if (request.cause == Cause::kStepFinished || request.cause == Cause::kDiscard) return request;
+  }
 }
 
 Task<> NodeProcess::SyncReplicas() {
   node_->StopClaiming();
   const Status status = co_await node_->SyncAllReplicas();
-  stop_requests_.PushRequest({status.ok() ? Cause::kShutdown : Cause::kFailure, status});
+  stop_requests_.PushRequest({Cause::kStepFinished, status});
 }
 
 Task<> NodeProcess::StopConsensus() {
   const Bytes record = co_await raft_host_->Stop();
-  stop_requests_.PushRequest({Cause::kShutdown, space_.WriteShutdownRecord(options_.name, record)});
+  stop_requests_.PushRequest(
+      {Cause::kStepFinished, space_.WriteShutdownRecord(options_.name, record)});
 }
 
 }  // namespace
@@ -204,14 +208,13 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
   ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
   ROSTRUM_RETURN_IF_ERROR(space.CheckFixedSettings());
   ROSTRUM_RETURN_IF_ERROR(CheckNameIsUnused(space, options.name));
+  Result<FileDescriptor> signals = InterceptSignals();
+  ROSTRUM_RETURN_IF_ERROR(signals);
   InstallNodeLog(options.name);
-  // A closed log pipe or a file size limit must fail one write, and not end the process.
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
 
   const std::filesystem::path directory =
       space.GetNodeDirectory(options.data_directory, options.name);
-  std::optional<NodeProcess> process(std::in_place, space, options);
+  std::optional<NodeProcess> process(std::in_place, space, options, std::move(*signals));
   ROSTRUM_RETURN_IF_ERROR(process->Start(contact, directory));
   const StopRequest request = process->RunUntilStopped();
   process.reset();

@@ -29,7 +29,7 @@ struct NodeOptions {
   bool use_idle_peer_placement = false;  // See PutServices.
 };
 
-// Runs a node on real sockets and disks until the space is shut down, or SIGINT or SIGTERM arrives.
+// Runs a node on real sockets and disks until the space is shut down, or a signal stops it.
 Status RunNode(const SpaceDirectory& space, const NodeOptions& options);
 
 }  // namespace rostrum

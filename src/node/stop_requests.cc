@@ -5,20 +5,15 @@
 #include <sys/signalfd.h>
 
 #include <array>
-#include <csignal>
 
 #include "base/errors.h"
+#include "base/log.h"
 
 namespace rostrum {
 
-StopRequests::StopRequests() : request_count_(eventfd(0, EFD_CLOEXEC | EFD_SEMAPHORE)) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-  ROSTRUM_CHECK(signals_.IsOpen() && request_count_.IsOpen());
+StopRequests::StopRequests(FileDescriptor signals)
+    : signals_(std::move(signals)), request_count_(eventfd(0, EFD_CLOEXEC | EFD_SEMAPHORE)) {
+  ROSTRUM_CHECK(request_count_.IsOpen());
 }
 
 void StopRequests::PushRequest(StopRequest request) {
@@ -32,7 +27,10 @@ StopRequest StopRequests::WaitForRequest() {
       {{signals_.get(), POLLIN, 0}, {request_count_.get(), POLLIN, 0}}};
   TEMP_FAILURE_RETRY(poll(sources.data(), sources.size(), -1));
   signalfd_siginfo signal{};
-  if (read(signals_.get(), &signal, sizeof(signal)) > 0) return {StopRequest::Cause::kSignal};
+  if (read(signals_.get(), &signal, sizeof(signal)) > 0) {
+    Log(LogLevel::kInfo, "received signal {} from pid {}", signal.ssi_signo, signal.ssi_pid);
+    return {StopRequest::Cause::kShutdown};
+  }
 
   eventfd_t count = 0;
   eventfd_read(request_count_.get(), &count);

@@ -10,21 +10,21 @@ namespace rostrum {
 
 struct StopRequest {
   enum class Cause {
-    kSignal,    // SIGINT or SIGTERM.
-    kShutdown,  // The replicas are on disk, or a step of the shutdown has finished.
+    kShutdown,  // By a signal, `rostrum down` or a drain.
     kDiscard,   // The space is being deleted.
     kFailure,
+    kStepFinished,  // A step of the shutdown has ended with `status`.
   };
 
-  Cause cause = Cause::kSignal;
+  Cause cause = Cause::kShutdown;
   Status status;
 };
 
-// The queue on which a node's main thread waits. The constructor blocks SIGINT and SIGTERM, so call
-// it before starting another thread.
+// The queue on which a node's main thread waits.
 class StopRequests {
  public:
-  StopRequests();
+  // `signals` is the result of InterceptSignals.
+  explicit StopRequests(FileDescriptor signals);
 
   // Thread-safe.
   void PushRequest(StopRequest request);
