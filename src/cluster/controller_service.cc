@@ -92,7 +92,10 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     writer_ = std::make_unique<MapWriter>(rpc_, view_, *group_, state_);
     const MapWriter::Change first_change = [this, is_cold_start](ClusterMap& map) {
       if (map.nodes.empty()) map = initial_map_;
-      if (is_cold_start) SetPhase(map, SpacePhase::kRestarting);
+      if (is_cold_start) {
+        map.phase = SpacePhase::kRestarting;
+        map.phase_epoch = map.epoch;  // Also if it interrupts an earlier cold start.
+      }
       return Status();
     };
     while (true) {

@@ -65,6 +65,15 @@ bool HasSurvivingMajority(const ClusterMap& map, const std::vector<NodeId>& abse
   return 2 * survivor_count > std::ssize(map.controller.voters);
 }
 
+// Ignores an incarnation that has already ended.
+void DeclareDeath(ClusterMap& map, const NodeEntry& entry) {
+  const NodeId node = entry.contact.GetId();
+  if (!map.IsLive(node, entry.incarnation)) return;
+  Log(LogLevel::kWarning, "declaring node {:?} dead at epoch {}", entry.contact.name,
+      ToInteger(map.epoch));
+  map.nodes.at(node).state = NodeState::kDead;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer)
@@ -123,14 +132,10 @@ Task<> Supervisor::DeclareDeaths() {
 
     auto commit = writer_.CommitChange([this, silent_entries](ClusterMap& map) {
       for (const NodeEntry& entry : silent_entries) {
-        const NodeId node = entry.contact.GetId();
-        if (map.phase != SpacePhase::kRunning || !map.IsLive(node, entry.incarnation) ||
-            !view_.snapshot().expired_suspects.contains(node)) {
-          continue;
+        if (map.phase == SpacePhase::kRunning &&
+            view_.snapshot().expired_suspects.contains(entry.contact.GetId())) {
+          DeclareDeath(map, entry);
         }
-        Log(LogLevel::kWarning, "declaring node {:?} dead at epoch {}", entry.contact.name,
-            ToInteger(map.epoch));
-        map.nodes.at(node).state = NodeState::kDead;
       }
       return Status();
     });
@@ -142,26 +147,29 @@ Task<> Supervisor::SupervisePhase() {
   while (true) {
     const SpacePhase phase = map().phase;
     const Epoch phase_epoch = map().phase_epoch;
+    std::vector<NodeEntry> absent_entries;
     if (phase == SpacePhase::kRestarting) {
-      co_await AwaitRestartedNodes();
+      absent_entries = co_await AwaitRestartedNodes();
     } else if (phase == SpacePhase::kRunning || !loop_.HasPassed(stopping_deadline_)) {
       const TimePoint deadline = phase == SpacePhase::kRunning ? kNoDeadline : stopping_deadline_;
       co_await view_.WaitForChange(deadline);
       continue;
     }
     // An abandoned shutdown may have stopped some nodes, so it continues as a restart.
-    auto commit = writer_.CommitChange([phase, phase_epoch](ClusterMap& map) {
-      if (map.phase_epoch == phase_epoch) {
-        SetPhase(map,
-                 phase == SpacePhase::kStopping ? SpacePhase::kRestarting : SpacePhase::kRunning);
-      }
+    auto commit = writer_.CommitChange([phase, phase_epoch, absent_entries](ClusterMap& map) {
+      if (map.phase_epoch != phase_epoch) return Status();
+      SetPhase(map,
+               phase == SpacePhase::kStopping ? SpacePhase::kRestarting : SpacePhase::kRunning);
+      // In a running space their replicas would count as verified, and make real ones surplus.
+      for (const NodeEntry& entry : absent_entries) DeclareDeath(map, entry);
       return Status();
     });
     std::ignore = co_await commit;
   }
 }
 
-Task<> Supervisor::AwaitRestartedNodes() {
+Task<std::vector<NodeEntry>> Supervisor::AwaitRestartedNodes() {
+  std::vector<NodeEntry> silent_entries;
   std::vector<NodeId> absent_nodes = map().ListLiveNodes();
   TimePoint deadline = loop_.MakeDeadline(kRestartGraceTimeouts * failure_timeout_);
   while (!absent_nodes.empty() && !loop_.HasPassed(deadline) &&
@@ -169,12 +177,13 @@ Task<> Supervisor::AwaitRestartedNodes() {
     co_await Sleep(loop_, suspicion_timeout_ / 4);
     const size_t previous_count = absent_nodes.size();
     auto probe = FindSilentNodes(rpc_, map(), std::exchange(absent_nodes, {}), suspicion_timeout_);
-    const std::vector<NodeEntry> silent_entries = co_await probe;
+    silent_entries = co_await probe;
     for (const NodeEntry& entry : silent_entries) absent_nodes.push_back(entry.contact.GetId());
-    if (HasSurvivingMajority(map(), absent_nodes)) co_return;
+    if (HasSurvivingMajority(map(), absent_nodes)) co_return std::vector<NodeEntry>();
     if (absent_nodes.size() < previous_count)
       deadline = loop_.MakeDeadline(kRestartGraceTimeouts * failure_timeout_);
   }
+  co_return silent_entries;
 }
 
 Task<> Supervisor::SuperviseGroup(GroupId group) {

@@ -25,7 +25,8 @@ class Supervisor {
 
   Task<> DeclareDeaths();
   Task<> SupervisePhase();
-  Task<> AwaitRestartedNodes();
+  // Returns the nodes that have stayed silent for the whole grace period.
+  Task<std::vector<NodeEntry>> AwaitRestartedNodes();
   Task<> SuperviseGroup(GroupId group);
   Task<Result<std::vector<NodeId>>> QueryVoters(GroupId group);
 

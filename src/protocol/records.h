@@ -59,11 +59,20 @@ struct VersionRecord {
   bool relies_on_lineage = false;
 };
 
+// What a holder knows about its copy. It only worsens within a claim; a copy that recovers gets a
+// new claim.
+enum class CopyCondition : uint8_t {
+  kIntact,
+  kOnFailingDisk,  // It is readable, but should be replaced.
+  kUnreadable,     // It is quarantined: kept and retried until its replacement commits (I18).
+};
+
 // A node's statement that it holds a complete, verified copy, which it will delete only on a
 // committed decision of the object's shard.
 struct ReplicaClaim {
   ReplicaId id;
   Durability durability = Durability::kMemory;  // kDisk once the copy is synced.
+  CopyCondition condition = CopyCondition::kIntact;
 };
 
 // A range of a node's arena or of a file. Those that clients get are page-aligned.

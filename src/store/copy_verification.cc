@@ -1,5 +1,7 @@
 #include "store/copy_verification.h"
 
+#include <bit>
+
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/log.h"
@@ -20,31 +22,93 @@ Task<Status> VerifyMemory(EventLoop& loop, const StoredCopy& copy, const ArenaBu
 
 }  // namespace
 
-Task<Status> VerifyTiers(EventLoop& loop, CopyTable& table, DiskTier& disk,
-                         std::shared_ptr<StoredCopy> copy) {
-  const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
-  if (!memory) co_return co_await disk.ReadCopy(copy, nullptr);
-  const Status memory_status = co_await VerifyMemory(loop, *copy, *memory);
-  const std::shared_ptr<DiskBlock> block = copy->GetDiskLocation().block;
-  if (!block) co_return memory_status;
-  const Status disk_status = co_await disk.ReadCopy(copy, nullptr);
-  if (disk_status.code() == ErrorCode::kUnavailable || memory_status.ok() == disk_status.ok()) {
-    co_return disk_status;
+Task<Status> CopyVerifier::VerifyCopy(std::shared_ptr<StoredCopy> copy, VerificationScope scope) {
+  Status status = co_await VerifyTiers(copy, scope);
+  while (status.code() == ErrorCode::kCancelled) {
+    if (copy->disk_operation) co_await copy->disk_operation->Wait();
+    status = co_await VerifyTiers(copy, scope);
   }
-  if (copy->disk_operation || copy->GetDiskLocation().block != block ||
-      copy->PinMemory() != memory) {
-    co_return Status(ErrorCode::kUnavailable, "the copy changed tiers during its verification");
+  ROSTRUM_CO_RETURN_IF_ERROR(status);
+  if (space_.disk_failure().ok() && (copy->is_durable || DependsOnFailingDisk(*copy))) {
+    co_await RestoreBlock(copy);
+  }
+  co_return Status();
+}
+
+bool CopyVerifier::DependsOnFailingDisk(const StoredCopy& copy) const {
+  return (copy.is_durable || !copy.IsInMemory()) &&
+         (!space_.disk_failure().ok() || copy.GetDiskLocation().is_suspect);
+}
+
+Task<CopyVerifier::BlockCheck> CopyVerifier::CheckBlock(std::shared_ptr<StoredCopy> copy,
+                                                        VerificationScope scope) {
+  const std::shared_ptr<DiskBlock> block = copy->GetDiskLocation().block;
+  BlockCheck check;
+  if (block->write_number != 0 && block->header_check_time < scope.min_header_check_time) {
+    check.header = co_await disk_.VerifyHeader(block);
+  }
+  check.data = check.header;
+  if (scope.includes_data || check.header.code() == ErrorCode::kCorruption) {
+    check.data = co_await disk_.ReadCopy(copy, nullptr);
+  }
+  co_return check;
+}
+
+Task<Status> CopyVerifier::VerifyTiers(std::shared_ptr<StoredCopy> copy, VerificationScope scope) {
+  const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
+  DiskLocation location = copy->GetDiskLocation();
+  if (location.is_suspect) scope = {.min_header_check_time = kNoDeadline};
+  BlockCheck block;
+  if (location.block) block = co_await CheckBlock(copy, scope);
+  const Status& disk_status = block.data.ok() ? block.header : block.data;
+  Status memory_status;
+  if (memory && (scope.includes_data || disk_status.code() == ErrorCode::kCorruption)) {
+    memory_status = co_await VerifyMemory(loop_, *copy, *memory);
+  }
+  if (!location.block) co_return memory_status;
+
+  const bool has_disk_failed = !space_.disk_failure().ok();
+  if (disk_status.code() == ErrorCode::kUnavailable && !has_disk_failed) co_return disk_status;
+  const bool is_memory_intact = memory && memory_status.ok();
+  // A suspect block keeps its copy in RAM from being evicted, and is read in full by every check.
+  // An I/O error on a header alone does not call for that, or a brief outage would reread the disk.
+  const bool is_suspect = is_memory_intact      ? has_disk_failed || !disk_status.ok()
+                          : scope.includes_data ? !disk_status.ok()
+                                                : disk_status.code() == ErrorCode::kCorruption;
+  if (!is_suspect && !copy->GetDiskLocation().is_suspect && memory_status.ok())
+    co_return block.data;
+  if (copy->disk_operation || copy->GetDiskLocation() != location || copy->PinMemory() != memory) {
+    co_return Status(ErrorCode::kCancelled, "the copy changed tiers during its verification");
   }
 
-  Log(LogLevel::kWarning, "restoring a copy of {:?} from its other tier: {}{}",
-      copy->GetDescriptor().name, memory_status.message(), disk_status.message());
-  if (disk_status.ok()) {
-    copy->SetMemory(nullptr);
-  } else {
-    copy->SetDiskLocation({});
+  const Status status = is_memory_intact ? Status() : block.data;
+  if (status.ok() && !(memory_status.ok() && disk_status.ok()) &&
+      std::has_single_bit(++restored_copy_count_)) {
+    Log(LogLevel::kWarning, "restoring a copy of {:?} from its intact part ({} so far): {}{}",
+        copy->GetDescriptor().name, restored_copy_count_, memory_status.message(),
+        disk_status.message());
   }
-  table.UpdateResidency(*copy);
-  co_return Status();
+  location.is_suspect = is_suspect;
+  if (is_memory_intact && !copy->is_durable && block.data.code() == ErrorCode::kCorruption) {
+    location = {};
+  }
+  copy->SetDiskLocation(std::move(location));
+  if (!memory_status.ok()) copy->SetMemory(nullptr);
+  table_.UpdateResidency(*copy);
+  co_return status;
+}
+
+Task<> CopyVerifier::RestoreBlock(std::shared_ptr<StoredCopy> copy) {
+  DiskLocation old_location = copy->GetDiskLocation();
+  const Status write_status = co_await spiller_.WriteCopy(copy);
+  if (!write_status.ok()) co_return;
+  const DiskLocation location = copy->GetDiskLocation();
+  const Status sync_status = co_await space_.SyncBlock(*location.block);
+  if (sync_status.ok() || copy->GetDiskLocation() != location) co_return;
+  if (!old_location.block) old_location = location;
+  old_location.is_suspect = true;
+  copy->SetDiskLocation(std::move(old_location));
+  table_.UpdateResidency(*copy);
 }
 
 }  // namespace rostrum

@@ -2,13 +2,40 @@
 
 #include <memory>
 
-#include "store/disk_tier.h"
+#include "store/spiller.h"
+#include "store/store.h"
 
 namespace rostrum {
 
-// Checks a complete copy in each tier that has it. If only one of two tiers is bad, removes the
-// copy from that one and succeeds. Fails with kUnavailable if the check could not run.
-Task<Status> VerifyTiers(EventLoop& loop, CopyTable& table, DiskTier& disk,
-                         std::shared_ptr<StoredCopy> copy);
+// Checks complete copies in each tier that has them, and restores one tier from the other. An error
+// never deletes a copy's last bytes (I18). Store documents the public methods.
+class CopyVerifier {
+ public:
+  CopyVerifier(EventLoop& loop, CopyTable& table, DiskSpace& space, DiskTier& disk,
+               Spiller& spiller)
+      : loop_(loop), table_(table), space_(space), disk_(disk), spiller_(spiller) {}
+
+  Task<Status> VerifyCopy(std::shared_ptr<StoredCopy> copy, VerificationScope scope);
+  bool DependsOnFailingDisk(const StoredCopy& copy) const;
+
+ private:
+  struct BlockCheck {
+    Status header;
+    Status data;
+  };
+
+  Task<BlockCheck> CheckBlock(std::shared_ptr<StoredCopy> copy, VerificationScope scope);
+  // Fails with kCancelled if the copy changes tiers meanwhile.
+  Task<Status> VerifyTiers(std::shared_ptr<StoredCopy> copy, VerificationScope scope);
+  // Moves the copy out of a suspect block, and syncs it. After a failure it is in a suspect block.
+  Task<> RestoreBlock(std::shared_ptr<StoredCopy> copy);
+
+  EventLoop& loop_;
+  CopyTable& table_;
+  DiskSpace& space_;
+  DiskTier& disk_;
+  Spiller& spiller_;
+  uint64_t restored_copy_count_ = 0;
+};
 
 }  // namespace rostrum

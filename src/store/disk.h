@@ -42,6 +42,12 @@ class Disk {
   // Returns the limit that the operating system declares. The disk may be slower.
   virtual std::optional<WriteLimit> ReadWriteLimit() { return std::nullopt; }
 
+  // Writes, syncs and reads back a temporary file. Fails with kBackpressure if there is no space,
+  // descriptor or memory for that, which says nothing about the disk.
+  virtual Status Probe() = 0;
+  // This and Read fail with kCorruption if the file does not exist.
+  virtual Status CheckFileExists(SpillFileId file) = 0;
+
   // Allocates all `size` bytes, which read as zeros.
   virtual Status CreateFile(SpillFileId file, uint64_t size) = 0;
   // Succeeds if the file does not exist.

@@ -88,6 +88,7 @@ Task<Status> DiskSpace::AwaitFileCreation(const DiskBlock& block) {
 
 void DiskSpace::MarkWritten(DiskBlock& block) {
   block.write_number = ++files_.at(block.file).write_count;
+  block.header_check_time = loop_.GetTime();
 }
 
 Task<Status> DiskSpace::SyncBlock(const DiskBlock& block) {
@@ -208,6 +209,35 @@ void DiskSpace::RecordFreedBytes(uint64_t byte_count) {
   on_space_freed_();
 }
 
+std::vector<SpillFileInfo> DiskSpace::SampleFiles(size_t count) {
+  std::vector<SpillFileInfo> sample;
+  const auto add_if_written = [&](SpillFileId id, const File& file) {
+    if (file.write_count > 0) sample.push_back({id, file.allocated_bytes});
+  };
+  if (files_.size() > count) add_if_written(files_.begin()->first, files_.begin()->second);
+  // The additional step of a complete cycle makes each file the last of a sample in turn.
+  for (size_t step = 0; !files_.empty() && step < std::min(count, files_.size() + 1); ++step) {
+    auto entry = files_.upper_bound(last_sampled_file_);
+    if (entry == files_.end()) entry = files_.begin();
+    last_sampled_file_ = entry->first;
+    add_if_written(entry->first, entry->second);
+  }
+  return sample;
+}
+
+bool DiskSpace::RecordFileCheck(SpillFileId id, bool has_failed) {
+  const auto entry = files_.find(id);
+  if (entry == files_.end()) return false;
+  const bool had_failed = std::exchange(entry->second.has_failed_check, has_failed);
+  return has_failed && !had_failed;
+}
+
+void DiskSpace::SetDiskFailure(const Status& failure) {
+  disk_failure_ = failure;
+  ClosePack();
+  on_space_freed_();
+}
+
 void DiskSpace::RecordWriteError(const Status& error) {
   if (!write_error_.ok()) return;
   write_error_ = error;
@@ -252,6 +282,7 @@ void DiskSpace::RefreshFreeSpace() {
 uint64_t DiskSpace::GetAvailableBytes() const {
   if (!write_error_.ok()) return 0;
   if (!is_capacity_enforced_) return filesystem_free_bytes_;
+  if (!disk_failure_.ok()) return 0;
   return std::min(SubtractSaturating(capacity_, used_bytes_), filesystem_free_bytes_);
 }
 
@@ -260,6 +291,7 @@ uint64_t DiskSpace::GetAvailablePackBytes() const {
 }
 
 std::string DiskSpace::DescribeError() const {
+  if (!disk_failure_.ok()) return disk_failure_.message();
   if (write_error_.ok() && filesystem_free_bytes_ == 0 && used_bytes_ < capacity_) {
     return "the filesystem of the data directory is full";
   }

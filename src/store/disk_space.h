@@ -23,6 +23,7 @@ struct DiskBlock {
   // The block's position in the order of its file's finished writes, or 0 before MarkWritten.
   uint64_t write_number = 0;
   std::vector<ObjectId> objects;  // Those that were written to the block.
+  TimePoint header_check_time;    // When its header was last written, or read and found intact.
 };
 
 // Allocates, syncs and reclaims the blocks of the spill files, within the disk tier's capacity and
@@ -53,8 +54,17 @@ class DiskSpace {
   // True if `block` can never become durable, because a sync of its file has failed.
   bool HasFailedSync(const DiskBlock& block) const;
 
+  // Returns the oldest written file, which a cleaner deletes first, and the next `count` of a cycle
+  // over all files.
+  std::vector<SpillFileInfo> SampleFiles(size_t count);
+  // Returns true if the file is still in use, and has failed this check but not the previous one.
+  bool RecordFileCheck(SpillFileId id, bool has_failed);
+
   void SetCapacityEnforced(bool is_enforced) { is_capacity_enforced_ = is_enforced; }
   void RecordWriteError(const Status& error);
+  // While `failure` is an error, only a flush allocates.
+  void SetDiskFailure(const Status& failure);
+  const Status& disk_failure() const { return disk_failure_; }
   // Reads the filesystem's free space in the background, unless the known value is recent.
   void RefreshFreeSpace();
 
@@ -75,6 +85,7 @@ class DiskSpace {
     uint64_t write_count = 0;
     uint64_t synced_write_count = 0;
     std::optional<Future<Status>> sync;  // The running sync, or one that failed.
+    bool has_failed_check = false;
   };
 
   SpillFileId CreateFile(bool is_pack, uint64_t size);
@@ -107,6 +118,8 @@ class DiskSpace {
   uint64_t filesystem_free_bytes_ = 0;
   TimePoint next_refresh_time_;
   Status write_error_;
+  Status disk_failure_;
+  SpillFileId last_sampled_file_;
   TimePoint next_log_time_;
   TaskGroup hole_punching_;
   TaskGroup tasks_;

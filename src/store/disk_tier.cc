@@ -1,6 +1,7 @@
 #include "store/disk_tier.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "base/checksum.h"
@@ -15,6 +16,20 @@ constexpr size_t kChunkWindowSize = 4;
 
 Status MakeDiskFullError() { return {ErrorCode::kBackpressure, "the disk tier has no space"}; }
 Status MakeRemovalError() { return {ErrorCode::kNotFound, "the copy was removed"}; }
+
+// Reads the first `length` bytes of `block`, or more if its header is longer.
+Status ReadHeader(Disk& disk, const DiskBlock& block, uint64_t length) {
+  const AlignedMemory sectors(length);
+  ROSTRUM_RETURN_IF_ERROR(disk.Read(block.file, block.range.offset, sectors.bytes()));
+  const Result<uint64_t> header_size = DecodeHeaderSize(sectors.bytes());
+  if (header_size.ok() && *header_size > length && *header_size <= block.range.length) {
+    return ReadHeader(disk, block, AlignUp(*header_size, kSectorBytes));
+  }
+  const Status status = DecodeBlockHeader(sectors.bytes(), block.file, block.range.offset).status();
+  if (status.ok()) return {};
+  return MakeError(ErrorCode::kCorruption, "spill file {:x}: {}", block.file.number,
+                   status.message());
+}
 
 }  // namespace
 
@@ -68,7 +83,7 @@ Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
   const ObjectDescriptor& object = copy->GetDescriptor();
   DiskLocation location = copy->GetDiskLocation();
   const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
-  if (memory || space_.HasFailedSync(*location.block)) {
+  if (memory || location.is_suspect || space_.HasFailedSync(*location.block)) {
     location = AllocateFile(object);
     if (!location.block) co_return MakeDiskFullError();
     const IndexedOperation write_chunk = [&](uint32_t index) {
@@ -164,6 +179,15 @@ Task<Status> DiskTier::ReadCopy(std::shared_ptr<StoredCopy> copy,
   };
   co_return co_await RunForEachIndex(loop_, copy->GetDescriptor().GetChunkCount(), kChunkWindowSize,
                                      load_chunk);
+}
+
+Task<Status> DiskTier::VerifyHeader(std::shared_ptr<DiskBlock> block) {
+  const TimePoint start_time = loop_.GetTime();
+  const DiskJob job{IoClass::kRead, kSectorBytes,
+                    [block](Disk& disk) { return ReadHeader(disk, *block, kSectorBytes); }};
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await queue_.Run(job));
+  block->header_check_time = start_time;
+  co_return Status();
 }
 
 Task<Status> DiskTier::WriteInlineData(const StoredCopy& copy, ByteView data) {
@@ -271,9 +295,16 @@ Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
   }
   CopyList copies;
   if (!status.ok()) {
-    Log(LogLevel::kError, "spill file {:x} is kept but not used: {}", file.id.number,
-        status.message());
+    unreadable_files_.push_back(file);
+    if (std::has_single_bit(++recovery_error_count_)) {
+      Log(LogLevel::kError, "spill file {:x} is unreadable, and is retried ({} errors so far): {}",
+          file.id.number, recovery_error_count_, status.message());
+    }
     co_return copies;
+  }
+  if ((*headers)->empty()) {
+    Log(LogLevel::kWarning,
+        "deleting spill file {:x}, whose header is damaged or was never written", file.id.number);
   }
 
   std::vector<Extent> ranges;

@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <memory>
+#include <utility>
+#include <vector>
 
 #include "store/copy_table.h"
 #include "store/disk_space.h"
@@ -34,12 +36,17 @@ class DiskTier {
   // Reads a complete copy into `destination` or, if that is null, only verifies it.
   Task<Status> ReadCopy(std::shared_ptr<StoredCopy> copy, std::shared_ptr<ArenaBuffer> destination);
 
+  // Reads the header of a written block, without which the next process cannot find its copies.
+  Task<Status> VerifyHeader(std::shared_ptr<DiskBlock> block);
+
   // These transfer the bytes of an inline copy that is only on disk.
   Task<Status> WriteInlineData(const StoredCopy& copy, ByteView data);
   Task<Result<Bytes>> ReadInlineData(const StoredCopy& copy);
 
   // Returns the copies whose headers in `file` are intact.
   Task<CopyList> RecoverFile(SpillFileInfo file);
+  // Returns the files that RecoverFile has failed to read since the last call.
+  std::vector<SpillFileInfo> TakeUnreadableFiles() { return std::exchange(unreadable_files_, {}); }
 
  private:
   class Stager;
@@ -73,6 +80,8 @@ class DiskTier {
   StagingPool receive_buffers_;
   StagingPool internal_buffers_;
   ReadErrorHandler on_read_error_;
+  std::vector<SpillFileInfo> unreadable_files_;
+  uint64_t recovery_error_count_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t read_bytes_ = 0;
   TaskGroup tasks_;

@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <charconv>
 
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/thread_pool.h"
+#include "store/aligned_memory.h"
 
 namespace rostrum {
 namespace {
@@ -30,6 +33,8 @@ bool SupportsDirectIo(const std::filesystem::path& directory) {
   unlink(path.c_str());
   return is_supported;
 }
+
+bool IsResourceShortage(int error) { return error == EMFILE || error == ENFILE || error == ENOMEM; }
 
 // Each operation opens its file, which costs microseconds and keeps the descriptor count bounded.
 class FileDisk final : public Disk {
@@ -68,6 +73,32 @@ class FileDisk final : public Disk {
   std::optional<WriteLimit> ReadWriteLimit() override {
     return disk_number_.ok() ? FindWriteLimit(*disk_number_) : std::nullopt;
   }
+
+  Status Probe() override {
+    const std::string path = directory_ / "probe";
+    const auto make_error = [&](std::string_view operation) {
+      const bool is_shortage = IsResourceShortage(errno) || errno == ENOSPC || errno == EDQUOT;
+      return Status(is_shortage ? ErrorCode::kBackpressure : ErrorCode::kIoError,
+                    MakeSystemError(fmt::format("{} {}", operation, path)).message());
+    };
+    const FileDescriptor file(
+        open(path.c_str(), O_RDWR | O_CREAT | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!file.IsOpen()) return make_error("create");
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_error("unlink");
+    const AlignedMemory written(kSectorBytes);
+    const AlignedMemory read_back(kSectorBytes);
+    // The pattern changes, because the filesystem may reuse the block of the previous probe.
+    std::ranges::fill(written.bytes(), static_cast<std::byte>(1 + probe_count_++ % 255));
+    if (!WriteAt(file, 0, written.bytes()).ok()) return make_error("write");
+    if (fdatasync(file.get()) != 0) return make_error("fdatasync");
+    const Status read_status = ReadAt(file, 0, read_back.bytes());
+    if (!read_status.ok() && read_status.code() != ErrorCode::kCorruption)
+      return make_error("read");
+    if (read_status.ok() && std::ranges::equal(written.bytes(), read_back.bytes())) return {};
+    return MakeError(ErrorCode::kCorruption, "{} does not return the bytes written to it", path);
+  }
+
+  Status CheckFileExists(SpillFileId file) override { return Open(file, O_RDONLY).status(); }
 
   Status CreateFile(SpillFileId file, uint64_t size) override {
     return CallOnFile("allocate", file, O_WRONLY | O_CREAT | O_EXCL, [&](int descriptor) {
@@ -114,9 +145,9 @@ class FileDisk final : public Disk {
     FileDescriptor descriptor(
         open(path.c_str(), flags | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));
     if (descriptor.IsOpen()) return descriptor;
-    const bool is_transient = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
-    return Status(is_transient ? ErrorCode::kUnavailable : ErrorCode::kIoError,
-                  MakeSystemError("open " + path).message());
+    ErrorCode code = IsResourceShortage(errno) ? ErrorCode::kUnavailable : ErrorCode::kIoError;
+    if (errno == ENOENT && flags == O_RDONLY) code = ErrorCode::kCorruption;
+    return Status(code, MakeSystemError("open " + path).message());
   }
 
   Status CallOnFile(std::string_view operation, SpillFileId file, int flags,
@@ -130,6 +161,7 @@ class FileDisk final : public Disk {
   const std::filesystem::path directory_;
   const int open_flags_;
   const Result<std::string> disk_number_ = FindDiskNumber(directory_);
+  std::atomic<uint64_t> probe_count_ = 0;
   ThreadPool thread_pool_{"disk", /*max_thread_count=*/24};
 };
 

@@ -19,7 +19,11 @@ Task<std::vector<std::shared_ptr<Copy>>> RecoverCopies(EventLoop& loop, CopyTabl
     std::vector<CopyList> results = co_await RunAll(loop, std::move(scans));
     for (CopyList& copies : results) {
       for (; !copies.empty(); copies.pop_back()) {
-        if (table.Find(copies.back()->GetDescriptor().id)) continue;
+        const ObjectId object = copies.back()->GetDescriptor().id;
+        // A cache copy or an incomplete one is no substitute for the file.
+        const std::shared_ptr<StoredCopy> existing = table.Find(object);
+        if (existing && !existing->is_cache && existing->GetChecksum()) continue;
+        table.Remove(object);
         copies.back()->is_standby = true;
         table.Insert(copies.back());
         recovered_copies.push_back(copies.back());

@@ -9,8 +9,9 @@ namespace {
 bool IsPackable(const StoredCopy& copy) { return PackBatch::IsPackable(copy.GetDescriptor()); }
 
 bool IsWritten(const StoredCopy& copy, const DiskSpace& space) {
-  const std::shared_ptr<DiskBlock> block = copy.GetDiskLocation().block;
-  return block && block->write_number != 0 && !space.HasFailedSync(*block);
+  const DiskLocation location = copy.GetDiskLocation();
+  return location.block && location.block->write_number != 0 && !location.is_suspect &&
+         !space.HasFailedSync(*location.block);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "store/block_displacement.h"
 #include "store/capacity_manager.h"
 #include "store/copy_verification.h"
+#include "store/disk_monitor.h"
 #include "store/file_disk.h"
 #include "store/recovery.h"
 
@@ -123,6 +124,10 @@ class TieredStore final : public Store {
     capacity_changed_.NotifyAll();
   }
 
+  void ReinsertCopy(std::shared_ptr<Copy> copy) override {
+    table_.Insert(AsStoredCopy(std::move(copy)));
+  }
+
   Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
     table_.RecordRead(*copy);
@@ -193,14 +198,15 @@ class TieredStore final : public Store {
                              std::move(is_movable));
   }
 
-  Task<Status> VerifyCopy(std::shared_ptr<Copy> base_copy) override {
-    const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await VerifyTiers(loop_, table_, disk_, copy));
-    if (copy->IsOnDisk() || !copy->is_durable) co_return Status();
-    // The copy in RAM is intact, so a failure to rewrite it is no reason to discard it.
-    const Status sync_status = co_await SyncCopy(copy);
-    co_return sync_status.ok() ? Status() : Status(ErrorCode::kUnavailable, sync_status.message());
+  Task<Status> VerifyCopy(std::shared_ptr<Copy> copy, VerificationScope scope) override {
+    return verifier_.VerifyCopy(AsStoredCopy(std::move(copy)), scope);
   }
+
+  bool DependsOnFailingDisk(const Copy& copy) const override {
+    return verifier_.DependsOnFailingDisk(static_cast<const StoredCopy&>(copy));
+  }
+
+  DiskMonitor& GetDiskMonitor() override { return monitor_; }
 
   void SetDiskLimitEnforced(bool is_enforced) override { space_.SetCapacityEnforced(is_enforced); }
 
@@ -211,6 +217,10 @@ class TieredStore final : public Store {
   Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() override {
     co_await recovered_copies_.Wait();
     co_return std::move(recovered_copies_.GetValue());
+  }
+
+  Task<std::vector<std::shared_ptr<Copy>>> RecoverUnreadableFiles() override {
+    return RecoverCopies(loop_, table_, disk_, disk_.TakeUnreadableFiles());
   }
 
   void DeferSpill(TimePoint time) override { spiller_.RecordCommitActivity(time); }
@@ -343,6 +353,8 @@ class TieredStore final : public Store {
   DiskTier disk_;
   Spiller spiller_;
   CapacityManager capacity_;
+  CopyVerifier verifier_{loop_, table_, space_, disk_, spiller_};
+  DiskMonitor monitor_{loop_, queue_, space_};
   Notifier capacity_changed_;
   Future<std::vector<std::shared_ptr<Copy>>> recovered_copies_;
   std::array<std::optional<Future<Status>>, 2> last_prefetches_;

@@ -37,6 +37,15 @@ struct RepairReserve {
   uint64_t disk_bytes = 0;      // Spill leaves this free.
 };
 
+struct VerificationScope {
+  bool includes_data = true;
+  // The header of the copy's disk block is read if its last check was before this time. A pass over
+  // many copies so reads a shared header once.
+  TimePoint min_header_check_time = TimePoint::min();
+};
+
+class DiskMonitor;
+
 struct StoreOptions {
   uint64_t ram_bytes = 0;
   uint64_t disk_bytes = 0;
@@ -96,6 +105,8 @@ class Store {
   // Returns a complete or incomplete copy, or null. Thread-safe.
   virtual std::shared_ptr<Copy> FindCopy(ObjectId object) const = 0;
   virtual void RemoveCopy(ObjectId object) = 0;
+  // Undoes the removal of a complete replica. The store must have no copy of its object.
+  virtual void ReinsertCopy(std::shared_ptr<Copy> copy) = 0;
 
   // Returns the bytes of a complete inline copy, from either tier.
   virtual Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> copy) = 0;
@@ -121,14 +132,19 @@ class Store {
                                               CopyFilter is_movable) = 0;
   // The flush before a shutdown may exceed `disk_bytes`, by at most what is in RAM.
   virtual void SetDiskLimitEnforced(bool is_enforced) = 0;
-  // Checks a complete copy in both tiers, and restores one from the other if necessary. Fails with
-  // kUnavailable if the check could not run. After any other error the copy is unusable.
-  virtual Task<Status> VerifyCopy(std::shared_ptr<Copy> copy) = 0;
+  // Checks a complete copy in both tiers, and restores a damaged tier or header from the rest.
+  // Fails if no tier returns its bytes, with kUnavailable if the disk could not be asked.
+  virtual Task<Status> VerifyCopy(std::shared_ptr<Copy> copy, VerificationScope scope) = 0;
+  // True if the copy's bytes or its durability rely on a failed disk or on a damaged block.
+  virtual bool DependsOnFailingDisk(const Copy& copy) const = 0;
+  virtual DiskMonitor& GetDiskMonitor() = 0;
   // `handler`, which may be null, runs when a read from disk fails or returns wrong bytes.
   virtual void SetReadErrorHandler(std::function<void(ObjectId)> handler) = 0;
   // Returns the replicas that an earlier process left on disk, once. They are in the store, but
   // their bytes have not been verified.
   virtual Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() = 0;
+  // Repeats the recovery of the files that could not be read, and returns their replicas likewise.
+  virtual Task<std::vector<std::shared_ptr<Copy>>> RecoverUnreadableFiles() = 0;
 
   // Reports a write to the consensus log at `time`. Spill pauses for the burst of commits that it
   // is part of. Thread-safe.

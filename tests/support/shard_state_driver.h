@@ -21,7 +21,8 @@ class ShardStateDriver {
     map.tolerated_failures = 1;
     map.shards.resize(1);
     for (uint64_t index = 0; index < kNodeCount; ++index) {
-      map.nodes[NodeId{index}] = {.domain = DomainId{index % 4}, .incarnation = Incarnation{1}};
+      map.nodes[NodeId{index}] = {
+          .domain = DomainId{index % 4}, .incarnation = Incarnation{1}, .join_epoch = Epoch{1}};
     }
     PublishMap();
   }
@@ -45,9 +46,15 @@ class ShardStateDriver {
     map.nodes[NodeId{node}].state = node_state;
     PublishMap();
   }
+  void ChangePhase(SpacePhase phase) {
+    map.phase = phase;
+    map.phase_epoch = GetSuccessor(map.epoch);
+    PublishMap();
+  }
   void RestartNode(uint64_t node) {
     Incarnation& incarnation = map.nodes[NodeId{node}].incarnation;
     incarnation = GetSuccessor(incarnation);
+    map.nodes[NodeId{node}].join_epoch = GetSuccessor(map.epoch);
     SetNodeState(node, NodeState::kUp);
   }
   void DeclareStream(const std::string& stream, StreamOptions options) {

@@ -26,6 +26,19 @@ class SimulatedDisk::Handle final : public Disk {
 
   std::optional<WriteLimit> ReadWriteLimit() override { return disk_.conditions.write_limit; }
 
+  Status Probe() override {
+    const Conditions& conditions = disk_.conditions;
+    if (conditions.fails_writes) return MakeIoError();
+    if (*GetFreeBytes() < kSectorBytes)
+      return {ErrorCode::kBackpressure, "No space left on device"};
+    return conditions.fails_syncs || conditions.fails_reads ? MakeIoError() : Status();
+  }
+
+  Status CheckFileExists(SpillFileId file) override {
+    if (disk_.files.contains(file)) return {};
+    return {ErrorCode::kCorruption, "No such file or directory"};
+  }
+
   Status CreateFile(SpillFileId file, uint64_t size) override {
     if (disk_.conditions.fails_writes) return MakeIoError();
     if (size > *GetFreeBytes()) return {ErrorCode::kIoError, "No space left on device"};
@@ -43,6 +56,7 @@ class SimulatedDisk::Handle final : public Disk {
 
   Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) override {
     if (disk_.conditions.fails_reads) return MakeIoError();
+    ROSTRUM_RETURN_IF_ERROR(CheckFileExists(file));
     const Result<MutableByteView> sectors = FindSectors(file, {offset, buffer.size()});
     if (sectors.ok()) std::copy(sectors->begin(), sectors->end(), buffer.begin());
     return sectors.status();
@@ -90,6 +104,7 @@ class SimulatedDisk::Handle final : public Disk {
     const Conditions& conditions = disk_.conditions;
     const uint64_t range = (conditions.max_delay - conditions.min_delay).count() + 1;
     co_await Sleep(loop_, conditions.min_delay + Duration(loop_.GenerateRandom() % range));
+    while (conditions.is_hung) co_await Sleep(loop_, std::chrono::milliseconds(500));
     job();
   }
 

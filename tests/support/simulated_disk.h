@@ -25,6 +25,7 @@ class SimulatedDisk {
     bool fails_reads = false;
     bool fails_writes = false;  // Also creations and syncs.
     bool fails_syncs = false;
+    bool is_hung = false;  // No job runs.
   };
 
   struct File {

@@ -90,7 +90,7 @@ Task<> LossDetector::CheckObjects(std::vector<ObjectId> objects) {
 }
 
 Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<ObjectId> objects) {
-  if (context_.state().map().phase != SpacePhase::kRunning) co_return objects;
+  if (!AllowsRepair(context_.state().map())) co_return objects;
   EventLoop& loop = context_.loop();
   const Duration timeout = context_.GetFailureTimeout() / 4;
   if (loop.HasPassed(next_probe_times_[node])) {

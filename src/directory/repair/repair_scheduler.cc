@@ -63,7 +63,8 @@ bool RepairScheduler::ReassessRepair(VersionId id) {
 }
 
 bool RepairScheduler::IsUsableSource(const Replica& replica) const {
-  return replica.IsLive(state_.map()) && context_.view().IsResponsive(replica.node);
+  return GetPermissions(replica, state_.map()).is_readable &&
+         context_.view().IsResponsive(replica.node);
 }
 
 bool RepairScheduler::HasUsableReplica(VersionId id, NodeId node) const {
@@ -75,7 +76,7 @@ bool RepairScheduler::HasUsableReplica(VersionId id, NodeId node) const {
 DomainList RepairScheduler::ListProtectingDomains(VersionId id) const {
   return ListCoveredDomains(state_.catalog().GetVersion(id).replicas, state_.map(),
                             state_.replicas().GetRequiredProtection(id).durability,
-                            DrainingNodes::kExcluded);
+                            &ReplicaPermissions::is_permanent);
 }
 
 bool RepairScheduler::CanAddProtection(NodeId node, const DomainList& covered_domains) const {
@@ -98,22 +99,28 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   // failing would take turns for ever, so after a failure one has no priority for a long time.
   bool awaits_holder = false;
   for (const Replica& replica : replicas) {
-    const bool is_live = replica.IsLive(state_.map());
-    const bool is_rereading =
-        !is_live && context_.IsColdStart() && CanAddProtection(replica.node, covered_domains);
+    const ReplicaState state = ClassifyReplica(replica, state_.map());
+    const bool is_rereading = state == ReplicaState::kUnverified && context_.IsColdStart() &&
+                              CanAddProtection(replica.node, covered_domains);
     const bool has_priority =
-        is_rereading ||
-        (is_live && context_.loop().HasPassed(targets_[replica.node].demoted_until));
+        is_rereading || (state == ReplicaState::kVerified &&
+                         context_.loop().HasPassed(targets_[replica.node].demoted_until));
     if (has_priority && IsUsableTarget(replica.node, covered_domains)) return replica.node;
     awaits_holder |= is_rereading;
   }
   if (awaits_holder) return std::nullopt;
   const uint64_t size = state_.catalog().GetVersion(id).size;
+  // A node whose own copy has failed replaces it only if no other node is drawn.
+  const auto estimate_cost = [&](NodeId node) {
+    const auto replica = std::ranges::find(replicas, node, &Replica::node);
+    return std::pair(replica != replicas.end() && replica->condition != CopyCondition::kIntact,
+                     EstimateTargetLoad(node, size));
+  };
   std::optional<NodeId> best_node;
   for (int sample_index = 0; sample_index < kTargetSampleCount; ++sample_index) {
     const std::optional<NodeId> node = SampleTarget(covered_domains);
     if (!node) break;
-    if (!best_node || EstimateTargetLoad(*node, size) < EstimateTargetLoad(*best_node, size)) {
+    if (!best_node || estimate_cost(*node) < estimate_cost(*best_node)) {
       best_node = node;
     }
   }
@@ -177,12 +184,12 @@ void RepairScheduler::AssignSource(VersionId id) {
       best_node = replica.node;
     }
   }
-  if (!best_node || state_.map().phase != SpacePhase::kRunning) {
+  if (!best_node || !AllowsRepair(state_.map())) {
     DeferVersion(id);
     return;
   }
-  const DomainList domains =
-      ListCoveredDomains(replicas, state_.map(), Durability::kMemory, DrainingNodes::kIncluded);
+  const DomainList domains = ListCoveredDomains(replicas, state_.map(), Durability::kMemory,
+                                                &ReplicaPermissions::is_protection);
   Source& source = sources_[*best_node];
   source.queues[domains.size()].push_back(id);
   ++source.queued_count;
@@ -200,7 +207,7 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   if (!ReassessRepair(id)) return true;
 
   const VersionRow& row = state_.catalog().GetVersion(id);
-  if (!HasUsableReplica(id, source_node)) {
+  if (!HasUsableReplica(id, source_node) || !AllowsRepair(state_.map())) {
     AssignSource(id);
   } else if (const std::optional<NodeId> target = ChooseTarget(id)) {
     const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};
@@ -218,9 +225,10 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   request.record = state_.catalog().MakeRecord(transfer.version);
   request.durability = state_.replicas().GetRequiredProtection(transfer.version).durability;
   std::vector<ReplicaId>& holders = request.record.replicas;
-  std::erase_if(holders, [this](const ReplicaId& holder) {
-    return !state_.map().IsLive(holder.node, holder.incarnation);
-  });
+  holders.clear();
+  for (const Replica& replica : state_.catalog().GetVersion(transfer.version).replicas) {
+    if (GetPermissions(replica, state_.map()).is_readable) holders.push_back(replica.GetId());
+  }
   std::iter_swap(holders.begin(), std::ranges::find(holders, transfer.source, &ReplicaId::node));
   const RepairBacklog::Repair& repair = *backlog_.FindRepair(transfer.version);
   request.may_compact = repair.refusal_count >= kRefusalCountBeforeCompaction;

@@ -21,7 +21,7 @@ void CollectChanges(const Map& old_entries, const Map& new_entries, auto project
 }
 
 UpdateMapCommand::Node ProjectNode(const NodeEntry& entry) {
-  return {entry.domain, entry.incarnation, entry.state};
+  return {entry.domain, entry.incarnation, entry.state, entry.join_epoch};
 }
 
 }  // namespace
@@ -48,8 +48,10 @@ void ApplyMapUpdate(const UpdateMapCommand& update, ClusterMap& applied_map) {
   applied_map.shards.resize(update.shard_count);
   for (const auto& [id, node] : update.nodes) {
     if (node) {
-      applied_map.nodes[id] = {
-          .domain = node->domain, .incarnation = node->incarnation, .state = node->state};
+      applied_map.nodes[id] = {.domain = node->domain,
+                               .incarnation = node->incarnation,
+                               .state = node->state,
+                               .join_epoch = node->join_epoch};
     } else {
       applied_map.nodes.erase(id);
     }

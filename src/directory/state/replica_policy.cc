@@ -1,8 +1,35 @@
 #include "directory/state/replica_policy.h"
 
 #include <algorithm>
+#include <array>
 
 namespace rostrum {
+namespace {
+
+// Indexed by ReplicaState.
+constexpr std::array<ReplicaPermissions, 6> kPermissions{{
+    // is_readable, is_protection, is_permanent, permits_drop
+    {true, true, true, true},      // kVerified
+    {true, true, false, false},    // kDraining
+    {false, true, true, false},    // kAwaitingRestart
+    {false, false, false, false},  // kUnverified
+    {false, false, false, false},  // kUnreadable
+    {false, false, false, false},  // kDead
+}};
+
+// Log entries of format version 1 have no join epochs, and must replay to the same state.
+bool PredatesColdStart(const NodeEntry& node, const ClusterMap& map) {
+  return map.phase == SpacePhase::kRestarting && node.join_epoch != Epoch{} &&
+         node.join_epoch < map.phase_epoch;
+}
+
+bool MeetsProtection(const ReplicaList& replicas, const ClusterMap& map, Protection protection,
+                     bool ReplicaPermissions::*permission) {
+  return ListCoveredDomains(replicas, map, protection.durability, permission).size() >=
+         protection.replica_count;
+}
+
+}  // namespace
 
 std::vector<ReplicaId> ListReplicaIds(const ReplicaList& replicas) {
   std::vector<ReplicaId> ids(replicas.size());
@@ -10,35 +37,44 @@ std::vector<ReplicaId> ListReplicaIds(const ReplicaList& replicas) {
   return ids;
 }
 
+ReplicaState ClassifyReplica(const Replica& replica, const ClusterMap& map) {
+  using enum ReplicaState;
+  const NodeEntry* holder = map.FindNode(replica.node);
+  if (holder == nullptr || holder->state == NodeState::kDead) return kDead;
+  if (holder->incarnation != replica.incarnation) return kUnverified;
+  if (replica.condition == CopyCondition::kUnreadable) return kUnreadable;
+  if (PredatesColdStart(*holder, map)) return kAwaitingRestart;
+  if (holder->state == NodeState::kDraining || replica.condition == CopyCondition::kOnFailingDisk) {
+    return kDraining;
+  }
+  return map.phase == SpacePhase::kStopping ? kAwaitingRestart : kVerified;
+}
+
+ReplicaPermissions GetPermissions(const Replica& replica, const ClusterMap& map) {
+  return kPermissions[ToInteger(ClassifyReplica(replica, map))];
+}
+
 DomainList ListCoveredDomains(const ReplicaList& replicas, const ClusterMap& map,
-                              Durability durability, DrainingNodes draining_nodes) {
+                              Durability durability, bool ReplicaPermissions::*permission) {
   DomainList domains;
   for (const Replica& replica : replicas) {
-    const NodeEntry* holder = map.FindNode(replica.node);
-    if (holder == nullptr || holder->incarnation != replica.incarnation ||
-        replica.durability < durability) {
-      continue;
-    }
-    const bool is_counted =
-        holder->state == NodeState::kUp ||
-        (holder->state == NodeState::kDraining && draining_nodes == DrainingNodes::kIncluded);
-    if (is_counted && std::ranges::count(domains, holder->domain) == 0) {
-      domains.push_back(holder->domain);
-    }
+    if (replica.durability < durability || !(GetPermissions(replica, map).*permission)) continue;
+    const DomainId domain = map.FindNode(replica.node)->domain;
+    if (std::ranges::count(domains, domain) == 0) domains.push_back(domain);
   }
   return domains;
 }
 
 Health AssessHealth(const ReplicaList& replicas, const ClusterMap& map, Protection protection) {
-  const auto is_protected = [&](DrainingNodes draining_nodes) {
-    return ListCoveredDomains(replicas, map, protection.durability, draining_nodes).size() >=
-           protection.replica_count;
-  };
-  if (is_protected(DrainingNodes::kExcluded)) return Health::kProtected;
-  if (is_protected(DrainingNodes::kIncluded)) return Health::kDraining;
-  const bool has_live_replica =
-      std::ranges::any_of(replicas, [&](const Replica& replica) { return replica.IsLive(map); });
-  return has_live_replica ? Health::kUnderProtected : Health::kUnavailable;
+  if (MeetsProtection(replicas, map, protection, &ReplicaPermissions::is_permanent)) {
+    return Health::kProtected;
+  }
+  if (MeetsProtection(replicas, map, protection, &ReplicaPermissions::is_protection)) {
+    return Health::kDraining;
+  }
+  return MeetsProtection(replicas, map, {.replica_count = 1}, &ReplicaPermissions::is_protection)
+             ? Health::kUnderProtected
+             : Health::kUnavailable;
 }
 
 std::optional<size_t> FindSurplusReplica(const ReplicaList& replicas, const ClusterMap& map,
@@ -48,7 +84,7 @@ std::optional<size_t> FindSurplusReplica(const ReplicaList& replicas, const Clus
   for (size_t index = 0; index < replicas.size(); ++index) {
     ReplicaList others = replicas;
     others.erase(&others[index]);
-    if (AssessHealth(others, map, protection) != Health::kProtected) continue;
+    if (!MeetsProtection(others, map, protection, &ReplicaPermissions::permits_drop)) continue;
     if (replicas[index].GetId() == replaced) return index;
     surplus_index = index;
   }

@@ -1,4 +1,5 @@
-// Pure functions that compare a version's replicas with the protection that it needs (I11).
+// The only definition of what a listed replica may be used for (I18), and pure functions that
+// compare a version's replicas with the protection that it needs (I11).
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -18,11 +19,14 @@ struct Replica {
   Generation generation{};
   Incarnation incarnation{};
   Durability durability = Durability::kMemory;
+  CopyCondition condition = CopyCondition::kIntact;
 
   static Replica FromClaim(const ReplicaClaim& claim) {
-    return {claim.id.node, claim.id.generation, claim.id.incarnation, claim.durability};
+    return {claim.id.node, claim.id.generation, claim.id.incarnation, claim.durability,
+            claim.condition};
   }
   ReplicaId GetId() const { return {node, incarnation, generation}; }
+  // True if the holder's incarnation has not ended. GetPermissions says whether the copy is usable.
   bool IsLive(const ClusterMap& map) const { return map.IsLive(node, incarnation); }
 };
 
@@ -32,19 +36,43 @@ using DomainList = boost::container::small_vector<DomainId, 4>;
 
 std::vector<ReplicaId> ListReplicaIds(const ReplicaList& replicas);
 
+enum class ReplicaState : uint8_t {
+  kVerified,
+  kDraining,  // Its node is draining, or its disk is failing.
+  // The space is stopping, or the holder has not rejoined since a cold start. Its process may be
+  // gone although the map lists it.
+  kAwaitingRestart,
+  kUnverified,  // The holder has restarted, and has not offered the copy again.
+  kUnreadable,  // The holder has quarantined the copy.
+  kDead,
+};
+
+struct ReplicaPermissions {
+  bool is_readable = false;    // It completes a step, and is a source for repair and lineage.
+  bool is_protection = false;  // Its version is not under-protected or lost for want of it.
+  bool is_permanent = false;   // It is protection, and repair need not replace it.
+  bool permits_drop = false;   // Another replica may be deleted because this one exists.
+};
+
+ReplicaState ClassifyReplica(const Replica& replica, const ClusterMap& map);
+ReplicaPermissions GetPermissions(const Replica& replica, const ClusterMap& map);
+
+// Outside SpacePhase::kRunning, absent holders are expected back, so no replica is created or moved
+// and no version is declared lost.
+inline bool AllowsRepair(const ClusterMap& map) { return map.phase == SpacePhase::kRunning; }
+
 enum class Health : uint8_t {
   kProtected,
-  kDraining,        // Protected only if the replicas on draining nodes count.
-  kUnderProtected,  // Has a live replica.
-  kUnavailable,     // Has no live replica, and is not lost yet.
+  kDraining,        // Protected only if the draining replicas count.
+  kUnderProtected,  // Has a replica that is protection.
+  kUnavailable,     // Has none, and is not lost yet.
   kLost,
 };
 
-enum class DrainingNodes : uint8_t { kIncluded, kExcluded };
-
-// Returns the distinct failure domains that have a live replica with at least `durability`.
+// Returns the distinct failure domains that have a replica with `permission` and at least
+// `durability`.
 DomainList ListCoveredDomains(const ReplicaList& replicas, const ClusterMap& map,
-                              Durability durability, DrainingNodes draining_nodes);
+                              Durability durability, bool ReplicaPermissions::*permission);
 
 // Never returns kLost, which takes a committed decision.
 Health AssessHealth(const ReplicaList& replicas, const ClusterMap& map, Protection protection);

@@ -50,8 +50,7 @@ ReplicaList ReplicaTracker::FilterClaims(const std::vector<ReplicaClaim>& claims
   ReplicaList replicas;
   for (const ReplicaClaim& claim : claims) {
     const Replica replica = Replica::FromClaim(claim);
-    if (replica.IsLive(map_) && map_.FindNode(replica.node)->state == NodeState::kUp &&
-        !claims_.IsFenced(claim.id) &&
+    if (GetPermissions(replica, map_).is_permanent && !claims_.IsFenced(claim.id) &&
         std::ranges::count(replicas, replica.node, &Replica::node) == 0) {
       replicas.push_back(replica);
     }
@@ -114,11 +113,8 @@ void ReplicaTracker::MarkLost(ObjectId object) {
 
 void ReplicaTracker::ReassessVersion(VersionId id, std::optional<ReplicaId> replaced) {
   const Protection protection = GetRequiredProtection(id);
-  // During a shutdown, a surplus replica may be one that has been flushed to disk.
-  while (map_.phase != SpacePhase::kStopping) {
-    const std::optional<size_t> index =
-        FindSurplusReplica(catalog_.GetVersion(id).replicas, map_, protection, replaced);
-    if (!index) break;
+  while (const std::optional<size_t> index =
+             FindSurplusReplica(catalog_.GetVersion(id).replicas, map_, protection, replaced)) {
     RemoveReplica(id, *index);
   }
   surplus_versions_.erase(id);
@@ -136,14 +132,11 @@ void ReplicaTracker::RefreshHealth() {
   size_t version_count = 0;
   while (HasStaleHealth()) {
     const auto cursor = refresh_cursors_.begin();
-    const NodeEntry* node = map_.FindNode(cursor->first);
-    const bool is_draining = node != nullptr && node->state == NodeState::kDraining;
     if (const auto entry = versions_by_node_.find(cursor->first);
         entry != versions_by_node_.end()) {
       entry->second.VisitIds(cursor->second, [&](VersionId id) {
         UpdateHealth(id);
-        if (is_draining && GetRecordedHealth(id) == Health::kProtected)
-          surplus_versions_.insert(id);
+        if (HasSurplusReplica(id)) surplus_versions_.insert(id);
         cursor->second = GetSuccessor(id);
         return ++version_count < kRefreshStepSize;
       });
@@ -151,6 +144,12 @@ void ReplicaTracker::RefreshHealth() {
     if (version_count == kRefreshStepSize) return;
     refresh_cursors_.erase(cursor);
   }
+}
+
+bool ReplicaTracker::HasSurplusReplica(VersionId id) const {
+  return GetRecordedHealth(id) == Health::kProtected &&
+         FindSurplusReplica(catalog_.GetVersion(id).replicas, map_, GetRequiredProtection(id),
+                            /*replaced=*/std::nullopt);
 }
 
 std::optional<size_t> ReplicaTracker::FindReplicaIndex(VersionId id, NodeId node) const {
@@ -177,6 +176,7 @@ void ReplicaTracker::AcceptClaim(VersionId id, const ReplicaClaim& claim) {
   Replica& listed = replicas[*index];
   if (listed.GetId() == claim.id) {
     listed.durability = std::max(listed.durability, claim.durability);
+    listed.condition = std::max(listed.condition, claim.condition);
   } else if (listed.GetId() < claim.id) {
     // A node has one copy of an object, so its newer claim supersedes the listed one.
     FenceClaim(listed.GetId());

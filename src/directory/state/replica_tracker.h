@@ -64,16 +64,17 @@ class ReplicaTracker {
   // Removes the replicas that the version does not need, and updates its health.
   void ReassessVersion(VersionId id, std::optional<ReplicaId> replaced = std::nullopt);
 
-  // Call when the map's entry of `node` has changed.
+  // Call when the map's entry of `node`, or its phase, has changed.
   void InvalidateHealth(NodeId node);
   bool HasStaleHealth() const { return !refresh_cursors_.empty(); }
   // Runs one step. It changes no replicated state.
   void RefreshHealth();
-  // The versions that need ReassessVersion to drop their replica on a draining node. They are
-  // protected without it, so no repair will. The set differs between replicas.
+  // The versions that need ReassessVersion to drop a replica that a map change made surplus. They
+  // are protected without it, so no repair will. The set differs between replicas.
   const std::set<VersionId>& surplus_versions() const { return surplus_versions_; }
 
  private:
+  bool HasSurplusReplica(VersionId id) const;
   std::optional<size_t> FindReplicaIndex(VersionId id, NodeId node) const;
   bool IsListed(VersionId id, const ReplicaId& replica) const;
   void AcceptClaim(VersionId id, const ReplicaClaim& claim);

@@ -23,6 +23,7 @@ struct UpdateMapCommand {
     DomainId domain{};
     Incarnation incarnation{};
     NodeState state = NodeState::kUp;
+    Epoch join_epoch{};
 
     bool operator==(const Node&) const = default;
   };

@@ -93,8 +93,7 @@ NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
 
 CountStepsRequest::Reply ShardReader::Read(const CountStepsRequest& request) const {
   const auto is_readable = [&](const Replica& replica) {
-    // During a cold start, the map still lists the incarnations of nodes that have not returned.
-    return state_.map().phase == SpacePhase::kRunning && replica.IsLive(state_.map()) &&
+    return GetPermissions(replica, state_.map()).is_readable &&
            !std::ranges::binary_search(request.suspects, replica.node);
   };
   CountStepsRequest::Reply name_counts;

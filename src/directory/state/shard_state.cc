@@ -343,7 +343,10 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
     }
   }
   EndIncarnations(command);
-  if (command.phase_epoch != map_.phase_epoch) phase_change_time_ = time_;
+  if (command.phase_epoch != map_.phase_epoch) {
+    phase_change_time_ = time_;
+    for (const auto& [node, entry] : map_.nodes) replicas_.InvalidateHealth(node);
+  }
   memory_budget_bytes_ = command.memory_budget_bytes;
   ApplyMapUpdate(command, map_);
 

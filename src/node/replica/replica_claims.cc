@@ -23,7 +23,10 @@ bool ReplicaClaims::IsCurrent(const HeldReplica& replica) const {
 
 HeldReplica& ReplicaClaims::Add(const std::shared_ptr<Copy>& copy) {
   HeldReplica& replica = replicas_[copy->GetDescriptor().id];
-  replica.copy = copy;
+  if (replica.copy != copy) {
+    MarkDecided(replica);
+    replica = {.copy = copy};
+  }
   return replica;
 }
 
@@ -35,11 +38,15 @@ HeldReplica& ReplicaClaims::Claim(const std::shared_ptr<Copy>& copy) {
     last_generation_ = {};
     undecided_generations_.clear();
   }
+  RenewGeneration(replica);
+  return replica;
+}
+
+void ReplicaClaims::RenewGeneration(HeldReplica& replica) {
   last_generation_ = GetSuccessor(last_generation_);
   undecided_generations_.insert(undecided_generations_.end(), last_generation_);
   replica.claim.id = {view_.local_node(), incarnation_, last_generation_};
   replica.version = 0;
-  return replica;
 }
 
 void ReplicaClaims::MarkListed(HeldReplica& replica, Version version) {

@@ -33,8 +33,11 @@ class ReplicaClaims {
 
   // Returns the entry of the complete `copy`, which has no claim if it is new.
   HeldReplica& Add(const std::shared_ptr<Copy>& copy);
-  // Gives the verified `copy` a new generation, unless it has a current claim.
+  // Gives the verified `copy` a new generation, unless it has a current claim. It replaces a
+  // quarantined copy of its object.
   HeldReplica& Claim(const std::shared_ptr<Copy>& copy);
+  // Gives a current, listed replica a new generation, which has to be offered.
+  void RenewGeneration(HeldReplica& replica);
   void MarkListed(HeldReplica& replica, Version version);
   // Deletes the copy and its claim, if it has one.
   void Delete(ObjectId object);

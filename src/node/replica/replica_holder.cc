@@ -8,8 +8,10 @@
 #include "node/replica/repair_admission.h"
 #include "node/replica/replica_overflow.h"
 #include "node/replica/replica_receiver.h"
+#include "node/replica/replica_scrubber.h"
 #include "protocol/read_ahead_messages.h"
 #include "protocol/repair_messages.h"
+#include "store/disk_monitor.h"
 
 namespace rostrum {
 namespace {
@@ -25,7 +27,7 @@ class ReplicaService final : public ReplicaHolder {
         inline_counters_(inline_counters),
         claims_(view, store),
         offerer_(loop_, view, leaders, claims_),
-        verifier_(loop_, view, leaders, store, claims_, offerer_),
+        verifier_(loop_, view, leaders, store, claims_, offerer_, quarantine_),
         receiver_(rpc, view, store, transfer, claims_, verifier_, inline_counters),
         overflow_(rpc, view, leaders, store, claims_),
         repair_admission_(loop_, view, store, claims_, overflow_),
@@ -62,6 +64,8 @@ class ReplicaService final : public ReplicaHolder {
     std::ignore = co_await AwaitValue(verifier_.VerifyCopy(object));
   }
 
+  std::string DescribeReadErrors() const override { return quarantine_.DescribeErrors(); }
+
   void StopClaiming() override { claims_.StopClaiming(); }
 
   Task<Status> SyncAllReplicas() override {
@@ -70,11 +74,13 @@ class ReplicaService final : public ReplicaHolder {
     store_.SetDiskLimitEnforced(false);
     const ScopeExit restore_limit([this] { store_.SetDiskLimitEnforced(--flush_count_ == 0); });
     const std::vector<ObjectId> objects = claims_.ListObjects();
+    const TimePoint start_time = loop_.GetTime();
     Status failure;
     const IndexedOperation sync = [&](size_t index) {
       return SyncReplica(objects[index], failure);
     };
     std::ignore = co_await RunForEachIndex(loop_, objects.size(), kMaxConcurrency, sync);
+    co_await scrubber_.VerifyHeaders(start_time);
     co_return failure;
   }
 
@@ -91,7 +97,12 @@ class ReplicaService final : public ReplicaHolder {
   Task<Status> SyncReplica(ObjectId object, Status& failure) {
     if (const HeldReplica* replica = claims_.Find(object)) {
       const Status status = co_await store_.SyncCopy(replica->copy);
-      if (!status.ok() && claims_.Find(object) != nullptr) failure = status;
+      // Nothing can be saved of an unreadable copy, and its shard does not count it.
+      replica = claims_.Find(object);
+      if (!status.ok() && replica != nullptr &&
+          replica->claim.condition != CopyCondition::kUnreadable) {
+        failure = status;
+      }
     }
     co_return Status();
   }
@@ -125,7 +136,11 @@ class ReplicaService final : public ReplicaHolder {
       ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
       co_await VerifyCopy(object);  // The scrub does not cover cache copies.
     }
+    // The reference keeps the file until the shard has decided on the replacement.
+    const CopyResult quarantined_copy = DetachQuarantinedCopy(request);
+    ROSTRUM_CO_RETURN_IF_ERROR(quarantined_copy);
     const CopyResult copy = co_await FetchUnlessCancelled(request);
+    if (copy.code() == ErrorCode::kCancelled) cleanups_.Spawn(RemoveUnclaimedCopy(object));
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, RepairAdmission::GetPurpose(request)));
 
@@ -139,6 +154,36 @@ class ReplicaService final : public ReplicaHolder {
     if (is_listed) co_return Status();
     co_return MakeError(ErrorCode::kNotFound, "the shard did not accept version {} of {:?}",
                         request.record.version, request.record.object.name);
+  }
+
+  // The store has one copy of an object, so an unreadable one has to leave it while this node
+  // fetches the replacement. Its claim keeps it. Returns null if the node has no such copy.
+  CopyResult DetachQuarantinedCopy(const ReplicateVersionRequest& request) {
+    const ObjectId object = request.record.object.id;
+    const HeldReplica* replica = claims_.Find(object);
+    if (replica == nullptr || replica->claim.condition == CopyCondition::kIntact) {
+      return std::shared_ptr<Copy>();
+    }
+    if (replica->claim.condition != CopyCondition::kUnreadable || replica->version == 0) {
+      return Status(ErrorCode::kUnavailable, "the node's copy is on a failing disk");
+    }
+    if (request.durability == Durability::kDisk)
+      ROSTRUM_RETURN_IF_ERROR(store_.GetDiskMonitor().failure());
+    if (store_.FindCopy(object) == replica->copy) store_.RemoveCopy(object);
+    return replica->copy;
+  }
+
+  // A reader that has joined the fetch of a cancelled repair completes a copy that nothing claims.
+  Task<> RemoveUnclaimedCopy(ObjectId object) {
+    const std::weak_ptr<Copy> fetched_copy = store_.FindCopy(object);
+    while (fetcher_.IsFetching(object) || fetch_results_.contains(object)) {
+      co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());
+    }
+    const std::shared_ptr<Copy> copy = store_.FindCopy(object);
+    const HeldReplica* replica = claims_.Find(object);
+    if (copy == fetched_copy.lock() && (replica == nullptr || replica->copy != copy)) {
+      store_.RemoveCopy(object);
+    }
   }
 
   Task<CopyResult> FetchUnlessCancelled(const ReplicateVersionRequest& request) {
@@ -189,8 +234,12 @@ class ReplicaService final : public ReplicaHolder {
   }
 
   Result<std::vector<ObjectId>> HandleProbeCopies(ProbeCopiesRequest request) {
-    if (verifier_.has_recovered()) {
-      std::erase_if(request.objects, [this](ObjectId object) { return !FindCompleteCopy(object); });
+    // The scan of a hung disk may never end.
+    if (verifier_.has_recovered() || !store_.GetDiskMonitor().failure().ok()) {
+      std::erase_if(request.objects, [this](ObjectId object) {
+        const bool has_copy = claims_.Find(object) != nullptr || FindCompleteCopy(object);
+        return !has_copy || quarantine_.IsPresumedLost(object);
+      });
     }
     return std::move(request.objects);
   }
@@ -209,10 +258,13 @@ class ReplicaService final : public ReplicaHolder {
   std::multimap<ObjectId, Future<CopyResult>> fetch_results_;  // One per running request.
   ReplicaClaims claims_;
   ReplicaOfferer offerer_;
+  ReplicaQuarantine quarantine_{loop_, view_, claims_, offerer_};
   ReplicaVerifier verifier_;
+  ReplicaScrubber scrubber_{loop_, store_, claims_, verifier_, quarantine_};
   ReplicaReceiver receiver_;
   ReplicaOverflow overflow_;
   RepairAdmission repair_admission_;
+  TaskGroup cleanups_;
   RpcHandlers handlers_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "cluster/domain_balance.h"
 #include "cluster/leader_client.h"
@@ -36,8 +37,10 @@ class ReplicaHolder {
   // It includes the standby replicas that other nodes have placed here.
   virtual DomainBalance& GetDomainBalance() = 0;
 
-  // Re-reads the copy of `object`. If it is corrupt, removes it and reports it to its shard.
+  // Re-reads the copy of `object`. If that fails, quarantines or removes it, and tells its shard.
   virtual Task<> VerifyCopy(ObjectId object) = 0;
+  // Returns an empty string unless a replica is unreadable, or recently was.
+  virtual std::string DescribeReadErrors() const = 0;
 
   // Refuses every further claim, so that none is made after the last SyncAllReplicas.
   virtual void StopClaiming() = 0;

@@ -2,25 +2,29 @@
 
 #include <algorithm>
 #include <bit>
+#include <deque>
+#include <queue>
 
 #include "base/errors.h"
 #include "base/for_each_index.h"
 #include "base/log.h"
+#include "store/disk_monitor.h"
 
 namespace rostrum {
 
 ReplicaVerifier::ReplicaVerifier(EventLoop& loop, ClusterView& view, LeaderClient& leaders,
-                                 Store& store, ReplicaClaims& claims, ReplicaOfferer& offerer)
+                                 Store& store, ReplicaClaims& claims, ReplicaOfferer& offerer,
+                                 ReplicaQuarantine& quarantine)
     : loop_(loop),
       view_(view),
       leaders_(leaders),
       store_(store),
       claims_(claims),
-      offerer_(offerer) {
+      offerer_(offerer),
+      quarantine_(quarantine) {
   store_.SetReadErrorHandler([this](ObjectId object) { VerifyCopy(object); });
   tasks_.Spawn(WatchIncarnation());
   tasks_.Spawn(RecoverCopies());
-  tasks_.Spawn(ScrubReplicas());
 }
 
 ReplicaVerifier::~ReplicaVerifier() { store_.SetReadErrorHandler(nullptr); }
@@ -33,26 +37,39 @@ Future<Status> ReplicaVerifier::VerifyCopy(ObjectId object) {
 }
 
 Task<> ReplicaVerifier::RunVerification(ObjectId object) {
-  constexpr int kMaxAttemptCount = 3;
-  Status status(ErrorCode::kNotFound, "the node has no complete copy");
-  const std::shared_ptr<Copy> copy = store_.FindCopy(object);
-  if (copy && copy->GetChecksum()) {
-    status = co_await store_.VerifyCopy(copy);
-    // Unlike wrong bytes, a failed read can be transient.
-    for (int i = 1; i < kMaxAttemptCount && status.code() == ErrorCode::kIoError; ++i) {
-      co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());
-      status = co_await store_.VerifyCopy(copy);
-    }
-    if (!status.ok() && status.code() != ErrorCode::kUnavailable &&
-        store_.FindCopy(object) == copy) {
-      DeleteBadCopy(copy->GetDescriptor(), status);
-    }
-  }
+  const VerificationScope scope;
+  const Status status = co_await AssessCopy(object, scope);
   verifications_.extract(object).mapped().SetValue(status);
 }
 
+Task<Status> ReplicaVerifier::AssessCopy(ObjectId object, VerificationScope scope) {
+  // A repair that has failed to replace a quarantined copy leaves it outside the store.
+  if (const HeldReplica* replica = claims_.Find(object);
+      replica != nullptr && !store_.FindCopy(object)) {
+    store_.ReinsertCopy(replica->copy);
+  }
+  const std::shared_ptr<Copy> copy = store_.FindCopy(object);
+  if (!copy || !copy->GetChecksum())
+    co_return Status(ErrorCode::kNotFound, "the node has no complete copy");
+  const Status status = co_await store_.VerifyCopy(copy, scope);
+  const bool is_inconclusive =
+      status.code() == ErrorCode::kUnavailable && store_.GetDiskMonitor().failure().ok();
+  if (is_inconclusive || store_.FindCopy(object) != copy) co_return status;
+
+  HeldReplica* replica = claims_.Find(object);
+  if (status.code() == ErrorCode::kCorruption && copy->PinMemory()) {
+    // Unlike a disk, RAM cannot return the right bytes later.
+    DeleteBadCopy(copy->GetDescriptor(), status);
+  } else if (replica != nullptr && replica->copy == copy) {
+    using enum CopyCondition;
+    const CopyCondition readable_condition =
+        store_.DependsOnFailingDisk(*copy) ? kOnFailingDisk : kIntact;
+    quarantine_.RecordCondition(*replica, status.ok() ? readable_condition : kUnreadable, status);
+  }
+  co_return status;
+}
+
 void ReplicaVerifier::DeleteBadCopy(const ObjectDescriptor& object, const Status& error) {
-  // A failed disk can have a million copies.
   if (std::has_single_bit(++bad_copy_count_)) {
     Log(LogLevel::kError, "deleting a bad copy of {:?} ({} so far): {}", object.name,
         bad_copy_count_, error.message());
@@ -85,6 +102,7 @@ Task<Result<ReplicaClaim>> ReplicaVerifier::ClaimCopy(std::shared_ptr<Copy> copy
   if (store_.FindCopy(object) != copy)
     co_return Status(ErrorCode::kNotFound, "the copy was removed");
   const ReplicaClaim claim = claims_.Claim(copy).claim;
+  if (earlier == nullptr && store_.DependsOnFailingDisk(*copy)) VerifyCopy(object);
   if (claim.durability < durability) ROSTRUM_CO_RETURN_IF_ERROR(co_await store_.SyncCopy(copy));
 
   HeldReplica* replica = claims_.Find(object, claim.id);
@@ -97,7 +115,8 @@ Task<Result<ReplicaClaim>> ReplicaVerifier::ClaimCopy(std::shared_ptr<Copy> copy
 
 void ReplicaVerifier::ResolveClaim(const HeldReplica& replica) {
   if (claims_.IsCurrent(replica)) {
-    if (replica.version == 0) offerer_.Offer(replica);
+    if (replica.version == 0 || replica.claim.condition != CopyCondition::kIntact)
+      offerer_.Offer(replica);
   } else if (claims_.CanClaim()) {
     stale_objects_.push_back(replica.copy->GetDescriptor().id);
     if (renewal_.GetTaskCount() == 0) renewal_.Spawn(RenewStaleClaims());
@@ -106,6 +125,7 @@ void ReplicaVerifier::ResolveClaim(const HeldReplica& replica) {
 
 Task<Status> ReplicaVerifier::AwaitRecovery() {
   if (!has_recovered_) {
+    ROSTRUM_CO_RETURN_IF_ERROR(store_.GetDiskMonitor().failure());
     co_await recovery_finished_.Wait(loop_.MakeDeadline(view_.settings().failure_timeout));
   }
   if (has_recovered_) co_return Status();
@@ -113,12 +133,24 @@ Task<Status> ReplicaVerifier::AwaitRecovery() {
 }
 
 Task<> ReplicaVerifier::RecoverCopies() {
-  const std::vector<std::shared_ptr<Copy>> copies = co_await store_.TakeRecoveredCopies();
+  constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
+  constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
+  const TimePoint start_time = loop_.GetTime();
+  AdoptCopies(co_await store_.TakeRecoveredCopies());
+  has_recovered_ = true;
+  recovery_finished_.NotifyAll();
+  while (true) {
+    const Duration delay =
+        std::clamp((loop_.GetTime() - start_time) / 8, kMinRetryDelay, kMaxRetryDelay);
+    co_await store_.GetDiskMonitor().WaitForChange(loop_.MakeDeadline(delay));
+    AdoptCopies(co_await store_.RecoverUnreadableFiles());
+  }
+}
+
+void ReplicaVerifier::AdoptCopies(const std::vector<std::shared_ptr<Copy>>& copies) {
   for (const std::shared_ptr<Copy>& copy : copies) {
     if (store_.FindCopy(copy->GetDescriptor().id) == copy) ResolveClaim(claims_.Add(copy));
   }
-  has_recovered_ = true;
-  recovery_finished_.NotifyAll();
   if (!copies.empty()) Log(LogLevel::kInfo, "found {} copies on disk", copies.size());
 }
 
@@ -137,12 +169,39 @@ Task<> ReplicaVerifier::RenewStaleClaims() {
   constexpr size_t kMaxConcurrency = 8;
   for (Duration delay{}; !stale_objects_.empty(); delay = view_.settings().GetSuspicionTimeout()) {
     co_await Sleep(loop_, delay);
-    std::vector<ObjectId> objects = std::exchange(stale_objects_, {});
-    // A coordinator numbers its objects in order, so a name's older versions come first.
-    std::ranges::sort(objects);
+    const std::vector<ObjectId> objects = co_await TakeStaleObjects();
     const IndexedOperation renew = [&](size_t index) { return RenewClaim(objects[index]); };
     std::ignore = co_await RunForEachIndex(loop_, objects.size(), kMaxConcurrency, renew);
   }
+}
+
+// A get reads an unverified copy, but a step is complete only once its copies are verified. So the
+// newest version of every name, from which a restarted job continues, comes before any older one.
+Task<std::vector<ObjectId>> ReplicaVerifier::TakeStaleObjects() {
+  constexpr size_t kStepSize = 4096;
+  std::vector<ObjectId> objects = std::exchange(stale_objects_, {});
+  // A coordinator numbers its objects in order. Unlike a sort, a heap divides into short steps.
+  std::priority_queue<ObjectId> heap;
+  for (const ObjectId object : objects) {
+    heap.push(object);
+    if (heap.size() % kStepSize == 0) co_await Sleep(loop_, Duration::zero());
+  }
+  PartitionedMap<uint64_t, size_t> newer_counts;  // By a hash of the name and the coordinator.
+  std::deque<std::vector<ObjectId>> objects_by_age;
+  for (; !heap.empty(); heap.pop()) {
+    if (heap.size() % kStepSize == 0) co_await Sleep(loop_, Duration::zero());
+    const HeldReplica* replica = claims_.Find(heap.top());
+    if (replica == nullptr) continue;
+    const size_t age =
+        newer_counts[HashText(replica->copy->GetDescriptor().name) ^ heap.top().origin]++;
+    if (age == objects_by_age.size()) objects_by_age.emplace_back();
+    objects_by_age[age].push_back(heap.top());
+  }
+  objects.clear();
+  for (const std::vector<ObjectId>& group : objects_by_age) {
+    objects.insert(objects.end(), group.begin(), group.end());
+  }
+  co_return objects;
 }
 
 Task<Status> ReplicaVerifier::RenewClaim(ObjectId object) {
@@ -153,38 +212,13 @@ Task<Status> ReplicaVerifier::RenewClaim(ObjectId object) {
   // A copy that cannot be synced is offered as it is, because it may be the last one.
   std::ignore = co_await ClaimCopy(copy, protection.durability);
   replica = claims_.Find(object);
-  if (replica != nullptr) ResolveClaim(*replica);
+  if (replica != nullptr) {
+    // The shard decides when an unreadable copy is deleted, so that needs a claim too.
+    if (replica->claim.condition == CopyCondition::kUnreadable) claims_.Claim(replica->copy);
+    ResolveClaim(*replica);
+  }
   co_await Sleep(loop_, Duration::zero());  // Nothing above suspends for an inline copy in RAM.
   co_return Status();
-}
-
-Task<> ReplicaVerifier::ScrubReplicas() {
-  // A terabyte takes 35 hours, at about 0.1% of a core and 1% of a disk.
-  constexpr uint64_t kBytesPerSecond = 8 * kMiB;
-  constexpr uint64_t kMinBytesPerCopy = 64 * kKiB;
-  constexpr Duration kPassInterval = std::chrono::minutes(1);
-  constexpr int kBusyDelayFactor = 31;  // While spill or readers use the disk.
-  const auto get_disk_traffic_bytes = [this] {
-    const NodeUsage usage = store_.GetUsage();
-    return usage.disk_written_bytes + usage.disk_read_bytes;
-  };
-  while (true) {
-    co_await Sleep(loop_, kPassInterval);
-    const std::vector<ObjectId> objects = claims_.ListObjects();
-    uint64_t verified_bytes = 0;
-    for (const ObjectId object : objects) {
-      const HeldReplica* replica = claims_.Find(object);
-      if (replica == nullptr) continue;
-      verified_bytes += std::max(replica->copy->GetDescriptor().size, kMinBytesPerCopy);
-      std::ignore = co_await AwaitValue(VerifyCopy(object));
-      const std::chrono::seconds delay(verified_bytes / kBytesPerSecond);
-      verified_bytes %= kBytesPerSecond;
-      const uint64_t disk_traffic_bytes = get_disk_traffic_bytes();
-      co_await Sleep(loop_, delay);
-      if (get_disk_traffic_bytes() != disk_traffic_bytes)
-        co_await Sleep(loop_, kBusyDelayFactor * delay);
-    }
-  }
 }
 
 }  // namespace rostrum

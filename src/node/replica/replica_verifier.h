@@ -4,20 +4,22 @@
 #include <memory>
 #include <vector>
 
-#include "node/replica/replica_offerer.h"
+#include "node/replica/replica_quarantine.h"
 
 namespace rostrum {
 
-// Keeps this node's claims true. It verifies copies on request and in a slow background scrub,
-// reports the bad ones (I6), and verifies and offers every copy in each new incarnation (I8, I9).
+// Keeps this node's claims true. It verifies copies on request, quarantines or deletes the bad ones
+// (I6, I18), and verifies and offers every copy in each new incarnation (I8, I9).
 class ReplicaVerifier {
  public:
   ReplicaVerifier(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store,
-                  ReplicaClaims& claims, ReplicaOfferer& offerer);
+                  ReplicaClaims& claims, ReplicaOfferer& offerer, ReplicaQuarantine& quarantine);
   ~ReplicaVerifier();
 
-  // Concurrent calls share one check. A bad replica or cache copy is deleted before the result is
-  // set. The result is kUnavailable if the check could not run.
+  // Runs Store::VerifyCopy and acts on its result. A copy that is corrupt in RAM is deleted, and a
+  // replica's condition is updated.
+  Task<Status> AssessCopy(ObjectId object, VerificationScope scope);
+  // AssessCopy for the data. Concurrent calls share one check.
   Future<Status> VerifyCopy(ObjectId object);
 
   // Returns a current claim, with at least `durability`, on a complete copy that is not cache. Even
@@ -36,10 +38,11 @@ class ReplicaVerifier {
   void DeleteBadCopy(const ObjectDescriptor& object, const Status& error);
   Task<> ReportBadReplica(ReportBadReplicaRequest request);
   Task<> RecoverCopies();
+  void AdoptCopies(const std::vector<std::shared_ptr<Copy>>& copies);
   Task<> WatchIncarnation();
   Task<> RenewStaleClaims();
+  Task<std::vector<ObjectId>> TakeStaleObjects();
   Task<Status> RenewClaim(ObjectId object);
-  Task<> ScrubReplicas();
 
   EventLoop& loop_;
   ClusterView& view_;
@@ -47,6 +50,7 @@ class ReplicaVerifier {
   Store& store_;
   ReplicaClaims& claims_;
   ReplicaOfferer& offerer_;
+  ReplicaQuarantine& quarantine_;
   std::map<ObjectId, Future<Status>> verifications_;
   std::vector<ObjectId> stale_objects_;
   bool has_recovered_ = false;

@@ -24,6 +24,7 @@ bool IsProtected(const ShardState& state, const std::string& name, const Version
   std::set<DomainId> domains;
   for (const Replica& replica : row.replicas) {
     if (map.IsLive(replica.node, replica.incarnation) &&
+        replica.condition != CopyCondition::kUnreadable &&
         replica.durability >= protection.durability) {
       domains.insert(map.FindNode(replica.node)->domain);
     }
@@ -164,6 +165,8 @@ void InvariantChecker::CheckCopies(const VersionRow& row) {
     const SimulatedHost& host = space_.GetHost(replica.node);
     if (!host.process || start_counts_[{replica.node, replica.incarnation}] != host.start_count)
       continue;
+    // An unreadable copy is outside the store while its own node fetches the replacement.
+    if (replica.condition == CopyCondition::kUnreadable) continue;
     const std::shared_ptr<Copy> copy = host.process->store->FindCopy(row.object);
     ASSERT_TRUE(copy && copy->GetChecksum() == row.checksum)
         << "I1, I3 or I9: " << host.contact.name << " lacks its listed replica of put " << row.step;

@@ -103,7 +103,7 @@ TEST_F(ShardReplicasTest, StepWithoutAResponsiveHolderIsUndecidedUntilItIsLost) 
   const CommitRequest put = PutVersion("s/a", 7);
   CountStepsRequest request{.pattern = "s/*", .max_step = 7, .limit = 1};
   const auto is_undecided = ElementsAre(Pair(7, FieldsAre(0, 1)));
-  map.phase = SpacePhase::kRestarting;
+  ChangePhase(SpacePhase::kRestarting);
   RestartNode(0);
   EXPECT_THAT(reader.Read(request), is_undecided);
   map.phase = SpacePhase::kRunning;
@@ -225,6 +225,57 @@ TEST_F(ShardReplicasTest, BadReplicaIsRemovedAndFenced) {
   EXPECT_EQ(OfferReplica(put, MakeClaim(0)), 1);
   ASSERT_TRUE(Apply(report).ok());
   EXPECT_THAT(ListHolders("s/a"), ElementsAre(1, 0));
+}
+
+TEST_F(ShardReplicasTest, HolderThatPredatesAColdStartMakesNoReplicaSurplus) {
+  const CommitRequest put = PutVersion("s/a");
+  ChangePhase(SpacePhase::kRestarting);
+  RestartNode(2);
+  EXPECT_EQ(OfferReplica(put, MakeClaim(2)), 1);
+  EXPECT_THAT(ListHolders("s/a"), ElementsAre(0, 1, 2));
+  RestartNode(1);
+  EXPECT_EQ(OfferReplica(put, MakeClaim(1)), 1);
+  EXPECT_THAT(ListHolders("s/a"), ElementsAre(1, 2));
+}
+
+TEST_F(ShardReplicasTest, DrainContinuesAfterAnAbandonedShutdown) {
+  const CommitRequest put = PutVersion("s/a");
+  SetNodeState(0, NodeState::kDraining);
+  ChangePhase(SpacePhase::kStopping);
+  EXPECT_EQ(OfferReplica(put, MakeClaim(2)), 1);
+  ChangePhase(SpacePhase::kRunning);
+  EXPECT_EQ(state.replicas().surplus_versions().size(), 1);
+  ASSERT_TRUE(Apply(TickCommand{{put.object.id}}).ok());
+  EXPECT_THAT(ListHolders("s/a"), ElementsAre(1, 2));
+}
+
+TEST_F(ShardReplicasTest, ImpairedReplicaIsDroppedOnlyAfterItsReplacementCommits) {
+  for (const auto condition : {CopyCondition::kOnFailingDisk, CopyCondition::kUnreadable}) {
+    CommitRequest put = PutVersion("s/a");
+    put.claims[0].condition = condition;
+    EXPECT_TRUE(OfferReplica(put, put.claims[0]));
+    EXPECT_EQ(state.effects().degraded_versions.size(), 1);
+    EXPECT_EQ(GetTotals("s").under_protected_count, condition == CopyCondition::kUnreadable);
+    EXPECT_TRUE(OfferReplica(put, MakeClaim(2)));
+    EXPECT_THAT(ListHolders("s/a"), ElementsAre(1, 2));
+  }
+}
+
+TEST_F(ShardReplicasTest, UnreadableReplicaCountsAgainOnlyUnderANewClaim) {
+  const CommitRequest put = PutVersion("s/a");
+  ReplicaClaim unreadable_claim = put.claims[0];
+  unreadable_claim.condition = CopyCondition::kUnreadable;
+  OfferReplica(put, unreadable_claim);
+  OfferReplica(put, put.claims[0]);
+  SetNodeState(1, NodeState::kDead);
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kLost);
+  EXPECT_THAT(ListPendingDrops(), IsEmpty());
+
+  EXPECT_EQ(OfferReplica(put, MakeClaim(0)), 1);
+  OfferReplica(put, unreadable_claim);
+  EXPECT_EQ(OfferReplica(put, MakeClaim(2)), 1);
+  EXPECT_THAT(ListHolders("s/a"), ElementsAre(0, 2));
 }
 
 TEST_F(ShardReplicasTest, DropIsPendingUntilConfirmedOrItsIncarnationEnds) {

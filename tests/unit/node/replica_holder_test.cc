@@ -165,7 +165,10 @@ TEST_F(ReplicaHolderTest, ScrubReportsCorruptionInEitherTier) {
   FindCopy(kFirst, large_)->PinMemory()->GetChunk(3)[0] ^= std::byte{1};
   GetDisk(kFirst).files.begin()->second.contents[kMiB] ^= std::byte{1};
   loop_.RunFor(minutes(2));
-  EXPECT_THAT(bad_replicas_, testing::UnorderedElementsAre(in_memory, on_disk));
+  EXPECT_THAT(bad_replicas_, ElementsAre(in_memory));
+  ASSERT_EQ(offers_.size(), 1);
+  EXPECT_EQ(offers_[0].claim.id, on_disk);
+  EXPECT_EQ(offers_[0].claim.condition, CopyCondition::kUnreadable);
   EXPECT_EQ(FindCopy(kFirst, large_), nullptr);
 }
 

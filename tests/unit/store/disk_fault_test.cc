@@ -86,6 +86,26 @@ TEST_F(DiskFaultTest, VerificationRestoresEitherTierFromTheOther) {
   ExpectIntact({object});
 }
 
+TEST_F(DiskFaultTest, ReadErrorKeepsTheFileOfACopyThatIsAlsoInMemory) {
+  const ObjectDescriptor object = *PutObject(kMiB);
+  ASSERT_TRUE(SyncObject(object).ok());
+  disk_.conditions = {.fails_reads = true, .fails_writes = true};
+  EXPECT_TRUE(VerifyObject(object).ok());
+  EXPECT_TRUE(store_->DependsOnFailingDisk(*FindCopy(object)));
+  loop_.RunFor(seconds(30));
+  disk_.conditions = {};
+  EXPECT_EQ(RestartAndRecover(), 1);
+  ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, VerificationRewritesACopyWhoseHeaderIsDamaged) {
+  const ObjectDescriptor object = *PutObject(9 * kMiB);
+  GetNewestFile()[30] ^= std::byte{1};
+  EXPECT_TRUE(VerifyObject(object).ok());
+  EXPECT_EQ(RestartAndRecover(), 1);
+  ExpectIntact({object});
+}
+
 TEST_F(DiskFaultTest, VerificationDetectsCorruptMemory) {
   const ObjectDescriptor object = *PutObject(100);
   FindCopy(object)->PinMemory()->GetChunk(0)[99] ^= std::byte{1};

@@ -78,7 +78,8 @@ class StoreFixture : public testing::Test {
   }
 
   Status VerifyObject(const ObjectDescriptor& object) {
-    return loop_.RunTask(store_->VerifyCopy(FindCopy(object)));
+    return loop_.RunTask(
+        store_->VerifyCopy(FindCopy(object), {.min_header_check_time = kNoDeadline}));
   }
 
   SimulatedLoop loop_;

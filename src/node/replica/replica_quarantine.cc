@@ -1,0 +1,98 @@
+#include "node/replica/replica_quarantine.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/log.h"
+
+namespace rostrum {
+namespace {
+
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
+constexpr size_t kMaxRetryBatchSize = 1024;
+// Repair can replace the copies faster than a monitor polls the status.
+constexpr Duration kErrorReportTime = std::chrono::seconds(15);
+
+}  // namespace
+
+void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition condition,
+                                        const Status& error) {
+  const ObjectDescriptor& object = replica.copy->GetDescriptor();
+  const CopyCondition previous_condition = replica.claim.condition;
+  if (condition != CopyCondition::kIntact) {
+    const auto [entry, is_new] = entries_.try_emplace(object.id);
+    if (is_new) {
+      retries_.emplace(loop_.MakeDeadline(kMinRetryDelay), object.id);
+      retry_added_.NotifyAll();
+    }
+    if (condition != previous_condition) entry->second.start_time = loop_.GetTime();
+  }
+  if (const auto entry = entries_.find(object.id); entry != entries_.end()) {
+    entry->second.error = error.code();
+  }
+  if (condition == previous_condition) return;
+  if (!error.ok()) RecordError(object, error);
+
+  const bool is_current = claims_.IsCurrent(replica);
+  if (is_current && condition < previous_condition) {
+    // A late commit could still list an undecided claim. The next retry renews it.
+    if (replica.version == 0) return;
+    claims_.RenewGeneration(replica);
+  }
+  replica.claim.condition = condition;
+  // The other claims are offered when they are renewed, or when their put ends.
+  if (is_current && !claims_.IsPutActive(object.id)) offerer_.Offer(replica);
+}
+
+void ReplicaQuarantine::RecordError(const ObjectDescriptor& object, const Status& error) {
+  last_error_ = error.message();
+  last_error_time_ = loop_.GetTime();
+  // A failed disk can have a million copies.
+  if (std::has_single_bit(++error_count_)) {
+    Log(LogLevel::kError, "quarantining a bad copy of {:?} ({} so far): {}", object.name,
+        error_count_, error.message());
+  }
+}
+
+Task<std::vector<ObjectId>> ReplicaQuarantine::AwaitDueObjects() {
+  const TimePoint due_time = retries_.empty() ? kNoDeadline : retries_.begin()->first;
+  co_await retry_added_.Wait(due_time);
+  std::vector<ObjectId> objects;
+  for (size_t count = 0;
+       count < kMaxRetryBatchSize && !retries_.empty() && loop_.HasPassed(retries_.begin()->first);
+       ++count) {
+    const ObjectId object = retries_.extract(retries_.begin()).mapped();
+    const HeldReplica* replica = claims_.Find(object);
+    if (replica == nullptr || replica->claim.condition == CopyCondition::kIntact) {
+      entries_.erase(object);
+      continue;
+    }
+    const Duration age = loop_.GetTime() - entries_.at(object).start_time;
+    retries_.emplace(loop_.MakeDeadline(std::clamp(age / 8, kMinRetryDelay, kMaxRetryDelay)),
+                     object);
+    objects.push_back(object);
+  }
+  co_return objects;
+}
+
+bool ReplicaQuarantine::IsPresumedLost(ObjectId object) const {
+  constexpr int kGraceFailureTimeouts = 8;
+  const HeldReplica* replica = claims_.Find(object);
+  if (replica == nullptr || replica->claim.condition != CopyCondition::kUnreadable) return false;
+  const Entry& entry = entries_.at(object);
+  return entry.error == ErrorCode::kCorruption ||
+         loop_.HasPassed(entry.start_time +
+                         kGraceFailureTimeouts * view_.settings().failure_timeout);
+}
+
+std::string ReplicaQuarantine::DescribeErrors() const {
+  if (error_count_ == 0 ||
+      (entries_.empty() && loop_.HasPassed(last_error_time_ + kErrorReportTime))) {
+    return "";
+  }
+  return fmt::format("{} replicas have been unreadable; the last error was: {}", error_count_,
+                     last_error_);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,99 @@
+#include "node/replica/replica_scrubber.h"
+
+#include <algorithm>
+
+#include "base/for_each_index.h"
+#include "store/disk_monitor.h"
+
+namespace rostrum {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+ReplicaScrubber::ReplicaScrubber(EventLoop& loop, Store& store, ReplicaClaims& claims,
+                                 ReplicaVerifier& verifier, ReplicaQuarantine& quarantine)
+    : loop_(loop), store_(store), claims_(claims), verifier_(verifier), quarantine_(quarantine) {
+  tasks_.Spawn(WatchDisk());
+  tasks_.Spawn(RetryQuarantinedReplicas());
+  tasks_.Spawn(ScrubReplicas());
+}
+
+Task<> ReplicaScrubber::VerifyHeaders(TimePoint min_check_time) {
+  return VerifyHeadersOf(claims_.ListObjects(), min_check_time);
+}
+
+Task<> ReplicaScrubber::VerifyHeadersOf(std::vector<ObjectId> objects, TimePoint min_check_time) {
+  constexpr size_t kMaxConcurrency = 8;
+  const IndexedOperation verify = [&](size_t index) {
+    return VerifyHeader(objects[index], min_check_time);
+  };
+  std::ignore = co_await RunForEachIndex(loop_, objects.size(), kMaxConcurrency, verify);
+}
+
+// Always succeeds, so that one failure does not end the pass.
+Task<Status> ReplicaScrubber::VerifyHeader(ObjectId object, TimePoint min_check_time) {
+  const VerificationScope scope{.includes_data = false, .min_header_check_time = min_check_time};
+  std::ignore = co_await verifier_.AssessCopy(object, scope);
+  co_await Sleep(loop_, Duration::zero());  // Nothing above suspends for a copy in RAM.
+  co_return Status();
+}
+
+// What has damaged one file has probably damaged others.
+Task<> ReplicaScrubber::WatchDisk() {
+  // A write that was running when the disk failed can finish after the first pass.
+  constexpr Duration kFailedDiskPassInterval = std::chrono::seconds(20);
+  DiskMonitor& monitor = store_.GetDiskMonitor();
+  const auto count_events = [&] { return monitor.change_count() + quarantine_.error_count(); };
+  TimePoint next_pass_time = kNoDeadline;
+  for (uint64_t handled_count = 0;;) {
+    co_await monitor.WaitForChange(loop_.MakeDeadline(kPollInterval));
+    if (count_events() == handled_count && !loop_.HasPassed(next_pass_time)) continue;
+    handled_count = count_events();
+    co_await VerifyHeaders(loop_.GetTime());
+    next_pass_time =
+        monitor.failure().ok() ? kNoDeadline : loop_.MakeDeadline(kFailedDiskPassInterval);
+  }
+}
+
+// The store also reads the data of a copy if that has failed before.
+Task<> ReplicaScrubber::RetryQuarantinedReplicas() {
+  while (true) {
+    std::vector<ObjectId> objects = co_await quarantine_.AwaitDueObjects();
+    auto verification = VerifyHeadersOf(std::move(objects), loop_.GetTime());
+    co_await verification;
+  }
+}
+
+Task<> ReplicaScrubber::ScrubReplicas() {
+  // A terabyte takes 35 hours, at about 0.1% of a core and 1% of a disk.
+  constexpr uint64_t kBytesPerSecond = 8 * kMiB;
+  constexpr uint64_t kMinBytesPerCopy = 64 * kKiB;
+  constexpr Duration kPassInterval = std::chrono::minutes(1);
+  constexpr int kBusyDelayFactor = 31;  // While spill or readers use the disk.
+  const auto get_disk_traffic_bytes = [this] {
+    const NodeUsage usage = store_.GetUsage();
+    return usage.disk_written_bytes + usage.disk_read_bytes;
+  };
+  while (true) {
+    co_await Sleep(loop_, kPassInterval);
+    const std::vector<ObjectId> objects = claims_.ListObjects();
+    const VerificationScope scope{.min_header_check_time = loop_.GetTime()};
+    uint64_t verified_bytes = 0;
+    for (const ObjectId object : objects) {
+      const HeldReplica* replica = claims_.Find(object);
+      if (replica == nullptr) continue;
+      verified_bytes += std::max(replica->copy->GetDescriptor().size, kMinBytesPerCopy);
+      std::ignore = co_await verifier_.AssessCopy(object, scope);
+      const std::chrono::seconds delay(verified_bytes / kBytesPerSecond);
+      verified_bytes %= kBytesPerSecond;
+      const uint64_t disk_traffic_bytes = get_disk_traffic_bytes();
+      co_await Sleep(loop_, delay);
+      if (get_disk_traffic_bytes() != disk_traffic_bytes)
+        co_await Sleep(loop_, kBusyDelayFactor * delay);
+    }
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,119 @@
+#include "protocol/repair_messages.h"
+#include "replica_fixture.h"
+
+namespace rostrum {
+namespace {
+
+using std::chrono::minutes;
+using std::chrono::seconds;
+using testing::IsEmpty;
+
+class ReplicaQuarantineTest : public ReplicaFixture {
+ protected:
+  bool IsReadable(NodeId node) {
+    const Result<Bytes> contents = loop_.RunTask(ReadAllChunks(loop_, FindCopy(node, object_)));
+    return contents.ok() && *contents == MakeTestContents(object_);
+  }
+
+  Bytes& GetFile(NodeId node) { return GetDisk(node).files.begin()->second.contents; }
+
+  const ObjectDescriptor object_ = MakeTestObject(1, 9 * kMiB);  // Larger than the arena.
+};
+
+TEST_F(ReplicaQuarantineTest, CopyOutlastsReadErrorsOrAHangAndGetsANewClaim) {
+  using Conditions = SimulatedDisk::Conditions;
+  CommitVersion(kFirst, object_);
+  for (const auto fault : {&Conditions::fails_reads, &Conditions::is_hung}) {
+    offers_.clear();
+    GetDisk(kFirst).conditions.*fault = true;
+    loop_.RunFor(seconds(20));
+    ASSERT_EQ(offers_.size(), 1);
+    EXPECT_EQ(offers_[0].claim.condition, CopyCondition::kUnreadable);
+    EXPECT_EQ(Call(kFirst, ProbeCopiesRequest{{object_.id}})->size(), 1);
+    loop_.RunFor(minutes(10));
+    EXPECT_THAT(*Call(kFirst, ProbeCopiesRequest{{object_.id}}), IsEmpty());
+
+    GetDisk(kFirst).conditions = {};
+    loop_.RunFor(seconds(5));
+    ASSERT_EQ(offers_.size(), 2);
+    EXPECT_EQ(offers_[1].claim.condition, CopyCondition::kIntact);
+    EXPECT_GT(offers_[1].claim.id, offers_[0].claim.id);
+    EXPECT_TRUE(IsReadable(kFirst));
+  }
+}
+
+TEST_F(ReplicaQuarantineTest, ReadOnlyDiskAffectsOnlyTheReplicasThatDependOnIt) {
+  CommitVersion(kFirst, object_);
+  CommitVersion(kFirst, MakeTestObject(2, 100), Durability::kDisk);
+  const ObjectId in_memory = CommitVersion(kFirst, MakeTestObject(3, 100)).object.id;
+  GetDisk(kFirst).conditions.fails_writes = true;
+  loop_.RunFor(seconds(10));
+  ASSERT_EQ(offers_.size(), 2);
+  for (const ReplicaOffer& offer : offers_) {
+    EXPECT_NE(offer.object, in_memory);
+    EXPECT_EQ(offer.claim.condition, CopyCondition::kOnFailingDisk);
+  }
+}
+
+TEST_F(ReplicaQuarantineTest, CorruptCopyIsKeptUntilItsOwnNodeHasFetchedAReplacement) {
+  CommitVersion(kFirst, object_);
+  const ReplicateVersionRequest request{.record = CommitVersion(kSecond, object_)};
+  const SpillFileId corrupt_file = GetDisk(kFirst).files.begin()->first;
+  GetFile(kFirst)[kMiB] ^= std::byte{1};
+  loop_.RunFor(minutes(2));
+
+  GetDisk(kSecond).conditions.fails_reads = true;
+  EXPECT_FALSE(Call(kFirst, request).ok());
+  GetDisk(kSecond).conditions = {};
+  loop_.RunFor(minutes(1));
+  EXPECT_TRUE(GetDisk(kFirst).files.contains(corrupt_file));
+  EXPECT_NE(FindCopy(kFirst, object_), nullptr);
+
+  EXPECT_TRUE(Call(kFirst, request).ok());
+  loop_.RunFor(seconds(1));
+  EXPECT_EQ(offers_.back().claim.condition, CopyCondition::kIntact);
+  EXPECT_FALSE(GetDisk(kFirst).files.contains(corrupt_file));
+  EXPECT_TRUE(IsReadable(kFirst));
+}
+
+TEST_F(ReplicaQuarantineTest, ScrubRewritesTheDamagedHeaderOfAPackBlock) {
+  const ObjectDescriptor object =
+      CommitVersion(kFirst, MakeTestObject(2, 100), Durability::kDisk).object;
+  GetFile(kFirst)[30] ^= std::byte{1};
+  loop_.RunFor(minutes(2));
+  RestartAfterPowerLoss(kFirst);
+  EXPECT_EQ(*Call(kFirst, ReadInlineRequest{object.id}), MakeTestContents(object));
+}
+
+TEST_F(ReplicaQuarantineTest, RestartedNodeVerifiesTheNewestVersionOfEachNameFirst) {
+  constexpr uint64_t kObjectCount = 200;
+  for (uint64_t number = 1; number <= kObjectCount; ++number) {
+    const char* name = number <= kObjectCount / 2 ? "stream/early" : "stream/late";
+    CommitVersion(kFirst, MakeTestObject(number, 100, name), Durability::kDisk);
+  }
+  RestartAfterPowerLoss(kFirst);
+  ASSERT_EQ(offers_.size(), kObjectCount);
+  std::vector<uint64_t> first_numbers;
+  for (size_t index = 0; index < 32; ++index)
+    first_numbers.push_back(offers_[index].object.counter);
+  EXPECT_THAT(first_numbers, testing::IsSupersetOf({kObjectCount / 2, kObjectCount}));
+}
+
+TEST_F(ReplicaQuarantineTest, CancelledRepairThatAReaderHasJoinedLeavesNoCopy) {
+  const ReplicateVersionRequest request{.record = CommitVersion(kFirst, object_)};
+  GetDisk(kFirst).conditions.max_delay = std::chrono::milliseconds(100);
+  const Future<Result<LoadReport>> repair(loop_);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(coordinator_.Call(kSecond, request, kNoDeadline), repair));
+  ASSERT_TRUE(loop_.RunUntil([&] { return FindCopy(kSecond, object_) != nullptr; }, seconds(1)));
+  coordinator_.Send(kSecond, CancelRepairNotice{object_.id});
+  EXPECT_TRUE(
+      loop_.RunTask(GetProcess(kSecond).fetcher.Fetch(request.record, CopyPurpose::kRead, {}))
+          .ok());
+  loop_.RunFor(minutes(1));
+  EXPECT_EQ(repair.GetValue().code(), ErrorCode::kCancelled);
+  EXPECT_EQ(FindCopy(kSecond, object_), nullptr);
+}
+
+}  // namespace
+}  // namespace rostrum
