@@ -76,6 +76,7 @@ The first three were found on paper. `tests/simulation/mutations.toml` removes e
 
 ## Beyond the tolerance
 
+This section predates the rule by domains in `voter-faults.md`.
 A rack can hold two of five voters, so rolling back one rack can make two disks stale. If the other
 three are running, an ordinary election is safe, but a recovery election could overtake it: two
 rolled-back and two lagging nodes are four votes. A candidate therefore tries a recovery that is not

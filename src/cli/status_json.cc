@@ -71,6 +71,7 @@ Json ConvertToJson(const SpaceStatus& status) {
                      {"regenerations", recipe.regeneration_count}};
   }
   return {{"tolerated_failures", status.tolerated_failures},
+          {"survivable_failures", status.survivable_failures},
           {"failure_domain", GetFailureDomainName(status.failure_domain)},
           {"problems", status.problems},
           {"versions", ConvertCounts(SumStreams(status))},

@@ -84,9 +84,9 @@ std::string DescribeProtection(const SpaceStatus& status) {
     for (const NodeStatus& node : status.nodes) domains.insert(node.entry.domain);
     text += " in " + FormatCount(domains.size(), domain_name);
   }
-  if (status.tolerated_failures == 0) return text + "; survives no failure";
+  if (status.survivable_failures == 0) return text + "; survives no failure";
   return text + "; survives the failure of any " +
-         FormatCount(status.tolerated_failures, domain_name);
+         FormatCount(status.survivable_failures, domain_name);
 }
 
 std::string FormatSection(TableRow header, std::vector<TableRow> rows, size_t row_limit) {

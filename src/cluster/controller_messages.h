@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/cluster_map.h"
+#include "protocol/directory_messages.h"
 #include "protocol/message.h"
 #include "protocol/session_messages.h"
 
@@ -61,6 +62,16 @@ struct SetNodeStateRequest {
   NodeState state = NodeState::kDraining;
 };
 
+// Sets NodeEntry::voter_fault, if `incarnation` is live.
+struct ReportVoterFaultRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "controller.ReportVoterFault"};
+  using Reply = MapChangeReply;
+
+  NodeId node{};
+  Incarnation incarnation{};
+  std::string fault;
+};
+
 // Enters or leaves SpacePhase::kStopping. The phase ends by itself unless the request is repeated
 // within each failure_timeout, so a coordinator that fails does not leave the space read-only.
 struct SetStoppingRequest {
@@ -73,6 +84,7 @@ struct SetStoppingRequest {
 struct ControllerStatus {
   NodeId leader{};
   std::vector<NodeId> voters;
+  QuorumStatus quorum;
 };
 
 struct ControllerStatusRequest {

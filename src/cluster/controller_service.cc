@@ -37,6 +37,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     handlers_.Register(this, &ControllerServiceImpl::HandleJoin);
     handlers_.Register(this, &ControllerServiceImpl::HandleStreamChange);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetNodeState);
+    handlers_.Register(this, &ControllerServiceImpl::HandleReportVoterFault);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetStopping);
     handlers_.Register(this, &ControllerServiceImpl::HandleStatus);
     tasks_.Spawn(FollowPlacement());
@@ -153,6 +154,15 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     return CommitChange([request](ClusterMap& map) { return SetNodeState(map, request); });
   }
 
+  ChangeTask HandleReportVoterFault(ReportVoterFaultRequest request) {
+    return CommitChange([request](ClusterMap& map) {
+      if (map.IsLive(request.node, request.incarnation)) {
+        map.nodes.at(request.node).voter_fault = request.fault;
+      }
+      return Status();
+    });
+  }
+
   ChangeTask HandleSetStopping(SetStoppingRequest request) {
     if (supervisor_) supervisor_->RenewStoppingLease();
     return CommitChange([request](ClusterMap& map) {
@@ -165,7 +175,9 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
 
   Result<ControllerStatus> HandleStatus(ControllerStatusRequest /*request*/) {
     if (!writer_) return MakeNotLeaderError();
-    return ControllerStatus{rpc_.local_node(), group_->GetStatus().voters};
+    const raft::GroupStatus status = group_->GetStatus();
+    return ControllerStatus{
+        rpc_.local_node(), status.voters, {status.voter_count, status.stalled_nodes}};
   }
 
   Rpc& rpc_;

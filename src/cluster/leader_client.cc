@@ -14,7 +14,7 @@ bool IsGroupLost(const ClusterSnapshot& snapshot, GroupId group) {
   if (snapshot.is_isolated || snapshot.map->phase != SpacePhase::kRunning) return false;
   const GroupPlacement& placement = snapshot.map->GetPlacement(group);
   return placement.has_failed_recovery ||
-         placement.HasLostMajority([&](NodeId node, Incarnation /*incarnation*/) {
+         snapshot.map->HasLostQuorum(group, [&](NodeId node, Incarnation /*incarnation*/) {
            return snapshot.map->IsDead(node) || snapshot.expired_suspects.contains(node);
          });
 }

@@ -14,6 +14,7 @@ namespace {
 constexpr int kStoppingLeaseTimeouts = 3;
 constexpr int kRestartGraceTimeouts = 8;   // Since the latest node came back.
 constexpr int kRecoveryGraceTimeouts = 4;  // Restarted voters first replay their logs.
+constexpr int kStalledLearnerTimeouts = 15;
 
 using ActiveVoters = decltype(GroupPlacement::active_voters);
 
@@ -31,11 +32,18 @@ bool HasConverged(const ClusterMap& map, GroupId group) {
          placement.active_voters == GetIncarnations(map, placement.voters);
 }
 
-// Returns the placement of `group` after it has reported `voters`.
-GroupPlacement RecordVoters(const ClusterMap& map, GroupId group,
-                            const std::vector<NodeId>& voters) {
+// Returns the placement of `group` after it has reported `status`.
+GroupPlacement RecordVoters(const ClusterMap& map, GroupId group, const ControllerStatus& status) {
+  const std::vector<NodeId>& voters = status.voters;
   GroupPlacement placement = map.GetPlacement(group);
   placement.has_failed_recovery = false;
+  for (const NodeId node : status.quorum.stalled_nodes) {
+    if (map.phase == SpacePhase::kRunning && !map.IsDead(node) &&
+        std::ranges::count(placement.stalled_learners, node) == 0) {
+      placement.stalled_learners.push_back(node);
+    }
+  }
+  for (const NodeId voter : voters) std::erase(placement.stalled_learners, voter);
   const bool is_complete = std::ranges::all_of(placement.voters, [&](NodeId voter) {
     return map.IsDead(voter) || std::ranges::count(voters, voter) > 0;
   });
@@ -50,8 +58,8 @@ GroupPlacement RecordVoters(const ClusterMap& map, GroupId group,
 // Returns the placement of `group` after it has had no leader for the recovery grace period.
 GroupPlacement RecordSilence(const ClusterMap& map, GroupId group) {
   GroupPlacement placement = map.GetPlacement(group);
-  placement.has_failed_recovery = placement.HasLostMajority(
-      [&](NodeId node, Incarnation incarnation) { return !map.IsLive(node, incarnation); });
+  placement.has_failed_recovery = map.HasLostQuorum(
+      group, [&](NodeId node, Incarnation incarnation) { return !map.IsLive(node, incarnation); });
   return placement;
 }
 
@@ -87,7 +95,10 @@ Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer)
   RenewStoppingLease();
   tasks_.Spawn(DeclareDeaths());
   tasks_.Spawn(SupervisePhase());
-  for (const GroupId group : map().ListGroups()) tasks_.Spawn(SuperviseGroup(group));
+  for (const GroupId group : map().ListGroups()) {
+    tasks_.Spawn(SuperviseGroup(group));
+    tasks_.Spawn(ReadmitStalledLearners(group));
+  }
 }
 
 void Supervisor::RenewStoppingLease() {
@@ -192,11 +203,11 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
     const TimePoint start_time = loop_.GetTime();
     TimePoint silence_start_time = start_time;
     while (!HasConverged(map(), group)) {
-      const Result<std::vector<NodeId>> voters = co_await QueryVoters(group);
+      const Result<ControllerStatus> voters = co_await QueryVoters(group);
       GroupPlacement placement = map().GetPlacement(group);
       // A recovery can start only once a majority is running again.
-      const bool is_majority_dead = placement.HasLostMajority(
-          [&](NodeId node, Incarnation /*incarnation*/) { return map().IsDead(node); });
+      const bool is_majority_dead = map().HasLostQuorum(
+          group, [&](NodeId node, Incarnation /*incarnation*/) { return map().IsDead(node); });
       if (voters.ok() || is_majority_dead || map().phase != SpacePhase::kRunning)
         silence_start_time = loop_.GetTime();
       if (voters.ok()) {
@@ -208,6 +219,7 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
         auto commit = writer_.CommitChange([group, placement](ClusterMap& map) {
           map.GetPlacement(group).active_voters = placement.active_voters;
           map.GetPlacement(group).has_failed_recovery = placement.has_failed_recovery;
+          map.GetPlacement(group).stalled_learners = placement.stalled_learners;
           return Status();
         });
         std::ignore = co_await commit;
@@ -219,19 +231,31 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
   }
 }
 
-Task<Result<std::vector<NodeId>>> Supervisor::QueryVoters(GroupId group) {
+// The group tries such a node again only if that spreads its voters over more domains.
+Task<> Supervisor::ReadmitStalledLearners(GroupId group) {
+  while (true) {
+    while (map().GetPlacement(group).stalled_learners.empty()) co_await view_.WaitForChange();
+    const std::vector<NodeId> learners = map().GetPlacement(group).stalled_learners;
+    co_await Sleep(loop_, kStalledLearnerTimeouts * failure_timeout_);
+    auto commit = writer_.CommitChange([group, learners](ClusterMap& map) {
+      std::vector<NodeId>& current_learners = map.GetPlacement(group).stalled_learners;
+      if (current_learners == learners) current_learners.clear();
+      return Status();
+    });
+    std::ignore = co_await commit;
+  }
+}
+
+Task<Result<ControllerStatus>> Supervisor::QueryVoters(GroupId group) {
   const TimePoint deadline = loop_.MakeDeadline(failure_timeout_);
   if (group == kControllerGroup) {
     const ControllerStatusRequest request;
-    const Result<ControllerStatus> status =
-        co_await rpc_.Call(rpc_.local_node(), request, deadline);
-    ROSTRUM_CO_RETURN_IF_ERROR(status);
-    co_return status->voters;
+    co_return co_await rpc_.Call(rpc_.local_node(), request, deadline);
   }
   const ShardStatusRequest request{.shard = group};
   const Result<ShardStatus> status = co_await leaders_.Call(group, request, deadline);
   ROSTRUM_CO_RETURN_IF_ERROR(status);
-  co_return status->voters;
+  co_return ControllerStatus{status->leader, status->voters, status->quorum};
 }
 
 }  // namespace rostrum

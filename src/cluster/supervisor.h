@@ -11,8 +11,9 @@ namespace rostrum {
 Task<std::vector<NodeEntry>> FindSilentNodes(Rpc& rpc, const ClusterMap& map,
                                              std::vector<NodeId> nodes, Duration timeout);
 
-// What the controller's leader decides without a request: deaths, the active voters of each group,
-// and the end of the phases kStopping and kRestarting. It sends nothing while the space is healthy.
+// What the controller's leader decides without a request: deaths, the active voters and stalled
+// learners of each group, and the end of the phases kStopping and kRestarting. It sends nothing
+// while the space is healthy.
 class Supervisor {
  public:
   Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer);
@@ -28,7 +29,8 @@ class Supervisor {
   // Returns the nodes that have stayed silent for the whole grace period.
   Task<std::vector<NodeEntry>> AwaitRestartedNodes();
   Task<> SuperviseGroup(GroupId group);
-  Task<Result<std::vector<NodeId>>> QueryVoters(GroupId group);
+  Task<> ReadmitStalledLearners(GroupId group);
+  Task<Result<ControllerStatus>> QueryVoters(GroupId group);
 
   Rpc& rpc_;
   EventLoop& loop_;

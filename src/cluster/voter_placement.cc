@@ -28,7 +28,7 @@ class VoterSelector {
  public:
   explicit VoterSelector(const ClusterMap& map) {
     for (const auto& [node, entry] : map.nodes) {
-      if (entry.state == NodeState::kUp)
+      if (entry.state == NodeState::kUp && entry.voter_fault.empty())
         candidates_.push_back({node, {}, &domain_loads_[entry.domain]});
     }
     for (const GroupId group : map.ListGroups()) AddLoad(map.GetPlacement(group).voters, 1);
@@ -50,9 +50,10 @@ class VoterSelector {
     return 2 * max_failed_count < min_count + 2 ? min_count + 2 : min_count;
   }
 
-  void ReplaceVoters(std::vector<NodeId>& voters, size_t voter_count, NodeId current_leader) {
+  void ReplaceVoters(GroupPlacement& placement, size_t voter_count, NodeId current_leader) {
+    std::vector<NodeId>& voters = placement.voters;
     AddLoad(voters, -1);
-    std::vector<const Candidate*> selected = SelectCandidates(voters, voter_count);
+    std::vector<const Candidate*> selected = SelectCandidates(placement, voter_count);
     // A current voter can lead at once; a new one must catch up first.
     const auto leader = std::ranges::min_element(selected, {}, [&](const Candidate* candidate) {
       const size_t index = FindIndex(voters, candidate->node);
@@ -67,15 +68,16 @@ class VoterSelector {
   }
 
  private:
-  std::vector<const Candidate*> SelectCandidates(const std::vector<NodeId>& current_voters,
-                                                 size_t count) {
+  std::vector<const Candidate*> SelectCandidates(const GroupPlacement& placement, size_t count) {
     for (Candidate& candidate : candidates_)
       candidate.load.selected_count = candidate.domain_load->selected_count = 0;
     std::vector<const Candidate*> selected;
     while (selected.size() < count) {
       Candidate& best = *std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
-        return std::tuple(candidate.load.selected_count, candidate.domain_load->selected_count,
-                          FindIndex(current_voters, candidate.node), candidate.load.voter_count,
+        return std::tuple(candidate.load.selected_count,
+                          std::ranges::count(placement.stalled_learners, candidate.node),
+                          candidate.domain_load->selected_count,
+                          FindIndex(placement.voters, candidate.node), candidate.load.voter_count,
                           candidate.domain_load->voter_count);
       });
       ++best.load.selected_count;
@@ -108,10 +110,10 @@ void PlaceVoters(ClusterMap& map, const boost::container::flat_map<GroupId, Node
   if (voter_count == 0) return;
   for (const GroupId group : map.ListGroups()) {
     GroupPlacement& placement = map.GetPlacement(group);
-    const bool has_lost_majority = placement.HasLostMajority(
-        [&](NodeId node, Incarnation /*incarnation*/) { return map.IsDead(node); });
+    const bool has_lost_majority = map.HasLostQuorum(
+        group, [&](NodeId node, Incarnation /*incarnation*/) { return map.IsDead(node); });
     if (has_lost_majority || placement.has_failed_recovery) continue;
-    selector.ReplaceVoters(placement.voters, voter_count,
+    selector.ReplaceVoters(placement, voter_count,
                            leaders.contains(group) ? leaders.at(group) : NodeId{});
   }
 }

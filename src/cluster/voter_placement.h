@@ -4,7 +4,8 @@
 
 namespace rostrum {
 
-// Sets the voters of every group from the nodes in state kUp, and changes as few as possible.
+// Sets the voters of every group from the nodes in state kUp that have no `voter_fault`, and
+// changes as few as possible.
 //
 // With f tolerated failures, a group gets the largest odd number of voters, up to 2f + 3, for which
 // the survivors of any f domains form a majority. While fewer than 2f + 1 domains are up, no number

@@ -87,7 +87,9 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
   }
   if (status.ok()) {
     status->leader = rpc_.local_node();
-    status->voters = group_->GetStatus().voters;
+    const raft::GroupStatus group_status = group_->GetStatus();
+    status->voters = group_status.voters;
+    status->quorum = {group_status.voter_count, group_status.stalled_nodes};
     if (leader_) status->recipes = leader_->recipes().ListRecipes();
     status->usage = {state_->catalog().memory_bytes() + state_->lineage().memory_bytes(),
                      snapshot_count_, is_taking_snapshot_};

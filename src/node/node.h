@@ -7,6 +7,7 @@
 #include "cluster/controller_service.h"
 #include "cluster/membership.h"
 #include "cluster/request_forwarder.h"
+#include "cluster/voter_fault_reporter.h"
 #include "directory/directory_service.h"
 #include "node/session/client_session.h"
 #include "raft/host.h"
@@ -66,6 +67,8 @@ class Node {
   RequestForwarder forwarder_{environment_.consensus_rpc};
   std::unique_ptr<ControllerService> controller_;
   std::unique_ptr<DirectoryService> directory_;
+  VoterFaultReporter voter_faults_{environment_.consensus_rpc, consensus_view_,
+                                   environment_.raft_host};
 
   // The control plane.
   std::unique_ptr<Membership> membership_;

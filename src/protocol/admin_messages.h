@@ -37,6 +37,7 @@ struct GroupSummary {
   std::string leader;  // A node name. Empty if the group did not answer.
   std::vector<std::string> voters;
   ShardUsage usage;  // Zero for the controller.
+  QuorumStatus quorum;
 };
 
 struct SpaceStatus {
@@ -50,6 +51,8 @@ struct SpaceStatus {
   SpacePhase phase = SpacePhase::kRunning;
   // One line for each fault, with the node, the cause and the affected streams.
   std::vector<std::string> problems;
+  // The number of further domains, at most `tolerated_failures`, that may fail now.
+  uint32_t survivable_failures = 0;
 };
 
 namespace session {

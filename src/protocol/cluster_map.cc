@@ -2,18 +2,11 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
+#include <set>
 
 #include "protocol/names.h"
 
 namespace rostrum {
-
-bool GroupPlacement::HasLostMajority(
-    const std::function<bool(NodeId, Incarnation)>& has_failed) const {
-  const size_t failed_count = std::ranges::count_if(
-      active_voters, [&](const auto& voter) { return has_failed(voter.first, voter.second); });
-  return failed_count > 0 && 2 * failed_count >= active_voters.size();
-}
 
 const NodeEntry* ClusterMap::FindNode(NodeId node) const {
   const auto entry = nodes.find(node);
@@ -59,6 +52,26 @@ GroupPlacement& ClusterMap::GetPlacement(GroupId group) {
 
 const GroupPlacement& ClusterMap::GetPlacement(GroupId group) const {
   return group == kControllerGroup ? controller : shards.at(ToInteger(group));
+}
+
+bool ClusterMap::HasLostQuorum(GroupId group,
+                               const std::function<bool(NodeId, Incarnation)>& has_failed) const {
+  const auto& voters = GetPlacement(group).active_voters;
+  size_t failed_count = 0;
+  std::set<DomainId> domains;
+  std::set<DomainId> working_domains;
+  for (const auto& [node, incarnation] : voters) {
+    const NodeEntry* entry = FindNode(node);
+    if (entry != nullptr) domains.insert(entry->domain);
+    if (entry == nullptr || has_failed(node, incarnation)) {
+      ++failed_count;
+    } else {
+      working_domains.insert(entry->domain);
+    }
+  }
+  const bool lacks_domains =
+      working_domains.size() <= tolerated_failures && domains.size() > tolerated_failures;
+  return failed_count > 0 && (2 * failed_count >= voters.size() || lacks_domains);
 }
 
 const StreamEntry& ClusterMap::GetStream(std::string_view name) const {

@@ -36,6 +36,7 @@ struct NodeEntry {
   ProcessId process{};       // The process that joined as `incarnation`.
   bool was_drained = false;  // It is dead because `rostrum drain` removed it.
   Epoch join_epoch{};
+  std::string voter_fault;  // The node's report of why it cannot vote. Empty while its disk works.
 
   bool operator==(const NodeEntry&) const = default;
 };
@@ -47,9 +48,9 @@ struct GroupPlacement {
   boost::container::flat_map<NodeId, Incarnation> active_voters;
   // Most active voters have restarted or died, and the remaining logs have not recovered the group.
   bool has_failed_recovery = false;
+  // Nodes that recently made no progress in catching up. They are the last choice as voters.
+  std::vector<NodeId> stalled_learners;
 
-  // True if `has_failed(node, incarnation)` holds for at least half of the active voters.
-  bool HasLostMajority(const std::function<bool(NodeId, Incarnation)>& has_failed) const;
   bool operator==(const GroupPlacement&) const = default;
 };
 
@@ -115,6 +116,9 @@ struct ClusterMap {
   }
   const GroupPlacement& GetPlacement(GroupId group) const;
   GroupPlacement& GetPlacement(GroupId group);
+  // True if the active voters for which `has_failed(node, incarnation)` is false are no quorum.
+  bool HasLostQuorum(GroupId group,
+                     const std::function<bool(NodeId, Incarnation)>& has_failed) const;
 
   // `name` is an object name, a pattern or a stream. An undeclared stream has the default entry.
   const StreamEntry& GetStream(std::string_view name) const;

@@ -258,9 +258,16 @@ struct ShardUsage {
   bool is_taking_snapshot = false;
 };
 
+// Completes the list of voters that a group's leader reports. See raft::GroupStatus.
+struct QuorumStatus {
+  uint32_t voter_count = 0;
+  std::vector<NodeId> stalled_nodes;
+};
+
 struct ShardStatus {
   NodeId leader{};
   std::vector<NodeId> voters;
+  QuorumStatus quorum;
   Epoch applied_epoch{};
   // Has the streams with live versions. Undeclared streams beyond 1,024 share the key "*".
   std::map<std::string, StreamStatus> streams;

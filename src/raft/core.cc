@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "raft/reconfiguration.h"
 
 namespace rostrum::raft {
 namespace {
@@ -36,6 +37,7 @@ void Core::Bootstrap(TimePoint now) {
   founding_configuration_.emplace();
   for (const NodeId node : state_.placement.voters)
     founding_configuration_->voters.push_back({node});
+  founding_configuration_ = AssignDomains(*founding_configuration_, state_.placement);
   StartPreVote();
 }
 
@@ -143,7 +145,8 @@ std::vector<Message> Core::TakeMessages() {
 }
 
 std::optional<LogWrite> Core::BeginWrite() {
-  if (is_writing_ || IsSynced()) return std::nullopt;
+  if (is_writing_ || (IsSynced() && !is_write_requested_)) return std::nullopt;
+  is_write_requested_ = false;
   is_writing_ = true;
   is_writing_hard_state_ = std::exchange(is_hard_state_dirty_, false);
   return state_.log.BeginWrite(state_.hard_state);

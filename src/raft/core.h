@@ -57,6 +57,8 @@ class Core {
   // Returns no value if there is nothing to write, or until FinishWrite reports the previous sync.
   std::optional<LogWrite> BeginWrite();
   void FinishWrite(TimePoint now);
+  // Makes BeginWrite return a write even if nothing has changed.
+  void RequestWrite() { is_write_requested_ = true; }
   bool IsSynced() const;
 
  private:
@@ -101,6 +103,7 @@ class Core {
   bool has_diverged_ = false;
 
   bool is_hard_state_dirty_ = false;
+  bool is_write_requested_ = false;
   bool is_writing_ = false;
   bool is_writing_hard_state_ = false;
 

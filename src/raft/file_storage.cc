@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <algorithm>
 #include <string_view>
 #include <utility>
 
@@ -16,6 +17,7 @@ namespace {
 
 constexpr std::string_view kGroupPrefix = "group-";
 constexpr Duration kTransferInterval = std::chrono::milliseconds(2);  // About 32 MB/s.
+constexpr Duration kVerificationTimePerMiB = std::chrono::milliseconds(125);
 
 // Each group has its own log thread, so its syncs wait neither for other groups nor for snapshots.
 struct GroupFiles {
@@ -42,12 +44,20 @@ class FileStorage : public Storage {
       : loop_(loop), directory_(std::move(directory)), on_log_write_(std::move(on_log_write)) {}
 
   Status LoadGroups() {
-    ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory_));
+    // The sync can fail on a read-only disk, whose replicas the node still serves.
+    const Status creation = CreateDurableDirectory(directory_);
     const Result<std::vector<uint64_t>> numbers = ListNumberedFiles(directory_, kGroupPrefix);
-    ROSTRUM_RETURN_IF_ERROR(numbers);
+    if (!numbers.ok()) return creation.ok() ? numbers.status() : creation;
     for (const uint64_t number : *numbers) {
       const auto group = static_cast<GroupId>(number);
-      if (const Status status = LoadGroup(group); !status.ok()) {
+      const Status status = LoadGroup(group);
+      if (status.code() == ErrorCode::kIoError) {
+        stored_groups_[group] = {
+            .load_error = MakeError(status.code(),
+                                    "cannot load {}: {}; restart the node once the disk works, or "
+                                    "after deleting that directory",
+                                    GetDirectory(group).string(), status.message())};
+      } else if (!status.ok()) {
         return MakeError(status.code(), "cannot load {}: {}", GetDirectory(group).string(),
                          status.message());
       }
@@ -64,7 +74,7 @@ class FileStorage : public Storage {
     GroupFiles& files = GetFiles(group);
     return files.log_thread.Run(loop_, [&files, write = std::move(write)] {
       Status status = files.log.Write(*write);
-      if (status.ok()) files.DeleteSegments(LogIndex{});  // Those of an erased log.
+      if (status.ok()) files.DeleteSegments(LogIndex{});  // Those that the write has made obsolete.
       return status;
     });
   }
@@ -95,6 +105,12 @@ class FileStorage : public Storage {
     });
   }
 
+  Task<Status> VerifyFiles(GroupId group) override {
+    GroupFiles& files = GetFiles(group);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await VerifyLog(files));
+    co_return co_await VerifySnapshot(group, files);
+  }
+
   Task<> AwaitTransferTurn() override {
     last_turn_time_ = std::max(loop_.GetTime(), last_turn_time_ + kTransferInterval);
     return Sleep(loop_, loop_.GetTimeUntil(last_turn_time_));
@@ -110,6 +126,41 @@ class FileStorage : public Storage {
   }
 
  private:
+  Task<std::vector<SegmentExtent>> ListSegments(GroupFiles& files) {
+    return files.log_thread.Run(loop_, [&files] { return files.log.ListSegments(); });
+  }
+
+  // The reads run on the snapshot thread, so that they delay no commit.
+  Task<Status> VerifyLog(GroupFiles& files) {
+    const std::vector<SegmentExtent> segments = co_await ListSegments(files);
+    for (const SegmentExtent& segment : segments) {
+      auto check = files.snapshot_thread.Run(loop_, [segment] { return VerifySegment(segment); });
+      const Status status = co_await check;
+      if (!status.ok()) {
+        const std::vector<SegmentExtent> needed_segments = co_await ListSegments(files);
+        if (std::ranges::count(needed_segments, segment.path, &SegmentExtent::path) == 0) continue;
+        files.log_thread.Post([&files] { files.log.CloseSegment(); });
+        co_return status;
+      }
+      co_await Sleep(loop_, kVerificationTimePerMiB * segment.size / kMiB);
+    }
+    co_return Status();
+  }
+
+  Task<Status> VerifySnapshot(GroupId group, GroupFiles& files) {
+    auto check =
+        files.snapshot_thread.Run(loop_, [&files] { return files.snapshot.VerifyFooter(); });
+    const Result<SnapshotMetadata> snapshot = co_await check;
+    ROSTRUM_CO_RETURN_IF_ERROR(snapshot);
+    for (uint32_t index = 0; index < snapshot->part_count; ++index) {
+      const Result<Bytes> part = co_await ReadSnapshotPart(group, snapshot->position.index, index);
+      if (part.code() == ErrorCode::kNotFound) break;  // A newer snapshot has replaced it.
+      ROSTRUM_CO_RETURN_IF_ERROR(part);
+      co_await Sleep(loop_, kVerificationTimePerMiB * part->size() / kMiB);
+    }
+    co_return Status();
+  }
+
   Status LoadGroup(GroupId group) {
     GroupFiles& files = GetFiles(group);
     Result<SnapshotMetadata> snapshot = files.snapshot.Load();

@@ -103,6 +103,10 @@ struct GroupStatus {
   LogIndex applied_index{};
   // The committed configuration, without members whose process is known to have restarted.
   std::vector<NodeId> voters;
+  uint32_t voter_count = 0;  // Includes the restarted members.
+  // On the leader: the voters and learners that have stored nothing of what they lack, or have been
+  // silent, for 25 election timeouts.
+  std::vector<NodeId> stalled_nodes;
 };
 
 // This node's member of one group. StateMachine methods never run inside a call to this class.

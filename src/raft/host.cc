@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "raft/member.h"
+#include "raft/monitored_storage.h"
 
 namespace rostrum::raft {
 namespace {
@@ -47,7 +48,10 @@ class OpenMember : public Group {
 class RpcHost : public Host {
  public:
   RpcHost(Rpc& rpc, Storage& storage, HostOptions options)
-      : rpc_(rpc), storage_(storage), options_(std::move(options)), handlers_(rpc.dispatcher()) {
+      : rpc_(rpc),
+        storage_(rpc.loop(), storage),
+        options_(std::move(options)),
+        handlers_(rpc.dispatcher()) {
     // Without a valid record, every member restarts under a new id, which is always safe.
     const Result<ShutdownRecord> record = Decode<ShutdownRecord>(options_.shutdown_record);
     for (auto& [group, stored] : storage.TakeStoredGroups()) {
@@ -70,6 +74,15 @@ class RpcHost : public Host {
 
   std::unique_ptr<Group> OpenGroup(GroupId group, StateMachine& state_machine) override {
     return std::make_unique<OpenMember>(GetMember(group), state_machine);
+  }
+
+  Status GetStorageFault() const override {
+    for (const auto& [group, member] : members_) {
+      if (member.failure().ok()) continue;
+      return MakeError(member.failure().code(), "its member of group {} has stopped: {}",
+                       ToInteger(group), member.failure().message());
+    }
+    return storage_.GetFault();
   }
 
   Task<Bytes> Stop() override {
@@ -95,9 +108,11 @@ class RpcHost : public Host {
   MemberId MakeMemberId() { return {rpc_.local_node(), rpc_.loop().GenerateRandom() | 1}; }
 
   Member& AddMember(GroupId group, MemberId id, StoredGroup stored) {
+    const Status load_error = stored.load_error;
     Member& member =
         members_.try_emplace(group, rpc_, storage_, options_, group, id, std::move(stored))
             .first->second;
+    if (!load_error.ok()) member.Fail(load_error);
     if (is_stopped_) member.Stop();
     return member;
   }
@@ -122,7 +137,7 @@ class RpcHost : public Host {
   }
 
   Rpc& rpc_;
-  Storage& storage_;
+  MonitoredStorage storage_;
   const HostOptions options_;
   bool is_stopped_ = false;
   std::map<GroupId, Member> members_;

@@ -25,6 +25,10 @@ class Host {
   // `state_machine` must be empty.
   virtual std::unique_ptr<Group> OpenGroup(GroupId group, StateMachine& state_machine) = 0;
 
+  // Returns why this node should not vote: its disk is full, fails or hangs, or a member has
+  // stopped. The members retry meanwhile, and acknowledge nothing that they have not synced.
+  virtual Status GetStorageFault() const = 0;
+
   // Stops every member, syncs its log, and returns the next process's HostOptions::shutdown_record.
   // A member whose disk matches that record keeps its id, so a plain majority resumes the group.
   virtual Task<Bytes> Stop() = 0;

@@ -22,7 +22,8 @@ struct HostOptions {
   // The result of the previous process's Host::Stop, if there is one. It must have been kept apart
   // from the Storage, and durably deleted before this process uses it.
   Bytes shutdown_record;
-  // Called when a member has stopped because of a storage failure. It must not destroy the Host.
+  // Called when a state machine refuses an intact snapshot, which a newer release may have written
+  // (I17). No disk error causes it. It must not destroy the Host.
   std::function<void(const Status&)> on_failure;
 
   // Limits per group. A single larger entry is still accepted.

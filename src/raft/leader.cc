@@ -13,6 +13,7 @@ constexpr uint64_t kResponseTimeoutTicks = kHeartbeatsPerElectionTimeout + 1;
 constexpr uint64_t kTransferTimeoutTicks = 2;
 // A transfer delays proposals, so a failed one is not repeated soon.
 constexpr uint64_t kTransferRetryTicks = 20;
+constexpr uint64_t kStallTimeoutTicks = 100;
 
 }  // namespace
 
@@ -59,6 +60,7 @@ void Leader::HandleReply(MemberId sender, const AppendReply& reply) {
   if (reply.match_index > peer->match_index || peer->mode == Mode::kProbe) {
     peer->progress_index = log_.GetLastIndex();
   }
+  if (reply.match_index > peer->match_index) peer->progress_tick = tick_count_;
   peer->match_index = std::max(peer->match_index, reply.match_index);
   peer->sent_index = std::max(peer->sent_index, peer->match_index);
   if (peer->mode == Mode::kProbe) {
@@ -90,6 +92,11 @@ bool Leader::Tick() {
   ++tick_count_;
   catch_up_index_ = std::max(first_index_, log_.commit_index());
   RequestHeartbeats();
+  for (Peer& peer : peers_) {
+    if (peer.match_index == log_.GetLastIndex() && IsResponsive(peer)) {
+      peer.progress_tick = tick_count_;
+    }
+  }
   if (transfer_ && tick_count_ >= transfer_->expiry_tick) {
     transfer_.reset();
     next_transfer_tick_ = tick_count_ + kTransferRetryTicks;
@@ -134,6 +141,19 @@ void Leader::FinishSnapshot(MemberId member, std::optional<LogIndex> index) {
   peer->needs_heartbeat = index.has_value();
 }
 
+void Leader::RecordSnapshotProgress(MemberId member) {
+  const auto peer = std::ranges::find(peers_, member, &Peer::id);
+  if (peer != peers_.end()) peer->progress_tick = tick_count_;
+}
+
+std::vector<NodeId> Leader::ListStalledNodes() const {
+  std::vector<NodeId> nodes;
+  for (const Peer& peer : peers_) {
+    if (tick_count_ - peer.progress_tick >= kStallTimeoutTicks) nodes.push_back(peer.id.node);
+  }
+  return nodes;
+}
+
 LogIndex Leader::GetReplicatedIndex() const {
   LogIndex index = log_.GetLastIndex();
   for (const Peer& peer : peers_) {
@@ -150,7 +170,10 @@ bool Leader::HasRestarted(MemberId member) const {
 }
 
 Leader::Peer Leader::MakePeer(MemberId id) const {
-  return {.id = id, .sent_index = log_.GetLastIndex(), .window_index = log_.GetLastIndex()};
+  return {.id = id,
+          .sent_index = log_.GetLastIndex(),
+          .window_index = log_.GetLastIndex(),
+          .progress_tick = tick_count_};
 }
 
 const Leader::Peer* Leader::FindPeer(MemberId member) const {
@@ -231,11 +254,14 @@ void Leader::AdvanceCommitIndex() {
 void Leader::AdvanceConfiguration() {
   if (transfer_ || !IsConfigurationCommitted()) return;
   const Configuration& current = log_.GetConfiguration();
-  if (!current.IsStable()) {
+  // A configuration of the first release has no domains.
+  const bool lacks_domains =
+      current.domains.size() < current.voters.size() && !state_.placement.voters.empty();
+  if (!current.IsStable() || lacks_domains) {
     Configuration stable = current;
     stable.previous_voters.clear();
     stable.is_recovering = false;
-    Propose(std::move(stable));
+    Propose(AssignDomains(std::move(stable), state_.placement));
     return;
   }
   std::vector<MemberId> ready_members;
@@ -252,7 +278,7 @@ void Leader::AdvanceConfiguration() {
     }
   }
   if (auto voters = PlanNextVoters(current.voters, ready_members, state_.placement)) {
-    Configuration joint{std::move(*voters), current.voters};
+    Configuration joint = AssignDomains({std::move(*voters), current.voters}, state_.placement);
     if (HasResponsiveQuorum(joint)) Propose(std::move(joint));
   } else {
     StartTransfer();
@@ -299,9 +325,12 @@ void Leader::ChooseDeferredPeers() {
   });
   const bool counts_itself = std::ranges::find(voters, state_.self) != voters.end() &&
                              log_.durable_index() >= log_.commit_index();
-  const size_t required_count = GetMajoritySize(voters.size()) - (counts_itself ? 1 : 0);
-  for (size_t rank = 0; rank < followers.size(); ++rank) {
-    followers[rank]->is_deferred = rank >= required_count;
+  boost::container::small_vector<MemberId, 8> members;
+  if (counts_itself) members.push_back(state_.self);
+  for (Peer* follower : followers) {
+    follower->is_deferred = IsQuorum({members.data(), members.size()}, voters,
+                                     log_.GetConfiguration(), state_.options.tolerated_failures);
+    members.push_back(follower->id);
   }
 }
 

@@ -45,6 +45,10 @@ class Leader {
   // the installed snapshot, or has no value if the transfer failed.
   std::vector<MemberId> TakeSnapshotRequests() { return std::exchange(snapshot_requests_, {}); }
   void FinishSnapshot(MemberId member, std::optional<LogIndex> index);
+  // Call it when `member` has stored a part of a snapshot.
+  void RecordSnapshotProgress(MemberId member);
+  // Implements GroupStatus::stalled_nodes.
+  std::vector<NodeId> ListStalledNodes() const;
 
   // Returns the last index that no responsive peer still needs.
   LogIndex GetReplicatedIndex() const;
@@ -62,6 +66,7 @@ class Leader {
     LogIndex progress_index{};  // The log's last index when `match_index` last advanced.
     uint64_t read_round = 0;
     uint64_t last_reply_tick = 0;
+    uint64_t progress_tick = 0;  // When the peer last stored something, or had nothing to store.
     bool can_lead = false;
     bool needs_heartbeat = true;
     bool is_deferred = false;

@@ -42,6 +42,20 @@ Result<SegmentSummary> ReplaySegment(ByteView contents, StoredGroup& stored) {
   }
 }
 
+Status VerifySegment(const SegmentExtent& segment) {
+  const Result<FileDescriptor> file = OpenFile(segment.path, O_RDONLY);
+  ROSTRUM_RETURN_IF_ERROR(file);
+  EvictCachedPages(*file, segment.size);
+  Bytes contents(segment.size);
+  ROSTRUM_RETURN_IF_ERROR(ReadAt(*file, 0, contents));
+  for (ByteView input = contents; !input.empty();) {
+    if (ConsumeRecord(input)) continue;
+    return MakeError(ErrorCode::kCorruption, "the record at offset {} of {} fails its checksum",
+                     contents.size() - input.size(), segment.path.string());
+  }
+  return {};
+}
+
 Status LogFile::Load(StoredGroup& stored) {
   const Result<std::vector<uint64_t>> numbers = ListNumberedFiles(directory_, kSegmentPrefix);
   ROSTRUM_RETURN_IF_ERROR(numbers);
@@ -57,37 +71,59 @@ Status LogFile::Write(const LogWrite& write) {
   if (erases_log) {
     for (Segment& segment : segments_) segment.max_index = LogIndex{};
   }
-  if (!file_.IsOpen() || erases_log || write_offset_ >= kSegmentBytes) {
+  released_index_ = std::min(released_index_, write.previous.index);
+  if (!file_.IsOpen() || erases_log || segments_.back().size >= kSegmentBytes) {
+    CloseSegment();
     ROSTRUM_RETURN_IF_ERROR(ClassifyWriteError(CreateSegment()));
   }
+  Status status = AppendWrite(write);
+  // After a failed sync the kernel may have dropped the dirty pages, so a later sync of the same
+  // file proves nothing. Replaying the write from both files is harmless.
+  if (!status.ok() && status.code() != ErrorCode::kBackpressure) CloseSegment();
+  return status;
+}
+
+std::vector<std::filesystem::path> LogFile::ReleaseSegments(LogIndex index) {
+  released_index_ = std::max(released_index_, index);
+  std::vector<std::filesystem::path> paths;
+  // Until the last segment has a record, an earlier one holds the hard state.
+  while (has_synced_write_ && segments_.size() > 1 &&
+         segments_.front().max_index <= released_index_) {
+    paths.push_back(GetSegmentPath(segments_.front().number));
+    segments_.pop_front();
+  }
+  return paths;
+}
+
+std::vector<SegmentExtent> LogFile::ListSegments() const {
+  std::vector<SegmentExtent> extents;
+  for (const Segment& segment : segments_) {
+    if (segment.size > 0) extents.push_back({GetSegmentPath(segment.number), segment.size});
+  }
+  return extents;
+}
+
+Status LogFile::AppendWrite(const LogWrite& write) {
+  Segment& segment = segments_.back();
   Bytes buffer;
-  if (write_offset_ == 0) AppendFileHeader(kFormat, buffer);
+  if (segment.size == 0) AppendFileHeader(kFormat, buffer);
   AppendRecord(Encode(write), buffer);
-  const uint64_t end_offset = write_offset_ + buffer.size();
+  const uint64_t end_offset = segment.size + buffer.size();
   // A sync that changes the file's size or extents also commits the filesystem's journal. Written
   // zeros avoid that for the following records, which fallocate's unwritten extents would not.
   if (end_offset > allocated_size_) {
     const uint64_t zero_count =
         std::min(kPreallocatedWriteCount * buffer.size(), kMaxPreallocationBytes);
-    buffer.resize(AlignUp(end_offset + zero_count, kMinPreallocationBytes) - write_offset_);
+    buffer.resize(AlignUp(end_offset + zero_count, kMinPreallocationBytes) - segment.size);
   }
-  ROSTRUM_RETURN_IF_ERROR(ClassifyWriteError(WriteAt(file_, write_offset_, buffer)));
+  ROSTRUM_RETURN_IF_ERROR(ClassifyWriteError(WriteAt(file_, segment.size, buffer)));
   ROSTRUM_RETURN_IF_ERROR(SyncData(file_));
-  if (!std::exchange(has_synced_write_, true)) ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory_));
-  allocated_size_ = std::max(allocated_size_, write_offset_ + buffer.size());
-  write_offset_ = end_offset;
-  segments_.back().max_index = std::max(segments_.back().max_index, GetLastIndex(write));
+  if (!has_synced_write_) ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory_));
+  has_synced_write_ = true;
+  allocated_size_ = std::max(allocated_size_, segment.size + buffer.size());
+  segment.size = end_offset;
+  segment.max_index = std::max(segment.max_index, GetLastIndex(write));
   return {};
-}
-
-std::vector<std::filesystem::path> LogFile::ReleaseSegments(LogIndex index) {
-  std::vector<std::filesystem::path> paths;
-  // Until the last segment has a record, an earlier one holds the hard state.
-  while (has_synced_write_ && segments_.size() > 1 && segments_.front().max_index <= index) {
-    paths.push_back(GetSegmentPath(segments_.front().number));
-    segments_.pop_front();
-  }
-  return paths;
 }
 
 Status LogFile::LoadSegment(uint64_t number, bool is_last, StoredGroup& stored) {
@@ -101,22 +137,25 @@ Status LogFile::LoadSegment(uint64_t number, bool is_last, StoredGroup& stored) 
   if (is_last && ftruncate(file->get(), static_cast<off_t>(summary->valid_size)) != 0) {
     return MakeSystemError("ftruncate " + path.string());
   }
-  segments_.push_back({number, summary->max_index});
+  segments_.push_back({number, summary->max_index, summary->valid_size});
   file_ = std::move(*file);
-  write_offset_ = allocated_size_ = summary->valid_size;
+  allocated_size_ = summary->valid_size;
   // The last records of a killed process may exist only in the page cache.
   return SyncData(file_);
 }
 
 Status LogFile::CreateSegment() {
   ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory_));
-  const uint64_t number = segments_.empty() ? 1 : segments_.back().number + 1;
-  Result<FileDescriptor> file = OpenFile(GetSegmentPath(number), O_WRONLY | O_CREAT | O_TRUNC);
-  ROSTRUM_RETURN_IF_ERROR(file);
-  segments_.push_back({number});
-  file_ = std::move(*file);
-  write_offset_ = allocated_size_ = 0;
+  // Repeated failures reuse one file, whose truncation discards the pages of the last attempt.
+  if (segments_.empty() || segments_.back().size > 0) {
+    segments_.push_back({segments_.empty() ? 1 : segments_.back().number + 1});
+  }
   has_synced_write_ = false;
+  Result<FileDescriptor> file =
+      OpenFile(GetSegmentPath(segments_.back().number), O_WRONLY | O_CREAT | O_TRUNC);
+  ROSTRUM_RETURN_IF_ERROR(file);
+  file_ = std::move(*file);
+  allocated_size_ = 0;
   return {};
 }
 

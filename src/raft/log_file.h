@@ -21,6 +21,15 @@ struct SegmentSummary {
 // leaves an earlier state of the log, which a restarted member is never assumed to exceed (I8).
 Result<SegmentSummary> ReplaySegment(ByteView contents, StoredGroup& stored);
 
+// The synced records of a segment.
+struct SegmentExtent {
+  std::filesystem::path path;
+  uint64_t size = 0;
+};
+
+// Reads `segment` from the disk and checks each record. It may run beside a write.
+Status VerifySegment(const SegmentExtent& segment);
+
 // The segment files of one group's log; see docs/formats/raft-log.md. Methods block.
 class LogFile {
  public:
@@ -30,24 +39,32 @@ class LogFile {
   Status Load(StoredGroup& stored);
   // Implements Storage::WriteLog.
   Status Write(const LogWrite& write);
-  // Returns the segments that only entries up to `index` need. The caller deletes them.
+  // Returns the segments that only entries up to `index`, or up to that of an earlier call, need.
+  // The caller deletes them.
   std::vector<std::filesystem::path> ReleaseSegments(LogIndex index);
+
+  // Omits a segment without records.
+  std::vector<SegmentExtent> ListSegments() const;
+  // Makes the next write start a new segment.
+  void CloseSegment() { file_ = {}; }
 
  private:
   struct Segment {
     uint64_t number = 0;
     LogIndex max_index{};
+    uint64_t size = 0;  // Of its synced records.
   };
 
+  Status AppendWrite(const LogWrite& write);
   Status LoadSegment(uint64_t number, bool is_last, StoredGroup& stored);
   Status CreateSegment();
   std::filesystem::path GetSegmentPath(uint64_t number) const;
 
   std::filesystem::path directory_;
   std::deque<Segment> segments_;
+  LogIndex released_index_{};
   // These describe the last segment.
   FileDescriptor file_;
-  uint64_t write_offset_ = 0;
   uint64_t allocated_size_ = 0;
   bool has_synced_write_ = false;
 };

@@ -15,7 +15,12 @@ namespace {
 constexpr uint64_t kMaxApplyBatchSize = 64;
 // A member with more unapplied entries would delay requests noticeably if it became the leader.
 constexpr uint64_t kMaxLeaderBacklog = 16384;
-constexpr Duration kFullDiskRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kWriteRetryDelay = std::chrono::milliseconds(100);
+// These are multiples of the election timeout.
+constexpr int kScrubIntervalTimeouts = 50;
+constexpr int kScrubRetryTimeouts = 10;
+// A large group's scrub pauses for this multiple of its duration.
+constexpr int kScrubPauseFactor = 30;
 
 Status MakeNotLeaderError(GroupId group) {
   return MakeError(ErrorCode::kNotLeader, "this node does not lead group {}", ToInteger(group));
@@ -40,6 +45,7 @@ Member::Member(Rpc& rpc, Storage& storage, const HostOptions& options, GroupId g
       snapshots_(context_, std::move(snapshot)) {
   tasks_.Spawn(RunOutputLoop());
   tasks_.Spawn(RunTimer());
+  tasks_.Spawn(ScrubFiles());
 }
 
 void Member::AttachStateMachine(StateMachine& state_machine) {
@@ -104,7 +110,9 @@ GroupStatus Member::GetStatus() const {
                                    ? core_.leader()->HasRestarted(voter)
                                    : voter.node == core_.self().node && voter != core_.self();
     if (!has_restarted) status.voters.push_back(voter.node);
+    ++status.voter_count;
   }
+  if (core_.leader() != nullptr) status.stalled_nodes = core_.leader()->ListStalledNodes();
   return status;
 }
 
@@ -131,8 +139,14 @@ void Member::Stop() {
   context_.NotifyChange();
 }
 
+void Member::Fail(Status error) {
+  context_.ReportFailure(std::move(error));
+  HandleFailure();
+}
+
 Task<bool> Member::WaitUntilSynced(TimePoint deadline) {
   while (context_.failure.ok() && !core_.IsSynced()) {
+    if (is_retrying_write_) co_return false;
     const bool has_changed = co_await context_.changed.Wait(deadline);
     if (!has_changed) co_return false;
   }
@@ -168,25 +182,40 @@ Task<> Member::RunTimer() {
 Task<> Member::WriteLog(LogWrite write) {
   const auto shared_write = std::make_shared<const LogWrite>(std::move(write));
   Status status = co_await context_.storage.WriteLog(context_.group, shared_write);
-  if (status.code() == ErrorCode::kBackpressure) {
-    Log(LogLevel::kWarning, "group {} waits for disk space: {}", ToInteger(context_.group),
-        status.message());
-  }
-  while (status.code() == ErrorCode::kBackpressure) {
-    co_await Sleep(context_.rpc.loop(), kFullDiskRetryDelay);
+  while (!status.ok()) {
+    if (!std::exchange(is_retrying_write_, true)) {
+      Log(LogLevel::kError, "group {} cannot write its log, and retries: {}",
+          ToInteger(context_.group), status.message());
+    }
+    co_await Sleep(context_.rpc.loop(), kWriteRetryDelay);
     status = co_await context_.storage.WriteLog(context_.group, shared_write);
   }
+  is_retrying_write_ = false;
   // The leader sends the next piece of a learner's backlog when this one is acknowledged.
   if (core_.LacksCommittedEntries() && snapshots_.IsCatchUpPaced()) {
     co_await context_.storage.AwaitTransferTurn();
   }
-  if (status.ok()) {
-    core_.FinishWrite(context_.GetTime());
-    has_finished_write_ = true;
-    context_.NotifyChange();
-  } else {
-    // After a failed sync the kernel may have dropped the dirty pages, so a retry proves nothing.
-    context_.ReportFailure(std::move(status));
+  core_.FinishWrite(context_.GetTime());
+  has_finished_write_ = true;
+  context_.NotifyChange();
+}
+
+// I18. The files are otherwise read only after a restart, when memory cannot replace them any more.
+Task<> Member::ScrubFiles() {
+  const Duration timeout = context_.options.election_timeout;
+  Duration pause = kScrubIntervalTimeouts * timeout;
+  while (true) {
+    co_await Sleep(context_.rpc.loop(), pause);
+    if (is_stopped_) co_return;
+    if (!core_.HasLog() || snapshots_.IsRewritePending()) continue;
+    const TimePoint start_time = context_.GetTime();
+    const Status status = co_await context_.storage.VerifyFiles(context_.group);
+    pause = std::max(kScrubIntervalTimeouts * timeout,
+                     kScrubPauseFactor * (context_.GetTime() - start_time));
+    if (status.ok()) continue;
+    pause = kScrubRetryTimeouts * timeout;
+    core_.RequestWrite();
+    snapshots_.RequestRewrite(core_.log().GetLastIndex(), status);
   }
 }
 
@@ -234,11 +263,9 @@ void Member::ProcessOutputs() {
 }
 
 void Member::HandleFailure() {
-  const Status error = MakeError(context_.failure.code(), "the member of group {} has stopped: {}",
-                                 ToInteger(context_.group), context_.failure.message());
-  Log(LogLevel::kError, "{}", error.message());
+  Log(LogLevel::kError, "the member of group {} has stopped: {}", ToInteger(context_.group),
+      context_.failure.message());
   Stop();
-  if (context_.options.on_failure) context_.options.on_failure(error);
 }
 
 void Member::AppendProposals(Leader& leader) {

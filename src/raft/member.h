@@ -18,6 +18,8 @@ class Member {
          StoredGroup stored);
 
   const Core& core() const { return context_.core; }
+  // An error if the member has stopped for the rest of this process.
+  const Status& failure() const { return context_.failure; }
 
   void AttachStateMachine(StateMachine& state_machine);
   void DetachStateMachine();
@@ -34,6 +36,8 @@ class Member {
 
   // The member ignores all later input, and only finishes its log writes.
   void Stop();
+  // Like Stop, and the member writes nothing more.
+  void Fail(Status error);
   // Requires Stop. Returns whether the disk has the core's final state by `deadline`.
   Task<bool> WaitUntilSynced(TimePoint deadline);
 
@@ -56,6 +60,7 @@ class Member {
   Task<> RunOutputLoop();
   Task<> RunTimer();
   Task<> WriteLog(LogWrite write);
+  Task<> ScrubFiles();
 
   void ProcessOutputs();
   void HandleFailure();
@@ -69,6 +74,7 @@ class Member {
   MemberContext context_;
   Core& core_;
   bool is_stopped_ = false;
+  bool is_retrying_write_ = false;
   bool has_finished_write_ = false;   // Since the outputs were last processed.
   std::optional<Term> serving_term_;  // Set from OnLeadershipStarted until OnLeadershipEnded.
   std::deque<Proposal> queued_proposals_;

@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "raft/types.h"
@@ -17,27 +18,34 @@ namespace rostrum::raft {
 
 constexpr size_t GetMajoritySize(size_t voter_count) { return voter_count / 2 + 1; }
 
-// A recovery quorum shares `tolerated_failures + 1` nodes with every majority, so that stale or
-// empty disks cannot hide a committed entry or a vote. A group too small for that needs every node.
-constexpr size_t GetRecoveryQuorumSize(size_t voter_count, uint32_t tolerated_failures) {
-  const size_t majority = GetMajoritySize(voter_count);
-  return std::clamp(voter_count - majority + tolerated_failures + 1, majority, voter_count);
-}
+// Returns whether `members`, a subset of `voters`, are a quorum: a
+// majority that does not fit in `tolerated_failures` domains, unless all the voters do.
+bool IsQuorum(std::span<const MemberId> members, std::span<const MemberId> voters,
+              const Configuration& configuration, uint32_t tolerated_failures);
+
+// Likewise for a recovery quorum. It shares more than `tolerated_failures` domains with every
+// quorum, so that stale or empty disks cannot hide a committed entry or a vote.
+bool IsRecoveryQuorum(std::span<const MemberId> members, std::span<const MemberId> voters,
+                      const Configuration& configuration, uint32_t tolerated_failures);
 
 // Returns the greatest value that `get_value(voter)` reaches for a quorum of `configuration`.
 template <typename Function>
 auto GetQuorumValue(const Configuration& configuration, uint32_t tolerated_failures,
                     Function get_value) {
   using Value = std::invoke_result_t<Function, MemberId>;
+  const auto is_quorum = configuration.is_recovering ? IsRecoveryQuorum : IsQuorum;
   const auto get_set_value = [&](const std::vector<MemberId>& voters) -> Value {
-    if (voters.empty()) return Value{};
-    boost::container::small_vector<Value, 8> values;
-    for (const MemberId& voter : voters) values.push_back(get_value(voter));
+    boost::container::small_vector<std::pair<Value, MemberId>, 8> values;
+    for (const MemberId& voter : voters) values.emplace_back(get_value(voter), voter);
     std::sort(values.begin(), values.end(), std::greater());
-    const size_t quorum_size = configuration.is_recovering
-                                   ? GetRecoveryQuorumSize(voters.size(), tolerated_failures)
-                                   : GetMajoritySize(voters.size());
-    return values[quorum_size - 1];
+    boost::container::small_vector<MemberId, 8> members;
+    for (const auto& [value, voter] : values) {
+      members.push_back(voter);
+      if (is_quorum({members.data(), members.size()}, voters, configuration, tolerated_failures)) {
+        return value;
+      }
+    }
+    return Value{};
   };
   const Value value = get_set_value(configuration.voters);
   if (configuration.previous_voters.empty()) return value;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "raft/quorum.h"
 
@@ -53,6 +54,23 @@ std::optional<std::vector<MemberId>> PlanNextVoters(std::vector<MemberId> voters
     return voters;
   }
   return std::nullopt;
+}
+
+Configuration AssignDomains(Configuration configuration, const Placement& placement) {
+  const auto previous_domains = std::exchange(configuration.domains, {});
+  for (const auto* voters : {&configuration.voters, &configuration.previous_voters}) {
+    for (const MemberId& voter : *voters) {
+      const auto previous = previous_domains.find(voter.node);
+      // A restarted leader has no placement at first, or one that does not know every voter.
+      const bool has_placement = !placement.voters.empty();
+      if (previous != previous_domains.end() && (!has_placement || placement.is_dead(voter.node))) {
+        configuration.domains.insert(*previous);
+      } else if (has_placement) {
+        configuration.domains[voter.node] = placement.get_domain(voter.node);
+      }
+    }
+  }
+  return configuration;
 }
 
 }  // namespace rostrum::raft

@@ -19,4 +19,7 @@ std::optional<std::vector<MemberId>> PlanNextVoters(std::vector<MemberId> voters
                                                     std::span<const MemberId> ready_members,
                                                     const Placement& placement);
 
+// Returns `configuration` with the failure domains of its voters.
+Configuration AssignDomains(Configuration configuration, const Placement& placement);
+
 }  // namespace rostrum::raft

@@ -1,5 +1,6 @@
 #include "raft/record_file.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -77,6 +78,12 @@ Status ClassifyWriteError(Status status) {
 
 Status SyncData(const FileDescriptor& file) {
   return fdatasync(file.get()) == 0 ? Status() : MakeSystemError("fdatasync");
+}
+
+void EvictCachedPages(const FileDescriptor& file, uint64_t size) {
+  // The kernel ignores a partial page.
+  const uint64_t length = AlignUp(size, static_cast<uint64_t>(getpagesize()));
+  posix_fadvise(file.get(), 0, static_cast<off_t>(length), POSIX_FADV_DONTNEED);
 }
 
 Status CreateDurableDirectory(const std::filesystem::path& directory) {

@@ -25,10 +25,13 @@ void AppendFileHeader(std::string_view format, Bytes& output);
 Status ConsumeFileHeader(std::string_view format, ByteView& input);
 
 // Returns kBackpressure if the system call that produced the error `status` found the disk full,
-// and `status` otherwise. Do not use it on a failed sync, which must not be retried.
+// and `status` otherwise.
 Status ClassifyWriteError(Status status);
 
 Status SyncData(const FileDescriptor& file);
+
+// Makes the next read of the first `size` bytes, or of the whole file if it is 0, reach the disk.
+void EvictCachedPages(const FileDescriptor& file, uint64_t size);
 
 // Creates `directory` and syncs its parent.
 Status CreateDurableDirectory(const std::filesystem::path& directory);

@@ -52,15 +52,16 @@ Status SnapshotFile::Commit(const SnapshotMetadata& metadata) {
     if (unlink((directory_ / kFileName).c_str()) == 0 || errno == ENOENT) return {};
     return MakeSystemError("unlink the snapshot in " + directory_.string());
   }
-  if (metadata.part_count == 0) ROSTRUM_RETURN_IF_ERROR(ClassifyWriteError(CreatePendingFile()));
+  if (metadata.part_count == 0) ROSTRUM_RETURN_IF_ERROR(CreatePendingFile());
   Footer footer{metadata, std::exchange(pending_offsets_, {})};
   if (const Status status = PublishPendingFile(footer); !status.ok()) {
     DeletePendingFile();
-    return {ErrorCode::kBackpressure, status.message()};
+    return status;
   }
+  // Until the rename is durable, the caller relies on the replaced file, which stays open.
+  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory_));
   FileDescriptor replaced_file = std::exchange(file_, std::move(pending_file_));
   footer_ = std::move(footer);
-  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory_));
   reclaimer_.CloseUnlinkedFile(std::move(replaced_file));
   return {};
 }
@@ -72,6 +73,13 @@ Result<Bytes> SnapshotFile::ReadPart(LogIndex snapshot_index, uint32_t part_inde
                      ToInteger(snapshot_index), part_index);
   }
   return ReadRecord(footer_.offsets[part_index], footer_.offsets[part_index + 1]);
+}
+
+Result<SnapshotMetadata> SnapshotFile::VerifyFooter() const {
+  if (footer_.metadata.position.index == LogIndex{}) return footer_.metadata;
+  EvictCachedPages(file_, 0);
+  ROSTRUM_RETURN_IF_ERROR(SnapshotFile(directory_, reclaimer_).ReadFooter());
+  return footer_.metadata;
 }
 
 Status SnapshotFile::ReadFooter() {

@@ -25,6 +25,9 @@ class SnapshotFile {
   Status WritePart(uint32_t part_index, ByteView part);
   Status Commit(const SnapshotMetadata& metadata);
   Result<Bytes> ReadPart(LogIndex snapshot_index, uint32_t part_index) const;
+  // Reads the header and the footer from the disk, as a restart would. The next read of each part
+  // reaches the disk too.
+  Result<SnapshotMetadata> VerifyFooter() const;
 
  private:
   struct Footer {

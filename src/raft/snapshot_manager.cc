@@ -19,6 +19,8 @@ constexpr int kPartTimeoutFactor = 5;
 constexpr Duration kPausePerSlice = std::chrono::microseconds(250);
 constexpr uint32_t kUnpacedPartCount = 16;
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(5);
+constexpr Duration kReadRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kReadRetryTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -33,6 +35,7 @@ void SnapshotManager::Advance() {
   if (std::exchange(state_owner_, core_.self()) != core_.self()) {
     DetachStateMachine();
     if (context_.state_machine != nullptr) ResetStateMachine();
+    rewrite_index_.reset();
   }
   if (writer_ == Writer::kRemote && context_.GetTime() >= incoming_.expiry) writer_ = Writer::kNone;
 
@@ -46,7 +49,8 @@ void SnapshotManager::Advance() {
   }
 
   // An erased log's snapshot is deleted only after the vote floor that replaces it is durable.
-  if (snapshot_owner_ != core_.self() && writer_ == Writer::kNone && core_.IsSynced()) {
+  if (snapshot_owner_ != core_.self() && writer_ == Writer::kNone && core_.IsSynced() &&
+      context_.GetTime() >= retry_time_) {
     StartCommit({});
   }
   if (context_.state_machine == nullptr || restore_task_.GetTaskCount() > 0) return;
@@ -65,6 +69,16 @@ bool SnapshotManager::NeedsRestore() const {
 // A group without a leader may be waiting for this member.
 bool SnapshotManager::IsCatchUpPaced() const {
   return core_.leader_node() && core_.leader() == nullptr && !IsTransferUrgent(core_.self());
+}
+
+void SnapshotManager::RequestRewrite(LogIndex index, const Status& cause) {
+  if (!core_.HasLog()) return;
+  if (!rewrite_index_) {
+    Log(LogLevel::kError, "group {} rewrites its damaged files from memory: {}",
+        ToInteger(context_.group), cause.message());
+  }
+  rewrite_index_ = std::min(index, rewrite_index_.value_or(index));
+  context_.NotifyChange();
 }
 
 Task<Result<EmptyReply>> SnapshotManager::ReceivePart(SnapshotPartRequest request) {
@@ -94,7 +108,11 @@ void SnapshotManager::Stop() {
 }
 
 bool SnapshotManager::IsSnapshotDue() const {
-  if (snapshot_owner_ != core_.self()) return false;
+  if (snapshot_owner_ != core_.self() || context_.GetTime() < retry_time_) return false;
+  if (rewrite_index_ &&
+      context_.applied_index >= std::max(*rewrite_index_, snapshot_.position.index)) {
+    return true;
+  }
   // Proportional to the snapshot's size, which bounds both write amplification and log memory.
   // The part that differs between members keeps a majority from writing snapshots at once.
   const uint64_t jitter_bytes = MixBits(core_.self().nonce + ToInteger(snapshot_.position.index)) %
@@ -103,8 +121,7 @@ bool SnapshotManager::IsSnapshotDue() const {
       std::max(context_.options.min_compaction_bytes, snapshot_.byte_count / 2 + jitter_bytes);
   // A new snapshot restarts the transfers of the current one.
   if (send_tasks_.GetTaskCount() > 0) threshold *= 4;
-  return core_.log().CountBytes(snapshot_.position.index, context_.applied_index) >= threshold &&
-         context_.GetTime() >= retry_time_;
+  return core_.log().CountBytes(snapshot_.position.index, context_.applied_index) >= threshold;
 }
 
 Task<> SnapshotManager::TakeSnapshot() {
@@ -159,7 +176,7 @@ Task<> SnapshotManager::RestoreSnapshot() {
 Task<Status> SnapshotManager::RestoreParts(SnapshotMetadata snapshot,
                                            const std::shared_ptr<SnapshotSink>& sink) {
   for (uint32_t index = 0; index < snapshot.part_count; ++index) {
-    Result<Bytes> part = co_await ReadPart(snapshot.position, index);
+    Result<Bytes> part = co_await ReadPartToRestore(snapshot.position, index);
     ROSTRUM_CO_RETURN_IF_ERROR(part);
     Task<Status> addition = context_.storage.RunInBackground(
         context_.group, [sink, data = std::move(*part)] { return sink->AddPart(data); });
@@ -167,6 +184,7 @@ Task<Status> SnapshotManager::RestoreParts(SnapshotMetadata snapshot,
     // The checksum was valid, so another copy of the part would be refused too.
     if (!status.ok()) {
       context_.ReportFailure(status);
+      if (context_.options.on_failure) context_.options.on_failure(status);
       co_return status;
     }
     if (index >= kUnpacedPartCount && IsCatchUpPaced()) {
@@ -227,7 +245,11 @@ Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata sna
   for (; request.part_index <= snapshot.part_count; ++request.part_index) {
     request.data.clear();
     if (request.part_index < snapshot.part_count) {
-      Result<Bytes> part = co_await ReadPart(snapshot.position, request.part_index);
+      Result<Bytes> part = co_await context_.storage.ReadSnapshotPart(
+          context_.group, snapshot.position.index, request.part_index);
+      if (!part.ok() && part.code() != ErrorCode::kNotFound) {
+        RequestRewrite(snapshot.position.index, part.status());
+      }
       ROSTRUM_CO_RETURN_IF_ERROR(part);
       request.data = std::move(*part);
     }
@@ -236,6 +258,7 @@ Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata sna
     const TimePoint deadline =
         loop.MakeDeadline(kPartTimeoutFactor * context_.options.election_timeout);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(recipient.node, request, deadline));
+    if (core_.leader() != nullptr) core_.leader()->RecordSnapshotProgress(recipient);
     if (request.is_paced) co_await context_.storage.AwaitTransferTurn();
   }
   co_return Status();
@@ -256,31 +279,36 @@ Task<Status> SnapshotManager::CommitSnapshot(SnapshotMetadata snapshot) {
     snapshot_ = std::move(snapshot);
     snapshot_owner_ = owner;
     if (owner == core_.self()) {
+      if (rewrite_index_ <= snapshot_.position.index) rewrite_index_.reset();
       core_.InstallSnapshot(snapshot_, context_.GetTime());
       context_.storage.ReleaseLog(context_.group, snapshot_.position.index);
     }
     context_.NotifyChange();
-  } else if (status.code() == ErrorCode::kBackpressure) {
-    retry_time_ = context_.GetTime() + kWriteRetryDelay;
   } else {
-    context_.ReportFailure(status);
+    retry_time_ = context_.GetTime() + kWriteRetryDelay;
   }
   co_return status;
 }
 
-Task<Result<Bytes>> SnapshotManager::ReadPart(LogPosition position, uint32_t part_index) {
-  Result<Bytes> part =
-      co_await context_.storage.ReadSnapshotPart(context_.group, position.index, part_index);
-  if (part.code() == ErrorCode::kCorruption) {
-    // The log is useless without its snapshot. The node rejoins like one with a stale disk.
-    Log(LogLevel::kError, "group {} discards its corrupt snapshot and rejoins: {}",
-        ToInteger(context_.group), part.status().message());
-    core_.EraseLog(position, context_.GetTime());
-    context_.NotifyChange();
-  } else if (!part.ok() && part.code() != ErrorCode::kNotFound) {
-    context_.ReportFailure(part.status());
+Task<Result<Bytes>> SnapshotManager::ReadPartToRestore(LogPosition position, uint32_t part_index) {
+  const TimePoint deadline = context_.GetTime() + kReadRetryTimeout;
+  while (true) {
+    Result<Bytes> part =
+        co_await context_.storage.ReadSnapshotPart(context_.group, position.index, part_index);
+    if (part.ok() || part.code() == ErrorCode::kNotFound) co_return part;
+    // Unlike wrong bytes, a failed read can be transient, so it counts only if a leader can replace
+    // the snapshot.
+    if (part.code() == ErrorCode::kCorruption ||
+        (context_.GetTime() >= deadline && core_.leader_node())) {
+      // The log is useless without its snapshot. The node rejoins like one with a stale disk.
+      Log(LogLevel::kError, "group {} discards its damaged snapshot and rejoins: {}",
+          ToInteger(context_.group), part.status().message());
+      core_.EraseLog(position, context_.GetTime());
+      context_.NotifyChange();
+      co_return part;
+    }
+    co_await Sleep(context_.rpc.loop(), kReadRetryDelay);
   }
-  co_return part;
 }
 
 Status SnapshotManager::AcceptPart(const SnapshotPartRequest& request) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/future.h"
 #include "raft/member_context.h"
@@ -20,6 +21,10 @@ class SnapshotManager {
   bool NeedsRestore() const;
   // True if nothing waits for this member, so its catch-up yields to the node's other groups.
   bool IsCatchUpPaced() const;
+
+  // Replaces damaged files with a snapshot of the state machine, once it has applied `index`.
+  void RequestRewrite(LogIndex index, const Status& cause);
+  bool IsRewritePending() const { return rewrite_index_.has_value(); }
 
   Task<Result<EmptyReply>> ReceivePart(SnapshotPartRequest request);
 
@@ -50,7 +55,7 @@ class SnapshotManager {
   // The commit continues if the caller is cancelled, so that `snapshot_` follows the storage.
   Future<Status> StartCommit(SnapshotMetadata snapshot);
   Task<Status> CommitSnapshot(SnapshotMetadata snapshot);
-  Task<Result<Bytes>> ReadPart(LogPosition position, uint32_t part_index);
+  Task<Result<Bytes>> ReadPartToRestore(LogPosition position, uint32_t part_index);
   Status AcceptPart(const SnapshotPartRequest& request);
 
   MemberContext& context_;
@@ -61,6 +66,7 @@ class SnapshotManager {
   Writer writer_ = Writer::kNone;
   IncomingTransfer incoming_;
   TimePoint retry_time_;  // Delays the next local snapshot after a failed write.
+  std::optional<LogIndex> rewrite_index_;
   Term sending_term_{};
   TaskGroup commit_task_;
   TaskGroup take_task_;

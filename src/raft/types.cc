@@ -6,6 +6,11 @@
 
 namespace rostrum::raft {
 
+DomainId Configuration::GetDomain(NodeId node) const {
+  const auto entry = domains.find(node);
+  return entry == domains.end() ? DomainId{ToInteger(node)} : entry->second;
+}
+
 void StoredGroup::ApplyWrite(LogWrite write) {
   hard_state = write.hard_state;
   if (!Contains(write.previous)) base = write.previous;

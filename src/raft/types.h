@@ -1,6 +1,7 @@
 // The values that Raft stores and exchanges. Their fields are part of the stored and wire formats.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <compare>
 #include <cstdint>
 #include <variant>
@@ -8,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "rostrum/status.h"
 
 namespace rostrum::raft {
 
@@ -50,7 +52,11 @@ struct Configuration {
   std::vector<MemberId> previous_voters;
   // The first configuration after a recovery election. It requires recovery quorums.
   bool is_recovering = false;
+  // The voters' failure domains, which a cold start needs before there is a cluster map.
+  boost::container::flat_map<NodeId, DomainId> domains;
 
+  // A node that `domains` lacks is a domain of its own.
+  DomainId GetDomain(NodeId node) const;
   bool IsStable() const { return previous_voters.empty() && !is_recovering; }
   bool operator==(const Configuration&) const = default;
 };
@@ -99,6 +105,7 @@ struct StoredGroup {
   SnapshotMetadata snapshot;
   LogPosition base;  // Precedes `entries`.
   std::vector<Entry> entries;
+  Status load_error;  // If the files are unreadable, the member neither votes nor writes to them.
 
   void ApplyWrite(LogWrite write);
   // Sets `base` to the snapshot's position, and retains the entries that follow from it.

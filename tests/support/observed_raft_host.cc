@@ -57,6 +57,7 @@ class ObservedHost : public raft::Host {
                                          raft::StateMachine& state_machine) override {
     return std::make_unique<ObservedGroup>(*host_, group, state_machine, observer_);
   }
+  Status GetStorageFault() const override { return host_->GetStorageFault(); }
   Task<Bytes> Stop() override { return host_->Stop(); }
 
  private:

@@ -71,8 +71,8 @@ RaftCluster::Process::Process(Rpc& rpc, SimulatedRaftDisk& disk, const raft::Hos
       host(raft::Host::Create(rpc, storage, options)),
       group(host->OpenGroup(kGroup, state_machine)) {}
 
-RaftCluster::RaftCluster(uint64_t seed, raft::HostOptions options)
-    : loop_(seed), network_(loop_), options_(std::move(options)) {}
+RaftCluster::RaftCluster(uint64_t seed, raft::HostOptions options, uint64_t domain_count)
+    : loop_(seed), network_(loop_), options_(std::move(options)), domain_count_(domain_count) {}
 
 void RaftCluster::Bootstrap(const std::vector<NodeId>& voters) {
   SetPlacement(voters);
@@ -126,9 +126,9 @@ bool RaftCluster::WaitForConvergence(Duration timeout) {
 }
 
 void RaftCluster::ApplyPlacement(Process& process) {
-  process.group->SetPlacement({placement_,
-                               [](NodeId node) { return DomainId{ToInteger(node) % 3}; },
-                               [this](NodeId node) { return !network_.IsRunning(node); }});
+  process.group->SetPlacement(
+      {placement_, [this](NodeId node) { return DomainId{ToInteger(node) % domain_count_}; },
+       [this](NodeId node) { return !network_.IsRunning(node); }});
 }
 
 }  // namespace rostrum

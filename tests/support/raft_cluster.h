@@ -40,7 +40,7 @@ class ListStateMachine : public raft::StateMachine {
   bool is_leader_ = false;
 };
 
-// Runs one group. Node N is in failure domain N % 3.
+// Runs one group. Node N is in failure domain N % `domain_count`.
 class RaftCluster {
  public:
   static constexpr GroupId kGroup{7};
@@ -55,7 +55,7 @@ class RaftCluster {
     TaskGroup tasks;
   };
 
-  RaftCluster(uint64_t seed, raft::HostOptions options);
+  RaftCluster(uint64_t seed, raft::HostOptions options, uint64_t domain_count = 5);
 
   SimulatedLoop& loop() { return loop_; }
   SimulatedNetwork& network() { return network_; }
@@ -83,6 +83,7 @@ class RaftCluster {
   SimulatedLoop loop_;
   SimulatedNetwork network_;
   raft::HostOptions options_;
+  uint64_t domain_count_;
   std::vector<NodeId> placement_;
   std::map<NodeId, SimulatedRaftDisk> disks_;
   std::map<NodeId, Bytes> shutdown_records_;

@@ -3,13 +3,15 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "base/notifier.h"
 
 namespace rostrum {
 
 std::map<GroupId, raft::StoredGroup> SimulatedStorage::TakeStoredGroups() {
   std::map<GroupId, raft::StoredGroup> groups;
-  for (const auto& [id, group] : disk_.groups) groups.emplace(id, group.stored);
+  for (auto& [id, group] : disk_.groups) {
+    if (std::exchange(group.is_log_corrupt, false)) group.stored.entries.clear();
+    groups.emplace(id, group.stored);
+  }
   return groups;
 }
 
@@ -39,19 +41,32 @@ Task<Status> SimulatedStorage::CommitSnapshot(GroupId group, raft::SnapshotMetad
     SimulatedRaftDisk::Group& files = disk_.groups[group];
     files.stored.snapshot = metadata;
     files.snapshot_parts = std::move(parts);
-    files.is_snapshot_corrupt = false;
+    files.is_snapshot_corrupt = files.is_log_corrupt = false;
   });
 }
 
 Task<Result<Bytes>> SimulatedStorage::ReadSnapshotPart(GroupId group, raft::LogIndex snapshot_index,
                                                        uint32_t part_index) {
-  co_await Sleep(loop_, DrawLatency());
+  co_await AwaitDisk();
+  if (conditions_.read_error != ErrorCode::kOk) {
+    co_return MakeError(conditions_.read_error, "injected read error");
+  }
   const SimulatedRaftDisk::Group& files = disk_.groups[group];
   if (files.stored.snapshot.position.index != snapshot_index) {
     co_return MakeError(ErrorCode::kNotFound, "the snapshot has been replaced");
   }
   if (files.is_snapshot_corrupt) co_return MakeError(ErrorCode::kCorruption, "injected corruption");
   co_return files.snapshot_parts.at(part_index);
+}
+
+Task<Status> SimulatedStorage::VerifyFiles(GroupId group) {
+  co_await AwaitDisk();
+  if (conditions_.read_error != ErrorCode::kOk) {
+    co_return MakeError(conditions_.read_error, "injected read error");
+  }
+  const SimulatedRaftDisk::Group& files = disk_.groups[group];
+  if (!files.is_snapshot_corrupt && !files.is_log_corrupt) co_return Status();
+  co_return MakeError(ErrorCode::kCorruption, "injected corruption");
 }
 
 Task<> SimulatedStorage::AwaitTransferTurn() { return Sleep(loop_, DrawLatency()); }
@@ -65,10 +80,15 @@ Task<Status> SimulatedStorage::PerformWrite(std::function<void()> update_disk) {
   const ErrorCode error = conditions_.write_error;
   const bool is_early = error != ErrorCode::kBackpressure && loop_.GenerateRandom() % 4 == 0;
   if (is_early) update_disk();
-  co_await Sleep(loop_, DrawLatency());
+  co_await AwaitDisk();
   if (error != ErrorCode::kOk) co_return MakeError(error, "injected write error");
   if (!is_early) update_disk();
   co_return Status();
+}
+
+Task<> SimulatedStorage::AwaitDisk() {
+  co_await Sleep(loop_, DrawLatency());
+  while (conditions_.is_hung) co_await conditions_changed_.Wait();
 }
 
 Duration SimulatedStorage::DrawLatency() {

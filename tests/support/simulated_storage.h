@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "base/notifier.h"
 #include "raft/storage.h"
 
 namespace rostrum {
@@ -14,6 +15,7 @@ struct SimulatedRaftDisk {
     raft::StoredGroup stored;
     std::vector<Bytes> snapshot_parts;
     bool is_snapshot_corrupt = false;
+    bool is_log_corrupt = false;  // A restart loses the entries, unless a snapshot comes first.
   };
 
   std::map<GroupId, Group> groups;
@@ -25,6 +27,8 @@ struct StorageConditions {
   Duration max_latency = std::chrono::microseconds(600);
   // The result of every write: kBackpressure for a full disk, or kIoError for a failed sync.
   ErrorCode write_error = ErrorCode::kOk;
+  ErrorCode read_error = ErrorCode::kOk;  // The result of every read.
+  bool is_hung = false;                   // No read or write finishes until this is reset.
 };
 
 // One process's access to a SimulatedRaftDisk. A write that a crash interrupts either reaches the
@@ -35,7 +39,10 @@ class SimulatedStorage : public raft::Storage {
   explicit SimulatedStorage(EventLoop& loop) : loop_(loop), disk_(own_disk_) {}
   SimulatedStorage(EventLoop& loop, SimulatedRaftDisk& disk) : loop_(loop), disk_(disk) {}
 
-  void SetConditions(const StorageConditions& conditions) { conditions_ = conditions; }
+  void SetConditions(const StorageConditions& conditions) {
+    conditions_ = conditions;
+    conditions_changed_.NotifyAll();
+  }
 
   std::map<GroupId, raft::StoredGroup> TakeStoredGroups() override;
   Task<Status> WriteLog(GroupId group, std::shared_ptr<const raft::LogWrite> write) override;
@@ -44,6 +51,7 @@ class SimulatedStorage : public raft::Storage {
   Task<Status> CommitSnapshot(GroupId group, raft::SnapshotMetadata metadata) override;
   Task<Result<Bytes>> ReadSnapshotPart(GroupId group, raft::LogIndex snapshot_index,
                                        uint32_t part_index) override;
+  Task<Status> VerifyFiles(GroupId group) override;
   Task<> AwaitTransferTurn() override;
   Task<Status> RunInBackground(GroupId group, std::function<Status()> job) override;
   void ReleaseInBackground(GroupId /*group*/, std::shared_ptr<void> /*object*/) override {}
@@ -51,12 +59,14 @@ class SimulatedStorage : public raft::Storage {
  private:
   // Runs `update_disk` at the start or at the end of the operation's latency.
   Task<Status> PerformWrite(std::function<void()> update_disk);
+  Task<> AwaitDisk();
   Duration DrawLatency();
 
   EventLoop& loop_;
   SimulatedRaftDisk own_disk_;
   SimulatedRaftDisk& disk_;
   StorageConditions conditions_;
+  Notifier conditions_changed_{loop_};
   std::map<GroupId, std::vector<Bytes>> pending_parts_;
 };
 

@@ -1,6 +1,7 @@
 #include "node/admin/admin_service.h"
 
 #include "cluster/controller_messages.h"
+#include "cluster/voter_fault_reporter.h"
 #include "node/admin/admin_shutdown.h"
 #include "node/admin/admin_status.h"
 
@@ -32,6 +33,8 @@ class AdminServiceImpl final : public AdminService {
       }
       return EmptyReply{};
     });
+    handlers_.Register<DiskErrorRequest>(
+        [this](DiskErrorRequest /*request*/) { return callbacks_.get_usage().disk_error; });
     tasks_.Spawn(RecordJoins());
   }
 

@@ -8,26 +8,10 @@
 #include "cluster/controller_messages.h"
 #include "cluster/membership_messages.h"
 #include "directory/stream_usage.h"
+#include "node/admin/fault_tolerance.h"
 
 namespace rostrum {
 namespace {
-
-const GroupSummary& GetSummary(const SpaceStatus& status, GroupId group) {
-  return group == kControllerGroup ? status.controller : status.shards.at(ToInteger(group));
-}
-
-// A new or restarted voter does not vote until it has caught up (I8).
-Status CheckVotersPromoted(const ClusterView& view, GroupId group, const GroupSummary& summary) {
-  const ClusterMap& map = view.map();
-  for (const NodeId voter : map.GetPlacement(group).voters) {
-    const std::string name = map.GetNodeName(voter);
-    if (view.IsResponsive(voter) && std::ranges::count(summary.voters, name) == 0) {
-      return MakeError(ErrorCode::kUnavailable, "node {:?} is not a voter of {} yet", name,
-                       DescribeGroup(group));
-    }
-  }
-  return {};
-}
 
 // `Reply` is ControllerStatus or ShardStatus.
 template <typename Reply>
@@ -42,6 +26,7 @@ GroupSummary SummarizeGroup(const ClusterView& view, GroupId group, const Result
   std::ranges::sort(summary.voters);
   if (reply.ok()) {
     summary.leader = view.map().GetNodeName(reply->leader);
+    summary.quorum = reply->quorum;
     if constexpr (requires { reply->usage; }) summary.usage = reply->usage;
   } else {
     problems.push_back(
@@ -100,11 +85,7 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   if (status.problems.size() > node_problem_count && !rejoined_nodes.empty()) {
     status.problems.push_back(DescribeRejoins(rejoined_nodes));
   }
-  // This follows from any other problem, and matters once the space otherwise looks healthy.
-  for (const GroupId group : view.map().ListGroups()) {
-    const Status promotion = CheckVotersPromoted(view, group, GetSummary(status, group));
-    if (!promotion.ok() && status.problems.empty()) status.problems.push_back(promotion.message());
-  }
+  AssessFaultTolerance(status, view);
 }
 
 Task<NodeStatus> QueryNode(AdminContext context, NodeEntry entry, TimePoint deadline,
@@ -128,7 +109,7 @@ Status CheckReadiness(const SpaceStatus& status, const ClusterView& view,
                       uint32_t expected_node_count) {
   const ClusterMap& map = view.map();
   for (const GroupId group : map.ListGroups()) {
-    const GroupSummary& summary = GetSummary(status, group);
+    const GroupSummary& summary = GetGroupSummary(status, group);
     if (summary.leader.empty())
       return MakeError(ErrorCode::kUnavailable, "{} has no leader among its voters {}",
                        DescribeGroup(group), summary.voters);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <utility>
 
 #include "protocol/codec.h"
@@ -45,7 +46,10 @@ CoreSimulator::CoreSimulator(uint64_t seed, CoreCoverage& coverage)
   options_.min_compaction_bytes = DrawBelow(2000);
   nodes_.resize(2 * options_.tolerated_failures + 1 + DrawBelow(5));
   for (size_t index = 0; index < nodes_.size(); ++index) nodes_[index].id = NodeId{index};
-  placement_.get_domain = [](NodeId node) { return DomainId{ToInteger(node) % 3}; };
+  // With two nodes per domain, any 2f + 1 voters are still in more than f domains.
+  placement_.get_domain = [domain_size = 1 + DrawBelow(2)](NodeId node) {
+    return DomainId{ToInteger(node) / domain_size};
+  };
   placement_.is_dead = [this](NodeId node) { return !GetNode({node}).core; };
 }
 
@@ -263,10 +267,19 @@ void CoreSimulator::BackUpDisk() {
 
 void CoreSimulator::DamageDisk() {
   Node& node = DrawBelow(3) == 0 ? DrawLeader() : DrawNode();
-  if (!node.is_stale &&
-      std::ranges::count(nodes_, true, &Node::is_stale) >= options_.tolerated_failures) {
-    return;
+  std::set<DomainId> stale_domains{placement_.get_domain(node.id)};
+  for (const Node& other : nodes_) {
+    if (other.is_stale) stale_domains.insert(placement_.get_domain(other.id));
   }
+  if (stale_domains.size() > options_.tolerated_failures) return;
+  const bool hits_domain = DrawBelow(2) == 0;
+  for (Node& other : nodes_) {
+    const bool shares_domain = placement_.get_domain(other.id) == placement_.get_domain(node.id);
+    if (&other == &node || (hits_domain && shares_domain)) ReplaceDisk(other);
+  }
+}
+
+void CoreSimulator::ReplaceDisk(Node& node) {
   ++coverage_.stale_disk_count;
   CrashNode(node);
   node.is_stale = true;

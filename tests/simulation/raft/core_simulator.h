@@ -80,6 +80,7 @@ class CoreSimulator {
   void RestartNodes();
   void BackUpDisk();
   void DamageDisk();
+  void ReplaceDisk(Node& node);
   void StallDisk();
   void ChangePartition();
   void ChangePlacement();

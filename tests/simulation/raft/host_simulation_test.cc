@@ -19,10 +19,12 @@ constexpr uint64_t kNodeCount = 7;
 class HostSimulator {
  public:
   explicit HostSimulator(uint64_t seed)
-      : cluster_(seed, {.max_append_bytes = 512,
-                        .max_in_flight_bytes = 2048,
-                        .max_pending_bytes = 4096,
-                        .min_compaction_bytes = 4096}),
+      : cluster_(seed,
+                 {.max_append_bytes = 512,
+                  .max_in_flight_bytes = 2048,
+                  .max_pending_bytes = 4096,
+                  .min_compaction_bytes = 4096},
+                 /*domain_count=*/4),
         voter_count_(seed % 3 == 0 ? 3 : 5) {}
 
   void Run() {
@@ -107,9 +109,11 @@ class HostSimulator {
   void DegradeStorage(NodeId node) {
     const ErrorCode error =
         std::array{ErrorCode::kOk, ErrorCode::kBackpressure, ErrorCode::kIoError}[DrawBelow(3)];
-    if (error == ErrorCode::kIoError) failed_nodes_.insert(node);
     cluster_.GetProcess(node).storage.SetConditions(
-        {.max_latency = milliseconds(700), .write_error = error});
+        {.max_latency = milliseconds(700),
+         .write_error = error,
+         .read_error = DrawBelow(3) == 0 ? ErrorCode::kIoError : ErrorCode::kOk,
+         .is_hung = DrawBelow(4) == 0});
   }
 
   void RestartNode(NodeId node) {
@@ -118,7 +122,7 @@ class HostSimulator {
   }
 
   void RepairNode(NodeId node) {
-    if (failed_nodes_.erase(node) == 1 || !network_.IsRunning(node)) RestartNode(node);
+    if (!network_.IsRunning(node)) RestartNode(node);
     network_.ResumeNode(node);
     cluster_.GetProcess(node).storage.SetConditions({});
   }
@@ -185,7 +189,6 @@ class HostSimulator {
   size_t voter_count_;
   std::map<NodeId, SimulatedRaftDisk> backups_;
   std::optional<NodeId> damaged_node_;
-  std::set<NodeId> failed_nodes_;
   uint64_t value_count_ = 0;
   size_t observed_size_ = 0;  // The greatest size that any finished request has seen.
   std::map<size_t, uint64_t> acknowledged_values_;

@@ -41,7 +41,7 @@ void FaultInjector::BeginPhase(bool stays_within_tolerance) {
   const size_t rack_count =
       stays_within_tolerance ? options.settings.tolerated_failures : options.rack_count;
   racks_.clear();
-  stale_nodes_.clear();
+  stale_racks_.clear();
   while (racks_.size() < rack_count) racks_.insert(space_.DrawHost().contact.rack);
 
   if (DrawBelow(2) == 0) return;
@@ -189,10 +189,10 @@ void FaultInjector::FailDiskWrites(SimulatedHost& host) {
 void FaultInjector::ReplaceDisks(SimulatedHost& host, const Backup& backup) {
   CutPower(host);
   host.object_disk.files = backup.files;
-  // With more stale logs than it tolerates, a group may correctly never recover.
-  if (stale_nodes_.size() < space_.options().settings.tolerated_failures)
-    stale_nodes_.insert(host.id);
-  if (stale_nodes_.contains(host.id)) host.raft_disk = backup.raft_disk;
+  // With stale logs in more racks than it tolerates, a group may correctly never recover.
+  if (stale_racks_.size() < space_.options().settings.tolerated_failures)
+    stale_racks_.insert(host.contact.rack);
+  if (stale_racks_.contains(host.contact.rack)) host.raft_disk = backup.raft_disk;
   if (DrawBelow(2) == 0) space_.StartNode(host);
 }
 

@@ -68,7 +68,7 @@ class FaultInjector {
   PromiseChecker& checker_;
   std::vector<Fault> faults_;
   std::set<std::string> racks_;
-  std::set<NodeId> stale_nodes_;  // Their Raft disks lost state in this phase.
+  std::set<std::string> stale_racks_;  // Their Raft disks lost state in this phase.
   std::map<NodeId, Backup> backups_;
   TaskGroup admin_tasks_;
 };

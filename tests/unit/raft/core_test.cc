@@ -62,7 +62,10 @@ class CoreTest : public testing::Test {
   }
 
   const HostOptions options_{.min_compaction_bytes = 0};
-  const Configuration configuration_{{kSelf, kSecond, kThird}};
+  const Configuration configuration_{
+      .voters = {kSelf, kSecond, kThird},
+      .domains = {
+          {kSelf.node, DomainId{1}}, {kSecond.node, DomainId{2}}, {kThird.node, DomainId{3}}}};
   TimePoint now_;
   Core core_{options_,
              kSelf,

@@ -19,6 +19,12 @@ std::vector<NodeId> MakeNodes(uint64_t first, uint64_t last) {
 // Five voters, 1 to 5, have committed some values. Node 1 leads.
 class HostTest : public testing::Test {
  protected:
+  explicit HostTest(uint64_t domain_count = 5)
+      : cluster_(1,
+                 {.on_failure = [this](const Status&) { ++failure_count_; },
+                  .min_compaction_bytes = 8192},
+                 domain_count) {}
+
   void SetUp() override {
     cluster_.Bootstrap(MakeNodes(1, 5));
     ASSERT_TRUE(cluster_.WaitForConvergence(milliseconds(50)));
@@ -27,6 +33,9 @@ class HostTest : public testing::Test {
 
   Group& GetGroup(uint64_t node) { return *cluster_.GetProcess(NodeId{node}).group; }
   Group& GetLeader() { return *cluster_.GetProcess(cluster_.FindLeader().value()).group; }
+  Status GetStorageFault(uint64_t node) {
+    return cluster_.GetProcess(NodeId{node}).host->GetStorageFault();
+  }
 
   void CommitValues(size_t count) {
     for (size_t i = 0; i < count; ++i) {
@@ -61,8 +70,7 @@ class HostTest : public testing::Test {
   }
 
   int failure_count_ = 0;
-  RaftCluster cluster_{
-      1, {.on_failure = [this](const Status&) { ++failure_count_; }, .min_compaction_bytes = 8192}};
+  RaftCluster cluster_;
   SimulatedLoop& loop_ = cluster_.loop();
   std::vector<uint64_t> values_;
 };
@@ -272,13 +280,99 @@ TEST_F(HostTest, MemberWithACorruptSnapshotRejoins) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, FailedSyncStopsTheMember) {
+TEST_F(HostTest, MemberAcknowledgesNothingUntilAFailedWriteSucceeds) {
   SetWriteError(1, 3, ErrorCode::kIoError);
-  EXPECT_EQ(loop_.RunTask(GetGroup(1).Propose(Encode(1U))).code(), ErrorCode::kOutcomeUnknown);
-  loop_.RunFor(milliseconds(10));
+  auto proposal = GetGroup(1).Propose(Encode(values_.emplace_back(1)));
+  const TimePoint deadline = loop_.MakeDeadline(seconds(10));
+  EXPECT_FALSE(loop_.RunTask(RunWithDeadline(loop_, std::move(proposal), deadline)));
+  EXPECT_THAT(GetStorageFault(3).message(), testing::HasSubstr("injected write error"));
   SetWriteError(1, 3, ErrorCode::kOk);
+  ExpectValuesOnEveryVoter();
+  EXPECT_TRUE(GetStorageFault(3).ok());
+  EXPECT_EQ(failure_count_, 0);
+}
+
+TEST_F(HostTest, HungDiskIsReportedByItsHostAndByTheLeader) {
+  cluster_.GetProcess(NodeId{3}).storage.SetConditions({.is_hung = true});
+  CommitValues(1);
+  loop_.RunFor(seconds(11));
+  EXPECT_THAT(GetStorageFault(3).message(), testing::HasSubstr("has not finished"));
+  EXPECT_THAT(GetLeader().GetStatus().stalled_nodes, testing::ElementsAre(NodeId{3}));
+  cluster_.GetProcess(NodeId{3}).storage.SetConditions({});
+  ExpectValuesOnEveryVoter();
+  EXPECT_TRUE(GetStorageFault(3).ok());
+  EXPECT_THAT(GetLeader().GetStatus().stalled_nodes, testing::IsEmpty());
+}
+
+TEST_F(HostTest, LeaderRewritesACorruptSnapshotAndKeepsItsLog) {
+  cluster_.network().IsolateNode(NodeId{5});
+  loop_.RunFor(seconds(1));
+  CommitValues(300);
+  loop_.RunFor(seconds(1));
+  const Term term = GetGroup(1).GetStatus().term;
+  cluster_.GetDisk(NodeId{1}).groups[RaftCluster::kGroup].is_snapshot_corrupt = true;
+  cluster_.network().HealPartitions();
+  ExpectValuesOnEveryVoter();
+  EXPECT_TRUE(GetGroup(1).IsLeader());
+  EXPECT_EQ(GetGroup(1).GetStatus().term, term);
+}
+
+TEST_F(HostTest, ScrubRepairsEveryDiskBeforeAColdStart) {
+  CommitValues(200);
+  loop_.RunFor(seconds(1));
+  for (const NodeId node : MakeNodes(1, 5)) {
+    SimulatedRaftDisk::Group& files = cluster_.GetDisk(node).groups[RaftCluster::kGroup];
+    files.is_snapshot_corrupt = files.is_log_corrupt = true;
+  }
+  loop_.RunFor(seconds(30));
+  CrashNodes(1, 5);
+  StartNodes(1, 5);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, ReadErrorsDuringAColdStartEraseNoLog) {
+  CommitValues(200);
+  CrashNodes(1, 5);
+  StartNodes(1, 5);
+  for (const NodeId node : MakeNodes(1, 5)) {
+    cluster_.GetProcess(node).storage.SetConditions({.read_error = ErrorCode::kIoError});
+  }
+  EXPECT_FALSE(WaitForLeader(seconds(30)));
+  SetWriteError(1, 5, ErrorCode::kOk);
+  ExpectValuesOnEveryVoter();
+}
+
+// The domains are {1, 4}, {2, 5} and {3}.
+class ThreeDomainTest : public HostTest {
+ protected:
+  ThreeDomainTest() : HostTest(/*domain_count=*/3) {}
+};
+
+TEST_F(ThreeDomainTest, RolledBackDomainHidesNoCommittedEntry) {
+  const SimulatedRaftDisk old_disk = cluster_.GetDisk(NodeId{1});
+  for (const uint64_t node : {2, 5}) CrashNodes(node, node);
+  CommitValues(5);
+  for (const uint64_t node : {1, 3, 4}) CrashNodes(node, node);
+  cluster_.GetDisk(NodeId{1}) = cluster_.GetDisk(NodeId{4}) = old_disk;
+  for (const uint64_t node : {1, 2, 4, 5}) StartNodes(node, node);
   EXPECT_FALSE(WaitForLeader(seconds(10)));
-  EXPECT_EQ(failure_count_, 3);
+  StartNodes(3, 3);
+  ExpectValuesOnEveryVoter();
+}
+
+// The domains are {1, 3, 5} and {2, 4}.
+class TwoDomainTest : public HostTest {
+ protected:
+  TwoDomainTest() : HostTest(/*domain_count=*/2) {}
+};
+
+TEST_F(TwoDomainTest, MajorityWithinOneDomainCommitsNothing) {
+  CrashNodes(2, 3);
+  CommitValues(1);
+  StartNodes(3, 3);
+  loop_.RunFor(seconds(1));
+  CrashNodes(4, 4);
+  EXPECT_EQ(loop_.RunTask(GetGroup(1).Propose(Encode(1U))).code(), ErrorCode::kOutcomeUnknown);
 }
 
 TEST_F(HostTest, CommitWaitsWhileTheDisksAreFull) {

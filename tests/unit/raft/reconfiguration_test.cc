@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "raft/quorum.h"
 
@@ -66,14 +67,49 @@ TEST(ReconfigurationTest, GrowthWaitsForEveryLearner) {
   EXPECT_EQ(PlanNextVoters({members[0]}, members, placement), members);
 }
 
-TEST(QuorumTest, RecoveryQuorumSharesAnIntactDiskWithEveryMajority) {
+std::vector<MemberId> SelectMembers(const std::vector<MemberId>& voters, uint32_t mask) {
+  std::vector<MemberId> members;
+  for (size_t index = 0; index < voters.size(); ++index) {
+    if ((mask >> index) % 2 == 1) members.push_back(voters[index]);
+  }
+  return members;
+}
+
+Configuration MakeConfiguration(uint64_t voter_count, uint64_t domain_count) {
+  Configuration configuration;
+  for (uint64_t index = 0; index < voter_count; ++index) {
+    configuration.voters.push_back({NodeId{index}, 1});
+    configuration.domains[NodeId{index}] = DomainId{index % domain_count};
+  }
+  return configuration;
+}
+
+void ExpectQuorumsShareAnIntactDomain(const Configuration& configuration, uint32_t failures) {
+  const std::vector<MemberId>& voters = configuration.voters;
+  for (uint32_t first = 0; first < 1U << voters.size(); ++first) {
+    if (!IsRecoveryQuorum(SelectMembers(voters, first), voters, configuration, failures)) continue;
+    ASSERT_TRUE(IsQuorum(SelectMembers(voters, first), voters, configuration, failures));
+    for (uint32_t second = 0; second < 1U << voters.size(); ++second) {
+      if (!IsQuorum(SelectMembers(voters, second), voters, configuration, failures)) continue;
+      std::set<DomainId> shared_domains;
+      for (const MemberId& member : SelectMembers(voters, first & second)) {
+        shared_domains.insert(configuration.GetDomain(member.node));
+      }
+      ASSERT_GT(shared_domains.size(), failures);
+    }
+  }
+}
+
+TEST(QuorumTest, RecoveryQuorumSharesAnIntactDomainWithEveryQuorum) {
   for (uint32_t failures = 0; failures <= 3; ++failures) {
     for (size_t count = 2 * failures + 1; count <= 2 * failures + 4; ++count) {
-      const size_t size = GetRecoveryQuorumSize(count, failures);
-      EXPECT_GT(size + GetMajoritySize(count) - count, failures);
-      EXPECT_GE(size, GetMajoritySize(count));
+      for (size_t domain_count = failures + 1; domain_count <= count; ++domain_count) {
+        ExpectQuorumsShareAnIntactDomain(MakeConfiguration(count, domain_count), failures);
+      }
     }
-    EXPECT_EQ(GetRecoveryQuorumSize(2 * failures + 3, failures), 2 * failures + 2);
+    const Configuration spread = MakeConfiguration(2 * failures + 3, 2 * failures + 3);
+    EXPECT_TRUE(
+        IsRecoveryQuorum(std::span(spread.voters).subspan(1), spread.voters, spread, failures));
   }
 }
 

@@ -1,0 +1,17 @@
+// Derives from a status what the space survives now, as opposed to what it is configured for (I18).
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "protocol/admin_messages.h"
+
+namespace rostrum {
+
+const GroupSummary& GetGroupSummary(const SpaceStatus& status, GroupId group);
+
+// Fails if a responsive node of the group's placement does not vote, because it has not caught up.
+Status CheckVotersPromoted(const ClusterView& view, GroupId group, const GroupSummary& summary);
+
+// Sets `status.survivable_failures`, and adds a problem for each voter and group that lowers it.
+void AssessFaultTolerance(SpaceStatus& status, const ClusterView& view);
+
+}  // namespace rostrum

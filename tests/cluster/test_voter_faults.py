@@ -1,0 +1,109 @@
+"""A fault of the consensus files ends a node's votes, and never the node."""
+
+import resource
+from pathlib import Path
+
+import pytest
+
+from versions import check_versions, list_voters, put_versions, wait_for_protection
+
+
+def limit_file_size(node, size):
+    """With size 0, every write of the node to a file fails."""
+    resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+
+def has_voter_problem(status, node):
+    return any(f'"{node.name}"' in line and "cannot vote" in line for line in status["problems"])
+
+
+def wait_for_replacement(cluster, faulty_nodes, dead_nodes=()):
+    names = {node.name for node in [*faulty_nodes, *dead_nodes]}
+    cluster.wait_for_status(
+        lambda status: (
+            all(has_voter_problem(status, node) for node in faulty_nodes)
+            and not any(voters & names for voters in list_voters(status))
+            and status["survivable_failures"] == 1
+        ),
+        timeout=30,
+        description=f"the replacement of {names}",
+    )
+
+
+def test_spare_node_that_cannot_write_keeps_its_replicas_when_a_voter_dies(start_cluster):
+    cluster = start_cluster(6, shards=1, failure_timeout="2s")
+    voters = list_voters(cluster.get_status())[1]
+    (spare,) = (node for node in cluster.nodes if node.name not in voters)
+    client = spare.connect()
+    versions = put_versions(client)
+    limit_file_size(spare, 0)
+    dead_node = cluster.get_node(min(voters))
+    dead_node.kill()
+
+    wait_for_replacement(cluster, [spare], [dead_node])
+    assert spare.is_running()
+    check_versions(client, versions)
+
+
+def test_voters_that_cannot_write_are_replaced_before_the_next_failure(start_cluster):
+    cluster = start_cluster(8, shards=1, failure_timeout="2s")
+    voters = [cluster.get_node(name) for name in sorted(list_voters(cluster.get_status())[1])]
+    client = voters[-1].connect()
+    for node in voters[:2]:
+        limit_file_size(node, 0)
+    versions = put_versions(client)
+    wait_for_replacement(cluster, voters[:2])
+
+    voters[2].kill()
+    check_versions(client, versions + put_versions(client))
+    for node in voters[:2]:
+        limit_file_size(node, resource.RLIM_INFINITY)
+    cluster.wait_for_status(lambda status: not any(has_voter_problem(status, n) for n in voters))
+
+
+def test_status_states_what_the_space_survives_after_earlier_deaths(start_cluster):
+    cluster = start_cluster(4, failure_timeout="2s")
+    cluster.nodes[0].kill()
+    wait_for_protection(cluster, cluster.nodes[:1])
+    assert "survives the failure of any 1 node" in cluster.run_cli("status").stdout
+
+    cluster.nodes[1].kill()
+    cluster.nodes[1].wait_for_state("dead")
+    assert "survives no failure" in cluster.run_cli("status").stdout
+    assert cluster.get_status()["survivable_failures"] == 0
+
+
+def flip_bit(path):
+    with path.open("r+b") as file:
+        file.seek(100)
+        byte = file.read(1)[0]
+        file.seek(100)
+        file.write(bytes([byte ^ 1]))
+
+
+@pytest.mark.parametrize("damage", [flip_bit, Path.unlink])
+def test_scrub_repairs_logs_and_snapshots_before_a_crash_of_every_node(start_cluster, damage):
+    cluster = start_cluster(3, shards=1, failure_timeout="2s")
+    client = cluster.connect()
+    client.create_stream("data", durability="disk")
+    versions = put_versions(client)
+    directories = [next(node.data_directory.rglob("group-0")) for node in cluster.nodes]
+    logs = [directory / "log-1" for directory in directories]
+    snapshots = [directory / "snapshot" for directory in directories]
+
+    for path in logs:
+        damage(path)
+    cluster.wait_until(lambda: all(map(Path.exists, snapshots)) and not any(map(Path.exists, logs)))
+    for path in snapshots:
+        damage(path)
+    damaged_contents = {path.read_bytes() for path in snapshots if path.exists()}
+    cluster.wait_until(
+        lambda: all(p.exists() and p.read_bytes() not in damaged_contents for p in snapshots)
+    )
+
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.start(wait=False)
+    cluster.wait_until_ready()
+    check_versions(client, versions)
