@@ -125,13 +125,13 @@ Task<> GossipService::ProbeForIsolation() {
   for (uint64_t round = 0; is_isolated_ || MayBeIsolated(); ++round) {
     const TimePoint round_end_time = loop_.MakeDeadline(suspicion_timeout_);
     std::vector<Task<bool>> probes;
-    for (const NodeId node : SampleNodes(map(), rpc_.local_node(), kProbeSampleSize,
-                                         seed + round / kProbeRoundsPerSample)) {
-      probes.push_back(SyncWithNode(node, suspicion_timeout_));
-    }
+    const std::vector<NodeId> sample = SampleNodes(map(), rpc_.local_node(), kProbeSampleSize,
+                                                   seed + round / kProbeRoundsPerSample);
+    for (const NodeId node : sample) probes.push_back(SyncWithNode(node, suspicion_timeout_));
     const std::vector<bool> answers = co_await RunAll(loop_, std::move(probes));
     const size_t answer_count = std::ranges::count(answers, true);
-    if (const bool is_isolated = 2 * answer_count < answers.size(); is_isolated != is_isolated_) {
+    const bool is_isolated = IsIsolated(map(), rpc_.local_node(), sample, answers);
+    if (is_isolated != is_isolated_) {
       Log(LogLevel::kWarning, "this node reaches {} of the {} nodes that it probed", answer_count,
           answers.size());
       is_isolated_ = is_isolated;

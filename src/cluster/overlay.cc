@@ -1,6 +1,7 @@
 #include "cluster/overlay.h"
 
 #include <algorithm>
+#include <map>
 
 namespace rostrum {
 namespace {
@@ -65,13 +66,31 @@ std::vector<NodeId> SampleNodes(const ClusterMap& map, NodeId node, size_t count
   std::vector<RingNode> nodes = ShuffleWithinDomains(map, seed);
   std::erase_if(
       nodes, [&](const RingNode& other) { return other.node == node || map.IsDead(other.node); });
-  count = std::min(count, nodes.size());
-  std::vector<NodeId> sample;
-  for (size_t index = 0; index < count; ++index) {
-    sample.push_back(
-        nodes[(seed % nodes.size() + index * nodes.size() / count) % nodes.size()].node);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const bool continues_domain = index > 0 && nodes[index].domain == nodes[index - 1].domain;
+    nodes[index].position = continues_domain ? nodes[index - 1].position + 1 : 0;
   }
+  std::ranges::sort(nodes, {}, [seed](const RingNode& other) {
+    return std::pair(other.position, MixBits(ToInteger(other.domain) + seed));
+  });
+  std::vector<NodeId> sample;
+  for (size_t index = 0; index < std::min(count, nodes.size()); ++index)
+    sample.push_back(nodes[index].node);
   return sample;
+}
+
+bool IsIsolated(const ClusterMap& map, NodeId node, const std::vector<NodeId>& sample,
+                const std::vector<bool>& answers) {
+  std::map<DomainId, bool> is_reached;
+  for (size_t index = 0; index < sample.size(); ++index) {
+    if (const NodeEntry* entry = map.FindNode(sample[index]))
+      is_reached[entry->domain] |= answers[index];
+  }
+  if (const NodeEntry* entry = map.FindNode(node); entry != nullptr && is_reached.size() > 1)
+    is_reached.erase(entry->domain);
+  const size_t reached_count =
+      std::ranges::count_if(is_reached, [](const auto& domain) { return domain.second; });
+  return 2 * reached_count < is_reached.size();
 }
 
 }  // namespace rostrum

@@ -17,7 +17,13 @@ inline constexpr size_t kMaxNeighborCount = 4;
 // it, and a death changes only the links of the dead node.
 std::vector<NodeId> SelectNeighbors(const ClusterMap& map, NodeId node);
 
-// Returns up to `count` live nodes other than `node`, from each domain in proportion to its size.
+// Returns up to `count` live nodes other than `node`, equally many from each domain where domain
+// sizes allow it.
 std::vector<NodeId> SampleNodes(const ClusterMap& map, NodeId node, size_t count, uint64_t seed);
+
+// Returns whether `node` is cut off, given which nodes of a `sample` have answered. Quorums consist
+// of failure domains, so a large domain counts no more than a small one.
+bool IsIsolated(const ClusterMap& map, NodeId node, const std::vector<NodeId>& sample,
+                const std::vector<bool>& answers);
 
 }  // namespace rostrum

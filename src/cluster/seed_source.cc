@@ -4,9 +4,13 @@
 #include <random>
 
 #include "base/thread_pool.h"
+#include "protocol/cluster_map.h"
 
 namespace rostrum {
 namespace {
+
+constexpr Duration kReuseTimePerContact = std::chrono::milliseconds(50);
+constexpr Duration kMaxPollingGap = std::chrono::seconds(30);
 
 class SpaceSeedSource final : public SeedSource {
  public:
@@ -14,9 +18,20 @@ class SpaceSeedSource final : public SeedSource {
       : loop_(loop), space_(std::move(space)), join_endpoints_(std::move(join_endpoints)) {}
 
   Task<std::vector<Endpoint>> LoadEndpoints(size_t max_count) override {
-    return worker_.Run(loop_, [this, max_count, seed = loop_.GenerateRandom()] {
-      return ReadEndpoints(max_count, seed);
-    });
+    if (max_count >= kMaxNodeCount) {
+      Sample all = co_await ReadInBackground(max_count);
+      co_return std::move(all.endpoints);
+    }
+    if (!loop_.HasPassed(sample_time_ + reuse_time_)) co_return sample_.endpoints;
+    // When the fabric fails, every node polls at once. The longer that lasts and the larger the
+    // space is, the longer a sample is reused, which bounds the load on the shared filesystem.
+    if (loop_.HasPassed(sample_time_ + reuse_time_ + kMaxPollingGap))
+      polling_start_time_ = loop_.GetTime();
+    sample_ = co_await ReadInBackground(max_count);
+    sample_time_ = loop_.GetTime();
+    reuse_time_ = std::min<Duration>(sample_time_ - polling_start_time_,
+                                     sample_.contact_count * kReuseTimePerContact);
+    co_return sample_.endpoints;
   }
 
   Task<Status> MarkInitialized() override {
@@ -24,11 +39,22 @@ class SpaceSeedSource final : public SeedSource {
   }
 
  private:
+  struct Sample {
+    std::vector<Endpoint> endpoints;
+    int64_t contact_count = 0;  // In the space directory.
+  };
+
+  Task<Sample> ReadInBackground(size_t max_count) {
+    return worker_.Run(loop_, [this, max_count, seed = loop_.GenerateRandom()] {
+      return ReadSample(max_count, seed);
+    });
+  }
+
   // Contact files are only hints, and the caller polls, so unreadable ones are skipped.
-  std::vector<Endpoint> ReadEndpoints(size_t max_count, uint64_t seed) const {
+  Sample ReadSample(size_t max_count, uint64_t seed) const {
     std::vector<Endpoint> endpoints = join_endpoints_;
     const Result<std::vector<std::string>> names = space_.ListNodeNames();
-    if (!names.ok()) return endpoints;
+    if (!names.ok()) return {endpoints};
     std::vector<std::string> sample;
     std::sample(names->begin(), names->end(), std::back_inserter(sample), max_count,
                 std::mt19937_64(seed));
@@ -36,12 +62,16 @@ class SpaceSeedSource final : public SeedSource {
       const Result<NodeContact> contact = space_.ReadContact(name);
       if (contact.ok()) endpoints.push_back(contact->endpoint);
     }
-    return endpoints;
+    return {endpoints, std::ssize(*names)};
   }
 
   EventLoop& loop_;
   SpaceDirectory space_;
   std::vector<Endpoint> join_endpoints_;
+  Sample sample_;
+  TimePoint polling_start_time_ = loop_.GetTime();
+  TimePoint sample_time_ = polling_start_time_;
+  Duration reuse_time_{};
   ThreadPool worker_{"seeds", /*max_thread_count=*/1};
 };
 

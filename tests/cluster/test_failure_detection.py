@@ -117,3 +117,38 @@ def test_only_the_minority_side_of_a_partition_dies_and_it_rejoins(create_cluste
             2 if node in minority else 1 for node in cluster.nodes
         ]
         check_versions(minority_client, versions)
+
+
+def test_two_small_racks_do_not_become_isolated_when_the_largest_dies(create_cluster):
+    cluster = create_cluster(0, rack_count=3, ram="16MB", failure_timeout="8s")
+    for rack in ["r0", "r1"] + 8 * ["r2"]:
+        cluster.add_node(rack, start=False)
+    cluster.start()
+    for node in cluster.nodes[2:]:
+        node.kill()
+
+    def has_rack_died():
+        status = cluster.get_status("n0")
+        assert not any("cannot reach most" in problem for problem in status["problems"])
+        return sum(node["state"] == "dead" for node in status["nodes"]) == 8
+
+    cluster.wait_until(has_rack_died)
+
+
+def test_isolated_node_rarely_rereads_the_contact_files(start_cluster):
+    cluster = start_cluster(3, failure_timeout="1s")
+    contact = (cluster.space / "contacts/n1").read_text() + 16_000 * " "
+    for index in range(2000):
+        (cluster.space / f"contacts/stale{index}").write_text(contact)
+    for node in cluster.nodes[1:]:
+        node.freeze()
+    cluster.wait_until(lambda: "reaches 0 of" in cluster.nodes[0].read_log())
+
+    def count_contact_reads():
+        with open(f"/proc/{cluster.nodes[0].pid}/io") as counters:
+            return int(counters.readline().split()[1]) // len(contact)
+
+    time.sleep(4)
+    start_count = count_contact_reads()
+    time.sleep(4)
+    assert count_contact_reads() - start_count <= 2 * 96
