@@ -1,6 +1,7 @@
 #include "net/async_handshake.h"
 
 #include "base/errors.h"
+#include "net/channel_binding.h"
 #include "net/handshake.h"
 
 namespace rostrum {
@@ -27,7 +28,9 @@ Task<Result<NodeId>> RunClientHandshake(AsyncSocket& socket, SpaceToken token, P
   ROSTRUM_CO_RETURN_IF_ERROR(co_await socket.SendAll(ViewBytes(client), connect_deadline));
   ServerHello server;
   ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceiveHello(socket, ViewMutableBytes(server), deadline));
-  const Result<HandshakeProof> proof = VerifyServer(token, client, server);
+  const auto key = DeriveConnectionKey(token, socket.descriptor(), ConnectionSide::kClient, plane);
+  ROSTRUM_CO_RETURN_IF_ERROR(key);
+  const Result<HandshakeProof> proof = VerifyServer(*key, client, server);
   ROSTRUM_CO_RETURN_IF_ERROR(proof);
   ROSTRUM_CO_RETURN_IF_ERROR(co_await socket.SendAll(ViewBytes(*proof), deadline));
   co_return server.node;
@@ -43,11 +46,14 @@ Task<Result<Plane>> RunServerHandshake(AsyncSocket& socket, SpaceToken token, No
     ROSTRUM_CO_RETURN_IF_ERROR(co_await socket.SendAll(ViewBytes(preamble), deadline));
   }
   ROSTRUM_CO_RETURN_IF_ERROR(status);
-  const ServerHello server = MakeServerHello(token, client, local_node);
+  const auto key =
+      DeriveConnectionKey(token, socket.descriptor(), ConnectionSide::kServer, client.plane);
+  ROSTRUM_CO_RETURN_IF_ERROR(key);
+  const ServerHello server = MakeServerHello(*key, client, local_node);
   ROSTRUM_CO_RETURN_IF_ERROR(co_await socket.SendAll(ViewBytes(server), deadline));
   HandshakeProof proof{};
   ROSTRUM_CO_RETURN_IF_ERROR(co_await socket.ReceiveAll(ViewMutableBytes(proof), deadline));
-  ROSTRUM_CO_RETURN_IF_ERROR(VerifyClient(token, client, server, proof));
+  ROSTRUM_CO_RETURN_IF_ERROR(VerifyClient(*key, client, server, proof));
   co_return client.plane;
 }
 

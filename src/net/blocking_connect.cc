@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "net/blocking_io.h"
+#include "net/channel_binding.h"
 #include "net/handshake.h"
 
 namespace rostrum {
@@ -31,7 +32,9 @@ Status Authenticate(const FileDescriptor& socket, NodeId node, Plane plane, cons
   ROSTRUM_RETURN_IF_ERROR(CheckPreamble(preamble));
   ROSTRUM_RETURN_IF_ERROR(
       ReceiveBlocking(socket, ViewMutableBytes(server).subspan(preamble.size()), check_deadline));
-  const Result<HandshakeProof> proof = VerifyServer(token, client, server);
+  const auto key = DeriveConnectionKey(token, socket, ConnectionSide::kClient, plane);
+  ROSTRUM_RETURN_IF_ERROR(key);
+  const Result<HandshakeProof> proof = VerifyServer(*key, client, server);
   ROSTRUM_RETURN_IF_ERROR(proof);
   return SendBlocking(socket, {ViewBytes(*proof)}, check_deadline);
 }

@@ -50,7 +50,8 @@ Status VerifyPeer(const SpaceToken& token, Role role, const ClientHello& client,
   }
   const HandshakeProof expected = ComputeProof(token, role, client, server);
   if (sodium_memcmp(expected.data(), proof.data(), proof.size()) != 0) {
-    return {ErrorCode::kPermissionDenied, "the peer's token differs from this space's token"};
+    return {ErrorCode::kPermissionDenied,
+            "the peer's token differs from this space's token, or a proxy relays the connection"};
   }
   return {};
 }

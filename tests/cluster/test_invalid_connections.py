@@ -13,6 +13,7 @@ import pytest
 import rostrum
 
 FRAMED_PLANES = [0, 1, 2, 3]
+SESSION_PLANE = 3
 BULK_PLANE = 4
 SERVER_HELLO_SIZE = 72
 # Above the 3 s limit of a handshake, and below the 30 s after which an idle connection ends anyway.
@@ -50,9 +51,12 @@ def exchange_hellos(connection, token, plane):
     connection.sendall(client_hello)
     with connection.makefile("rb") as reader:
         node_id_and_nonce = reader.read(SERVER_HELLO_SIZE)[8:40]
-    return hmac.digest(token, struct.pack("<Q", 2) + client_hello + node_id_and_nonce, "sha512")[
-        :32
-    ]
+    endpoints = [connection.getpeername()]
+    if plane < SESSION_PLANE:
+        endpoints.append(connection.getsockname())
+    binding = b"".join(socket.inet_aton(host) + struct.pack(">H", port) for host, port in endpoints)
+    key = hmac.digest(token, binding, "sha512")[:32]
+    return hmac.digest(key, struct.pack("<Q", 2) + client_hello + node_id_and_nonce, "sha512")[:32]
 
 
 def read_until_closed(connection):
@@ -68,6 +72,20 @@ def test_client_with_a_wrong_token_gets_permission_denied(shared_cluster, open_s
     (space / "token").write_text(os.urandom(32).hex() + "\n")
     with pytest.raises(rostrum.PermissionDeniedError, match="token"):
         rostrum.connect(space, timeout=3, shared_memory=False)
+
+
+def test_relayed_handshake_of_a_starting_node_yields_no_proof(start_cluster):
+    cluster = start_cluster(3)
+    live_address = "127.0.0.1", cluster.nodes[0].wait_for_port()
+    with socket.create_server(("127.0.0.1", 0)) as relay:
+        relay.settimeout(REFUSAL_TIMEOUT)
+        node = cluster.add_node(start=False, join=f"127.0.0.1:{relay.getsockname()[1]}")
+        node.start(wait=False)
+        with relay.accept()[0] as starting, socket.create_connection(live_address) as live:
+            live.sendall(starting.recv(len(make_client_hello(0)), socket.MSG_WAITALL))
+            starting.sendall(live.recv(SERVER_HELLO_SIZE, socket.MSG_WAITALL))
+            assert read_until_closed(starting) == b""
+    node.wait_for_state("up")
 
 
 def test_correct_proof_is_accepted_and_cannot_be_replayed(open_socket, token):
