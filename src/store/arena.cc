@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/units.h"
 #include "store/cgroup_limits.h"
+#include "store/oom_guard.h"
 #include "store/shared_memory.h"
 
 namespace rostrum {
@@ -78,6 +79,7 @@ Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, bool use_huge_
   Result<FileDescriptor> file = MapSharedMemory(arena->memory_.bytes(), use_huge_pages);
   ROSTRUM_RETURN_IF_ERROR(file);
   arena->file_ = std::move(*file);
+  arena->oom_guard_ = StartOomGuard(arena->memory_.bytes());
   return arena;
 }
 

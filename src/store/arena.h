@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -48,6 +49,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
   std::atomic<uint64_t> allocation_count_ = 0;
   mutable std::mutex mutex_;
   std::unique_ptr<ArenaAllocator> allocator_;
+  std::jthread oom_guard_;
 };
 
 }  // namespace rostrum

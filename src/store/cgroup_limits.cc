@@ -4,11 +4,13 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/errors.h"
 
 namespace rostrum {
@@ -69,6 +71,39 @@ MemoryLimit FindMemoryLimit(const fs::path& root) {
     }
   }
   return limit;
+}
+
+uint64_t ReadMemoryHeadroom(const fs::path& root) {
+  struct FileNames {
+    const char* limit;
+    const char* usage;
+    std::string statistic_prefix;
+  };
+  const auto read_host_bytes = [&](const char* key) {
+    return ReadNumber(root / "proc/meminfo", key).value_or(UINT64_MAX / kKiB) * kKiB;
+  };
+  const uint64_t host_bytes = read_host_bytes("MemTotal:");
+  uint64_t headroom = read_host_bytes("MemAvailable:");
+  for (const Cgroup& cgroup : ListCgroups(root, "memory")) {
+    for (const FileNames& names :
+         {FileNames{"memory.max", "memory.current", ""},
+          FileNames{"memory.limit_in_bytes", "memory.usage_in_bytes", "total_"}}) {
+      const uint64_t limit = ReadNumber(cgroup.directory / names.limit).value_or(UINT64_MAX);
+      if (limit >= host_bytes) continue;
+      uint64_t used_bytes = ReadNumber(cgroup.directory / names.usage).value_or(0);
+      for (const char* key : {"active_file ", "inactive_file "}) {
+        used_bytes = SubtractSaturating(
+            used_bytes,
+            ReadNumber(cgroup.directory / "memory.stat", names.statistic_prefix + key).value_or(0));
+      }
+      headroom = std::min(headroom, SubtractSaturating(limit, used_bytes));
+    }
+  }
+  return headroom;
+}
+
+uint64_t ReadMappedSharedBytes() {
+  return ReadNumber("/proc/self/status", "RssShmem:").value_or(0) * kKiB;
 }
 
 Result<std::string> FindDiskNumber(const fs::path& directory) {

@@ -19,6 +19,13 @@ struct MemoryLimit {
 // Returns the lowest of the host's memory and the limits of the cgroup and its ancestors.
 MemoryLimit FindMemoryLimit(const std::filesystem::path& root = "/");
 
+// Returns how much more memory processes can take before the kernel kills one, in the cgroup, its
+// ancestors and the host. The page cache counts as free.
+uint64_t ReadMemoryHeadroom(const std::filesystem::path& root = "/");
+
+// Returns the shared memory that counts towards this process's resident set.
+uint64_t ReadMappedSharedBytes();
+
 // Returns "MAJOR:MINOR" of the whole disk, because a partition cannot be limited.
 Result<std::string> FindDiskNumber(const std::filesystem::path& directory);
 

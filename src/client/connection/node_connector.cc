@@ -4,6 +4,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "client/connection/pending_reply.h"
+#include "client/oom_score.h"
 #include "net/blocking_connect.h"
 
 namespace rostrum::client {
@@ -129,6 +130,7 @@ Result<std::shared_ptr<Connection>> NodeConnector::OpenSession(const NodeContact
     }
     ROSTRUM_RETURN_IF_ERROR(CallNode(*connection, session::PingRequest{}, call));
   }
+  if (!options_.is_admin && node.host == host_) RaiseOomScore();
   failover_nodes_ = std::move(hello->message.failover_nodes);
   has_joined_space_ = true;
   timeout_factor_ = 1;
