@@ -7,6 +7,7 @@
 #include <deque>
 #include <future>
 
+#include "base/errors.h"
 #include "base/file.h"
 #include "base/future.h"
 #include "raft/host.h"
@@ -116,7 +117,7 @@ void MeasureGroup(size_t voter_count) {
   }
   voters.front().group->Bootstrap();
   voters.front().tasks.Spawn(MeasureCommits(voters.front(), voter_count, finished));
-  for (Voter& voter : voters) voter.node.network().Start({});
+  for (Voter& voter : voters) ROSTRUM_CHECK(voter.node.network().Start({}).ok());
   finished.get_future().wait();
 }
 

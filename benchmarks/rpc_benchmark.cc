@@ -57,7 +57,7 @@ double MeasureEpollCycleSeconds() {
   };
   const TimePoint start_time = Clock::now();
   run_cycle();
-  loop->Start("benchmark");
+  ROSTRUM_CHECK(loop->Start("benchmark").ok());
   done.get_future().wait();
   loop->Stop();
   return ToSeconds(Clock::now() - start_time) / kCycleCount;
@@ -91,8 +91,8 @@ int MeasureCallsPerSecond(size_t concurrency) {
   std::promise<int> total;
   TaskGroup task;
   task.Spawn(CountCallsInOneSecond(rpc, concurrency, total));
-  server->Start({});
-  client->Start({});
+  ROSTRUM_CHECK(server->Start({}).ok());
+  ROSTRUM_CHECK(client->Start({}).ok());
   const int call_count = total.get_future().get();
   client->Stop();
   server->Stop();

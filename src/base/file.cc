@@ -8,10 +8,12 @@
 #include <string>
 
 #include "base/errors.h"
+#include "base/loop_step.h"
 
 namespace rostrum {
 
 Result<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags) {
+  LoopStep::CheckMayBlock("OpenFile");
   FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (file.IsOpen()) return file;
   const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError;
@@ -19,6 +21,7 @@ Result<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags) {
 }
 
 Status ReadAt(const FileDescriptor& file, uint64_t offset, MutableByteView buffer) {
+  LoopStep::CheckMayBlock("ReadAt");
   while (!buffer.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(
         pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset)));
@@ -31,6 +34,7 @@ Status ReadAt(const FileDescriptor& file, uint64_t offset, MutableByteView buffe
 }
 
 Status WriteAt(const FileDescriptor& file, uint64_t offset, ByteView data) {
+  LoopStep::CheckMayBlock("WriteAt");
   while (!data.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(
         pwrite(file.get(), data.data(), data.size(), static_cast<off_t>(offset)));
@@ -56,6 +60,7 @@ Result<Bytes> ReadFile(const std::filesystem::path& path, uint64_t max_size) {
 }
 
 Status WriteFileAtomically(const std::filesystem::path& path, ByteView data) {
+  LoopStep::CheckMayBlock("WriteFileAtomically");
   std::string temporary_path = path.string() + ".tmp-XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.IsOpen()) return MakeSystemError("create " + temporary_path);
@@ -72,6 +77,7 @@ Status WriteFileAtomically(const std::filesystem::path& path, ByteView data) {
 }
 
 Status CreatePrivateDirectory(const std::filesystem::path& path) {
+  LoopStep::CheckMayBlock("CreatePrivateDirectory");
   std::filesystem::path prefix;
   for (const std::filesystem::path& component : path) {
     prefix /= component;
@@ -83,6 +89,7 @@ Status CreatePrivateDirectory(const std::filesystem::path& path) {
 }
 
 Status RemoveRecursively(const std::filesystem::path& path) {
+  LoopStep::CheckMayBlock("RemoveRecursively");
   std::error_code error;
   std::filesystem::remove_all(path, error);
   if (!error) return {};

@@ -13,14 +13,13 @@
 
 namespace rostrum {
 
-// Runs blocking jobs. A thread starts when a job finds none idle. Jobs start in the order of their
-// arrival, so a pool of one thread serializes them. The destructor waits for every job.
-// Thread-safe.
+// Runs blocking jobs. A thread starts when a job finds none idle. A pool that cannot start any uses
+// one thread that all pools share (I12). Jobs start in the order of their arrival, so a pool of one
+// thread serializes them. The destructor waits for every job. Thread-safe.
 class ThreadPool {
  public:
-  // `thread_name` has at most 15 characters.
-  ThreadPool(const char* thread_name, size_t max_thread_count)
-      : thread_name_(thread_name), max_thread_count_(max_thread_count) {}
+  // `thread_name` has at most 15 characters. The process's first pool starts the shared thread.
+  ThreadPool(const char* thread_name, size_t max_thread_count);
   ~ThreadPool();
 
   void Post(std::function<void()> job);
@@ -44,6 +43,15 @@ class ThreadPool {
   void DiscardQueuedJobs();
 
  private:
+  struct SharedTag {};
+
+  explicit ThreadPool(SharedTag tag);
+  static ThreadPool& GetSharedPool();
+
+  // These require `mutex_`.
+  void TryStartThread();
+  void DelegateJob(std::function<void()> job);
+
   void RunJobs();
 
   const char* const thread_name_;
@@ -52,6 +60,7 @@ class ThreadPool {
   std::condition_variable changed_;
   std::deque<std::function<void()>> jobs_;
   size_t idle_thread_count_ = 0;
+  size_t delegated_job_count_ = 0;  // Queued or running on the shared thread.
   bool is_stopping_ = false;
   std::vector<std::thread> threads_;
 };

@@ -61,7 +61,7 @@ Status RunInForeground(const CLI::App& command, const NodeArguments& arguments,
     return MakeError(ErrorCode::kAlreadyExists, "node {:?} is already running on this host", name);
   }
   if (arguments.log_to_space)
-    ROSTRUM_RETURN_IF_ERROR(OpenNodeLogFile(name, GetLogPath(space.path(), name)));
+    ROSTRUM_RETURN_IF_ERROR(OpenNodeLogFile(GetLogPath(space.path(), name)));
 
   const std::filesystem::path directory = space.GetNodeDirectory(options->data_directory, name);
   ROSTRUM_RETURN_IF_ERROR(WriteProcessRecord(space.path(), name, getpid(), directory));

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "net/async_handshake.h"
+#include "net/descriptor_budget.h"
 
 namespace rostrum {
 namespace {
@@ -50,7 +51,9 @@ Task<> Acceptor::AcceptConnections() {
 
 Task<> Acceptor::Authenticate(FileDescriptor descriptor) {
   if (transport_ == Transport::kUnix && !CheckPeerUser(descriptor).ok()) co_return;
-  if (pending_sockets_.size() >= kMaxPendingHandshakes) {
+  if (!ChargeDescriptor(descriptor, DescriptorUse::kHandshake).ok() ||
+      pending_sockets_.size() >= kMaxPendingHandshakes) {
+    if (pending_sockets_.empty()) co_return;
     shutdown(pending_sockets_.extract(pending_sockets_.begin()).mapped(), SHUT_RDWR);
   }
   AsyncSocket socket(listener_.loop(), std::move(descriptor));

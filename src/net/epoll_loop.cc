@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -10,7 +11,10 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "base/loop_step.h"
+#include "base/start_thread.h"
 #include "base/tuning.h"
+#include "net/descriptor_budget.h"
 
 namespace rostrum {
 namespace {
@@ -18,6 +22,11 @@ namespace {
 constexpr int kMaxEventsPerIteration = 256;
 // Callbacks that keep posting others must not starve the sockets and timers.
 constexpr int kMaxCallbackRoundsPerIteration = 16;
+#ifdef NDEBUG
+constexpr LoopStep::Checks kStepChecks = LoopStep::Checks::kLenient;
+#else
+constexpr LoopStep::Checks kStepChecks = LoopStep::Checks::kStrict;
+#endif
 
 thread_local const EpollLoop* current_loop = nullptr;
 thread_local bool is_running_borrowed_loop = false;  // Inside PostOrRun, which must not nest.
@@ -45,6 +54,8 @@ EpollLoop::EpollLoop()
 
 Result<std::shared_ptr<EpollLoop>> EpollLoop::Create() {
   std::shared_ptr<EpollLoop> loop(new EpollLoop());
+  for (FileDescriptor* descriptor : {&loop->epoll_, &loop->wakeup_event_, &loop->wakeup_timer_})
+    ROSTRUM_RETURN_IF_ERROR(ChargeDescriptor(*descriptor, DescriptorUse::kOutgoingConnection));
   for (const int descriptor : {loop->wakeup_event_.get(), loop->wakeup_timer_.get()}) {
     // Edge-triggered, so neither has to be read. No watch has the id 0.
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
@@ -103,13 +114,16 @@ void EpollLoop::ScheduleFlush(FlushStage stage, Callback callback) {
   flush_callbacks_.at(static_cast<size_t>(stage)).push_back(std::move(callback));
 }
 
-void EpollLoop::Start(std::string thread_name) {
-  thread_ = std::thread([this, thread_name = std::move(thread_name)] {
-    pthread_setname_np(pthread_self(), thread_name.c_str());
+Status EpollLoop::Start(std::string thread_name) {
+  name_ = std::move(thread_name);
+  Result<std::thread> thread = StartThread([this] {
+    pthread_setname_np(pthread_self(), name_.c_str());
     BlockSigpipe();
     current_loop = this;
     Run();
   });
+  if (thread.ok()) thread_ = std::move(*thread);
+  return thread.status();
 }
 
 void EpollLoop::Stop() {
@@ -146,15 +160,21 @@ void EpollLoop::Run() {
     if (should_sleep) run_lock.lock();
     if (poll_time.count() > 0 && event_count > 0) poll_deadline = GetTime() + poll_time;
     if (!TakeRemoteCallbacks()) return;
-    for (int i = 0; i < event_count; ++i) {
-      const auto entry = watches_.find(uint64_t{events[i].data.u64});
-      if (entry == watches_.end()) continue;
-      const DescriptorWatch::EventCallback on_events = entry->second->on_events_;
-      on_events(events[i].events);
+    for (int i = 0; i < event_count; ++i) DeliverEvents(events[i].data.u64, events[i].events);
+    {
+      const LoopStep step(name_, kStepChecks);
+      timers_.RunExpiredTimers(GetTime());
     }
-    timers_.RunExpiredTimers(GetTime());
     FinishIteration();
   }
+}
+
+void EpollLoop::DeliverEvents(uint64_t watch_id, uint32_t events) {
+  const auto entry = watches_.find(watch_id);
+  if (entry == watches_.end()) return;
+  const LoopStep step(name_, kStepChecks);
+  const DescriptorWatch::EventCallback on_events = entry->second->on_events_;
+  on_events(events);
 }
 
 void EpollLoop::FinishIteration() {
@@ -196,7 +216,10 @@ bool EpollLoop::TakeRemoteCallbacks() {
 
 void EpollLoop::RunCallbacks(std::vector<Callback>& callbacks) {
   running_callbacks_.swap(callbacks);
-  for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
+  for (Callback& callback : running_callbacks_) {
+    const LoopStep step(name_, kStepChecks);
+    std::exchange(callback, nullptr)();
+  }
   running_callbacks_.clear();
 }
 
@@ -222,7 +245,13 @@ void DescriptorWatch::SetEvents(uint32_t events) {
 
 void DescriptorWatch::UpdateRegistration(int operation) {
   epoll_event event{.events = events_, .data = {.u64 = id_}};
-  ROSTRUM_CHECK(epoll_ctl(loop_.epoll_.get(), operation, descriptor_, &event) == 0);
+  if (is_refused_ || epoll_ctl(loop_.epoll_.get(), operation, descriptor_, &event) == 0) return;
+  ROSTRUM_CHECK(operation == EPOLL_CTL_ADD && (errno == ENOMEM || errno == ENOSPC));
+  is_refused_ = true;
+  RecordShortage(Resource::kEpollWatches,
+                 "drops connections for lack of kernel memory or fs.epoll.max_user_watches");
+  if (shutdown(descriptor_, SHUT_RDWR) != 0 && errno == ENOTSOCK) return;
+  loop_.Post([&loop = loop_, id = id_] { loop.DeliverEvents(id, EPOLLERR | EPOLLHUP); });
 }
 
 }  // namespace rostrum

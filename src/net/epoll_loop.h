@@ -45,7 +45,8 @@ class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoo
   // Runs `callback` at the end of this iteration, so that one write carries all of its output.
   void ScheduleFlush(FlushStage stage, Callback callback);
 
-  void Start(std::string thread_name);
+  // Fails with kUnavailable if the thread cannot start.
+  Status Start(std::string thread_name);
   // Joins the thread. Discards the callbacks that were posted, or will be.
   void Stop();
   // True inside the callbacks of this loop.
@@ -61,6 +62,7 @@ class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoo
   bool PrepareToSleep();
   // Returns false once Stop has been called.
   bool TakeRemoteCallbacks();
+  void DeliverEvents(uint64_t watch_id, uint32_t events);
   void FinishIteration();
   void RunCallbacks(std::vector<Callback>& callbacks);
 
@@ -84,10 +86,12 @@ class EpollLoop : public EventLoop, public std::enable_shared_from_this<EpollLoo
   bool is_sleeping_ = false;
   bool is_stopped_ = false;
 
+  std::string name_;
   std::thread thread_;
 };
 
 // Reports a descriptor's epoll events to a callback. Destroy it before the descriptor is closed.
+// A socket that the kernel refuses to watch is shut down, and reports an error.
 class DescriptorWatch {
  public:
   // It may destroy the watch.
@@ -110,6 +114,7 @@ class DescriptorWatch {
   uint32_t events_;
   uint64_t id_;
   EventCallback on_events_;
+  bool is_refused_ = false;
 };
 
 }  // namespace rostrum

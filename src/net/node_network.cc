@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "net/acceptor.h"
+#include "net/descriptor_budget.h"
 #include "net/listen_address.h"
 #include "net/socket_session_channel.h"
 #include "net/tcp_rpc.h"
@@ -29,7 +30,7 @@ class SocketNetwork : public NodeNetwork {
   std::string GetSocketName() const override { return socket_name_; }
   Rpc& GetRpc(Plane plane) override { return *rpcs_.at(ToInteger(plane)); }
   const Connector& GetConnector() const override { return connector_; }
-  void Start(ConnectionHandlers handlers) override;
+  Status Start(ConnectionHandlers handlers) override;
   void Stop() override;
 
  private:
@@ -72,7 +73,7 @@ Status SocketNetwork::Open() {
   return {};
 }
 
-void SocketNetwork::Start(ConnectionHandlers handlers) {
+Status SocketNetwork::Start(ConnectionHandlers handlers) {
   handlers_ = std::move(handlers);
   // On the control plane's loop, so that a busy data plane cannot delay a failure detector's link.
   tcp_acceptor_.emplace(
@@ -86,7 +87,9 @@ void SocketNetwork::Start(ConnectionHandlers handlers) {
           StartSession(std::move(socket), /*is_local=*/true);
         }
       });
-  for (size_t i = 0; i < loops_.size(); ++i) loops_[i]->Start(kThreadNames[i]);
+  for (size_t i = 0; i < loops_.size(); ++i)
+    ROSTRUM_RETURN_IF_ERROR(loops_[i]->Start(kThreadNames[i]));
+  return {};
 }
 
 void SocketNetwork::Stop() {
@@ -100,7 +103,8 @@ void SocketNetwork::Stop() {
 
 void SocketNetwork::RouteTcpConnection(Plane plane, FileDescriptor socket) {
   if (plane == Plane::kBulk) {
-    if (handlers_.on_bulk_connection) handlers_.on_bulk_connection(std::move(socket));
+    if (handlers_.on_bulk_connection && ChargeDescriptor(socket, DescriptorUse::kIncomingBulk).ok())
+      handlers_.on_bulk_connection(std::move(socket));
     return;
   }
   const auto shared_socket = std::make_shared<FileDescriptor>(std::move(socket));

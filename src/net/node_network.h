@@ -24,6 +24,8 @@ class SessionChannel {
   virtual void Start(Dispatcher& dispatcher, std::function<void()> on_close) = 0;
   // True if the client is on the Unix socket, and so has the arena's descriptor.
   virtual bool IsLocal() const = 0;
+  // Fails if the node has no descriptor to spare. The session then serves only administration.
+  virtual Status CheckAdmission() const { return {}; }
   // Keeps `resource` alive, also beyond this channel, until the write end of the pipe that came
   // with the current message is closed.
   virtual void RetainUntilPipeCloses(std::shared_ptr<void> resource) = 0;
@@ -62,7 +64,7 @@ class NodeNetwork {
   virtual const Connector& GetConnector() const = 0;
 
   // Starts one thread per loop, and accepts connections.
-  virtual void Start(ConnectionHandlers handlers) = 0;
+  virtual Status Start(ConnectionHandlers handlers) = 0;
   // Joins the threads. Callbacks that are posted later never run.
   virtual void Stop() = 0;
 };

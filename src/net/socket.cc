@@ -15,6 +15,7 @@
 
 #include "base/errors.h"
 #include "base/tuning.h"
+#include "net/descriptor_budget.h"
 
 namespace rostrum {
 namespace {
@@ -75,6 +76,7 @@ Result<FileDescriptor> CreateSocket(const SocketAddress& address) {
   const int family = address.storage.ss_family;
   FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.IsOpen()) return MakeSocketError("create a socket");
+  ROSTRUM_RETURN_IF_ERROR(ChargeDescriptor(socket, DescriptorUse::kOutgoingConnection));
   if (family == AF_UNIX) return socket;
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);

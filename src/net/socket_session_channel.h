@@ -32,17 +32,16 @@ class PipeRetainer {
 class SocketSessionChannel : public SessionChannel {
  public:
   SocketSessionChannel(EpollLoop& loop, FileDescriptor socket, bool is_local,
-                       PipeRetainer& retainer)
-      : connection_(std::make_shared<FrameConnection>(loop, std::move(socket))),
-        is_local_(is_local),
-        retainer_(retainer) {}
+                       PipeRetainer& retainer);
   ~SocketSessionChannel() override { connection_->Close(); }
 
   void Start(Dispatcher& dispatcher, std::function<void()> on_close) override;
   bool IsLocal() const override { return is_local_; }
+  Status CheckAdmission() const override { return admission_; }
   void RetainUntilPipeCloses(std::shared_ptr<void> resource) override;
 
  private:
+  Status admission_;
   std::shared_ptr<FrameConnection> connection_;
   bool is_local_;
   PipeRetainer& retainer_;

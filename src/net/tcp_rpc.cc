@@ -4,12 +4,15 @@
 
 #include "base/errors.h"
 #include "net/acceptor.h"
+#include "net/descriptor_budget.h"
 
 namespace rostrum {
 namespace {
 
 // A link is closed after one to two of these intervals without a message or a pending call.
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(30);
+// What a plane keeps when descriptors are short: enough for the overlay or a group's voters.
+constexpr size_t kMinIncomingConnectionCount = 8;
 
 Status MakeQueueFullError() {
   return MakeError(ErrorCode::kUnavailable, "the send queue has reached its limit of {} bytes",
@@ -63,6 +66,13 @@ Task<Result<NodeId>> TcpRpc::IdentifyNode(Endpoint endpoint, TimePoint deadline)
 }
 
 void TcpRpc::ServeConnection(FileDescriptor socket) {
+  // Displacing the oldest connection lets every peer make progress, where a refusal would not.
+  if (!ChargeDescriptor(socket, DescriptorUse::kIncomingRpc).ok() &&
+      incoming_connections_.size() >= kMinIncomingConnectionCount) {
+    incoming_connections_.front()->Close();
+    incoming_connections_.pop_front();
+    std::ignore = ChargeDescriptor(socket, DescriptorUse::kIncomingRpc);
+  }
   SetAcknowledgementTimeout(socket, acknowledgement_timeout_);
   const auto position = incoming_connections_.insert(
       incoming_connections_.end(),

@@ -1,43 +1,57 @@
 #include "node/node_log.h"
 
-#include <spdlog/sinks/rotating_file_sink.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/async.h>
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <array>
+#include <optional>
+#include <tuple>
 
-#include "base/errors.h"
-#include "base/file.h"
 #include "base/log.h"
+#include "node/log_file.h"
 
 namespace rostrum {
+namespace {
 
-Status OpenNodeLogFile(const std::string& node_name, const std::filesystem::path& path) {
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path.parent_path()));
-  spdlog::file_event_handlers handlers;
-  handlers.after_open = [](const spdlog::filename_t&, std::FILE* file) {
-    fchmod(fileno(file), S_IRUSR | S_IWUSR);
-    dup2(fileno(file), STDERR_FILENO);  // For the report of a fatal error.
-  };
-  try {
-    spdlog::rotating_logger_mt(node_name, path, kMaxLogFileBytes, /*max_files=*/1,
-                               /*rotate_on_open=*/false, handlers)
-        ->flush_on(spdlog::level::info);
-  } catch (const spdlog::spdlog_ex& error) {
-    return {ErrorCode::kIoError, error.what()};
+constexpr size_t kMaxQueuedMessageCount = 1024;
+
+std::optional<LogFile> log_file;
+
+// spdlog's rotating sink writes to a null file after a failed rotation.
+class NodeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    if (log_file) return log_file->AppendText({line.data(), line.size()});
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
   }
-  return {};
+
+  void flush_() override {}
+};
+
+}  // namespace
+
+Status OpenNodeLogFile(const std::filesystem::path& path) {
+  Result<LogFile> file = LogFile::Open(path);
+  if (file.ok()) log_file = std::move(*file);
+  return file.status();
 }
 
-void InstallNodeLog(const std::string& node_name) {
-  const std::shared_ptr<spdlog::logger> file_logger = spdlog::get(node_name);
-  spdlog::set_default_logger(file_logger ? file_logger : spdlog::stderr_logger_mt(node_name));
+NodeLog::NodeLog(const std::string& node_name) {
+  spdlog::init_thread_pool(kMaxQueuedMessageCount, /*thread_count=*/1,
+                           [] { pthread_setname_np(pthread_self(), "log"); });
+  spdlog::set_default_logger(spdlog::create_async_nb<NodeSink>(node_name));
   log_sink = [](LogLevel level, std::string_view message) {
     constexpr std::array kLevels = {spdlog::level::info, spdlog::level::warn, spdlog::level::err};
     spdlog::log(kLevels[static_cast<size_t>(level)], message);
   };
+}
+
+NodeLog::~NodeLog() {
+  log_sink = nullptr;
+  spdlog::shutdown();
 }
 
 }  // namespace rostrum

@@ -1,22 +1,25 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <string>
 
-#include "base/bytes.h"
 #include "rostrum/status.h"
 
 namespace rostrum {
 
-inline constexpr uint64_t kMaxLogFileBytes = 2 * kMiB;
+// Makes `path` a LogFile for standard error and for the NodeLog that is created next.
+Status OpenNodeLogFile(const std::filesystem::path& path);
 
-// Makes `path` the destination of the node's log and of standard error. At kMaxLogFileBytes, the
-// file NAME.log replaces NAME.1.log. Call it before InstallNodeLog.
-Status OpenNodeLogFile(const std::string& node_name, const std::filesystem::path& path);
-
-// Sends the messages of base/log.h, with a time and `node_name`, to the log file if one is open and
-// otherwise to standard error.
-void InstallNodeLog(const std::string& node_name);
+// While it exists, the messages of base/log.h go, with a time and `node_name`, to the log file if
+// one is open and otherwise to standard error. A thread writes them, and the oldest are dropped if
+// it falls behind, so that no caller waits for a filesystem or a pipe (I13).
+class NodeLog {
+ public:
+  explicit NodeLog(const std::string& node_name);
+  NodeLog(const NodeLog&) = delete;
+  NodeLog& operator=(const NodeLog&) = delete;
+  // Writes the queued messages. No other thread may log meanwhile.
+  ~NodeLog();
+};
 
 }  // namespace rostrum

@@ -12,8 +12,10 @@
 #include "base/log.h"
 #include "base/tuning.h"
 #include "net/blocking_connect.h"
+#include "net/descriptor_budget.h"
 #include "node/node.h"
 #include "node/node_log.h"
+#include "node/space_watcher.h"
 #include "node/stop_requests.h"
 #include "node/stop_signals.h"
 #include "store/filesystem_check.h"
@@ -80,8 +82,10 @@ class NodeProcess {
   std::unique_ptr<Store> store_;
   std::unique_ptr<TcpTransfer> transfer_;
   std::optional<Node> node_;
+  Bytes shutdown_record_;
   TaskGroup data_tasks_;
   TaskGroup consensus_tasks_;
+  std::jthread space_watcher_;
 };
 
 Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
@@ -157,10 +161,15 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
                                 .on_shutdown = on_shutdown,
                                 .on_failure = on_failure_,
                                 .use_idle_peer_placement = options_.use_idle_peer_placement});
-  network_->Start(
+  ROSTRUM_RETURN_IF_ERROR(network_->Start(
       {.arena_descriptor = store_->GetArenaDescriptor(),
        .on_session = std::bind_front(&Node::AcceptSession, &*node_),
-       .on_bulk_connection = std::bind_front(&TcpTransfer::AcceptConnection, transfer_.get())});
+       .on_bulk_connection = std::bind_front(&TcpTransfer::AcceptConnection, transfer_.get())}));
+  space_watcher_ = WatchSpaceDirectory(space_, [this, directory] {
+    Log(LogLevel::kWarning, "the space directory {:?} was removed; the node's data stays in {:?}",
+        space_.path().string(), directory.string());
+    on_failure_(Status());
+  });
   Log(LogLevel::kInfo, "listening on {}:{}", contact.endpoint.address, contact.endpoint.port);
   return space_.WriteContact(contact);
 }
@@ -174,7 +183,9 @@ StopRequest NodeProcess::RunUntilStopped() {
   // Another process may have this node's name, and with it the right to the shutdown record.
   if (request.cause == Cause::kFailure) return request;
   if (!flush.status.ok()) return flush;
-  return RunShutdownStep(Plane::kConsensus, consensus_tasks_, &NodeProcess::StopConsensus);
+  request = RunShutdownStep(Plane::kConsensus, consensus_tasks_, &NodeProcess::StopConsensus);
+  if (request.cause == Cause::kDiscard) return request;
+  return {Cause::kShutdown, space_.WriteShutdownRecord(options_.name, shutdown_record_)};
 }
 
 StopRequest NodeProcess::RunShutdownStep(Plane plane, TaskGroup& tasks,
@@ -193,9 +204,8 @@ Task<> NodeProcess::SyncReplicas() {
 }
 
 Task<> NodeProcess::StopConsensus() {
-  const Bytes record = co_await raft_host_->Stop();
-  stop_requests_.PushRequest(
-      {Cause::kStepFinished, space_.WriteShutdownRecord(options_.name, record)});
+  shutdown_record_ = co_await raft_host_->Stop();
+  stop_requests_.PushRequest({Cause::kStepFinished});
 }
 
 }  // namespace
@@ -210,7 +220,8 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
   ROSTRUM_RETURN_IF_ERROR(CheckNameIsUnused(space, options.name));
   Result<FileDescriptor> signals = InterceptSignals();
   ROSTRUM_RETURN_IF_ERROR(signals);
-  InstallNodeLog(options.name);
+  ROSTRUM_RETURN_IF_ERROR(InitializeDescriptorBudget());
+  const NodeLog log(options.name);
 
   const std::filesystem::path directory =
       space.GetNodeDirectory(options.data_directory, options.name);

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/loop_step.h"
 #include "base/thread_pool.h"
 #include "store/aligned_memory.h"
 
@@ -141,6 +142,7 @@ class FileDisk final : public Disk {
   std::string GetPath(SpillFileId file) const { return directory_ / FormatFileName(file); }
 
   Result<FileDescriptor> Open(SpillFileId file, int flags) const {
+    LoopStep::CheckMayBlock("FileDisk::Open");
     const std::string path = GetPath(file);
     FileDescriptor descriptor(
         open(path.c_str(), flags | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));

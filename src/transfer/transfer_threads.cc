@@ -28,22 +28,32 @@ Task<> TransferThreads::RunAndRemoveTask(Worker& worker, uint64_t task_id, Task<
   worker.loop->Post([&worker, task_id] { worker.tasks.erase(task_id); });
 }
 
+TransferThreads::TransferThreads(uint32_t max_thread_count) : max_thread_count_(max_thread_count) {
+  std::ignore =
+      StartWorker();  // The application may later take every thread that the limit allows.
+}
+
+Status TransferThreads::StartWorker() {
+  Result<std::shared_ptr<EpollLoop>> loop = EpollLoop::Create();
+  ROSTRUM_RETURN_IF_ERROR(loop);
+  ROSTRUM_RETURN_IF_ERROR((*loop)->Start(fmt::format("transfer{}", workers_.size())));
+  workers_.emplace_back(std::make_unique<Worker>())->loop = std::move(*loop);
+  return {};
+}
+
 Result<std::shared_ptr<TransferThreads::Lease>> TransferThreads::AcquireLease() {
   const std::lock_guard lock(mutex_);
   if (is_stopped_) return Status(ErrorCode::kUnavailable, "the node is shutting down");
   const auto best = std::ranges::min_element(workers_, {}, [](const auto& worker) {
     return std::pair(worker->lease_count.load(), !worker->loop->IsCurrentThread());
   });
-  if (best != workers_.end() &&
-      ((*best)->lease_count == 0 || workers_.size() >= max_thread_count_)) {
-    return std::make_shared<Lease>(**best);
+  Worker* worker = best == workers_.end() ? nullptr : best->get();
+  if (worker == nullptr || (worker->lease_count > 0 && workers_.size() < max_thread_count_)) {
+    const Status status = StartWorker();
+    if (status.ok()) worker = workers_.back().get();
+    if (worker == nullptr) return status;
   }
-  Result<std::shared_ptr<EpollLoop>> loop = EpollLoop::Create();
-  ROSTRUM_RETURN_IF_ERROR(loop);
-  (*loop)->Start(fmt::format("transfer{}", workers_.size()));
-  Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
-  worker.loop = std::move(*loop);
-  return std::make_shared<Lease>(worker);
+  return std::make_shared<Lease>(*worker);
 }
 
 void TransferThreads::Stop() {

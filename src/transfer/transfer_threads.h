@@ -26,8 +26,8 @@ std::function<void(T)> MakeThreadSafeSetter(EpollLoop& loop, const Future<T>& fu
   };
 }
 
-// The threads that move chunks. Another one starts only when all running ones have active streams,
-// so an idle node has none. Thread-safe.
+// The threads that move chunks. Another one starts only when all running ones have active streams.
+// If it cannot, the running ones take its work (I12). Thread-safe.
 class TransferThreads {
   struct Worker;
 
@@ -48,7 +48,7 @@ class TransferThreads {
     Worker& worker_;
   };
 
-  explicit TransferThreads(uint32_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  explicit TransferThreads(uint32_t max_thread_count);
   ~TransferThreads() { Stop(); }
 
   // Chooses the thread with the fewest leases, and among those the calling one.
@@ -64,6 +64,7 @@ class TransferThreads {
     std::map<uint64_t, TaskGroup> tasks;  // Accessed on `loop`.
   };
 
+  Status StartWorker();
   static Task<> RunAndRemoveTask(Worker& worker, uint64_t task_id, Task<> task);
 
   const uint32_t max_thread_count_;

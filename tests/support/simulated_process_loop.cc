@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/loop_step.h"
+
 namespace rostrum {
 
 TimerId SimulatedProcessLoop::StartTimer(TimePoint deadline, Callback callback) {
@@ -44,6 +46,7 @@ void SimulatedProcessLoop::RunTimer(TimerId timer) {
   if (is_paused_) {
     deferred_timers_.push_back(timer);
   } else {
+    const LoopStep step("simulated", LoopStep::Checks::kStrict);
     TakeTimer(timer).callback();
   }
 }

@@ -1,5 +1,7 @@
 #include "node/session/client_session.h"
 
+#include "base/errors.h"
+
 namespace rostrum {
 namespace {
 
@@ -49,6 +51,7 @@ Result<session::HelloReply> ClientSession::AnswerHello(const session::HelloReque
 }
 
 Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*request*/) {
+  ROSTRUM_RETURN_IF_ERROR(channel_->CheckAdmission());
   if (context_.view.IsReady() && !context_.view.snapshot().is_isolated) return EmptyReply{};
   return Status(ErrorCode::kUnavailable, "the node is disconnected from its space");
 }

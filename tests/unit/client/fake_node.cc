@@ -146,9 +146,11 @@ FakeNode::FakeNode(const SpaceDirectory& space, const std::string& name)
       arena_(memfd_create("fake-arena", MFD_CLOEXEC)),
       state_changed_(node_.GetRpc().loop()) {
   ROSTRUM_CHECK(ftruncate(arena_.get(), kArenaBytes) == 0);
-  node_.network().Start({.arena_descriptor = arena_.get(), .on_session = [this](auto channel) {
-                           sessions_.emplace_back(*this, std::move(channel));
-                         }});
+  const Status status =
+      node_.network().Start({.arena_descriptor = arena_.get(), .on_session = [this](auto channel) {
+                               sessions_.emplace_back(*this, std::move(channel));
+                             }});
+  ROSTRUM_CHECK(status.ok());
   NodeContact contact = node_.GetContact();
   contact.host = boost::asio::ip::host_name();
   ROSTRUM_CHECK(space.WriteContact(contact).ok());

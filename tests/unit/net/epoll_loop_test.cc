@@ -4,12 +4,14 @@
 
 #include <future>
 
+#include "base/errors.h"
+
 namespace rostrum {
 namespace {
 
 class EpollLoopTest : public testing::Test {
  protected:
-  EpollLoopTest() { loop_->Start("test"); }
+  EpollLoopTest() { ROSTRUM_CHECK(loop_->Start("test").ok()); }
 
   const std::shared_ptr<EpollLoop> loop_ = *EpollLoop::Create();
 };

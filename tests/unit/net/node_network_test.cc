@@ -54,10 +54,12 @@ class EchoNode : public LoopbackNode {
     data_handlers_.Register<SequenceNotice>(
         [this](SequenceNotice notice) { sequences_.push_back(notice.sequence); });
     EXPECT_EQ(ftruncate(arena_.get(), kArenaSize), 0);
-    network().Start({.arena_descriptor = arena_.get(), .on_session = [this](auto channel) {
-                       session_ = std::move(channel);
-                       session_->Start(session_dispatcher_, [this] { session_.reset(); });
-                     }});
+    const Status status =
+        network().Start({.arena_descriptor = arena_.get(), .on_session = [this](auto channel) {
+                           session_ = std::move(channel);
+                           session_->Start(session_dispatcher_, [this] { session_.reset(); });
+                         }});
+    ROSTRUM_CHECK(status.ok());
   }
   ~EchoNode() { Stop(); }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/log.h"
+#include "node/log_file.h"
 #include "support/temporary_directory.h"
 
 namespace rostrum {
@@ -11,10 +12,13 @@ namespace {
 
 // Redirects standard error, so it runs in a child process.
 [[noreturn]] void FloodLogAndExit(const std::filesystem::path& path) {
-  if (!OpenNodeLogFile("n0", path).ok()) _exit(1);
-  InstallNodeLog("n0");
-  for (uint64_t size = 0; size < 5 * kMaxLogFileBytes; size += kKiB)
-    Log(LogLevel::kInfo, "{:{}}", size, kKiB);
+  if (!OpenNodeLogFile(path).ok()) _exit(1);
+  {
+    const NodeLog log("n0");
+    // Few enough messages that the queue drops none.
+    for (uint64_t size = 0; size < 5 * kMaxLogFileBytes; size += 16 * kKiB)
+      Log(LogLevel::kInfo, "{:{}}", size, 16 * kKiB);
+  }
   _exit(0);
 }
 

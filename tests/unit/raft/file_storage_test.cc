@@ -15,7 +15,7 @@ constexpr GroupId kGroup{3};
 class FileStorageTest : public testing::Test {
  protected:
   FileStorageTest() {
-    node_.network().Start({});
+    EXPECT_TRUE(node_.network().Start({}).ok());
     ReopenStorage();
   }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "base/errors.h"
 #include "client/connection/bulk_connection.h"
 #include "support/loopback_node.h"
 #include "support/simulated_disk.h"
@@ -24,9 +25,10 @@ class TransferNode : public LoopbackNode {
         transfer_(TcpTransfer::Create(network(), *store_, options)) {
     handlers_.Register<VerifyCopyNotice>(
         [this](VerifyCopyNotice notice) { reported_object_.set_value(notice.object); });
-    network().Start({.on_bulk_connection = [this](FileDescriptor socket) {
+    const Status status = network().Start({.on_bulk_connection = [this](FileDescriptor socket) {
       transfer_->AcceptConnection(std::move(socket));
     }});
+    ROSTRUM_CHECK(status.ok());
   }
   ~TransferNode() { Stop(); }
 
