@@ -24,6 +24,7 @@ module rostrum_c_interface
     integer(c_int64_t) :: version, last_version, step, size, checksum
     type(c_ptr) :: attributes
     type(c_payload) :: payload
+    integer(c_int64_t) :: run
   end type
 
   type, bind(c) :: c_stream_options
@@ -31,12 +32,13 @@ module rostrum_c_interface
     type(c_ptr) :: until_consumed
     integer(c_int64_t) :: group_count, keep_last
     real(c_double) :: min_age
-    integer(c_int64_t) :: tolerated_failures, is_durable_on_disk, max_bytes
+    integer(c_int64_t) :: tolerated_failures, is_durable_on_disk, max_bytes, keep_steps
   end type
 
   type, bind(c) :: c_put_options
     integer(c_int64_t) :: struct_size, step, sequence
     type(c_ptr) :: attributes
+    integer(c_int64_t) :: run
   end type
 
   type, bind(c) :: c_get_options
@@ -47,7 +49,7 @@ module rostrum_c_interface
   type, bind(c) :: c_subscribe_options
     integer(c_int64_t) :: struct_size
     type(c_ptr) :: group
-    integer(c_int64_t) :: start_at_latest, copy
+    integer(c_int64_t) :: start_at_latest, copy, complete_steps
   end type
 
   interface
@@ -193,6 +195,16 @@ module rostrum_c_interface
       character(kind=c_char), intent(in) :: name(*)
       integer(c_int64_t), value :: version
       real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_begin_run(client, stream, name_count, timeout, run, step) &
+        bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: stream(*)
+      integer(c_int64_t), value :: name_count
+      real(c_double), value :: timeout
+      integer(c_int64_t), intent(inout) :: run, step
     end function
 
     integer(c_int) function rostrum_find_complete_step(client, pattern, name_count, timeout, step) &

@@ -107,6 +107,7 @@
     object%step = fields%step
     object%size = fields%size
     object%checksum = fields%checksum
+    object%run = fields%run
     call read_c_text(fields%name, object%name)
     call read_c_text(fields%attributes, object%attrs)
   end subroutine

@@ -22,12 +22,12 @@
   end subroutine
 
   subroutine create_stream(self, stream, status, until_consumed, keep_last, min_age, &
-      tolerated_failures, durable_on_disk, max_bytes, timeout)
+      tolerated_failures, durable_on_disk, max_bytes, timeout, keep_steps)
     class(rostrum_client), intent(in) :: self
     character(*), intent(in) :: stream
     integer, intent(out) :: status
     character(*), intent(in), optional :: until_consumed(:)
-    integer(int64), intent(in), optional :: keep_last, tolerated_failures, max_bytes
+    integer(int64), intent(in), optional :: keep_last, tolerated_failures, max_bytes, keep_steps
     real(real64), intent(in), optional :: min_age, timeout
     logical, intent(in), optional :: durable_on_disk
     character(kind=c_char), allocatable, target :: groups(:, :)
@@ -36,7 +36,8 @@
     integer(int64) :: i
 
     options = c_stream_options(c_sizeof(options), c_null_ptr, 0, to_c_integer(keep_last), -1, &
-      to_c_integer(tolerated_failures), to_c_flag(durable_on_disk), to_c_integer(max_bytes))
+      to_c_integer(tolerated_failures), to_c_flag(durable_on_disk), to_c_integer(max_bytes), &
+      to_c_integer(keep_steps))
     if (present(min_age)) options%min_age = min_age
     if (present(until_consumed)) options%group_count = size(until_consumed)
     if (options%group_count > 0) then
@@ -61,12 +62,13 @@
 
   ! With `future`, returns once the arrays are reusable. If `future` is still pending, waits for it
   ! first, and returns its error without starting this put.
-  subroutine put_arrays(self, name, values, status, step, attrs, sequence, version, future, timeout)
+  subroutine put_arrays(self, name, values, status, step, attrs, sequence, version, future, &
+      timeout, run)
     class(rostrum_client), intent(in) :: self
     character(*), intent(in) :: name
     type(rostrum_arrays), target, intent(in) :: values
     integer, intent(out) :: status
-    integer(int64), intent(in), optional :: step, sequence
+    integer(int64), intent(in), optional :: step, sequence, run
     character(*), intent(in), optional :: attrs
     integer(int64), intent(out), optional :: version
     type(rostrum_future), intent(inout), optional :: future
@@ -80,7 +82,7 @@
     call describe_arrays(values, descriptors, payload)
     allocate (attributes, source=to_c_text(attrs))
     options = c_put_options(c_sizeof(options), to_c_integer(step), to_c_integer(sequence), &
-      c_loc(attributes))
+      c_loc(attributes), to_c_integer(run))
     committed_version = 0
     if (present(future)) then
       call wait_for_future(future, status)
@@ -180,13 +182,14 @@
     self%event_kind = rostrum_no_event
   end subroutine
 
-  subroutine open_subscription(self, pattern, subscription, status, group, start_at_latest, timeout)
+  subroutine open_subscription(self, pattern, subscription, status, group, start_at_latest, &
+      timeout, complete_steps)
     class(rostrum_client), intent(in) :: self
     character(*), intent(in) :: pattern
     type(rostrum_subscription), intent(inout) :: subscription
     integer, intent(out) :: status
     character(*), intent(in), optional :: group
-    logical, intent(in), optional :: start_at_latest
+    logical, intent(in), optional :: start_at_latest, complete_steps
     real(real64), intent(in), optional :: timeout
     character(kind=c_char), allocatable, target :: pattern_text(:), group_text(:)
     type(c_ptr), target :: patterns(1)
@@ -196,7 +199,7 @@
     allocate (group_text, source=to_c_text(group))
     patterns(1) = c_loc(pattern_text)
     options = c_subscribe_options(c_sizeof(options), c_loc(group_text), &
-      to_c_flag(start_at_latest), copy=0)
+      to_c_flag(start_at_latest), copy=0, complete_steps=to_c_flag(complete_steps))
     call close_subscription(subscription)
     status = rostrum_subscribe(self%handle, c_loc(patterns), 1_int64, options, &
       to_c_timeout(timeout), subscription%handle)
@@ -257,6 +260,21 @@
     real(real64), intent(in), optional :: timeout
 
     status = rostrum_retire(self%handle, to_c_text(name), version, to_c_timeout(timeout))
+  end subroutine
+
+  ! `step` is the step to resume from, or rostrum_none at a first start.
+  subroutine begin_run(self, stream, name_count, run, step, status, timeout)
+    class(rostrum_client), intent(in) :: self
+    character(*), intent(in) :: stream
+    integer, intent(in) :: name_count
+    integer(int64), intent(out) :: run, step
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+
+    run = 0
+    step = rostrum_none
+    status = rostrum_begin_run(self%handle, to_c_text(stream), int(name_count, int64), &
+      to_c_timeout(timeout), run, step)
   end subroutine
 
   ! `step` is rostrum_none if no step is complete.

@@ -9,8 +9,8 @@ from features import compute_features
 import rostrum
 
 client = rostrum.connect(node=sys.argv[1] if sys.argv[1:] else None)
-with client.subscribe("snapshot/*", group="analysis", copy=False) as subscription:
-    for event in subscription:
+with client.subscribe("snapshot/*", group="analysis", copy=False, complete_steps=True) as events:
+    for event in events:
         if snapshot := event.object:
             sample = {
                 "features": compute_features(snapshot.data["x"], snapshot.attrs["box_length"]),

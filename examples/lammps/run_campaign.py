@@ -38,7 +38,7 @@ def wait_for_stage(processes: list[subprocess.Popen[bytes]]) -> None:
 
 def run_campaign(cleanup: contextlib.ExitStack, options: argparse.Namespace) -> None:
     client = rostrum.connect(node="n0")
-    client.create_stream("snapshot", until_consumed=["analysis"], keep_last=3)
+    client.create_stream("snapshot", until_consumed=["analysis"], keep_steps=2)
     client.create_stream("reduced", until_consumed=["training"])
     client.create_stream("model", keep_last=1)
     nodes = json.loads(subprocess.check_output(["rostrum", "status", "--json"]))["nodes"]

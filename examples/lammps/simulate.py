@@ -19,13 +19,12 @@ client = rostrum.connect(node=sys.argv[4 + rank] if sys.argv[4:] else None)
 simulation = lammps(cmdargs=["-screen", "none", "-log", "none", "-var", "cells", str(cell_count)])
 simulation.file(os.path.join(os.path.dirname(__file__), "melt.lammps"))
 
-# Resume from the newest step that every rank has published, and retire the partial later ones.
-step = 0
+# Resume from the newest step that every rank has published. The earlier runs can no longer put.
+run = COMM_WORLD.bcast(client.begin_run("snapshot", COMM_WORLD.size) if rank == 0 else None)
+step = 0 if run.step is None else run.step
 if rank == 0:
-    step = client.find_complete_step("snapshot/*", COMM_WORLD.size) or 0
-    client.retire_after_step("snapshot/*", step)
     print(f"simulation: starting after step {step}", flush=True)
-if step := COMM_WORLD.bcast(step):
+if run.step is not None:
     parts = COMM_WORLD.allgather(client.get(f"snapshot/{rank}", step=step).data)
     order = np.concatenate([part["id"] for part in parts]).argsort()
     for field in ("x", "v"):
@@ -43,7 +42,7 @@ while step < last_step:
     attrs["pid"] = os.getpid()  # run_campaign.py kills one rank.
     if pending_put:
         pending_put.result()  # With one put in flight, a failure loses at most two periods.
-    pending_put = client.put_async(f"snapshot/{rank}", atoms, step=step, attrs=attrs)
+    pending_put = client.put_async(f"snapshot/{rank}", atoms, step=step, attrs=attrs, run=run.id)
 
     model = client.get("model", wait=True, timeout=300)
     prediction = model.data["weight"] @ compute_features(atoms["x"], attrs["box_length"])

@@ -33,11 +33,18 @@ typedef enum rostrum_status {
   ROSTRUM_INVALID_ARGUMENT = 9,
   ROSTRUM_PERMISSION_DENIED = 10,
   ROSTRUM_CANCELLED = 11,
-  ROSTRUM_IO_ERROR = 12
+  ROSTRUM_IO_ERROR = 12,
+  ROSTRUM_FENCED = 15
 } rostrum_status;
 
 enum rostrum_payload_kind { ROSTRUM_BYTES, ROSTRUM_ARRAY, ROSTRUM_NAMED_ARRAYS };
-enum rostrum_event_kind { ROSTRUM_EVENT_DATA, ROSTRUM_EVENT_RETIRED, ROSTRUM_EVENT_LOST };
+enum rostrum_event_kind {
+  ROSTRUM_EVENT_DATA,
+  ROSTRUM_EVENT_RETIRED,
+  ROSTRUM_EVENT_LOST,
+  ROSTRUM_EVENT_ROLLBACK,
+  ROSTRUM_EVENT_INCOMPLETE
+};
 
 typedef struct rostrum_client rostrum_client;
 typedef struct rostrum_future rostrum_future;
@@ -67,7 +74,7 @@ typedef struct rostrum_payload {
 /* A version, or a subscription's event. Only the library allocates it. Its pointers are valid until
  * rostrum_free_object. */
 typedef struct rostrum_object {
-  int64_t event_kind; /* A rostrum_event_kind. Retired and lost events have no payload. */
+  int64_t event_kind; /* A rostrum_event_kind. Only data events have a payload. */
   const char* name;
   int64_t version;
   int64_t last_version; /* An event covers version..last_version. */
@@ -76,6 +83,7 @@ typedef struct rostrum_object {
   uint64_t checksum;
   const char* attributes;  /* A JSON object, or "". */
   rostrum_payload payload; /* Empty after rostrum_stat and rostrum_get_next_name. */
+  int64_t run;
 } rostrum_object;
 
 typedef struct rostrum_stream_options {
@@ -87,18 +95,23 @@ typedef struct rostrum_stream_options {
   int64_t tolerated_failures;
   int64_t is_durable_on_disk;
   int64_t max_bytes;
+  int64_t keep_steps;
 } rostrum_stream_options;
-#define ROSTRUM_STREAM_OPTIONS_INIT \
-  { sizeof(rostrum_stream_options), NULL, 0, ROSTRUM_NONE, -1.0, ROSTRUM_NONE, 0, ROSTRUM_NONE }
+#define ROSTRUM_STREAM_OPTIONS_INIT                                                             \
+  {                                                                                             \
+    sizeof(rostrum_stream_options), NULL, 0, ROSTRUM_NONE, -1.0, ROSTRUM_NONE, 0, ROSTRUM_NONE, \
+        ROSTRUM_NONE                                                                            \
+  }
 
 typedef struct rostrum_put_options {
   uint64_t struct_size;
   int64_t step;
   int64_t sequence;
   const char* attributes; /* A JSON object, or NULL. */
+  int64_t run;            /* If absent, $ROSTRUM_RUN gives it. */
 } rostrum_put_options;
 #define ROSTRUM_PUT_OPTIONS_INIT \
-  { sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL }
+  { sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL, ROSTRUM_NONE }
 
 typedef struct rostrum_get_options {
   uint64_t struct_size;
@@ -123,9 +136,10 @@ typedef struct rostrum_subscribe_options {
   const char* group; /* May be NULL. */
   int64_t start_at_latest;
   int64_t copy;
+  int64_t complete_steps;
 } rostrum_subscribe_options;
 #define ROSTRUM_SUBSCRIBE_OPTIONS_INIT \
-  { sizeof(rostrum_subscribe_options), NULL, 0, 1 }
+  { sizeof(rostrum_subscribe_options), NULL, 0, 1, 0 }
 
 /* Describes this thread's last error. Valid until its next error. */
 const char* rostrum_get_error_message(void);
@@ -199,6 +213,9 @@ rostrum_status rostrum_ack(rostrum_client* client, const char* name, int64_t ver
                            const char* group, double timeout);
 rostrum_status rostrum_retire(rostrum_client* client, const char* name, int64_t version,
                               double timeout);
+/* Sets `step` to the step to resume from, or to ROSTRUM_NONE at a first start. */
+rostrum_status rostrum_begin_run(rostrum_client* client, const char* stream, int64_t name_count,
+                                 double timeout, int64_t* run, int64_t* step);
 /* Sets `step` to ROSTRUM_NONE if no step is complete. */
 rostrum_status rostrum_find_complete_step(rostrum_client* client, const char* pattern,
                                           int64_t name_count, double timeout, int64_t* step);

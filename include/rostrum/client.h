@@ -52,6 +52,7 @@ struct PutOptions {
   std::optional<uint64_t> sequence;  // Makes the put safe to repeat; see kAlreadyExists.
   // Lets the version have one replica while its recipe is verified and has enough workers.
   std::optional<Lineage> lineage;
+  std::optional<RunId> run;  // Defaults to the run that $ROSTRUM_RUN gives for the stream.
 };
 
 // Selects one of an object's named arrays, or a range of a bytes object. Only the chunks that
@@ -77,6 +78,7 @@ struct SubscribeOptions {
   std::string group;  // Empty for a subscriber that receives every matching name.
   StartPosition start = StartPosition::kEarliest;
   bool copy = true;
+  bool complete_steps = false;  // Delivers a version only once its step is complete.
 };
 
 struct Event {
@@ -85,6 +87,9 @@ struct Event {
   Version version = 0;  // The event covers version..last_version.
   Version last_version = 0;
   std::optional<Object> object;  // Set for kData.
+  // For kRollback, the last step that remains, if any; `name` is then the stream. For kData and
+  // kIncomplete, the version's step.
+  std::optional<int64_t> step;
 };
 
 // The retained versions, lost ones included, that a group has not acknowledged.
@@ -232,7 +237,17 @@ class ROSTRUM_EXPORT Client {
                                      const CallOptions& call = {});
 
   Status Retire(std::string_view name, Version version, const CallOptions& call = {});
-  // Returns the newest step that is readable for at least `name_count` matching names.
+
+  // Fences the stream's earlier runs, finds its newest complete and readable step, and retires what
+  // follows it. A step of the new run is complete when `name_count` names have it. If steps were
+  // complete but none is readable, fails with kLost or kRetired, and retires nothing.
+  Result<Run> BeginRun(std::string_view stream, uint64_t name_count, const CallOptions& call = {});
+  // Fails with kFenced, and has no effect, unless `previous_run` is the current run.
+  Result<Run> BeginRun(std::string_view stream, uint64_t name_count, RunId previous_run,
+                       const CallOptions& call);
+  Result<RunStatus> GetRun(std::string_view stream, const CallOptions& call = {});
+  // Returns the newest step that is readable for at least `name_count` matching names. Fails with
+  // kLost if only lost versions prevent that.
   Result<std::optional<int64_t>> FindCompleteStep(std::string_view pattern, uint64_t name_count,
                                                   const CallOptions& call = {});
   // Retires every matching version whose step is higher than `step`.

@@ -23,9 +23,10 @@ enum class ErrorCode : uint8_t {
   kPermissionDenied = 10,
   kCancelled = 11,  // The caller interrupted the call, or closed its handle.
   kIoError = 12,    // A system call failed.
-  // The service handles the following codes itself. Client calls never return them.
+  // The service handles the following two codes itself. Client calls never return them.
   kCorruption = 13,  // Bytes failed their checksum or could not be parsed.
   kNotLeader = 14,   // The node does not lead the consensus group. The request had no effect.
+  kFenced = 15,      // The run is not the current one of its stream. Nothing was committed.
 };
 
 class [[nodiscard]] Status {

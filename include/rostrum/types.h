@@ -16,6 +16,23 @@ using Duration = std::chrono::nanoseconds;
 // The directory numbers a name's versions 1, 2, 3, ... at commit.
 using Version = uint64_t;
 
+// A stream's runs are numbered 1, 2, 3, ... Versions that were put without a run form run 0.
+using RunId = uint64_t;
+
+// One attempt of the stage that writes a stream.
+struct Run {
+  RunId id = 0;
+  std::optional<int64_t> step;  // The step to resume from. It has no value at a first start.
+};
+
+// A stream's current run.
+struct RunStatus {
+  RunId id = 0;
+  std::optional<int64_t> step;  // As in Run.
+  uint64_t name_count = 0;
+  uint64_t rollback_count = 0;  // Of all runs. Their versions have retired.
+};
+
 enum class Durability : uint8_t {
   kMemory,  // Replicas may be in RAM when the put is acknowledged.
   kDisk,    // Replicas are synced to disk before the put is acknowledged.
@@ -31,6 +48,8 @@ struct StreamOptions {
   Durability durability = Durability::kMemory;
   // A quota on the total size of the live versions. A put beyond it gets backpressure.
   std::optional<uint64_t> max_bytes;
+  // A version stays until this many newer steps are complete and have been found readable.
+  std::optional<uint64_t> keep_steps;
 
   bool operator==(const StreamOptions&) const = default;
 };
@@ -44,6 +63,7 @@ struct StreamUpdate {
   std::optional<std::optional<uint32_t>> tolerated_failures;
   std::optional<Durability> durability;
   std::optional<std::optional<uint64_t>> max_bytes;
+  std::optional<std::optional<uint64_t>> keep_steps;
 };
 
 // Selects one version of a name. At most one field may be set; none selects the latest.
@@ -80,6 +100,7 @@ struct VersionInfo {
   std::vector<ReplicaInfo> replicas;
   std::optional<Lineage> lineage;
   bool relies_on_lineage = false;  // The lineage presently takes the role of further replicas.
+  RunId run = 0;
 };
 
 enum class StartPosition : uint8_t {
@@ -87,6 +108,12 @@ enum class StartPosition : uint8_t {
   kLatest,    // Each name's latest version at the time of the Subscribe call.
 };
 
-enum class EventKind : uint8_t { kData, kRetired, kLost };
+enum class EventKind : uint8_t {
+  kData,
+  kRetired,
+  kLost,
+  kRollback,    // The stream's steps above the event's step were abandoned.
+  kIncomplete,  // With complete_steps, a version whose step will never be complete.
+};
 
 }  // namespace rostrum

@@ -35,7 +35,7 @@ nb::tuple ExportInfo(const VersionInfo& info) {
     replicas.append(nb::make_tuple(replica.node, replica.rack));
   return nb::make_tuple(info.name, info.version, info.step, info.size, info.checksum,
                         info.attributes, replicas, ExportLineage(info.lineage),
-                        info.relies_on_lineage);
+                        info.relies_on_lineage, info.run);
 }
 
 nb::tuple ExportObject(const Object& object) {
@@ -46,7 +46,8 @@ PutOptions ToPutOptions(nb::handle options) {
   return {.step = ToOptionalNumber<int64_t>("step", options[0]),
           .attributes = std::string(ToText("attrs", options[1])),
           .sequence = ToOptionalNumber<uint64_t>("sequence", options[2]),
-          .lineage = ToLineage(options[3])};
+          .lineage = ToLineage(options[3]),
+          .run = ToOptionalNumber<RunId>("run", options[4])};
 }
 
 VersionSelector ToSelector(nb::handle selector) {

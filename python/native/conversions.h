@@ -36,6 +36,8 @@ Options ToStreamSettings(const nb::dict& values) {
       options.tolerated_failures = ToOptionalNumber<uint32_t>(parameter, value);
     } else if (name == "durability") {
       options.durability = ToEnum<Durability>(parameter, value, "memory", "disk");
+    } else if (name == "keep_steps") {
+      options.keep_steps = ToOptionalNumber<uint64_t>(parameter, value);
     } else if (name == "max_bytes") {
       options.max_bytes = ToOptionalNumber<uint64_t>(parameter, value);
     } else {

@@ -106,11 +106,13 @@ Handle<NameIterator> List(ClientHandle& client, nb::handle pattern) {
 }
 
 Handle<Subscription> Subscribe(ClientHandle& client, nb::handle patterns, nb::handle group,
-                               nb::handle start, bool copy, nb::handle timeout) {
+                               nb::handle start, bool copy, bool complete_steps,
+                               nb::handle timeout) {
   const SubscribeOptions options{
       .group = std::string(ToText("group", group)),
       .start = ToEnum<StartPosition>("start", start, "earliest", "latest"),
-      .copy = copy};
+      .copy = copy,
+      .complete_steps = complete_steps};
   return Handle(
       CallMethod(client, &Client::Subscribe, timeout, ToTextList("patterns", patterns), options));
 }
@@ -134,6 +136,21 @@ nb::tuple ListUnacknowledged(ClientHandle& client, nb::handle pattern, nb::handl
 void Retire(ClientHandle& client, nb::handle name, nb::handle version, nb::handle timeout) {
   CallMethod(client, &Client::Retire, timeout, ToText("name", name),
              ToNumber<Version>("version", version));
+}
+
+nb::tuple BeginRun(ClientHandle& client, nb::handle stream, nb::handle name_count,
+                   nb::handle timeout) {
+  const std::string_view name = ToText("stream", stream);
+  const auto count = ToNumber<uint64_t>("name_count", name_count);
+  const Run run = RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) {
+    return client->BeginRun(name, count, call);
+  });
+  return nb::make_tuple(run.id, run.step);
+}
+
+nb::tuple GetRun(ClientHandle& client, nb::handle stream, nb::handle timeout) {
+  const RunStatus run = CallMethod(client, &Client::GetRun, timeout, ToText("stream", stream));
+  return nb::make_tuple(run.id, run.step, run.name_count, run.rollback_count);
 }
 
 std::optional<int64_t> FindCompleteStep(ClientHandle& client, nb::handle pattern,
@@ -173,9 +190,9 @@ nb::object GetNextInfo(Handle<NameIterator>& names, nb::handle timeout) {
 nb::object PollEvent(Handle<Subscription>& subscription, nb::handle timeout) {
   const std::optional<Event> event = CallMethod(subscription, &Subscription::Poll, timeout);
   if (!event) return nb::none();
-  return nb::make_tuple(static_cast<int>(event->kind), event->name, event->version,
-                        event->last_version,
-                        event->object ? nb::object(ExportObject(*event->object)) : nb::none());
+  return nb::make_tuple(
+      static_cast<int>(event->kind), event->name, event->version, event->last_version,
+      event->object ? nb::object(ExportObject(*event->object)) : nb::none(), event->step);
 }
 
 void AckEvent(Handle<Subscription>& subscription, const std::string& name, Version version,
@@ -236,6 +253,8 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "ack", Ack);
   DefineMethod(client, "list_unacknowledged", ListUnacknowledged);
   DefineMethod(client, "retire", Retire);
+  DefineMethod(client, "begin_run", BeginRun);
+  DefineMethod(client, "get_run", GetRun);
   DefineMethod(client, "find_complete_step", FindCompleteStep);
   DefineMethod(client, "retire_after_step", RetireAfterStep);
   DefineMethod(client, "start_worker", StartWorker);

@@ -7,6 +7,7 @@ from rostrum.errors import (
     BackpressureError,
     CancelledError,
     Error,
+    FencedError,
     InvalidArgumentError,
     LostError,
     NotFoundError,
@@ -16,7 +17,7 @@ from rostrum.errors import (
     StaleSequenceError,
     UnavailableError,
 )
-from rostrum.objects import Backlog, Lineage, Object, Replica, VersionInfo
+from rostrum.objects import Backlog, Lineage, Object, Replica, Run, RunStatus, VersionInfo
 from rostrum.pending_puts import PutFuture, Writer
 from rostrum.subscription import Event, Subscription
 
@@ -30,6 +31,7 @@ __all__ = [
     "Client",
     "Error",
     "Event",
+    "FencedError",
     "InvalidArgumentError",
     "Lineage",
     "LostError",
@@ -40,6 +42,8 @@ __all__ = [
     "PutFuture",
     "Replica",
     "RetiredError",
+    "Run",
+    "RunStatus",
     "StaleSequenceError",
     "Subscription",
     "UnavailableError",

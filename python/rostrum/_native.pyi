@@ -6,19 +6,19 @@ from rostrum._payload import EncodedPayload
 _Timeout: TypeAlias = float | None
 # (recipe, [(name, version)], parameters)
 Lineage: TypeAlias = tuple[str, list[tuple[str, int]], str]
-# (step, attributes, sequence, lineage)
-PutOptions: TypeAlias = tuple[int | None, str, int | None, Lineage | None]
+# (step, attributes, sequence, lineage, run)
+PutOptions: TypeAlias = tuple[int | None, str, int | None, Lineage | None, int | None]
 # (version, step, newer_than)
 _Selector: TypeAlias = tuple[int | None, int | None, int | None]
-# (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage)
+# (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage, run)
 Info: TypeAlias = tuple[
-    str, int, int | None, int, int, str, list[tuple[str, str]], Lineage | None, bool
+    str, int, int | None, int, int, str, list[tuple[str, str]], Lineage | None, bool, int
 ]
 # (name, dtype, shape, is_column_major, buffer)
 Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]
 Payload: TypeAlias = Buffer | Array | list[Array]
-# (kind, name, version, last_version, object)
-_Event: TypeAlias = tuple[int, str, int, int, tuple[Info, Payload] | None]
+# (kind, name, version, last_version, object, step)
+_Event: TypeAlias = tuple[int, str, int, int, tuple[Info, Payload] | None, int | None]
 # ([(name, version, last_version)], is_stream_closed)
 _Backlog: TypeAlias = tuple[list[tuple[str, int, int]], bool]
 
@@ -91,11 +91,22 @@ class Client:
     def stat(self, name: str, selector: _Selector, timeout: _Timeout, /) -> Info: ...
     def list(self, pattern: str, /) -> NameIterator: ...
     def subscribe(
-        self, patterns: Iterable[str], group: str, start: str, copy: bool, timeout: _Timeout, /
+        self,
+        patterns: Iterable[str],
+        group: str,
+        start: str,
+        copy: bool,
+        complete_steps: bool,
+        timeout: _Timeout,
+        /,
     ) -> Subscription: ...
     def ack(self, name: str, version: int, group: str, timeout: _Timeout, /) -> None: ...
     def list_unacknowledged(self, pattern: str, group: str, timeout: _Timeout, /) -> _Backlog: ...
     def retire(self, name: str, version: int, timeout: _Timeout, /) -> None: ...
+    def begin_run(
+        self, stream: str, name_count: int, timeout: _Timeout, /
+    ) -> tuple[int, int | None]: ...
+    def get_run(self, stream: str, timeout: _Timeout, /) -> tuple[int, int | None, int, int]: ...
     def find_complete_step(
         self, pattern: str, name_count: int, timeout: _Timeout, /
     ) -> int | None: ...

@@ -25,6 +25,8 @@ from rostrum.objects import (
     Backlog,
     Lineage,
     Object,
+    Run,
+    RunStatus,
     VersionInfo,
     decode_info,
     decode_info_fields,
@@ -99,13 +101,16 @@ class Client:
         durability: Literal["memory", "disk"] = "memory",
         max_bytes: int | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        keep_steps: int | None = None,
     ) -> None:
         """Declare a stream. Raises AlreadyExistsError if it exists with other settings.
 
         A version retires once every declared condition allows it: the groups in `until_consumed`
-        have acknowledged it, it is not among its name's newest `keep_last`, and it is older than
-        `min_age` seconds. With no condition, the stream keeps everything. A put that would take the
-        live versions beyond `max_bytes` waits, and raises BackpressureError at its timeout.
+        have acknowledged it, it is not among its name's newest `keep_last`, `keep_steps` newer
+        steps are complete, and it is older than `min_age` seconds. With no condition, the stream
+        keeps everything. A put that would take the live versions beyond `max_bytes` waits, and
+        raises BackpressureError at its timeout.
         """
         settings = {
             "until_consumed": until_consumed,
@@ -114,6 +119,7 @@ class Client:
             "tolerated_failures": tolerated_failures,
             "durability": durability,
             "max_bytes": max_bytes,
+            "keep_steps": keep_steps,
         }
         self._native.create_stream(stream, settings, timeout)
 
@@ -140,14 +146,17 @@ class Client:
         sequence: int | None = None,
         lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        run: int | None = None,
     ) -> VersionInfo:
         """Publish the next version of `name`, and return once it is protected and committed.
 
         `data` is bytes, an array (buffer protocol or CPU DLPack, any strides) or a dict of arrays.
         `attrs` is stored as JSON. If `sequence` has already committed for `name`, the put commits
-        nothing and raises AlreadyExistsError.
+        nothing and raises AlreadyExistsError. `run` defaults to the one in $ROSTRUM_RUN, and the
+        put raises FencedError unless it is the stream's current run.
         """
-        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage)
+        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage), run
         return decode_info(self._native.put(name, encode_payload(data), options, timeout))
 
     def put_async(
@@ -159,10 +168,12 @@ class Client:
         sequence: int | None = None,
         lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        run: int | None = None,
     ) -> PutFuture:
         """Start a `put`, and return once `data` is reusable. `timeout` bounds the whole put."""
         _clients_with_background_work.add(self)
-        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage)
+        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage), run
         return PutFuture(self._native.put_async(name, encode_payload(data), options, timeout))
 
     def allocate(
@@ -175,12 +186,14 @@ class Client:
         sequence: int | None = None,
         lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        run: int | None = None,
     ) -> Writer:
         """Reserve an array that the caller fills in shared memory, which avoids a copy."""
         item_type = np.dtype(dtype)
         lengths = (*(shape if isinstance(shape, Iterable) else [shape]), *item_type.shape)
         layout = encode_dtype(item_type.base), item_type.base.itemsize, lengths
-        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage)
+        options = step, encode_attributes(attrs), sequence, encode_lineage(lineage), run
         writer = self._native.allocate(name, layout, options, timeout)
         data = np.ndarray(lengths, item_type.base, memoryview(writer.get_buffer()))
         return Writer(writer, data, timeout)
@@ -247,13 +260,20 @@ class Client:
         start: Literal["earliest", "latest"] = "earliest",
         copy: bool = True,
         timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        complete_steps: bool = False,
     ) -> Subscription:
         """Receive each matching name's versions in order.
 
         The members of a `group` share the names, and resume after the group's acknowledgements.
+        With `complete_steps`, a version arrives only once its step is complete.
         """
         group = "" if group is None else group
-        return Subscription(self._native.subscribe(patterns, group, start, bool(copy), timeout))
+        return Subscription(
+            self._native.subscribe(
+                patterns, group, start, bool(copy), bool(complete_steps), timeout
+            )
+        )
 
     def ack(
         self, name: str, version: int, group: str, timeout: float | None = DEFAULT_TIMEOUT
@@ -272,10 +292,28 @@ class Client:
         """Retire one version, whatever the stream's retention. Idempotent."""
         self._native.retire(name, version, timeout)
 
+    def begin_run(
+        self, stream: str, name_count: int, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> Run:
+        """Fence the stream's earlier runs, and roll it back to its newest complete, readable step.
+
+        One process calls it at each start of the stage. A step of the new run is complete when
+        `name_count` names have it. If steps were complete but none is readable, it raises LostError
+        or RetiredError, and retires nothing.
+        """
+        return Run(*self._native.begin_run(stream, name_count, timeout))
+
+    def get_run(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> RunStatus:
+        """Return the stream's current run, whose id is 0 if it has had none."""
+        return RunStatus(*self._native.get_run(stream, timeout))
+
     def find_complete_step(
         self, pattern: str, name_count: int, timeout: float | None = DEFAULT_TIMEOUT
     ) -> int | None:
-        """Return the newest step that is readable for `name_count` matching names, or None."""
+        """Return the newest step that is readable for `name_count` matching names, or None.
+
+        Raises LostError instead of returning None if only lost versions prevent that.
+        """
         return self._native.find_complete_step(pattern, name_count, timeout)
 
     def retire_after_step(

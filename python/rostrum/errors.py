@@ -30,7 +30,7 @@ class OutcomeUnknownError(Error):
 
 
 class AlreadyExistsError(Error):
-    """The `sequence` has already committed, or the stream exists with other settings."""
+    """The `sequence` or a run's step has already committed, or the stream exists with other settings."""
 
 
 class StaleSequenceError(Error):
@@ -49,6 +49,10 @@ class CancelledError(Error):
     """The client was closed before or during the call."""
 
 
+class FencedError(Error):
+    """The run is not the current one of its stream. Nothing was committed."""
+
+
 # The keys are the values of ErrorCode in include/rostrum/status.h.
 _ERROR_CLASSES: dict[int, type[Error]] = {
     1: NotFoundError,
@@ -62,6 +66,7 @@ _ERROR_CLASSES: dict[int, type[Error]] = {
     9: InvalidArgumentError,
     10: PermissionDeniedError,
     11: CancelledError,
+    15: FencedError,
 }
 
 

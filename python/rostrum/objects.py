@@ -37,7 +37,10 @@ class Lineage:
 
 @dataclasses.dataclass(slots=True)
 class VersionInfo:
-    """A committed version. `size` and `checksum` (CRC-64/XZ) describe its stored bytes."""
+    """A committed version. `size` and `checksum` (CRC-64/XZ) describe its stored bytes.
+
+    `run` is 0 for a version that was put without one.
+    """
 
     name: str
     version: int
@@ -48,6 +51,7 @@ class VersionInfo:
     replicas: list[Replica]
     lineage: Lineage | None
     protection: Protection
+    run: int
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -69,13 +73,29 @@ class Backlog:
     stream_closed: bool
 
 
+@dataclasses.dataclass(slots=True, frozen=True)
+class Run:
+    """One attempt of a stage. It resumes from `step`, which is None at a first start."""
+
+    id: int
+    step: int | None
+
+
+@dataclasses.dataclass(slots=True, frozen=True)
+class RunStatus(Run):
+    """A stream's current run, and the number of rollbacks that the stream has had."""
+
+    name_count: int
+    rollback_count: int
+
+
 def decode_info_fields(
     info: _native.Info,
 ) -> tuple[
-    str, int, int | None, int, int, dict[str, Any], list[Replica], Lineage | None, Protection
+    str, int, int | None, int, int, dict[str, Any], list[Replica], Lineage | None, Protection, int
 ]:
     """Return the fields of a VersionInfo."""
-    name, version, step, size, checksum, attributes, replicas, lineage, relies_on_lineage = info
+    name, version, step, size, checksum, attributes, replicas, lineage, uses_lineage, run = info
     return (
         name,
         version,
@@ -85,7 +105,8 @@ def decode_info_fields(
         decode_json_object(attributes),
         [Replica(*replica) for replica in replicas],
         Lineage(lineage[0], lineage[1], decode_json_object(lineage[2])) if lineage else None,
-        "lineage" if relies_on_lineage else "replicas",
+        "lineage" if uses_lineage else "replicas",
+        run,
     )
 
 

@@ -11,19 +11,24 @@ from rostrum.objects import DEFAULT_TIMEOUT, Object, decode_info_fields
 if TYPE_CHECKING:
     from rostrum import _native
 
-EventKind: TypeAlias = Literal["data", "retired", "lost"]
-_EVENT_KINDS: tuple[EventKind, ...] = ("data", "retired", "lost")
+EventKind: TypeAlias = Literal["data", "retired", "lost", "rollback", "incomplete"]
+_EVENT_KINDS: tuple[EventKind, ...] = ("data", "retired", "lost", "rollback", "incomplete")
 
 
 @dataclasses.dataclass(slots=True, eq=False)
 class Event:
-    """One version with its `object`, or the retired or lost range `version`..`last_version`."""
+    """One version with its `object`, or the retired or lost range `version`..`last_version`.
+
+    A "rollback" event has the stream as its `name`: the steps above `step`, or all if that is None,
+    were abandoned. An "incomplete" event is a version whose `step` will never be complete.
+    """
 
     kind: EventKind
     name: str
     version: int
     last_version: int
     object: Object | None
+    step: int | None
     _subscription: _native.Subscription = dataclasses.field(repr=False)
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
@@ -51,13 +56,13 @@ class Subscription:
         event = self._native.poll(timeout)
         if event is None:
             return None
-        kind, name, version, last_version, content = event
+        kind, name, version, last_version, content, step = event
         delivered = (
             None
             if content is None
             else Object(*decode_info_fields(content[0]), decode_payload(content[1]))
         )
-        return Event(_EVENT_KINDS[kind], name, version, last_version, delivered, self._native)
+        return Event(_EVENT_KINDS[kind], name, version, last_version, delivered, step, self._native)
 
     def close(self) -> None:
         """Leave the group, whose other members receive what is not acknowledged."""

@@ -76,6 +76,7 @@ class NameHistory:
         unseen_payloads = self.earliest_commit_by_payload.keys() - self.first_by_payload.keys()
         self._unseen_steps = {step for step, _ in unseen_payloads}
         self._unseen_versions = set(self.get_possible_versions()) - self.first_by_version.keys()
+        self.get_earliest_rollback = functools.cache(self._compute_earliest_rollback)
         self.get_earliest_retirement = functools.cache(self._compute_earliest_retirement)
 
     def get_possible_versions(self) -> range:
@@ -102,9 +103,31 @@ class NameHistory:
         end_ns = time_ns - self.tolerance_ns
         return next((proof for proof in proofs if proof.return_ns < end_ns), None)
 
+    def _compute_earliest_rollback(self, version: int) -> int:
+        description = self.first_by_version.get(version)
+        # Even a rollback that timed out spares the versions that commit after it has returned.
+        times = (
+            call.call_ns - self.tolerance_ns
+            for call in self._rollbacks
+            if self.get_earliest_commit(version) <= call.return_ns
+            and (not description or description.step > call.step)
+        )
+        return min(times, default=NEVER)
+
     def is_retirement_due(self, version: int, time_ns: int) -> bool:
-        """Return whether keep_last was the only condition at `time_ns`, and excluded `version`."""
-        newer_count = self.timeline.find_highest_before(time_ns)[0] - version
+        """Return whether keep_last, as the only condition, had excluded `version` by `time_ns`."""
+        rollback_times = (call.call_ns - self.tolerance_ns for call in self._rollbacks)
+        return any(
+            self._is_beyond_keep_last(version, check_ns)
+            for check_ns in (time_ns, *rollback_times)
+            if self.get_earliest_commit(version) < check_ns <= time_ns
+        )
+
+    def _is_beyond_keep_last(self, version: int, time_ns: int) -> bool:
+        newer_versions = range(version + 1, self.timeline.find_highest_before(time_ns)[0] + 1)
+        newer_count = len(newer_versions)
+        if self._rollbacks:
+            newer_count = sum(self.get_earliest_rollback(v) >= time_ns for v in newer_versions)
         return all(
             policy.keep_last is not None
             and policy.keep_last <= newer_count
@@ -144,14 +167,10 @@ class NameHistory:
 
     def _compute_earliest_retirement(self, version: int) -> int:
         commit_ns = self.get_earliest_commit(version)
-        description = self.first_by_version.get(version)
-        times = [self._earliest_retire_calls.get(version, NEVER)]
-        # Even a rollback that timed out spares the versions that commit after it has returned.
-        times += (
-            call.call_ns - self.tolerance_ns
-            for call in self._rollbacks
-            if commit_ns <= call.return_ns and (not description or description.step > call.step)
-        )
+        times = [
+            self._earliest_retire_calls.get(version, NEVER),
+            self.get_earliest_rollback(version),
+        ]
         for period in self.policies.find_periods(commit_ns, NEVER):
             expiry_ns = min(self._find_earliest_expiry(version, item) for item in period.policies)
             if expiry_ns <= period.end_ns:

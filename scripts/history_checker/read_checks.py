@@ -32,7 +32,11 @@ def _check_selection(
         if not is_selected or read.version < lowest_version:
             yield Violation(Rule.WRONG_VERSION, read)
         elif version is None and step is None and read.version < committed_version:
-            yield Violation(Rule.STALE_LATEST, read, proof)
+            newer_versions = range(read.version + 1, committed_version + 1)
+            if read.operation != "list_entry" or any(
+                history.get_earliest_rollback(newer) > read.return_ns for newer in newer_versions
+            ):
+                yield Violation(Rule.STALE_LATEST, read, proof)
         elif step is not None:
             step_version = history.find_committed_step_version(step, read.call_ns)
             if read.version < step_version:

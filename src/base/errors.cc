@@ -26,7 +26,8 @@ std::string_view GetErrorName(ErrorCode code) {
                                         "cancelled",
                                         "io_error",
                                         "corruption",
-                                        "not_leader"};
+                                        "not_leader",
+                                        "fenced"};
   const auto index = static_cast<size_t>(code);
   return index < kNames.size() ? kNames[index] : "unknown";
 }

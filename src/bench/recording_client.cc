@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "bench/payload.h"
+#include "protocol/records.h"
 
 namespace rostrum {
 namespace {
@@ -24,9 +25,8 @@ void DescribeVersion(const VersionInfo& info, HistoryRecord& record) {
 }
 
 void DescribeEvent(const Event& event, HistoryRecord& record) {
-  constexpr std::array kKindNames = {"data", "retired", "lost"};
   if (event.object) DescribeVersion(event.object->info, record);
-  record.kind = kKindNames.at(static_cast<size_t>(event.kind));
+  record.kind = GetEventKindName(event.kind);
   record.name = event.name;
   record.version = event.version;
   record.last_version = event.last_version;

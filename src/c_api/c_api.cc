@@ -74,9 +74,10 @@ rostrum_status rostrum_update_stream(rostrum_client* client, const char* stream,
                                      const rostrum_stream_options* options, double timeout) {
   return RunCall([&] {
     // The decomposition fails to compile if StreamOptions gains a field.
-    const auto [groups, keep_last, min_age, failures, durability, max_bytes] =
+    const auto [groups, keep_last, min_age, failures, durability, max_bytes, keep_steps] =
         ToStreamOptions(options);
-    const StreamUpdate update{groups, keep_last, min_age, failures, durability, max_bytes};
+    const StreamUpdate update{groups,     keep_last, min_age,   failures,
+                              durability, max_bytes, keep_steps};
     Unwrap(REQUIRE(client)->UpdateStream(REQUIRE(stream), update, ToCallOptions(timeout)));
   });
 }
@@ -244,6 +245,19 @@ rostrum_status rostrum_retire(rostrum_client* client, const char* name, int64_t 
   return RunCall([&] {
     Unwrap(REQUIRE(client)->Retire(REQUIRE(name), NarrowInteger<Version>("version", version),
                                    ToCallOptions(timeout)));
+  });
+}
+
+rostrum_status rostrum_begin_run(rostrum_client* client, const char* stream, int64_t name_count,
+                                 double timeout, int64_t* run, int64_t* step) {
+  return RunCall([&] {
+    REQUIRE(run);
+    REQUIRE(step);
+    const Run begun = Unwrap(REQUIRE(client)->BeginRun(
+        REQUIRE(stream), NarrowInteger<uint64_t>("name_count", name_count),
+        ToCallOptions(timeout)));
+    *run = begun.id;
+    *step = begun.step.value_or(ROSTRUM_NONE);
   });
 }
 

@@ -89,14 +89,16 @@ StreamOptions ToStreamOptions(const rostrum_stream_options* given) {
       .min_age = ToOptionalDuration("min_age", options.min_age),
       .tolerated_failures = ToOptional<uint32_t>("tolerated_failures", options.tolerated_failures),
       .durability = options.is_durable_on_disk != 0 ? Durability::kDisk : Durability::kMemory,
-      .max_bytes = ToOptional<uint64_t>("max_bytes", options.max_bytes)};
+      .max_bytes = ToOptional<uint64_t>("max_bytes", options.max_bytes),
+      .keep_steps = ToOptional<uint64_t>("keep_steps", options.keep_steps)};
 }
 
 PutOptions ToPutOptions(const rostrum_put_options* given) {
   const auto options = CompleteOptions(given, ROSTRUM_PUT_OPTIONS_INIT);
   return {.step = ToOptional<int64_t>("step", options.step),
           .attributes = ToOptionalText(options.attributes),
-          .sequence = ToOptional<uint64_t>("sequence", options.sequence)};
+          .sequence = ToOptional<uint64_t>("sequence", options.sequence),
+          .run = ToOptional<RunId>("run", options.run)};
 }
 
 GetOptions ToGetOptions(const rostrum_get_options* given) {
@@ -117,7 +119,8 @@ SubscribeOptions ToSubscribeOptions(const rostrum_subscribe_options* given) {
   const auto options = CompleteOptions(given, ROSTRUM_SUBSCRIBE_OPTIONS_INIT);
   return {.group = ToOptionalText(options.group),
           .start = options.start_at_latest != 0 ? StartPosition::kLatest : StartPosition::kEarliest,
-          .copy = options.copy != 0};
+          .copy = options.copy != 0,
+          .complete_steps = options.complete_steps != 0};
 }
 
 OwnedObject::OwnedObject(const Object& object)
@@ -126,15 +129,16 @@ OwnedObject::OwnedObject(const Object& object)
                         .last_version = object.info.version,
                         .object = object}) {}
 
-OwnedObject::OwnedObject(Event event)
-    : rostrum_object{.step = ROSTRUM_NONE, .attributes = ""}, event_(std::move(event)) {
+OwnedObject::OwnedObject(Event event) : rostrum_object{.attributes = ""}, event_(std::move(event)) {
   event_kind = static_cast<int64_t>(event_.kind);
   name = event_.name.c_str();
   version = event_.version;
   last_version = event_.last_version;
+  step = event_.step.value_or(ROSTRUM_NONE);
   if (!event_.object) return;
   const Object& object = *event_.object;
   step = object.info.step.value_or(ROSTRUM_NONE);
+  run = object.info.run;
   size = object.info.size;
   checksum = object.info.checksum;
   attributes = object.info.attributes.c_str();

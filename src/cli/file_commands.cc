@@ -43,6 +43,7 @@ void AddPutCommand(CLI::App& app) {
   command.add_option("NAME", arguments->name, "Object name")->required();
   command.add_option("FILE", arguments->path, "Input file, or - for standard input")->required();
   command.add_option("--step", arguments->options.step, "The application's label of the version");
+  command.add_option("--run", arguments->options.run, "Run id (default: from $ROSTRUM_RUN)");
   command.add_option("--attrs", arguments->options.attributes, "Attributes")->type_name("JSON");
   command.add_option("--sequence", arguments->options.sequence,
                      "Commit at most once per name and sequence");

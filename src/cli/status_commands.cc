@@ -17,7 +17,7 @@ struct StatusArguments {
   bool all = false;
 };
 
-Status RunStatus(const StatusArguments& arguments) {
+Status RunStatusCommand(const StatusArguments& arguments) {
   const Result<SpaceStatus> status = StatusSource(arguments.connection).FetchStatus();
   ROSTRUM_RETURN_IF_ERROR(status);
   if (arguments.json) {
@@ -41,7 +41,7 @@ void AddStatusCommands(CLI::App& app) {
   AddConnectionOptions(command, arguments->connection);
   command.add_flag("--json", arguments->json, "Print JSON");
   command.add_flag("--all", arguments->all, "List every row, not only the most significant");
-  SetAction(command, [arguments] { return RunStatus(*arguments); });
+  SetAction(command, [arguments] { return RunStatusCommand(*arguments); });
 }
 
 }  // namespace rostrum

@@ -49,6 +49,9 @@ void AddPolicyOptions(CLI::App& command, StreamUpdate& update) {
   AddParsedOption(command, "--keep-last", update.keep_last, AllowNone(ParseCount<uint64_t>),
                   "Keep this many newest versions of each name")
       ->type_name("COUNT|none");
+  AddParsedOption(command, "--keep-steps", update.keep_steps, AllowNone(ParseCount<uint64_t>),
+                  "Keep this many newest complete steps")
+      ->type_name("COUNT|none");
   AddParsedOption(command, "--min-age", update.min_age, AllowNone(ParseDuration),
                   "Keep a version for at least this long")
       ->type_name("DURATION|none");
@@ -67,6 +70,7 @@ StreamOptions ApplyToDefaults(const StreamUpdate& update) {
   StreamOptions options;
   if (update.until_consumed) options.until_consumed = *update.until_consumed;
   if (update.keep_last) options.keep_last = *update.keep_last;
+  if (update.keep_steps) options.keep_steps = *update.keep_steps;
   if (update.min_age) options.min_age = *update.min_age;
   if (update.tolerated_failures) options.tolerated_failures = *update.tolerated_failures;
   if (update.durability) options.durability = *update.durability;

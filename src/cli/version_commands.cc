@@ -7,6 +7,7 @@
 #include "cli/options.h"
 #include "cli/version_report.h"
 #include "console/text.h"
+#include "protocol/records.h"
 
 namespace rostrum {
 namespace {
@@ -84,21 +85,27 @@ struct SubscribeArguments {
   std::string start = "earliest";
   std::optional<uint64_t> event_count;
   bool ack = false;
+  bool complete_steps = false;
   bool json = false;
 };
 
 void PrintEvent(const Event& event, bool json) {
-  constexpr std::array kKindNames = {"data", "retired", "lost"};
-  const char* kind = kKindNames.at(static_cast<size_t>(event.kind));
+  const char* kind = GetEventKindName(event.kind);
   if (json) {
     Json value = {{"kind", kind},
                   {"name", event.name},
                   {"version", event.version},
                   {"last_version", event.last_version}};
+    if (event.step || event.kind == EventKind::kRollback) {
+      value["step"] = event.step ? Json(*event.step) : Json();
+    }
     if (event.object) value.update(ConvertToJson(event.object->info));
     PrintJson(value);
   } else if (event.object) {
     fmt::print("{} {}\n", kind, DescribeVersion(event.object->info));
+  } else if (event.kind == EventKind::kRollback) {
+    fmt::print("{} {} to {}\n", kind, EscapeText(event.name),
+               event.step ? fmt::format("step {}", *event.step) : "the start");
   } else {
     fmt::print("{} {} versions {} to {}\n", kind, EscapeText(event.name), event.version,
                event.last_version);
@@ -109,7 +116,8 @@ Status RunSubscribe(const SubscribeArguments& arguments, Client& client, const C
   const SubscribeOptions options{
       .group = arguments.group,
       .start = arguments.start == "latest" ? StartPosition::kLatest : StartPosition::kEarliest,
-      .copy = false};
+      .copy = false,
+      .complete_steps = arguments.complete_steps};
   Result<Subscription> subscription = client.Subscribe(arguments.patterns, options, call);
   ROSTRUM_RETURN_IF_ERROR(subscription);
   for (uint64_t count = 0; count != arguments.event_count && !subscription->HasEnded();) {
@@ -134,6 +142,8 @@ void AddSubscribeCommand(CLI::App& app) {
   command.add_option("--start", arguments->start, "First version of each name")
       ->transform(CLI::IsMember({"earliest", "latest"}, CLI::ignore_case))
       ->capture_default_str();
+  command.add_flag("--complete-steps", arguments->complete_steps,
+                   "Print a version only once its step is complete");
   command.add_option("--count", arguments->event_count, "Exit after this many events");
   command.add_flag("--json", arguments->json, "Print one JSON object per line");
   SetClientAction(command, [arguments](Client& client, const CallOptions& call) {
@@ -199,6 +209,31 @@ void AddCompleteStepCommand(CLI::App& app) {
   });
 }
 
+void AddBeginRunCommand(CLI::App& app) {
+  struct Arguments {
+    std::string stream;
+    uint64_t name_count = 0;
+    bool json = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand(
+      "begin-run", "Begin a stream's next run, and print its id and the step to resume from");
+  command.add_option("STREAM", arguments->stream, "Stream name")->required();
+  command.add_option("--name-count", arguments->name_count, "Number of names in a complete step")
+      ->required();
+  command.add_flag("--json", arguments->json, "Print JSON");
+  SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
+    const Result<Run> run = client.BeginRun(arguments->stream, arguments->name_count, call);
+    ROSTRUM_RETURN_IF_ERROR(run);
+    if (arguments->json) {
+      PrintJson({{"id", run->id}, {"step", run->step ? Json(*run->step) : Json()}});
+    } else {
+      fmt::print("{}{}\n", run->id, run->step ? fmt::format(" {}", *run->step) : "");
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 void AddVersionCommands(CLI::App& app) {
@@ -208,6 +243,7 @@ void AddVersionCommands(CLI::App& app) {
   AddAckCommand(app);
   AddRetireCommand(app);
   AddCompleteStepCommand(app);
+  AddBeginRunCommand(app);
 }
 
 }  // namespace rostrum

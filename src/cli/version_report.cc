@@ -47,6 +47,7 @@ Json ConvertToJson(const VersionInfo& info) {
   return {{"name", info.name},
           {"version", info.version},
           {"step", info.step ? Json(*info.step) : Json()},
+          {"run", info.run},
           {"size", info.size},
           {"checksum", info.checksum},
           {"attrs", ParseObject(info.attributes)},

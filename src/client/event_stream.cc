@@ -51,6 +51,7 @@ Status EventStream::Subscribe(CallContext& call) {
     if (request_.start != StartPosition::kEarliest) request_.positions = reply->message.positions;
     if (request_.start_epoch == Epoch{}) request_.start_epoch = reply->message.start_epoch;
     request_.start = StartPosition::kEarliest;
+    request_.rollback_positions = reply->message.rollback_positions;
     is_subscribed_ = true;
     return {};
   }
@@ -66,6 +67,7 @@ void EventStream::Unsubscribe() {
 Result<std::optional<Event>> EventStream::Poll(CallContext& call) {
   uint32_t failure_count = 0;
   while (!HasEnded()) {
+    if (events_.empty() && !rollbacks_.empty()) return std::optional(TakeRollbackEvent());
     Status status = events_.empty() ? ReceiveEvents(call) : Status();
     if (!events_.empty()) {
       status = LoadEventObject(events_.front(), call);
@@ -112,12 +114,21 @@ Status EventStream::ReceiveEvents(CallContext& call) {
   return {};
 }
 
+Event EventStream::TakeRollbackEvent() {
+  const RollbackEvent rollback = std::move(rollbacks_.front());
+  rollbacks_.pop_front();
+  request_.rollback_positions[rollback.stream] = rollback.revision;
+  return {.kind = EventKind::kRollback, .name = rollback.stream, .step = rollback.step};
+}
+
 void EventStream::BufferEvents(Received<session::PollReply> reply) {
   has_received_all_ = reply.message.has_ended;
+  rollbacks_.assign(reply.message.rollbacks.begin(), reply.message.rollbacks.end());
   for (session::EventReply& event : reply.message.events) {
     request_.positions[event.name] = event.last_version;
     BufferedEvent& buffered = events_.emplace_back();
     buffered.event = {event.kind, std::move(event.name), event.version, event.last_version};
+    buffered.event.step = event.step;
     if (!event.object) continue;
     ReceivedObject location{std::move(*event.object), reply.connection};
     if (const auto* shared = std::get_if<session::SharedLocation>(&location.message.location)) {

@@ -38,6 +38,7 @@ class EventStream {
 
   void Unsubscribe();
   Status ReceiveEvents(CallContext& call);
+  Event TakeRollbackEvent();
   void BufferEvents(Received<session::PollReply> reply);
   Status LoadEventObject(BufferedEvent& buffered, CallContext& call);
 
@@ -51,6 +52,8 @@ class EventStream {
   TimePoint poll_deadline_;
   std::deque<BufferedEvent> events_;  // At most those of one PollReply.
   bool has_received_all_ = false;
+  std::deque<RollbackEvent>
+      rollbacks_;  // They follow `events_`, and precede all that is unreceived.
 };
 
 }  // namespace rostrum::client

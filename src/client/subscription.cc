@@ -16,8 +16,10 @@ class Subscription::Impl {
        SubscribeOptions options)
       : client_(std::move(client)),
         options_(std::move(options)),
-        request_{
-            .patterns = std::move(patterns), .group = options_.group, .start = options_.start} {}
+        request_{.patterns = std::move(patterns),
+                 .group = options_.group,
+                 .start = options_.start,
+                 .complete_steps = options_.complete_steps} {}
 
   Status Open(client::CallContext& call) {
     std::unique_ptr<client::EventStream> stream = CreateStream();
@@ -42,7 +44,7 @@ class Subscription::Impl {
   bool HasEnded() const { return has_ended_; }
 
   Status Ack(const Event& event, const CallOptions& call) {
-    if (options_.group.empty()) return {};
+    if (options_.group.empty() || event.kind == EventKind::kRollback) return {};
     const session::AckRequest request{event.name,    options_.group,
                                       event.version, event.last_version,
                                       start_epoch_,  event.kind == EventKind::kLost};
@@ -83,8 +85,13 @@ class Subscription::Impl {
     Result<std::optional<Event>> result = stream->Poll(call);
 
     lock.lock();
-    if (result.ok()) {
-      if (const auto& event = *result) request_.positions[event->name] = event->last_version;
+    if (result.ok() && *result) {
+      const Event& event = **result;
+      if (event.kind == EventKind::kRollback) {
+        request_.rollback_positions = stream->request().rollback_positions;
+      } else {
+        request_.positions[event.name] = event.last_version;
+      }
     }
     if (stream->HasEnded()) has_ended_ = true;
     if (!is_closed_) state_->stream = std::move(stream);

@@ -27,6 +27,9 @@ Result<StreamOptions> NormalizeOptions(const ClusterMap& map, StreamOptions opti
   if (options.keep_last == 0) {
     return Status(ErrorCode::kInvalidArgument, "keep_last is 0; it must be at least 1");
   }
+  if (options.keep_steps == 0) {
+    return Status(ErrorCode::kInvalidArgument, "keep_steps is 0; it must be at least 1");
+  }
   if (options.min_age && *options.min_age < Duration()) {
     return MakeError(ErrorCode::kInvalidArgument, "min_age is {} ns; it must not be negative",
                      options.min_age->count());
@@ -47,12 +50,13 @@ Result<StreamOptions> NormalizeOptions(const ClusterMap& map, StreamOptions opti
 std::string FormatOptions(const ClusterMap& map, const StreamOptions& options) {
   return fmt::format(
       "until_consumed={}, keep_last={}, min_age={}, tolerated_failures={}, durability={}, "
-      "max_bytes={}",
+      "max_bytes={}, keep_steps={}",
       options.until_consumed, options.keep_last ? std::to_string(*options.keep_last) : "none",
       options.min_age ? FormatDuration(*options.min_age) : "none",
       options.tolerated_failures.value_or(map.tolerated_failures),
       options.durability == Durability::kDisk ? "disk" : "memory",
-      options.max_bytes ? std::to_string(*options.max_bytes) : "none");
+      options.max_bytes ? std::to_string(*options.max_bytes) : "none",
+      options.keep_steps ? std::to_string(*options.keep_steps) : "none");
 }
 
 size_t CountDeletedStreams(const ClusterMap& map) {
@@ -83,11 +87,12 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
 Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdate& update) {
   const StreamOptions& current = entry.options;
   const Result<StreamOptions> options = NormalizeOptions(
-      map, {update.until_consumed.value_or(current.until_consumed),
-            update.keep_last.value_or(current.keep_last), update.min_age.value_or(current.min_age),
-            update.tolerated_failures.value_or(current.tolerated_failures),
-            update.durability.value_or(current.durability),
-            update.max_bytes.value_or(current.max_bytes)});
+      map,
+      {update.until_consumed.value_or(current.until_consumed),
+       update.keep_last.value_or(current.keep_last), update.min_age.value_or(current.min_age),
+       update.tolerated_failures.value_or(current.tolerated_failures),
+       update.durability.value_or(current.durability), update.max_bytes.value_or(current.max_bytes),
+       update.keep_steps.value_or(current.keep_steps)});
   if (options.ok()) entry.options = *options;
   return options.status();
 }

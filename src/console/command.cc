@@ -89,6 +89,8 @@ int GetExitCode(ErrorCode code) {
       return 12;
     case ErrorCode::kCorruption:
       return 13;
+    case ErrorCode::kFenced:
+      return 14;
     case ErrorCode::kCancelled:
       return 130;  // What a shell reports after SIGINT.
   }

@@ -28,13 +28,11 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ChargeQuota);
     AddRoute(&Shard::ReadState<ReadClockRequest>);
     AddRoute(&Shard::ReadState<ListRequest>);
-    AddRoute(&Shard::ReadState<CountStepsRequest>);
     AddRoute(&Shard::ReadState<IsNameLaggingRequest>);
     AddRoute(&Shard::ReadState<ListNameStatesRequest>);
     AddRoute(&Shard::ProposeRequest<RestoreNameRequest>);
     AddRoute(&Shard::ProposeRequest<AckRequest>);
     AddRoute(&Shard::ProposeRequest<RetireRequest>);
-    AddRoute(&Shard::ProposeRequest<RetireAfterStepRequest>);
     AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);
     AddRoute(&Shard::ProposeRequest<ReportBadReplicaRequest>);
     AddRoute(&Shard::ProposeRequest<PinInputRequest>);
@@ -42,6 +40,13 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeRecipeRequest<RecipeStatusRequest>);
     AddRoute(&Shard::ServeRecipeRequest<ReportWorkerRequest>);
     AddRoute(&Shard::ServeRecipeRequest<RegenerateRequest>);
+    AddRoute(&Shard::ServeRunRequest<GetRunRequest>);
+    AddRoute(&Shard::ServeRunRequest<BeginRunRequest>);
+    AddRoute(&Shard::ServeRunRequest<RollBackRequest>);
+    AddRoute(&Shard::ServeRunRequest<FindCompleteStepRequest>);
+    AddRoute(&Shard::ServeRunRequest<ReportStepsRequest>);
+    AddRoute(&Shard::ServeRunRequest<SyncRunRecordRequest>);
+    AddRoute(&Shard::ServeRunRequest<CountStepsRequest>);
     handlers_.Register<SampleNotice>([this](const SampleNotice& notice) {
       if (shards_.contains(notice.shard)) shards_.at(notice.shard)->OfferSample(notice);
     });

@@ -61,12 +61,26 @@ Status ValidateRequest(const RetireRequest& request) {
   return ValidateName(request.name);
 }
 
-Status ValidateRequest(const RetireAfterStepRequest& request) {
-  if (!request.cursor.name.empty() && !MatchesPattern(request.pattern, request.cursor.name)) {
-    return MakeError(ErrorCode::kInvalidArgument, "cursor {:?} does not match pattern {:?}",
-                     request.cursor.name, request.pattern);
-  }
+Status ValidateRequest(const BeginRunRequest& request) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateRange("name_count", request.name_count, 1));
+  return ValidateStreamName(request.stream);
+}
+
+Status ValidateRequest(const RollBackRequest& request) { return ValidatePattern(request.pattern); }
+
+Status ValidateRequest(const FindCompleteStepRequest& request) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateRange("name_count", request.name_count, 1));
   return ValidatePattern(request.pattern);
+}
+
+Status ValidateRequest(const SyncRunRecordRequest& request) {
+  const Rollback& rollback = request.record.rollback;
+  for (const std::string& pattern : rollback.patterns) {
+    ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
+    ROSTRUM_RETURN_IF_ERROR(ValidateRange("log time count", rollback.log_times.size(),
+                                          uint64_t{ToInteger(request.shard)} + 1));
+  }
+  return ValidateStreamName(request.stream);
 }
 
 Status ValidateRequest(const ListRequest& request) {
@@ -85,8 +99,10 @@ Status ValidateRequest(const RestoreNameRequest& request) {
 }
 
 Status ValidateRequest(const CountStepsRequest& request) {
-  ROSTRUM_RETURN_IF_ERROR(ValidateRange("limit", request.limit, 1, kMaxQueryLimit));
-  return ValidatePattern(request.pattern);
+  for (const std::string& pattern : request.patterns) {
+    ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
+  }
+  return ValidateRange("limit", request.limit, 1, kMaxQueryLimit);
 }
 
 Status ValidateRequest(const PinInputRequest& request) {

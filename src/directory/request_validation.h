@@ -6,6 +6,7 @@
 
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
+#include "protocol/run_messages.h"
 
 namespace rostrum {
 
@@ -16,7 +17,10 @@ Status ValidateRequest(const CommitRequest& request);
 Status ValidateRequest(const LookupRequest& request);
 Status ValidateRequest(const AckRequest& request);
 Status ValidateRequest(const RetireRequest& request);
-Status ValidateRequest(const RetireAfterStepRequest& request);
+Status ValidateRequest(const BeginRunRequest& request);
+Status ValidateRequest(const RollBackRequest& request);
+Status ValidateRequest(const FindCompleteStepRequest& request);
+Status ValidateRequest(const SyncRunRecordRequest& request);
 Status ValidateRequest(const ListRequest& request);
 Status ValidateRequest(const ListNameStatesRequest& request);
 Status ValidateRequest(const RestoreNameRequest& request);

@@ -51,6 +51,15 @@ class Shard : public raft::StateMachine {
     co_return std::move(reply.GetValue());
   }
 
+  template <typename Request>
+  Task<Result<typename Request::Reply>> ServeRunRequest(Request request) {
+    const Status status = co_await AwaitAppliedEpoch(GetRequiredEpoch(request));
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
+    const auto reply = leader_->RunDuringTerm(leader_->runs().Serve(std::move(request)));
+    co_await reply.Wait();
+    co_return std::move(reply.GetValue());
+  }
+
   void OfferSample(const SampleNotice& notice) {
     if (leader_) leader_->recipes().OfferSample(notice);
   }

@@ -56,7 +56,10 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     subscriptions_->OnAcknowledged(ack->name, ack->group);
   } else if (std::holds_alternative<UpdateMapCommand>(command)) {
     subscriptions_->OnMapApplied();
+  } else if (const auto* applied = std::get_if<ApplyRunRecordCommand>(&command)) {
+    subscriptions_->OnRunRecordApplied(applied->stream);
   }
+  runs_.OnCommandApplied(command);
   pin_resolver_.OnStateChanged();
   drop_sender_.EnqueueDrops(effects.drops);
   HandleDegradedVersions(effects.degraded_versions);

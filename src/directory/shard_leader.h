@@ -12,6 +12,7 @@
 #include "directory/quota_ledger.h"
 #include "directory/repair/loss_detector.h"
 #include "directory/repair/repair_scheduler.h"
+#include "directory/runs/leader/run_service.h"
 #include "directory/state/shard_reader.h"
 #include "directory/subscription/subscription_service.h"
 
@@ -26,6 +27,7 @@ class ShardLeader {
   ShardSubscriptions& subscriptions() { return *subscriptions_; }
   RecipeRegistry& recipes() { return recipes_; }
   QuotaLedger& quotas() { return quotas_; }
+  RunService& runs() { return runs_; }
 
   // Runs `task` until the term ends. The result is then kNotLeader.
   template <typename Reply>
@@ -63,6 +65,7 @@ class ShardLeader {
   Regenerator regenerator_{context_, leaders_};
   RecipeRegistry recipes_{context_};
   QuotaLedger quotas_{context_, leaders_};
+  RunService runs_{context_, leaders_};
   // The log time until which ProposeTicks sleeps, unless it is notified.
   Duration next_tick_time_ = Duration::max();
   Notifier deadline_changed_;

@@ -40,7 +40,8 @@ struct InputPins {
 
 // Assigns the next version of `object.name`. Fails with kBackpressure at the shard's memory budget.
 // It refuses a `sequence` with kAlreadyExists or kStaleSequence, and a closed stream with
-// kInvalidArgument. After those three codes, no request with the same PutId commits.
+// kInvalidArgument. It refuses a run with kFenced, and a run's step with kAlreadyExists or
+// kInvalidArgument. After those four codes, no request with the same PutId commits.
 struct CommitRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Commit"};
   using Reply = CommitReply;
@@ -109,8 +110,8 @@ struct RetireRequest {
   Epoch call_epoch{};
 };
 
-// Visits a bounded number of versions. The caller repeats it with the cursor of each reply, until a
-// reply has none.
+// A log entry that visits a bounded number of versions. The leader repeats it with the cursor of
+// each reply, until a reply has none.
 struct RetireAfterStepRequest {
   // The versions of `name` up to `max_version`, and the later names, have not been visited.
   struct Cursor {
@@ -118,7 +119,6 @@ struct RetireAfterStepRequest {
     Version max_version = 0;
   };
 
-  static constexpr MessageType kType{Plane::kConsensus, "RetireAfterStep"};
   using Reply = std::optional<Cursor>;
 
   GroupId shard{};
@@ -129,7 +129,7 @@ struct RetireAfterStepRequest {
 };
 
 // Returns, in name order, the latest record of up to `limit` matching names after `start_after`.
-// Skips names whose latest version is retired.
+// Ignores rolled-back versions, and skips names whose latest other version is retired.
 struct ListRequest {
   static constexpr MessageType kType{Plane::kConsensus, "List"};
   using Reply = std::vector<VersionRecord>;
@@ -138,26 +138,6 @@ struct ListRequest {
   std::string pattern;
   std::string start_after;
   uint32_t limit = 0;
-};
-
-struct StepCount {
-  uint64_t readable_count = 0;
-  // Neither readable nor lost: a get would wait for a holder to return, or for the loss.
-  uint64_t undecided_count = 0;
-};
-
-// For each of the `limit` highest steps up to `max_step`, counts the matching names that have a
-// version of that step which is neither retired nor lost.
-struct CountStepsRequest {
-  static constexpr MessageType kType{Plane::kConsensus, "CountSteps"};
-  using Reply = std::map<int64_t, StepCount>;
-
-  GroupId shard{};
-  std::string pattern;
-  int64_t max_step = 0;
-  uint32_t limit = 0;
-  Epoch epoch{};                 // The shard first applies this map.
-  std::vector<NodeId> suspects;  // Sorted. Their replicas do not make a version readable.
 };
 
 // Returns once the shard has applied a cluster map with at least `epoch` to all its versions.

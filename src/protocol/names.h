@@ -41,4 +41,10 @@ constexpr bool MatchesPattern(std::string_view pattern, std::string_view name) {
   return pattern.ends_with('*') ? name.starts_with(GetPatternPrefix(pattern)) : name == pattern;
 }
 
+// True if some name matches both patterns.
+constexpr bool PatternsOverlap(std::string_view first, std::string_view second) {
+  return MatchesPattern(first, GetPatternPrefix(second)) ||
+         MatchesPattern(second, GetPatternPrefix(first));
+}
+
 }  // namespace rostrum

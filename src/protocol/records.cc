@@ -1,5 +1,6 @@
 #include "protocol/records.h"
 
+#include <array>
 #include <bit>
 
 #include "base/errors.h"
@@ -16,6 +17,11 @@ uint32_t ChooseChunkSize(uint64_t object_size) {
       GetTuningValue("ROSTRUM_MAX_CHUNK_BYTES", kMaxChunkBytes), kMinChunkBytes, kMaxChunkBytes);
   return std::bit_floor(
       std::min(std::max(object_size / kTargetChunkCount, 256 * kKiB), kChunkSizeLimit));
+}
+
+const char* GetEventKindName(EventKind kind) {
+  constexpr std::array kNames = {"data", "retired", "lost", "rollback", "incomplete"};
+  return kNames.at(ToInteger(kind));
 }
 
 Status ValidateDescriptor(const ObjectDescriptor& object) {

@@ -38,6 +38,8 @@ struct ObjectDescriptor {
 
 uint32_t ChooseChunkSize(uint64_t object_size);
 
+const char* GetEventKindName(EventKind kind);
+
 // Checks a descriptor from the network or the disk against the limits above.
 Status ValidateDescriptor(const ObjectDescriptor& object);
 
@@ -46,6 +48,7 @@ struct VersionMetadata {
   PayloadKind kind = PayloadKind::kBytes;
   std::optional<int64_t> step;
   std::string attributes;
+  RunId run = 0;
 };
 
 // A committed version, as its directory shard reports it.

@@ -12,6 +12,7 @@
 #include "protocol/contact.h"
 #include "protocol/message.h"
 #include "protocol/records.h"
+#include "protocol/run_record.h"
 
 namespace rostrum::session {
 
@@ -283,6 +284,7 @@ struct SubscribeReply {
   // The deletion of a stream after this epoch ends the subscription to that stream, because its
   // version numbers restart.
   Epoch start_epoch{};
+  RollbackPositions rollback_positions;
 };
 
 // Opens a subscription, or resumes it after failover. To resume, a client passes kEarliest, its
@@ -299,6 +301,8 @@ struct SubscribeRequest {
   uint32_t attempt = 0;  // Increases with each resumption, which supersedes the earlier ones.
   Epoch start_epoch{};
   Duration timeout{};
+  RollbackPositions rollback_positions;  // To resume.
+  bool complete_steps = false;
 };
 
 struct EventReply {
@@ -307,11 +311,13 @@ struct EventReply {
   Version version = 0;
   Version last_version = 0;
   std::optional<ObjectReply> object;
+  std::optional<int64_t> step;
 };
 
 struct PollReply {
-  std::vector<EventReply> events;  // Empty at the timeout. The node sends each event once.
-  bool has_ended = false;          // No event follows these.
+  std::vector<EventReply> events;        // Empty at the timeout. The node sends each event once.
+  bool has_ended = false;                // No event follows these.
+  std::vector<RollbackEvent> rollbacks;  // If there are any, there is no other event.
 };
 
 // A subscription has at most one outstanding poll.

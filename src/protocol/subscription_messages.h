@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "protocol/message.h"
 #include "protocol/records.h"
+#include "protocol/run_record.h"
 
 namespace rostrum {
 
@@ -31,6 +32,7 @@ constexpr bool IsSignificantChange(ByteRate reported, ByteRate current, ByteRate
 struct ResolveStartReply {
   Epoch applied_epoch{};
   std::map<std::string, Version> positions;
+  RollbackPositions rollback_positions;
 };
 
 // A linearizable read of where a new subscription starts.
@@ -43,13 +45,17 @@ struct ResolveStartRequest {
   StartPosition start = StartPosition::kEarliest;
 };
 
-// What stays constant while one node serves a subscription.
+// What stays constant during one registration.
 struct SubscriptionSpec {
   SubscriptionId id{};
   uint32_t attempt = 0;
   std::vector<std::string> patterns;
   std::string group;
   Epoch start_epoch{};  // Streams deleted after this epoch deliver nothing more.
+  // The shard sends events only while it has applied exactly these of the rollbacks that affect the
+  // subscription. After a further one, the node registers again.
+  RollbackPositions rollback_positions;
+  bool complete_steps = false;
 };
 
 // Bounds the time for which one RegisterSubscriberRequest occupies the leader's consensus loop.
@@ -91,6 +97,7 @@ struct ShardEvent {
   Version last_version = 0;
   std::optional<VersionRecord> record;  // Set for kData.
   ByteRate rate = 0;                    // Not 0 for a group member, which now claims the name.
+  std::optional<int64_t> step;
 
   // The approximate memory of a queued event in bytes, which is the unit of flow control.
   uint64_t GetCost() const {
@@ -118,7 +125,11 @@ struct EventBatch {
   std::map<std::string, Version> releases;
   ByteRate shard_load = 0;  // The member's load from this shard.
   ShardProgress progress = ShardProgress::kOpen;
-  bool holds_unacknowledged = false;  // One of the member's names has an unacknowledged version.
+  bool holds_unacknowledged = false;     // One of the member's names has an unacknowledged version.
+  std::vector<RollbackEvent> rollbacks;  // Those after `rollback_positions`, in order.
+  std::vector<VersionRecord>
+      upcoming_versions;  // Their events follow once their steps are complete.
+  Status refusal;         // Why an event cannot be sent.
 };
 
 // A long poll for the batch after `received_batch`. The leader retains a batch until a request

@@ -112,6 +112,6 @@ def follow_stream(role, stopped):
         with subscription["handle"]:
             while not subscription["handle"].ended and not stopped.wait(poll_interval):
                 poll = client.poll(subscription, timeout=0.5)
-                if poll["event"] and subscription["group"]:
+                if poll["event"] and poll["kind"] != "rollback" and subscription["group"]:
                     role.choose_timeout()
                     client.ack_event(poll)

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "directory/runs/state/step_counter.h"
 #include "directory/state/map_update.h"
 #include "directory/state/shard_reader.h"
 #include "directory/state/shard_snapshot.h"
@@ -112,6 +113,12 @@ class ShardStateDriver {
 
   Result<VersionRecord> LookUp(std::string name, VersionSelector selector = {}) const {
     return reader.Read(LookupRequest{.name = std::move(name), .selector = selector});
+  }
+  StepCounts CountSteps(const CountStepsRequest& request) const {
+    StepCounter counter(state, request);
+    while (counter.CountNextSlice()) {
+    }
+    return counter.counts();
   }
   std::vector<Version> ListLiveVersions(const std::string& name) const {
     std::vector<Version> versions;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/runs.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/names.h"
 
@@ -26,9 +27,11 @@ Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Sessi
     return MakeError(ErrorCode::kInvalidArgument, "data has {} bytes; the limit is {}",
                      payload.size, kMaxObjectBytes);
   }
+  const Result<RunId> run = ResolveRun(name, options.run);
+  ROSTRUM_RETURN_IF_ERROR(run);
   session::PutHeader header{.name = std::string(name),
                             .size = payload.size,
-                            .metadata = {payload.kind, options.step, options.attributes},
+                            .metadata = {payload.kind, options.step, options.attributes, *run},
                             .sequence = options.sequence,
                             .lineage = options.lineage};
   return std::unique_ptr<PutOperation>(

@@ -28,6 +28,18 @@ bool NameRow::HasConsumed(const std::string& group, Version version) const {
          (entry == details->lost_acknowledgements.end() || !entry->second.contains(group));
 }
 
+Version NameRow::FindVersionFromEnd(uint64_t newer_count) const {
+  const VersionSet& rolled_back = details->rolled_back_versions;
+  Version version = latest_version;
+  for (size_t index = rolled_back.ranges.size(); index-- > 0;) {
+    const VersionRange& range = rolled_back.ranges[index];
+    if (version - range.last > newer_count) break;
+    newer_count -= version - range.last;
+    version = range.first - 1;
+  }
+  return version - rolled_back.floor > newer_count ? version - newer_count : 0;
+}
+
 VersionRecord Catalog::MakeRecord(VersionId id) const {
   const VersionRow& row = GetVersion(id);
   VersionRecord record{.object = {row.object, std::string(GetName(row.name).name()), row.size,
@@ -98,6 +110,7 @@ bool Catalog::DeleteNames(const std::string& stream, Epoch epoch) {
     names.InsertId(*id);
   }
   if (names.size() == 0) return false;
+  step_index_.DeleteStream(stream);
   deleted_names_.emplace(StreamDeletion{stream, epoch}, std::move(names));
   return true;
 }
@@ -139,8 +152,10 @@ VersionId Catalog::AppendVersion(VersionRow row) {
   const VersionId id = versions_.InsertRow(std::move(row));
   ROSTRUM_CHECK(IndexObject(id));
   if (const std::optional<VersionId> superseded = version_index_.AppendVersion(id)) {
+    UnindexStep(*superseded);
     GetMutableVersion(*superseded).step_state = StepState::kSuperseded;
   }
+  IndexStep(id);
   return id;
 }
 
@@ -156,6 +171,7 @@ void Catalog::SupersedeStep(VersionId id) {
   VersionRow& row = GetMutableVersion(id);
   if (row.step_state != StepState::kCurrent) return;
   version_index_.RemoveStep(id);
+  UnindexStep(id);
   row.step_state = StepState::kSuperseded;
 }
 
@@ -184,6 +200,7 @@ void Catalog::ReplaceObject(VersionId id, const ObjectDescriptor& object,
 void Catalog::RemoveFromName(VersionId id) {
   const VersionRow& row = GetVersion(id);
   version_index_.RemoveVersion(id);
+  UnindexStep(id);
   if (GetName(row.name).details->lost_acknowledgements.contains(row.version)) {
     GetMutableName(row.name).details.GetMutableValue().lost_acknowledgements.erase(row.version);
   }
@@ -209,6 +226,7 @@ bool Catalog::RestoreName(NameId id, NameRow row) {
 bool Catalog::RestoreVersion(VersionId id, VersionRow row) {
   if (!names_.Contains(row.name) || !versions_.RestoreRow(id, std::move(row))) return false;
   version_index_.RestoreVersion(id);
+  if (!IsNameDeleted(GetVersion(id).name)) IndexStep(id);
   return IndexObject(id);
 }
 
@@ -218,6 +236,18 @@ bool Catalog::IndexName(NameId id) {
   if (GetName(id).details->is_detached) return true;
   if (const auto deletion = FindDeletion(id)) return deleted_names_.at(*deletion).InsertId(id);
   return hashed_names_.InsertId(id) && sorted_names_.InsertId(id);
+}
+
+void Catalog::IndexStep(VersionId id) {
+  const VersionRow& row = GetVersion(id);
+  if (row.step_state != StepState::kCurrent) return;
+  step_index_.AddVersion(GetName(row.name).name(), row.step, id);
+}
+
+void Catalog::UnindexStep(VersionId id) {
+  const VersionRow& row = GetVersion(id);
+  if (row.step_state != StepState::kCurrent) return;
+  step_index_.RemoveVersion(GetName(row.name).name(), row.step, id);
 }
 
 bool Catalog::IndexObject(VersionId id) {

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "directory/runs/state/step_index.h"
 #include "directory/state/catalog_rows.h"
 #include "directory/state/hash_index.h"
 #include "directory/state/sorted_id_set.h"
@@ -33,6 +34,7 @@ class Catalog {
 
   const NameTable& names() const { return names_; }
   const VersionTable& versions() const { return versions_; }
+  const StepIndex& steps() const { return step_index_; }
   // A deterministic estimate that includes the indexes.
   uint64_t memory_bytes() const { return memory_bytes_; }
 
@@ -113,6 +115,8 @@ class Catalog {
   void EraseName(NameId id);
   bool IndexName(NameId id);
   bool IndexObject(VersionId id);
+  void IndexStep(VersionId id);
+  void UnindexStep(VersionId id);
   void RemoveFromName(VersionId id);
 
   NameTable names_;
@@ -121,6 +125,7 @@ class Catalog {
   HashIndex<NameId, NameKey> hashed_names_{NameKey{&names_}};  // May also have deleted names.
   std::map<StreamDeletion, SortedNameSet> deleted_names_;      // No set is empty.
   VersionIndex version_index_{versions_};
+  StepIndex step_index_;
   HashIndex<VersionId, ObjectKey> objects_{ObjectKey{&versions_}};
   uint64_t memory_bytes_ = 0;
 };

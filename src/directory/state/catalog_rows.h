@@ -14,6 +14,7 @@
 #include "directory/state/replica_policy.h"
 #include "directory/state/snapshot_table.h"
 #include "directory/state/sparse_field.h"
+#include "protocol/run_record.h"
 #include "protocol/version_set.h"
 
 namespace rostrum {
@@ -30,6 +31,9 @@ struct NameDetails {
   // one.
   Epoch previous_deletion_epoch{};
   bool is_detached = false;  // The row only names one detached version, and is not indexed.
+  // Those above the lowest live version, at least. They do not count as newer versions.
+  VersionSet rolled_back_versions;
+  Revision record_revision = 0;  // Of the stream's RunRecord, at the name's last put with a step.
 };
 
 // What a shard remembers about a name until its stream is deleted.
@@ -42,6 +46,9 @@ struct NameRow {
   SparseField<NameDetails> details;
 
   std::string_view name() const { return {text.data(), text.size()}; }
+  // Returns the highest version that was not rolled back and has `newer_count` such versions above
+  // it, or 0.
+  Version FindVersionFromEnd(uint64_t newer_count) const;
   const VersionSet& GetAcknowledgements(std::string_view group) const;
   bool HasConsumed(const std::string& group, Version version) const;
 };

@@ -9,8 +9,13 @@ bool Retention::AllowsRetirement(VersionId id, Duration now) const {
   const NameRow& name = catalog_.GetName(row.name);
   const StreamOptions* options = FindOptions(row.name);
   if (options == nullptr) return false;
-  if (options->until_consumed.empty() && !options->keep_last && !options->min_age) return false;
-  if (options->keep_last && name.latest_version - row.version < *options->keep_last) return false;
+  if (options->until_consumed.empty() && !options->keep_last && !options->min_age &&
+      !options->keep_steps) {
+    return false;
+  }
+  if (options->keep_steps && !runs_.IsBelowFloor(id, *options->keep_steps)) return false;
+  if (options->keep_last && row.version > name.FindVersionFromEnd(*options->keep_last))
+    return false;
   if (options->min_age && now - row.commit_time < *options->min_age) return false;
   return std::ranges::all_of(options->until_consumed, [&](const std::string& group) {
     return name.HasConsumed(group, row.version);
@@ -60,8 +65,23 @@ RetireAfterStepRequest::Reply Retention::RetireAfterStep(const RetireAfterStepRe
     catalog_.VisitNames(request.pattern, request.cursor.name,
                         [&](NameId name) { return visit_name(name, kMaxVersion); });
   }
-  for (const VersionId id : retired_ids) RetireVersion(id);
+  for (const VersionId id : retired_ids) {
+    RecordRollback(id);
+    RetireVersion(id);
+  }
   return next_cursor;
+}
+
+void Retention::RecordRollback(VersionId id) {
+  runs_.CountRollback(id);
+  const VersionRow& row = catalog_.GetVersion(id);
+  const Version lowest_live = catalog_.GetVersion(catalog_.GetVersions(row.name).front()).version;
+  VersionSet& versions =
+      catalog_.GetMutableName(row.name).details.GetMutableValue().rolled_back_versions;
+  versions.ranges.erase(
+      versions.ranges.begin(),
+      std::ranges::lower_bound(versions.ranges, lowest_live, {}, &VersionRange::last));
+  versions.InsertRange({row.version, row.version});
 }
 
 void Retention::ScheduleAgeCheck(VersionId id) {

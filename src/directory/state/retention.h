@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "directory/runs/state/run_table.h"
 #include "directory/state/replica_tracker.h"
 
 namespace rostrum {
@@ -18,8 +19,8 @@ class Retention {
   static constexpr size_t kMaxVisitCount = 4 * kMaxRetirementCount;
 
   Retention(const ClusterMap& map, Catalog& catalog, LineageTable& lineage,
-            ReplicaTracker& replicas)
-      : map_(map), catalog_(catalog), lineage_(lineage), replicas_(replicas) {}
+            ReplicaTracker& replicas, RunTable& runs)
+      : map_(map), catalog_(catalog), lineage_(lineage), replicas_(replicas), runs_(runs) {}
 
   // True if the version's stream declares a condition, and every declared condition is met.
   bool AllowsRetirement(VersionId id, Duration now) const;
@@ -46,11 +47,13 @@ class Retention {
   const StreamOptions* FindOptions(NameId name) const;
   std::optional<Duration> GetMinAgeTime(VersionId id) const;
   void PushAgeCheck(VersionId id);
+  void RecordRollback(VersionId id);
 
   const ClusterMap& map_;
   Catalog& catalog_;
   LineageTable& lineage_;
   ReplicaTracker& replicas_;
+  RunTable& runs_;
   // Keeps the entries of versions that retired early, until they are due or outnumber the others.
   std::priority_queue<AgeCheck, std::vector<AgeCheck>, std::greater<>> age_checks_;
   Duration age_check_time_{};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "directory/lineage/state/lineage_table.h"
+#include "directory/runs/state/run_commands.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
@@ -113,7 +114,8 @@ using ShardCommand = std::variant<
     CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest, OfferReplicasRequest,
     ReportBadReplicaRequest, UpdateMapCommand, ConfirmDropsCommand, MarkLostCommand, TickCommand,
     PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
-    FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand>;
+    FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
+    DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand>;
 
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic

@@ -15,6 +15,11 @@ Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
   const Result<VersionId> id = request.pinned_input
                                    ? SelectPinnedInput(request.name, *request.pinned_input)
                                    : SelectVersion(request.name, request.selector);
+  if (id.code() == ErrorCode::kRetired && IsAwaitingRepeat(request)) {
+    return MakeError(ErrorCode::kNotFound,
+                     "step {} of name {:?} was rolled back, and has not been published again",
+                     request.selector.step.value(), request.name);
+  }
   ROSTRUM_RETURN_IF_ERROR(id);
   if (const VersionRow& row = catalog_.GetVersion(*id); row.is_lost) {
     const OutputRow* output = state_.lineage().FindOutput(row.object);
@@ -28,8 +33,15 @@ Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
   return MakeRecord(*id);
 }
 
+bool ShardReader::IsAwaitingRepeat(const LookupRequest& request) const {
+  const std::optional<NameId> name = catalog_.FindName(request.name);
+  return name && request.selector.step && request.wait_time > Duration::zero() &&
+         state_.runs().IsAwaitingRepeat(catalog_.GetName(*name), *request.selector.step);
+}
+
 VersionRecord ShardReader::MakeRecord(VersionId id) const {
   VersionRecord record = catalog_.MakeRecord(id);
+  record.metadata.run = state_.runs().GetRunOf(id).id;
   if (const OutputRow* output = state_.lineage().FindOutput(record.object.id)) {
     record.lineage = output->lineage;
     record.relies_on_lineage = output->state != OutputState::kIndependent;
@@ -79,7 +91,7 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
 std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
   std::vector<VersionRecord> records;
   catalog_.VisitNames(request.pattern, request.start_after, [&](NameId name) {
-    if (const auto id = catalog_.FindVersion(name, catalog_.GetName(name).latest_version)) {
+    if (const auto id = catalog_.FindVersion(name, catalog_.GetName(name).FindVersionFromEnd(0))) {
       records.push_back(MakeRecord(*id));
     }
     return records.size() < request.limit;
@@ -89,27 +101,6 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
 
 NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
   return ListNameStates(catalog_, state_.map(), request);
-}
-
-CountStepsRequest::Reply ShardReader::Read(const CountStepsRequest& request) const {
-  const auto is_readable = [&](const Replica& replica) {
-    return GetPermissions(replica, state_.map()).is_readable &&
-           !std::ranges::binary_search(request.suspects, replica.node);
-  };
-  CountStepsRequest::Reply name_counts;
-  for (const NameId name : catalog_.ListNames(request.pattern)) {
-    const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, request.max_step);
-    for (size_t index = ids.size(); index-- > 0;) {
-      const VersionRow& row = catalog_.GetVersion(ids[index]);
-      if (name_counts.size() == request.limit && row.step < name_counts.begin()->first) break;
-      if (row.is_lost) continue;
-      StepCount& count = name_counts[row.step];
-      ++(std::ranges::any_of(row.replicas, is_readable) ? count.readable_count
-                                                        : count.undecided_count);
-      if (name_counts.size() > request.limit) name_counts.erase(name_counts.begin());
-    }
-  }
-  return name_counts;
 }
 
 bool ShardReader::Read(const IsNameLaggingRequest& request) const {

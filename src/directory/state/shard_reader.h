@@ -16,7 +16,6 @@ class ShardReader : public EventSource {
   Result<VersionRecord> Read(const LookupRequest& request) const;
   std::vector<VersionRecord> Read(const ListRequest& request) const;
   NameStatePage Read(const ListNameStatesRequest& request) const;
-  CountStepsRequest::Reply Read(const CountStepsRequest& request) const;
   ShardClock Read(const ReadClockRequest& /*request*/) const {
     return {state_.map().epoch, state_.time()};
   }
@@ -30,8 +29,16 @@ class ShardReader : public EventSource {
   Version GetLatestVersion(std::string_view name) const override;
   std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                             Version position) const override;
+  std::span<const Rollback> ListRollbacks(std::string_view stream) const override {
+    return state_.runs().GetStream(stream).rollbacks;
+  }
+  StepCompleteness GetCompleteness(std::string_view name, int64_t step) const override {
+    return state_.runs().GetCompleteness(name, step);
+  }
 
  private:
+  // True if the lookup waits for a step that a restarted stage is expected to put again.
+  bool IsAwaitingRepeat(const LookupRequest& request) const;
   VersionRecord MakeRecord(VersionId id) const;
   Result<VersionId> SelectPinnedInput(const std::string& name, ObjectId input) const;
   Result<VersionId> SelectVersion(const std::string& name, const VersionSelector& selector) const;

@@ -24,6 +24,7 @@ struct SnapshotHeader {
   LineageTable::RecipeMap recipes;
   std::vector<StreamDeletion> deletions;
   Duration age_check_time{};
+  RunTable::StreamMap runs;
 };
 
 template <typename Id, typename Row>
@@ -40,12 +41,13 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 }  // namespace
 
 ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
-    : part_(Encode(std::tuple(
-          SnapshotPartKind::kHeader, kFormatVersion,
-          SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
-                         state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
-                         state.sweeper_.cursors(), state.lineage_.recipes(),
-                         state.catalog_.ListDeletions(), state.retention_.age_check_time()}))),
+    : part_(Encode(
+          std::tuple(SnapshotPartKind::kHeader, kFormatVersion,
+                     SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
+                                    state.phase_change_time_, state.puts_.header(),
+                                    state.claims_.fences(), state.sweeper_.cursors(),
+                                    state.lineage_.recipes(), state.catalog_.ListDeletions(),
+                                    state.retention_.age_check_time(), state.runs_.streams()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -149,6 +151,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.lineage_.recipes() = std::move(header.recipes);
   state.catalog_.RestoreDeletions(header.deletions);
   state.retention_.RestoreAgeCheckTime(header.age_check_time);
+  state.runs_.RestoreStreams(std::move(header.runs));
   return decoder.Finish();
 }
 

@@ -104,13 +104,16 @@ Result<CommitReply> ShardState::RepeatDecision(const PutHistory::Row& put,
   }
   const Status refusal = CheckSequenceAndStream(request, name);
   if (refusal.code() == put.refusal) return refusal;
-  return MakeError(put.refusal, "an earlier attempt of the put of {:?} was refused for its {}",
-                   request.object.name,
-                   put.refusal == ErrorCode::kInvalidArgument ? "closed stream" : "sequence");
+  return MakeError(
+      put.refusal,
+      "an earlier attempt of the put of {:?} was refused as {}, for its sequence, run, "
+      "step or closed stream",
+      request.object.name, GetErrorName(put.refusal));
 }
 
 Status ShardState::CheckSequenceAndStream(const CommitRequest& request,
                                           std::optional<NameId> name) const {
+  ROSTRUM_RETURN_IF_ERROR(runs_.CheckCommit(request.object.name, name, request.metadata));
   if (request.sequence && name) {
     ROSTRUM_RETURN_IF_ERROR(CheckSequence(catalog_.GetName(*name), *request.sequence));
   }
@@ -168,7 +171,6 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
        .chunk_size_log2 = static_cast<uint8_t>(std::countr_zero(request.object.chunk_size)),
        .attributes = std::move(attributes),
        .replicas = replicas});
-  const Version version = catalog_.GetVersion(id).version;
   if (request.sequence) catalog_.GetMutableName(name).sequences.Append(*request.sequence);
   puts_.AddPut(request.put, catalog_.GetVersion(id));
   if (request.lineage) {
@@ -180,14 +182,14 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
          .state = request.pins ? OutputState::kDependent : OutputState::kIndependent});
   }
   replicas_.AddVersion(id);
+  runs_.CountCommit(id);
   retention_.ScheduleAgeCheck(id);
   effects_.has_new_version = true;
   CommitReply reply = MakeCommitReply(id);
 
   const std::optional<uint64_t> keep_last = map_.GetStream(request.object.name).options.keep_last;
-  if (keep_last && version > *keep_last) {
-    retention_.RetireAllowedVersions(name, {version - *keep_last, version - *keep_last}, time_);
-  }
+  const Version expired = keep_last ? catalog_.GetName(name).FindVersionFromEnd(*keep_last) : 0;
+  if (expired != 0) retention_.RetireAllowedVersions(name, {expired, expired}, time_);
   return reply;
 }
 
@@ -283,6 +285,14 @@ Result<RetireAfterStepRequest::Reply> ShardState::Apply(const RetireAfterStepReq
   return retention_.RetireAfterStep(request);
 }
 
+Result<EmptyReply> ShardState::Apply(const CheckRetentionCommand& command) {
+  for (const ObjectId object : command.objects) {
+    const std::optional<VersionId> id = catalog_.FindObject(object);
+    if (id && retention_.AllowsRetirement(*id, time_)) retention_.RetireVersion(*id);
+  }
+  return EmptyReply{};
+}
+
 Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest& request) {
   OfferReplicasRequest::Reply decisions;
   if (request.offers.empty()) return decisions;
@@ -337,6 +347,7 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
     // The map keeps only the newest deleted streams, so a lagging shard may see just the removal.
     if (entry ? entry->deletion_epoch > map_.epoch
               : map_.GetStream(stream).state != StreamState::kDeleted) {
+      runs_.DeleteStream(stream);
       if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareHorizons();
     } else if (entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
       sweeper_.StartSweep(stream);

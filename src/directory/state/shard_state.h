@@ -41,6 +41,8 @@ class ShardState {
   const LineageTable& lineage() const { return lineage_; }
   const StreamCounters& counters() const { return counters_; }
   const ReplicaTracker& replicas() const { return replicas_; }
+  const RunTable& runs() const { return runs_; }
+  const Retention& retention() const { return retention_; }
 
   // True while a change of a stream has not reached all of its versions.
   bool IsSweeping() const { return sweeper_.HasWork(); }
@@ -62,6 +64,9 @@ class ShardState {
   Result<EmptyReply> Apply(const ConfirmDropsCommand& command);
   Result<EmptyReply> Apply(const MarkLostCommand& command);
   Result<EmptyReply> Apply(const TickCommand& command);
+  Result<EmptyReply> Apply(const DecideRunRecordCommand& command) { return runs_.Apply(command); }
+  Result<EmptyReply> Apply(const ApplyRunRecordCommand& command) { return runs_.Apply(command); }
+  Result<EmptyReply> Apply(const CheckRetentionCommand& command);
   template <typename LineageCommand>
   Result<typename LineageCommand::Reply> Apply(const LineageCommand& command) {
     return lineage_machine_.Apply(command);
@@ -95,7 +100,8 @@ class ShardState {
   ShardEffects effects_;
   StreamCounters counters_{map_, catalog_};
   ReplicaTracker replicas_{map_, catalog_, claims_, lineage_, counters_, effects_};
-  Retention retention_{map_, catalog_, lineage_, replicas_};
+  RunTable runs_{time_, map_, catalog_};
+  Retention retention_{map_, catalog_, lineage_, replicas_, runs_};
   StreamSweeper sweeper_{catalog_, replicas_, retention_};
   LineageMachine lineage_machine_{time_, catalog_, lineage_, replicas_, retention_};
 };

@@ -3,10 +3,12 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "protocol/cluster_map.h"
 #include "protocol/records.h"
+#include "protocol/run_record.h"
 
 namespace rostrum {
 
@@ -15,6 +17,13 @@ struct VersionEvent {
   Version version = 0;
   Version last_version = 0;
   std::optional<VersionRecord> record;  // Set for kData.
+};
+
+enum class StepCompleteness : uint8_t {
+  kUndefined,  // The stream has had no run, and so has no name_count.
+  kPending,
+  kComplete,
+  kIncomplete,  // Final: a higher step is complete, or the stream is closed.
 };
 
 // Derives events from the applied records.
@@ -33,6 +42,11 @@ class EventSource {
   // acknowledged. Consecutive retired versions form one event, and so do lost ones.
   virtual std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                                     Version position) const = 0;
+  // Returns the rollbacks of `stream` that have retired all their versions, oldest first.
+  virtual std::span<const Rollback> ListRollbacks(std::string_view /*stream*/) const { return {}; }
+  virtual StepCompleteness GetCompleteness(std::string_view /*name*/, int64_t /*step*/) const {
+    return StepCompleteness::kUndefined;
+  }
 };
 
 }  // namespace rostrum

@@ -90,6 +90,14 @@ bool Subscriber::HasClaim(std::string_view name) const {
   return cursor != cursors_.end() && cursor->second.is_claimed;
 }
 
+void Subscriber::OnRunRecordApplied(std::string_view stream) {
+  for (const std::string& name : step_gate_.ReleaseNames(stream)) MarkReady(cursors_.find(name));
+  const auto is_in_stream = [&](std::string_view pattern) {
+    return GetStreamName(pattern) == stream;
+  };
+  if (std::ranges::any_of(spec_.patterns, is_in_stream)) NotifyChange();
+}
+
 void Subscriber::MarkReady(CursorMap::iterator cursor) {
   if (!std::exchange(cursor->second.is_ready, true)) ready_names_.push_back(cursor);
   NotifyChange();
@@ -117,6 +125,7 @@ std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, T
 }
 
 EventBatch Subscriber::CollectBatch() {
+  if (!step_gate_.HasSameRollbacks()) return {.rollbacks = step_gate_.ListNewRollbacks()};
   existing_names_.VisitNextNames(source_, [this](std::string_view name) { GrantName(name, 0); });
   EventBatch batch;
   uint64_t batch_cost = 0;
@@ -138,6 +147,7 @@ EventBatch Subscriber::CollectBatch() {
   while (!pending_releases_.empty() && batch.releases.size() < kMaxNamesPerBatch) {
     batch.releases.insert(pending_releases_.extract(pending_releases_.begin()));
   }
+  batch.refusal = step_gate_.GetRefusal();
   return batch;
 }
 
@@ -151,17 +161,20 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
   for (const uint64_t cost_limit = batch_cost + share; batch_cost < cost_limit;) {
     std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, state.position);
     if (!event) return true;
+    const std::optional<int64_t> step = event->record ? event->record->metadata.step : std::nullopt;
+    if (!step_gate_.AdmitEvent(*event, batch)) return true;
     state.position = event->last_version;
     state.is_claimed = state.rate != 0;
     batch.events.push_back({event->kind, name, event->version, event->last_version,
-                            std::move(event->record), state.rate});
+                            std::move(event->record), state.rate, step});
     batch_cost += batch.events.back().GetCost();
   }
   return state.position >= source_.GetLatestVersion(name);
 }
 
 bool Subscriber::HasUpdate(const EventBatch& batch) const {
-  return !batch.events.empty() || !batch.releases.empty() ||
+  return !batch.events.empty() || !batch.releases.empty() || !batch.rollbacks.empty() ||
+         !batch.upcoming_versions.empty() || batch.refusal.code() != last_summary_.refusal.code() ||
          batch.progress != last_summary_.progress ||
          batch.holds_unacknowledged != last_summary_.holds_unacknowledged ||
          IsSignificantChange(last_summary_.shard_load, batch.shard_load,
@@ -173,7 +186,8 @@ void Subscriber::RetainBatch(EventBatch batch) {
   last_summary_ = {.number = batch.number,
                    .shard_load = batch.shard_load,
                    .progress = batch.progress,
-                   .holds_unacknowledged = batch.holds_unacknowledged};
+                   .holds_unacknowledged = batch.holds_unacknowledged,
+                   .refusal = batch.refusal};
   unconfirmed_batch_ = std::move(batch);
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/notifier.h"
 #include "directory/subscription/name_scanner.h"
+#include "directory/subscription/step_gate.h"
 #include "protocol/subscription_messages.h"
 
 namespace rostrum {
@@ -52,6 +53,8 @@ class Subscriber {
   // True if the node has been sent an event of `name` since it last released the name.
   bool HasClaim(std::string_view name) const;
 
+  void OnRunRecordApplied(std::string_view stream);
+
   // Returns the names that the node has released since the previous request.
   std::vector<std::string> AcceptRequest(FetchEventsRequest request, TimePoint now);
   // The last batch, until a request confirms that it arrived.
@@ -61,12 +64,13 @@ class Subscriber {
   void RetainBatch(EventBatch batch);
   // True if some name may have events that have not been collected.
   bool HasReadyNames() const {
-    return !ready_names_.empty() || !deferred_names_.empty() || !existing_names_.IsFinished();
+    return !ready_names_.empty() || !deferred_names_.empty() || !existing_names_.IsFinished() ||
+           step_gate_.IsHoldingEvents();
   }
   // True if CollectBatch stopped at its work limit.
   bool CanCollectMore() const {
     return (!ready_names_.empty() || !existing_names_.IsFinished()) &&
-           last_request_.credit_bytes > 0;
+           last_request_.credit_bytes > 0 && step_gate_.HasSameRollbacks();
   }
   // True if `batch` tells the node something that the last batch did not.
   bool HasUpdate(const EventBatch& batch) const;
@@ -95,6 +99,7 @@ class Subscriber {
   SubscriberToken token_;
   uint64_t registration_sequence_;
   uint64_t page_count_ = 0;
+  StepGate step_gate_{source_, spec_};
 
   NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
   CursorMap cursors_;

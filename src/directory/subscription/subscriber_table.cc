@@ -69,6 +69,10 @@ void SubscriberTable::OnMapApplied() {
   }
 }
 
+void SubscriberTable::OnRunRecordApplied(std::string_view stream) {
+  for (auto& [id, subscriber] : subscribers_) subscriber.OnRunRecordApplied(stream);
+}
+
 std::set<NodeId> SubscriberTable::ListSubscriberNodes() const {
   std::set<NodeId> nodes;
   for (const auto& [id, subscriber] : subscribers_) nodes.insert(subscriber.node());

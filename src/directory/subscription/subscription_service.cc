@@ -70,6 +70,7 @@ class SubscriptionServiceImpl final : public SubscriptionService {
     // A stream that is deleted during the scan is deleted after this epoch, so the subscription
     // does not use its positions.
     ResolveStartReply reply{.applied_epoch = (*shard)->source().GetAppliedMap().epoch};
+    reply.rollback_positions = GetRollbackPositions((*shard)->source(), request.patterns);
     if (request.start != StartPosition::kLatest) co_return reply;
     NameScanner scanner;
     for (const std::string& pattern : request.patterns) scanner.AddPattern(pattern);

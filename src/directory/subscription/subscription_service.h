@@ -22,6 +22,7 @@ class ShardSubscriptions {
   virtual void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) = 0;
   virtual void OnAcknowledged(std::string_view name, std::string_view group) = 0;
   virtual void OnMapApplied() = 0;
+  virtual void OnRunRecordApplied(std::string_view stream) = 0;
 
   // Returns a few nodes whose subscribers will read the next version of `name`.
   virtual std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size,

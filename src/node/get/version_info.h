@@ -14,7 +14,8 @@ inline VersionInfo MakeVersionInfo(const ClusterMap& map, const VersionRecord& r
                    .checksum = record.checksum,
                    .attributes = record.metadata.attributes,
                    .lineage = record.lineage,
-                   .relies_on_lineage = record.relies_on_lineage};
+                   .relies_on_lineage = record.relies_on_lineage,
+                   .run = record.metadata.run};
   for (const ReplicaId& replica : record.replicas) {
     const NodeEntry* entry = map.FindNode(replica.node);
     if (entry == nullptr) continue;

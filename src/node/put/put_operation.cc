@@ -20,7 +20,7 @@ constexpr Duration kMaxRetryDelay = milliseconds(200);
 // See CommitRequest.
 bool IsFinalRefusal(ErrorCode code) {
   return code == ErrorCode::kAlreadyExists || code == ErrorCode::kStaleSequence ||
-         code == ErrorCode::kInvalidArgument;
+         code == ErrorCode::kInvalidArgument || code == ErrorCode::kFenced;
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "node/session/get_handlers.h"
 #include "node/session/metadata_handlers.h"
 #include "node/session/put_handlers.h"
+#include "node/session/run_handlers.h"
 #include "node/session/subscription_handlers.h"
 #include "node/session/worker_handlers.h"
 
@@ -32,6 +33,7 @@ class ClientSession {
           gets(context, services.holder),
           arrivals(context, services.holder),
           metadata(context),
+          runs(context),
           workers(context),
           subscriptions(context) {}
 
@@ -39,6 +41,7 @@ class ClientSession {
     GetHandlers gets;
     ArrivalHandlers arrivals;
     MetadataHandlers metadata;
+    RunHandlers runs;
     WorkerHandlers workers;
     SubscriptionHandlers subscriptions;
   };

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "net/dispatcher.h"
@@ -22,8 +21,6 @@ class MetadataHandlers {
   Task<Result<EmptyReply>> RestoreName(session::RestoreNameRequest request);
   Task<Result<EmptyReply>> AckVersions(session::AckRequest request);
   Task<Result<EmptyReply>> RetireVersion(session::RetireRequest request);
-  Task<Result<std::optional<int64_t>>> FindCompleteStep(session::FindCompleteStepRequest request);
-  Task<Result<EmptyReply>> RetireAfterStep(session::RetireAfterStepRequest request);
 
   EventLoop& loop_;
   ClusterView& view_;

@@ -61,9 +61,11 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
   const std::shared_ptr<SubscriptionFeed> feed = entry->second;
   auto result = co_await feed->Poll(context_.loop.MakeDeadline(request.timeout));
   ROSTRUM_CO_RETURN_IF_ERROR(result);
-  session::PollReply reply{.has_ended = result->has_ended};
+  session::PollReply reply{.has_ended = result->has_ended,
+                           .rollbacks = std::move(result->rollbacks)};
   for (auto& [event, object] : result->events) {
     reply.events.push_back({event.kind, std::move(event.name), event.version, event.last_version});
+    reply.events.back().step = event.step;
     if (object) reply.events.back().object = context_.ExportObject(std::move(*object));
   }
   co_return reply;

@@ -34,9 +34,26 @@ void SubscriptionChannel::SetInitialPosition(const std::string& name, Version po
 
 void SubscriptionChannel::Start() { tasks_.Spawn(Run()); }
 
+void SubscriptionChannel::Rewind() {
+  for (auto& [name, state] : names_) {
+    if (state.received_position != state.delivered_position) DiscardEvents(name, state);
+  }
+  summary_.progress = ShardProgress::kOpen;
+  summary_.rollbacks.clear();
+  is_registration_outdated_ = true;
+  changed_.NotifyAll();
+}
+
+void SubscriptionChannel::DiscardEvents(const std::string& name, NameState& state) {
+  context_.queue.DiscardEvents(name);
+  SetQueuedCost(name, state, 0);
+  state.received_position = state.delivered_position;
+}
+
 Task<> SubscriptionChannel::Run() {
   while (true) {
     while (!context_.view.IsReady()) co_await context_.view.WaitForChange();
+    is_registration_outdated_ = false;
     const Result<SubscriberToken> token = co_await SendRegistration();
     if (token.code() == ErrorCode::kNotFound) continue;
     status_ = token.status();
@@ -78,12 +95,12 @@ Task<Result<SubscriberToken>> SubscriptionChannel::SendRegistration() {
 Task<> SubscriptionChannel::FetchBatches() {
   summary_.number = 0;
   released_positions_.clear();
-  while (true) {
+  while (!is_registration_outdated_) {
     std::optional<Result<EventBatch>> reply;
     TaskGroup call;
     call.Spawn(SendRequest(reply));
     while (!reply && !IsRequestOutdated()) co_await changed_.Wait();
-    if (!reply) continue;
+    if (!reply || is_registration_outdated_) continue;
     if (!reply->ok()) co_return;
     ApplyBatch(std::move(**reply));
   }
@@ -112,7 +129,7 @@ uint64_t SubscriptionChannel::GetCredit() const {
 }
 
 bool SubscriptionChannel::IsRequestOutdated() const {
-  return (request_.credit_bytes == 0 && GetCredit() > 0) ||
+  return is_registration_outdated_ || (request_.credit_bytes == 0 && GetCredit() > 0) ||
          request_.saturated_names.size() > saturated_names_.size() ||
          request_.is_awaiting_end != is_awaiting_end_ ||
          IsSignificantChange(request_.other_shards_load, other_shards_load_,
@@ -135,11 +152,12 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   for (const auto& [name, max_position] : std::exchange(batch.releases, {})) {
     NameState& state = names_[name];
     if (state.delivered_position > max_position) continue;
-    context_.queue.DiscardEvents(name);
-    SetQueuedCost(name, state, 0);
-    state.received_position = state.delivered_position;
+    DiscardEvents(name, state);
     state.claimed_rate = 0;
     released_positions_[name] = state.delivered_position;
+  }
+  for (VersionRecord& record : std::exchange(batch.upcoming_versions, {})) {
+    context_.queue.PrefetchUpcomingVersion(std::move(record));
   }
   summary_ = std::move(batch);
   context_.on_update();

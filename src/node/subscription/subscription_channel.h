@@ -32,6 +32,9 @@ class SubscriptionChannel {
 
   void SetInitialPosition(const std::string& name, Version position);
   void Start();
+  // Discards the events that the client has not received, and registers again with the present
+  // spec.
+  void Rewind();
 
   // Returns the flow control credit of an event that the client has received.
   void OnDelivered(const ShardEvent& event);
@@ -64,6 +67,7 @@ class SubscriptionChannel {
   void RenewOutdatedRequest();
 
   void ApplyBatch(EventBatch batch);
+  void DiscardEvents(const std::string& name, NameState& state);
   void SetQueuedCost(const std::string& name, NameState& state, uint64_t cost);
 
   const ChannelContext& context_;
@@ -73,6 +77,7 @@ class SubscriptionChannel {
   uint64_t used_credit_ = 0;
   ByteRate other_shards_load_ = 0;
   bool is_awaiting_end_ = false;
+  bool is_registration_outdated_ = false;
 
   Status status_;
   std::optional<SubscriberToken> token_;

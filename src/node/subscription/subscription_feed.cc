@@ -40,14 +40,17 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
     session::SubscribeRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateRequest(request));
   spec_ = {request.subscription, request.attempt, request.patterns, request.group};
+  spec_.complete_steps = request.complete_steps;
   const TimePoint deadline = loop_.MakeDeadline(request.timeout);
   const bool is_new = request.start_epoch == Epoch{};
-  Result<session::SubscribeReply> reply = session::SubscribeReply{{}, request.start_epoch};
+  Result<session::SubscribeReply> reply =
+      session::SubscribeReply{{}, request.start_epoch, request.rollback_positions};
   if (is_new) reply = co_await ResolveStart(request.start, deadline);
   ROSTRUM_CO_RETURN_IF_ERROR(reply);
   ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
   reply->positions.merge(request.positions);
   spec_.start_epoch = reply->start_epoch;
+  spec_.rollback_positions = reply->rollback_positions;
 
   for (const GroupId shard : ListShards()) channels_.try_emplace(shard, context_, shard);
   for (const auto& [name, position] : reply->positions) {
@@ -88,6 +91,9 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::ResolveStart(StartPositi
   for (Result<ResolveStartReply>& result : results) {
     ROSTRUM_CO_RETURN_IF_ERROR(result);
     reply.positions.merge(result->positions);
+    for (const auto& [stream, revision] : result->rollback_positions) {
+      reply.rollback_positions[stream] = std::max(reply.rollback_positions[stream], revision);
+    }
     // With the lowest epoch, no position can stem from a stream that was deleted before it.
     if (reply.start_epoch == Epoch{} || result->applied_epoch < reply.start_epoch) {
       reply.start_epoch = result->applied_epoch;
@@ -108,7 +114,23 @@ Task<Status> SubscriptionFeed::WaitForRegistration(TimePoint deadline) {
   co_return GetStatus();
 }
 
+// Any queued event may have been rolled back, so all are fetched again. A shard sends none until it
+// has applied the rollbacks in the spec.
+void SubscriptionFeed::AcceptRollbacks() {
+  bool has_rollback = false;
+  for (const auto& [shard, channel] : channels_) {
+    for (const RollbackEvent& rollback : channel.summary().rollbacks) {
+      spec_.rollback_positions[rollback.stream] = rollback.revision;
+      undelivered_rollbacks_.push_back(rollback);
+      has_rollback = true;
+    }
+  }
+  if (!has_rollback) return;
+  for (auto& [shard, channel] : channels_) channel.Rewind();
+}
+
 void SubscriptionFeed::OnChannelUpdate() {
+  AcceptRollbacks();
   ByteRate total_load = 0;
   for (const auto& [shard, channel] : channels_) total_load += channel.summary().shard_load;
   for (auto& [shard, channel] : channels_) channel.SetTotalLoad(total_load);
@@ -121,7 +143,14 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
                                     spec_.group.empty() ? kMaxEventsPerPoll : 1, kMaxEventsPerPoll);
   PollResult result;
   while (!has_ended_) {
-    if (is_closed_ || queue_.IsEmpty()) ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
+    result.rollbacks = std::exchange(undelivered_rollbacks_, {});
+    if (!result.rollbacks.empty()) break;
+    if (is_closed_ || queue_.IsEmpty()) {
+      ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
+      for (const auto& [shard, channel] : channels_) {
+        ROSTRUM_CO_RETURN_IF_ERROR(channel.summary().refusal);
+      }
+    }
     const TimePoint wake_time = std::min(queue_.OpenNextObject(), deadline);
     result.events = TakeEvents();
     UpdateAwaitingEnd(/*is_client_waiting=*/result.events.empty());

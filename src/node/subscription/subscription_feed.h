@@ -15,6 +15,7 @@ class SubscriptionFeed {
   struct PollResult {
     std::vector<OpenedEvent> events;
     bool has_ended = false;
+    std::vector<RollbackEvent> rollbacks;  // If there are any, there is no other event.
   };
 
   SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access);
@@ -32,6 +33,7 @@ class SubscriptionFeed {
   Task<Result<session::SubscribeReply>> ResolveStart(StartPosition start, TimePoint deadline);
   Task<Status> WaitForRegistration(TimePoint deadline);
   void OnChannelUpdate();
+  void AcceptRollbacks();
 
   std::vector<OpenedEvent> TakeEvents();
   Status GetStatus() const;
@@ -44,6 +46,7 @@ class SubscriptionFeed {
   bool has_ended_ = false;
   size_t batch_limit_ = 1;
   TimePoint last_delivery_time_;
+  std::vector<RollbackEvent> undelivered_rollbacks_;
   Notifier changed_;
   SubscriptionQueue queue_;
   ChannelContext context_;

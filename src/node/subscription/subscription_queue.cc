@@ -46,6 +46,19 @@ void SubscriptionQueue::DiscardEvents(const std::string& name) {
   changed_.NotifyAll();
 }
 
+void SubscriptionQueue::PrefetchUpcomingVersion(VersionRecord record) {
+  if (access_.prefetch &&
+      charged_bytes_ + upcoming_bytes_ + record.object.size <= access_.prefetch_budget_bytes) {
+    upcoming_prefetches_.Spawn(RunUpcomingPrefetch(std::move(record)));
+  }
+}
+
+Task<> SubscriptionQueue::RunUpcomingPrefetch(VersionRecord record) {
+  upcoming_bytes_ += record.object.size;
+  co_await access_.prefetch(record);
+  upcoming_bytes_ -= record.object.size;
+}
+
 TimePoint SubscriptionQueue::OpenNextObject() {
   while (pinned_entry_ == nullptr && (!openable_heads_.empty() || !unfetched_heads_.empty())) {
     const bool is_unfetched = openable_heads_.empty();

@@ -38,6 +38,8 @@ class SubscriptionQueue {
 
   void PushEvent(ShardEvent event);
   void DiscardEvents(const std::string& name);
+  // Starts the transfer of a version whose event has not arrived, if the budget allows it.
+  void PrefetchUpcomingVersion(VersionRecord record);
   bool IsEmpty() const { return names_.empty(); }
 
   // Opening a large object pins its memory, so that happens only while the client waits. Returns
@@ -85,6 +87,7 @@ class SubscriptionQueue {
   void EndHolderLoad(Entry& entry);
   void ShrinkHolderWindow();
   Task<> PrefetchObject(NameQueue& queue, Entry& entry);
+  Task<> RunUpcomingPrefetch(VersionRecord record);
   Task<> OpenObject(NameQueue& queue, Entry& entry);
   void SetState(NameQueue& queue, Entry& entry, State state);
   void ListHead(NameQueue& queue);
@@ -94,6 +97,7 @@ class SubscriptionQueue {
   ObjectAccess access_;
   Notifier& changed_;
   uint64_t charged_bytes_ = 0;
+  uint64_t upcoming_bytes_ = 0;
   uint64_t holder_load_bytes_ = 0;
   uint64_t holder_window_bytes_ = 0;  // The limit on `holder_load_bytes_`.
 
@@ -111,6 +115,7 @@ class SubscriptionQueue {
   TimePoint hedge_time_;
 
   std::map<std::string, NameQueue> names_;
+  TaskGroup upcoming_prefetches_;
 };
 
 }  // namespace rostrum

@@ -112,6 +112,38 @@ static void test_subscription(rostrum_client* client) {
   EXPECT(step == ROSTRUM_NONE);
 }
 
+static void test_runs(rostrum_client* client) {
+  rostrum_stream_options stream_options = ROSTRUM_STREAM_OPTIONS_INIT;
+  stream_options.keep_steps = 0;
+  EXPECT(rostrum_create_stream(client, "r", &stream_options, kTimeout) == ROSTRUM_INVALID_ARGUMENT);
+  const char* pattern = "r/*";
+  rostrum_subscribe_options subscribe_options = ROSTRUM_SUBSCRIBE_OPTIONS_INIT;
+  subscribe_options.complete_steps = 1;
+  rostrum_subscription* subscription = NULL;
+  EXPECT_OK(rostrum_subscribe(client, &pattern, 1, &subscribe_options, kTimeout, &subscription));
+
+  const rostrum_payload payload = {.kind = ROSTRUM_BYTES};
+  rostrum_put_options options = ROSTRUM_PUT_OPTIONS_INIT;
+  int64_t run = 0;
+  int64_t step = 0;
+  EXPECT_OK(rostrum_begin_run(client, "r", 1, kTimeout, &options.run, &step));
+  EXPECT(options.run == 1 && step == ROSTRUM_NONE);
+  options.step = 5;
+  EXPECT_OK(rostrum_put(client, "r/a", &payload, &options, kTimeout, NULL));
+  rostrum_object* event = NULL;
+  EXPECT_OK(rostrum_poll_event(subscription, kTimeout, &event));
+  EXPECT(event->run == 1);
+  rostrum_free_object(event);
+
+  EXPECT_OK(rostrum_begin_run(client, "r", 1, kTimeout, &run, &step));
+  EXPECT(run == 2 && step == 5);
+  EXPECT(rostrum_put(client, "r/a", &payload, &options, kTimeout, NULL) == ROSTRUM_FENCED);
+  EXPECT_OK(rostrum_poll_event(subscription, kTimeout, &event));
+  EXPECT(event->event_kind == ROSTRUM_EVENT_ROLLBACK && event->step == 5);
+  rostrum_free_object(event);
+  rostrum_close_subscription(subscription);
+}
+
 int main(void) {
   signal(SIGINT, SIG_DFL);
   rostrum_client* client = NULL;
@@ -126,6 +158,7 @@ int main(void) {
   test_puts(client);
   test_reads(client);
   test_subscription(client);
+  test_runs(client);
   EXPECT_OK(rostrum_delete_stream(client, "c", kTimeout));
   EXPECT(signal(SIGINT, SIG_DFL) == SIG_DFL && signal(SIGPIPE, SIG_DFL) == SIG_DFL);
   rostrum_close_client(client);

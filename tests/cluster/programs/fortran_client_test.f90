@@ -67,9 +67,29 @@ program fortran_client_test
   call expect_true("last poll", object%event_kind == rostrum_no_event)
   call expect_true("has_ended", subscription%has_ended())
   call subscription%close()
+  call test_runs()
   call client%close()
 
 contains
+
+  subroutine test_runs()
+    integer(int64) :: first_run, second_run
+
+    call client%create_stream("run", status, keep_steps=1_int64)
+    call client%begin_run("run", 1, first_run, step, status)
+    call expect_true("first begin_run", first_run == 1 .and. step == rostrum_none)
+    call client%put("run/0", waves, status, step=5_int64, run=first_run)
+    call client%subscribe("run/*", subscription, status, complete_steps=.true.)
+    call subscription%poll(object, status)
+    call expect_true("poll of a complete step", object%run == 1)
+    call client%begin_run("run", 1, second_run, step, status)
+    call expect_true("second begin_run", second_run == 2 .and. step == 5)
+    call client%put("run/0", waves, status, step=6_int64, run=first_run)
+    call expect_status("put of an earlier run", rostrum_fenced)
+    call subscription%poll(object, status)
+    call expect_true("rollback", object%event_kind == rostrum_event_rollback .and. object%step == 5)
+    call subscription%close()
+  end subroutine
 
   subroutine expect_status(operation, expected)
     character(*), intent(in) :: operation

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/state/stream_sweeper.h"
+#include "protocol/run_messages.h"
 #include "unit/directory/directory_cluster.h"
 
 namespace rostrum {
@@ -19,7 +20,7 @@ TEST_F(DirectoryServiceTest, RejectsInvalidRequests) {
             ErrorCode::kInvalidArgument);
   EXPECT_EQ(CallShard(AckRequest{{}, "s/a", "g", 2, 1}).code(), ErrorCode::kInvalidArgument);
   EXPECT_EQ(CallShard(ListRequest{.pattern = "*", .limit = 0}).code(), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(CallShard(RetireAfterStepRequest{.pattern = "*"}).code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(CallShard(RollBackRequest{.pattern = "*"}).code(), ErrorCode::kInvalidArgument);
 }
 
 TEST_F(DirectoryServiceTest, WaitingLookupSurvivesALeaderFailure) {

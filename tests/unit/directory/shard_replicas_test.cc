@@ -7,7 +7,6 @@ namespace rostrum {
 namespace {
 
 using testing::ElementsAre;
-using testing::FieldsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
@@ -101,21 +100,21 @@ TEST_F(ShardReplicasTest, ReturningHolderRestoresALostVersion) {
 
 TEST_F(ShardReplicasTest, StepWithoutAResponsiveHolderIsUndecidedUntilItIsLost) {
   const CommitRequest put = PutVersion("s/a", 7);
-  CountStepsRequest request{.pattern = "s/*", .max_step = 7, .limit = 1};
-  const auto is_undecided = ElementsAre(Pair(7, FieldsAre(0, 1)));
+  CountStepsRequest request{.patterns = {"s/*"}, .limit = 1, .assessed_step_count = 1};
+  const auto is_undecided = ElementsAre(Pair(7, StepCount{.undecided_count = 1}));
   ChangePhase(SpacePhase::kRestarting);
   RestartNode(0);
-  EXPECT_THAT(reader.Read(request), is_undecided);
+  EXPECT_THAT(CountSteps(request), is_undecided);
   map.phase = SpacePhase::kRunning;
   PublishMap();
-  EXPECT_THAT(reader.Read(request), ElementsAre(Pair(7, FieldsAre(1, 0))));
+  EXPECT_THAT(CountSteps(request), ElementsAre(Pair(7, StepCount{.readable_count = 1})));
   request.suspects = {NodeId{1}};
-  EXPECT_THAT(reader.Read(request), is_undecided);
+  EXPECT_THAT(CountSteps(request), is_undecided);
   request.suspects.clear();
   RestartNode(1);
-  EXPECT_THAT(reader.Read(request), is_undecided);
+  EXPECT_THAT(CountSteps(request), is_undecided);
   ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
-  EXPECT_THAT(reader.Read(request), IsEmpty());
+  EXPECT_THAT(CountSteps(request), ElementsAre(Pair(7, StepCount{.lost_count = 1})));
 }
 
 TEST_F(ShardReplicasTest, AcknowledgingALostVersionDoesNotConsumeIt) {

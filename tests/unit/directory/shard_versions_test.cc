@@ -10,7 +10,6 @@ namespace {
 
 using std::chrono::seconds;
 using testing::ElementsAre;
-using testing::FieldsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
@@ -84,8 +83,8 @@ TEST_F(ShardVersionsTest, CountsStepsAndRollsBack) {
   for (const int64_t step : {1, 2, 4}) PutVersion("s/b", step);
   PutVersion("s/b");
   PutVersion("t/a", 9);
-  EXPECT_THAT(reader.Read(CountStepsRequest{{}, "s/*", 3, 2}),
-              ElementsAre(Pair(2, FieldsAre(2, 0)), Pair(3, FieldsAre(1, 0))));
+  EXPECT_THAT(CountSteps({{}, {"s/*"}, 3, 2, 2}),
+              ElementsAre(Pair(3, StepCount{1}), Pair(2, StepCount{2})));
   const RetireAfterStepRequest rollback{{}, "s/*", 1, reader.Read(ReadClockRequest{}).log_time};
   ASSERT_TRUE(Apply(rollback).ok());
   PutVersion("s/a", 2);

@@ -1,0 +1,80 @@
+#include "client/runs.h"
+
+#include <charconv>
+#include <cstdlib>
+#include <string>
+
+#include "client/client_impl.h"
+#include "protocol/names.h"
+#include "protocol/run_messages.h"
+
+namespace rostrum {
+namespace {
+
+// The client reads the previous run itself, so a request that a frozen node sends late names a run
+// that is no longer the current one.
+Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t name_count,
+                       std::optional<RunId> previous_run, const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
+  if (name_count == 0) {
+    return Status(ErrorCode::kInvalidArgument, "name_count is 0; it must be at least 1");
+  }
+  BeginRunRequest request{
+      .stream = std::string(stream), .name_count = name_count, .token = client::GenerateRandomId()};
+  client::CallContext context(call);
+  while (true) {
+    const Result<RunState> state = impl.Call(session::GetRunRequest{request.stream}, context);
+    ROSTRUM_RETURN_IF_ERROR(state);
+    if (previous_run && state->run.id != previous_run) {
+      return MakeError(ErrorCode::kFenced, "stream {:?} is in run {}, not in previous_run {}",
+                       stream, state->run.id, *previous_run);
+    }
+    request.previous_run = state->run.id;
+    request.call_epoch = state->epoch;
+    const Result<std::optional<Run>> run = impl.Call(session::BeginRunRequest{request}, context);
+    ROSTRUM_RETURN_IF_ERROR(run);
+    if (*run) return **run;
+    if (context.HasExpired()) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "another call replaced run {} of stream {:?} before the timeout",
+                       request.previous_run, stream);
+    }
+  }
+}
+
+}  // namespace
+
+Result<RunId> client::ResolveRun(std::string_view name, std::optional<RunId> run) {
+  if (run) return *run;
+  const char* variable = std::getenv("ROSTRUM_RUN");  // NOLINT(concurrency-mt-unsafe)
+  const std::string_view text = variable == nullptr ? "" : variable;
+  if (text.empty()) return RunId{0};
+  const size_t separator = text.rfind(':');
+  const std::string_view stream = text.substr(0, separator);
+  RunId id = 0;
+  if (separator != std::string_view::npos && ValidateStreamName(stream).ok()) {
+    const auto [end, error] = std::from_chars(text.begin() + separator + 1, text.end(), id);
+    if (end == text.end() && id > 0) return stream == GetStreamName(name) ? id : RunId{0};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "ROSTRUM_RUN is {:?}; it must be STREAM:ID, such as \"field:3\"", text);
+}
+
+Result<Run> Client::BeginRun(std::string_view stream, uint64_t name_count,
+                             const CallOptions& call) {
+  return ReplaceRun(*impl_, stream, name_count, std::nullopt, call);
+}
+
+Result<Run> Client::BeginRun(std::string_view stream, uint64_t name_count, RunId previous_run,
+                             const CallOptions& call) {
+  return ReplaceRun(*impl_, stream, name_count, previous_run, call);
+}
+
+Result<RunStatus> Client::GetRun(std::string_view stream, const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
+  const Result<RunState> state = impl_->Call(session::GetRunRequest{std::string(stream)}, call);
+  ROSTRUM_RETURN_IF_ERROR(state);
+  return state->run;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,328 @@
+#include "directory/runs/leader/run_coordinator.h"
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/scope_exit.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+// Bounds the rate at which a busy stream's updates reach every shard.
+constexpr Duration kMinUpdateInterval = std::chrono::milliseconds(5);
+
+void AddCompleteSteps(std::vector<int64_t> steps, RunRecord& record) {
+  if (steps.empty()) return;
+  record.oldest_complete_step = record.oldest_complete_step.value_or(steps.front());
+  record.newest_complete_step = steps.back();
+  record.completed_steps = std::move(steps);
+}
+
+// Fails if a first start would discard a stream that had progress.
+Status CheckFirstStart(const BeginRunRequest& request, const RunRecord& record,
+                       const StepSearch::ResumeStep& found) {
+  constexpr std::string_view kRemedy =
+      "Nothing was retired. To start again, delete the stream or roll it back to before its first "
+      "step";
+  if (found.lost_step) {
+    return MakeError(ErrorCode::kLost,
+                     "no complete step of stream {:?} is readable: step {} has a lost version. {}",
+                     request.stream, *found.lost_step, kRemedy);
+  }
+  if (record.oldest_complete_step) {
+    return MakeError(ErrorCode::kRetired,
+                     "every complete step of stream {:?}, up to step {}, has a retired version; "
+                     "keep_steps prevents that. {}",
+                     request.stream, record.newest_complete_step.value(), kRemedy);
+  }
+  if (record.run.id == 0 && found.has_versions) {
+    return MakeError(ErrorCode::kRetired,
+                     "stream {:?} has versions without a run, but no step that name_count={} names "
+                     "still have. {}",
+                     request.stream, request.name_count, kRemedy);
+  }
+  return {};
+}
+
+// True if `earlier` has retired every version that `rollback` would.
+bool Includes(const Rollback& earlier, const Rollback& rollback) {
+  return earlier.step <= rollback.step &&
+         std::ranges::equal(earlier.log_times, rollback.log_times, std::greater_equal()) &&
+         std::ranges::any_of(earlier.patterns, [&](const std::string& pattern) {
+           return MatchesPattern(pattern, rollback.patterns.front());
+         });
+}
+
+}  // namespace
+
+RunCoordinator::RunCoordinator(const LeaderContext& context, LeaderClient& leaders,
+                               StepSearch& search)
+    : context_(context),
+      leaders_(leaders),
+      search_(search),
+      unlocked_(context.loop()),
+      update_requested_(context.loop()) {
+  for (const auto& [stream, runs] : context.state().runs().streams()) {
+    if (runs.decided_record.revision != 0) ScheduleUpdate(stream);
+  }
+}
+
+template <typename Reply, typename Request>
+Task<Result<Reply>> RunCoordinator::RunTransaction(
+    std::string stream, Task<Result<Reply>> (RunCoordinator::*operation)(Transaction&, Request),
+    Request request) {
+  // Callers repeat their requests, so a queue without a timeout would grow while a shard is down.
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  while (!locked_streams_.insert(stream).second) {
+    if (context_.loop().HasPassed(deadline)) {
+      co_return MakeError(
+          ErrorCode::kUnavailable,
+          "an earlier change to the runs of stream {:?} has not reached every shard", stream);
+    }
+    co_await unlocked_.Wait(deadline);
+  }
+  const ScopeExit unlock([&] {
+    locked_streams_.erase(stream);
+    unlocked_.NotifyAll();
+  });
+  Transaction transaction = ReadRecord(stream);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await SyncShards(transaction));
+  auto task = (this->*operation)(transaction, std::move(request));
+  co_return co_await task;
+}
+
+RunCoordinator::Transaction RunCoordinator::ReadRecord(const std::string& stream) const {
+  const ShardState& state = context_.state();
+  return {stream, state.map().epoch, state.map().GetStream(stream),
+          state.runs().GetStream(stream).decided_record};
+}
+
+Task<Status> RunCoordinator::SyncShards(Transaction& transaction, int64_t start_after_step) {
+  SyncRunRecordRequest request{
+      {}, transaction.stream, transaction.epoch, transaction.record, start_after_step};
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  auto replies = co_await leaders_.CallAllShards(request, deadline);
+  transaction.replies.clear();
+  for (Result<SyncRunRecordReply>& reply : replies) {
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    if (reply->newer_record) {
+      // Either this leader is deposed, or a recovery has lost the end of this shard's log.
+      auto proposal = context_.Propose(DecideRunRecordCommand{
+          request.stream, request.epoch, request.record.revision, *reply->newer_record});
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await proposal);
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "the run record of stream {:?} is being recovered", request.stream);
+    }
+    transaction.replies.push_back(std::move(*reply));
+  }
+  co_return Status();
+}
+
+Task<Status> RunCoordinator::CommitRecord(Transaction& transaction, RunRecord record) {
+  record.revision = transaction.record.revision + 1;
+  auto proposal = context_.Propose(DecideRunRecordCommand{transaction.stream, transaction.epoch,
+                                                          transaction.record.revision, record});
+  const Result<EmptyReply> result = co_await proposal;
+  transaction.record = std::move(record);
+  Status status = result.status();
+  if (status.ok()) status = co_await SyncShards(transaction);
+  // The revision must reach every shard, even if the caller does not repeat its request.
+  if (!status.ok()) ScheduleUpdate(transaction.stream);
+  co_return status;
+}
+
+Task<Result<RunState>> RunCoordinator::GetRun(GetRunRequest request) {
+  return RunTransaction(request.stream, &RunCoordinator::DescribeRun, request);
+}
+
+Task<Result<RunState>> RunCoordinator::DescribeRun(Transaction& transaction,
+                                                   GetRunRequest /*request*/) {
+  const RunDefinition& run = transaction.record.run;
+  co_return RunState{{run.id, run.resume_step, run.name_count, transaction.record.rollback_count},
+                     transaction.epoch};
+}
+
+Task<Result<std::optional<Run>>> RunCoordinator::BeginRun(BeginRunRequest request) {
+  return RunTransaction(request.stream, &RunCoordinator::DecideRun, request);
+}
+
+Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transaction,
+                                                           BeginRunRequest request) {
+  const RunRecord& current = transaction.record;
+  if (transaction.settings.deletion_epoch > request.call_epoch) co_return std::optional<Run>();
+  if (current.run.id != request.previous_run) {
+    for (const auto& [run, start_time] : context_.state().runs().GetStream(request.stream).runs) {
+      if (run.token != request.token) continue;
+      if (run.id == current.run.id) co_return std::optional(Run{run.id, run.resume_step});
+      co_return MakeError(ErrorCode::kFenced, "run {} of stream {:?} has been replaced by run {}",
+                          run.id, request.stream, current.run.id);
+    }
+    co_return std::optional<Run>();
+  }
+
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await FenceRun(transaction));
+  const auto found = co_await search_.FindResumeStep(request.stream, request.name_count);
+  ROSTRUM_CO_RETURN_IF_ERROR(found);
+  RunRecord record = current;
+  record.is_fenced = false;
+  const Status refusal = found->step ? Status() : CheckFirstStart(request, current, *found);
+  if (!refusal.ok()) {
+    // A stream that still has no run accepts puts again.
+    if (current.run.id == 0) ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
+    co_return refusal;
+  }
+
+  const Revision revision = current.revision + 1;
+  record.run = {current.run.id + 1, revision, request.token, request.name_count, found->step};
+  if (current.run.id != 0 || found->has_versions) {
+    ++record.rollback_count;
+    record.rollback = {revision, MakeStreamPatterns(request.stream), found->step};
+    for (const SyncRunRecordReply& reply : transaction.replies) {
+      record.rollback.log_times.push_back(reply.log_time);
+    }
+  }
+  if (!record.oldest_complete_step || found->step < record.oldest_complete_step) {
+    record.oldest_complete_step = found->step;
+  }
+  record.newest_complete_step = found->step;
+  record.completed_steps.clear();
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
+  ScheduleUpdate(request.stream);
+  co_return std::optional(Run{record.run.id, record.run.resume_step});
+}
+
+// Afterwards no put commits, no step retires for keep_steps, and the complete steps are final.
+Task<Status> RunCoordinator::FenceRun(Transaction& transaction) {
+  while (true) {
+    Result<std::vector<int64_t>> steps = co_await CollectCompleteSteps(transaction);
+    ROSTRUM_CO_RETURN_IF_ERROR(steps);
+    if (transaction.record.is_fenced && steps->empty()) co_return Status();
+    RunRecord record = transaction.record;
+    record.is_fenced = true;
+    record.floor = {};
+    AddCompleteSteps(std::move(*steps), record);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
+  }
+}
+
+Task<Result<EmptyReply>> RunCoordinator::RollBack(RollBackRequest request) {
+  return RunTransaction(std::string(GetStreamName(request.pattern)),
+                        &RunCoordinator::DecideRollback, request);
+}
+
+Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction,
+                                                        RollBackRequest request) {
+  if (request.clocks.size() != transaction.replies.size()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the request has {} clocks for {} shards",
+                        request.clocks.size(), transaction.replies.size());
+  }
+  RunRecord record = transaction.record;
+  record.rollback = {record.revision + 1, {request.pattern}, request.step};
+  Epoch call_epoch{};
+  for (const ShardClock& clock : request.clocks) {
+    record.rollback.log_times.push_back(clock.log_time);
+    call_epoch = std::max(call_epoch, clock.applied_epoch);
+  }
+  // A repeated or delayed request must not send a second event.
+  const bool is_repeat = std::ranges::any_of(
+      context_.state().runs().GetStream(transaction.stream).rollbacks,
+      [&](const Rollback& earlier) { return Includes(earlier, record.rollback); });
+  if (is_repeat || transaction.settings.deletion_epoch > call_epoch) co_return EmptyReply{};
+
+  ++record.rollback_count;
+  record.floor = {};
+  if (request.step < record.oldest_complete_step &&
+      std::ranges::count(MakeStreamPatterns(transaction.stream), request.pattern) > 0) {
+    record.oldest_complete_step.reset();
+  }
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
+  ScheduleUpdate(transaction.stream);
+  co_return EmptyReply{};
+}
+
+// Each name's steps increase, so once all names have a step, the counts of lower steps are final.
+Task<Result<std::vector<int64_t>>> RunCoordinator::CollectCompleteSteps(Transaction& transaction) {
+  std::vector<int64_t> steps;
+  int64_t counted_step = kMinStep;  // Earlier pages had no complete step up to here.
+  bool is_repeat = false;
+  while (true) {
+    PendingSteps totals;
+    int64_t page_end = kMaxStep;  // Every shard has reported up to here.
+    for (const SyncRunRecordReply& reply : transaction.replies) {
+      for (const auto& [step, count] : reply.pending_steps) totals[step] += count;
+      if (reply.pending_steps.size() == SyncRunRecordReply::kMaxStepCount) {
+        page_end = std::min(page_end, reply.pending_steps.rbegin()->first);
+      }
+    }
+    for (const auto& [step, count] : totals) {
+      if (step <= page_end && count >= transaction.record.run.name_count) steps.push_back(step);
+    }
+    if (steps.empty() ? page_end == kMaxStep : is_repeat || counted_step == kMinStep) {
+      co_return steps;
+    }
+    // The earlier pages were read before a step on this one was complete, so they were not final.
+    is_repeat |= !steps.empty();
+    counted_step = steps.empty() ? page_end : kMinStep;
+    steps.clear();
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await SyncShards(transaction, counted_step));
+  }
+}
+
+void RunCoordinator::ScheduleUpdate(const std::string& stream) {
+  if (requested_updates_.insert_or_assign(stream, true).second) tasks_.Spawn(RunUpdates(stream));
+  update_requested_.NotifyAll();
+}
+
+Task<> RunCoordinator::RunUpdates(std::string stream) {
+  EventLoop& loop = context_.loop();
+  const Duration retry_delay = context_.GetFailureTimeout() / 4;
+  bool& is_requested = requested_updates_.at(stream);
+  co_await Sleep(loop, Duration::zero());  // The caller may be applying a log entry.
+  while (std::exchange(is_requested, false)) {
+    const auto delay = co_await RunTransaction(stream, &RunCoordinator::UpdateSteps, retry_delay);
+    co_await Sleep(loop, delay.ok() ? kMinUpdateInterval : context_.GetRetryDelay());
+    if (delay.ok() && !*delay) continue;
+    const TimePoint update_time = loop.MakeDeadline(delay.ok() ? **delay : Duration::zero());
+    while (!is_requested && !loop.HasPassed(update_time)) {
+      co_await update_requested_.Wait(update_time);
+    }
+    is_requested = true;
+  }
+  requested_updates_.erase(stream);
+}
+
+Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& transaction,
+                                                                  Duration retry_delay) {
+  std::optional<Duration> delay;
+  if (transaction.record.run.id == 0) co_return delay;
+  const Result<std::vector<int64_t>> steps = co_await CollectCompleteSteps(transaction);
+  ROSTRUM_CO_RETURN_IF_ERROR(steps);
+  RunRecord record = transaction.record;
+  AddCompleteSteps(*steps, record);
+  // Every shard had applied the closure when it reported.
+  record.is_final = transaction.settings.state == StreamState::kClosed && steps->empty();
+
+  const std::optional<uint64_t> keep_steps = transaction.settings.options.keep_steps;
+  if (keep_steps && record.newest_complete_step && !record.is_fenced) {
+    // The shards are asked again, because a version can be lost before its step completes.
+    const auto floor =
+        co_await search_.FindFloor(transaction.stream, *record.newest_complete_step, *keep_steps);
+    ROSTRUM_CO_RETURN_IF_ERROR(floor);
+    if (floor->step && (floor->step > record.floor.step || keep_steps != record.floor.keep_steps)) {
+      record.floor = {*floor->step, *keep_steps};
+    }
+    if (floor->has_skipped_step) delay = retry_delay;
+  }
+  if (!steps->empty()) delay = Duration::zero();  // They may have been only the first page.
+  if (!steps->empty() || record.is_final != transaction.record.is_final ||
+      record.floor != transaction.record.floor) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
+  }
+  co_return delay;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "directory/runs/leader/step_search.h"
+
+namespace rostrum {
+
+// Changes the RunRecords of the streams whose home is this shard. All that it decides is in the
+// log, so a new leader continues by sending the records again.
+class RunCoordinator {
+ public:
+  RunCoordinator(const LeaderContext& context, LeaderClient& leaders, StepSearch& search);
+
+  Task<Result<RunState>> GetRun(GetRunRequest request);
+  Task<Result<std::optional<Run>>> BeginRun(BeginRunRequest request);
+  Task<Result<EmptyReply>> RollBack(RollBackRequest request);
+
+  // Brings complete steps, floors and every shard's copy up to date in the background.
+  void ScheduleUpdate(const std::string& stream);
+
+ private:
+  // A sequence of changes to one stream's record. A stream has one at a time.
+  struct Transaction {
+    std::string stream;
+    Epoch epoch{};
+    StreamEntry settings;  // At `epoch`.
+    RunRecord record;      // Every shard has applied it.
+    std::vector<SyncRunRecordReply> replies;
+  };
+
+  // Calls `operation(transaction, request)` once the stream's earlier transactions have ended.
+  template <typename Reply, typename Request>
+  Task<Result<Reply>> RunTransaction(std::string stream,
+                                     Task<Result<Reply>> (RunCoordinator::*operation)(Transaction&,
+                                                                                      Request),
+                                     Request request);
+  Transaction ReadRecord(const std::string& stream) const;
+  Task<Status> SyncShards(Transaction& transaction, int64_t start_after_step = kMinStep);
+  // Commits `record` as the next revision, and returns once every shard has applied it.
+  Task<Status> CommitRecord(Transaction& transaction, RunRecord record);
+
+  Task<Result<RunState>> DescribeRun(Transaction& transaction, GetRunRequest request);
+  Task<Result<std::optional<Run>>> DecideRun(Transaction& transaction, BeginRunRequest request);
+  Task<Status> FenceRun(Transaction& transaction);
+  Task<Result<EmptyReply>> DecideRollback(Transaction& transaction, RollBackRequest request);
+
+  // Returns the lowest pending steps that have reached the run's name_count.
+  Task<Result<std::vector<int64_t>>> CollectCompleteSteps(Transaction& transaction);
+  Task<> RunUpdates(std::string stream);
+  // Returns the delay of the next update, if one is needed although no shard reports.
+  Task<Result<std::optional<Duration>>> UpdateSteps(Transaction& transaction, Duration retry_delay);
+
+  const LeaderContext& context_;
+  LeaderClient& leaders_;
+  StepSearch& search_;
+  std::set<std::string> locked_streams_;
+  Notifier unlocked_;
+  // Has the streams for which RunUpdates runs. The value is true if another update is requested.
+  std::map<std::string, bool> requested_updates_;
+  Notifier update_requested_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

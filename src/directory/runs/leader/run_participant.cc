@@ -1,0 +1,95 @@
+#include "directory/runs/leader/run_participant.h"
+
+#include <chrono>
+#include <utility>
+
+#include "base/errors.h"
+#include "directory/runs/state/step_counter.h"
+
+namespace rostrum {
+namespace {
+
+constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
+
+}  // namespace
+
+RunParticipant::RunParticipant(const LeaderContext& context, LeaderClient& leaders)
+    : context_(context), leaders_(leaders) {
+  // The previous leader may have failed before its last report.
+  for (const auto& [stream, runs] : context.state().runs().streams()) {
+    if (runs.record.run.id != 0) ScheduleReport(stream);
+  }
+}
+
+Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest request) {
+  const RunTable& table = context_.state().runs();
+  // The record announces the rollback to subscriptions, so the versions retire first.
+  if (request.record.rollback.revision > table.GetStream(request.stream).record.revision) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await RetireRolledBackVersions(request.record.rollback));
+  }
+  if (request.record.revision > table.GetStream(request.stream).record.revision) {
+    auto proposal =
+        context_.Propose(ApplyRunRecordCommand{request.stream, request.epoch, request.record});
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await proposal);
+  } else {
+    // A deposed leader would omit commits that its successor has reported.
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
+  }
+
+  const StreamRuns& runs = table.GetStream(request.stream);
+  SyncRunRecordReply reply{.log_time = context_.state().time()};
+  if (runs.record.revision > request.record.revision) reply.newer_record = runs.record;
+  for (auto entry = runs.pending_steps.upper_bound(request.start_after_step);
+       entry != runs.pending_steps.end() &&
+       reply.pending_steps.size() < SyncRunRecordReply::kMaxStepCount;
+       ++entry) {
+    reply.pending_steps.insert(reply.pending_steps.end(), *entry);
+  }
+  co_return reply;
+}
+
+Task<Status> RunParticipant::RetireRolledBackVersions(const Rollback& rollback) {
+  const GroupId shard = context_.shard();
+  for (const std::string& pattern : rollback.patterns) {
+    RetireAfterStepRequest request{shard, pattern, rollback.step.value_or(kMinStep),
+                                   rollback.log_times.at(ToInteger(shard))};
+    while (true) {
+      auto proposal = context_.Propose(request);
+      Result<RetireAfterStepRequest::Reply> cursor = co_await proposal;
+      ROSTRUM_CO_RETURN_IF_ERROR(cursor);
+      if (!*cursor) break;
+      request.cursor = std::move(**cursor);
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<StepCounts>> RunParticipant::CountSteps(CountStepsRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
+  StepCounter counter(context_.state(), std::move(request));
+  while (counter.CountNextSlice()) co_await Sleep(context_.loop(), Duration::zero());
+  co_return counter.counts();
+}
+
+void RunParticipant::ScheduleReport(std::string_view stream) {
+  if (const auto entry = due_reports_.find(stream); entry != due_reports_.end()) {
+    entry->second = true;
+    return;
+  }
+  due_reports_.emplace(stream, true);
+  tasks_.Spawn(SendReports(std::string(stream)));
+}
+
+Task<> RunParticipant::SendReports(std::string stream) {
+  const ReportStepsRequest request{context_.state().map().GetShard(stream), stream};
+  bool& is_due = due_reports_.at(stream);
+  co_await Sleep(context_.loop(), Duration::zero());  // The caller may be applying a log entry.
+  while (std::exchange(is_due, false)) {
+    const Result<EmptyReply> reply = co_await leaders_.Call(request.shard, request, kNoDeadline);
+    is_due |= !reply.ok();
+    co_await Sleep(context_.loop(), reply.ok() ? kMinReportInterval : context_.GetFailureTimeout());
+  }
+  due_reports_.erase(stream);
+}
+
+}  // namespace rostrum

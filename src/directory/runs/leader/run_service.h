@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "directory/runs/leader/floor_sweeper.h"
+#include "directory/runs/leader/run_coordinator.h"
+#include "directory/runs/leader/run_participant.h"
+
+namespace rostrum {
+
+// Routes a shard leader's requests and applied commands to the components of runs, for one term.
+class RunService {
+ public:
+  RunService(const LeaderContext& context, LeaderClient& leaders)
+      : context_(context),
+        search_(context, leaders),
+        coordinator_(context, leaders, search_),
+        participant_(context, leaders),
+        floor_sweeper_(context) {}
+
+  auto Serve(GetRunRequest request) { return coordinator_.GetRun(std::move(request)); }
+  auto Serve(BeginRunRequest request) { return coordinator_.BeginRun(std::move(request)); }
+  auto Serve(RollBackRequest request) { return coordinator_.RollBack(std::move(request)); }
+  auto Serve(FindCompleteStepRequest request) {
+    return search_.FindCompleteStep(std::move(request));
+  }
+  auto Serve(SyncRunRecordRequest request) { return participant_.SyncRecord(std::move(request)); }
+  auto Serve(CountStepsRequest request) { return participant_.CountSteps(std::move(request)); }
+  Task<Result<EmptyReply>> Serve(ReportStepsRequest request);
+
+  void OnCommandApplied(const ShardCommand& command);
+
+ private:
+  const LeaderContext& context_;
+  StepSearch search_;
+  RunCoordinator coordinator_;
+  RunParticipant participant_;
+  FloorSweeper floor_sweeper_;
+};
+
+}  // namespace rostrum

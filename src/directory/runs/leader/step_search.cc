@@ -1,0 +1,156 @@
+#include "directory/runs/leader/step_search.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+constexpr uint32_t kMinPageSize = 8;
+constexpr uint32_t kMaxPageSize = 1024;
+// Ranks are rarely further apart, so the first request usually ends the search.
+constexpr uint32_t kExpectedIncompleteStepCount = 2;
+constexpr int kMaxSearchCount = 4;
+
+void AddCount(const StepCount& count, StepCount& total) {
+  total.readable_count += count.readable_count;
+  total.regenerable_count += count.regenerable_count;
+  total.undecided_count += count.undecided_count;
+  total.lost_count += count.lost_count;
+  total.unassessed_count += count.unassessed_count;
+  total.run_name_count = std::max(total.run_name_count, count.run_name_count);
+}
+
+}  // namespace
+
+Task<Result<std::optional<int64_t>>> StepSearch::FindCompleteStep(FindCompleteStepRequest request) {
+  const SearchKey key(request.pattern, request.name_count);
+  const auto [entry, is_idle] = next_results_.try_emplace(key);
+  if (!entry->second) entry->second.emplace(context_.loop());
+  const SharedResult result = *entry->second;
+  if (is_idle) tasks_.Spawn(RunSharedSearches(key));
+  co_return co_await AwaitValue(result);
+}
+
+Task<> StepSearch::RunSharedSearches(SearchKey key) {
+  const Query query{
+      .patterns = {key.first}, .name_count = key.second, .uses_run_name_counts = false};
+  while (next_results_.at(key)) {
+    const SharedResult result = *std::exchange(next_results_.at(key), std::nullopt);
+    const Result<ResumeStep> found = co_await FindUsableStep(query);
+    if (!found.ok()) {
+      result.SetValue(found.status());
+    } else if (!found->step && found->lost_step) {
+      // A caller that is told of no step starts again, and retires everything (I16).
+      result.SetValue(MakeError(ErrorCode::kLost,
+                                "every step that {} names of {:?} have has a lost version; the "
+                                "newest is step {}",
+                                key.second, key.first, *found->lost_step));
+    } else {
+      result.SetValue(found->step);
+    }
+  }
+  next_results_.erase(key);
+}
+
+Task<Result<StepSearch::ResumeStep>> StepSearch::FindResumeStep(std::string stream,
+                                                                uint64_t name_count) {
+  const Query query{.patterns = MakeStreamPatterns(stream), .name_count = name_count};
+  co_return co_await FindUsableStep(query);
+}
+
+Task<Result<StepSearch::Floor>> StepSearch::FindFloor(std::string stream,
+                                                      int64_t newest_complete_step,
+                                                      uint64_t keep_steps) {
+  const Query query{.patterns = MakeStreamPatterns(stream),
+                    .name_count = UINT64_MAX,
+                    .max_step = newest_complete_step,
+                    .step_count = keep_steps,
+                    .requires_readable_step = true};
+  const Result<Outcome> outcome = co_await SearchSteps(query);
+  ROSTRUM_CO_RETURN_IF_ERROR(outcome);
+  co_return Floor{outcome->step, outcome->skipped_step.has_value()};
+}
+
+Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& query) {
+  Result<Outcome> outcome = co_await SearchSteps(query);
+  // A candidate usually retires because a higher step has completed, which the search had passed.
+  for (int count = 1; count < kMaxSearchCount && outcome.ok() && outcome->has_raced_retention;
+       ++count) {
+    outcome = co_await SearchSteps(query);
+  }
+  ROSTRUM_CO_RETURN_IF_ERROR(outcome);
+  if (!outcome->is_decided) {
+    // A lower step would be wrong too, because the caller retires the versions above it.
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "step {} of {:?} has versions that are not lost, but no holder of them "
+                        "returned before the timeout",
+                        outcome->step.value(), query.patterns.front());
+  }
+  co_return ResumeStep{outcome->step, outcome->skipped_step, outcome->has_versions};
+}
+
+Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
+  CountStepsRequest request{.patterns = query.patterns, .limit = kMinPageSize};
+  Outcome outcome;
+  uint64_t remaining_count = query.step_count;
+  std::optional<int64_t> candidate;  // It had enough versions, which were not assessed.
+  for (std::optional<int64_t> max_step = query.max_step; max_step;) {
+    request.max_step = *max_step;
+    request.assessed_step_count =
+        std::min<uint64_t>(remaining_count, kMaxPageSize) + kExpectedIncompleteStepCount;
+    request.limit = std::max(request.limit, request.assessed_step_count);
+    const Result<StepCounts> totals = co_await CountSteps(request, max_step);
+    ROSTRUM_CO_RETURN_IF_ERROR(totals);
+    request.limit = std::min(4 * request.limit, kMaxPageSize);
+    outcome.has_versions |= !totals->empty();
+
+    for (const auto& [step, total] : *totals) {
+      const bool has_run = query.uses_run_name_counts && total.run_name_count != 0;
+      const uint64_t name_count = has_run ? total.run_name_count : query.name_count;
+      if (total.GetTotal() < name_count) continue;
+      outcome.has_raced_retention |= std::exchange(candidate, std::nullopt).value_or(step) != step;
+      if (total.unassessed_count > 0) {
+        max_step = candidate = step;
+        break;
+      }
+      const uint64_t usable_count =
+          query.requires_readable_step ? total.readable_count : total.GetTotal() - total.lost_count;
+      if (usable_count < name_count) {
+        outcome.skipped_step = outcome.skipped_step.value_or(step);
+      } else if (--remaining_count == 0) {
+        outcome.step = step;
+        outcome.is_decided = total.readable_count + total.regenerable_count >= name_count;
+        co_return outcome;
+      }
+    }
+  }
+  outcome.has_raced_retention |= candidate.has_value();
+  co_return outcome;
+}
+
+Task<Result<StepCounts>> StepSearch::CountSteps(CountStepsRequest& request,
+                                                std::optional<int64_t>& next_max_step) {
+  const ClusterSnapshot& snapshot = context_.view().snapshot();
+  request.epoch = std::max(snapshot.map->epoch, context_.state().map().epoch);
+  request.suspects.assign(snapshot.suspects.begin(), snapshot.suspects.end());
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  const auto pages = co_await leaders_.CallAllShards(request, deadline);
+
+  StepCounts totals;
+  int64_t min_counted_step = kMinStep;  // Every shard has counted down to here.
+  for (const Result<StepCounts>& page : pages) {
+    ROSTRUM_CO_RETURN_IF_ERROR(page);
+    for (const auto& [step, count] : *page) AddCount(count, totals[step]);
+    if (page->size() == request.limit) {
+      min_counted_step = std::max(min_counted_step, page->rbegin()->first);
+    }
+  }
+  totals.erase(totals.upper_bound(min_counted_step), totals.end());
+  next_max_step.reset();
+  if (min_counted_step != kMinStep) next_max_step = min_counted_step - 1;
+  co_return totals;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/future.h"
+#include "cluster/leader_client.h"
+#include "directory/leader_context.h"
+#include "protocol/run_messages.h"
+
+namespace rostrum {
+
+// Finds the newest complete steps from the counts of every shard. Its tasks fail with kUnavailable
+// if a shard does not answer, or if the result depends on an undecided version.
+class StepSearch {
+ public:
+  struct ResumeStep {
+    std::optional<int64_t> step;       // The newest one that can be read, or regenerated.
+    std::optional<int64_t> lost_step;  // The newest higher one that is complete with lost versions.
+    bool has_versions = false;         // Some live version has a step.
+  };
+
+  struct Floor {
+    std::optional<int64_t> step;
+    bool has_skipped_step = false;  // It could rise without a put, once versions become readable.
+  };
+
+  StepSearch(const LeaderContext& context, LeaderClient& leaders)
+      : context_(context), leaders_(leaders) {}
+
+  // Concurrent callers share a search that begins after all of them have called.
+  Task<Result<std::optional<int64_t>>> FindCompleteStep(FindCompleteStepRequest request);
+  // Judges each step by the name_count of its run, or by `name_count` if the stream has had none.
+  Task<Result<ResumeStep>> FindResumeStep(std::string stream, uint64_t name_count);
+  // Returns the `keep_steps`th readable step from `newest_complete_step` downwards.
+  Task<Result<Floor>> FindFloor(std::string stream, int64_t newest_complete_step,
+                                uint64_t keep_steps);
+
+ private:
+  struct Query {
+    std::vector<std::string> patterns;
+    uint64_t name_count = 0;
+    bool uses_run_name_counts = true;
+    int64_t max_step = kMaxStep;
+    uint64_t step_count = 1;              // The search ends at this many usable steps.
+    bool requires_readable_step = false;  // If false, a step that may become readable is usable.
+  };
+
+  struct Outcome {
+    std::optional<int64_t> step;
+    bool is_decided = true;
+    std::optional<int64_t> skipped_step;  // The newest that has enough versions, but is unusable.
+    bool has_versions = false;
+    bool has_raced_retention = false;  // A candidate retired between two requests.
+  };
+
+  using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.
+  using SharedResult = Future<Result<std::optional<int64_t>>>;
+
+  Task<> RunSharedSearches(SearchKey key);
+  Task<Result<ResumeStep>> FindUsableStep(const Query& query);
+  Task<Result<Outcome>> SearchSteps(const Query& query);
+  // Sums the replies, and omits the steps that some shard has not reached. Sets `next_max_step` if
+  // there may be lower steps.
+  Task<Result<StepCounts>> CountSteps(CountStepsRequest& request,
+                                      std::optional<int64_t>& next_max_step);
+
+  const LeaderContext& context_;
+  LeaderClient& leaders_;
+  // Has the keys with a running search. The value is for the callers that await the next one.
+  std::map<SearchKey, std::optional<SharedResult>> next_results_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "directory/runs/state/run_commands.h"
+#include "directory/state/catalog.h"
+#include "directory/subscription/event_source.h"
+#include "protocol/cluster_map.h"
+#include "protocol/run_messages.h"
+
+namespace rostrum {
+
+// What one shard knows about the runs of a stream. Snapshots store it, so only append to it.
+struct StreamRuns {
+  struct StartedRun {
+    RunDefinition definition;
+    Duration start_time{};  // The log time after which this shard's commits belong to the run.
+  };
+
+  RunRecord decided_record;  // Only on the home shard.
+  RunRecord record;          // The one in effect on this shard.
+  std::vector<StartedRun> runs;
+  std::vector<Rollback> rollbacks;  // Oldest first.
+  PendingSteps pending_steps;
+  std::set<int64_t> incomplete_steps;  // Below the newest complete step, and with live versions.
+};
+
+// The replicated state of runs on one shard: the fence, the step counts and the rollbacks.
+class RunTable {
+ public:
+  // Beyond this, the oldest two rollbacks of a stream reach a subscription as one event.
+  static constexpr size_t kMaxRollbackCount = 1024;
+
+  using StreamMap = std::map<std::string, StreamRuns, std::less<>>;
+
+  RunTable(const Duration& time, const ClusterMap& map, Catalog& catalog)
+      : time_(time), map_(map), catalog_(catalog) {}
+
+  // Has the streams that have had a run or a rollback.
+  const StreamMap& streams() const { return streams_; }
+  // `name` is an object name, a pattern or a stream.
+  const StreamRuns& GetStream(std::string_view name) const;
+
+  Result<EmptyReply> Apply(const DecideRunRecordCommand& command);
+  Result<EmptyReply> Apply(const ApplyRunRecordCommand& command);
+  void DeleteStream(const std::string& stream) { streams_.erase(stream); }
+
+  // Checks a put's run and step. An error is final for the put.
+  Status CheckCommit(const std::string& name, std::optional<NameId> name_id,
+                     const VersionMetadata& metadata) const;
+  void CountCommit(VersionId id);
+  // Call before a rollback retires the version.
+  void CountRollback(VersionId id);
+
+  // Run 0 has the name_count of the run that replaced it.
+  RunDefinition GetRunOf(VersionId id) const;
+  // True if `keep_steps` newer steps than that of the version are complete and were found readable.
+  bool IsBelowFloor(VersionId id, uint64_t keep_steps) const;
+  // True if `step` was rolled back, and the name has not reached it again.
+  bool IsAwaitingRepeat(const NameRow& name, int64_t step) const;
+  StepCompleteness GetCompleteness(std::string_view name, int64_t step) const;
+
+  void RestoreStreams(StreamMap streams) { streams_ = std::move(streams); }
+
+ private:
+  Status CheckNotDeleted(const std::string& stream, Epoch call_epoch) const;
+  bool HasLiveVersion(const std::string& stream, int64_t step) const;
+  void DecidePendingSteps(const std::string& stream, StreamRuns& runs) const;
+
+  const Duration& time_;
+  const ClusterMap& map_;
+  Catalog& catalog_;
+  StreamMap streams_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,97 @@
+#include "directory/runs/state/step_counter.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "protocol/names.h"
+
+namespace rostrum {
+
+StepCounter::StepCounter(const ShardState& state, CountStepsRequest request)
+    : state_(state),
+      catalog_(state.catalog()),
+      request_(std::move(request)),
+      cursor_{.step = request_.max_step} {}
+
+bool StepCounter::CountNextSlice() {
+  visit_count_ = 0;
+  for (; pattern_index_ < request_.patterns.size(); ++pattern_index_) {
+    const std::string& pattern = request_.patterns[pattern_index_];
+    const std::string_view stream = GetStreamName(pattern);
+    const bool is_whole_stream = std::string_view(pattern).substr(stream.size()) == "/*";
+    if (!(is_whole_stream ? CountIndexedSteps(stream) : CountNames(pattern))) return true;
+    cursor_ = {.step = request_.max_step};
+  }
+  return false;
+}
+
+bool StepCounter::CountIndexedSteps(std::string_view stream) {
+  const StepIndex::StepMap& steps = catalog_.steps().GetSteps(stream);
+  for (auto entry = std::make_reverse_iterator(steps.upper_bound(cursor_.step));
+       entry != steps.rend(); ++entry, ++cursor_.step_count) {
+    const auto& [step, ids] = *entry;
+    if (std::exchange(cursor_.step, step) != step) cursor_.version = {};
+    StepCount* count = FindCount(ids[0]);
+    if (count == nullptr) break;
+    if (cursor_.step_count >= request_.assessed_step_count) {
+      count->unassessed_count += ids.size();
+      continue;
+    }
+    for (const auto* id = std::ranges::lower_bound(ids, cursor_.version); id != ids.end(); ++id) {
+      cursor_.version = *id;
+      if (visit_count_ >= kSliceSize) return false;
+      AssessVersion(*id, *count);
+    }
+  }
+  return true;
+}
+
+bool StepCounter::CountNames(const std::string& pattern) {
+  std::string last_name;
+  catalog_.VisitNames(pattern, cursor_.last_name, [&](NameId name) {
+    const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, request_.max_step);
+    for (size_t index = ids.size(); index-- > 0;) {
+      StepCount* count = FindCount(ids[index]);
+      if (count == nullptr) break;
+      AssessVersion(ids[index], *count);
+    }
+    if (++visit_count_ >= kSliceSize) last_name = catalog_.GetName(name).name();
+    return last_name.empty();
+  });
+  cursor_.last_name = std::move(last_name);
+  return cursor_.last_name.empty();
+}
+
+StepCount* StepCounter::FindCount(VersionId id) {
+  const auto [entry, is_new] = counts_.try_emplace(catalog_.GetVersion(id).step);
+  if (counts_.size() > request_.limit) {
+    const auto lowest = std::prev(counts_.end());
+    const bool is_lowest = entry == lowest;
+    counts_.erase(lowest);
+    if (is_lowest) return nullptr;
+  }
+  if (is_new) entry->second.run_name_count = state_.runs().GetRunOf(id).name_count;
+  return &entry->second;
+}
+
+void StepCounter::AssessVersion(VersionId id, StepCount& count) {
+  ++visit_count_;
+  const auto is_readable = [this](const Replica& replica) {
+    return GetPermissions(replica, state_.map()).is_readable &&
+           !std::ranges::binary_search(request_.suspects, replica.node);
+  };
+  const VersionRow& row = catalog_.GetVersion(id);
+  if (row.is_lost) {
+    ++count.lost_count;
+  } else if (std::ranges::any_of(row.replicas, is_readable)) {
+    ++count.readable_count;
+  } else if (const OutputRow* output = state_.lineage().FindRegenerableOutput(row.object);
+             output != nullptr && output->failure.empty()) {
+    ++count.regenerable_count;
+  } else {
+    ++count.undecided_count;
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,55 @@
+#include "node/session/run_handlers.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/names.h"
+
+namespace rostrum {
+
+RunHandlers::RunHandlers(SessionContext& context)
+    : loop_(context.loop),
+      view_(context.view),
+      leaders_(context.leaders),
+      handlers_(context.dispatcher) {
+  handlers_.Register(this, &RunHandlers::GetRun);
+  handlers_.Register(this, &RunHandlers::BeginRun);
+  handlers_.Register(this, &RunHandlers::FindCompleteStep);
+  handlers_.Register(this, &RunHandlers::RetireAfterStep);
+}
+
+template <RequestMessage Request>
+Task<Result<typename Request::Reply>> RunHandlers::CallHomeShard(std::string pattern,
+                                                                 Request request,
+                                                                 Duration timeout) {
+  const TimePoint deadline = loop_.MakeDeadline(timeout);
+  request.shard = view_.map().GetShard(GetStreamName(pattern));
+  while (true) {
+    auto reply = co_await leaders_.Call(request.shard, request, deadline);
+    if (reply.code() != ErrorCode::kUnavailable) co_return reply;
+    const Duration retry_delay = view_.settings().GetSuspicionTimeout() / 4;
+    co_await Sleep(loop_, std::min(retry_delay, loop_.GetTimeUntil(deadline)));
+    if (loop_.HasPassed(deadline)) co_return reply;
+  }
+}
+
+Task<Result<RunState>> RunHandlers::GetRun(session::GetRunRequest request) {
+  return CallHomeShard(request.stream, GetRunRequest{.stream = request.stream}, request.timeout);
+}
+
+Task<Result<std::optional<Run>>> RunHandlers::BeginRun(session::BeginRunRequest request) {
+  return CallHomeShard(request.shard_request.stream, request.shard_request, request.timeout);
+}
+
+Task<Result<std::optional<int64_t>>> RunHandlers::FindCompleteStep(
+    session::FindCompleteStepRequest request) {
+  const FindCompleteStepRequest search{{}, request.pattern, request.name_count, view_.map().epoch};
+  return CallHomeShard(request.pattern, search, request.timeout);
+}
+
+Task<Result<EmptyReply>> RunHandlers::RetireAfterStep(session::RetireAfterStepRequest request) {
+  const RollBackRequest rollback{{}, request.pattern, request.step, std::move(request.clocks)};
+  return CallHomeShard(request.pattern, rollback, request.timeout);
+}
+
+}  // namespace rostrum

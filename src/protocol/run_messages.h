@@ -1,0 +1,155 @@
+// Requests about runs and steps. All are idempotent. docs/runs.md describes the protocol.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/message.h"
+#include "protocol/records.h"
+#include "protocol/run_record.h"
+
+namespace rostrum {
+
+// The following four go to the stream's home shard, which is that of the name `stream`. After
+// kUnavailable, the caller repeats them.
+
+struct RunState {
+  RunStatus run;
+  Epoch epoch{};
+};
+
+// A linearizable read.
+struct GetRunRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "GetRun"};
+  using Reply = RunState;
+
+  GroupId shard{};
+  std::string stream;
+};
+
+// Replaces `previous_run`. The reply is empty, and the request has no effect, if another request
+// has replaced that run or the stream was deleted after `call_epoch`. Fails with kFenced if an
+// earlier request with the same `token` began a run that is no longer the current one.
+struct BeginRunRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "BeginRun"};
+  using Reply = std::optional<Run>;
+
+  GroupId shard{};
+  std::string stream;
+  uint64_t name_count = 0;
+  uint64_t token = 0;
+  RunId previous_run = 0;
+  Epoch call_epoch{};
+};
+
+struct RollBackRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RollBack"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string pattern;
+  int64_t step = 0;
+  std::vector<ShardClock> clocks;  // Versions that committed after these are not retired.
+};
+
+struct FindCompleteStepRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "FindCompleteStep"};
+  using Reply = std::optional<int64_t>;
+
+  GroupId shard{};
+  std::string pattern;
+  uint64_t name_count = 0;
+  Epoch epoch{};  // The answer reflects a map at least as new.
+};
+
+// Tells the home shard that the sender's pending steps have changed.
+struct ReportStepsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReportSteps"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string stream;
+};
+
+// The home shard sends the following two to every shard.
+
+// For each step of the current run above its newest complete step, the number of names that have
+// committed it. Loss and retention never lower a count.
+using PendingSteps = std::map<int64_t, uint64_t>;
+
+struct SyncRunRecordReply {
+  static constexpr size_t kMaxStepCount = 1024;
+
+  Duration log_time{};
+  PendingSteps pending_steps;             // The lowest kMaxStepCount above `start_after_step`.
+  std::optional<RunRecord> newer_record;  // Set if the shard has a higher revision.
+};
+
+// Returns once the shard has applied `record` or a newer one, and finished its rollback.
+struct SyncRunRecordRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "SyncRunRecord"};
+  using Reply = SyncRunRecordReply;
+
+  GroupId shard{};
+  std::string stream;
+  Epoch epoch{};  // The shard first applies this map, and refuses if it deleted the stream later.
+  RunRecord record;
+  int64_t start_after_step = kMinStep;
+};
+
+// Counts the names that have a live version of one step.
+struct StepCount {
+  uint64_t readable_count = 0;
+  uint64_t regenerable_count = 0;  // Readable once a recipe's worker has run.
+  // Neither readable nor lost: a get would wait for a holder to return, or for the loss.
+  uint64_t undecided_count = 0;
+  uint64_t lost_count = 0;
+  uint64_t unassessed_count = 0;
+  uint64_t run_name_count = 0;  // The name_count of the step's run; 0 if the stream has had none.
+
+  uint64_t GetTotal() const {
+    return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;
+  }
+  bool operator==(const StepCount&) const = default;
+};
+
+using StepCounts = std::map<int64_t, StepCount, std::greater<>>;
+
+// A linearizable read of the `limit` highest steps up to `max_step`.
+struct CountStepsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "CountSteps"};
+  using Reply = StepCounts;
+
+  GroupId shard{};
+  std::vector<std::string> patterns;  // No name matches two of them.
+  int64_t max_step = kMaxStep;
+  uint32_t limit = 0;
+  uint32_t assessed_step_count = 0;  // Below this many steps, versions may be left unassessed.
+  Epoch epoch{};                     // The shard first applies this map.
+  std::vector<NodeId> suspects;      // Sorted. Their replicas do not make a version readable.
+};
+
+namespace session {
+
+struct GetRunRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.GetRun"};
+  using Reply = RunState;
+
+  std::string stream;
+  Duration timeout{};
+};
+
+struct BeginRunRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.BeginRun"};
+  using Reply = std::optional<Run>;
+
+  rostrum::BeginRunRequest shard_request;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

@@ -1,0 +1,77 @@
+// The runs and rollbacks of a stream. Logs and snapshots store these, so only append to them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+inline constexpr int64_t kMinStep = std::numeric_limits<int64_t>::min();
+inline constexpr int64_t kMaxStep = std::numeric_limits<int64_t>::max();
+
+// Numbers the changes of one stream's RunRecord, from 1.
+using Revision = uint64_t;
+
+// Retires the versions of the matching names whose step exceeds `step`.
+struct Rollback {
+  Revision revision = 0;  // The first that has this rollback.
+  std::vector<std::string> patterns;
+  std::optional<int64_t> step;      // Without a value, every step is rolled back.
+  std::vector<Duration> log_times;  // By shard. Versions that committed later are not retired.
+};
+
+struct RunDefinition {
+  RunId id = 0;
+  Revision revision = 0;  // The first that has this run.
+  uint64_t token = 0;     // Of the BeginRunRequest.
+  uint64_t name_count = 0;
+  std::optional<int64_t> resume_step;
+};
+
+// `keep_steps` complete steps from `step` upwards have been found readable.
+struct RetentionFloor {
+  int64_t step = kMinStep;
+  uint64_t keep_steps = 0;
+
+  bool operator==(const RetentionFloor&) const = default;
+};
+
+// The stream's home shard commits each revision, and every shard applies it before the next one is
+// committed. So the record has only the latest run, rollback and complete steps.
+struct RunRecord {
+  Revision revision = 0;
+  RunDefinition run;
+  bool is_fenced = false;  // The next run is being decided. No put commits.
+  Rollback rollback;
+  uint64_t rollback_count = 0;
+  std::optional<int64_t> oldest_complete_step;  // Of all runs, unless it was rolled back.
+  std::optional<int64_t> newest_complete_step;
+  // The steps that completed when `newest_complete_step` last rose, in order. The other steps that
+  // it passed are incomplete.
+  std::vector<int64_t> completed_steps;
+  bool is_final = false;  // The stream is closed, and no further step completes.
+  RetentionFloor floor;
+};
+
+// For each stream, the revision of the last rollback that a subscription has delivered or skipped.
+using RollbackPositions = std::map<std::string, Revision, std::less<>>;
+
+struct RollbackEvent {
+  std::string stream;
+  Revision revision = 0;
+  std::optional<int64_t> step;
+};
+
+// Returns patterns that together match every name of `stream`.
+inline std::vector<std::string> MakeStreamPatterns(const std::string& stream) {
+  return {stream + "/*", stream};
+}
+
+}  // namespace rostrum
