@@ -15,7 +15,7 @@ namespace rostrum {
 namespace {
 
 constexpr std::array<char, 4> kMagic = {'R', 'S', 'T', 'X'};
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr uint64_t kWriteBytes = 4 * kMiB;
 
 struct Header {
@@ -91,9 +91,10 @@ Result<ArchiveReader> ArchiveReader::Open(const std::filesystem::path& path) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is not an archive from `rostrum export`",
                      path.string());
   }
-  if (header.format_version != kFormatVersion) {
-    return MakeError(ErrorCode::kInvalidArgument, "{:?} has format version {}; expected {}",
-                     path.string(), header.format_version, kFormatVersion);
+  if (header.format_version > kFormatVersion) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{:?} has format version {}; this release reads up to {}", path.string(),
+                     header.format_version, kFormatVersion);
   }
   reader.file_size_ = lseek(reader.file_.get(), 0, SEEK_END);
   Bytes encoded;

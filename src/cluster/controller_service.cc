@@ -1,10 +1,13 @@
 #include "cluster/controller_service.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "cluster/discovery.h"
 #include "cluster/map_changes.h"
 #include "cluster/raft_placement.h"
 #include "cluster/supervisor.h"
+#include "protocol/feature_level.h"
 
 namespace rostrum {
 namespace {
@@ -93,6 +96,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     writer_ = std::make_unique<MapWriter>(rpc_, view_, *group_, state_);
     const MapWriter::Change first_change = [this, is_cold_start](ClusterMap& map) {
       if (map.nodes.empty()) map = initial_map_;
+      map.feature_level = std::max(map.feature_level, kFeatureLevel);
       if (is_cold_start) {
         map.phase = SpacePhase::kRestarting;
         map.phase_epoch = map.epoch;  // Also if it interrupts an earlier cold start.

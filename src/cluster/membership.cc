@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include "base/errors.h"
 #include "base/log.h"
 #include "cluster/gossip_service.h"
 #include "cluster/leader_client.h"
 #include "cluster/map_changes.h"
 #include "cluster/space_initializer.h"
+#include "protocol/feature_level.h"
 
 namespace rostrum {
 namespace {
@@ -141,6 +143,7 @@ Task<Status> MembershipImpl::Join() {
 }
 
 Task<Status> MembershipImpl::TryJoin() {
+  ROSTRUM_CO_RETURN_IF_ERROR(CheckFeatureLevel("the space", view_.map().feature_level));
   JoinRequest request{options_.contact, process_};
   if (const NodeEntry* entry = view_.map().FindNode(rpc_.local_node())) {
     request.previous_incarnation = entry->incarnation;

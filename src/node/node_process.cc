@@ -13,6 +13,7 @@
 #include "base/tuning.h"
 #include "net/blocking_connect.h"
 #include "net/descriptor_budget.h"
+#include "node/feature_level_marker.h"
 #include "node/node.h"
 #include "node/node_log.h"
 #include "node/space_watcher.h"
@@ -96,6 +97,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
     return MakeError(ErrorCode::kAlreadyExists, "another process of node {:?} is using {}",
                      options_.name, directory.string());
   }
+  ROSTRUM_RETURN_IF_ERROR(RaiseFeatureLevelMarker(directory));
   const NetworkOptions network_options{.local_node = MakeNodeId(options_.name),
                                        .token = space_.token(),
                                        .listen = options_.listen,
@@ -111,6 +113,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       .disk_bytes = options_.disk_bytes,
       .max_copy_count = options_.max_copy_count,
       .directory = directory / "spill",
+      .on_unsupported_format = on_failure_,
       .use_huge_pages = options_.use_huge_pages,
       .use_frame_allocator = GetTuningValue("ROSTRUM_FRAME_ALLOCATOR", 0) != 0,
       .use_lru_eviction = options_.use_lru_eviction,

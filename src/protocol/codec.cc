@@ -18,17 +18,30 @@ uint64_t PackVarintBytes(uint64_t word) {
   return (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
 }
 
-}  // namespace
-
-void Encoder::WriteVarint(uint64_t value) {
-  if (value < kContinuationBit) return output_.push_back(static_cast<std::byte>(value));
-  std::array<std::byte, kMaxVarintBytes> bytes{};
+// Returns the end of the written bytes.
+std::byte* EncodeVarint(uint64_t value, std::array<std::byte, kMaxVarintBytes>& bytes) {
   std::byte* end = bytes.data();
   for (; value >= kContinuationBit; value >>= kBitsPerVarintByte) {
     *end++ = static_cast<std::byte>(value | kContinuationBit);
   }
   *end++ = static_cast<std::byte>(value);
-  output_.insert(output_.end(), bytes.data(), end);
+  return end;
+}
+
+}  // namespace
+
+void Encoder::WriteVarint(uint64_t value) {
+  if (value < kContinuationBit) return output_.push_back(static_cast<std::byte>(value));
+  std::array<std::byte, kMaxVarintBytes> bytes{};
+  output_.insert(output_.end(), bytes.data(), EncodeVarint(value, bytes));
+}
+
+void Encoder::WriteAggregatePrefix(size_t prefix_offset) {
+  const size_t fields_size = output_.size() - prefix_offset - 1;
+  std::array<std::byte, kMaxVarintBytes> bytes{};
+  std::byte* end = EncodeVarint(codec_internal::kAggregateSizeBias + fields_size, bytes);
+  output_[prefix_offset] = bytes.front();
+  output_.insert(output_.end() - static_cast<ptrdiff_t>(fields_size), bytes.data() + 1, end);
 }
 
 void Encoder::WriteByteString(ByteView bytes) {
@@ -73,6 +86,22 @@ ByteView Decoder::ReadByteString() {
     return {};
   }
   return std::exchange(input_, input_.subspan(size)).first(size);
+}
+
+Decoder::AggregateFrame Decoder::BeginAggregate(uint64_t schema_field_count) {
+  using codec_internal::kAggregateSizeBias;
+  const auto prefix = ReadValue<uint64_t>();
+  if (prefix < kAggregateSizeBias) {
+    if (prefix <= schema_field_count) return {.field_count = prefix};
+  } else if (const uint64_t size = prefix - kAggregateSizeBias; size <= input_.size()) {
+    return {.remaining_input = std::exchange(input_, input_.first(size)).subspan(size)};
+  }
+  MarkMalformed();
+  return {};
+}
+
+void Decoder::EndAggregate(const AggregateFrame& frame) {
+  if (!frame.field_count && !is_malformed_) input_ = frame.remaining_input;
 }
 
 void Decoder::MarkMalformed() {

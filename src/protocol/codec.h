@@ -6,10 +6,14 @@
 //   std::array, std::pair     the elements
 //   optional                  0, or 1 and the value
 //   variant                   alternative index, then the value
-//   aggregate                 field count, then the fields
+//   aggregate                 32 plus the size of the fields in bytes, then the fields
 //
 // Stored data stays readable if fields and alternatives are only ever appended: fields that the
-// input lacks keep their default values.
+// input lacks keep their default values, and fields that the schema lacks are skipped. A field that
+// must not be skipped needs a new feature level (protocol/feature_level.h).
+//
+// In version 1 of each format, an aggregate starts with its field count, which is below 32. Each
+// aggregate thus identifies its own encoding, and one log can hold the commands of both versions.
 #pragma once
 
 #include <algorithm>
@@ -29,6 +33,8 @@
 
 namespace rostrum {
 namespace codec_internal {
+
+inline constexpr uint64_t kAggregateSizeBias = 32;
 
 template <typename T, template <typename...> typename Template>
 inline constexpr bool kIsInstance = false;
@@ -81,14 +87,18 @@ class Encoder {
       WriteVarint(value.size());
       for (const auto& element : value) Write(element);
     } else {
-      WriteVarint(boost::pfr::tuple_size_v<T>);
+      const size_t prefix_offset = output_.size();
+      output_.emplace_back();
       if constexpr (!std::is_empty_v<T>) {
         boost::pfr::for_each_field(value, [this](const auto& field) { this->Write(field); });
       }
+      WriteAggregatePrefix(prefix_offset);
     }
   }
 
  private:
+  // Replaces the one byte that was reserved before the fields.
+  void WriteAggregatePrefix(size_t prefix_offset);
   void WriteVarint(uint64_t value);
   void WriteByteString(ByteView bytes);
 
@@ -144,6 +154,14 @@ class Decoder {
   Status Finish() const;
 
  private:
+  struct AggregateFrame {
+    std::optional<uint64_t> field_count;  // Only in version 1.
+    ByteView remaining_input;             // Only in later versions.
+  };
+
+  // Between these calls, the input ends with the aggregate if its size is known.
+  AggregateFrame BeginAggregate(uint64_t schema_field_count);
+  void EndAggregate(const AggregateFrame& frame);
   uint64_t ReadVarint(uint64_t max_value);
   ByteView ReadByteString();
   void MarkMalformed();
@@ -169,12 +187,13 @@ class Decoder {
 
   template <typename T>
   void ReadAggregate(T& value) {
-    [[maybe_unused]] const uint64_t field_count = ReadVarint(boost::pfr::tuple_size_v<T>);
+    const AggregateFrame frame = BeginAggregate(boost::pfr::tuple_size_v<T>);
     if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [&](auto& field, size_t index) {
-        if (index < field_count) this->Read(field);
+        if (frame.field_count ? index < *frame.field_count : !input_.empty()) this->Read(field);
       });
     }
+    EndAggregate(frame);
   }
 
   ByteView input_;
@@ -188,6 +207,13 @@ Bytes Encode(const T& value) {
   output.reserve(kInitialCapacity);
   Encoder(output).Write(value);
   return output;
+}
+
+// Returns a value that encodes as `aggregate` did in version 1, for bytes that can never change.
+// No field may be an aggregate.
+template <typename T>
+auto ToVersion1Aggregate(const T& aggregate) {
+  return std::pair(boost::pfr::tuple_size_v<T>, boost::pfr::structure_to_tuple(aggregate));
 }
 
 template <typename T>

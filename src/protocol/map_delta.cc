@@ -6,13 +6,14 @@ namespace rostrum {
 namespace {
 
 void CopyScalarFields(const ClusterMap& source, ClusterMap& destination) {
-  static_assert(boost::pfr::tuple_size_v<ClusterMap> == 10, "a delta must cover every field");
+  static_assert(boost::pfr::tuple_size_v<ClusterMap> == 11, "a delta must cover every field");
   destination.epoch = source.epoch;
   destination.is_ready = source.is_ready;
   destination.tolerated_failures = source.tolerated_failures;
   destination.failure_domain = source.failure_domain;
   destination.phase = source.phase;
   destination.phase_epoch = source.phase_epoch;
+  destination.feature_level = source.feature_level;
 }
 
 template <typename Map>

@@ -29,14 +29,21 @@ LogIndex GetLastIndex(const LogWrite& write) { return write.previous.index + wri
 
 Result<SegmentSummary> ReplaySegment(ByteView contents, StoredGroup& stored) {
   ByteView input = contents;
-  const Status header_status = ConsumeFileHeader(kFormat, input);
-  if (header_status.code() == ErrorCode::kCorruption) return SegmentSummary{};
-  ROSTRUM_RETURN_IF_ERROR(header_status);
-  SegmentSummary summary;
+  const Result<uint32_t> version = ConsumeFileHeader(kFormat, input);
+  if (version.code() == ErrorCode::kCorruption) return SegmentSummary{};
+  ROSTRUM_RETURN_IF_ERROR(version);
+  SegmentSummary summary{.has_older_format = *version < kFileFormatVersion};
   while (true) {
     summary.valid_size = contents.size() - input.size();
-    Result<LogWrite> write = Decode<LogWrite>(ConsumeRecord(input).value_or(ByteView()));
-    if (!write.ok()) return summary;
+    const std::optional<ByteView> record = ConsumeRecord(input);
+    if (!record) return summary;
+    Result<LogWrite> write = Decode<LogWrite>(*record);
+    // Its checksum is valid, so another release wrote it, and it must not be truncated (I17).
+    if (!write.ok()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "this release cannot decode the intact log record at offset {}",
+                       summary.valid_size);
+    }
     summary.max_index = std::max(summary.max_index, GetLastIndex(*write));
     stored.ApplyWrite(std::move(*write));
   }
@@ -138,10 +145,12 @@ Status LogFile::LoadSegment(uint64_t number, bool is_last, StoredGroup& stored) 
     return MakeSystemError("ftruncate " + path.string());
   }
   segments_.push_back({number, summary->max_index, summary->valid_size});
-  file_ = std::move(*file);
   allocated_size_ = summary->valid_size;
   // The last records of a killed process may exist only in the page cache.
-  return SyncData(file_);
+  ROSTRUM_RETURN_IF_ERROR(SyncData(*file));
+  // An older release would truncate new records in a segment of its own version.
+  file_ = summary->has_older_format ? FileDescriptor() : std::move(*file);
+  return {};
 }
 
 Status LogFile::CreateSegment() {

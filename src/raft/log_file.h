@@ -14,6 +14,7 @@ namespace rostrum::raft {
 
 struct SegmentSummary {
   uint64_t valid_size = 0;
+  bool has_older_format = false;
   LogIndex max_index{};  // The greatest last index that the log had after a write to the segment.
 };
 

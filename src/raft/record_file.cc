@@ -17,14 +17,13 @@
 namespace rostrum::raft {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
-
 // Stored in its in-memory representation.
 struct RecordHeader {
   uint64_t checksum = 0;
   uint64_t payload_size = 0;
 };
 
+// Its encoding never changes: a release that cannot decode it would take the file for corrupt.
 struct FileHeader {
   std::string format;
   uint32_t version = 0;
@@ -59,16 +58,17 @@ std::optional<ByteView> ConsumeRecord(ByteView& input) {
 }
 
 void AppendFileHeader(std::string_view format, Bytes& output) {
-  AppendRecord(Encode(FileHeader{std::string(format), kFormatVersion}), output);
+  AppendRecord(Encode(ToVersion1Aggregate(FileHeader{std::string(format), kFileFormatVersion})),
+               output);
 }
 
-Status ConsumeFileHeader(std::string_view format, ByteView& input) {
+Result<uint32_t> ConsumeFileHeader(std::string_view format, ByteView& input) {
   const Result<FileHeader> header = Decode<FileHeader>(ConsumeRecord(input).value_or(ByteView()));
   ROSTRUM_RETURN_IF_ERROR(header);
-  if (header->format == format && header->version == kFormatVersion) return {};
+  if (header->format == format && header->version <= kFileFormatVersion) return header->version;
   return MakeError(ErrorCode::kInvalidArgument,
-                   "a file has format {:?} version {}; this release reads {:?} version {}",
-                   header->format, header->version, format, kFormatVersion);
+                   "a file has format {:?} version {}; this release reads {:?} up to version {}",
+                   header->format, header->version, format, kFileFormatVersion);
 }
 
 Status ClassifyWriteError(Status status) {

@@ -13,6 +13,8 @@
 
 namespace rostrum::raft {
 
+inline constexpr uint32_t kFileFormatVersion = 2;
+
 void AppendRecord(ByteView payload, Bytes& output);
 
 // Removes the first record from `input` and returns its payload. Returns no value, and leaves
@@ -21,8 +23,9 @@ std::optional<ByteView> ConsumeRecord(ByteView& input);
 
 // The first record of a file names its format and version.
 void AppendFileHeader(std::string_view format, Bytes& output);
-// Returns kCorruption for a damaged header, and kInvalidArgument for another format or version.
-Status ConsumeFileHeader(std::string_view format, ByteView& input);
+// Returns the version. Fails with kCorruption for a damaged header, and with kInvalidArgument for
+// another format or a later version.
+Result<uint32_t> ConsumeFileHeader(std::string_view format, ByteView& input);
 
 // Returns kBackpressure if the system call that produced the error `status` found the disk full,
 // and `status` otherwise.

@@ -295,6 +295,7 @@ Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
   }
   CopyList copies;
   if (!status.ok()) {
+    if (status.code() == ErrorCode::kInvalidArgument) on_unsupported_format_(status);
     unreadable_files_.push_back(file);
     if (std::has_single_bit(++recovery_error_count_)) {
       Log(LogLevel::kError, "spill file {:x} is unreadable, and is retried ({} errors so far): {}",

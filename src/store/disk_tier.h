@@ -47,6 +47,9 @@ class DiskTier {
   Task<CopyList> RecoverFile(SpillFileInfo file);
   // Returns the files that RecoverFile has failed to read since the last call.
   std::vector<SpillFileInfo> TakeUnreadableFiles() { return std::exchange(unreadable_files_, {}); }
+  void SetUnsupportedFormatHandler(std::function<void(Status)> handler) {
+    on_unsupported_format_ = std::move(handler);
+  }
 
  private:
   class Stager;
@@ -82,6 +85,7 @@ class DiskTier {
   ReadErrorHandler on_read_error_;
   std::vector<SpillFileInfo> unreadable_files_;
   uint64_t recovery_error_count_ = 0;
+  std::function<void(Status)> on_unsupported_format_;
   uint64_t written_bytes_ = 0;
   uint64_t read_bytes_ = 0;
   TaskGroup tasks_;

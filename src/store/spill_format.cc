@@ -22,8 +22,8 @@ constexpr uint64_t kMagic = 0x4c4c495053545352;  // "RSTSPILL"
 constexpr size_t kChecksummedOffset = offsetof(HeaderPrefix, format_version);
 constexpr uint64_t kMaxVarintSize = 10;
 // Upper bounds on the encoded sizes without entries, and without the name and checksums.
-constexpr uint64_t kMaxFixedHeaderSize = sizeof(HeaderPrefix) + 26;
-constexpr uint64_t kMaxFixedEntrySize = 38;
+constexpr uint64_t kMaxFixedHeaderSize = sizeof(HeaderPrefix) + 33;
+constexpr uint64_t kMaxFixedEntrySize = 42;
 constexpr uint64_t kMaxHeaderSize = kMiB + kMaxObjectBytes / kMinChunkBytes * kMaxVarintSize;
 
 Status MakeHeaderError(std::string_view reason) {
@@ -33,6 +33,17 @@ Status MakeHeaderError(std::string_view reason) {
 bool IsValidEntry(const BlockEntry& entry) {
   return ValidateDescriptor(entry.object).ok() &&
          entry.chunk_checksums.size() == entry.object.GetChunkCount();
+}
+
+// Version 1 does not store the offset.
+uint64_t ComputeVersion1DataOffset(const BlockHeader& header) {
+  constexpr uint64_t kHeaderSize = 50;
+  constexpr uint64_t kEntrySize = 38;
+  uint64_t offset = kHeaderSize;
+  for (const BlockEntry& entry : header.entries) {
+    offset += kEntrySize + entry.object.name.size() + entry.chunk_checksums.size() * kMaxVarintSize;
+  }
+  return AlignUp(offset, header.file.is_pack ? 1 : kSectorBytes);
 }
 
 // Returns how many bytes from the start of `file` can contain headers.
@@ -51,7 +62,8 @@ uint64_t GetMaxEntrySize(const ObjectDescriptor& object) {
   return kMaxFixedEntrySize + object.name.size() + object.GetChunkCount() * kMaxVarintSize;
 }
 
-BlockLayout::BlockLayout(const BlockHeader& header) : is_pack_(header.file.is_pack) {
+BlockLayout::BlockLayout(const BlockHeader& header)
+    : is_pack_(header.file.is_pack), stored_data_offset_(header.data_offset) {
   for (const BlockEntry& entry : header.entries) AddObject(entry.object);
 }
 
@@ -61,13 +73,16 @@ void BlockLayout::AddObject(const ObjectDescriptor& object) {
 }
 
 uint64_t BlockLayout::GetDataOffset() const {
+  if (stored_data_offset_ != 0) return stored_data_offset_;
   // The chunks of an object file are aligned, so they move between disk and arena without a copy.
   return AlignUp(kMaxFixedHeaderSize + max_entries_size_, is_pack_ ? 1 : kSectorBytes);
 }
 
 void EncodeBlockHeader(const BlockHeader& header, MutableByteView block) {
   const MutableByteView output = block.first(BlockLayout(header).GetDataOffset());
-  const Bytes body = Encode(header);
+  BlockHeader stored_header = header;
+  stored_header.data_offset = output.size();
+  const Bytes body = Encode(stored_header);
   ROSTRUM_CHECK(sizeof(HeaderPrefix) + body.size() <= output.size());
   HeaderPrefix prefix{kMagic, 0, kSpillFormatVersion, static_cast<uint32_t>(body.size())};
   const ByteView prefix_bytes = std::as_bytes(std::span(&prefix, 1));
@@ -96,18 +111,24 @@ Result<BlockHeader> DecodeBlockHeader(ByteView block, SpillFileId file, uint64_t
   if (prefix.checksum != ComputeChecksum(encoded.subspan(kChecksummedOffset))) {
     return MakeHeaderError("fails its checksum");
   }
-  if (prefix.format_version != kSpillFormatVersion) {
-    return MakeError(ErrorCode::kInvalidArgument, "spill format version is {}; expected {}",
-                     prefix.format_version.value(), kSpillFormatVersion);
-  }
   Result<BlockHeader> header = Decode<BlockHeader>(encoded.subspan(sizeof(prefix)));
-  ROSTRUM_RETURN_IF_ERROR(header);
+  if (prefix.format_version > kSpillFormatVersion || !header.ok()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "spill file {:016x} has an intact header of format version {} that this "
+                     "release, of version {}, cannot read",
+                     file.number, prefix.format_version.value(), kSpillFormatVersion);
+  }
+  if (prefix.format_version == 1) header->data_offset = ComputeVersion1DataOffset(*header);
   if (header->file != file || header->offset != offset) {
     return MakeHeaderError("belongs to another position");
   }
   if (header->entries.empty() || (!file.is_pack && header->entries.size() > 1) ||
       !std::ranges::all_of(header->entries, IsValidEntry)) {
     return MakeHeaderError("has invalid entries");
+  }
+  if (header->data_offset < *size || header->data_offset > kMaxHeaderSize ||
+      (!file.is_pack && header->data_offset % kSectorBytes != 0)) {
+    return MakeHeaderError("has an invalid data offset");
   }
   return header;
 }

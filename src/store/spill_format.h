@@ -9,7 +9,7 @@
 
 namespace rostrum {
 
-inline constexpr uint32_t kSpillFormatVersion = 1;
+inline constexpr uint32_t kSpillFormatVersion = 2;
 inline constexpr uint64_t kMaxPackFileBytes = 8 * kMiB;
 
 struct BlockEntry {
@@ -24,6 +24,8 @@ struct BlockHeader {
   SpillFileId file;
   uint64_t offset = 0;
   std::vector<BlockEntry> entries;
+  // Of the first object, in the block. In a new header, 0 leaves the choice to BlockLayout.
+  uint64_t data_offset = 0;
 };
 
 // An upper bound on the bytes that `object` adds to a header. It does not depend on the checksums,
@@ -45,6 +47,7 @@ class BlockLayout {
 
  private:
   bool is_pack_;
+  uint64_t stored_data_offset_ = 0;
   uint64_t max_entries_size_ = 0;
   uint64_t data_size_ = 0;
 };
@@ -56,7 +59,7 @@ void EncodeBlockHeader(const BlockHeader& header, MutableByteView block);
 Result<uint64_t> DecodeHeaderSize(ByteView block);
 
 // Decodes the header of the block that was read from `offset` of `file`. Fails with
-// kInvalidArgument for an intact header of another format version, and otherwise with kCorruption.
+// kInvalidArgument for an intact header of a later release, and otherwise with kCorruption.
 Result<BlockHeader> DecodeBlockHeader(ByteView block, SpillFileId file, uint64_t offset);
 
 // Returns the intact headers in `file`, in order. The blocks do not overlap, and lie within the

@@ -56,6 +56,7 @@ class TieredStore final : public Store {
         capacity_(loop, *arena_, table_, space_, disk_, spiller_, GetMaxCopyCount(options)),
         capacity_changed_(loop),
         recovered_copies_(loop) {
+    disk_.SetUnsupportedFormatHandler(options.on_unsupported_format);
     if (!options.use_unpaced_spill) queue_.EnablePacing([this] { return spiller_.GetDemand(); });
   }
 

@@ -51,6 +51,8 @@ struct StoreOptions {
   uint64_t disk_bytes = 0;
   uint64_t max_copy_count = 0;      // 0 derives it from `ram_bytes`.
   std::filesystem::path directory;  // For the spill files alone.
+  // Receives the error for an intact spill file of a later release. The node must stop (I17).
+  std::function<void(Status)> on_unsupported_format = [](const Status&) {};
   // With 2 MiB pages, a client's first access to the arena is as fast as later ones. Turn it off if
   // compacting the host's memory makes the start slow. See journal/arena-pages.md.
   bool use_huge_pages = true;

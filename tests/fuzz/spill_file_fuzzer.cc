@@ -22,11 +22,12 @@ void FuzzParser(ByteView input) {
   const auto headers = ReadBlockHeaders(*disk.Open(loop), {id, contents.size()});
   if (!headers.ok()) return;
   uint64_t end_offset = 0;
-  for (const BlockHeader& header : *headers) {
+  for (BlockHeader header : *headers) {
     const uint64_t length = BlockLayout(header).GetLength();
     ROSTRUM_CHECK(header.offset >= end_offset && length <= contents.size() - header.offset);
     end_offset = header.offset + length;
-    Bytes block(length);
+    header.data_offset = 0;  // That of a version 1 header may be too small for this version.
+    Bytes block(BlockLayout(header).GetLength());
     EncodeBlockHeader(header, block);
     ROSTRUM_CHECK(DecodeBlockHeader(block, id, header.offset).ok());
   }

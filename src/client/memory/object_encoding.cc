@@ -109,7 +109,12 @@ Result<EncodedPayload> EncodeHeader(PayloadKind kind, std::span<const ArrayView>
     if (kind != PayloadKind::kNamedArrays) descriptions.back().name.clear();
   }
   auto header = std::make_shared<Bytes>(sizeof(Preamble));
-  Encoder(*header).Write(descriptions);
+  // An object's checksum covers its header, and an archive encodes that header again.
+  Encoder encoder(*header);
+  encoder.Write(descriptions.size());
+  for (const ArrayDescription& description : descriptions) {
+    encoder.Write(ToVersion1Aggregate(description));
+  }
   if (header->size() > kMaxHeaderBytes) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the names, dtypes and shapes of {} arrays take {} bytes; the limit is {}",

@@ -8,7 +8,7 @@
 namespace rostrum {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kTargetPartBytes = 64 * kKiB;
 // A slice is encoded between two commits, so its size bounds the latency that a snapshot adds.
 constexpr size_t kSliceBytes = 8 * kKiB;
@@ -135,9 +135,9 @@ Status ShardRestorer::RestorePart(ByteView part, ShardState& state) {
 }
 
 Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
-  if (const auto version = decoder.ReadValue<uint32_t>(); version != kFormatVersion) {
+  if (const auto version = decoder.ReadValue<uint32_t>(); version > kFormatVersion) {
     return MakeError(ErrorCode::kCorruption,
-                     "the directory snapshot has format version {}; this build reads version {}",
+                     "the directory snapshot has format version {}; this release reads up to {}",
                      version, kFormatVersion);
   }
   auto header = decoder.ReadValue<SnapshotHeader>();

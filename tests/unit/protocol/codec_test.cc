@@ -46,7 +46,29 @@ TEST(CodecTest, AppendedFieldsKeepTheirDefaults) {
   ASSERT_TRUE(decoded.ok());
   EXPECT_EQ(decoded->number, -5);
   EXPECT_EQ(decoded->text, "default");
-  EXPECT_FALSE(Decode<OldSchema>(Encode(NewSchema{})).ok());
+}
+
+TEST(CodecTest, SkipsUnknownFieldsOfEverySize) {
+  for (const size_t size : {0, 92, 93, 94, 95, 16345, 16350, 3000000}) {
+    const std::vector<NewSchema> values{{1, std::string(size, 'x')}, {2}};
+    const Bytes encoded = Encode(values);
+    EXPECT_EQ(Decode<std::vector<NewSchema>>(encoded)->at(0).text, values[0].text);
+    const auto decoded = Decode<std::vector<OldSchema>>(encoded);
+    ASSERT_TRUE(decoded.ok());
+    EXPECT_EQ(decoded->at(0).number, 1);
+    EXPECT_EQ(decoded->at(1).number, 2);
+  }
+}
+
+TEST(CodecTest, ReadsVersion1Aggregates) {
+  const Bytes encoded = Encode(std::pair(ToVersion1Aggregate(OldSchema{-5}), 7U));
+  EXPECT_EQ(encoded, (Bytes{std::byte{1}, std::byte{9}, std::byte{7}}));
+  const auto decoded = Decode<std::pair<NewSchema, uint32_t>>(encoded);
+  ASSERT_TRUE(decoded.ok());
+  EXPECT_EQ(decoded->first.number, -5);
+  EXPECT_EQ(decoded->first.text, "default");
+  EXPECT_EQ(decoded->second, 7U);
+  EXPECT_FALSE(Decode<OldSchema>(Encode(ToVersion1Aggregate(NewSchema{}))).ok());
 }
 
 TEST(CodecTest, RejectsValuesOutOfRange) {

@@ -132,10 +132,21 @@ TEST_F(FileStorageTest, ErasureKeepsOnlyTheHardState) {
   EXPECT_FALSE(std::filesystem::exists(GetPath("log-1")));
 }
 
+TEST_F(FileStorageTest, RefusesAnIntactRecordThatDoesNotDecode) {
+  WriteEntry({}, 1);
+  Bytes contents;
+  AppendFileHeader("rostrum-raft-log", contents);
+  AppendRecord(Encode(std::string("a record of another schema")), contents);
+  ASSERT_TRUE(WriteFileAtomically(GetPath("log-1"), contents).ok());
+  EXPECT_EQ(OpenFileStorage(node_.GetRpc().loop(), directory_.path()).code(),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(*ReadFile(GetPath("log-1"), kMiB), contents);
+}
+
 TEST_F(FileStorageTest, RefusesAnotherFormatVersion) {
   struct FutureHeader {
     std::string format = "rostrum-raft-log";
-    uint32_t version = 2;
+    uint32_t version = kFileFormatVersion + 1;
   };
   WriteEntry({}, 1);
   Bytes contents;

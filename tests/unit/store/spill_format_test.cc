@@ -27,11 +27,19 @@ Bytes EncodeSmallHeader() { return EncodeHeader({kPackFile, 0, {{MakeTestObject(
 TEST(SpillFormatTest, LargestFieldValuesFitBeforeTheData) {
   constexpr uint64_t kMax = std::numeric_limits<uint64_t>::max();
   const ObjectDescriptor object{{kMax, kMax}, std::string(kMaxNameBytes, 'n'), 64 * kGiB, kMiB};
-  const BlockHeader header{
+  BlockHeader header{
       {kMax, true}, kMax, {{object, std::vector<uint64_t>(object.GetChunkCount(), kMax)}}};
   const Result<BlockHeader> decoded = DecodeBlockHeader(EncodeHeader(header), header.file, kMax);
   ASSERT_TRUE(decoded.ok());
+  header.data_offset = BlockLayout(header).GetDataOffset();
   EXPECT_EQ(Encode(*decoded), Encode(header));
+}
+
+TEST(SpillFormatTest, LayoutUsesTheStoredDataOffset) {
+  const BlockHeader header{kPackFile, 0, {{MakeTestObject(1, 100), {42}}}, /*data_offset=*/5000};
+  const BlockLayout layout(*DecodeBlockHeader(EncodeHeader(header), kPackFile, 0));
+  EXPECT_EQ(layout.GetDataOffset(), 5000);
+  EXPECT_EQ(layout.GetLength(), 2 * kSectorBytes);
 }
 
 TEST(SpillFormatTest, DetectsEveryBitFlipAndTruncation) {
