@@ -21,4 +21,7 @@ foreach(module IN LISTS modules)
 endforeach()
 rostrum_add_test(raft_simulation simulation/raft)
 rostrum_add_test(system_simulation simulation/system)
+rostrum_add_test(golden golden)
+target_compile_definitions(golden_test PRIVATE
+                           ROSTRUM_GOLDEN_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/golden")
 add_subdirectory(fuzz)

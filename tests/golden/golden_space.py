@@ -1,0 +1,143 @@
+"""Writes the golden files of the built release, and describes a space for comparison with them.
+
+docs/development.md has the command. Files that a release has written never change.
+"""
+
+import hashlib
+import json
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+import rostrum
+from harness import TEST_DIRECTORY, Cluster
+
+NODE_COUNT = 3
+GROUPS = ["fast", "slow"]
+# A group takes a snapshot after 4 MiB of log entries.
+SNAPSHOT_PATTERNS = ["group-0/snapshot", "group-1/snapshot", "group-65535/snapshot"]
+
+
+def make_bytes(seed, size):
+    """The period is prime, so the files compress well but a wrong offset gives other bytes."""
+    return np.resize(np.frombuffer(np.random.default_rng(seed).bytes(251), "u1"), size).tobytes()
+
+
+def reverse_bytes(inputs, _parameters):
+    return bytes(inputs[0].data)[::-1]
+
+
+def describe_data(data):
+    if isinstance(data, dict):
+        return {key: describe_data(array) for key, array in data.items()}
+    array = np.asarray(data)
+    return [str(array.dtype), list(array.shape), hashlib.sha256(array.tobytes()).hexdigest()]
+
+
+def describe_version(client, name, version):
+    try:
+        result = client.get(name, version=version)
+    except rostrum.RetiredError:
+        return "retired"
+    return [result.step, result.size, result.checksum, result.attrs, describe_data(result.data)]
+
+
+def describe_names(client, version_counts):
+    return {
+        name: [describe_version(client, name, index + 1) for index in range(count)]
+        for name, count in version_counts.items()
+    }
+
+
+def describe_backlogs(client):
+    return {
+        group: [
+            [name, version]
+            for name, versions in client.list_unacknowledged("field/*", group).ranges
+            for version in versions
+        ]
+        for group in GROUPS
+    }
+
+
+def put_objects(client, suffix):
+    """Use every kind of payload and log command. Return the number of versions of each name."""
+    payloads = [make_bytes(size, size) for size in (0, 1, 5000, 70_000, 200_000, 3_000_001)] + [
+        np.arange(6.0).reshape(2, 3).T,
+        np.ones(3, dtype=[("id", "<i4"), ("x", "<f8")]),
+        {"x": np.arange(5), "empty": np.ones((0, 2))},
+    ]
+    name = f"field/{suffix}"
+    for step, payload in enumerate([*payloads, b"consumed", b"retired", b"rolled back"], 1):
+        client.put(name, payload, step=step, sequence=step, attrs={"step": step})
+    for group, version in [("fast", 1), ("fast", 2), ("fast", 5), ("fast", 10), ("slow", 10)]:
+        client.ack(name, version, group)
+    client.retire(name, 11)
+    client.retire_after_step(name, 11)
+    for step in range(5):
+        client.put(f"model/{suffix}", make_bytes(step, 300_000), step=step)
+    for index in range(100):
+        client.put(f"label/{suffix}", make_bytes(index, 900 + index))
+    lineage = rostrum.Lineage("reverse", [(name, 3)])
+    derived_versions = []
+    while not derived_versions or derived_versions[-1].protection != "lineage":
+        derived_versions.append(client.put(f"derived/{suffix}", payloads[2][::-1], lineage=lineage))
+    return {
+        name: 12,
+        f"model/{suffix}": 5,
+        f"label/{suffix}": 100,
+        f"derived/{suffix}": len(derived_versions),
+    }
+
+
+def write_until_snapshots_exist(cluster, client):
+    def count_snapshots():
+        return sum(len(list(cluster.directory.rglob(pattern))) for pattern in SNAPSHOT_PATTERNS)
+
+    client.create_stream("deleted", keep_last=1)
+    for index in range(400):
+        client.put(f"deleted/{index % 16}", b"", attrs={"padding": "x" * 30_000})
+    groups = [f"{index:060}" for index in range(60)]
+    while count_snapshots() < NODE_COUNT * len(SNAPSHOT_PATTERNS):
+        for keep_last in range(1, 50):
+            client.update_stream("deleted", until_consumed=groups, keep_last=keep_last)
+    client.delete_stream("deleted")
+
+
+def write_space(cluster):
+    client = cluster.connect("n0")
+    client.create_stream("field", until_consumed=GROUPS)
+    client.create_stream("model", keep_last=2, durability="disk", max_bytes=10**8)
+    for node in cluster.nodes:
+        node.connect().register_recipe("reverse", reverse_bytes)
+    version_counts = put_objects(client, "in-snapshot")
+    write_until_snapshots_exist(cluster, client)
+    version_counts |= put_objects(client, "in-log")
+    client.close_stream("label")
+    expected = {
+        "names": describe_names(client, version_counts),
+        "backlogs": describe_backlogs(client),
+    }
+    (cluster.directory / "expected.json").write_text(json.dumps(expected))
+    cluster.run_cli("export", "field", cluster.directory / "field.archive")
+    cluster.run_cli("down")
+    assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
+
+
+def main(output_path):
+    with tempfile.TemporaryDirectory(dir=TEST_DIRECTORY) as directory:
+        cluster = Cluster(directory, NODE_COUNT, shards=2)
+        try:
+            write_space(cluster.start())
+        finally:
+            cluster.close()
+        with tarfile.open(output_path, "x:xz", preset=9) as archive:
+            for name in ("space", "data", "expected.json", "field.archive"):
+                archive.add(Path(directory, name), name)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])

@@ -1,0 +1,144 @@
+"""Spaces and archives of each earlier release open whole, and those of a later one are refused."""
+
+import json
+import random
+import shutil
+import struct
+import tarfile
+import time
+from pathlib import Path
+
+import pytest
+
+import rostrum
+from golden_space import NODE_COUNT, describe_backlogs, describe_names
+from versions import wait_for_protection
+
+GOLDEN_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
+
+
+@pytest.fixture(params=GOLDEN_PATHS, ids=lambda path: path.name)
+def stopped_cluster(request, create_cluster):
+    cluster = create_cluster(NODE_COUNT)
+    with tarfile.open(request.param) as archive:
+        archive.extractall(cluster.directory, members=map(remove_owner, archive))
+    return cluster
+
+
+def remove_owner(member):
+    member.uname = member.gname = ""
+    member.uid = member.gid = -1
+    return member
+
+
+def start_nodes(cluster):
+    for node in cluster.nodes:
+        node.start(wait=False)
+
+
+def kill_nodes(cluster):
+    for node in cluster.nodes:
+        node.kill()
+
+
+def check_contents(golden_directory, client, prefix=""):
+    expected = json.loads((golden_directory / "expected.json").read_text())
+    names = {name: value for name, value in expected["names"].items() if name.startswith(prefix)}
+    assert describe_names(client, {name: len(value) for name, value in names.items()}) == names
+    assert describe_backlogs(client) == expected["backlogs"]
+    for name in ("field/in-snapshot", "field/in-log"):
+        with pytest.raises(rostrum.AlreadyExistsError):
+            client.put(name, b"repeated", sequence=9)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def compute_crc64(data):
+    crc = 2**64 - 1
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0xC96C5795D7870F42 * (crc & 1)
+    return crc ^ 2**64 - 1
+
+
+def test_a_space_resumes_whole_and_takes_new_versions(stopped_cluster):
+    cluster = stopped_cluster
+    start_nodes(cluster)
+    cluster.wait_until_ready()
+    client = cluster.connect()
+    check_contents(cluster.directory, client)
+    wait_for_protection(cluster)
+    assert client.stat("derived/in-snapshot").lineage.inputs == [("field/in-snapshot", 3)]
+    assert not list(client.list("deleted/*"))
+    with pytest.raises(rostrum.Error, match="closed"):
+        client.put("label/in-log", b"")
+    version = client.stat("derived/in-log").version
+    assert client.put("derived/in-log", b"new").version == version + 1
+
+    # The logs and spill directories now have files of both releases.
+    cluster.run_cli("down")
+    assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
+    shutil.rmtree(cluster.nodes[2].data_directory)
+    start_nodes(cluster)
+    cluster.wait_until_ready()
+    client = cluster.connect("n2")
+    check_contents(cluster.directory, client)
+    assert client.get("derived/in-log").data == b"new"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_crashes_during_the_upgrade_lose_nothing(stopped_cluster, seed):
+    cluster = stopped_cluster
+    generator = random.Random(seed)
+
+    def list_files():
+        patterns = ["*/*/feature-level-*", "*/*/raft/*/log-*"]
+        return {path for pattern in patterns for path in cluster.directory.glob(f"data/{pattern}")}
+
+    # The first new files are the feature level markers, and the next ones new log segments.
+    old_files = list_files()
+    for new_file_count in (1, NODE_COUNT + 1, 2 * NODE_COUNT + 1):
+        start_nodes(cluster)
+        deadline = time.monotonic() + 60
+        while len(list_files() - old_files) < new_file_count:
+            assert time.monotonic() < deadline
+        time.sleep(generator.uniform(0, 0.01 * seed))
+        kill_nodes(cluster)
+    start_nodes(cluster)
+    cluster.wait_until_ready()
+    check_contents(cluster.directory, cluster.connect())
+
+
+def test_an_archive_imports_whole(stopped_cluster, start_cluster):
+    target = start_cluster(3)
+    target.run_cli("import", stopped_cluster.directory / "field.archive")
+    check_contents(stopped_cluster.directory, target.connect(), prefix="field/")
+
+
+def test_a_node_refuses_a_later_feature_level(stopped_cluster):
+    node = stopped_cluster.nodes[0]
+    (next(node.data_directory.iterdir()) / "feature-level-1000").touch()
+    files = read_files(node.data_directory)
+    node.start(wait=False)
+    assert node.wait_for_exit() > 0
+    assert "has feature level 1000" in node.read_log()
+    assert read_files(node.data_directory) == files
+    assert (stopped_cluster.space / "shutdown-records" / node.name).exists()
+
+
+@pytest.mark.parametrize("pattern", ["*.object", "*.pack"])
+def test_a_node_refuses_a_spill_file_of_a_later_release(stopped_cluster, pattern):
+    node = stopped_cluster.nodes[0]
+    path = max(node.data_directory.rglob(pattern))
+    contents = bytearray(path.read_bytes())
+    (body_size,) = struct.unpack_from("<I", contents, 20)
+    struct.pack_into("<I", contents, 16, 1000)
+    struct.pack_into("<Q", contents, 8, compute_crc64(contents[16 : 24 + body_size]))
+    path.write_bytes(contents)
+    node.start(wait=False)
+    assert node.wait_for_exit() > 0
+    assert "format version 1000" in node.read_log()
+    assert path.read_bytes() == contents
