@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from harness import TEST_DIRECTORY, Cluster, run_program
-from shaped_network import open_shaped_network
+from shaped_network import enter_empty_network, open_shaped_network
+from virtual_hosts import VirtualSite, can_create_hosts
 
 _open_clusters = []
 
@@ -59,6 +60,17 @@ def shape_network():
         yield lambda cluster, **options: cleanup.enter_context(
             open_shaped_network(cluster, **options)
         )
+
+
+@pytest.fixture
+def site(disk_directory):
+    """A VirtualSite with four compute hosts. It skips the test without root."""
+    if not can_create_hosts():
+        pytest.skip("needs root, to create namespaces")
+    with enter_empty_network(), contextlib.closing(VirtualSite(disk_directory, 4)) as site:
+        yield site
+        for path in [*disk_directory.glob("*.out"), *disk_directory.rglob("*.log")]:
+            print(f"== {path}\n{path.read_text()[-2000:]}")  # pytest shows this after a failure.
 
 
 @pytest.fixture

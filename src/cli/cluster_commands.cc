@@ -5,7 +5,7 @@
 #include "cli/options.h"
 #include "cli/status_report.h"
 #include "client/admin_client.h"
-#include "launch/launched_processes.h"
+#include "launch/startup_monitor.h"
 
 namespace rostrum {
 namespace {
@@ -45,27 +45,31 @@ void AddInitCommand(CLI::App& app) {
     ROSTRUM_RETURN_IF_ERROR(space);
     const Result<SpaceStatus> status =
         InitializeSpace(space->path(), arguments->node_count, {arguments->timeout});
-    if (status.ok()) fmt::print("Ready: {}\n", DescribeProtection(*status));
+    if (status.ok()) PrintReadiness(*status);
     return status.status();
   });
 }
 
-void AddDrainCommand(CLI::App& app) {
+// `Request` is session::DrainRequest or session::RemoveNodeRequest.
+template <typename Request>
+void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string& description) {
   struct Arguments {
     ConnectionArguments connection{.call = {std::chrono::hours(1)}};
     std::string node_name;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command =
-      *app.add_subcommand("drain", "Move a node's replicas and votes elsewhere, then stop it");
-  command.add_option("NODE", arguments->node_name, "Node to drain")->required();
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option("NODE", arguments->node_name, "Node name")->required();
   AddConnectionOptions(command, arguments->connection);
   SetAction(command, [arguments]() -> Status {
     const Duration timeout = arguments->connection.call.timeout;
     const auto admin =
         AdminClient::Connect(arguments->connection.connect, {std::min(timeout, kDefaultTimeout)});
     ROSTRUM_RETURN_IF_ERROR(admin);
-    return (*admin)->Call(session::DrainRequest{arguments->node_name, timeout}).status();
+    ROSTRUM_RETURN_IF_ERROR((*admin)->Call(Request{arguments->node_name, timeout}));
+    const Result<SpaceDirectory> space = OpenSpace(arguments->connection.connect.space);
+    ROSTRUM_RETURN_IF_ERROR(space);
+    return space->MarkNodeRemoved(arguments->node_name);
   });
 }
 
@@ -75,7 +79,10 @@ void AddClusterCommands(CLI::App& app) {
   AddCreateCommand(app);
   AddNodeCommand(app);
   AddInitCommand(app);
-  AddDrainCommand(app);
+  AddRemovalCommand<session::DrainRequest>(
+      app, "drain", "Move a node's replicas and votes elsewhere, then stop it");
+  AddRemovalCommand<session::RemoveNodeRequest>(app, "node-remove",
+                                                "Remove a dead node that will not return");
 }
 
 }  // namespace rostrum

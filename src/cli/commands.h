@@ -10,7 +10,7 @@ void AddDownCommand(CLI::App& app);
 void AddShapedNetworkCommand(CLI::App& app);
 void AddTopCommand(CLI::App& app);
 void AddMetricsCommand(CLI::App& app);
-// create, node, init and drain.
+// create, node, init, drain and node-remove.
 void AddClusterCommands(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
 // put and get.

@@ -46,8 +46,9 @@ Status RunDown(const std::string& space_path, const StopOptions& options) {
   progress_thread = {};
   ROSTRUM_RETURN_IF_ERROR(unconfirmed_names);
   if (!unconfirmed_names->empty()) {
-    PrintError(fmt::format("warning: these nodes on other hosts did not answer{}: {}",
-                           options.discard ? ", and their data directories remain" : "",
+    PrintError(fmt::format("warning: these nodes did not answer, {}: {}",
+                           options.discard ? "and their data directories remain"
+                                           : "but other nodes have saved their versions",
                            SummarizeList(*unconfirmed_names)));
   }
   fmt::print("Stopped. {}\n",

@@ -1,10 +1,12 @@
-#include <unistd.h>
+#include <fcntl.h>
 
+#include <algorithm>
 #include <csignal>
 #include <memory>
+#include <thread>
 
 #include "base/errors.h"
-#include "base/file_descriptor.h"
+#include "base/file.h"
 #include "base/host.h"
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -13,6 +15,7 @@
 #include "launch/process_record.h"
 #include "launch/resolve_endpoint.h"
 #include "launch/slurm.h"
+#include "launch/startup_monitor.h"
 #include "node/node_log.h"
 
 namespace rostrum {
@@ -20,16 +23,32 @@ namespace {
 
 // How long a killed predecessor may take to release its arena.
 constexpr Duration kPredecessorExitTimeout = std::chrono::seconds(2);
+// By default, an NFS client caches the absence of a file for up to 60 s.
+constexpr Duration kSpaceVisibilityTimeout = std::chrono::seconds(65);
 
 struct NodeArguments {
   std::string space;
   NodeOptions options{.name = GetHostName()};
   std::vector<std::string> join_addresses;
   bool log_to_space = false;
+  bool waits_for_space = false;
   bool is_slurm_task = false;
   bool detach = false;
   bool stop = false;
 };
+
+Result<SpaceDirectory> WaitForSpace(const std::string& path) {
+  const TimePoint deadline = Clock::now() + kSpaceVisibilityTimeout;
+  while (true) {
+    // Opening a directory revalidates its cached entries, unless it is mounted with nocto.
+    std::filesystem::path prefix;
+    for (const std::filesystem::path& component : std::filesystem::path(path))
+      std::ignore = OpenFile(prefix /= component, O_RDONLY | O_DIRECTORY);
+    Result<SpaceDirectory> space = OpenSpace(path);
+    if (space.code() != ErrorCode::kNotFound || Clock::now() >= deadline) return space;
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+}
 
 // Applies the defaults that depend on the host.
 Result<NodeOptions> ResolveOptions(const CLI::App& command, const NodeArguments& arguments,
@@ -52,37 +71,43 @@ Result<NodeOptions> ResolveOptions(const CLI::App& command, const NodeArguments&
   return options;
 }
 
+// The record tells `rostrum up` and `rostrum down` on other hosts whether the node has exited.
+Status RunRecordedNode(const SpaceDirectory& space, NodeOptions options, bool is_slurm_task) {
+  ProcessRecord record =
+      MakeProcessRecord(options.name, space.GetNodeDirectory(options.data_directory, options.name));
+  if (!options.join_endpoints.empty()) record.min_member_count = 2;
+  if (const Result<ProcessRecord> previous = ReadProcessRecord(space.path(), options.name);
+      previous.ok()) {
+    record.min_member_count = std::max(record.min_member_count, previous->min_member_count);
+  }
+  options.report_member_count = [&record](uint32_t count) {
+    if (count > 0) record.min_member_count = count;
+  };
+  ROSTRUM_RETURN_IF_ERROR(WriteProcessRecord(space.path(), record));
+  if (is_slurm_task) {
+    fmt::print("{}", kTaskStartedLine);
+    std::fflush(stdout);
+  }
+  Status status = RunNode(space, options);
+  record.pid = 0;
+  record.error = status.message();
+  if (IsRunningLocally(space.path(), options.name))
+    std::ignore = WriteProcessRecord(space.path(), record);
+  return status;
+}
+
 Status RunInForeground(const CLI::App& command, const NodeArguments& arguments,
                        const SpaceDirectory& space) {
   const Result<NodeOptions> options = ResolveOptions(command, arguments, space);
   ROSTRUM_RETURN_IF_ERROR(options);
   const std::string& name = options->name;
   if (!PollUntil([&] { return !IsRunningLocally(space.path(), name); }, kPredecessorExitTimeout)) {
+    if (arguments.is_slurm_task) return {};  // It was too slow to answer `rostrum up`.
     return MakeError(ErrorCode::kAlreadyExists, "node {:?} is already running on this host", name);
   }
   if (arguments.log_to_space)
     ROSTRUM_RETURN_IF_ERROR(OpenNodeLogFile(GetLogPath(space.path(), name)));
-
-  const std::filesystem::path directory = space.GetNodeDirectory(options->data_directory, name);
-  ROSTRUM_RETURN_IF_ERROR(WriteProcessRecord(space.path(), name, getpid(), directory));
-  Status status = RunNode(space, *options);
-  // Tells `rostrum down` on another host that this node has exited.
-  if (IsRunningLocally(space.path(), name))
-    std::ignore = WriteProcessRecord(space.path(), name, 0, directory);
-  return status;
-}
-
-// srun merges the standard error of all tasks, and `up` reports it.
-Status RunAsSlurmTask(const CLI::App& command, NodeArguments arguments,
-                      const SpaceDirectory& space) {
-  const Host host = GetSlurmTaskHost();
-  arguments.options.name = host.name;
-  arguments.options.rack = host.rack;
-  const FileDescriptor srun_error_output(dup(STDERR_FILENO));
-  const Status status = RunInForeground(command, arguments, space);
-  if (status.ok()) return {};
-  dup2(srun_error_output.get(), STDERR_FILENO);
-  return MakeError(status.code(), "{}: {}", host.name, status.message());
+  return RunRecordedNode(space, *options, arguments.is_slurm_task);
 }
 
 Status StartDaemon(const CLI::App& command, const std::string& name, const SpaceDirectory& space) {
@@ -98,11 +123,11 @@ Status StartDaemon(const CLI::App& command, const std::string& name, const Space
   ROSTRUM_RETURN_IF_ERROR(processes.Spawn(name, std::move(arguments)));
   PollUntil(
       [&] {
-        return !processes.CheckAllRunning().ok() ||
+        return !processes.CheckRunning(name).ok() ||
                ReadSocketName(space, name) != previous_socket_name;
       },
       kNoTimeout);
-  ROSTRUM_RETURN_IF_ERROR(processes.CheckAllRunning());
+  ROSTRUM_RETURN_IF_ERROR(processes.CheckRunning(name));
   processes.DetachAll();
   return {};
 }
@@ -135,19 +160,24 @@ void AddNodeCommand(CLI::App& app) {
       ->take_all();
   command.add_flag("--log-to-space", arguments->log_to_space,
                    "Log to a file of bounded size in the space directory");
+  command.add_flag("--wait-for-space", arguments->waits_for_space,
+                   "Wait up to 65 s until this host sees the space directory");
   CLI::Option* detach = command.add_flag("--detach", arguments->detach,
                                          "Run as a daemon, and return once it listens");
   CLI::Option* stop =
       command.add_flag("--stop", arguments->stop, "Stop the node, which runs on this host")
           ->excludes(detach);
-  command.add_flag("--slurm-task", arguments->is_slurm_task, "Take the name and rack from Slurm")
+  command
+      .add_flag("--slurm-task", arguments->is_slurm_task,
+                "Report the start to `rostrum up --slurm`")
       ->excludes(detach, stop);
   SetAction(command, [&command, arguments]() -> Status {
-    const Result<SpaceDirectory> space = OpenSpace(arguments->space);
+    const Result<SpaceDirectory> space =
+        arguments->waits_for_space ? WaitForSpace(arguments->space) : OpenSpace(arguments->space);
     ROSTRUM_RETURN_IF_ERROR(space);
+    ROSTRUM_RETURN_IF_ERROR(space->CheckIsPrivate());
     if (arguments->detach) return StartDaemon(command, arguments->options.name, *space);
     if (arguments->stop) return StopDaemon(arguments->options.name, *space);
-    if (arguments->is_slurm_task) return RunAsSlurmTask(command, *arguments, *space);
     return RunInForeground(command, *arguments, *space);
   });
 }

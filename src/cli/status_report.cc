@@ -89,6 +89,11 @@ std::string DescribeProtection(const SpaceStatus& status) {
          FormatCount(status.survivable_failures, domain_name);
 }
 
+void PrintReadiness(SpaceStatus status) {
+  std::erase_if(status.nodes, [](const NodeStatus& node) { return !node.is_ready; });
+  fmt::print("Ready: {}\n", DescribeProtection(status));
+}
+
 std::string FormatSection(TableRow header, std::vector<TableRow> rows, size_t row_limit) {
   if (rows.empty()) return "";
   const size_t omitted_count = rows.size() - std::min(rows.size(), row_limit);

@@ -16,6 +16,8 @@ std::string_view GetStateName(const NodeStatus& node);
 
 // Returns the size of the space and the failures that it survives.
 std::string DescribeProtection(const SpaceStatus& status);
+// Prints the last line of `up` and `init`, which counts only the nodes that answered.
+void PrintReadiness(SpaceStatus status);
 
 // The sections of `rostrum status`. Each lists the `row_limit` rows that most need attention, and
 // is empty if it has none.

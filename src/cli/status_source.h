@@ -1,10 +1,9 @@
 #pragma once
 
-#include <memory>
-#include <utility>
+#include <vector>
 
 #include "cli/options.h"
-#include "client/admin_client.h"
+#include "launch/admin_session.h"
 #include "protocol/admin_messages.h"
 
 namespace rostrum {
@@ -15,24 +14,20 @@ inline constexpr Duration kStatusTimeout = std::chrono::seconds(10);
 // Fetches the status of a space repeatedly, and reconnects if its node fails. Not thread-safe.
 class StatusSource {
  public:
-  explicit StatusSource(ConnectionArguments connection) : connection_(std::move(connection)) {}
+  explicit StatusSource(const ConnectionArguments& connection)
+      : request_{connection.call.timeout}, admin_(connection.connect, connection.call) {}
 
+  // Omits the nodes that were drained or removed.
   Result<SpaceStatus> FetchStatus() {
-    const session::StatusRequest request{connection_.call.timeout};
-    if (admin_) {
-      Result<SpaceStatus> status = admin_->Call(request);
-      if (status.ok()) return status;
-      admin_.reset();
-    }
-    auto admin = AdminClient::Connect(connection_.connect, connection_.call);
-    ROSTRUM_RETURN_IF_ERROR(admin);
-    admin_ = *std::move(admin);
-    return admin_->Call(request);
+    Result<SpaceStatus> status = admin_.Call(request_);
+    if (status.ok())
+      std::erase_if(status->nodes, [](const NodeStatus& node) { return node.entry.was_drained; });
+    return status;
   }
 
  private:
-  ConnectionArguments connection_;
-  std::unique_ptr<AdminClient> admin_;
+  session::StatusRequest request_;
+  AdminSession admin_;
 };
 
 }  // namespace rostrum

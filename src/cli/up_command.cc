@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
@@ -26,6 +29,7 @@ struct UpArguments {
   Duration timeout = kStartTimeout;
   SpaceSettings settings;
   uint32_t node_count = 0;
+  uint32_t min_node_count = 0;
   uint32_t rack_count = 0;
   bool use_slurm = false;
   std::string hostfile;
@@ -79,11 +83,19 @@ LocalSpaceOptions MakeLocalOptions(const UpArguments& arguments) {
           .disk_bytes = arguments.node.disk_bytes,
           .data_root = arguments.node.data_directory,
           .node_arguments = FormatOptionValues(GetPortableValues(*arguments.node_group)),
-          .is_daemon = true};
+          .is_daemon = true,
+          .min_node_count = arguments.min_node_count};
 }
 
 Result<std::vector<Host>> ListHosts(const UpArguments& arguments) {
-  if (arguments.use_slurm) return ListSlurmHosts();
+  if (arguments.use_slurm) {
+    Result<std::vector<Host>> hosts = ListSlurmHosts();
+    ROSTRUM_RETURN_IF_ERROR(hosts);
+    const Result<LeafSwitches> switches = ListLeafSwitches();
+    ROSTRUM_RETURN_IF_ERROR(switches);
+    AssignRacks(*switches, *hosts);
+    return hosts;
+  }
   if (arguments.hostfile.empty())
     return Status(ErrorCode::kInvalidArgument, "pass --nodes, --slurm or --hostfile");
   const Result<Bytes> text = ReadFile(arguments.hostfile, kMaxHostfileBytes);
@@ -103,17 +115,13 @@ Status PrintHosts(const UpArguments& arguments) {
 
 Result<SpaceStatus> StartNodes(const UpArguments& arguments, const SpaceDirectory& space) {
   const CallOptions call{arguments.timeout, IsInterrupted};
-  if (arguments.node_count > 0) {
-    LocalSpace local_space(space, MakeLocalOptions(arguments));
-    Result<SpaceStatus> status = local_space.Start(call);
-    if (status.ok()) local_space.Detach();
-    return status;
-  }
+  if (arguments.node_count > 0) return LocalSpace(space, MakeLocalOptions(arguments)).Start(call);
   const Result<std::vector<Host>> hosts = ListHosts(arguments);
   ROSTRUM_RETURN_IF_ERROR(hosts);
   RemoteSpaceOptions options{
       .hosts = *hosts,
-      .node_arguments = FormatOptionValues(GetPortableValues(*arguments.node_group))};
+      .node_arguments = FormatOptionValues(GetPortableValues(*arguments.node_group)),
+      .min_node_count = arguments.min_node_count};
   if (!arguments.use_slurm)
     boost::split(options.ssh_command, arguments.ssh_command, boost::is_space(),
                  boost::token_compress_on);
@@ -121,6 +129,7 @@ Result<SpaceStatus> StartNodes(const UpArguments& arguments, const SpaceDirector
 }
 
 Result<SpaceStatus> ResumeSpace(const UpArguments& arguments, const SpaceDirectory& space) {
+  ROSTRUM_RETURN_IF_ERROR(space.CheckIsPrivate());
   ROSTRUM_RETURN_IF_ERROR(CheckSettingsAreUnchanged(arguments, space));
   const auto saved_values = ReadJsonFile<OptionValues>(space.path() / kSavedOptionsFile);
   if (saved_values.code() != ErrorCode::kNotFound) {
@@ -141,20 +150,38 @@ Result<SpaceStatus> StartNewSpace(const UpArguments& arguments, const fs::path& 
   ROSTRUM_RETURN_IF_ERROR(space);
   Result<SpaceStatus> status = StartNodes(arguments, *space);
   // The next attempt may have other settings. The logs stay.
-  if (!status.ok()) std::ignore = DeleteSpace(*space);
+  if (!status.ok() && !space->IsInitialized()) std::ignore = DeleteSpace(*space);
   return status;
+}
+
+// Makes simultaneous commands run in turn, if the filesystem supports flock(2).
+Result<FileDescriptor> LockSpace(const fs::path& path, Duration timeout) {
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path / kLogDirectory));
+  Result<FileDescriptor> file =
+      OpenFile(path / kLogDirectory / "up.lock", O_RDWR | O_CREAT | O_NOFOLLOW);
+  ROSTRUM_RETURN_IF_ERROR(file);
+  const auto try_lock = [&] {
+    return flock(file->get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+  };
+  const bool is_locked = PollUntil([&] { return IsInterrupted() || try_lock(); }, timeout);
+  if (IsInterrupted()) return Status(ErrorCode::kCancelled, "interrupted");
+  if (is_locked) return file;
+  return MakeError(ErrorCode::kUnavailable, "another `rostrum up` is still starting space {:?}",
+                   path.string());
 }
 
 Status RunUp(const UpArguments& arguments) {
   const Result<fs::path> path = ResolveSpacePath(arguments.space);
   ROSTRUM_RETURN_IF_ERROR(path);
+  InstallInterruptHandler();
+  const Result<FileDescriptor> lock = LockSpace(*path, arguments.timeout);
+  ROSTRUM_RETURN_IF_ERROR(lock);
   const Result<SpaceDirectory> space = SpaceDirectory::Open(*path);
   if (space.code() != ErrorCode::kNotFound) ROSTRUM_RETURN_IF_ERROR(space);
-  InstallInterruptHandler();
   const Result<SpaceStatus> status =
       space.ok() ? ResumeSpace(arguments, *space) : StartNewSpace(arguments, *path);
   ROSTRUM_RETURN_IF_ERROR(status);
-  fmt::print("Ready: {}\n", DescribeProtection(*status));
+  PrintReadiness(*status);
 
   OptionValues values = GetPortableValues(*arguments.placement_group);
   values.merge(GetPortableValues(*arguments.node_group));
@@ -186,7 +213,10 @@ void AddUpCommand(CLI::App& app) {
       *app.add_subcommand("up", "Start or resume a space, and wait until it is ready");
   AddSpaceOption(command, arguments->space);
   AddDurationOption(command, "--timeout", arguments->timeout, "Time limit");
-
+  command
+      .add_option("--min-nodes", arguments->min_node_count,
+                  "Succeed without the nodes that fail, if this many run (default: all)")
+      ->check(CLI::Range(1U, kMaxLaunchedNodes));
   command.add_flag("--list-hosts", arguments->list_hosts,
                    "Only print the hosts that would be used");
   arguments->placement_group = command.add_option_group("Placement");

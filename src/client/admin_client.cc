@@ -9,8 +9,9 @@ namespace {
 
 class NodeAdminClient final : public AdminClient {
  public:
-  explicit NodeAdminClient(std::shared_ptr<client::Connection> connection)
-      : connection_(std::move(connection)) {}
+  NodeAdminClient(std::shared_ptr<client::Connection> connection,
+                  std::function<bool()> is_interrupted)
+      : connection_(std::move(connection)), is_interrupted_(std::move(is_interrupted)) {}
 
  private:
   struct Reply {
@@ -27,7 +28,11 @@ class NodeAdminClient final : public AdminClient {
           reply->has_arrived = true;
         }));
     const auto has_arrived = [&] { return reply->has_arrived.load(); };
-    connection_->ProcessReplies(has_arrived, GetRemainingTime(Clock::now(), deadline));
+    client::CallContext call(deadline, is_interrupted_);
+    while (!has_arrived() && !connection_->HasFailed() && !call.HasExpired()) {
+      ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
+      connection_->ProcessReplies(has_arrived, client::kCheckInterval);
+    }
     if (has_arrived()) return std::move(reply->payload);
     ROSTRUM_RETURN_IF_ERROR(connection_->GetFailure());
     return MakeError(ErrorCode::kUnavailable, "node {:?} did not answer {} before the timeout",
@@ -35,22 +40,28 @@ class NodeAdminClient final : public AdminClient {
   }
 
   const std::shared_ptr<client::Connection> connection_;
+  const std::function<bool()> is_interrupted_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<AdminClient>> AdminClient::Connect(const ConnectOptions& options,
-                                                          const CallOptions& call) {
+                                                          const CallOptions& call,
+                                                          NodeRequirement requirement) {
   const Result<std::filesystem::path> space = ResolveSpacePath(options.space);
   ROSTRUM_RETURN_IF_ERROR(space);
   const client::ConnectorOptions connector_options{
-      .space = *space, .node = options.node, .use_shared_memory = false, .is_admin = true};
+      .space = *space,
+      .node = options.node,
+      .use_shared_memory = false,
+      .is_admin = requirement == NodeRequirement::kRunning};
   const auto connections =
       std::make_shared<client::ConnectionManager>(connector_options, /*waits_for_named_node=*/true);
   client::CallContext context(call);
   Result<std::shared_ptr<client::Connection>> connection = connections->GetConnection(context);
   ROSTRUM_RETURN_IF_ERROR(connection);
-  return std::unique_ptr<AdminClient>(std::make_unique<NodeAdminClient>(std::move(*connection)));
+  return std::unique_ptr<AdminClient>(
+      std::make_unique<NodeAdminClient>(std::move(*connection), call.is_interrupted));
 }
 
 }  // namespace rostrum

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 
 #include "base/errors.h"
@@ -9,12 +10,18 @@
 
 namespace rostrum {
 
+enum class NodeRequirement : uint8_t {
+  kRunning,  // Any node that answers, whether or not the space is initialized.
+  kMember,   // As for a Client: the connection fails once its node is briefly silent or cut off.
+};
+
 // Sends the requests of protocol/admin_messages.h to one node, without failover.
 class AdminClient {
  public:
-  // Waits for a node that answers, whether or not the space is initialized.
-  static Result<std::unique_ptr<AdminClient>> Connect(const ConnectOptions& options,
-                                                      const CallOptions& call);
+  // Waits for a node. `call.is_interrupted` also applies to every later call.
+  static Result<std::unique_ptr<AdminClient>> Connect(
+      const ConnectOptions& options, const CallOptions& call,
+      NodeRequirement requirement = NodeRequirement::kRunning);
   virtual ~AdminClient() = default;
 
   // Waits for `request.timeout` plus a margin. Fails with kUnavailable if the node stops answering.

@@ -72,6 +72,14 @@ struct ReportVoterFaultRequest {
   std::string fault;
 };
 
+// Marks a dead node as removed. Fails with kInvalidArgument if it is live.
+struct RemoveDeadNodeRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "controller.RemoveDeadNode"};
+  using Reply = MapChangeReply;
+
+  std::string node_name;
+};
+
 // Enters or leaves SpacePhase::kStopping. The phase ends by itself unless the request is repeated
 // within each failure_timeout, so a coordinator that fails does not leave the space read-only.
 struct SetStoppingRequest {

@@ -41,6 +41,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     handlers_.Register(this, &ControllerServiceImpl::HandleStreamChange);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetNodeState);
     handlers_.Register(this, &ControllerServiceImpl::HandleReportVoterFault);
+    handlers_.Register(this, &ControllerServiceImpl::HandleRemoveDeadNode);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetStopping);
     handlers_.Register(this, &ControllerServiceImpl::HandleStatus);
     tasks_.Spawn(FollowPlacement());
@@ -165,6 +166,11 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
       }
       return Status();
     });
+  }
+
+  ChangeTask HandleRemoveDeadNode(RemoveDeadNodeRequest request) {
+    return CommitChange(
+        [request](ClusterMap& map) { return RemoveDeadNode(map, request.node_name); });
   }
 
   ChangeTask HandleSetStopping(SetStoppingRequest request) {

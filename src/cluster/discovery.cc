@@ -1,8 +1,7 @@
 #include "cluster/discovery.h"
 
 #include <algorithm>
-
-#include "base/future.h"
+#include <functional>
 
 namespace rostrum {
 
@@ -19,6 +18,7 @@ Discovery::Discovery(Rpc& rpc, SeedSource& seeds, ClusterView& view, NodeDescrip
       seeds_(seeds),
       view_(view),
       local_node_(std::move(local_node)),
+      broadcaster_(rpc, view, std::bind_front(&Discovery::ResolveEndpoint, this)),
       handlers_(rpc.dispatcher()) {
   rpc_.SetEndpoint(rpc_.local_node(), local_node_.contact.endpoint);
   handlers_.Register(this, &Discovery::HandleDescribe);
@@ -96,8 +96,17 @@ TimePoint Discovery::MakeCallDeadline() const {
 }
 
 Task<std::optional<NodeId>> Discovery::IdentifyNode(Endpoint endpoint) {
+  return ResolveEndpoint({.endpoint = std::move(endpoint)}, MakeCallDeadline());
+}
+
+Task<std::optional<NodeId>> Discovery::ResolveEndpoint(BroadcastTarget target, TimePoint deadline) {
+  const Endpoint& endpoint = *target.endpoint;
+  if (target.node) {
+    LearnEndpoint(*target.node, endpoint);
+    co_return target.node;
+  }
   if (endpoint == local_node_.contact.endpoint) co_return std::nullopt;
-  auto identify = rpc_.IdentifyNode(endpoint, MakeCallDeadline());
+  auto identify = rpc_.IdentifyNode(endpoint, deadline);
   const Result<NodeId> node = co_await identify;
   if (!node.ok() || *node == rpc_.local_node()) co_return std::nullopt;
   LearnEndpoint(*node, endpoint);
@@ -114,30 +123,24 @@ Task<std::vector<NodeDescription>> Discovery::DiscoverAllNodes() {
   std::vector<NodeDescription> nodes = {DescribeLocalNode()};
   std::set<NodeId> described_nodes = {rpc_.local_node()};
   std::set<std::pair<std::string, uint16_t>> visited;
+  const Bytes payload = Encode(DescribeRequest{rpc_.local_node(), local_node_.contact.endpoint});
+  const BroadcastOptions options{view_.settings().failure_timeout / 2};
   while (!frontier.empty()) {
-    std::vector<Task<std::optional<DescribeReply>>> calls;
+    std::vector<BroadcastTarget> targets;
     for (const Endpoint& endpoint : std::exchange(frontier, {})) {
       if (visited.emplace(endpoint.address, endpoint.port).second)
-        calls.push_back(DescribeNode(endpoint));
+        targets.push_back({.endpoint = endpoint, .payload = payload});
     }
-    const auto replies = co_await RunAll(rpc_.loop(), std::move(calls));
-    for (const std::optional<DescribeReply>& reply : replies) {
-      if (!reply || !described_nodes.insert(reply->node.contact.GetId()).second) continue;
+    const auto replies = co_await Broadcast<DescribeRequest>(rpc_, targets, options);
+    for (size_t index = 0; index < replies.size(); ++index) {
+      const Result<DescribeReply>& reply = replies[index];
+      if (!reply.ok() || !described_nodes.insert(reply->node.contact.GetId()).second) continue;
+      LearnEndpoint(reply->node.contact.GetId(), *targets[index].endpoint);
       nodes.push_back(reply->node);
       std::ranges::copy(reply->unmapped_endpoints, std::back_inserter(frontier));
     }
   }
   co_return nodes;
-}
-
-Task<std::optional<DescribeReply>> Discovery::DescribeNode(Endpoint endpoint) {
-  auto identify = IdentifyNode(std::move(endpoint));
-  const std::optional<NodeId> node = co_await identify;
-  if (!node) co_return std::nullopt;
-  const DescribeRequest request{rpc_.local_node(), local_node_.contact.endpoint};
-  Result<DescribeReply> reply = co_await rpc_.Call(*node, request, MakeCallDeadline());
-  if (!reply.ok()) co_return std::nullopt;
-  co_return std::move(*reply);
 }
 
 Result<DescribeReply> Discovery::HandleDescribe(const DescribeRequest& request) {

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/broadcaster.h"
 #include "cluster/cluster_view.h"
 #include "cluster/membership_messages.h"
 #include "cluster/seed_source.h"
@@ -42,7 +43,7 @@ class Discovery {
  private:
   TimePoint MakeCallDeadline() const;
   Task<> ResolveConflict(NodeId node, NodeEntry entry);
-  Task<std::optional<DescribeReply>> DescribeNode(Endpoint endpoint);
+  Task<std::optional<NodeId>> ResolveEndpoint(BroadcastTarget target, TimePoint deadline);
   Result<DescribeReply> HandleDescribe(const DescribeRequest& request);
   Task<Result<std::vector<NodeDescription>>> HandleDiscoverNodes(DiscoverNodesRequest request);
 
@@ -52,6 +53,7 @@ class Discovery {
   NodeDescription local_node_;
   std::map<NodeId, Endpoint> unmapped_endpoints_;
   std::set<NodeId> conflicting_nodes_;  // ResolveConflict runs for these.
+  Broadcaster broadcaster_;
   TaskGroup tasks_;
   RpcHandlers handlers_;
 };

@@ -186,7 +186,9 @@ void GossipService::HandlePublishMap(PublishMapNotice notice) {
     return;
   }
   // After init or a cold start there is no overlay yet, but this node has discovered the others.
-  const std::vector<NodeId> waiting_nodes = discovery_.ListUnmappedNodes();
+  // Those that it omits learn the map from their neighbors.
+  std::vector<NodeId> waiting_nodes = discovery_.ListUnmappedNodes();
+  waiting_nodes.resize(std::min(waiting_nodes.size(), kMaxBroadcastFanOut));
   if (history_.ReplaceMap(std::move(notice.map))) OnMapChanged(local_node);
   for (const NodeId node : waiting_nodes) StartSync(node);
 }

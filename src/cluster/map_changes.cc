@@ -132,6 +132,19 @@ Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request) {
   return {};
 }
 
+Status RemoveDeadNode(ClusterMap& map, const std::string& node_name) {
+  const auto entry = map.nodes.find(MakeNodeId(node_name));
+  if (entry == map.nodes.end())
+    return MakeError(ErrorCode::kNotFound, "the space has no node {:?}", node_name);
+  if (entry->second.state != NodeState::kDead) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "node {:?} is not dead; `rostrum drain` removes a running node", node_name);
+  }
+  // Unlike a drained process, one that was only cut off must rejoin and offer its copies (I9).
+  if (!std::exchange(entry->second.was_drained, true)) entry->second.process = {};
+  return {};
+}
+
 void SetPhase(ClusterMap& map, SpacePhase phase) {
   if (std::exchange(map.phase, phase) != phase) map.phase_epoch = map.epoch;
 }

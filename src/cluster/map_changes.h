@@ -18,6 +18,7 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request);
 Status MakeDuplicateNameError(const NodeContact& running_process);
 
 Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request);
+Status RemoveDeadNode(ClusterMap& map, const std::string& node_name);
 void SetPhase(ClusterMap& map, SpacePhase phase);
 
 }  // namespace rostrum

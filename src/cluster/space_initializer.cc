@@ -12,15 +12,6 @@ namespace {
 constexpr size_t kMaxReleasedAttemptCount = 16;
 constexpr int kMaxReserveCallCount = 4;
 
-Task<bool> CallWithRetries(Rpc& rpc, NodeId node, ReserveNodeRequest request, Duration timeout) {
-  for (int call_count = 0; call_count < kMaxReserveCallCount; ++call_count) {
-    const Result<EmptyReply> reply =
-        co_await rpc.Call(node, request, rpc.loop().MakeDeadline(timeout));
-    if (reply.ok() || reply.code() == ErrorCode::kAlreadyExists) co_return reply.ok();
-  }
-  co_return false;
-}
-
 }  // namespace
 
 SpaceInitializer::SpaceInitializer(Rpc& rpc, SeedSource& seeds, ClusterView& view,
@@ -98,12 +89,22 @@ Task<Status> SpaceInitializer::SendBootstrap() {
 
 Task<bool> SpaceInitializer::CallAllNodes(const ClusterMap& map,
                                           const ReserveNodeRequest& request) {
-  std::vector<Task<bool>> calls;
-  for (const NodeId node : map.ListLiveNodes()) {
-    calls.push_back(CallWithRetries(rpc_, node, request, view_.settings().failure_timeout / 4));
+  std::vector<BroadcastTarget> targets;
+  for (const auto& [node, entry] : map.nodes)
+    targets.push_back({node, entry.contact.endpoint, Encode(request)});
+  const BroadcastOptions options{view_.settings().failure_timeout / 4};
+  bool is_refused = false;
+  for (int call_count = 0; call_count < kMaxReserveCallCount && !targets.empty(); ++call_count) {
+    const auto replies = co_await Broadcast<ReserveNodeRequest>(rpc_, targets, options);
+    size_t index = 0;
+    for (BroadcastTarget& target : std::exchange(targets, {})) {
+      const ErrorCode code = replies[index++].code();
+      is_refused |= code == ErrorCode::kAlreadyExists;
+      if (code != ErrorCode::kOk && code != ErrorCode::kAlreadyExists)
+        targets.push_back(std::move(target));
+    }
   }
-  const std::vector<bool> results = co_await RunAll(rpc_.loop(), std::move(calls));
-  co_return std::ranges::count(results, false) == 0;
+  co_return targets.empty() && !is_refused;
 }
 
 Result<EmptyReply> SpaceInitializer::HandleReserveNode(const ReserveNodeRequest& request) {

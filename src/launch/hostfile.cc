@@ -13,6 +13,7 @@ namespace rostrum {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr std::string_view kRackPrefix = "rack=";
 
 // A host becomes an argument of ssh, so it must not resemble an option or a list.
 Status ValidateColumn(std::string_view column, const std::string& text) {
@@ -30,8 +31,9 @@ Status ValidateColumn(std::string_view column, const std::string& text) {
   return ValidateLabel(column, text);
 }
 
-// Returns a host with an empty name for a line that has none.
-Result<Host> ParseLine(const std::string& line) {
+// Returns a host with an empty name for a line that has none. `slot_count` is the bare number
+// of the earlier lines, if any.
+Result<Host> ParseLine(const std::string& line, std::string& slot_count) {
   std::istringstream stream(line.substr(0, line.find('#')));
   Host host;
   if (!(stream >> host.name)) return host;
@@ -42,6 +44,15 @@ Result<Host> ParseLine(const std::string& line) {
   ROSTRUM_RETURN_IF_ERROR(ValidateColumn("host", host.name));
   for (std::string column; stream >> column;) {
     if (column.find("slots=") != std::string::npos) continue;
+    if (column.find_first_not_of("0123456789") == std::string::npos) {
+      if (slot_count.empty()) slot_count = column;
+      if (slot_count == column) continue;
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "{0} can be a slot count or a rack; write slots={0} or rack={0}, and "
+                       "likewise on the other lines",
+                       column);
+    }
+    if (column.starts_with(kRackPrefix)) column.erase(0, kRackPrefix.size());
     if (!host.rack.empty()) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "expected \"HOST [RACK]\", but found the third column {:?}", column);
@@ -84,9 +95,10 @@ Result<std::vector<Host>> ParseHostfile(std::string_view text) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::istringstream lines{std::string(text)};
   HostList list;
+  std::string slot_count;
   size_t line_number = 1;
   for (std::string line; std::getline(lines, line); ++line_number) {
-    const Result<Host> host = ParseLine(line);
+    const Result<Host> host = ParseLine(line, slot_count);
     const Status status = host.ok() && !host->name.empty() ? list.AddHost(*host) : host.status();
     if (!status.ok())
       return MakeError(status.code(), "hostfile line {}: {}", line_number, status.message());

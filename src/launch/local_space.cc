@@ -29,12 +29,24 @@ LocalSpace::LocalSpace(SpaceDirectory space, LocalSpaceOptions options)
       options_(std::move(options)),
       processes_(space_.path(), options_.is_daemon) {}
 
+LocalSpace::~LocalSpace() {
+  if (options_.is_daemon) processes_.DetachAll();
+}
+
 Result<SpaceStatus> LocalSpace::Start(const CallOptions& call) {
+  std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < options_.node_count; ++index) {
-    if (IsRunningLocally(space_.path(), MakeNodeName(index))) continue;
-    ROSTRUM_RETURN_IF_ERROR(StartNode(index));
+    if (!space_.IsNodeRemoved(MakeNodeName(index))) indexes.push_back(index);
   }
-  return processes_.WaitUntilReady(options_.node_count, call);
+  StartupMonitor monitor(space_, indexes.size(), options_.min_node_count, call);
+  for (const uint32_t index : indexes) {
+    const std::string name = MakeNodeName(index);
+    if (IsRunningLocally(space_.path(), name)) continue;
+    monitor.AddNode(name);
+    if (const Status status = StartNode(index); !status.ok()) monitor.RecordFailure(name, status);
+  }
+  return monitor.WaitUntilReady(std::bind_front(&LaunchedProcesses::CheckRunning, &processes_),
+                                [this] { processes_.KillAll(); });
 }
 
 Status LocalSpace::StartNode(uint32_t node_index) {
@@ -72,7 +84,5 @@ Status LocalSpace::StartNode(uint32_t node_index) {
 Process* LocalSpace::FindProcess(const std::string& node_name) {
   return processes_.FindProcess(node_name);
 }
-
-void LocalSpace::Detach() { processes_.DetachAll(); }
 
 }  // namespace rostrum

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "launch/launched_processes.h"
+#include "launch/startup_monitor.h"
 #include "protocol/admin_messages.h"
 #include "protocol/space_directory.h"
 #include "rostrum/client.h"
@@ -23,18 +24,21 @@ struct LocalSpaceOptions {
   std::vector<std::string> node_arguments;  // Further options of `rostrum node`.
   // If set, edits the complete command line of a node, for example to enter a network namespace.
   std::function<void(uint32_t node_index, std::vector<std::string>& arguments)> edit_command;
-  bool is_daemon = false;  // See ProcessOptions.
+  bool is_daemon = false;       // The nodes continue after the LocalSpace is destroyed.
+  uint32_t min_node_count = 0;  // See StartupMonitor.
 };
 
 // Returns kRack if there are enough racks for `tolerated_failures`, otherwise kNode.
 FailureDomain ChooseLocalFailureDomain(const LocalSpaceOptions& options,
                                        uint32_t tolerated_failures);
 
-// The nodes of a space as child processes that listen on loopback. The destructor kills them; call
-// StopSpace (launch/stop_space.h) first to flush or delete their data.
+// The nodes of a space as child processes that listen on loopback. Unless they are daemons,
+// the destructor kills them; call StopSpace (launch/stop_space.h) first to flush or delete their
+// data.
 class LocalSpace {
  public:
   LocalSpace(SpaceDirectory space, LocalSpaceOptions options);
+  ~LocalSpace();
 
   // Starts the nodes that are not running, and returns when the space is ready. If a node exits
   // first, the error has the end of its log.
@@ -45,9 +49,6 @@ class LocalSpace {
 
   // Returns null unless this object has started the node.
   Process* FindProcess(const std::string& node_name);
-
-  // Lets the nodes continue after this object is destroyed. Requires `is_daemon`.
-  void Detach();
 
  private:
   SpaceDirectory space_;

@@ -16,6 +16,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/oom_score.h"
 
 namespace rostrum {
 namespace {
@@ -39,46 +40,86 @@ Result<StandardStreams> OpenStandardStreams(const ProcessOptions& options) {
   return streams;
 }
 
-// An anonymous file. Unlike a pipe, it needs no reader while the child runs.
-class CapturedOutput {
- public:
-  std::filesystem::path GetPath() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
+std::filesystem::path GetDescriptorPath(const FileDescriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.get());
+}
 
-  Result<std::string> ReadText() const {
-    const Result<Bytes> bytes = ReadFile(GetPath(), kMaxCapturedBytes);
-    ROSTRUM_RETURN_IF_ERROR(bytes);
-    return boost::trim_right_copy(std::string(AsText(*bytes)));
+Result<std::string> ReadText(const FileDescriptor& file) {
+  const Result<Bytes> bytes = ReadFile(GetDescriptorPath(file), kMaxCapturedBytes);
+  ROSTRUM_RETURN_IF_ERROR(bytes);
+  return boost::trim_right_copy(std::string(AsText(*bytes)));
+}
+
+// The null-terminated array of strings that exec takes.
+class StringArray {
+ public:
+  explicit StringArray(std::vector<std::string> strings) : strings_(std::move(strings)) {
+    for (std::string& text : strings_) pointers_.push_back(text.data());
+    pointers_.push_back(nullptr);
   }
+
+  char* const* data() const { return pointers_.data(); }
 
  private:
-  FileDescriptor file_{memfd_create("output", MFD_CLOEXEC)};
+  std::vector<std::string> strings_;
+  std::vector<char*> pointers_;
 };
 
-// Runs between fork and exec, so it must not allocate. Returns only on failure.
-void ExecuteChild(char* const* arguments, const StandardStreams& streams, bool is_daemon,
-                  pid_t parent) {
-  if (is_daemon) {
+std::vector<std::string> MakeEnvironment(const ProcessOptions& options) {
+  std::vector<std::string> entries;
+  for (char** pointer = environ; *pointer != nullptr; ++pointer) {
+    const std::string entry = *pointer;
+    if (!options.environment.contains(entry.substr(0, entry.find('=')))) entries.push_back(entry);
+  }
+  for (const auto& [name, value] : options.environment) {
+    if (value) entries.push_back(fmt::format("{}={}", name, *value));
+  }
+  return entries;
+}
+
+// Omits the standard streams. close_range(2) would need Linux 5.11.
+std::vector<int> ListOpenDescriptors() {
+  std::vector<int> descriptors;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd"))
+    descriptors.push_back(std::stoi(entry.path().filename()));
+  std::erase_if(descriptors, [](int descriptor) { return descriptor <= STDERR_FILENO; });
+  return descriptors;
+}
+
+// What the child needs between fork and exec, when it must not allocate.
+struct ChildSetup {
+  const ProcessOptions& options;
+  const StandardStreams& streams;
+  StringArray arguments{options.arguments};
+  StringArray environment{MakeEnvironment(options)};
+  std::vector<int> closed_descriptors =
+      options.is_daemon ? ListOpenDescriptors() : std::vector<int>();
+  pid_t parent = getpid();
+};
+
+// Returns only on failure.
+void ExecuteChild(const ChildSetup& setup) {
+  const StandardStreams& streams = setup.streams;
+  if (setup.options.is_daemon) {
     setsid();
-  } else if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) {
+  } else if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != setup.parent) {
     return;
   }
+  if (setup.options.has_own_process_group) setpgid(0, 0);
+  if (setup.options.is_first_oom_victim) MaximizeOomScore();
+  for (const int descriptor : setup.closed_descriptors) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   for (int index = 0; index < std::ssize(streams); ++index) {
     if (streams[index].IsOpen()) dup2(streams[index].get(), index);
   }
   sigset_t no_signals;
   sigemptyset(&no_signals);
   pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
-  execvp(arguments[0], arguments);
+  execvpe(*setup.arguments.data(), setup.arguments.data(), setup.environment.data());
 }
 
 }  // namespace
 
 Result<Process> Process::Spawn(const ProcessOptions& options) {
-  std::vector<std::string> arguments = options.arguments;
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(),
-                         [](std::string& text) { return text.data(); });
-
   const Result<StandardStreams> streams = OpenStandardStreams(options);
   ROSTRUM_RETURN_IF_ERROR(streams);
 
@@ -88,12 +129,12 @@ Result<Process> Process::Spawn(const ProcessOptions& options) {
   const FileDescriptor error_reader(error_pipe[0]);
   FileDescriptor error_writer(error_pipe[1]);
 
-  const pid_t parent = getpid();
+  const ChildSetup setup{options, *streams};
   const pid_t pid = fork();
   if (pid < 0) return MakeSystemError("fork");
   int error = 0;
   if (pid == 0) {
-    ExecuteChild(pointers.data(), *streams, options.is_daemon, parent);
+    ExecuteChild(setup);
     error = errno;
     std::ignore = write(error_writer.get(), &error, sizeof(error));
     _exit(127);
@@ -102,17 +143,19 @@ Result<Process> Process::Spawn(const ProcessOptions& options) {
   error_writer = {};
   if (TEMP_FAILURE_RETRY(read(error_reader.get(), &error, sizeof(error))) <= 0) return process;
   errno = error;
-  return MakeSystemError("execute " + arguments.front());
+  return MakeSystemError("execute " + options.arguments.front());
 }
 
 Process::Process(Process&& other) noexcept
     : pid_(other.pid_),
       is_owned_(std::exchange(other.is_owned_, false)),
+      kills_group_(other.kills_group_),
       exit_code_(other.exit_code_) {}
 
 Process& Process::operator=(Process other) noexcept {
   std::swap(pid_, other.pid_);
   std::swap(is_owned_, other.is_owned_);
+  std::swap(kills_group_, other.kills_group_);
   std::swap(exit_code_, other.exit_code_);
   return *this;
 }
@@ -131,33 +174,68 @@ void Process::SendSignal(int signal_number) const {
   if (is_owned_) kill(pid_, signal_number);
 }
 
+void Process::SignalGroup(int signal_number) const {
+  if (is_owned_) killpg(pid_, signal_number);
+}
+
 void Process::Kill() {
   SendSignal(SIGKILL);
   Reap(0);
 }
 
 void Process::Reap(int wait_flags) {
+  siginfo_t info{};
+  if (!is_owned_) return;
+  // The zombie keeps the id of its process group from being reused.
+  if (TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &info, WEXITED | WNOWAIT | wait_flags)) == 0 &&
+      info.si_pid == 0) {
+    return;
+  }
+  if (kills_group_) SignalGroup(SIGKILL);
   int wait_status = 0;
-  if (!is_owned_ || TEMP_FAILURE_RETRY(waitpid(pid_, &wait_status, wait_flags)) == 0) return;
+  TEMP_FAILURE_RETRY(waitpid(pid_, &wait_status, 0));
   is_owned_ = false;
   exit_code_ = WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
 }
 
-Result<std::string> RunProgram(const std::vector<std::string>& arguments, const CallOptions& call) {
-  const CapturedOutput output;
-  const CapturedOutput error_output;
-  Result<Process> process = Process::Spawn({arguments, output.GetPath(), error_output.GetPath()});
+CapturedProcess::CapturedProcess(std::string program, FileDescriptor output,
+                                 FileDescriptor error_output, Process process)
+    : program_(std::move(program)),
+      output_(std::move(output)),
+      error_output_(std::move(error_output)),
+      process_(std::move(process)) {}
+
+Result<CapturedProcess> CapturedProcess::Spawn(ProcessOptions options) {
+  FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
+  FileDescriptor error_output(memfd_create("error", MFD_CLOEXEC));
+  options.output_path = GetDescriptorPath(output);
+  options.error_path = GetDescriptorPath(error_output);
+  Result<Process> process = Process::Spawn(options);
   ROSTRUM_RETURN_IF_ERROR(process);
+  return CapturedProcess(options.arguments.front(), std::move(output), std::move(error_output),
+                         *std::move(process));
+}
+
+Result<std::string> CapturedProcess::ReadOutput() const { return ReadText(output_); }
+
+Status CapturedProcess::WaitForSuccess(const CallOptions& call) {
   PollUntil(
-      [&] { return process->PollExitCode() || (call.is_interrupted && call.is_interrupted()); },
+      [&] { return process_.PollExitCode() || (call.is_interrupted && call.is_interrupted()); },
       call.timeout);
-  const std::optional<int> exit_code = process->PollExitCode();
-  if (exit_code == 0) return output.ReadText();
-  const Result<std::string> error_text = error_output.ReadText();
+  const std::optional<int> exit_code = process_.PollExitCode();
+  if (exit_code == 0) return {};
+  const Result<std::string> error_text = ReadText(error_output_);
   ROSTRUM_RETURN_IF_ERROR(error_text);
-  return MakeError(ErrorCode::kUnavailable, "{} {}: {}", arguments.front(),
+  return MakeError(ErrorCode::kUnavailable, "{} {}: {}", program_,
                    exit_code ? fmt::format("exited with code {}", *exit_code) : "did not finish",
                    *error_text);
+}
+
+Result<std::string> RunProgram(const ProcessOptions& options, const CallOptions& call) {
+  Result<CapturedProcess> process = CapturedProcess::Spawn(options);
+  ROSTRUM_RETURN_IF_ERROR(process);
+  ROSTRUM_RETURN_IF_ERROR(process->WaitForSuccess(call));
+  return process->ReadOutput();
 }
 
 std::filesystem::path GetExecutablePath() {

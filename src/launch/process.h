@@ -4,10 +4,12 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "rostrum/client.h"
 
 namespace rostrum {
@@ -17,9 +19,13 @@ struct ProcessOptions {
   // Standard output and error are appended to this file. If it is empty, they are inherited.
   std::filesystem::path output_path;
   std::filesystem::path error_path;  // If set, receives standard error instead.
-  // A daemon has its own session and can outlive this process. Any other child is killed when the
-  // thread that spawned it exits, even by SIGKILL.
+  // A daemon has its own session, inherits no other descriptor and can outlive this process. Any
+  // other child is killed when the thread that spawned it exits, even by SIGKILL.
   bool is_daemon = false;
+  bool has_own_process_group = false;  // A daemon always has one.
+  // Changes to the inherited environment. A name without a value is removed.
+  std::map<std::string, std::optional<std::string>> environment;
+  bool is_first_oom_victim = false;  // Sets the highest oom_score_adj, which descendants inherit.
 };
 
 // A child process whose standard input is /dev/null. The destructor kills and reaps it.
@@ -40,6 +46,10 @@ class Process {
   // These do nothing after the process has been reaped.
   void SendSignal(int signal_number) const;
   void Kill();
+  // Signals the process and its descendants. Requires that it has its own process group.
+  void SignalGroup(int signal_number) const;
+  // Kills what is left of that group whenever the process is reaped.
+  void KillGroupOnExit() { kills_group_ = true; }
 
   // Lets a daemon continue after this object is destroyed.
   void Detach() { is_owned_ = false; }
@@ -51,12 +61,34 @@ class Process {
 
   pid_t pid_;
   bool is_owned_ = true;  // While it is true, the kernel cannot reuse `pid_`.
+  bool kills_group_ = false;
   std::optional<int> exit_code_;
 };
 
+// A child process whose standard output and error go to anonymous files. Unlike pipes, those need
+// no reader while it runs.
+class CapturedProcess {
+ public:
+  static Result<CapturedProcess> Spawn(ProcessOptions options);
+
+  Process& process() { return process_; }
+  // Returns the output so far, without trailing white space.
+  Result<std::string> ReadOutput() const;
+  // Waits for exit code 0. An error includes the standard error of the process.
+  Status WaitForSuccess(const CallOptions& call);
+
+ private:
+  CapturedProcess(std::string program, FileDescriptor output, FileDescriptor error_output,
+                  Process process);
+
+  std::string program_;
+  FileDescriptor output_;
+  FileDescriptor error_output_;
+  Process process_;
+};
+
 // Runs a program and returns its standard output. If it fails, the error has its standard error.
-Result<std::string> RunProgram(const std::vector<std::string>& arguments,
-                               const CallOptions& call = {});
+Result<std::string> RunProgram(const ProcessOptions& options, const CallOptions& call = {});
 
 // Returns the path of the running executable.
 std::filesystem::path GetExecutablePath();

@@ -15,13 +15,12 @@
 
 namespace rostrum {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessRecord, name, host, pid, start_stamp, node_directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessRecord, name, host, pid, start_stamp,
+                                                node_directory, min_member_count, error)
 
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kRecordDirectory = "processes";
 
 // Returns the boot id and the start time of `pid`, or an empty string if it has exited.
 std::string ReadStartStamp(pid_t pid) {
@@ -51,16 +50,17 @@ void ProcessRecord::SendSignal(int signal_number) const {
   if (IsRunningLocally()) kill(pid, signal_number);
 }
 
-Status WriteProcessRecord(const fs::path& space_path, const std::string& name, pid_t pid,
-                          const fs::path& node_directory) {
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(space_path / kRecordDirectory));
-  return WriteJsonFile(
-      space_path / kRecordDirectory / EscapeLabel(name),
-      ProcessRecord{name, GetHostName(), pid, ReadStartStamp(pid), node_directory});
+ProcessRecord MakeProcessRecord(const std::string& name, const fs::path& node_directory) {
+  return {name, GetHostName(), getpid(), ReadStartStamp(getpid()), node_directory};
+}
+
+Status WriteProcessRecord(const fs::path& space_path, const ProcessRecord& record) {
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(space_path / kProcessRecordDirectory));
+  return WriteJsonFile(space_path / kProcessRecordDirectory / EscapeLabel(record.name), record);
 }
 
 Result<ProcessRecord> ReadProcessRecord(const fs::path& space_path, const std::string& name) {
-  return ReadJsonFile<ProcessRecord>(space_path / kRecordDirectory / EscapeLabel(name));
+  return ReadJsonFile<ProcessRecord>(space_path / kProcessRecordDirectory / EscapeLabel(name));
 }
 
 bool IsRunningLocally(const fs::path& space_path, const std::string& name) {
@@ -71,18 +71,18 @@ bool IsRunningLocally(const fs::path& space_path, const std::string& name) {
 std::vector<ProcessRecord> ListProcessRecords(const fs::path& space_path) {
   std::vector<ProcessRecord> records;
   std::error_code error;
-  for (fs::directory_iterator entry(space_path / kRecordDirectory, error);
+  for (fs::directory_iterator entry(space_path / kProcessRecordDirectory, error);
        entry != fs::directory_iterator(); entry.increment(error)) {
-    if (auto record = ReadJsonFile<ProcessRecord>(entry->path()); record.ok()) {
-      records.push_back(*std::move(record));
-    }
+    Result<ProcessRecord> record = ReadJsonFile<ProcessRecord>(entry->path());
+    // Release 0.1 also recorded its srun, without a node directory.
+    if (record.ok() && !record->node_directory.empty()) records.push_back(*std::move(record));
   }
   std::ranges::sort(records, {}, &ProcessRecord::name);
   return records;
 }
 
 Status RemoveProcessRecords(const fs::path& space_path) {
-  return RemoveRecursively(space_path / kRecordDirectory);
+  return RemoveRecursively(space_path / kProcessRecordDirectory);
 }
 
 }  // namespace rostrum

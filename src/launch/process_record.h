@@ -14,22 +14,24 @@ namespace rostrum {
 struct ProcessRecord {
   std::string name;
   std::string host;
-  pid_t pid = 0;               // 0 after a clean exit.
+  pid_t pid = 0;               // 0 after an exit other than a crash.
   std::string start_stamp;     // Distinguishes the process from a later one with the same pid.
-  std::string node_directory;  // Holds this node's files only. Empty for a launcher.
+  std::string node_directory;  // Holds this node's files only.
+  // The nodes that this one knows of. If there are fewer contact files, the directory is not
+  // shared.
+  uint32_t min_member_count = 1;
+  std::string error;  // The cause of the exit, if it was a failure.
 
   // True if the process runs, or is stopped, on this host.
   bool IsRunningLocally() const;
   // Does nothing unless IsRunningLocally.
   void SendSignal(int signal_number) const;
-  bool IsLauncher() const { return node_directory.empty(); }
-
-  bool operator==(const ProcessRecord&) const = default;
 };
 
-// `pid` is a process on this host, or 0.
-Status WriteProcessRecord(const std::filesystem::path& space_path, const std::string& name,
-                          pid_t pid, const std::filesystem::path& node_directory);
+// Describes the calling process.
+ProcessRecord MakeProcessRecord(const std::string& name,
+                                const std::filesystem::path& node_directory);
+Status WriteProcessRecord(const std::filesystem::path& space_path, const ProcessRecord& record);
 Result<ProcessRecord> ReadProcessRecord(const std::filesystem::path& space_path,
                                         const std::string& name);
 bool IsRunningLocally(const std::filesystem::path& space_path, const std::string& name);

@@ -1,21 +1,25 @@
 #include "launch/remote_space.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/clock.h"
+#include "base/parallel.h"
 #include "client/admin_client.h"
+#include "console/command.h"
 #include "console/text.h"
-#include "launch/launched_processes.h"
+#include "launch/process.h"
 #include "launch/process_record.h"
 #include "launch/slurm.h"
 #include "launch/ssh.h"
+#include "launch/startup_monitor.h"
 
 namespace rostrum {
 namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(3);
-constexpr size_t kMaxReportedErrors = 5;
+constexpr size_t kMaxConcurrentLaunches = 64;
 
 // A space keeps its data and its directory on the disks of the hosts on which it ran.
 Status CheckHostsHoldSpace(const SpaceDirectory& space,
@@ -32,6 +36,7 @@ Status CheckHostsHoldSpace(const SpaceDirectory& space,
       space.path().string(), SummarizeList(previous_names));
 }
 
+// Only a reply counts, because the map of a node that has outlived the others still lists them.
 std::set<std::string> ListRunningNodes(const SpaceDirectory& space) {
   std::set<std::string> names;
   const auto admin = AdminClient::Connect({.space = space.path()}, {kProbeTimeout});
@@ -39,103 +44,77 @@ std::set<std::string> ListRunningNodes(const SpaceDirectory& space) {
   const Result<SpaceStatus> status = (*admin)->Call(session::StatusRequest{kProbeTimeout});
   if (!status.ok()) return names;
   for (const NodeStatus& node : status->nodes) {
-    if (node.entry.state != NodeState::kDead && !node.is_suspect)
-      names.insert(node.entry.contact.name);
+    if (node.is_ready) names.insert(node.entry.contact.name);
   }
   return names;
 }
 
 class RemoteLaunch {
  public:
-  RemoteLaunch(const SpaceDirectory& space, const RemoteSpaceOptions& options,
-               std::vector<Host> hosts_to_start)
-      : space_(space), options_(options), hosts_(std::move(hosts_to_start)) {
-    for (const Host& host : hosts_)
-      previous_socket_names_.push_back(ReadSocketName(space_, host.name));
+  RemoteLaunch(const SpaceDirectory& space, const RemoteSpaceOptions& options)
+      : space_(space), options_(options) {
+    for (const ProcessRecord& record : ListProcessRecords(space.path()))
+      previous_records_[record.name] = record;
   }
 
-  Result<SpaceStatus> StartWithSrun(const CallOptions& call) {
-    std::vector<std::string> command = MakeSrunCommand(hosts_);
-    std::ranges::copy(MakeNodeCommand({"--slurm-task"}), std::back_inserter(command));
-    // An earlier `up` may still have a step running.
-    const std::string name = fmt::format("srun-{}", getpid());
-    ROSTRUM_RETURN_IF_ERROR(processes_.Spawn(name, command, /*failure_marker=*/": task"));
-    ROSTRUM_RETURN_IF_ERROR(
-        WriteProcessRecord(space_.path(), name, processes_.FindProcess(name)->pid(), ""));
-    return WaitUntilReady(call);
-  }
-
-  Result<SpaceStatus> StartWithSsh(const CallOptions& call) {
-    const TimePoint deadline = AddTimeout(Clock::now(), call.timeout);
-    const Status start_status = RunOnHosts(hosts_, "--detach", call);
-    Result<SpaceStatus> status =
-        start_status.ok()
-            ? WaitUntilReady({GetRemainingTime(Clock::now(), deadline), call.is_interrupted})
-            : start_status;
-    if (!status.ok()) std::ignore = RunOnHosts(ListHostsWithNewProcess(), "--stop", {});
-    return status;
+  Result<SpaceStatus> StartNodes(std::vector<Host> hosts, StartupMonitor& monitor) const {
+    for (const Host& host : hosts) monitor.AddNode(host.name);
+    const std::vector<Status> statuses =
+        RunOnHosts(hosts, UsesSlurm() ? "--slurm-task" : "--detach", monitor.GetLaunchOptions());
+    for (size_t index = 0; index < hosts.size(); ++index) {
+      if (!statuses[index].ok()) monitor.RecordFailure(hosts[index].name, statuses[index]);
+    }
+    return monitor.WaitUntilReady(std::bind_front(&RemoteLaunch::CheckExit, this), [&] {
+      std::erase_if(hosts, [this](const Host& host) { return !ReadNewRecord(host.name); });
+      RunOnHosts(hosts, "--stop", {});
+    });
   }
 
  private:
-  std::vector<std::string> MakeNodeCommand(const std::vector<std::string>& arguments) const {
-    std::vector<std::string> command = {GetExecutablePath(), "node",
-                                        "--space=" + space_.path().string(), "--log-to-space"};
+  bool UsesSlurm() const { return options_.ssh_command.empty(); }
+
+  Status RunOnHost(const Host& host, const std::string& flag, const CallOptions& call) const {
+    if (call.timeout == Duration::zero() || (call.is_interrupted && call.is_interrupted()))
+      return {ErrorCode::kCancelled, "not contacted before the timeout"};
+    std::vector<std::string> command = FormatOptionValues(
+        {{"--space", space_.path()}, {"--name", host.name}, {"--rack", host.rack}});
+    command.insert(command.begin(),
+                   {GetExecutablePath(), "node", flag, "--log-to-space", "--wait-for-space"});
     command.insert(command.end(), options_.node_arguments.begin(), options_.node_arguments.end());
-    command.insert(command.end(), arguments.begin(), arguments.end());
-    return command;
+    return UsesSlurm() ? StartSlurmTask(host, command, call)
+                       : RunOverSsh(options_.ssh_command, host.name, command, call);
   }
 
-  Status RunOnHosts(const std::vector<Host>& hosts, const std::string& flag,
-                    const CallOptions& call) const {
-    std::vector<RemoteCommand> commands;
-    for (const Host& host : hosts) {
-      commands.push_back(
-          {host.name, MakeNodeCommand({"--name", host.name, "--rack", host.rack, flag})});
-    }
-    const std::vector<Status> statuses = RunRemoteCommands(options_.ssh_command, commands, call);
-    std::vector<std::string> failed_names;
-    std::string errors;
-    for (size_t index = 0; index < hosts.size(); ++index) {
-      if (statuses[index].ok()) continue;
-      failed_names.push_back(hosts[index].name);
-      if (failed_names.size() <= kMaxReportedErrors) errors += "\n" + statuses[index].message();
-    }
-    if (failed_names.empty()) return {};
-    return MakeError(ErrorCode::kUnavailable, "{} failed to start{}", SummarizeList(failed_names),
-                     errors);
-  }
-
-  Result<SpaceStatus> WaitUntilReady(const CallOptions& call) {
+  std::vector<Status> RunOnHosts(const std::vector<Host>& hosts, const std::string& flag,
+                                 const CallOptions& call) const {
     const TimePoint deadline = AddTimeout(Clock::now(), call.timeout);
-    Result<SpaceStatus> status = processes_.WaitUntilReady(options_.hosts.size(), call);
-    if (status.ok()) processes_.DetachAll();
-    if (status.ok() || GetRemainingTime(Clock::now(), deadline) > kProbeTimeout) return status;
-    std::vector<std::string> silent_names;
-    for (size_t index = 0; index < hosts_.size(); ++index) {
-      if (ReadSocketName(space_, hosts_[index].name) == previous_socket_names_[index])
-        silent_names.push_back(hosts_[index].name);
-    }
-    if (silent_names.empty()) return status;
-    return MakeError(status.code(), "{} failed to start before the timeout\n{}",
-                     SummarizeList(silent_names), status.status().message());
+    std::vector<Status> statuses(hosts.size());
+    RunInParallel(hosts.size(), kMaxConcurrentLaunches, [&](size_t index) {
+      statuses[index] = RunOnHost(hosts[index], flag,
+                                  {GetRemainingTime(Clock::now(), deadline), call.is_interrupted});
+    });
+    return statuses;
   }
 
-  // Omits a node that was already running but did not answer the probe.
-  std::vector<Host> ListHostsWithNewProcess() const {
-    std::vector<Host> hosts = hosts_;
-    std::erase_if(hosts, [this](const Host& host) {
-      const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), host.name);
-      return !record.ok() || std::ranges::count(previous_records_, *record) > 0;
-    });
-    return hosts;
+  // Returns no value for a node that has not started, or was running before this launch.
+  std::optional<ProcessRecord> ReadNewRecord(const std::string& name) const {
+    const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), name);
+    if (!record.ok()) return std::nullopt;
+    const auto previous = previous_records_.find(name);
+    if (previous != previous_records_.end() && previous->second.start_stamp == record->start_stamp)
+      return std::nullopt;
+    return *record;
+  }
+
+  Status CheckExit(const std::string& name) const {
+    const std::optional<ProcessRecord> record = ReadNewRecord(name);
+    if (!record || record->pid != 0) return {};
+    return {ErrorCode::kUnavailable, record->error.empty() ? "it was stopped" : record->error};
   }
 
   const SpaceDirectory& space_;
   const RemoteSpaceOptions& options_;
-  const std::vector<Host> hosts_;
-  const std::vector<ProcessRecord> previous_records_ = ListProcessRecords(space_.path());
-  std::vector<std::string> previous_socket_names_;
-  LaunchedProcesses processes_{space_.path(), /*is_daemon=*/true};
+  std::map<std::string, ProcessRecord> previous_records_;
 };
 
 }  // namespace
@@ -143,6 +122,8 @@ class RemoteLaunch {
 Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSpaceOptions& options,
                                      const CallOptions& call) {
   std::vector<Host> hosts = options.hosts;
+  std::erase_if(hosts, [&](const Host& host) { return space.IsNodeRemoved(host.name); });
+  const uint32_t node_count = hosts.size();
   const Result<std::vector<std::string>> previous_names = space.ListNodeNames();
   ROSTRUM_RETURN_IF_ERROR(previous_names);
   if (!previous_names->empty()) {
@@ -151,9 +132,8 @@ Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSp
       ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, *previous_names, hosts));
     std::erase_if(hosts, [&](const Host& host) { return running_names.contains(host.name); });
   }
-  if (hosts.empty()) return InitializeSpace(space.path(), options.hosts.size(), call);
-  RemoteLaunch launch(space, options, std::move(hosts));
-  return options.ssh_command.empty() ? launch.StartWithSrun(call) : launch.StartWithSsh(call);
+  StartupMonitor monitor(space, node_count, options.min_node_count, call);
+  return RemoteLaunch(space, options).StartNodes(std::move(hosts), monitor);
 }
 
 }  // namespace rostrum

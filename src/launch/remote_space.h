@@ -15,10 +15,11 @@ struct RemoteSpaceOptions {
   std::vector<Host> hosts;                  // Each node has the name of its host.
   std::vector<std::string> ssh_command;     // If empty, srun starts the nodes.
   std::vector<std::string> node_arguments;  // Further options of `rostrum node`.
+  uint32_t min_node_count = 0;              // See StartupMonitor.
 };
 
 // Starts the nodes that are not running, as daemons, and returns when the space is ready. On
-// failure it names the hosts that failed, and stops the nodes that it started.
+// failure it names the hosts that failed.
 Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSpaceOptions& options,
                                      const CallOptions& call);
 

@@ -3,7 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 #include <cstdlib>
+#include <iterator>
+#include <set>
 #include <sstream>
 
 #include "base/errors.h"
@@ -12,66 +16,157 @@
 namespace rostrum {
 namespace {
 
-std::string GetVariable(const char* name) {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): Rostrum never modifies the environment.
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
+// The job's own values of these contradict a step with one task, or hide output from Rostrum.
+constexpr std::array kIgnoredVariables = {"SLURM_CPUS_PER_GPU",
+                                          "SLURM_CPUS_PER_TASK",
+                                          "SLURM_DISTRIBUTION",
+                                          "SLURM_GPUS",
+                                          "SLURM_GPUS_PER_TASK",
+                                          "SLURM_GPUS_PER_SOCKET",
+                                          "SLURM_GPU_BIND",
+                                          "SLURM_HOSTFILE",
+                                          "SLURM_NTASKS_PER_GPU",
+                                          "SLURM_NTASKS_PER_TRES",
+                                          "SLURM_NTASKS_PER_CORE",
+                                          "SLURM_STDERRMODE",
+                                          "SLURM_STDOUTMODE",
+                                          "SLURM_TIMELIMIT",
+                                          "SLURM_TOPO_LEN",
+                                          "SLURM_TRES_BIND",
+                                          "SLURM_TRES_PER_TASK",
+                                          "SRUN_CPUS_PER_TASK",
+                                          "SRUN_ERROR",
+                                          "SRUN_OUTPUT"};
+
+ProcessOptions MakeSlurmCommand(std::vector<std::string> arguments) {
+  ProcessOptions options{.arguments = std::move(arguments)};
+  for (const char* name : kIgnoredVariables) options.environment[name] = std::nullopt;
+  return options;
+}
+
+ProcessOptions MakeSrunCommand(const Host& host, const std::vector<std::string>& arguments) {
+  ProcessOptions options = MakeSlurmCommand(
+      {"srun", "--job-name=rostrum", "--nodelist=" + host.name, "--nodes=1", "--ntasks=1",
+       "--ntasks-per-node=1",
+       // The step may use all of the job's cores and memory, and withholds none from other steps.
+       "--overlap", "--whole", "--cpu-bind=none", "--mpi=none"});
+  if (host.job_component)
+    options.arguments.push_back(fmt::format("--het-group={}", *host.job_component));
+  options.arguments.insert(options.arguments.end(), arguments.begin(), arguments.end());
+  options.is_daemon = true;
+  return options;
+}
+
+// Parses a line of scontrol, which has the form "Key=value Key=value".
+std::map<std::string, std::string> ParseFields(const std::string& line) {
+  std::map<std::string, std::string> fields;
+  std::istringstream stream(line);
+  for (std::string field; stream >> field;) {
+    const size_t separator_index = field.find('=');
+    fields[field.substr(0, separator_index)] = field.substr(separator_index + 1);
+  }
+  return fields;
+}
+
+Result<std::vector<std::string>> ExpandHostList(const std::string& expression) {
+  const Result<std::string> text =
+      RunProgram(MakeSlurmCommand({"scontrol", "show", "hostnames", expression}));
+  ROSTRUM_RETURN_IF_ERROR(text);
+  std::istringstream stream(*text);
+  return std::vector<std::string>(std::istream_iterator<std::string>(stream), {});
 }
 
 }  // namespace
 
+std::string GetSlurmJobId() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): Rostrum never modifies the environment.
+  const char* value = std::getenv("SLURM_JOB_ID");
+  return value == nullptr ? "" : value;
+}
+
 Result<std::vector<Host>> ListSlurmHosts() {
-  const std::string job_id = GetVariable("SLURM_JOB_ID");
+  const std::string job_id = GetSlurmJobId();
   if (job_id.empty()) {
     return Status(ErrorCode::kInvalidArgument,
                   "--slurm needs an allocation, but SLURM_JOB_ID is not set; use sbatch or salloc");
   }
   // $SLURM_JOB_NODELIST would still list the hosts that have failed.
-  const Result<std::string> jobs =
-      RunProgram({"squeue", "--noheader", "--jobs=" + job_id, "--format=%A %N"});
+  const Result<std::string> jobs = RunProgram(
+      MakeSlurmCommand({"squeue", "--noheader", "--jobs=" + job_id, "--format=%A %i %N"}));
   ROSTRUM_RETURN_IF_ERROR(jobs);
-  // The id of one task of a job array also selects the other tasks.
-  std::istringstream lines(*jobs);
-  std::string line;
-  while (std::getline(lines, line) && !line.starts_with(job_id + " ")) {
-  }
-  if (!lines) return MakeError(ErrorCode::kUnavailable, "Slurm job {} is not running", job_id);
-
-  const Result<std::string> names =
-      RunProgram({"scontrol", "show", "hostnames", line.substr(job_id.size() + 1)});
-  ROSTRUM_RETURN_IF_ERROR(names);
   std::vector<Host> hosts;
-  for (std::istringstream stream(*names); stream >> line;) hosts.push_back({line});
-  return hosts;
-}
-
-std::vector<std::string> MakeSrunCommand(const std::vector<Host>& hosts) {
-  std::vector<std::string> names(hosts.size());
-  std::ranges::transform(hosts, names.begin(), &Host::name);
-  return {
-      "srun", "--job-name=rostrum", fmt::format("--nodelist={}", fmt::join(names, ",")),
-      fmt::format("--nodes={}", hosts.size()), fmt::format("--ntasks={}", hosts.size()),
-      "--ntasks-per-node=1",
-      // The step may use all of the job's cores and memory, and withholds none from other steps.
-      "--overlap", "--whole", "--cpu-bind=none", "--mpi=none",
-      // Neither the exit of a task nor the failure of a host ends the other tasks.
-      "--no-kill", "--kill-on-bad-exit=0", "--wait=0"};
-}
-
-Host GetSlurmTaskHost() {
-  return {GetVariable("SLURMD_NODENAME"),
-          ParseSlurmRack(GetVariable("SLURM_TOPOLOGY_ADDR"),
-                         GetVariable("SLURM_TOPOLOGY_ADDR_PATTERN"))};
-}
-
-std::string ParseSlurmRack(std::string_view address, std::string_view pattern) {
-  // The address lists one switch per level from the top, then the host, whose name may have dots.
-  std::istringstream components{std::string(address)};
-  std::string leaf_switch;
-  for (auto level = std::ranges::count(pattern, '.'); level > 0; --level) {
-    std::getline(components, leaf_switch, '.');
+  std::istringstream lines(*jobs);
+  for (std::string line; std::getline(lines, line);) {
+    std::string id;
+    std::string display_id;  // JOB+COMPONENT in a heterogeneous job.
+    std::string host_list;
+    if (!(std::istringstream(line) >> id >> display_id >> host_list)) continue;
+    std::optional<uint32_t> component;
+    if (display_id.starts_with(job_id + "+"))
+      component = std::stoul(display_id.substr(job_id.size() + 1));
+    // The id of one task of a job array also selects the other tasks.
+    if (id != job_id && !component) continue;
+    const Result<std::vector<std::string>> names = ExpandHostList(host_list);
+    ROSTRUM_RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      if (std::ranges::count(hosts, name, &Host::name) == 0)
+        hosts.push_back({.name = name, .job_component = component});
+    }
   }
-  return leaf_switch;
+  if (!hosts.empty()) return hosts;
+  return MakeError(ErrorCode::kUnavailable, "Slurm job {} is not running", job_id);
+}
+
+Result<LeafSwitches> ListLeafSwitches() {
+  const Result<std::string> text = RunProgram(MakeSlurmCommand({"scontrol", "show", "topology"}));
+  ROSTRUM_RETURN_IF_ERROR(text);
+  LeafSwitches switches;
+  std::istringstream lines(*text);
+  for (std::string line; std::getline(lines, line);) {
+    std::map<std::string, std::string> fields = ParseFields(line);
+    const std::string& name = fields[fields["Level"] == "0" ? "SwitchName" : "BlockName"];
+    if (name.empty() || fields["Nodes"].empty()) continue;
+    Result<std::vector<std::string>> host_names = ExpandHostList(fields["Nodes"]);
+    ROSTRUM_RETURN_IF_ERROR(host_names);
+    switches[name] = *std::move(host_names);
+  }
+  return switches;
+}
+
+void AssignRacks(const LeafSwitches& switches, std::vector<Host>& hosts) {
+  std::map<std::string_view, Host*> hosts_by_name;
+  for (Host& host : hosts) hosts_by_name[host.name] = &host;
+  for (const auto& [switch_name, host_names] : switches) {
+    std::set<std::string> merged_racks = {switch_name};
+    for (const std::string& name : host_names) {
+      const auto entry = hosts_by_name.find(name);
+      if (entry == hosts_by_name.end()) continue;
+      if (entry->second->rack.empty()) entry->second->rack = switch_name;
+      merged_racks.insert(entry->second->rack);
+    }
+    for (Host& host : hosts) {
+      if (merged_racks.contains(host.rack)) host.rack = *merged_racks.begin();
+    }
+  }
+}
+
+Status StartSlurmTask(const Host& host, const std::vector<std::string>& arguments,
+                      const CallOptions& call) {
+  Result<CapturedProcess> srun = CapturedProcess::Spawn(MakeSrunCommand(host, arguments));
+  ROSTRUM_RETURN_IF_ERROR(srun);
+  const auto has_started = [&] {
+    const Result<std::string> output = srun->ReadOutput();
+    return output.ok() && (*output + "\n").find(kTaskStartedLine) != std::string::npos;
+  };
+  Status status = srun->WaitForSuccess({call.timeout, [&] {
+                                          return has_started() ||
+                                                 (call.is_interrupted && call.is_interrupted());
+                                        }});
+  // srun has a child that cancels the step when srun dies, as it does on this return.
+  if (!has_started()) return status;
+  srun->process().SignalGroup(SIGSTOP);
+  srun->process().SignalGroup(SIGKILL);
+  return {};
 }
 
 }  // namespace rostrum

@@ -1,24 +1,36 @@
 // What Rostrum knows about Slurm. srun(1) documents the options and variables.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "launch/hostfile.h"
+#include "rostrum/client.h"
 
 namespace rostrum {
 
-// Returns the hosts that the current job still has, without their racks.
+// A task of StartSlurmTask prints this line to continue without its srun.
+inline constexpr std::string_view kTaskStartedLine = "rostrum: the task has started\n";
+
+// Returns $SLURM_JOB_ID, which is empty outside an allocation.
+std::string GetSlurmJobId();
+
+// Returns the hosts that the current job still has, in all its components, without their racks.
 Result<std::vector<Host>> ListSlurmHosts();
 
-// Returns an srun command, without its program, that runs one task on each of `hosts`.
-std::vector<std::string> MakeSrunCommand(const std::vector<Host>& hosts);
+// The names of the hosts under each leaf switch.
+using LeafSwitches = std::map<std::string, std::vector<std::string>>;
+// Returns the leaves of topology/tree or the base blocks of topology/block, if the site has any.
+Result<LeafSwitches> ListLeafSwitches();
+// Hosts that share any switch get one rack, with the name of the first of its switches.
+void AssignRacks(const LeafSwitches& switches, std::vector<Host>& hosts);
 
-// Returns the host of the current task.
-Host GetSlurmTaskHost();
-
-// Returns the leaf switch from $SLURM_TOPOLOGY_ADDR and $SLURM_TOPOLOGY_ADDR_PATTERN, if any.
-std::string ParseSlurmRack(std::string_view address, std::string_view pattern);
+// Runs `arguments` on `host` as a job step of its own, and returns once the task has exited or
+// printed kTaskStartedLine. No srun remains, because an srun kills its step with SIGKILL when it is
+// signalled or loses a connection (I12).
+Status StartSlurmTask(const Host& host, const std::vector<std::string>& arguments,
+                      const CallOptions& call);
 
 }  // namespace rostrum

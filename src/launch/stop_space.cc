@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
+#include <set>
 
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/host.h"
 #include "client/admin_client.h"
 #include "console/text.h"
-#include "launch/launched_processes.h"
+#include "launch/flush_evidence.h"
+#include "launch/process.h"
 #include "launch/process_record.h"
 
 namespace rostrum {
@@ -16,84 +19,128 @@ namespace {
 
 // How long a responsive node may take to accept a connection, or to exit with nothing to flush.
 constexpr Duration kResponseTimeout = std::chrono::seconds(10);
+// The time to find a node that runs although no process record says so.
+constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
 bool MayRunRemotely(const ProcessRecord& record) {
   return record.pid != 0 && record.host != GetHostName();
 }
 
-// Waits until no record satisfies `is_running`. Returns the names of those that still do.
-std::vector<std::string> WaitForExits(std::vector<ProcessRecord> records,
-                                      const std::function<bool(const ProcessRecord&)>& is_running,
+// Returns the names that still satisfy `is_running` after `timeout`.
+std::vector<std::string> WaitForExits(std::vector<std::string> names,
+                                      const std::function<bool(const std::string&)>& is_running,
                                       Duration timeout) {
   PollUntil(
       [&] {
-        std::erase_if(records, std::not_fn(is_running));
-        return records.empty();
+        std::erase_if(names, std::not_fn(is_running));
+        return names.empty();
       },
       timeout);
-  std::vector<std::string> names(records.size());
-  std::ranges::transform(records, names.begin(), &ProcessRecord::name);
   return names;
 }
 
-// Returns whether any node answered.
-Result<bool> RequestShutdown(const SpaceDirectory& space, const StopOptions& options) {
-  const auto admin =
-      AdminClient::Connect({.space = space.path()}, {std::min(options.timeout, kResponseTimeout)});
-  if (!admin.ok()) return false;
-  ROSTRUM_RETURN_IF_ERROR((*admin)->Call(
-      session::ShutdownRequest{.discard = options.discard, .timeout = options.timeout}));
-  return true;
-}
+class SpaceStopper {
+ public:
+  SpaceStopper(const SpaceDirectory& space, Duration timeout)
+      : space_(space), deadline_(AddTimeout(Clock::now(), timeout)) {
+    for (const ProcessRecord& record : ListProcessRecords(space.path())) {
+      if (record.IsRunningLocally()) local_records_[record.name] = record;
+      // A paused node may hold the only replicas of a version, so it takes part in the flush.
+      record.SendSignal(SIGCONT);
+    }
+  }
+
+  Result<std::vector<std::string>> FlushAndStop() {
+    FlushEvidence evidence(space_);
+    // The coordinator may fail, or may reach only a part of the space.
+    while (const std::unique_ptr<AdminClient> admin = ConnectToAnyNode()) {
+      const Result<ShutdownReport> report = RequestShutdown(*admin, false, GetTimeLeft());
+      if (report.code() == ErrorCode::kUnavailable && GetTimeLeft() > Duration()) continue;
+      // After a failed flush, the nodes keep running so that nothing is lost.
+      ROSTRUM_RETURN_IF_ERROR(report);
+      evidence.AddReport(*report);
+      if (evidence.CheckDataIsSaved().ok()) break;
+    }
+    ROSTRUM_RETURN_IF_ERROR(EndLocalProcesses(SIGTERM));
+    Result<std::vector<std::string>> unflushed_names = evidence.CheckDataIsSaved();
+    if (unflushed_names.ok()) evidence.RecordSuccess();
+    return unflushed_names;
+  }
+
+  Result<std::vector<std::string>> Discard() {
+    if (const std::unique_ptr<AdminClient> admin = ConnectToAnyNode())
+      std::ignore = RequestShutdown(*admin, true, std::min(GetTimeLeft(), kResponseTimeout));
+    ROSTRUM_RETURN_IF_ERROR(EndLocalProcesses(SIGKILL));
+    std::vector<std::string> remaining_names;
+    for (const ProcessRecord& record : ListProcessRecords(space_.path())) {
+      if (record.host != GetHostName() && !stopped_names_.contains(record.name))
+        remaining_names.push_back(record.name);
+    }
+    ROSTRUM_RETURN_IF_ERROR(DeleteSpace(space_));
+    return remaining_names;
+  }
+
+ private:
+  Duration GetTimeLeft() const { return GetRemainingTime(Clock::now(), deadline_); }
+
+  // Process records only shorten the search. They can be missing, unreadable, or from another PID
+  // namespace.
+  Duration ChooseConnectTimeout() const {
+    const std::vector<ProcessRecord> records = ListProcessRecords(space_.path());
+    if (std::ranges::any_of(records, &ProcessRecord::IsRunningLocally) ||
+        std::ranges::any_of(records, MayRunRemotely)) {
+      return kResponseTimeout;
+    }
+    return FlushEvidence(space_).CheckDataIsSaved().ok() ? Duration() : kProbeTimeout;
+  }
+
+  std::unique_ptr<AdminClient> ConnectToAnyNode() const {
+    const Duration timeout = std::min(GetTimeLeft(), ChooseConnectTimeout());
+    if (timeout == Duration()) return nullptr;
+    auto admin = AdminClient::Connect({.space = space_.path()}, {timeout});
+    return admin.ok() ? *std::move(admin) : nullptr;
+  }
+
+  Result<ShutdownReport> RequestShutdown(AdminClient& admin, bool discard, Duration timeout) {
+    Result<ShutdownReport> report = admin.Call(session::ShutdownRequest{discard, timeout});
+    ROSTRUM_RETURN_IF_ERROR(report);
+    stopped_names_.insert(report->stopped_names.begin(), report->stopped_names.end());
+    const auto is_running = [this](const std::string& name) {
+      const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), name);
+      return local_records_.contains(name) ? local_records_[name].IsRunningLocally()
+                                           : record.ok() && record->pid != 0;
+    };
+    WaitForExits(report->stopped_names, is_running, kResponseTimeout);
+    return report;
+  }
+
+  Status EndLocalProcesses(int signal_number) {
+    std::vector<std::string> names;
+    for (const auto& [name, record] : local_records_) {
+      record.SendSignal(signal_number);
+      names.push_back(name);
+    }
+    const auto is_running = [this](const std::string& name) {
+      return local_records_[name].IsRunningLocally();
+    };
+    names = WaitForExits(names, is_running, std::max(GetTimeLeft(), kResponseTimeout));
+    if (names.empty()) return {};
+    return MakeError(ErrorCode::kUnavailable, "still running at the timeout: {}",
+                     SummarizeList(names));
+  }
+
+  const SpaceDirectory& space_;
+  const TimePoint deadline_;
+  std::map<std::string, ProcessRecord> local_records_;
+  std::set<std::string> stopped_names_;
+};
 
 }  // namespace
 
 Result<std::vector<std::string>> StopSpace(const SpaceDirectory& space,
                                            const StopOptions& options) {
-  const TimePoint deadline = AddTimeout(Clock::now(), options.timeout);
-  const std::vector<ProcessRecord> records = ListProcessRecords(space.path());
-  const auto is_local = std::mem_fn(&ProcessRecord::IsRunningLocally);
-  // A stopped node may hold the only replicas of a version, so it takes part in the flush.
-  for (const ProcessRecord& record : records) record.SendSignal(SIGCONT);
-
-  Result<bool> was_answered = false;
-  if (std::ranges::any_of(records, is_local) || std::ranges::any_of(records, MayRunRemotely)) {
-    StopOptions request = options;
-    if (options.discard) request.timeout = std::min(options.timeout, kResponseTimeout);
-    was_answered = RequestShutdown(space, request);
-  }
-  // After a failed flush, the nodes keep running so that nothing is lost. Without a quorum, each
-  // node still flushes by itself on SIGTERM.
-  if (!options.discard && was_answered.code() != ErrorCode::kUnavailable) {
-    ROSTRUM_RETURN_IF_ERROR(was_answered);
-  }
-  const bool has_stopped = was_answered.ok() && *was_answered;
-  const Duration exit_timeout = has_stopped ? kResponseTimeout : Duration();
-  const auto is_remote = [&](const ProcessRecord& record) {
-    const Result<ProcessRecord> current = ReadProcessRecord(space.path(), record.name);
-    return current.ok() && MayRunRemotely(*current);
-  };
-  WaitForExits(
-      records, [&](const ProcessRecord& record) { return is_local(record) || is_remote(record); },
-      exit_timeout);
-  std::vector<std::string> unconfirmed_names;
-  for (const ProcessRecord& record : records) {
-    const bool keeps_data = options.discard && record.pid == 0 && record.host != GetHostName();
-    if (keeps_data || is_remote(record)) unconfirmed_names.push_back(record.name);
-    if (!record.IsLauncher()) {
-      record.SendSignal(options.discard ? SIGKILL : SIGTERM);
-    } else if (options.discard || has_stopped) {
-      record.SendSignal(SIGTERM);  // srun then kills its tasks, which could not flush.
-    }
-  }
-  const std::vector<std::string> running_names = WaitForExits(
-      records, is_local, std::max(GetRemainingTime(Clock::now(), deadline), kResponseTimeout));
-  if (!running_names.empty()) {
-    return MakeError(ErrorCode::kUnavailable, "still running at the timeout: {}",
-                     SummarizeList(running_names));
-  }
-  if (options.discard) ROSTRUM_RETURN_IF_ERROR(DeleteSpace(space));
-  return unconfirmed_names;
+  SpaceStopper stopper(space, options.timeout);
+  return options.discard ? stopper.Discard() : stopper.FlushAndStop();
 }
 
 Status DeleteSpace(const SpaceDirectory& space) {

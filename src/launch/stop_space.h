@@ -8,17 +8,14 @@
 
 namespace rostrum {
 
-// Holds the options of the last successful `up`, which are the defaults of the next one.
-inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
-
 struct StopOptions {
   // If true, deletes the nodes' data and the space. Otherwise the nodes flush RAM to disk.
   bool discard = false;
   Duration timeout = kDefaultTimeout;
 };
 
-// Stops every node of `space`, and waits until the processes have exited. Returns the names of the
-// nodes on other hosts that did not confirm their exit.
+// Stops every node of `space`, and waits until the processes have exited. Without `discard`, it
+// succeeds only if the data is saved. Returns the names of the nodes that did not answer.
 Result<std::vector<std::string>> StopSpace(const SpaceDirectory& space, const StopOptions& options);
 
 // Deletes the files of a stopped space, except its logs, and its nodes' data on this host.

@@ -20,6 +20,7 @@ Node::Node(NodeEnvironment environment)
                     .use_idle_peer_placement = environment_.use_idle_peer_placement},
       admin_(AdminService::Create(environment_.data_rpc, data_view_, leaders_,
                                   {.get_usage = [this] { return GetUsage(); },
+                                   .stop_claiming = [this] { StopClaiming(); },
                                    .flush_replicas = [this] { return SyncAllReplicas(); },
                                    .stop_process = environment_.on_shutdown})),
       consensus_view_(environment_.consensus_rpc.loop(), environment_.contact.GetId(),

@@ -56,6 +56,10 @@ class NodeProcess {
       : space_(space), options_(options), stop_requests_(std::move(signals)) {}
   ~NodeProcess() {
     if (network_) network_->Stop();
+    if (node_ && options_.report_member_count) {
+      options_.report_member_count(std::ranges::count_if(
+          node_->view().map().nodes, [](const auto& node) { return !node.second.was_drained; }));
+    }
   }
 
   Status Start(NodeContact contact, const std::filesystem::path& directory);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct NodeOptions {
   bool use_local_spill_only = false;
   bool use_unpaced_spill = false;
   bool use_idle_peer_placement = false;  // See PutServices.
+  // Receives the number of nodes in the last cluster map, after the node has stopped.
+  std::function<void(uint32_t)> report_member_count;
 };
 
 // Runs a node on real sockets and disks until the space is shut down, or a signal stops it.

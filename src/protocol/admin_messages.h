@@ -9,6 +9,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
 #include "protocol/message.h"
+#include "protocol/shutdown_messages.h"
 
 namespace rostrum {
 
@@ -74,18 +75,18 @@ struct StatusRequest {
   Duration timeout{};
 };
 
-// Stops every node, after it has flushed its replicas to disk or, with `discard`, deleted its data.
-struct ShutdownRequest {
-  static constexpr MessageType kType{Plane::kSession, "session.Shutdown"};
-  using Reply = EmptyReply;
-
-  bool discard = false;
-  Duration timeout{};
-};
-
 // Moves the replicas and voters of `node_name` to other nodes, then stops it.
 struct DrainRequest {
   static constexpr MessageType kType{Plane::kSession, "session.Drain"};
+  using Reply = EmptyReply;
+
+  std::string node_name;
+  Duration timeout{};
+};
+
+// Removes the dead node `node_name` from the status. It can join again.
+struct RemoveNodeRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.RemoveNode"};
   using Reply = EmptyReply;
 
   std::string node_name;

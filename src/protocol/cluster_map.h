@@ -34,7 +34,7 @@ struct NodeEntry {
   Incarnation incarnation{};
   NodeState state = NodeState::kUp;
   ProcessId process{};       // The process that joined as `incarnation`.
-  bool was_drained = false;  // It is dead because `rostrum drain` removed it.
+  bool was_drained = false;  // It is dead, and `drain` or `node-remove` has removed it.
   Epoch join_epoch{};
   std::string voter_fault;  // The node's report of why it cannot vote. Empty while its disk works.
 

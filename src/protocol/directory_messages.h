@@ -191,6 +191,7 @@ struct StreamStatus {
   std::map<std::string, StreamUsage> unacknowledged;  // By group.
   uint64_t under_protected_count = 0;
   uint64_t lost_count = 0;
+  uint64_t unavailable_count = 0;  // The under-protected versions that have no live replica.
 };
 
 // The values are in the order of the possible transitions.

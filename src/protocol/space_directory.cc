@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sodium.h>
+#include <sys/stat.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
@@ -29,6 +30,8 @@ constexpr std::string_view kContactsDirectory = "contacts";
 // Indexes the contacts by host, so that a client finds its local node without a scan of all nodes.
 constexpr std::string_view kHostsDirectory = "contacts-by-host";
 constexpr std::string_view kShutdownDirectory = "shutdown-records";
+constexpr std::string_view kRemovedDirectory = "removed-nodes";
+constexpr std::string_view kStoppedFile = "stopped";
 constexpr uint64_t kMaxFileBytes = 64 * kKiB;
 
 // Returns no value if `file_name` is not a result of EscapeLabel, such as a temporary file.
@@ -56,23 +59,69 @@ std::string GenerateRandomHex(size_t byte_count) {
   return FormatHex(bytes);
 }
 
-// Creates `path` with all of `text`, or returns kAlreadyExists. link(2) is atomic on NFS too.
+// Gives the file `source` the name `path`, unless that exists. Sets errno on failure.
+bool LinkExclusively(const fs::path& source, const fs::path& path) {
+  if (link(source.c_str(), path.c_str()) == 0) return true;
+  // On NFS, link(2) can succeed and report an error.
+  std::error_code error;
+  if (fs::equivalent(source, path, error)) return true;
+  // Without hard links, the file is empty for a moment.
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
+  return file.IsOpen() && rename(source.c_str(), path.c_str()) == 0;
+}
+
+// Creates `path` with all of `text`, or returns kAlreadyExists.
 Status CreateFileExclusively(const fs::path& path, std::string_view text) {
   Status exists = MakeError(ErrorCode::kAlreadyExists, "{:?} exists", path.string());
   if (access(path.c_str(), F_OK) == 0) return exists;
   const fs::path temporary_path = path.string() + ".tmp-" + GenerateRandomHex(8);
   ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(temporary_path, AsBytes(text)));
   Status status;
-  if (link(temporary_path.c_str(), path.c_str()) != 0) {
+  if (!LinkExclusively(temporary_path, path)) {
     status = errno == EEXIST ? exists : MakeSystemError("link " + path.string());
   }
   unlink(temporary_path.c_str());
   return status.ok() ? SyncDirectory(path.parent_path()) : status;
 }
 
+// Unlike stat(2), open(2) revalidates an entry that an NFS client has cached.
+bool CanOpenFile(const fs::path& path) { return OpenFile(path, O_RDONLY).ok(); }
+
+Status RemoveFile(const fs::path& path) {
+  if (unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+  return MakeSystemError("unlink " + path.string());
+}
+
+Status CheckFilesArePrivate(const fs::path& directory) {
+  for (const std::string_view name :
+       {kTokenFile, kSettingsFile, kInitializedFile, kStoppedFile, kSavedOptionsFile,
+        kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
+        kProcessRecordDirectory, kLogDirectory}) {
+    const fs::path path = directory / name;
+    struct stat entry {};
+    struct stat target {};
+    if (lstat(path.c_str(), &entry) != 0 || stat(path.c_str(), &target) != 0) continue;
+    for (const uid_t owner : {entry.st_uid, target.st_uid}) {
+      if (owner == geteuid()) continue;
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "{:?} belongs to uid {}, and this process has uid {}; use a space "
+                       "directory of your own",
+                       path.string(), owner, geteuid());
+    }
+    if (name == kTokenFile && (target.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "{:?} has mode {:04o}, so other users may know this secret; use a new space "
+                       "directory, or set mode 0600 if none has read it",
+                       path.string(), target.st_mode & ALLPERMS);
+    }
+  }
+  return {};
+}
+
 Result<SpaceSettings> ReadSettings(const fs::path& path) {
   const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
   ROSTRUM_RETURN_IF_ERROR(text);
+  if (text->empty()) return MakeError(ErrorCode::kNotFound, "{:?} is empty", path.string());
   Result<SpaceSettings> settings = ParseSettings(AsText(*text));
   if (settings.ok()) return settings;
   return MakeError(settings.code(), "{:?}: {}", path.string(), settings.status().message());
@@ -128,6 +177,7 @@ Result<SpaceDirectory> SpaceDirectory::Create(const fs::path& path, const SpaceS
   ROSTRUM_RETURN_IF_ERROR(ValidateSettings(settings));
   ROSTRUM_CHECK(sodium_init() >= 0);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path));
+  ROSTRUM_RETURN_IF_ERROR(CheckFilesArePrivate(path));
   // The settings file is the commit point, so the token of an interrupted Create is reused.
   Status status =
       CreateFileExclusively(path / kTokenFile, GenerateRandomHex(sizeof(SpaceToken)) + "\n");
@@ -174,6 +224,14 @@ fs::path SpaceDirectory::GetNodeDirectory(const fs::path& data_directory,
   return data_directory / (EscapeLabel(node_name) + "." + GetId());
 }
 
+Status SpaceDirectory::CheckIsPrivate() const { return CheckFilesArePrivate(path_); }
+
+bool SpaceDirectory::IsInitialized() const {
+  // Opening the directory makes an NFS client drop a cached absence of the file.
+  return !CanOpenFile(path_) ||
+         OpenFile(path_ / kInitializedFile, O_RDONLY).code() != ErrorCode::kNotFound;
+}
+
 Status SpaceDirectory::MarkInitialized() const {
   return CreateFileExclusively(path_ / kInitializedFile, FormatSettings(settings_));
 }
@@ -194,8 +252,9 @@ Status SpaceDirectory::CheckFixedSettings() const {
 
 Status SpaceDirectory::Remove() const {
   // An interrupted removal must not leave a usable token without the `initialized` file.
-  for (const std::string_view name : {kHostsDirectory, kContactsDirectory, kShutdownDirectory,
-                                      kSettingsFile, kTokenFile, kInitializedFile}) {
+  for (const std::string_view name :
+       {kHostsDirectory, kContactsDirectory, kShutdownDirectory, kRemovedDirectory, kStoppedFile,
+        kSettingsFile, kTokenFile, kInitializedFile}) {
     ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(path_ / name));
   }
   return {};
@@ -216,9 +275,36 @@ Result<Bytes> SpaceDirectory::TakeShutdownRecord(std::string_view node_name) con
   return record;
 }
 
+bool SpaceDirectory::HasShutdownRecord(std::string_view node_name) const {
+  return CanOpenFile(path_ / kShutdownDirectory) &&
+         CanOpenFile(path_ / kShutdownDirectory / EscapeLabel(node_name));
+}
+
+Status SpaceDirectory::MarkStopped() const {
+  return OpenFile(path_ / kStoppedFile, O_WRONLY | O_CREAT).status();
+}
+
+bool SpaceDirectory::IsMarkedStopped() const { return CanOpenFile(path_ / kStoppedFile); }
+
+Status SpaceDirectory::MarkNodeRemoved(std::string_view node_name) const {
+  const std::string file_name = EscapeLabel(node_name);
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kRemovedDirectory));
+  ROSTRUM_RETURN_IF_ERROR(OpenFile(path_ / kRemovedDirectory / file_name, O_WRONLY | O_CREAT));
+  if (const Result<NodeContact> contact = ReadContact(node_name); contact.ok())
+    unlink((path_ / kHostsDirectory / EscapeLabel(contact->host) / file_name).c_str());
+  return RemoveFile(path_ / kContactsDirectory / file_name);
+}
+
+bool SpaceDirectory::IsNodeRemoved(std::string_view node_name) const {
+  return CanOpenFile(path_ / kRemovedDirectory / EscapeLabel(node_name));
+}
+
 Status SpaceDirectory::WriteContact(const NodeContact& contact) const {
   ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
   const std::string file_name = EscapeLabel(contact.name);
+  std::ignore = CanOpenFile(path_);  // As in IsInitialized.
+  ROSTRUM_RETURN_IF_ERROR(RemoveFile(path_ / kStoppedFile));
+  ROSTRUM_RETURN_IF_ERROR(RemoveFile(path_ / kRemovedDirectory / file_name));
   const Result<NodeContact> previous = ReadContact(contact.name);
   if (previous.ok() && previous->host != contact.host) {
     unlink((path_ / kHostsDirectory / EscapeLabel(previous->host) / file_name).c_str());

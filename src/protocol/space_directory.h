@@ -12,6 +12,12 @@
 
 namespace rostrum {
 
+// The entries of a space directory that the launchers write.
+inline constexpr std::string_view kLogDirectory = "logs";
+inline constexpr std::string_view kProcessRecordDirectory = "processes";
+// Holds the options of the last successful `up`, which are the defaults of the next one.
+inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
+
 // Returns `path`, or $ROSTRUM_SPACE if `path` is empty, as an absolute path.
 Result<std::filesystem::path> ResolveSpacePath(std::string_view path);
 
@@ -41,9 +47,14 @@ class SpaceDirectory {
   std::filesystem::path GetNodeDirectory(const std::filesystem::path& data_directory,
                                          std::string_view node_name) const;
 
+  // Returns kPermissionDenied if another user can read the token, or owns a file of the space.
+  Status CheckIsPrivate() const;
+
   // Records that the space has a controller, so that nodes with empty disks never form a second
   // one. Returns kAlreadyExists if that was recorded before.
   Status MarkInitialized() const;
+  // Also true if that cannot be determined.
+  bool IsInitialized() const;
   // Returns kInvalidArgument if a setting that initialization fixes has been edited since.
   Status CheckFixedSettings() const;
   // Deletes the files of the space and no others, so that Create succeeds again.
@@ -53,6 +64,16 @@ class SpaceDirectory {
   // one start, so TakeShutdownRecord deletes it durably. That returns no bytes if there is none.
   Status WriteShutdownRecord(std::string_view node_name, ByteView record) const;
   Result<Bytes> TakeShutdownRecord(std::string_view node_name) const;
+  // True if the last process of the node flushed its replicas before it exited.
+  bool HasShutdownRecord(std::string_view node_name) const;
+
+  // Records that `rostrum down` has saved the data. WriteContact deletes the mark.
+  Status MarkStopped() const;
+  bool IsMarkedStopped() const;
+
+  // Deletes the node's contact file, and makes `rostrum up` omit it until the next WriteContact.
+  Status MarkNodeRemoved(std::string_view node_name) const;
+  bool IsNodeRemoved(std::string_view node_name) const;
 
   // A contact file can outlive its process, so a contact is a hint until a handshake confirms it.
   Status WriteContact(const NodeContact& contact) const;

@@ -12,6 +12,7 @@ import pytest
 from harness import EXECUTABLE, format_options, spawn_process
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_CLONE_NEWNET = 0x40000000
 
 
 def _set_namespace(file):
@@ -26,6 +27,14 @@ def _enter_namespace(path):
             yield
         finally:
             _set_namespace(original)
+
+
+@contextlib.contextmanager
+def enter_empty_network():
+    """Move this thread, and what it starts, to a new network namespace that has no route."""
+    with _enter_namespace("/proc/thread-self/ns/net"):
+        assert _libc.unshare(_CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
+        yield
 
 
 class ShapedNetwork:

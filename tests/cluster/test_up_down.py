@@ -1,6 +1,7 @@
 """`rostrum up --nodes` and `rostrum down`."""
 
 import concurrent.futures
+import fcntl
 import json
 import os
 import signal
@@ -8,7 +9,7 @@ import signal
 import pytest
 
 import rostrum
-from harness import EXECUTABLE, find_processes, run_cli, spawn_process, wait_until
+from harness import EXECUTABLE, find_processes, run_cli, run_program, spawn_process, wait_until
 
 DATA = os.urandom(1_000_000)
 
@@ -160,3 +161,112 @@ def test_clients_wait_for_a_space_that_starts_later(space, has_stale_contacts):
         space.start()
         assert producer.result().version == 1
         assert consumer.result() == DATA
+
+
+def test_a_failed_up_leaves_restarted_nodes_running(space):
+    space.start(node_count=7)
+    nodes = space.list_nodes()
+    for name in ("n1", "n2"):
+        space.run("node", "--stop", "--name", name)
+    os.kill(nodes["n3"]["pid"], signal.SIGSTOP)
+    result = space.run("up", "--timeout=5", check=False)
+    assert result.returncode == 7
+    assert len(space.find_processes()) == 7
+
+
+def test_min_nodes_omits_a_node_that_cannot_start(space):
+    space.start()
+    space.run("down")
+    (node_directory,) = space.data_directory.glob("n3.*")
+    node_directory.rename(space.data_directory / "moved")
+    node_directory.touch()
+    assert "n3 failed to start" in space.run("up", check=False).stderr
+    result = space.run("up", "--min-nodes=3")
+    assert "Ready: 3 nodes" in result.stdout
+    assert "warning: n3 failed to start" in result.stderr
+
+
+def test_simultaneous_ups_start_one_space(space):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        for result in [pool.submit(space.start) for _ in range(3)]:
+            assert "Ready: 4 nodes" in result.result().stdout
+    assert len(space.find_processes()) == 4
+
+
+def test_nodes_do_not_inherit_descriptors(space, disk_directory):
+    with (disk_directory / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        space.start(pass_fds=[lock.fileno()])
+    run_program("flock", "--nonblock", disk_directory / "lock", "true")
+
+
+@pytest.mark.parametrize(
+    ("mode", "owner", "message"), [(0o644, -1, "has mode 0644"), (0o600, 65534, "uid 65534")]
+)
+@pytest.mark.parametrize("has_settings", [False, True])
+def test_up_refuses_a_token_that_another_user_may_know(space, mode, owner, message, has_settings):
+    if owner != -1 and os.geteuid() != 0:
+        pytest.skip("needs root, to create a file of another user")
+    space.run("create", "--failure-domain=node")
+    if not has_settings:
+        (space.path / "settings.toml").unlink()
+    (space.path / "token").chmod(mode)
+    os.chown(space.path / "token", owner, -1)
+    result = space.start(check=False)
+    assert result.returncode == 11
+    assert message in result.stderr
+    assert space.find_processes() == []
+
+
+def test_drained_and_removed_nodes_leave_the_space(space):
+    space.start("--failure-timeout=2s", node_count=5)
+    space.put_object()
+    space.run("drain", "n4")
+    assert "is not dead" in space.run("node-remove", "n3", check=False).stderr
+    os.kill(space.list_nodes()["n3"]["pid"], signal.SIGKILL)
+    wait_until(lambda: space.list_nodes()["n3"]["state"] == "dead")
+    space.run("node-remove", "n3")
+    assert list(space.list_nodes()) == sorted(os.listdir(space.path / "contacts"))
+    space.run("down")
+    assert "Ready: 3 nodes" in space.run("up").stdout
+    assert space.read_object() == DATA
+
+    (space.path / "removed-nodes" / "n4").unlink()
+    space.run("up")
+    assert list(space.list_nodes()) == ["n0", "n1", "n2", "n4"]
+
+
+def start_without_a_shell(space, prelude=""):
+    """Start three nodes on this host with a launcher that, like pbs_tmrsh, has no remote shell."""
+    space.path = space.path.with_name("space")
+    launcher, hostfile = space.path.with_name("launcher"), space.path.with_name("hostfile")
+    launcher.write_text(f'{prelude}\nshift; exec "$@"')
+    hostfile.write_text("a\nb\nc\n")
+    placement = ["--hostfile", hostfile, "--ssh", f"sh {launcher}", "--failure-domain=node"]
+    sizes = ["--ram=16MB", "--disk=64MB", "--data-dir", space.data_directory]
+    return space.run("up", *placement, *sizes, "--listen=127.0.0.1")
+
+
+def test_a_launcher_without_a_shell_starts_the_nodes(space):
+    assert "Ready: 3 nodes" in start_without_a_shell(space).stdout
+
+
+def test_launched_nodes_wait_until_their_host_sees_the_space(space, disk_directory):
+    prelude = f"""cd {disk_directory}/space
+        if mkdir hidden; then mv settings.toml hidden; (sleep 2; mv hidden/* .) & fi"""
+    assert "Ready: 3 nodes" in start_without_a_shell(space, prelude).stdout
+
+
+@pytest.mark.parametrize(
+    "body",
+    ["linkat(AT_FDCWD, source, AT_FDCWD, path, 0); errno = EEXIST;", "errno = EPERM;"],
+    ids=["a retransmitted request", "no hard links"],
+)
+def test_up_succeeds_although_link_reports_an_error(space, disk_directory, body):
+    source = f"""#include <errno.h>\n#include <fcntl.h>\n#include <unistd.h>
+        int link(const char* source, const char* path) {{ {body} return -1; }}"""
+    library = disk_directory / "link.so"
+    run_program("cc", "-shared", "-fPIC", "-xc", "-o", library, "-", input=source)
+    preload = {"LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    space.start(env=os.environ | preload)
+    assert space.run("create", env=os.environ | preload, check=False).returncode == 9

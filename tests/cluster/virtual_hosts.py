@@ -3,6 +3,7 @@
 They share the file system, and are connected only to one another. This needs root.
 """
 
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -15,6 +16,12 @@ SSHD = BUILD_DIRECTORY.parent / "sshd"
 _UNSHARE = ["unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-child"]
 # Each host has one interface per subnet. Host names resolve to the first.
 SUBNETS = {"eth0": "198.18.0", "ib0": "198.18.1"}
+NODE_OPTIONS = "--ram 16MB --disk 64MB --data-dir data"
+# The virtual hosts share a few cores, /tmp and /dev/shm. Each has its own /run.
+MPI_VARIABLES = (
+    "OMPI_MCA_mpi_yield_when_idle=1 TMPDIR=/run "
+    "OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_include=ib0"
+)
 
 
 def can_create_hosts():
@@ -63,7 +70,7 @@ class VirtualHost:
             )
 
     def list_node_pids(self):
-        return self.run("pgrep", "--exact", "rostrum", check=False).stdout.split()
+        return self.run("pgrep", "--full", "^[^ ]*rostrum node ", check=False).stdout.split()
 
     def power_off(self):
         """End every process of the host."""
@@ -81,15 +88,68 @@ class VirtualSite:
         entries = [f"{SUBNETS['eth0']}.{index + 1} {name}\n" for index, name in enumerate(names)]
         (self.directory / "hosts").write_text("127.0.0.1 localhost\n" + "".join(entries))
         self.login, *self.hosts = [VirtualHost(name, self.directory) for name in names]
+        for interface in SUBNETS:
+            self.login.run_script(f"ip link add {interface} address 02:00:00:00:00:01 type bridge")
+        for host in [self.login, *self.hosts]:
+            self._connect_host(host)
+
+    def _connect_host(self, host):
+        number = [self.login, *self.hosts].index(host) + 1
         for interface, subnet in SUBNETS.items():
-            self.login.run_script(f"ip link add {interface} type bridge")
-            for host in self.hosts:
+            if host is not self.login:
                 link = f"{interface}-{host.name} master {interface} up type veth"
-                command = f"ip link add {link} peer name {interface} netns {host.pid}"
+                peer = f"name {interface} address 02:00:00:00:00:{number:02x} netns {host.pid}"
+                command = f"ip link add {link} peer {peer}"
                 run_program("nsenter", f"--target={self.login.pid}", "--net", *command.split())
-            for index, host in enumerate([self.login, *self.hosts]):
-                host.run_script(f"ip address add {subnet}.{index + 1}/24 dev {interface}")
-                host.run_script(f"ip link set {interface} up")
+            host.run_script(f"ip address add {subnet}.{number}/24 dev {interface}")
+            host.run_script(f"ip link set {interface} up")
+
+    def crash_host(self, host):
+        """Power off `host` after removing its links, so that it closes no connection."""
+        for interface in SUBNETS:
+            self.login.run("ip", "link", "delete", f"{interface}-{host.name}")
+        host.power_off()
+
+    def reboot_host(self, crashed_host):
+        """Return a host with the same name, addresses and disk."""
+        host = VirtualHost(crashed_host.name, self.directory)
+        self.hosts[self.hosts.index(crashed_host)] = host
+        self._connect_host(host)
+        return host
+
+    def count_nodes(self):
+        return [len(host.list_node_pids()) for host in self.hosts]
+
+    def list_nodes(self):
+        status = json.loads(self.login.run("rostrum", "status", "--json").stdout)
+        return sorted(status["nodes"], key=lambda node: node["name"])
+
+    def put_objects(self, size=100_000):
+        self.login.run_script(f"""for index in {{1..10}}; do
+            head -c {size} /dev/urandom > input-$index; rostrum put a/$index input-$index; done""")
+
+    def check_objects(self):
+        self.login.run_script(
+            "for index in {1..10}; do rostrum get a/$index -o - | cmp input-$index; done"
+        )
+
+    def allocate_job(self):
+        """Return a function that runs a script in a new allocation of every CPU."""
+        options = [f"--nodes={len(self.hosts)}", "--ntasks-per-node=32"]
+        self.login.run("salloc", "--no-shell", "--no-kill", *options)
+        job_id = self.login.run("squeue", "-ho", "%A", "--states=RUNNING").stdout.strip()
+        variables = f"""export SLURM_JOB_ID={job_id} SLURM_NTASKS_PER_NODE=32
+            export SLURM_NTASKS={32 * len(self.hosts)}\n"""
+        return lambda script, **options: self.login.run_script(variables + script, **options)
+
+    def submit_job(self, options, script):
+        """Run `script` as a batch job. Return once it has succeeded; the job keeps running."""
+        (self.directory / "job.sh").write_text(
+            f"#!/bin/bash\n(set -e; {script})\necho $? > job.tmp; mv job.tmp job.rc; sleep infinity"
+        )
+        self.login.run_script(f"sbatch {options} job.sh")
+        wait_until((self.directory / "job.rc").exists, timeout=180)
+        assert (self.directory / "job.rc").read_text() == "0\n"
 
     def start_ssh(self):
         """Start sshd on the compute hosts with a new key, and return the client's command."""
@@ -114,8 +174,11 @@ class VirtualSite:
             wait_until(lambda host=host: ":22 " in host.run("ss", "-ltn").stdout)
         return command
 
-    def start_slurm(self, rack_count):
-        """Start Slurm with 32 CPUs per host, and host i under the switch rack(i % rack_count)."""
+    def start_slurm(self, rack_count, switch_suffixes=("",)):
+        """Start Slurm with 32 CPUs per host, and host i under the switch rack(i % rack_count).
+
+        Each rack has one leaf switch per suffix.
+        """
         names = [host.name for host in self.hosts]
         (self.directory / "slurm.conf").write_text(f"""
             ClusterName=test
@@ -129,18 +192,21 @@ class VirtualSite:
             SelectType=select/cons_tres
             SelectTypeParameters=CR_Core_Memory
             TopologyPlugin=topology/tree
+            TopologyParam=TopoOptional
             SlurmdParameters=config_overrides
             KillOnBadExit=1
             WaitTime=1
             NodeName={",".join(names)} CPUs=32 RealMemory=4000
             PartitionName=all Nodes=ALL Default=YES
         """)
-        switches = [
-            f"SwitchName=rack{index} Nodes={','.join(names[index::rack_count])}\n"
+        switches = {
+            f"rack{index}{suffix}": ",".join(names[index::rack_count])
             for index in range(rack_count)
-        ]
+            for suffix in switch_suffixes
+        }
         (self.directory / "topology.conf").write_text(
-            "".join(switches) + f"SwitchName=spine Switches=rack[0-{rack_count - 1}]\n"
+            "".join(f"SwitchName={name} Nodes={nodes}\n" for name, nodes in switches.items())
+            + f"SwitchName=spine Switches={','.join(switches)}\n"
         )
         self.login.start_daemon("/usr/sbin/slurmctld", "-D")
         wait_until(lambda: ":6817 " in self.login.run("ss", "-ltn").stdout)

@@ -14,6 +14,7 @@ void CountUsage(StreamUsage& usage, const VersionRow& row, int64_t delta) {
 }
 
 void CountHealth(StreamStatus& totals, Health health, int64_t delta) {
+  if (health == Health::kUnavailable) totals.unavailable_count += delta;
   if (health == Health::kUnderProtected || health == Health::kUnavailable) {
     totals.under_protected_count += delta;
   } else if (health == Health::kLost) {

@@ -4,12 +4,10 @@
 #include "cluster/voter_fault_reporter.h"
 #include "node/admin/admin_shutdown.h"
 #include "node/admin/admin_status.h"
+#include "node/admin/shutdown_participant.h"
 
 namespace rostrum {
 namespace {
-
-// Lets the replies to the request, and to the `rostrum down` behind it, leave the process.
-constexpr Duration kStopDelay = std::chrono::milliseconds(50);
 
 Status MakeNoMapError() {
   return {
@@ -26,13 +24,6 @@ class AdminServiceImpl final : public AdminService {
       return UsageReply{callbacks_.get_usage(), context_.view.IsReady(),
                         context_.loop.GetTime() - join_time_};
     });
-    handlers_.Register(this, &AdminServiceImpl::HandleFlush);
-    handlers_.Register<StopProcessRequest>([this](StopProcessRequest request) {
-      if (request.incarnation.value_or(last_incarnation_) == last_incarnation_) {
-        tasks_.Spawn(StopProcess(request.discard));
-      }
-      return EmptyReply{};
-    });
     handlers_.Register<DiskErrorRequest>(
         [this](DiskErrorRequest /*request*/) { return callbacks_.get_usage().disk_error; });
     tasks_.Spawn(RecordJoins());
@@ -43,25 +34,13 @@ class AdminServiceImpl final : public AdminService {
     handlers->Register<session::InitRequest>(std::bind_front(InitializeSpace, context_));
     handlers->Register<session::ShutdownRequest>(std::bind_front(ShutDownSpace, context_));
     handlers->Register<session::DrainRequest>(std::bind_front(DrainNode, context_));
+    handlers->Register<session::RemoveNodeRequest>(std::bind_front(RemoveNode, context_));
     handlers->Register(this, &AdminServiceImpl::HandleStatus);
     handlers->Register(this, &AdminServiceImpl::HandleChangeStream);
     return handlers;
   }
 
  private:
-  // The store suspends its writes for a time after a disk error, also if that was transient.
-  Task<Result<EmptyReply>> HandleFlush(FlushRequest /*request*/) {
-    const SpaceSettings& settings = context_.view.settings();
-    const Status first_status = co_await callbacks_.flush_replicas();
-    const TimePoint deadline = context_.loop.MakeDeadline(settings.failure_timeout);
-    for (Status status = first_status; !status.ok();) {
-      if (context_.loop.HasPassed(deadline)) co_return first_status;
-      co_await Sleep(context_.loop, settings.GetSuspicionTimeout());
-      status = co_await callbacks_.flush_replicas();
-    }
-    co_return EmptyReply{};
-  }
-
   Task<> RecordJoins() {
     while (true) {
       co_await context_.view.WaitForChange();
@@ -69,11 +48,6 @@ class AdminServiceImpl final : public AdminService {
       last_incarnation_ = context_.view.local_incarnation();
       join_time_ = context_.loop.GetTime();
     }
-  }
-
-  Task<> StopProcess(bool discard) {
-    co_await Sleep(context_.loop, kStopDelay);
-    callbacks_.stop_process(discard);
   }
 
   Task<Result<SpaceStatus>> HandleStatus(session::StatusRequest request) {
@@ -109,6 +83,7 @@ class AdminServiceImpl final : public AdminService {
 
   AdminContext context_;
   AdminCallbacks callbacks_;
+  ShutdownParticipant shutdown_participant_{context_, callbacks_};
   Incarnation last_incarnation_{};  // Of this process.
   TimePoint join_time_;
   TaskGroup tasks_;

@@ -11,6 +11,8 @@ namespace rostrum {
 // What AdminService needs from the process that it runs in. Called on the data plane's loop.
 struct AdminCallbacks {
   std::function<NodeUsage()> get_usage;
+  // Makes the node refuse new replicas until it exits.
+  std::function<void()> stop_claiming;
   // Syncs every replica to disk.
   std::function<Task<Status>()> flush_replicas;
   // Makes the process exit, and with `discard` delete its data. Must not destroy the service before

@@ -1,12 +1,29 @@
 #include "node/admin/admin_shutdown.h"
 
 #include <algorithm>
+#include <optional>
+#include <set>
 
+#include "cluster/broadcaster.h"
 #include "cluster/controller_messages.h"
 #include "cluster/membership_messages.h"
+#include "directory/stream_usage.h"
+#include "node/admin/shutdown_participant.h"
 
 namespace rostrum {
 namespace {
+
+struct Participant {
+  NodeContact contact;
+  bool is_mapped = true;             // The cluster map has the endpoint of `contact`.
+  std::optional<ProcessId> process;  // Set once that process has flushed.
+
+  template <typename Request>
+  BroadcastTarget MakeTarget(const Request& request) const {
+    return {contact.GetId(), is_mapped ? std::nullopt : std::optional(contact.endpoint),
+            Encode(request)};
+  }
+};
 
 TimePoint MakeStepDeadline(const AdminContext& context) {
   return context.loop.MakeDeadline(context.view.settings().failure_timeout / 2);
@@ -27,62 +44,124 @@ Task<> RenewStoppingLease(AdminContext context) {
 }
 
 // Without a controller, the map may be missing or may list earlier processes.
-Task<std::vector<NodeId>> ListRunningNodes(AdminContext context, bool has_controller) {
-  if (has_controller) co_return context.view.map().ListLiveNodes();
+Task<std::vector<Participant>> ListParticipants(AdminContext context, bool has_controller) {
+  std::vector<Participant> participants;
+  if (has_controller) {
+    for (const NodeId node : context.view.map().ListLiveNodes())
+      participants.push_back({context.view.map().nodes.at(node).contact});
+    co_return participants;
+  }
   const DiscoverNodesRequest request;
   const auto descriptions =
       co_await context.rpc.Call(context.rpc.local_node(), request, kNoDeadline);
-  std::vector<NodeId> nodes;
-  if (!descriptions.ok()) co_return nodes;
+  if (!descriptions.ok()) co_return participants;
   for (const NodeDescription& description : *descriptions)
-    nodes.push_back(description.contact.GetId());
-  co_return nodes;
+    participants.push_back({.contact = description.contact, .is_mapped = false});
+  co_return participants;
 }
 
-// A node that has failed is skipped: the other replicas of its versions are flushed.
-Task<Status> FlushNode(AdminContext context, NodeId node, TimePoint deadline) {
-  const FlushRequest request;
-  const std::function<bool()> may_answer = [&] {
-    return !context.view.snapshot().expired_suspects.contains(node);
+// Returns the participants that have flushed. It omits those that have failed.
+Task<Result<std::vector<Participant>>> FlushNodes(AdminContext context,
+                                                  std::vector<Participant> pending, bool discard,
+                                                  TimePoint deadline) {
+  const ClusterView& view = context.view;
+  const FlushRequest request{context.loop.GenerateRandom(), discard};
+  const BroadcastOptions options{view.settings().failure_timeout / 2};
+  // The failure detector does not cover the processes that the map lacks.
+  const TimePoint unmapped_deadline = context.loop.MakeDeadline(view.settings().failure_timeout);
+  const auto has_failed = [&](const Participant& participant) {
+    const NodeId node = participant.contact.GetId();
+    return participant.is_mapped
+               ? view.snapshot().expired_suspects.contains(node) || view.map().IsDead(node)
+               : context.loop.HasPassed(unmapped_deadline);
   };
+  std::vector<Participant> flushed;
   while (true) {
-    auto call = context.RunWhile(may_answer, context.rpc.Call(node, request, deadline));
-    const Result<EmptyReply> reply = co_await call;
-    const bool is_unreachable =
-        reply.code() == ErrorCode::kUnavailable || reply.code() == ErrorCode::kOutcomeUnknown;
-    if (reply.ok() || (is_unreachable && (!may_answer() || context.view.map().IsDead(node))))
-      co_return Status();
-    if (!is_unreachable || context.loop.HasPassed(deadline)) {
-      co_return MakeError(ErrorCode::kIoError,
-                          "node {:?} has not flushed its replicas ({}); the space keeps running",
-                          context.view.map().GetNodeName(node), reply.status().message());
+    std::vector<BroadcastTarget> targets;
+    for (const Participant& node : pending) targets.push_back(node.MakeTarget(request));
+    const auto replies = co_await Broadcast<FlushRequest>(context.rpc, std::move(targets), options);
+    size_t index = 0;
+    for (Participant& node : std::exchange(pending, {})) {
+      const Result<FlushReply>& reply = replies[index++];
+      if (reply.ok() && reply->is_complete) {
+        node.process = reply->process;
+        flushed.push_back(std::move(node));
+        continue;
+      }
+      const bool has_io_error = reply.code() == ErrorCode::kIoError;
+      if (!reply.ok() && !has_io_error && (discard || has_failed(node))) continue;
+      if (has_io_error || context.loop.HasPassed(deadline)) {
+        co_return MakeError(ErrorCode::kIoError,
+                            "node {:?} has not flushed its replicas ({}); the space keeps running",
+                            node.contact.name,
+                            reply.ok() ? "still writing at the timeout" : reply.status().message());
+      }
+      pending.push_back(std::move(node));
     }
-    co_await Sleep(context.loop, context.view.settings().GetSuspicionTimeout());
+    if (pending.empty()) co_return flushed;
+    co_await Sleep(context.loop, view.settings().GetSuspicionTimeout() / 8);
   }
 }
 
-Task<Status> FlushNodes(AdminContext context, const std::vector<NodeId>& nodes,
-                        TimePoint deadline) {
-  std::vector<Task<Status>> flushes;
-  flushes.reserve(nodes.size());
-  for (const NodeId node : nodes) flushes.push_back(FlushNode(context, node, deadline));
-  const std::vector<Status> results = co_await RunAll(context.loop, std::move(flushes));
-  for (const Status& status : results) ROSTRUM_CO_RETURN_IF_ERROR(status);
-  co_return Status();
+// Returns the names of the participants that confirmed. This node stops last.
+Task<std::vector<std::string>> StopNodes(AdminContext context,
+                                         std::vector<Participant> participants, bool discard) {
+  std::vector<BroadcastTarget> targets;
+  for (const Participant& participant : participants)
+    targets.push_back(participant.MakeTarget(StopProcessRequest{*participant.process, discard}));
+  const BroadcastOptions options{2 * context.view.settings().failure_timeout};
+  const auto replies =
+      co_await Broadcast<StopProcessRequest>(context.rpc, std::move(targets), options);
+  std::vector<std::string> names;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index].ok()) names.push_back(participants[index].contact.name);
+  }
+  co_return names;
 }
 
-// This node stops last. A node may exit before its reply is sent, so errors mean nothing.
-Task<> StopNodes(AdminContext context, const std::vector<NodeId>& nodes,
-                 const StopProcessRequest& request) {
-  const NodeId local_node = context.rpc.local_node();
-  std::vector<Task<Result<EmptyReply>>> calls;
-  for (const NodeId node : nodes) {
-    if (node != local_node)
-      calls.push_back(context.rpc.Call(node, request, MakeStepDeadline(context)));
+// What the versions need from the nodes that do not confirm. The defaults assume the worst.
+struct Redundancy {
+  uint32_t tolerated_domain_count = 0;
+  bool needs_dead_nodes = true;  // One that is only cut off may have the last replica of a version.
+};
+
+// Requires that the shards have refused commits since `stopping_epoch`.
+Task<Redundancy> QueryRedundancy(AdminContext context, Epoch stopping_epoch) {
+  ShardStatusRequest request{.epoch = std::max(stopping_epoch, context.view.map().epoch)};
+  const auto shards = co_await context.leaders.CallAllShards(request, MakeStepDeadline(context));
+  const ClusterMap& map = context.view.map();
+  if (map.phase_epoch != stopping_epoch) co_return Redundancy();
+  std::map<std::string, StreamStatus> streams;
+  for (const Result<ShardStatus>& shard : shards) {
+    if (!shard.ok()) co_return Redundancy();
+    AddStreamStatuses(*shard, streams);
   }
-  co_await RunAll(context.loop, std::move(calls));
-  if (std::ranges::count(nodes, local_node) > 0)
-    std::ignore = co_await context.rpc.Call(local_node, request, kNoDeadline);
+  Redundancy redundancy{.tolerated_domain_count = kMaxNodeCount, .needs_dead_nodes = false};
+  for (const auto& [name, stream] : streams) {
+    if (stream.live.version_count == 0) continue;
+    const uint32_t tolerated_count = stream.under_protected_count + stream.lost_count > 0
+                                         ? 0
+                                         : map.GetProtection(name).replica_count - 1;
+    redundancy.tolerated_domain_count =
+        std::min(redundancy.tolerated_domain_count, tolerated_count);
+    redundancy.needs_dead_nodes |= stream.unavailable_count + stream.lost_count > 0;
+  }
+  co_return redundancy;
+}
+
+ShutdownReport MakeReport(const ClusterMap& map, const Redundancy& redundancy,
+                          const std::vector<std::string>& stopped_names) {
+  ShutdownReport report{.stopped_names = stopped_names,
+                        .epoch = map.epoch,
+                        .tolerated_domain_count = redundancy.tolerated_domain_count};
+  const std::set<std::string_view> stopped(stopped_names.begin(), stopped_names.end());
+  for (const auto& [node, entry] : map.nodes) {
+    const bool is_needed =
+        entry.state != NodeState::kDead || (redundancy.needs_dead_nodes && !entry.was_drained);
+    if (is_needed && !stopped.contains(entry.contact.name))
+      report.unconfirmed_nodes.push_back({entry.contact.name, entry.domain});
+  }
+  return report;
 }
 
 // Returns what still depends on the draining `node`.
@@ -105,8 +184,8 @@ Task<Status> CheckDrained(AdminContext context, NodeId node) {
   co_return Status();
 }
 
-Task<Status> ChangeNodeState(AdminContext context, const SetNodeStateRequest& request,
-                             TimePoint deadline) {
+template <RequestMessage Request>
+Task<Status> ChangeNodeState(AdminContext context, const Request& request, TimePoint deadline) {
   const Result<MapChangeReply> reply =
       co_await context.leaders.Call(kControllerGroup, request, deadline);
   if (reply.ok()) co_await context.AwaitLocalMap(reply->epoch, deadline);
@@ -116,8 +195,8 @@ Task<Status> ChangeNodeState(AdminContext context, const SetNodeStateRequest& re
 }  // namespace
 
 // The shards refuse commits before the flush starts. A group without a majority cannot be told, but
-// it commits nothing either, and each node flushes again after it has stopped serving.
-Task<Result<EmptyReply>> ShutDownSpace(AdminContext context, session::ShutdownRequest request) {
+// it commits nothing either, and each node flushes again before it confirms its stop.
+Task<Result<ShutdownReport>> ShutDownSpace(AdminContext context, session::ShutdownRequest request) {
   const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
   const Result<MapChangeReply> stopping = co_await SetStopping(context, true);
   TaskGroup lease_task;
@@ -127,17 +206,20 @@ Task<Result<EmptyReply>> ShutDownSpace(AdminContext context, session::ShutdownRe
     if (!request.discard)
       std::ignore = co_await context.AwaitShards(stopping->epoch, MakeStepDeadline(context));
   }
-  const std::vector<NodeId> nodes = co_await ListRunningNodes(context, stopping.ok());
-  Status status;
-  if (!request.discard) status = co_await FlushNodes(context, nodes, deadline);
-  lease_task.CancelAll();
-  if (!status.ok()) {
+  std::vector<Participant> participants = co_await ListParticipants(context, stopping.ok());
+  const auto flushed =
+      co_await FlushNodes(context, std::move(participants), request.discard, deadline);
+  if (!flushed.ok()) {
+    lease_task.CancelAll();
     std::ignore = co_await SetStopping(context, false);
-    co_return status;
+    co_return flushed.status();
   }
-  const StopProcessRequest stop{request.discard};
-  co_await StopNodes(context, nodes, stop);
-  co_return EmptyReply{};
+  Redundancy redundancy;
+  if (stopping.ok() && !request.discard)
+    redundancy = co_await QueryRedundancy(context, stopping->phase_epoch);
+  lease_task.CancelAll();
+  const auto stopped_names = co_await StopNodes(context, *flushed, request.discard);
+  co_return MakeReport(context.view.map(), redundancy, stopped_names);
 }
 
 Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest request) {
@@ -146,6 +228,8 @@ Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest r
   const NodeEntry* entry = context.view.map().FindNode(node);
   if (entry == nullptr)
     co_return MakeError(ErrorCode::kNotFound, "the space has no node {:?}", request.node_name);
+  const std::vector<Participant> participants = {
+      {.contact = entry->contact, .process = entry->process}};
   SetNodeStateRequest change{node, entry->incarnation, NodeState::kDraining};
   Status status = co_await ChangeNodeState(context, change, deadline);
   while (status.ok() && context.view.map().IsLive(node, change.incarnation)) {
@@ -168,9 +252,14 @@ Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest r
         "node {:?} died or restarted before it was drained; repair replaces its replicas",
         request.node_name);
   }
-  const std::vector<NodeId> nodes = {node};
-  const StopProcessRequest stop{.incarnation = change.incarnation};
-  co_await StopNodes(context, nodes, stop);
+  co_await StopNodes(context, participants, /*discard=*/false);
+  co_return EmptyReply{};
+}
+
+Task<Result<EmptyReply>> RemoveNode(AdminContext context, session::RemoveNodeRequest request) {
+  const RemoveDeadNodeRequest removal{request.node_name};
+  const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await ChangeNodeState(context, removal, deadline));
   co_return EmptyReply{};
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "cluster/broadcaster.h"
 #include "cluster/controller_messages.h"
 #include "cluster/membership_messages.h"
 #include "directory/stream_usage.h"
@@ -88,20 +89,27 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   AssessFaultTolerance(status, view);
 }
 
-Task<NodeStatus> QueryNode(AdminContext context, NodeEntry entry, TimePoint deadline,
-                           RejoinedNodes& rejoined_nodes) {
-  const NodeId node = entry.contact.GetId();
-  const UsageRequest request;
-  auto call = context.RunWhile([&] { return context.view.IsResponsive(node); },
-                               context.rpc.Call(node, request, deadline));
-  const Result<UsageReply> reply = co_await call;
-  if (reply.ok() && reply->is_ready && entry.incarnation > Incarnation{1}) {
-    rejoined_nodes.emplace(reply->incarnation_age, entry.contact.name);
+Task<std::vector<NodeStatus>> QueryNodes(AdminContext context, TimePoint deadline,
+                                         RejoinedNodes& rejoined_nodes) {
+  const std::shared_ptr<const ClusterMap> map = context.view.snapshot().map;
+  std::vector<BroadcastTarget> targets;
+  for (const auto& [node, entry] : map->nodes)
+    targets.push_back({.node = node, .payload = Encode(UsageRequest())});
+  const BroadcastOptions options{.timeout = context.loop.GetTimeUntil(deadline),
+                                 .skips_suspects = true};
+  const auto replies = co_await Broadcast<UsageRequest>(context.rpc, std::move(targets), options);
+  std::vector<NodeStatus> nodes;
+  for (const auto& [node, entry] : map->nodes) {
+    const Result<UsageReply>& reply = replies[nodes.size()];
+    if (reply.ok() && reply->is_ready && entry.incarnation > Incarnation{1}) {
+      rejoined_nodes.emplace(reply->incarnation_age, entry.contact.name);
+    }
+    nodes.push_back({.entry = entry,
+                     .is_suspect = context.view.snapshot().suspects.contains(node),
+                     .usage = reply.ok() ? reply->usage : NodeUsage(),
+                     .is_ready = reply.ok() && reply->is_ready});
   }
-  co_return NodeStatus{.entry = std::move(entry),
-                       .is_suspect = context.view.snapshot().suspects.contains(node),
-                       .usage = reply.ok() ? reply->usage : NodeUsage(),
-                       .is_ready = reply.ok() && reply->is_ready};
+  co_return nodes;
 }
 
 // Returns what `rostrum init` still waits for.
@@ -143,16 +151,12 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
                             controller));
   const Future<std::vector<Result<ShardStatus>>> shards(context.loop);
   tasks.Spawn(ResolveFuture(context.leaders.CallAllShards(shard_request, deadline), shards));
-  std::vector<Task<NodeStatus>> queries;
   RejoinedNodes rejoined_nodes;
-  for (const auto& [node, entry] : view.map().nodes) {
-    queries.push_back(QueryNode(context, entry, deadline, rejoined_nodes));
-  }
 
   SpaceStatus status{.tolerated_failures = view.map().tolerated_failures,
                      .failure_domain = view.map().failure_domain,
                      .phase = view.map().phase};
-  status.nodes = co_await RunAll(context.loop, std::move(queries));
+  status.nodes = co_await QueryNodes(context, deadline, rejoined_nodes);
   // Shorter names first, so that n2 precedes n10.
   std::ranges::sort(status.nodes, {}, [](const NodeStatus& node) {
     return std::pair(node.entry.contact.name.size(), std::string_view(node.entry.contact.name));

@@ -121,7 +121,7 @@ template <RequestMessage Request>
 Task<> FaultInjector::SendAdminRequest(SimulatedHost& host, Request request) {
   SimulatedSession session(space_.loop(), host);
   request.timeout = std::chrono::seconds(10);
-  const Result<EmptyReply> reply = co_await session.Call(request, request.timeout);
+  const auto reply = co_await session.Call(request, request.timeout);
   Log(LogLevel::kWarning, "{}: {}", Request::kType.name,
       reply.ok() ? "done" : reply.status().message());
   // A node that a delayed request stops still belongs to this phase's faults.

@@ -221,7 +221,7 @@ TEST(ControllerTest, TheSpaceResumesIfTheCoordinatorOfAShutdownFails) {
   SimulatedSession session(test.loop(), test.space().GetHost(coordinator));
   TaskGroup tasks;
   tasks.Spawn(ResolveFuture(session.Call(session::ShutdownRequest{.timeout = 60s}, 60s),
-                            Future<Result<EmptyReply>>(test.loop())));
+                            Future<Result<ShutdownReport>>(test.loop())));
   ASSERT_TRUE(test.RunUntilAll(
       {kFirstNode},
       [](const ClusterView& view) { return view.map().phase == SpacePhase::kStopping; }, 1s));

@@ -27,11 +27,21 @@ TEST(HostfileTest, NamesTheInvalidLine) {
   EXPECT_THAT(ParseHostfile("# empty\n").status().message(), HasSubstr("no host"));
 }
 
-TEST(SlurmTest, RackIsTheLeafSwitch) {
-  EXPECT_EQ(ParseSlurmRack("spine.leaf3.h1", "switch.switch.node"), "leaf3");
-  EXPECT_EQ(ParseSlurmRack("leaf3.h1.example", "switch.node"), "leaf3");
-  EXPECT_EQ(ParseSlurmRack("h1.example", "node"), "");
-  EXPECT_EQ(ParseSlurmRack("", ""), "");
+TEST(HostfileTest, ABareNumberIsNotARack) {
+  EXPECT_THAT(*ParseHostfile("cn1 32\ncn2 32 r1\ncn3 rack=7"),
+              ElementsAre(Host{"cn1", ""}, Host{"cn2", "r1"}, Host{"cn3", "7"}));
+  EXPECT_THAT(ParseHostfile("cn1 32\ncn2 64").status().message(), HasSubstr("slots=64 or rack=64"));
+}
+
+TEST(SlurmTest, HostsThatShareAnyLeafSwitchAreOneRack) {
+  std::vector<Host> hosts = {{"h1"}, {"h2"}, {"h3"}, {"h4"}, {"h5"}};
+  AssignRacks({{"a.ib", {"h1", "h9"}},
+               {"b.ib", {"h2", "h3"}},
+               {"c.ib", {"h3", "h1"}},
+               {"d.ib", {"h4", "h9"}}},
+              hosts);
+  EXPECT_THAT(hosts, ElementsAre(Host{"h1", "a.ib"}, Host{"h2", "a.ib"}, Host{"h3", "a.ib"},
+                                 Host{"h4", "d.ib"}, Host{"h5", ""}));
 }
 
 }  // namespace
