@@ -137,7 +137,7 @@ class ShardWorkload {
  private:
   template <typename Command>
   typename Command::Reply Apply(const Command& command) {
-    const Bytes entry = Encode(ShardLogEntry{log_time_, command});
+    const Bytes entry = Encode(ShardLogEntry{log_time_, command, kCurrentShardRules});
     Bytes reply;
     const Duration apply_time =
         MeasureTime([&] { reply = state_.ApplyEntry(*Decode<ShardLogEntry>(entry)); });

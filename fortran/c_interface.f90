@@ -18,6 +18,10 @@ module rostrum_c_interface
     integer(c_int64_t) :: array_count
   end type
 
+  type, bind(c) :: c_sequence
+    integer(c_int64_t) :: source = 0, origin = 0, number = 0
+  end type
+
   type, bind(c) :: c_object
     integer(c_int64_t) :: event_kind
     type(c_ptr) :: name
@@ -25,6 +29,7 @@ module rostrum_c_interface
     type(c_ptr) :: attributes
     type(c_payload) :: payload
     integer(c_int64_t) :: run
+    type(c_sequence) :: sequence
   end type
 
   type, bind(c) :: c_stream_options
@@ -39,6 +44,7 @@ module rostrum_c_interface
     integer(c_int64_t) :: struct_size, step, sequence
     type(c_ptr) :: attributes
     integer(c_int64_t) :: run
+    type(c_sequence) :: event_sequence = c_sequence()
   end type
 
   type, bind(c) :: c_get_options

@@ -27,6 +27,23 @@
     if (present(value)) to_c_integer = value
   end function
 
+  ! `sequence` is an integer or an event's sequence. The library refuses the -1 of another type.
+  subroutine set_sequence(options, sequence)
+    type(c_put_options), intent(inout) :: options
+    class(*), intent(in) :: sequence
+
+    select type (sequence)
+    type is (rostrum_sequence)
+      options%event_sequence = sequence%fields
+    type is (integer(int64))
+      options%sequence = sequence
+    type is (integer(int32))
+      options%sequence = sequence
+    class default
+      options%sequence = -1
+    end select
+  end subroutine
+
   pure integer(int64) function to_c_flag(value)
     logical, intent(in), optional :: value
 
@@ -104,6 +121,7 @@
     object%event_kind = int(fields%event_kind)
     object%version = fields%version
     object%last_version = fields%last_version
+    object%sequence%fields = fields%sequence
     object%step = fields%step
     object%size = fields%size
     object%checksum = fields%checksum

@@ -68,7 +68,8 @@
     character(*), intent(in) :: name
     type(rostrum_arrays), target, intent(in) :: values
     integer, intent(out) :: status
-    integer(int64), intent(in), optional :: step, sequence, run
+    integer(int64), intent(in), optional :: step, run
+    class(*), intent(in), optional :: sequence
     character(*), intent(in), optional :: attrs
     integer(int64), intent(out), optional :: version
     type(rostrum_future), intent(inout), optional :: future
@@ -81,8 +82,9 @@
 
     call describe_arrays(values, descriptors, payload)
     allocate (attributes, source=to_c_text(attrs))
-    options = c_put_options(c_sizeof(options), to_c_integer(step), to_c_integer(sequence), &
-      c_loc(attributes), to_c_integer(run))
+    options = c_put_options(c_sizeof(options), to_c_integer(step), rostrum_none, c_loc(attributes), &
+      to_c_integer(run))
+    if (present(sequence)) call set_sequence(options, sequence)
     committed_version = 0
     if (present(future)) then
       call wait_for_future(future, status)

@@ -17,7 +17,7 @@ with client.subscribe("snapshot/*", group="analysis", copy=False, complete_steps
                 "energy": np.float32([snapshot.attrs["energy"]]),
             }
             # The sequence makes the put idempotent if the snapshot is delivered again.
-            with contextlib.suppress(rostrum.AlreadyExistsError, rostrum.StaleSequenceError):
+            with contextlib.suppress(rostrum.AlreadyExistsError):
                 name = event.name.replace("snapshot", "reduced")
-                client.put(name, sample, step=snapshot.step, sequence=event.version)
+                client.put(name, sample, step=snapshot.step, sequence=event.sequence)
         event.ack()

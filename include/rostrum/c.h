@@ -71,6 +71,13 @@ typedef struct rostrum_payload {
   uint64_t array_count;
 } rostrum_payload;
 
+/* Identifies an event's version and group. Copy it as a whole. It is absent if all fields are 0. */
+typedef struct rostrum_sequence {
+  uint64_t source;
+  uint64_t origin;
+  uint64_t number;
+} rostrum_sequence;
+
 /* A version, or a subscription's event. Only the library allocates it. Its pointers are valid until
  * rostrum_free_object. */
 typedef struct rostrum_object {
@@ -84,6 +91,7 @@ typedef struct rostrum_object {
   const char* attributes;  /* A JSON object, or "". */
   rostrum_payload payload; /* Empty after rostrum_stat and rostrum_get_next_name. */
   int64_t run;
+  rostrum_sequence sequence; /* Of a data event: the event_sequence for its outputs. */
 } rostrum_object;
 
 typedef struct rostrum_stream_options {
@@ -96,22 +104,32 @@ typedef struct rostrum_stream_options {
   int64_t is_durable_on_disk;
   int64_t max_bytes;
   int64_t keep_steps;
+  int64_t force; /* Lets rostrum_update_stream release retained versions. */
 } rostrum_stream_options;
 #define ROSTRUM_STREAM_OPTIONS_INIT                                                             \
   {                                                                                             \
     sizeof(rostrum_stream_options), NULL, 0, ROSTRUM_NONE, -1.0, ROSTRUM_NONE, 0, ROSTRUM_NONE, \
-        ROSTRUM_NONE                                                                            \
+        ROSTRUM_NONE, 0                                                                         \
   }
+
+/* Only the library allocates it. Its pointers are valid until rostrum_free_stream_info. */
+typedef struct rostrum_stream_info {
+  const rostrum_stream_options* options;
+  int64_t is_closed;
+} rostrum_stream_info;
 
 typedef struct rostrum_put_options {
   uint64_t struct_size;
   int64_t step;
   int64_t sequence;
-  const char* attributes; /* A JSON object, or NULL. */
-  int64_t run;            /* If absent, $ROSTRUM_RUN gives it. */
+  const char* attributes;          /* A JSON object, or NULL. */
+  int64_t run;                     /* If absent, $ROSTRUM_RUN gives it. */
+  rostrum_sequence event_sequence; /* Instead of `sequence`: commits once, in any order. */
 } rostrum_put_options;
-#define ROSTRUM_PUT_OPTIONS_INIT \
-  { sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL, ROSTRUM_NONE }
+#define ROSTRUM_PUT_OPTIONS_INIT                                                             \
+  {                                                                                          \
+    sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL, ROSTRUM_NONE, { 0, 0, 0 } \
+  }
 
 typedef struct rostrum_get_options {
   uint64_t struct_size;
@@ -156,7 +174,11 @@ rostrum_status rostrum_create_stream(rostrum_client* client, const char* stream,
 /* Replaces all options of the stream. */
 rostrum_status rostrum_update_stream(rostrum_client* client, const char* stream,
                                      const rostrum_stream_options* options, double timeout);
+rostrum_status rostrum_get_stream(rostrum_client* client, const char* stream, double timeout,
+                                  rostrum_stream_info** info);
+void rostrum_free_stream_info(rostrum_stream_info* info);
 rostrum_status rostrum_close_stream(rostrum_client* client, const char* stream, double timeout);
+rostrum_status rostrum_reopen_stream(rostrum_client* client, const char* stream, double timeout);
 rostrum_status rostrum_delete_stream(rostrum_client* client, const char* stream, double timeout);
 
 /* In the functions that commit, `version` may be NULL. */

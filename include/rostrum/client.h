@@ -49,7 +49,7 @@ struct ConnectOptions {
 struct PutOptions {
   std::optional<int64_t> step;
   std::string attributes;            // A JSON object, or empty.
-  std::optional<uint64_t> sequence;  // Makes the put safe to repeat; see kAlreadyExists.
+  std::optional<Sequence> sequence;  // Makes the put safe to repeat; see kAlreadyExists.
   // Lets the version have one replica while its recipe is verified and has enough workers.
   std::optional<Lineage> lineage;
   std::optional<RunId> run;  // Defaults to the run that $ROSTRUM_RUN gives for the stream.
@@ -90,6 +90,8 @@ struct Event {
   // For kRollback, the last step that remains, if any; `name` is then the stream. For kData and
   // kIncomplete, the version's step.
   std::optional<int64_t> step;
+  // Set for kData: the PutOptions::sequence of an output that is computed from `object`.
+  std::optional<Sequence> sequence;
 };
 
 // The retained versions, lost ones included, that a group has not acknowledged.
@@ -202,12 +204,17 @@ class ROSTRUM_EXPORT Client {
   void Close(const CallOptions& call = {kNoTimeout, {}});
 
   // Stream calls return once every directory shard has applied them. CreateStream is idempotent,
-  // and returns kAlreadyExists if the stream has other options.
+  // and returns kAlreadyExists unless the stream has `options` or was created with them.
   Status CreateStream(std::string_view stream, const StreamOptions& options = {},
                       const CallOptions& call = {});
+  // Without `update.force`, returns kInvalidArgument if removing a group or a condition, or adding
+  // a first condition, would let a retained version retire that otherwise would not.
   Status UpdateStream(std::string_view stream, const StreamUpdate& update,
                       const CallOptions& call = {});
+  // These three return kNotFound for a stream that has neither been created nor put to.
+  Result<StreamInfo> GetStream(std::string_view stream, const CallOptions& call = {});
   Status CloseStream(std::string_view stream, const CallOptions& call = {});
+  Status ReopenStream(std::string_view stream, const CallOptions& call = {});
   Status DeleteStream(std::string_view stream, const CallOptions& call = {});
 
   // Returns once the version is protected and committed.

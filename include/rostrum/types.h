@@ -64,6 +64,38 @@ struct StreamUpdate {
   std::optional<Durability> durability;
   std::optional<std::optional<uint64_t>> max_bytes;
   std::optional<std::optional<uint64_t>> keep_steps;
+
+  // These two change `until_consumed` and keep its other groups.
+  std::vector<std::string> add_groups;
+  std::vector<std::string> remove_groups;
+  // Allows an update that lets retained versions retire: see Client::UpdateStream.
+  bool force = false;
+};
+
+struct StreamInfo {
+  StreamOptions options;
+  bool is_closed = false;
+};
+
+// One name of one incarnation of a stream, as one group reads it.
+struct SequenceSource {
+  uint64_t id = 0;      // 0 for an integer sequence.
+  uint64_t origin = 0;  // VersionInfo::origin of the name.
+
+  bool operator==(const SequenceSource&) const = default;
+};
+
+// Commits at most once per name. A name's integer sequences must increase; the sequences of events
+// commit in any order.
+struct Sequence {
+  // NOLINTNEXTLINE(google-explicit-constructor): an integer is a sequence.
+  Sequence(uint64_t integer = 0) : number(integer) {}
+  Sequence(SequenceSource input, Version version) : number(version), source(input) {}
+
+  uint64_t number;
+  SequenceSource source;
+
+  bool operator==(const Sequence&) const = default;
 };
 
 // Selects one version of a name. At most one field may be set; none selects the latest.
@@ -101,6 +133,9 @@ struct VersionInfo {
   std::optional<Lineage> lineage;
   bool relies_on_lineage = false;  // The lineage presently takes the role of further replicas.
   RunId run = 0;
+  // Distinguishes the name from its uses before a deletion of its stream, and survives an import.
+  // The result of a put does not have it.
+  uint64_t origin = 0;
 };
 
 enum class StartPosition : uint8_t {

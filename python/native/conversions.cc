@@ -27,6 +27,15 @@ std::optional<Lineage> ToLineage(nb::handle value) {
   return lineage;
 }
 
+std::optional<Sequence> ToSequence(nb::handle value) {
+  if (!nb::isinstance<nb::tuple>(value) || nb::len(value) != 3 || !nb::hasattr(value, "origin")) {
+    return ToOptionalNumber<uint64_t>("sequence", value);
+  }
+  return Sequence({ToNumber<uint64_t>("sequence.source", value[0]),
+                   ToNumber<uint64_t>("sequence.origin", value[1])},
+                  ToNumber<uint64_t>("sequence.number", value[2]));
+}
+
 }  // namespace
 
 nb::tuple ExportInfo(const VersionInfo& info) {
@@ -42,10 +51,33 @@ nb::tuple ExportObject(const Object& object) {
   return nb::make_tuple(ExportInfo(object.info), ExportPayload(object));
 }
 
+nb::dict ExportStream(const StreamInfo& info) {
+  const StreamOptions& options = info.options;
+  nb::list groups;
+  for (const std::string& group : options.until_consumed) groups.append(group);
+  std::optional<double> min_age;
+  if (options.min_age) min_age = std::chrono::duration<double>(*options.min_age).count();
+  nb::dict fields;
+  fields["until_consumed"] = groups;
+  fields["keep_last"] = options.keep_last;
+  fields["keep_steps"] = options.keep_steps;
+  fields["min_age"] = min_age;
+  fields["tolerated_failures"] = options.tolerated_failures;
+  fields["durability"] = options.durability == Durability::kDisk ? "disk" : "memory";
+  fields["max_bytes"] = options.max_bytes;
+  fields["closed"] = info.is_closed;
+  return fields;
+}
+
+nb::object ExportSequence(const std::optional<Sequence>& sequence) {
+  if (!sequence) return nb::none();
+  return nb::make_tuple(sequence->source.id, sequence->source.origin, sequence->number);
+}
+
 PutOptions ToPutOptions(nb::handle options) {
   return {.step = ToOptionalNumber<int64_t>("step", options[0]),
           .attributes = std::string(ToText("attrs", options[1])),
-          .sequence = ToOptionalNumber<uint64_t>("sequence", options[2]),
+          .sequence = ToSequence(options[2]),
           .lineage = ToLineage(options[3]),
           .run = ToOptionalNumber<RunId>("run", options[4])};
 }

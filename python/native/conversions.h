@@ -10,6 +10,9 @@ namespace rostrum::python {
 
 nb::tuple ExportInfo(const VersionInfo& info);
 nb::tuple ExportObject(const Object& object);
+nb::dict ExportStream(const StreamInfo& info);
+// Returns None or the fields of a rostrum.EventSequence.
+nb::object ExportSequence(const std::optional<Sequence>& sequence);
 
 // `options` is (step, attributes, sequence, lineage).
 PutOptions ToPutOptions(nb::handle options);

@@ -46,9 +46,20 @@ void CreateStream(ClientHandle& client, nb::handle stream, const nb::dict& setti
 }
 
 void UpdateStream(ClientHandle& client, nb::handle stream, const nb::dict& settings,
-                  nb::handle timeout) {
-  CallMethod(client, &Client::UpdateStream, timeout, ToText("stream", stream),
-             ToStreamSettings<StreamUpdate>(settings));
+                  nb::handle add_groups, nb::handle remove_groups, bool force, nb::handle timeout) {
+  auto update = ToStreamSettings<StreamUpdate>(settings);
+  update.add_groups = ToTextList("add_groups", add_groups);
+  update.remove_groups = ToTextList("remove_groups", remove_groups);
+  update.force = force;
+  CallMethod(client, &Client::UpdateStream, timeout, ToText("stream", stream), update);
+}
+
+nb::dict GetStream(ClientHandle& client, nb::handle stream, nb::handle timeout) {
+  return ExportStream(CallMethod(client, &Client::GetStream, timeout, ToText("stream", stream)));
+}
+
+void ReopenStream(ClientHandle& client, nb::handle stream, nb::handle timeout) {
+  CallMethod(client, &Client::ReopenStream, timeout, ToText("stream", stream));
 }
 
 void CloseStream(ClientHandle& client, nb::handle stream, nb::handle timeout) {
@@ -190,9 +201,10 @@ nb::object GetNextInfo(Handle<NameIterator>& names, nb::handle timeout) {
 nb::object PollEvent(Handle<Subscription>& subscription, nb::handle timeout) {
   const std::optional<Event> event = CallMethod(subscription, &Subscription::Poll, timeout);
   if (!event) return nb::none();
-  return nb::make_tuple(
-      static_cast<int>(event->kind), event->name, event->version, event->last_version,
-      event->object ? nb::object(ExportObject(*event->object)) : nb::none(), event->step);
+  return nb::make_tuple(static_cast<int>(event->kind), event->name, event->version,
+                        event->last_version,
+                        event->object ? nb::object(ExportObject(*event->object)) : nb::none(),
+                        event->step, ExportSequence(event->sequence));
 }
 
 void AckEvent(Handle<Subscription>& subscription, const std::string& name, Version version,
@@ -241,6 +253,8 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "close", CloseClient);
   DefineMethod(client, "create_stream", CreateStream);
   DefineMethod(client, "update_stream", UpdateStream);
+  DefineMethod(client, "get_stream", GetStream);
+  DefineMethod(client, "reopen_stream", ReopenStream);
   DefineMethod(client, "close_stream", CloseStream);
   DefineMethod(client, "delete_stream", DeleteStream);
   DefineMethod(client, "put", Put);

@@ -17,7 +17,17 @@ from rostrum.errors import (
     StaleSequenceError,
     UnavailableError,
 )
-from rostrum.objects import Backlog, Lineage, Object, Replica, Run, RunStatus, VersionInfo
+from rostrum.objects import (
+    Backlog,
+    EventSequence,
+    Lineage,
+    Object,
+    Replica,
+    Run,
+    RunStatus,
+    StreamInfo,
+    VersionInfo,
+)
 from rostrum.pending_puts import PutFuture, Writer
 from rostrum.subscription import Event, Subscription
 
@@ -31,6 +41,7 @@ __all__ = [
     "Client",
     "Error",
     "Event",
+    "EventSequence",
     "FencedError",
     "InvalidArgumentError",
     "Lineage",
@@ -45,6 +56,7 @@ __all__ = [
     "Run",
     "RunStatus",
     "StaleSequenceError",
+    "StreamInfo",
     "Subscription",
     "UnavailableError",
     "VersionInfo",

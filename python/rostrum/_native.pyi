@@ -6,8 +6,10 @@ from rostrum._payload import EncodedPayload
 _Timeout: TypeAlias = float | None
 # (recipe, [(name, version)], parameters)
 Lineage: TypeAlias = tuple[str, list[tuple[str, int]], str]
+# (source, origin, number)
+_Sequence: TypeAlias = tuple[int, int, int]
 # (step, attributes, sequence, lineage, run)
-PutOptions: TypeAlias = tuple[int | None, str, int | None, Lineage | None, int | None]
+PutOptions: TypeAlias = tuple[int | None, str, int | _Sequence | None, Lineage | None, int | None]
 # (version, step, newer_than)
 _Selector: TypeAlias = tuple[int | None, int | None, int | None]
 # (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage, run)
@@ -17,8 +19,10 @@ Info: TypeAlias = tuple[
 # (name, dtype, shape, is_column_major, buffer)
 Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]
 Payload: TypeAlias = Buffer | Array | list[Array]
-# (kind, name, version, last_version, object, step)
-_Event: TypeAlias = tuple[int, str, int, int, tuple[Info, Payload] | None, int | None]
+# (kind, name, version, last_version, object, step, sequence)
+_Event: TypeAlias = tuple[
+    int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None
+]
 # ([(name, version, last_version)], is_stream_closed)
 _Backlog: TypeAlias = tuple[list[tuple[str, int, int]], bool]
 
@@ -59,8 +63,17 @@ class Client:
         self, stream: str, settings: dict[str, Any], timeout: _Timeout, /
     ) -> None: ...
     def update_stream(
-        self, stream: str, settings: dict[str, Any], timeout: _Timeout, /
+        self,
+        stream: str,
+        settings: dict[str, Any],
+        add_groups: Iterable[str],
+        remove_groups: Iterable[str],
+        force: bool,
+        timeout: _Timeout,
+        /,
     ) -> None: ...
+    def get_stream(self, stream: str, timeout: _Timeout, /) -> dict[str, Any]: ...
+    def reopen_stream(self, stream: str, timeout: _Timeout, /) -> None: ...
     def close_stream(self, stream: str, timeout: _Timeout, /) -> None: ...
     def delete_stream(self, stream: str, timeout: _Timeout, /) -> None: ...
     def put(

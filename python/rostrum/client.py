@@ -23,10 +23,12 @@ from rostrum._payload import (
 from rostrum.objects import (
     DEFAULT_TIMEOUT,
     Backlog,
+    EventSequence,
     Lineage,
     Object,
     Run,
     RunStatus,
+    StreamInfo,
     VersionInfo,
     decode_info,
     decode_info_fields,
@@ -104,7 +106,7 @@ class Client:
         *,
         keep_steps: int | None = None,
     ) -> None:
-        """Declare a stream. Raises AlreadyExistsError if it exists with other settings.
+        """Declare a stream. Raises AlreadyExistsError unless it has or began with these settings.
 
         A version retires once every declared condition allows it: the groups in `until_consumed`
         have acknowledged it, it is not among its name's newest `keep_last`, `keep_steps` newer
@@ -123,15 +125,37 @@ class Client:
         }
         self._native.create_stream(stream, settings, timeout)
 
+    def get_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> StreamInfo:
+        """Return the settings. Raises NotFoundError unless the stream was created or put to."""
+        return StreamInfo(stream, **self._native.get_stream(stream, timeout))
+
     def update_stream(
-        self, stream: str, *, timeout: float | None = DEFAULT_TIMEOUT, **settings: Any
+        self,
+        stream: str,
+        *,
+        add_groups: Iterable[str] = (),
+        remove_groups: Iterable[str] = (),
+        force: bool = False,
+        timeout: float | None = DEFAULT_TIMEOUT,
+        **settings: Any,
     ) -> None:
-        """Change the given settings of `create_stream`. None removes a retention condition."""
-        self._native.update_stream(stream, settings, timeout)
+        """Change the given settings of `create_stream`. None removes a retention condition.
+
+        `until_consumed` replaces the groups; `add_groups` and `remove_groups` keep the others.
+        Without `force`, raises InvalidArgumentError if removing a group or a condition, or adding a
+        first condition, would let a retained version retire that otherwise would not.
+        """
+        self._native.update_stream(
+            stream, settings, add_groups, remove_groups, bool(force), timeout
+        )
 
     def close_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Refuse further puts. The stream's subscriptions end after its last version."""
         self._native.close_stream(stream, timeout)
+
+    def reopen_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Accept puts to a closed stream again. A subscription that has ended stays ended."""
+        self._native.reopen_stream(stream, timeout)
 
     def delete_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Free the stream's versions and forget its names."""
@@ -143,7 +167,7 @@ class Client:
         data: Any,
         step: int | None = None,
         attrs: Mapping[str, Any] | None = None,
-        sequence: int | None = None,
+        sequence: int | EventSequence | None = None,
         lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
         *,
@@ -153,8 +177,9 @@ class Client:
 
         `data` is bytes, an array (buffer protocol or CPU DLPack, any strides) or a dict of arrays.
         `attrs` is stored as JSON. If `sequence` has already committed for `name`, the put commits
-        nothing and raises AlreadyExistsError. `run` defaults to the one in $ROSTRUM_RUN, and the
-        put raises FencedError unless it is the stream's current run.
+        nothing and raises AlreadyExistsError. It is an input's `event.sequence`, or an integer that
+        increases with each put. `run` defaults to the one in $ROSTRUM_RUN, and the put raises
+        FencedError unless it is the stream's current run.
         """
         options = step, encode_attributes(attrs), sequence, encode_lineage(lineage), run
         return decode_info(self._native.put(name, encode_payload(data), options, timeout))
@@ -165,7 +190,7 @@ class Client:
         data: Any,
         step: int | None = None,
         attrs: Mapping[str, Any] | None = None,
-        sequence: int | None = None,
+        sequence: int | EventSequence | None = None,
         lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
         *,
@@ -183,7 +208,7 @@ class Client:
         dtype: DTypeLike,
         step: int | None = None,
         attrs: Mapping[str, Any] | None = None,
-        sequence: int | None = None,
+        sequence: int | EventSequence | None = None,
         lineage: Lineage | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
         *,

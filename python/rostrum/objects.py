@@ -5,7 +5,7 @@ from __future__ import annotations
 import dataclasses
 import json
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias
 
 if TYPE_CHECKING:
     from rostrum import _native
@@ -13,6 +13,32 @@ if TYPE_CHECKING:
 DEFAULT_TIMEOUT = 60.0
 
 Protection: TypeAlias = Literal["replicas", "lineage"]
+
+
+class EventSequence(NamedTuple):
+    """Identifies an event's name, version, stream incarnation and group.
+
+    As the `sequence` of a put, each commits once per name, in any order.
+    """
+
+    source: int
+    origin: int
+    number: int
+
+
+@dataclasses.dataclass(slots=True)
+class StreamInfo:
+    """The settings of `create_stream` that a stream has now."""
+
+    name: str
+    until_consumed: list[str]
+    keep_last: int | None
+    keep_steps: int | None
+    min_age: float | None
+    tolerated_failures: int
+    durability: Literal["memory", "disk"]
+    max_bytes: int | None
+    closed: bool
 
 
 @dataclasses.dataclass(slots=True, unsafe_hash=True)

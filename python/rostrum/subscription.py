@@ -6,7 +6,7 @@ import dataclasses
 from typing import TYPE_CHECKING, Literal, TypeAlias
 
 from rostrum._payload import decode_payload
-from rostrum.objects import DEFAULT_TIMEOUT, Object, decode_info_fields
+from rostrum.objects import DEFAULT_TIMEOUT, EventSequence, Object, decode_info_fields
 
 if TYPE_CHECKING:
     from rostrum import _native
@@ -29,6 +29,7 @@ class Event:
     last_version: int
     object: Object | None
     step: int | None
+    sequence: EventSequence | None
     _subscription: _native.Subscription = dataclasses.field(repr=False)
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
@@ -56,13 +57,23 @@ class Subscription:
         event = self._native.poll(timeout)
         if event is None:
             return None
-        kind, name, version, last_version, content, step = event
+        kind, name, version, last_version, content, step, sequence = event
         delivered = (
             None
             if content is None
             else Object(*decode_info_fields(content[0]), decode_payload(content[1]))
         )
-        return Event(_EVENT_KINDS[kind], name, version, last_version, delivered, step, self._native)
+        event_sequence = None if sequence is None else EventSequence(*sequence)
+        return Event(
+            _EVENT_KINDS[kind],
+            name,
+            version,
+            last_version,
+            delivered,
+            step,
+            event_sequence,
+            self._native,
+        )
 
     def close(self) -> None:
         """Leave the group, whose other members receive what is not acknowledged."""

@@ -73,18 +73,32 @@ rostrum_status rostrum_create_stream(rostrum_client* client, const char* stream,
 rostrum_status rostrum_update_stream(rostrum_client* client, const char* stream,
                                      const rostrum_stream_options* options, double timeout) {
   return RunCall([&] {
-    // The decomposition fails to compile if StreamOptions gains a field.
-    const auto [groups, keep_last, min_age, failures, durability, max_bytes, keep_steps] =
-        ToStreamOptions(options);
-    const StreamUpdate update{groups,     keep_last, min_age,   failures,
-                              durability, max_bytes, keep_steps};
-    Unwrap(REQUIRE(client)->UpdateStream(REQUIRE(stream), update, ToCallOptions(timeout)));
+    Unwrap(REQUIRE(client)->UpdateStream(REQUIRE(stream), ToStreamUpdate(options),
+                                         ToCallOptions(timeout)));
   });
+}
+
+rostrum_status rostrum_get_stream(rostrum_client* client, const char* stream, double timeout,
+                                  rostrum_stream_info** info) {
+  return RunCall([&] {
+    REQUIRE(info);
+    *info = new OwnedStreamInfo(
+        Unwrap(REQUIRE(client)->GetStream(REQUIRE(stream), ToCallOptions(timeout))));
+  });
+}
+
+void rostrum_free_stream_info(rostrum_stream_info* info) {
+  delete static_cast<OwnedStreamInfo*>(info);
 }
 
 rostrum_status rostrum_close_stream(rostrum_client* client, const char* stream, double timeout) {
   return RunCall(
       [&] { Unwrap(REQUIRE(client)->CloseStream(REQUIRE(stream), ToCallOptions(timeout))); });
+}
+
+rostrum_status rostrum_reopen_stream(rostrum_client* client, const char* stream, double timeout) {
+  return RunCall(
+      [&] { Unwrap(REQUIRE(client)->ReopenStream(REQUIRE(stream), ToCallOptions(timeout))); });
 }
 
 rostrum_status rostrum_delete_stream(rostrum_client* client, const char* stream, double timeout) {

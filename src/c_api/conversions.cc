@@ -1,5 +1,6 @@
 #include "c_api/conversions.h"
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 
@@ -37,6 +38,13 @@ std::optional<Duration> ToOptionalDuration(const char* parameter, double seconds
   if (std::isnan(seconds))
     throw CallError(MakeError(ErrorCode::kInvalidArgument, "{} is NaN", parameter));
   return seconds < 0 ? std::nullopt : std::optional(FromSeconds(seconds));
+}
+
+std::optional<Sequence> ToSequence(const rostrum_put_options& options) {
+  const auto [source, origin, number] = options.event_sequence;
+  if (source == 0) return ToOptional<uint64_t>("sequence", options.sequence);
+  if (options.sequence == ROSTRUM_NONE) return Sequence({source, origin}, number);
+  throw CallError({ErrorCode::kInvalidArgument, "sequence and event_sequence are both set"});
 }
 
 }  // namespace
@@ -93,11 +101,20 @@ StreamOptions ToStreamOptions(const rostrum_stream_options* given) {
       .keep_steps = ToOptional<uint64_t>("keep_steps", options.keep_steps)};
 }
 
+StreamUpdate ToStreamUpdate(const rostrum_stream_options* given) {
+  // The decomposition fails to compile if StreamOptions gains a field.
+  const auto [groups, keep_last, min_age, failures, durability, max_bytes, keep_steps] =
+      ToStreamOptions(given);
+  StreamUpdate update{groups, keep_last, min_age, failures, durability, max_bytes, keep_steps};
+  update.force = CompleteOptions(given, ROSTRUM_STREAM_OPTIONS_INIT).force != 0;
+  return update;
+}
+
 PutOptions ToPutOptions(const rostrum_put_options* given) {
   const auto options = CompleteOptions(given, ROSTRUM_PUT_OPTIONS_INIT);
   return {.step = ToOptional<int64_t>("step", options.step),
           .attributes = ToOptionalText(options.attributes),
-          .sequence = ToOptional<uint64_t>("sequence", options.sequence),
+          .sequence = ToSequence(options),
           .run = ToOptional<RunId>("run", options.run)};
 }
 
@@ -135,6 +152,9 @@ OwnedObject::OwnedObject(Event event) : rostrum_object{.attributes = ""}, event_
   version = event_.version;
   last_version = event_.last_version;
   step = event_.step.value_or(ROSTRUM_NONE);
+  if (const std::optional<Sequence>& value = event_.sequence) {
+    sequence = {value->source.id, value->source.origin, value->number};
+  }
   if (!event_.object) return;
   const Object& object = *event_.object;
   step = object.info.step.value_or(ROSTRUM_NONE);
@@ -154,6 +174,22 @@ OwnedObject::OwnedObject(Event event) : rostrum_object{.attributes = ""}, event_
   }
   payload = {static_cast<int64_t>(object.kind), object.bytes.data(), object.bytes.size(),
              arrays_.data(), arrays_.size()};
+}
+
+OwnedStreamInfo::OwnedStreamInfo(const StreamInfo& info)
+    : rostrum_stream_info{&options_, info.is_closed ? 1 : 0}, groups_(info.options.until_consumed) {
+  const auto convert_count = [](std::optional<uint64_t> count) {
+    return count ? static_cast<int64_t>(std::min<uint64_t>(*count, INT64_MAX)) : ROSTRUM_NONE;
+  };
+  for (const std::string& group : groups_) group_pointers_.push_back(group.c_str());
+  options_.until_consumed = group_pointers_.data();
+  options_.group_count = groups_.size();
+  options_.keep_last = convert_count(info.options.keep_last);
+  if (info.options.min_age) options_.min_age = ToSeconds(*info.options.min_age);
+  options_.tolerated_failures = convert_count(info.options.tolerated_failures);
+  options_.is_durable_on_disk = info.options.durability == Durability::kDisk ? 1 : 0;
+  options_.max_bytes = convert_count(info.options.max_bytes);
+  options_.keep_steps = convert_count(info.options.keep_steps);
 }
 
 }  // namespace rostrum::c_api

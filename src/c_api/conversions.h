@@ -49,6 +49,7 @@ CallOptions ToCallOptions(double timeout);
 ArrayView ToArrayView(const rostrum_array* array);
 Payload ToPayload(const rostrum_payload* payload);
 StreamOptions ToStreamOptions(const rostrum_stream_options* given);
+StreamUpdate ToStreamUpdate(const rostrum_stream_options* given);
 PutOptions ToPutOptions(const rostrum_put_options* given);
 GetOptions ToGetOptions(const rostrum_get_options* given);
 SubscribeOptions ToSubscribeOptions(const rostrum_subscribe_options* given);
@@ -66,6 +67,19 @@ class OwnedObject : public rostrum_object {
  private:
   Event event_;
   std::vector<rostrum_array> arrays_;
+};
+
+// A rostrum_stream_info with the memory that it points to.
+class OwnedStreamInfo : public rostrum_stream_info {
+ public:
+  explicit OwnedStreamInfo(const StreamInfo& info);
+  OwnedStreamInfo(const OwnedStreamInfo&) = delete;
+  OwnedStreamInfo& operator=(const OwnedStreamInfo&) = delete;
+
+ private:
+  std::vector<std::string> groups_;
+  std::vector<const char*> group_pointers_;
+  rostrum_stream_options options_ = ROSTRUM_STREAM_OPTIONS_INIT;
 };
 
 }  // namespace rostrum::c_api

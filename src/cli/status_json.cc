@@ -42,6 +42,7 @@ Json ConvertCounts(const StreamStatus& stream) {
 
 Json ConvertStream(const StreamStatus& stream) {
   Json value = ConvertCounts(stream);
+  value["closed"] = stream.is_closed;
   Json& groups = value["groups"] = Json::object();
   for (const auto& [group, lag] : stream.unacknowledged) {
     groups[group] = {{"unacknowledged", lag.version_count},

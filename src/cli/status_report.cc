@@ -128,13 +128,14 @@ std::string FormatProblems(const SpaceStatus& status, size_t row_limit) {
 std::string FormatStreams(const SpaceStatus& status, size_t row_limit) {
   RankedRows rows;
   for (const auto& [name, stream] : status.streams) {
-    rows.emplace(stream.live.byte_count, TableRow{name, std::to_string(stream.live.version_count),
-                                                  FormatSize(stream.live.byte_count),
-                                                  std::to_string(stream.under_protected_count),
-                                                  std::to_string(stream.lost_count)});
+    rows.emplace(
+        stream.live.byte_count,
+        TableRow{name, std::to_string(stream.live.version_count),
+                 FormatSize(stream.live.byte_count), std::to_string(stream.under_protected_count),
+                 std::to_string(stream.lost_count), stream.is_closed ? "closed" : "open"});
   }
-  return FormatSection({"STREAM", "VERSIONS", "SIZE", "AWAITING REPAIR", "LOST"}, ListRows(rows),
-                       row_limit);
+  return FormatSection({"STREAM", "VERSIONS", "SIZE", "AWAITING REPAIR", "LOST", "STATE"},
+                       ListRows(rows), row_limit);
 }
 
 std::string FormatGroups(const SpaceStatus& status, size_t row_limit) {

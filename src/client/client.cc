@@ -3,7 +3,9 @@
 
 #include "client/client_impl.h"
 #include "client/get/object_loader.h"
+#include "client/pattern_check.h"
 #include "protocol/names.h"
+#include "protocol/stream_messages.h"
 
 namespace rostrum {
 namespace {
@@ -74,6 +76,15 @@ Status Client::CloseStream(std::string_view stream, const CallOptions& call) {
   return ChangeStream(*impl_, stream, session::StreamClosure{}, call);
 }
 
+Status Client::ReopenStream(std::string_view stream, const CallOptions& call) {
+  return ChangeStream(*impl_, stream, session::StreamReopening{}, call);
+}
+
+Result<StreamInfo> Client::GetStream(std::string_view stream, const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
+  return impl_->Call(session::GetStreamRequest{std::string(stream)}, call);
+}
+
 Status Client::DeleteStream(std::string_view stream, const CallOptions& call) {
   return ChangeStream(*impl_, stream, session::StreamDeletion{}, call);
 }
@@ -127,16 +138,17 @@ Status Client::Retire(std::string_view name, Version version, const CallOptions&
 Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern,
                                                         uint64_t name_count,
                                                         const CallOptions& call) {
-  ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
   if (name_count == 0) {
     return Status(ErrorCode::kInvalidArgument, "name_count is 0; it must be at least 1");
   }
-  return impl_->Call(session::FindCompleteStepRequest{std::string(pattern), name_count}, call);
+  client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*impl_, pattern, context));
+  return impl_->Call(session::FindCompleteStepRequest{std::string(pattern), name_count}, context);
 }
 
 Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call) {
-  ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
   client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*impl_, pattern, context));
   auto& connections = *impl_->GetSession()->connections;
   const auto clocks = connections.Call(session::ReadClocksRequest(), context);
   ROSTRUM_RETURN_IF_ERROR(clocks);

@@ -17,6 +17,12 @@ CallContext ExtendForRecovery(const CallContext& call) {
   return call.WithDeadline(std::max(call.deadline(), Clock::now() + kMinRecoveryTimeout));
 }
 
+// Shards store the result, so this function must never change.
+Sequence MakeSequence(const VersionInfo& input, std::string_view group) {
+  const uint64_t hash = MixBits(MixBits(HashText(input.name) + input.origin) + HashText(group));
+  return {{.id = hash | 1, .origin = input.origin}, input.version};
+}
+
 bool IsTransient(const Status& status) {
   return status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kBackpressure ||
          status.code() == ErrorCode::kOutcomeUnknown;
@@ -164,6 +170,7 @@ Status EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& call) 
                                      ++buffered.attempt_count, load_call);
   if (object.code() == ErrorCode::kUnavailable) buffered.location.reset();
   ROSTRUM_RETURN_IF_ERROR(object);
+  event.sequence = MakeSequence(object->info, request_.group);
   event.object = std::move(*object);
   return {};
 }

@@ -2,6 +2,7 @@
 #include <mutex>
 
 #include "client/client_impl.h"
+#include "client/pattern_check.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -16,7 +17,11 @@ class NameIterator::Impl {
     while (page_.empty() && !has_ended_) {
       const session::ListRequest request{pattern_, last_listed_name_};
       lock.unlock();
-      Result<std::vector<VersionInfo>> page = client_->Call(request, call);
+      client::CallContext context(call);
+      if (request.start_after.empty() && pattern_ != "*") {
+        ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*client_, pattern_, context));
+      }
+      Result<std::vector<VersionInfo>> page = client_->Call(request, context);
       ROSTRUM_RETURN_IF_ERROR(page);
       lock.lock();
       if (request.start_after != last_listed_name_) continue;  // Another thread added this page.

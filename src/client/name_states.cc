@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/client_impl.h"
+#include "client/pattern_check.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -53,11 +54,17 @@ Status NameStateAccess::AckRange(Client& client, const std::string& name, const 
 Result<Backlog> Client::ListUnacknowledged(std::string_view pattern, std::string_view group,
                                            const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(group));
-  auto snapshot = client::NameStateAccess::ListNameStates(*this, pattern, call);
+  client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*impl_, pattern, context));
+  auto snapshot = client::NameStateAccess::ListNameStates(
+      *this, pattern, {context.GetRemainingTime(), call.is_interrupted});
   ROSTRUM_RETURN_IF_ERROR(snapshot);
   Backlog backlog{.is_stream_closed = snapshot->stream.state == StreamState::kClosed};
   for (NameState& name : snapshot->names) {
-    const VersionSet& acknowledged = name.acknowledgements[std::string(group)];
+    VersionSet& acknowledged = name.acknowledgements[std::string(group)];
+    for (const VersionRange range : name.skipped_versions[std::string(group)].ListRanges()) {
+      acknowledged.InsertRange(range);
+    }
     for (const VersionRange live : name.live_versions.ListRanges()) {
       for (VersionRange gap = acknowledged.FindNextGap(live.first); gap.first <= live.last;
            gap = acknowledged.FindNextGap(std::min(gap.last, live.last) + 1)) {

@@ -4,6 +4,7 @@
 
 #include "client/client_impl.h"
 #include "client/event_stream.h"
+#include "client/pattern_check.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -133,9 +134,9 @@ void Subscription::Close() { impl_->Close(); }
 Result<Subscription> Client::Subscribe(const std::vector<std::string>& patterns,
                                        const SubscribeOptions& options, const CallOptions& call) {
   if (patterns.empty()) return Status(ErrorCode::kInvalidArgument, "patterns is empty");
-  for (const std::string& pattern : patterns) ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
   if (!options.group.empty()) ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(options.group));
   client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(client::CheckPatterns(*impl_, patterns, context));
   auto subscription = std::make_shared<Subscription::Impl>(impl_, patterns, options);
   ROSTRUM_RETURN_IF_ERROR(subscription->Open(context));
   return Subscription(std::move(subscription));

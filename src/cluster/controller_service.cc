@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/log.h"
 #include "cluster/discovery.h"
 #include "cluster/map_changes.h"
 #include "cluster/raft_placement.h"
 #include "cluster/supervisor.h"
 #include "protocol/feature_level.h"
+#include "protocol/stream_messages.h"
 
 namespace rostrum {
 namespace {
@@ -39,6 +41,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     handlers_.Register(this, &ControllerServiceImpl::HandleBootstrap);
     handlers_.Register(this, &ControllerServiceImpl::HandleJoin);
     handlers_.Register(this, &ControllerServiceImpl::HandleStreamChange);
+    handlers_.Register(this, &ControllerServiceImpl::HandleReadStream);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetNodeState);
     handlers_.Register(this, &ControllerServiceImpl::HandleReportVoterFault);
     handlers_.Register(this, &ControllerServiceImpl::HandleRemoveDeadNode);
@@ -153,6 +156,14 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
 
   ChangeTask HandleStreamChange(const StreamChangeRequest& request) {
     return CommitChange(request);
+  }
+
+  Task<Result<ReadStreamRequest::Reply>> HandleReadStream(ReadStreamRequest request) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await group_->AwaitReadBarrier());
+    const auto entry = state_.map.streams.find(request.stream);
+    const bool is_declared =
+        entry != state_.map.streams.end() && entry->second.state != StreamState::kDeleted;
+    co_return is_declared ? std::optional(entry->second) : std::nullopt;
   }
 
   ChangeTask HandleSetNodeState(SetNodeStateRequest request) {

@@ -69,7 +69,7 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
   const Result<StreamOptions> options = NormalizeOptions(map, requested);
   ROSTRUM_RETURN_IF_ERROR(options);
   if (existing != nullptr) {
-    if (existing->options == *options) return {};
+    if (existing->options == *options || existing->initial_options == *options) return {};
     return MakeError(ErrorCode::kAlreadyExists, "stream {:?} exists with {}; the request has {}",
                      stream, FormatOptions(map, existing->options), FormatOptions(map, *options));
   }
@@ -85,16 +85,11 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
 }
 
 Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdate& update) {
-  const StreamOptions& current = entry.options;
-  const Result<StreamOptions> options = NormalizeOptions(
-      map,
-      {update.until_consumed.value_or(current.until_consumed),
-       update.keep_last.value_or(current.keep_last), update.min_age.value_or(current.min_age),
-       update.tolerated_failures.value_or(current.tolerated_failures),
-       update.durability.value_or(current.durability), update.max_bytes.value_or(current.max_bytes),
-       update.keep_steps.value_or(current.keep_steps)});
-  if (options.ok()) entry.options = *options;
-  return options.status();
+  const Result<StreamOptions> options = ApplyUpdate(map, entry.options, update);
+  ROSTRUM_RETURN_IF_ERROR(options);
+  if (!entry.initial_options) entry.initial_options = entry.options;
+  entry.options = *options;
+  return {};
 }
 
 void DeleteStream(ClusterMap& map, const std::string& stream) {
@@ -106,6 +101,21 @@ void DeleteStream(ClusterMap& map, const std::string& stream) {
 }
 
 }  // namespace
+
+Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
+                                  const StreamUpdate& update) {
+  if (update.until_consumed) options.until_consumed = *update.until_consumed;
+  if (update.keep_last) options.keep_last = *update.keep_last;
+  if (update.min_age) options.min_age = *update.min_age;
+  if (update.tolerated_failures) options.tolerated_failures = *update.tolerated_failures;
+  if (update.durability) options.durability = *update.durability;
+  if (update.max_bytes) options.max_bytes = *update.max_bytes;
+  if (update.keep_steps) options.keep_steps = *update.keep_steps;
+  std::vector<std::string>& groups = options.until_consumed;
+  groups.insert(groups.end(), update.add_groups.begin(), update.add_groups.end());
+  for (const std::string& group : update.remove_groups) std::erase(groups, group);
+  return NormalizeOptions(map, std::move(options));
+}
 
 Status ChangeStream(ClusterMap& map, const std::string& stream,
                     const session::StreamChange& change) {
@@ -124,6 +134,10 @@ Status ChangeStream(ClusterMap& map, const std::string& stream,
   // A put to an undeclared stream uses the defaults, so that stream can be closed and deleted too.
   if (std::holds_alternative<session::StreamDeletion>(change)) {
     DeleteStream(map, stream);
+    return {};
+  }
+  if (std::holds_alternative<session::StreamReopening>(change)) {
+    if (is_declared) entry->state = StreamState::kOpen;
     return {};
   }
   if (!is_declared) ROSTRUM_RETURN_IF_ERROR(CreateStream(map, stream, nullptr, {}));

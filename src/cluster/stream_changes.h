@@ -12,8 +12,12 @@ namespace rostrum {
 inline constexpr size_t kMaxStreamCount = 4096;
 inline constexpr size_t kMaxConsumerGroupCount = 64;
 
-// Creates, updates, closes or deletes `stream`. `map.epoch` is the epoch under which the change
-// will commit. After an error, `map` is unchanged.
+// Returns the validated result of applying `update` to `options`.
+Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
+                                  const StreamUpdate& update);
+
+// Creates, updates, closes, reopens or deletes `stream`. `map.epoch` is the epoch under which the
+// change will commit. After an error, `map` is unchanged.
 Status ChangeStream(ClusterMap& map, const std::string& stream,
                     const session::StreamChange& change);
 

@@ -23,15 +23,17 @@ class DirectoryServiceImpl : public DirectoryService {
         handlers_(rpc.dispatcher()) {
     AddRoute(&Shard::CommitVersion);
     AddRoute(&Shard::LookUpVersion);
+    AddRoute(&Shard::AckVersions);
     AddRoute(&Shard::GetStatus);
     AddRoute(&Shard::AwaitEpoch);
     AddRoute(&Shard::ChargeQuota);
     AddRoute(&Shard::ReadState<ReadClockRequest>);
     AddRoute(&Shard::ReadState<ListRequest>);
+    AddRoute(&Shard::ReadState<SampleNamesRequest>);
+    AddRoute(&Shard::ReadState<CountReleasedVersionsRequest>);
     AddRoute(&Shard::ReadState<IsNameLaggingRequest>);
     AddRoute(&Shard::ReadState<ListNameStatesRequest>);
     AddRoute(&Shard::ProposeRequest<RestoreNameRequest>);
-    AddRoute(&Shard::ProposeRequest<AckRequest>);
     AddRoute(&Shard::ProposeRequest<RetireRequest>);
     AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);
     AddRoute(&Shard::ProposeRequest<ReportBadReplicaRequest>);

@@ -45,7 +45,7 @@ class LeaderContext {
   // The task may outlive this object. Its errors include those of raft::Group::Propose.
   template <typename Command>
   Task<Result<typename Command::Reply>> Propose(Command command) const {
-    const ShardLogEntry entry{GetLogTime(), std::move(command)};
+    const ShardLogEntry entry{GetLogTime(), std::move(command), kCurrentShardRules};
     return DecodeReply<typename Command::Reply>(group_.Propose(Encode(entry)));
   }
 

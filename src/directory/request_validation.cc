@@ -31,6 +31,12 @@ Status ValidateRequest(const CommitRequest& request) {
                                         std::numeric_limits<int64_t>::max()));
   ROSTRUM_RETURN_IF_ERROR(
       ValidateRange("attrs size", request.metadata.attributes.size(), 0, kMaxAttributeBytes));
+  if (request.sequence_source.id != 0) {
+    ROSTRUM_RETURN_IF_ERROR(
+        ValidateRange("sequence number", request.sequence.value_or(0), 1, kMaxVersion - 1));
+    ROSTRUM_RETURN_IF_ERROR(ValidateRange("sequence origin", request.sequence_source.origin, 0,
+                                          std::numeric_limits<int64_t>::max()));
+  }
   if (request.lineage) ROSTRUM_RETURN_IF_ERROR(ValidateLineage(*request.lineage));
   if (request.pins && (!request.lineage || request.claims.size() != 1 ||
                        request.pins->inputs.size() != request.lineage->inputs.size())) {

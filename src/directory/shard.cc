@@ -19,6 +19,15 @@ class TrackedSnapshotSource : public ShardSnapshotSource {
   bool& is_active_;
 };
 
+// Returns the end of the first part of `range`. A range that will be refused is not split.
+Version FindStepEnd(const Catalog& catalog, std::string_view name, VersionRange range) {
+  const std::optional<NameId> id = catalog.FindName(name);
+  if (!id || range.last > catalog.GetName(*id).latest_version) return range.last;
+  const std::span<const VersionId> ids = catalog.GetVersions(*id, range);
+  return ids.size() > kScanStepSize ? catalog.GetVersion(ids[kScanStepSize]).version - 1
+                                    : range.last;
+}
+
 ShardLogEntry DecodeEntry(ByteView command) {
   Result<ShardLogEntry> entry = Decode<ShardLogEntry>(command);
   // The log is checksummed, so only a newer build can have written such an entry. Skipping it would
@@ -75,6 +84,20 @@ Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
     record = ShardReader(*state_).Read(request);
   }
   co_return record;
+}
+
+// Uses one log entry for each kScanStepSize live versions.
+Task<Result<EmptyReply>> Shard::AckVersions(AckRequest request) {
+  const Version last_version = request.last_version;
+  for (; request.first_version <= last_version; request.first_version = request.last_version + 1) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(GetRequiredEpoch(request)));
+    request.last_version =
+        FindStepEnd(state_->catalog(), request.name, {request.first_version, last_version});
+    auto proposal = leader_->context().Propose(request);
+    const Result<EmptyReply> reply = co_await proposal;
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+  }
+  co_return EmptyReply{};
 }
 
 Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {

@@ -71,6 +71,7 @@ class Shard : public raft::StateMachine {
   Task<Result<EmptyReply>> ChargeQuota(ChargeQuotaRequest request);
   Task<Result<CommitReply>> CommitVersion(CommitRequest request);
   Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
+  Task<Result<EmptyReply>> AckVersions(AckRequest request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);
   Task<Result<EmptyReply>> AwaitEpoch(const AwaitEpochRequest& request);
 

@@ -24,7 +24,7 @@ TickCommand MakeTick(const ShardState& state) {
   TickCommand tick;
   for (const VersionId id : state.replicas().surplus_versions()) {
     tick.surplus_objects.push_back(state.catalog().GetVersion(id).object);
-    if (tick.surplus_objects.size() == StreamSweeper::kStepSize) break;
+    if (tick.surplus_objects.size() == kScanStepSize) break;
   }
   return tick;
 }
@@ -60,6 +60,7 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     subscriptions_->OnRunRecordApplied(applied->stream);
   }
   runs_.OnCommandApplied(command);
+  for (const std::string& name : effects.returned_names) subscriptions_->OnVersionReturned(name);
   pin_resolver_.OnStateChanged();
   drop_sender_.EnqueueDrops(effects.drops);
   HandleDegradedVersions(effects.degraded_versions);

@@ -19,6 +19,7 @@ void AddStreamStatuses(const ShardStatus& shard, std::map<std::string, StreamSta
     total.under_protected_count += stream.under_protected_count;
     total.lost_count += stream.lost_count;
     total.unavailable_count += stream.unavailable_count;
+    for (const auto& [group, count] : stream.returned_counts) total.returned_counts[group] += count;
   }
 }
 

@@ -73,6 +73,8 @@ struct StreamEntry {
   StreamState state = StreamState::kOpen;
   // The epoch of the latest deletion. A shard forgets the stream's names when this increases.
   Epoch deletion_epoch{};
+  // Set by the first update. A restarted stage repeats the creation with these options.
+  std::optional<StreamOptions> initial_options;
 
   bool operator==(const StreamEntry&) const = default;
 };

@@ -62,6 +62,7 @@ struct CommitRequest {
   // The timestamp of the client's preceding put to the name, if that is unfinished. The request
   // fails with kUnavailable until the shard has committed or refused that put.
   std::optional<uint64_t> predecessor_timestamp;
+  SequenceSource sequence_source;  // Of `sequence`.
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.
@@ -192,6 +193,9 @@ struct StreamStatus {
   uint64_t under_protected_count = 0;
   uint64_t lost_count = 0;
   uint64_t unavailable_count = 0;  // The under-protected versions that have no live replica.
+  // By group: the part of `unacknowledged` that it skipped as lost, and that is readable again.
+  std::map<std::string, uint64_t> returned_counts;
+  bool is_closed = false;
 };
 
 // The values are in the order of the possible transitions.
@@ -255,6 +259,7 @@ struct ShardStatus {
   std::map<NodeId, uint64_t> draining_replica_counts;  // Omits the nodes that have none left.
   ShardUsage usage;
   std::map<std::string, RecipeStatus> recipes;
+  std::vector<NodeId> divergent_voters;  // Their last state checksum differed from the leader's.
 };
 
 struct ShardStatusRequest {

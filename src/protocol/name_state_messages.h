@@ -19,8 +19,10 @@ struct NameState {
   std::string name;
   Version latest_version = 0;
   VersionSet live_versions;                            // Includes the lost ones.
-  std::map<std::string, VersionSet> acknowledgements;  // By group.
+  std::map<std::string, VersionSet> acknowledgements;  // By group. Only what it has consumed.
   Bytes history;  // Past steps and sequences. Only the directory decodes it.
+  // By group: the versions that it has acknowledged as lost, and that still are.
+  std::map<std::string, VersionSet> skipped_versions;
 };
 
 struct NameStatePage {

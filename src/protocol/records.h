@@ -60,6 +60,7 @@ struct VersionRecord {
   std::vector<ReplicaId> replicas;  // Includes dead holders until repair has replaced them.
   std::optional<Lineage> lineage;
   bool relies_on_lineage = false;
+  uint64_t origin = 0;  // See VersionInfo.
 };
 
 // What a holder knows about its copy. It only worsens within a claim; a copy that recovers gets a

@@ -83,6 +83,7 @@ struct PutHeader {
   std::optional<Lineage> lineage;
   std::optional<ObjectId> regenerated_object;     // See CommitRequest.
   std::optional<uint64_t> predecessor_timestamp;  // See CommitRequest.
+  SequenceSource sequence_source;                 // Of `sequence`.
 };
 
 struct PutReply {
@@ -254,8 +255,10 @@ struct RetireAfterStepRequest {
 
 struct StreamClosure {};
 struct StreamDeletion {};
+struct StreamReopening {};
 // StreamOptions creates the stream.
-using StreamChange = std::variant<StreamOptions, StreamUpdate, StreamClosure, StreamDeletion>;
+using StreamChange =
+    std::variant<StreamOptions, StreamUpdate, StreamClosure, StreamDeletion, StreamReopening>;
 
 struct ChangeStreamReply {
   // If set, the request had no effect, and the client repeats it with this `known_change_count`.

@@ -17,6 +17,29 @@ std::vector<VersionRange> VersionSet::ListRanges() const {
   return all_ranges;
 }
 
+bool VersionSet::IsValid() const {
+  Version last = floor;
+  for (const VersionRange range : ranges) {
+    if (range.first <= last || range.first == last + 1 || range.last < range.first) return false;
+    last = range.last;
+  }
+  return last < kMaxVersion;
+}
+
+void VersionSet::Erase(Version version) {
+  if (version <= floor) {
+    if (version < floor) ranges.insert(ranges.begin(), {version + 1, floor});
+    floor = version - 1;
+    return;
+  }
+  auto position = std::ranges::lower_bound(ranges, version, {}, &VersionRange::last);
+  if (position == ranges.end() || position->first > version) return;
+  const VersionRange range = *position;
+  position = ranges.erase(position);
+  if (version < range.last) position = ranges.insert(position, {version + 1, range.last});
+  if (range.first < version) ranges.insert(position, {range.first, version - 1});
+}
+
 void VersionSet::InsertRange(VersionRange range) {
   const auto begin = std::ranges::lower_bound(ranges, range.first - 1, {}, &VersionRange::last);
   const auto end = std::ranges::upper_bound(ranges, range.last + 1, {}, &VersionRange::first);

@@ -24,7 +24,10 @@ struct VersionSet {
   // Returns the first maximal range of absent versions that starts at or after `start`.
   VersionRange FindNextGap(Version start) const;
   std::vector<VersionRange> ListRanges() const;
+  // Checks a set from outside the space.
+  bool IsValid() const;
   void InsertRange(VersionRange range);
+  void Erase(Version version);
 };
 
 }  // namespace rostrum

@@ -92,7 +92,7 @@ def test_stream_policy_and_subscription(shared_cluster, stream):
         run("put", f"{stream}/0", "/dev/null", "--step", step)
     run("retire", f"{stream}/*", "--after-step", 20)
     assert run("find-complete-step", f"{stream}/*", "--name-count", 1).stdout == "20\n"
-    run("stream", "update", stream, "--min-age", "none")
+    run("stream", "update", stream, "--min-age", "none", "--force")
     run("stream", "close", stream)
     output = run("subscribe", f"{stream}/*", "--group", "a", "--ack", "--json").stdout
     assert [json.loads(line)["kind"] for line in output.splitlines()] == ["data", "data", "retired"]

@@ -71,7 +71,7 @@ def test_stream_life_cycle(client, stream):
     client.put(stream, b"a")
     client.put(stream, b"b")
     assert not is_retired(client, stream, 1)
-    client.update_stream(stream, min_age=None)
+    client.update_stream(stream, min_age=None, force=True)
     wait_until(lambda: is_retired(client, stream, 1))
     assert not is_retired(client, stream, 2)
     client.delete_stream(stream)

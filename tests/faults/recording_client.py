@@ -126,7 +126,7 @@ class RecordingClient:
 
     def update_stream(self, stream, **settings):
         with self._record("update_stream", describe_settings(settings), name=stream) as record:
-            self.client.update_stream(stream, timeout=self.timeout, **settings)
+            self.client.update_stream(stream, force=True, timeout=self.timeout, **settings)
         return record
 
     def delete_stream(self, stream):

@@ -30,7 +30,7 @@ class ShardStateDriver {
 
   template <typename Command>
   Result<typename Command::Reply> Apply(Command command) {
-    log.push_back({time, std::move(command)});
+    log.push_back({time, std::move(command), rules});
     replies.push_back(state.ApplyEntry(log.back()));
     return DecodeResult<typename Command::Reply>(replies.back());
   }
@@ -148,6 +148,7 @@ class ShardStateDriver {
   uint64_t memory_budget_bytes = kGiB;
   bool refreshes_health = true;  // After every map change.
   Duration time{};
+  ShardRules rules = kCurrentShardRules;
   ShardState state;
   ShardReader reader{state};
   std::vector<ShardLogEntry> log;

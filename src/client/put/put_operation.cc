@@ -32,8 +32,11 @@ Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Sessi
   session::PutHeader header{.name = std::string(name),
                             .size = payload.size,
                             .metadata = {payload.kind, options.step, options.attributes, *run},
-                            .sequence = options.sequence,
                             .lineage = options.lineage};
+  if (options.sequence) {
+    header.sequence = options.sequence->number;
+    header.sequence_source = options.sequence->source;
+  }
   return std::unique_ptr<PutOperation>(
       new PutOperation(std::move(session), std::move(header), payload.memory));
 }

@@ -11,7 +11,9 @@ namespace rostrum {
 namespace {
 
 // Constants instead of sizeof, so that every build makes the same backpressure decisions.
-uint64_t EstimateMemory(const NameRow& row) { return 400 + row.name().size(); }
+uint64_t EstimateMemory(const NameRow& row) {
+  return 400 + row.name().size() + 128 * row.details->event_sequences->entries.size();
+}
 uint64_t EstimateMemory(const VersionRow& row) { return 250 + row.attributes->size(); }
 
 }  // namespace
@@ -49,6 +51,7 @@ VersionRecord Catalog::MakeRecord(VersionId id) const {
                        .metadata = {.kind = row.kind, .attributes = row.attributes.GetValue()}};
   if (row.step_state != StepState::kAbsent) record.metadata.step = row.step;
   record.replicas = ListReplicaIds(row.replicas);
+  record.origin = GetName(row.name).origin;
   return record;
 }
 
@@ -74,12 +77,6 @@ std::vector<NameId> Catalog::ListNames(std::string_view pattern) const {
   return ids;
 }
 
-std::vector<NameId> Catalog::ListStreamNames(const std::string& stream) const {
-  std::vector<NameId> ids = ListNames(stream + "/*");
-  if (const std::optional<NameId> id = FindName(stream)) ids.push_back(*id);
-  return ids;
-}
-
 std::optional<VersionId> Catalog::FindObject(ObjectId object) const {
   return objects_.FindId(object);
 }
@@ -102,6 +99,11 @@ NameId Catalog::AddName(std::string_view name) {
   return id;
 }
 
+void Catalog::SetOrigin(NameId id, uint64_t origin) {
+  GetMutableName(id).origin = origin;
+  origins_.highest = std::max(origins_.highest, origin);
+}
+
 bool Catalog::DeleteNames(const std::string& stream, Epoch epoch) {
   constexpr char kSeparatorSuccessor = '/' + 1;
   SortedNameSet names = sorted_names_.ExtractRange(stream + '/', stream + kSeparatorSuccessor);
@@ -110,6 +112,7 @@ bool Catalog::DeleteNames(const std::string& stream, Epoch epoch) {
     names.InsertId(*id);
   }
   if (names.size() == 0) return false;
+  origins_.highest_deleted = origins_.highest;
   step_index_.DeleteStream(stream);
   deleted_names_.emplace(StreamDeletion{stream, epoch}, std::move(names));
   return true;
@@ -194,13 +197,76 @@ void Catalog::ReplaceObject(VersionId id, const ObjectDescriptor& object,
   objects_.InsertId(id);
   row.chunk_size_log2 = std::countr_zero(object.chunk_size);
   row.replicas = replicas;
-  row.is_lost = false;
+  SetLost(id, false);
+}
+
+void Catalog::SetLost(VersionId id, bool is_lost) {
+  if (GetVersion(id).is_lost == is_lost) return;
+  GetMutableVersion(id).is_lost = is_lost;
+  IndexReturnedVersion(id, !is_lost);
+}
+
+void Catalog::SetAcknowledgedAsLost(VersionId id, const std::string& group,
+                                    bool is_acknowledged_as_lost) {
+  const VersionRow& row = GetVersion(id);
+  NameRow& name = GetMutableName(row.name);
+  auto& groups_by_version = name.details.GetMutableValue().lost_acknowledgements;
+  if (is_acknowledged_as_lost) {
+    groups_by_version[row.version].insert(group);
+  } else {
+    const auto entry = groups_by_version.find(row.version);
+    if (entry == groups_by_version.end()) return;
+    entry->second.erase(group);
+  }
+  returned_versions_.SetReturned(name, row, group, is_acknowledged_as_lost && !row.is_lost);
+}
+
+void Catalog::IndexReturnedVersion(VersionId id, bool is_readable) {
+  const VersionRow& row = GetVersion(id);
+  const NameRow& name = GetName(row.name);
+  const auto entry = name.details->lost_acknowledgements.find(row.version);
+  if (entry == name.details->lost_acknowledgements.end()) return;
+  for (const std::string& group : entry->second) {
+    returned_versions_.SetReturned(name, row, group, is_readable);
+  }
+}
+
+void Catalog::RecordSequence(VersionId id, const Sequence& sequence) {
+  VersionRow& row = GetMutableVersion(id);
+  row.sequence.GetMutableValue() = {sequence.number, sequence.source};
+  if (sequence.source.id == 0) {
+    GetMutableName(row.name).sequences.Append(sequence.number);
+  } else {
+    UpdateEventSequences(row.name,
+                         [&](EventSequenceSet& set) { set.Insert(sequence, row.version); });
+  }
+}
+
+void Catalog::ForgetSequence(VersionId id) {
+  const VersionRow& row = GetVersion(id);
+  if (row.sequence.size() == 0) return;
+  const Sequence sequence(row.sequence->source, row.sequence->number);
+  if (sequence.source.id == 0) {
+    GetMutableName(row.name).sequences.Erase(sequence.number);
+  } else {
+    UpdateEventSequences(row.name, [&](EventSequenceSet& set) { set.Erase(sequence); });
+  }
+}
+
+void Catalog::UpdateEventSequences(NameId id,
+                                   const std::function<void(EventSequenceSet&)>& update) {
+  NameRow& row = GetMutableName(id);
+  memory_bytes_ -= EstimateMemory(row);
+  update(row.details.GetMutableValue().event_sequences.GetMutableValue());
+  memory_bytes_ += EstimateMemory(row);
 }
 
 void Catalog::RemoveFromName(VersionId id) {
   const VersionRow& row = GetVersion(id);
   version_index_.RemoveVersion(id);
   UnindexStep(id);
+  CountVersion(id, -1);
+  IndexReturnedVersion(id, /*is_readable=*/false);
   if (GetName(row.name).details->lost_acknowledgements.contains(row.version)) {
     GetMutableName(row.name).details.GetMutableValue().lost_acknowledgements.erase(row.version);
   }
@@ -252,7 +318,22 @@ void Catalog::UnindexStep(VersionId id) {
 
 bool Catalog::IndexObject(VersionId id) {
   memory_bytes_ += EstimateMemory(GetVersion(id));
+  CountVersion(id, 1);
+  IndexReturnedVersion(id, !GetVersion(id).is_lost);
   return objects_.InsertId(id);
+}
+
+uint64_t Catalog::CountVersions(std::string_view stream) const {
+  const uint64_t* count = version_counts_.FindValue(HashText(stream));
+  return count == nullptr ? 0 : *count;
+}
+
+void Catalog::CountVersion(VersionId id, int64_t delta) {
+  if (IsDetached(id)) return;
+  const uint64_t key = HashText(GetStreamName(GetNameOf(id).name()));
+  uint64_t& count = version_counts_[key];
+  count += delta;
+  if (count == 0) version_counts_.EraseKey(key);
 }
 
 }  // namespace rostrum

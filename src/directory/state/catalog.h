@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -9,9 +10,11 @@
 #include <string_view>
 #include <vector>
 
+#include "base/partitioned_map.h"
 #include "directory/runs/state/step_index.h"
 #include "directory/state/catalog_rows.h"
 #include "directory/state/hash_index.h"
+#include "directory/state/returned_versions.h"
 #include "directory/state/sorted_id_set.h"
 #include "directory/state/version_index.h"
 
@@ -28,6 +31,11 @@ struct StreamDeletion {
 // retired, so retired versions take no memory.
 class Catalog {
  public:
+  struct Origins {
+    uint64_t highest = 0;
+    uint64_t highest_deleted = 0;  // `highest` at the last deletion of names.
+  };
+
   Catalog() = default;
   Catalog(const Catalog&) = delete;
   Catalog& operator=(const Catalog&) = delete;
@@ -37,11 +45,16 @@ class Catalog {
   const StepIndex& steps() const { return step_index_; }
   // A deterministic estimate that includes the indexes.
   uint64_t memory_bytes() const { return memory_bytes_; }
+  const ReturnedVersions& returned_versions() const { return returned_versions_; }
+  ReturnedVersions& returned_versions() { return returned_versions_; }
+  // Includes the versions of the stream's deleted names, but no detached version.
+  uint64_t CountVersions(std::string_view stream) const;
 
   const NameRow& GetName(NameId id) const { return names_.GetRow(id); }
   const VersionRow& GetVersion(VersionId id) const { return versions_.GetRow(id); }
   const NameRow& GetNameOf(VersionId id) const { return GetName(GetVersion(id).name); }
-  // The caller must not change the name, object, version, step or attributes.
+  // The caller must not change the name, object, version, step, attributes, `is_lost`,
+  // `lost_acknowledgements` or `event_sequences`.
   NameRow& GetMutableName(NameId id) { return names_.GetMutableRow(id); }
   VersionRow& GetMutableVersion(VersionId id) { return versions_.GetMutableRow(id); }
   VersionRecord MakeRecord(VersionId id) const;
@@ -51,7 +64,6 @@ class Catalog {
   void VisitNames(std::string_view pattern, std::string_view start_after,
                   const std::function<bool(NameId)>& visit) const;
   std::vector<NameId> ListNames(std::string_view pattern) const;
-  std::vector<NameId> ListStreamNames(const std::string& stream) const;
 
   std::optional<VersionId> FindObject(ObjectId object) const;
   std::optional<VersionId> FindVersion(NameId name, Version version) const;
@@ -66,6 +78,11 @@ class Catalog {
   }
 
   NameId AddName(std::string_view name);
+  // Gives a new name the origin `time_ms`, or the lowest one that no deleted name has had.
+  void AssignOrigin(NameId id, uint64_t time_ms) {
+    SetOrigin(id, std::max(time_ms, origins_.highest_deleted + 1));
+  }
+  void SetOrigin(NameId id, uint64_t origin);
   // Hides the stream's names from FindName and VisitNames without visiting them. Their rows and
   // versions stay until they are erased. `epoch` must exceed that of the stream's last deletion.
   // Returns false if the stream has no name.
@@ -78,6 +95,12 @@ class Catalog {
   // Assigns the name's next version number to `row`.
   VersionId AppendVersion(VersionRow row);
   void RemoveVersion(VersionId id);
+  void SetLost(VersionId id, bool is_lost);
+  void SetAcknowledgedAsLost(VersionId id, const std::string& group, bool is_acknowledged_as_lost);
+  void RecordSequence(VersionId id, const Sequence& sequence);
+  // Lets the version's sequence commit again. Call before a rollback retires the version.
+  void ForgetSequence(VersionId id);
+  void UpdateEventSequences(NameId id, const std::function<void(EventSequenceSet&)>& update);
   // Records that a higher, retired version has the same step.
   void SupersedeStep(VersionId id);
   // Retires the version for its name, but keeps its row, which FindObject still finds.
@@ -88,6 +111,8 @@ class Catalog {
 
   // Returns the deletions that still have names.
   std::vector<StreamDeletion> ListDeletions() const;
+  const Origins& origins() const { return origins_; }
+  void RestoreOrigins(Origins origins) { origins_ = origins; }
   // Restore the deletions, then all names, then the versions.
   void RestoreDeletions(const std::vector<StreamDeletion>& deletions);
   // These return false for an inconsistent row.
@@ -117,7 +142,9 @@ class Catalog {
   bool IndexObject(VersionId id);
   void IndexStep(VersionId id);
   void UnindexStep(VersionId id);
+  void CountVersion(VersionId id, int64_t delta);
   void RemoveFromName(VersionId id);
+  void IndexReturnedVersion(VersionId id, bool is_readable);
 
   NameTable names_;
   VersionTable versions_;
@@ -127,6 +154,9 @@ class Catalog {
   VersionIndex version_index_{versions_};
   StepIndex step_index_;
   HashIndex<VersionId, ObjectKey> objects_{ObjectKey{&versions_}};
+  ReturnedVersions returned_versions_;
+  PartitionedMap<uint64_t, uint64_t> version_counts_;  // By the hash of the stream.
+  Origins origins_;
   uint64_t memory_bytes_ = 0;
 };
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "directory/state/event_sequence_set.h"
 #include "directory/state/number_history.h"
 #include "directory/state/replica_policy.h"
 #include "directory/state/snapshot_table.h"
@@ -34,6 +35,7 @@ struct NameDetails {
   // Those above the lowest live version, at least. They do not count as newer versions.
   VersionSet rolled_back_versions;
   Revision record_revision = 0;  // Of the stream's RunRecord, at the name's last put with a step.
+  SparseField<EventSequenceSet> event_sequences;
 };
 
 // What a shard remembers about a name until its stream is deleted.
@@ -44,6 +46,9 @@ struct NameRow {
   NumberHistory sequences;
   NumberHistory steps;
   SparseField<NameDetails> details;
+  // About the time of the name's first put, in milliseconds since 1970. It exceeds the origin of
+  // every name that had been deleted by then.
+  uint64_t origin = 0;
 
   std::string_view name() const { return {text.data(), text.size()}; }
   // Returns the highest version that was not rolled back and has `newer_count` such versions above
@@ -57,6 +62,11 @@ enum class StepState : uint8_t {
   kAbsent,
   kCurrent,
   kSuperseded,  // A higher version, live or retired, has the same step.
+};
+
+struct StoredSequence {
+  uint64_t number = 0;
+  SequenceSource source;
 };
 
 // A live version. This struct is most of a shard's memory, so it is free of padding.
@@ -74,6 +84,7 @@ struct VersionRow {
   bool is_lost = false;
   SparseField<std::string> attributes;
   ReplicaList replicas;
+  SparseField<StoredSequence> sequence;  // A rollback of the version forgets it.
 };
 
 using NameTable = SnapshotTable<NameId, NameRow>;

@@ -1,6 +1,7 @@
 #include "directory/state/name_state.h"
 
 #include "base/errors.h"
+#include "directory/state/acknowledgements.h"
 #include "protocol/codec.h"
 
 namespace rostrum {
@@ -15,18 +16,30 @@ struct NameHistory {
   NumberHistory sequences;
   NumberHistory steps;
   std::vector<Version> superseded_versions;
+  uint64_t origin = 0;
+  EventSequenceSet event_sequences;
+  std::map<Version, StoredSequence> version_sequences;
 };
 
 NameState DescribeName(const Catalog& catalog, NameId name) {
   const NameRow& row = catalog.GetName(name);
   NameState state{.name = std::string(row.name()),
                   .latest_version = row.latest_version,
-                  .acknowledgements = {row.details->acknowledgements.begin(),
-                                       row.details->acknowledgements.end()}};
-  NameHistory history{row.sequences, row.steps};
+                  .acknowledgements = ListConsumedVersions(row)};
+  for (const auto& [version, groups] : row.details->lost_acknowledgements) {
+    if (!catalog.GetVersion(catalog.FindVersion(name, version).value()).is_lost) continue;
+    for (const auto& group : groups) state.skipped_versions[group].InsertRange({version, version});
+  }
+  NameHistory history{.sequences = row.sequences,
+                      .steps = row.steps,
+                      .origin = row.origin,
+                      .event_sequences = row.details->event_sequences.GetValue()};
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
     state.live_versions.InsertRange({version.version, version.version});
+    for (const StoredSequence& sequence : version.sequence) {
+      history.version_sequences[version.version] = sequence;
+    }
     if (version.step_state == StepState::kSuperseded)
       history.superseded_versions.push_back(version.version);
   }
@@ -64,7 +77,8 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   }
   const Result<NameHistory> history =
       request.history.empty() ? NameHistory() : Decode<NameHistory>(request.history);
-  if (!history.ok() || !history->sequences.IsValid() || !history->steps.IsValid()) {
+  if (!history.ok() || !history->sequences.IsValid() || !history->steps.IsValid() ||
+      !history->event_sequences.IsValid()) {
     return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", request.name);
   }
 
@@ -74,6 +88,16 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   if (request.history.empty()) return name;
   row.sequences = history->sequences;
   row.steps = history->steps;
+  catalog.SetOrigin(name, history->origin);
+  if (!history->event_sequences.entries.empty()) {
+    catalog.UpdateEventSequences(name,
+                                 [&](EventSequenceSet& set) { set = history->event_sequences; });
+  }
+  for (const auto& [number, sequence] : history->version_sequences) {
+    if (const auto id = catalog.FindVersion(name, number)) {
+      catalog.GetMutableVersion(*id).sequence.GetMutableValue() = sequence;
+    }
+  }
   for (const Version superseded : history->superseded_versions) {
     if (const auto id = catalog.FindVersion(name, superseded)) catalog.SupersedeStep(*id);
   }

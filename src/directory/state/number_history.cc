@@ -1,5 +1,9 @@
 #include "directory/state/number_history.h"
 
+#include <algorithm>
+#include <span>
+#include <vector>
+
 #include "base/bytes.h"
 
 namespace rostrum {
@@ -11,6 +15,10 @@ struct Run {
   uint64_t first = 0;
   uint64_t last = 0;
   uint64_t stride = 1;
+
+  bool Contains(uint64_t number) const {
+    return first <= number && number <= last && (number - first) % stride == 0;
+  }
 };
 
 Run GetRun(const NumberHistory& history, size_t index) {
@@ -27,8 +35,15 @@ uint64_t NumberHistory::GetLastNumber() const { return GetRun(*this, GetRunCount
 
 bool NumberHistory::Contains(uint64_t number) const {
   for (size_t index = 0; index < GetRunCount(); ++index) {
-    const auto [first, last, stride] = GetRun(*this, index);
-    if (first <= number && number <= last && (number - first) % stride == 0) return true;
+    if (GetRun(*this, index).Contains(number)) return true;
+  }
+  return false;
+}
+
+bool NumberHistory::HasReached(int64_t step) const {
+  for (size_t index = 0; index < GetRunCount(); ++index) {
+    const Run run = GetRun(*this, index);
+    if (std::max<int64_t>(run.first, run.last) >= step) return true;
   }
   return false;
 }
@@ -39,6 +54,23 @@ bool NumberHistory::IsValid() const {
     if (GetRun(*this, index).stride == 0) return false;
   }
   return true;
+}
+
+void NumberHistory::Erase(uint64_t number) {
+  std::vector<Run> runs;
+  for (size_t index = 0; index < GetRunCount(); ++index) {
+    const Run run = GetRun(*this, index);
+    if (!run.Contains(number)) {
+      runs.push_back(run);
+      continue;
+    }
+    if (run.first < number) runs.push_back({run.first, number - run.stride, run.stride});
+    if (number < run.last) runs.push_back({number + run.stride, run.last, run.stride});
+  }
+  words.clear();
+  for (const Run& run : std::span(runs).last(std::min(runs.size(), kMaxRunCount))) {
+    for (const uint64_t word : {run.first, run.last, run.stride}) words.push_back(word);
+  }
 }
 
 void NumberHistory::Append(uint64_t number) {

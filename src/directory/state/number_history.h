@@ -20,10 +20,13 @@ struct NumberHistory {
   // Requires a run.
   uint64_t GetLastNumber() const;
   bool Contains(uint64_t number) const;
+  // True if a number, read as signed, is at least `step`.
+  bool HasReached(int64_t step) const;
   // Checks a history from outside the shard.
   bool IsValid() const;
 
   void Append(uint64_t number);
+  void Erase(uint64_t number);
 };
 
 }  // namespace rostrum

@@ -27,6 +27,8 @@ uint64_t PutHistory::GetMinTimestamp(std::string_view name, std::optional<NameId
                                      ClientId client) const {
   uint64_t horizon = header_.shared_horizon;
   if (name_id) horizon = std::max(horizon, catalog_.GetName(*name_id).put_horizon);
+  // An evicted put is within both horizons. That of its name follows the fastest client's clock.
+  horizon = std::min(horizon, client_horizons_.GetHorizon(client));
   if (const std::optional<RowId> id = newest_rows_.FindId(MakeKey(name, client))) {
     horizon = std::max(horizon, rows_.GetRow(*id).timestamp);
   }
@@ -38,7 +40,7 @@ void PutHistory::AddPut(PutId put, const VersionRow& version) {
              .timestamp = put.timestamp,
              .version = version.version,
              .name = version.name},
-            version.commit_time);
+            put.client, version.commit_time);
 }
 
 void PutHistory::AddRefusal(PutId put, std::string_view name, std::optional<NameId> name_id,
@@ -47,10 +49,11 @@ void PutHistory::AddRefusal(PutId put, std::string_view name, std::optional<Name
              .timestamp = put.timestamp,
              .name = name_id.value_or(kNoName),
              .refusal = refusal},
-            now);
+            put.client, now);
 }
 
-void PutHistory::AppendRow(Row row, Duration now) {
+void PutHistory::AppendRow(Row row, ClientId client, Duration now) {
+  if (rules_ >= ShardRules::kRelease2) row.client = client;
   header_.newest_time_ms = now / std::chrono::milliseconds(1);
   row.time_ms = static_cast<uint32_t>(header_.newest_time_ms);
   const RowId id = rows_.GetEndId();
@@ -87,11 +90,15 @@ void PutHistory::EvictPuts(Duration now, size_t max_count) {
         has_valid_name ? catalog_.GetMutableName(row.name).put_horizon : header_.shared_horizon;
     horizon = std::max(horizon, row.timestamp);
     header_.max_horizon = std::max(header_.max_horizon, horizon);
+    client_horizons_.RaiseHorizon(row.client, row.timestamp);
     ++header_.evicted_count;
   }
 }
 
-void PutHistory::RestoreHeader(const Header& header) {
+void PutHistory::RestoreHeader(const Header& header,
+                               std::optional<ClientHorizons::Table> client_horizons) {
+  client_horizons_ = ClientHorizons(
+      std::move(client_horizons).value_or(ClientHorizons::Table{.floor = header.max_horizon}));
   header_ = header;
   rows_ = Queue(static_cast<RowId>(header.evicted_count));
 }

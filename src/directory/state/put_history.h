@@ -6,6 +6,8 @@
 #include <string_view>
 
 #include "directory/state/catalog.h"
+#include "directory/state/client_horizons.h"
+#include "directory/state/shard_commands.h"
 #include "directory/state/snapshot_queue.h"
 
 namespace rostrum {
@@ -36,6 +38,7 @@ class PutHistory {
     // The distance, in row ids, to the previous put with the same key. 0 without one.
     uint32_t predecessor_distance = 0;
     ErrorCode refusal = ErrorCode::kOk;  // kOk if the put has committed as `version`.
+    ClientId client = ClientHorizons::kUnknownClient;
   };
   using Queue = SnapshotQueue<RowId, Row>;
 
@@ -49,9 +52,10 @@ class PutHistory {
     uint64_t newest_time_ms = 0;  // The log time of the newest row.
   };
 
-  explicit PutHistory(Catalog& catalog) : catalog_(catalog) {}
+  PutHistory(Catalog& catalog, const ShardRules& rules) : catalog_(catalog), rules_(rules) {}
 
   const Header& header() const { return header_; }
+  const ClientHorizons& client_horizons() const { return client_horizons_; }
   const Queue& rows() const { return rows_; }
 
   // Returns null if the put is undecided, or has been evicted.
@@ -69,7 +73,7 @@ class PutHistory {
   std::optional<Duration> GetNextEvictionTime() const;
   void EvictPuts(Duration now, size_t max_count);
 
-  void RestoreHeader(const Header& header);
+  void RestoreHeader(const Header& header, std::optional<ClientHorizons::Table> client_horizons);
   bool RestoreRow(RowId id, const Row& row);
 
  private:
@@ -79,10 +83,12 @@ class PutHistory {
     const Queue* rows;
   };
 
-  void AppendRow(Row row, Duration now);
+  void AppendRow(Row row, ClientId client, Duration now);
 
   Catalog& catalog_;
+  const ShardRules& rules_;
   Header header_;
+  ClientHorizons client_horizons_;
   Queue rows_;  // In log order. The first id is the low bits of `header_.evicted_count`.
   HashIndex<RowId, RowKey> newest_rows_{RowKey{&rows_}};
 };

@@ -107,7 +107,7 @@ void ReplicaTracker::FenceClaim(const ReplicaId& claim) {
 void ReplicaTracker::MarkLost(ObjectId object) {
   const std::optional<VersionId> id = catalog_.FindObject(object);
   if (!id || GetHealth(*id) != Health::kUnavailable) return;
-  catalog_.GetMutableVersion(*id).is_lost = true;
+  catalog_.SetLost(*id, true);
   UpdateHealth(*id);
 }
 
@@ -120,7 +120,7 @@ void ReplicaTracker::ReassessVersion(VersionId id, std::optional<ReplicaId> repl
   surplus_versions_.erase(id);
   UpdateHealth(id);
   if (GetRecordedHealth(id) >= Health::kUnavailable) return;
-  if (catalog_.GetVersion(id).is_lost) catalog_.GetMutableVersion(id).is_lost = false;
+  catalog_.SetLost(id, false);
   UpdateLineage(id);
 }
 

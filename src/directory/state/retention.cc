@@ -4,20 +4,24 @@
 
 namespace rostrum {
 
+bool HasRetentionCondition(const StreamOptions& options) {
+  return !options.until_consumed.empty() || options.keep_last || options.min_age ||
+         options.keep_steps;
+}
+
 bool Retention::AllowsRetirement(VersionId id, Duration now) const {
+  const StreamOptions* options = FindOptions(catalog_.GetVersion(id).name);
+  return options != nullptr && AllowsRetirement(id, *options, now);
+}
+
+bool Retention::AllowsRetirement(VersionId id, const StreamOptions& options, Duration now) const {
   const VersionRow& row = catalog_.GetVersion(id);
   const NameRow& name = catalog_.GetName(row.name);
-  const StreamOptions* options = FindOptions(row.name);
-  if (options == nullptr) return false;
-  if (options->until_consumed.empty() && !options->keep_last && !options->min_age &&
-      !options->keep_steps) {
-    return false;
-  }
-  if (options->keep_steps && !runs_.IsBelowFloor(id, *options->keep_steps)) return false;
-  if (options->keep_last && row.version > name.FindVersionFromEnd(*options->keep_last))
-    return false;
-  if (options->min_age && now - row.commit_time < *options->min_age) return false;
-  return std::ranges::all_of(options->until_consumed, [&](const std::string& group) {
+  if (!HasRetentionCondition(options)) return false;
+  if (options.keep_steps && !runs_.IsBelowFloor(id, *options.keep_steps)) return false;
+  if (options.keep_last && row.version > name.FindVersionFromEnd(*options.keep_last)) return false;
+  if (options.min_age && now - row.commit_time < *options.min_age) return false;
+  return std::ranges::all_of(options.until_consumed, [&](const std::string& group) {
     return name.HasConsumed(group, row.version);
   });
 }
@@ -66,7 +70,7 @@ RetireAfterStepRequest::Reply Retention::RetireAfterStep(const RetireAfterStepRe
                         [&](NameId name) { return visit_name(name, kMaxVersion); });
   }
   for (const VersionId id : retired_ids) {
-    RecordRollback(id);
+    if (rules_ >= ShardRules::kRelease2) RecordRollback(id);
     RetireVersion(id);
   }
   return next_cursor;
@@ -74,6 +78,7 @@ RetireAfterStepRequest::Reply Retention::RetireAfterStep(const RetireAfterStepRe
 
 void Retention::RecordRollback(VersionId id) {
   runs_.CountRollback(id);
+  catalog_.ForgetSequence(id);
   const VersionRow& row = catalog_.GetVersion(id);
   const Version lowest_live = catalog_.GetVersion(catalog_.GetVersions(row.name).front()).version;
   VersionSet& versions =

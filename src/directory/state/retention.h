@@ -8,8 +8,12 @@
 
 #include "directory/runs/state/run_table.h"
 #include "directory/state/replica_tracker.h"
+#include "directory/state/shard_commands.h"
 
 namespace rostrum {
+
+// A stream without a condition keeps every version.
+bool HasRetentionCondition(const StreamOptions& options);
 
 // Retires versions by the retention conditions of their streams. Times are log times.
 class Retention {
@@ -18,12 +22,18 @@ class Retention {
   static constexpr size_t kMaxRetirementCount = 2048;
   static constexpr size_t kMaxVisitCount = 4 * kMaxRetirementCount;
 
-  Retention(const ClusterMap& map, Catalog& catalog, LineageTable& lineage,
+  Retention(const ShardRules& rules, const ClusterMap& map, Catalog& catalog, LineageTable& lineage,
             ReplicaTracker& replicas, RunTable& runs)
-      : map_(map), catalog_(catalog), lineage_(lineage), replicas_(replicas), runs_(runs) {}
+      : rules_(rules),
+        map_(map),
+        catalog_(catalog),
+        lineage_(lineage),
+        replicas_(replicas),
+        runs_(runs) {}
 
   // True if the version's stream declares a condition, and every declared condition is met.
   bool AllowsRetirement(VersionId id, Duration now) const;
+  bool AllowsRetirement(VersionId id, const StreamOptions& options, Duration now) const;
   // Retires the version whatever the conditions are. A pinned version is only detached; call this
   // again after a pin is released.
   void RetireVersion(VersionId id);
@@ -49,6 +59,7 @@ class Retention {
   void PushAgeCheck(VersionId id);
   void RecordRollback(VersionId id);
 
+  const ShardRules& rules_;
   const ClusterMap& map_;
   Catalog& catalog_;
   LineageTable& lineage_;

@@ -117,11 +117,17 @@ using ShardCommand = std::variant<
     FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
     DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand>;
 
+// An entry applies by the rules of the build that proposed it, so that a replica which replays it
+// after an upgrade reaches the same state as one whose snapshot includes it.
+enum class ShardRules : uint8_t { kRelease1, kRelease2 };
+inline constexpr ShardRules kCurrentShardRules = ShardRules::kRelease2;
+
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic
   // clocks. It never runs ahead of real time, so clock skew cannot retire a version early.
   Duration time{};
   ShardCommand command;
+  ShardRules rules = ShardRules::kRelease1;
 };
 
 }  // namespace rostrum

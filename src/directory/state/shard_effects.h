@@ -13,10 +13,12 @@ struct ShardEffects {
   std::vector<DroppedReplica> drops;
   std::vector<VersionId> degraded_versions;  // Not kProtected. They may have retired since.
   std::vector<ObjectId> retired_inputs;      // Pins keep their replicas.
+  std::vector<std::string> returned_names;   // See ReturnedVersions.
 
   void Clear() {
     has_new_version = false;
     drops.clear();
+    returned_names.clear();
     retired_inputs.clear();
     degraded_versions.clear();
   }

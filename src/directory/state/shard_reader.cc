@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "directory/state/name_state.h"
+#include "directory/state/released_versions.h"
 
 namespace rostrum {
 
@@ -103,6 +104,19 @@ NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
   return ListNameStates(catalog_, state_.map(), request);
 }
 
+ReleasedVersionCount ShardReader::Read(const CountReleasedVersionsRequest& request) const {
+  return CountReleasedVersions(state_, request);
+}
+
+std::vector<std::string> ShardReader::Read(const SampleNamesRequest& request) const {
+  std::vector<std::string> names;
+  VisitNames(request.pattern, "", [&](std::string_view name) {
+    names.emplace_back(name);
+    return names.size() < SampleNamesRequest::kMaxNameCount;
+  });
+  return names;
+}
+
 bool ShardReader::Read(const IsNameLaggingRequest& request) const {
   return std::ranges::any_of(
       state_.map().GetStream(request.name).options.until_consumed,
@@ -139,6 +153,8 @@ std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
   const NameRow& name_row = catalog_.GetName(*name_id);
   if (position >= name_row.latest_version) return std::nullopt;
   VersionRange range = name_row.GetAcknowledgements(group).FindNextGap(position + 1);
+  const auto returned = catalog_.returned_versions().FindNext(*name_id, group, position);
+  if (returned && *returned < range.first) range = {*returned, *returned};
   range.last = std::min(range.last, name_row.latest_version);
   if (range.first > range.last) return std::nullopt;
 
@@ -152,7 +168,7 @@ std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
     return VersionEvent{EventKind::kData, range.first, range.first, MakeRecord(ids.front())};
   }
   VersionEvent event{EventKind::kLost, range.first, range.first};
-  for (const VersionId id : ids.subspan(1)) {
+  for (const VersionId id : ids.subspan(1, std::min(ids.size(), kScanStepSize) - 1)) {
     const VersionRow& row = catalog_.GetVersion(id);
     if (!row.is_lost || row.version != event.last_version + 1) break;
     event.last_version = row.version;

@@ -19,6 +19,8 @@ class ShardReader : public EventSource {
   ShardClock Read(const ReadClockRequest& /*request*/) const {
     return {state_.map().epoch, state_.time()};
   }
+  ReleasedVersionCount Read(const CountReleasedVersionsRequest& request) const;
+  std::vector<std::string> Read(const SampleNamesRequest& request) const;
   bool Read(const IsNameLaggingRequest& request) const;
   // Leaves `leader` and `voters` empty.
   ShardStatus Read(const ShardStatusRequest& request) const;

@@ -25,6 +25,8 @@ struct SnapshotHeader {
   std::vector<StreamDeletion> deletions;
   Duration age_check_time{};
   RunTable::StreamMap runs;
+  Catalog::Origins origins;
+  std::optional<ClientHorizons::Table> client_horizons;
 };
 
 template <typename Id, typename Row>
@@ -41,13 +43,14 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 }  // namespace
 
 ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
-    : part_(Encode(
-          std::tuple(SnapshotPartKind::kHeader, kFormatVersion,
-                     SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
-                                    state.phase_change_time_, state.puts_.header(),
-                                    state.claims_.fences(), state.sweeper_.cursors(),
-                                    state.lineage_.recipes(), state.catalog_.ListDeletions(),
-                                    state.retention_.age_check_time(), state.runs_.streams()}))),
+    : part_(Encode(std::tuple(
+          SnapshotPartKind::kHeader, kFormatVersion,
+          SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
+                         state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
+                         state.sweeper_.cursors(), state.lineage_.recipes(),
+                         state.catalog_.ListDeletions(), state.retention_.age_check_time(),
+                         state.runs_.streams(), state.catalog_.origins(),
+                         state.puts_.client_horizons().table()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -145,13 +148,14 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.map_ = std::move(header.map);
   state.memory_budget_bytes_ = header.memory_budget_bytes;
   state.phase_change_time_ = header.phase_change_time;
-  state.puts_.RestoreHeader(header.puts);
+  state.puts_.RestoreHeader(header.puts, std::move(header.client_horizons));
   state.claims_.RestoreFences(std::move(header.fences));
   state.sweeper_.RestoreCursors(std::move(header.sweep_cursors));
   state.lineage_.recipes() = std::move(header.recipes);
   state.catalog_.RestoreDeletions(header.deletions);
   state.retention_.RestoreAgeCheckTime(header.age_check_time);
   state.runs_.RestoreStreams(std::move(header.runs));
+  state.catalog_.RestoreOrigins(header.origins);
   return decoder.Finish();
 }
 

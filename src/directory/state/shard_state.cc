@@ -5,39 +5,26 @@
 #include <functional>
 
 #include "base/errors.h"
+#include "directory/state/acknowledgements.h"
 #include "directory/state/map_update.h"
 #include "directory/state/name_state.h"
+#include "directory/state/sequences.h"
 #include "protocol/codec.h"
 #include "protocol/names.h"
 
 namespace rostrum {
-namespace {
-
-Status CheckSequence(const NameRow& name, uint64_t sequence) {
-  if (name.sequences.GetRunCount() == 0) return {};
-  const uint64_t highest_sequence = name.sequences.GetLastNumber();
-  if (sequence > highest_sequence) return {};
-  if (name.sequences.Contains(sequence)) {
-    return MakeError(ErrorCode::kAlreadyExists, "sequence {} of name {:?} has already committed",
-                     sequence, name.name());
-  }
-  return MakeError(ErrorCode::kStaleSequence,
-                   "sequence {} of name {:?} is below the highest committed sequence, {}, and "
-                   "either never committed or is too old to check",
-                   sequence, name.name(), highest_sequence);
-}
-
-}  // namespace
-
 Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
   effects_.Clear();
+  rules_ = entry.rules;
   // Every entry has its own time, so that a ShardClock separates earlier commits from later ones.
   time_ = std::max(time_ + Duration(1), entry.time);
   // A restored replica has age checks for versions that the sweep has not reached; others do not.
   if (sweeper_.cursors().empty()) retention_.RunAgeChecks(time_);
   puts_.EvictPuts(time_, PutHistory::kMaxEvictionsPerRequest);
-  return std::visit([this](const auto& command) { return Encode(this->Apply(command)); },
-                    entry.command);
+  Bytes reply = std::visit([this](const auto& command) { return Encode(this->Apply(command)); },
+                           entry.command);
+  effects_.returned_names = catalog_.returned_versions().TakeChangedNames();
+  return reply;
 }
 
 void ShardState::RefreshHealth() {
@@ -85,7 +72,15 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
     return CommitReply{.outcome = CommitOutcome::kUnprotected,
                        .replicas = ListReplicaIds(replicas)};
   }
-  return PublishVersion(request, name_id ? *name_id : catalog_.AddName(name), replicas);
+  return PublishVersion(request, name_id ? *name_id : AddName(request), replicas);
+}
+
+NameId ShardState::AddName(const CommitRequest& request) {
+  const NameId id = catalog_.AddName(request.object.name);
+  if (rules_ >= ShardRules::kRelease2) {
+    catalog_.AssignOrigin(id, Duration(request.put.timestamp) / std::chrono::milliseconds(1));
+  }
+  return id;
 }
 
 CommitReply ShardState::MakeCommitReply(VersionId id) const {
@@ -115,7 +110,7 @@ Status ShardState::CheckSequenceAndStream(const CommitRequest& request,
                                           std::optional<NameId> name) const {
   ROSTRUM_RETURN_IF_ERROR(runs_.CheckCommit(request.object.name, name, request.metadata));
   if (request.sequence && name) {
-    ROSTRUM_RETURN_IF_ERROR(CheckSequence(catalog_.GetName(*name), *request.sequence));
+    ROSTRUM_RETURN_IF_ERROR(CheckSequence(catalog_.GetName(*name), request, rules_));
   }
   if (map_.GetStream(request.object.name).state == StreamState::kClosed) {
     return MakeError(ErrorCode::kInvalidArgument, "name {:?} is in the closed stream {:?}",
@@ -142,6 +137,15 @@ Status ShardState::CheckAdmission(const CommitRequest& request) const {
   return {};
 }
 
+// All undeclared streams count as one, since every name without '/' is a stream of its own.
+uint64_t ShardState::CountStreamVersions(std::string_view name) const {
+  if (map_.streams.contains(GetStreamName(name)))
+    return catalog_.CountVersions(GetStreamName(name));
+  uint64_t version_count = catalog_.versions().GetRowCount();
+  for (const auto& [stream, entry] : map_.streams) version_count -= catalog_.CountVersions(stream);
+  return version_count;
+}
+
 // A consumer puts its output before it acknowledges its input, so a full shard can drain only if no
 // stream takes the last of the budget. Within the reserve, a stream may grow until it has as large
 // a share of the live versions as the reserve has free.
@@ -150,7 +154,7 @@ bool ShardState::HasMemoryFor(std::string_view name) const {
   if (used_bytes >= memory_budget_bytes_) return false;
   const uint64_t free_bytes = memory_budget_bytes_ - used_bytes;
   const uint64_t reserve_bytes = memory_budget_bytes_ / 16;
-  return free_bytes >= reserve_bytes || counters_.CountLiveVersions(name) * reserve_bytes <=
+  return free_bytes >= reserve_bytes || CountStreamVersions(name) * reserve_bytes <=
                                             catalog_.versions().GetRowCount() * free_bytes;
 }
 
@@ -171,7 +175,10 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
        .chunk_size_log2 = static_cast<uint8_t>(std::countr_zero(request.object.chunk_size)),
        .attributes = std::move(attributes),
        .replicas = replicas});
-  if (request.sequence) catalog_.GetMutableName(name).sequences.Append(*request.sequence);
+  if (request.sequence) {
+    catalog_.RecordSequence(id, {request.sequence_source, *request.sequence});
+    if (rules_ < ShardRules::kRelease2) catalog_.GetMutableVersion(id).sequence.clear();
+  }
   puts_.AddPut(request.put, catalog_.GetVersion(id));
   if (request.lineage) {
     lineage_.AddOutput(
@@ -209,58 +216,9 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
   const Result<NameId> name =
       FindPublishedName(request.name, request.last_version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
-  auto& acknowledgements =
-      catalog_.GetMutableName(*name).details.GetMutableValue().acknowledgements;
-  if (acknowledgements.size() >= kMaxGroupsPerName && !acknowledgements.contains(request.group) &&
-      std::ranges::count(map_.GetStream(request.name).options.until_consumed, request.group) == 0) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "group {:?} exceeds the limit of {} groups that acknowledge name {:?}",
-                     request.group, kMaxGroupsPerName, request.name);
-  }
-  const VersionRange range{request.first_version, request.last_version};
-  counters_.CountAcknowledgement(*name, request.group, range);
-  UpdateLostAcknowledgements(*name, request);
-  VersionSet& acknowledged = acknowledgements[request.group];
-  acknowledged.InsertRange(range);
-  retention_.RetireAllowedVersions(*name, range, time_);
-  CompactAcknowledgements(*name, acknowledged);
+  ROSTRUM_RETURN_IF_ERROR(RecordAcknowledgement(catalog_, counters_, map_, *name, request));
+  retention_.RetireAllowedVersions(*name, {request.first_version, request.last_version}, time_);
   return EmptyReply{};
-}
-
-// Acknowledging a lost version must not retire it, because a returning holder makes it readable.
-void ShardState::UpdateLostAcknowledgements(NameId name, const AckRequest& request) {
-  NameRow& name_row = catalog_.GetMutableName(name);
-  auto& lost_acknowledgements = name_row.details.GetMutableValue().lost_acknowledgements;
-  for (const VersionId id :
-       catalog_.GetVersions(name, {request.first_version, request.last_version})) {
-    const VersionRow& row = catalog_.GetVersion(id);
-    if (request.is_lost_event || row.is_lost) {
-      if (name_row.HasConsumed(request.group, row.version)) continue;
-      lost_acknowledgements[row.version].insert(request.group);
-    } else if (const auto entry = lost_acknowledgements.find(row.version);
-               entry != lost_acknowledgements.end()) {
-      entry->second.erase(request.group);
-    }
-  }
-}
-
-// A group that samples a stream leaves a gap for each version that retires unacknowledged. Closing
-// the oldest of those gaps bounds memory, and omits only their `retired` events for that group.
-void ShardState::CompactAcknowledgements(NameId name, VersionSet& acknowledged) const {
-  const size_t range_count = acknowledged.ranges.size();
-  if (range_count <= kMaxRetiredAckRangeCount + 2 * catalog_.GetVersions(name).size()) return;
-  VersionSet compacted{.floor = acknowledged.floor};
-  Version gap_start = acknowledged.floor + 1;
-  for (size_t index = 0; index < range_count; ++index) {
-    VersionRange range = acknowledged.ranges[index];
-    const bool is_old = index < range_count - kMaxRetiredAckRangeCount / 2;
-    if (is_old && catalog_.GetVersions(name, {gap_start, range.first - 1}).empty()) {
-      range.first = gap_start;
-    }
-    compacted.InsertRange(range);
-    gap_start = range.last + 1;
-  }
-  acknowledged = std::move(compacted);
 }
 
 Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
@@ -334,22 +292,21 @@ Result<EmptyReply> ShardState::Apply(const TickCommand& command) {
       replicas_.ReassessVersion(*id);
   }
   sweeper_.RunStep(time_);
-  puts_.EvictPuts(time_, StreamSweeper::kStepSize);
+  puts_.EvictPuts(time_, kScanStepSize);
   return EmptyReply{};
 }
 
 Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   if (command.base_epoch != map_.epoch) return EmptyReply{};
   for (const auto& [stream, entry] : command.streams) {
-    if (entry)
-      counters_.DeclareStream(stream,
-                              std::bind_front(&ReplicaTracker::GetRecordedHealth, &replicas_));
+    // Its sweep gives the stream counters of its own.
+    const bool is_new = rules_ >= ShardRules::kRelease2 && !map_.streams.contains(stream);
     // The map keeps only the newest deleted streams, so a lagging shard may see just the removal.
     if (entry ? entry->deletion_epoch > map_.epoch
               : map_.GetStream(stream).state != StreamState::kDeleted) {
       runs_.DeleteStream(stream);
       if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareHorizons();
-    } else if (entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
+    } else if (is_new || entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
       sweeper_.StartSweep(stream);
     }
   }

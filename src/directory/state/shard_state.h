@@ -16,10 +16,6 @@ namespace rostrum {
 // I/O and reads no clock. Commands must have passed ValidateRequest.
 class ShardState {
  public:
-  static constexpr size_t kMaxGroupsPerName = 1024;
-  // A group's acknowledgements of one name have at most this many ranges, and two per live version.
-  static constexpr size_t kMaxRetiredAckRangeCount = 1024;
-
   ShardState() = default;
   ShardState(const ShardState&) = delete;
   ShardState& operator=(const ShardState&) = delete;
@@ -77,32 +73,32 @@ class ShardState {
   // An error of this check is final for the put. After one of CheckAdmission, a retry can commit.
   Status CheckSequenceAndStream(const CommitRequest& request, std::optional<NameId> name) const;
   Status CheckAdmission(const CommitRequest& request) const;
+  uint64_t CountStreamVersions(std::string_view name) const;
   bool HasMemoryFor(std::string_view name) const;
+  NameId AddName(const CommitRequest& request);
   CommitReply MakeCommitReply(VersionId id) const;
   CommitReply PublishVersion(const CommitRequest& request, NameId name,
                              const ReplicaList& replicas);
   // Fails with kNotFound unless `version` of `name` is live or retired.
   Result<NameId> FindPublishedName(const std::string& name, Version version,
                                    Epoch call_epoch) const;
-  void UpdateLostAcknowledgements(NameId name, const AckRequest& request);
-  void CompactAcknowledgements(NameId name, VersionSet& acknowledged) const;
-
   void EndIncarnations(const UpdateMapCommand& command);
 
+  ShardRules rules_{};  // Of the entry that is being applied.
   Duration time_{};
   ClusterMap map_;
   uint64_t memory_budget_bytes_ = 0;
   std::optional<Duration> phase_change_time_;
   Catalog catalog_;
-  PutHistory puts_{catalog_};
+  PutHistory puts_{catalog_, rules_};
   ClaimLedger claims_;
   LineageTable lineage_;
   ShardEffects effects_;
   StreamCounters counters_{map_, catalog_};
   ReplicaTracker replicas_{map_, catalog_, claims_, lineage_, counters_, effects_};
   RunTable runs_{time_, map_, catalog_};
-  Retention retention_{map_, catalog_, lineage_, replicas_, runs_};
-  StreamSweeper sweeper_{catalog_, replicas_, retention_};
+  Retention retention_{rules_, map_, catalog_, lineage_, replicas_, runs_};
+  StreamSweeper sweeper_{catalog_, counters_, replicas_, retention_};
   LineageMachine lineage_machine_{time_, catalog_, lineage_, replicas_, retention_};
 };
 

@@ -1,16 +1,17 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "directory/state/catalog.h"
 #include "protocol/directory_messages.h"
 
 namespace rostrum {
 
-// Incremental totals per stream, so that a status request visits no version.
+// Incremental totals per stream, so that a status request visits no version. Which streams have
+// their own entry differs between replicas, so no log entry's result may depend on them.
 class StreamCounters {
  public:
   // Every name without '/' is a stream of its own. Undeclared streams beyond this count share the
@@ -22,14 +23,10 @@ class StreamCounters {
 
   // Omits streams without live versions.
   std::map<std::string, StreamStatus> GetTotals() const;
-  // Counts the versions in the stream of `name`. All undeclared streams count as one, so that the
-  // result is the same on every replica.
-  uint64_t CountLiveVersions(std::string_view name) const;
 
-  // Call before `stream` enters the map. It moves the stream's versions out of kOtherStreams.
-  void DeclareStream(const std::string& stream, const std::function<Health(VersionId)>& get_health);
-
-  void AddVersion(VersionId id, Health health) { CountVersion(id, health, 1); }
+  void AddVersion(VersionId id, Health health);
+  // Moves a version out of kOtherStreams once its stream is declared.
+  void RecountVersion(VersionId id, Health health);
   void SubtractVersion(VersionId id, Health health) { CountVersion(id, health, -1); }
   void ChangeHealth(VersionId id, Health old_health, Health new_health);
   // Call before the acknowledgement is recorded.
@@ -42,12 +39,13 @@ class StreamCounters {
     std::map<std::string, StreamUsage> acknowledged;  // Live versions, by group.
   };
 
-  Totals& GetStreamTotals(std::string_view name);
+  Totals& GetStreamTotals(VersionId id);
   void CountVersion(VersionId id, Health health, int64_t delta);
 
   const ClusterMap& map_;
   const Catalog& catalog_;
   std::map<std::string, Totals, std::less<>> totals_;
+  std::vector<bool> has_own_entry_;  // By VersionId: false if counted in kOtherStreams.
 };
 
 }  // namespace rostrum

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "directory/state/retention.h"
+#include "directory/state/version_scan.h"
 
 namespace rostrum {
 
@@ -13,18 +14,11 @@ namespace rostrum {
 // over log entries, because millions of versions in one entry would stall the shard for seconds.
 class StreamSweeper {
  public:
-  // The number of versions and names per log entry. It takes about a millisecond.
-  static constexpr size_t kStepSize = 512;
+  using CursorMap = std::map<std::string, ScanCursor>;  // By stream.
 
-  // The next version to visit.
-  struct Cursor {
-    std::string name;
-    Version version = 1;
-  };
-  using CursorMap = std::map<std::string, Cursor>;  // By stream.
-
-  StreamSweeper(Catalog& catalog, ReplicaTracker& replicas, Retention& retention)
-      : catalog_(catalog), replicas_(replicas), retention_(retention) {}
+  StreamSweeper(Catalog& catalog, StreamCounters& counters, ReplicaTracker& replicas,
+                Retention& retention)
+      : catalog_(catalog), counters_(counters), replicas_(replicas), retention_(retention) {}
 
   const CursorMap& cursors() const { return cursors_; }
   bool HasWork() const { return !cursors_.empty() || catalog_.FindNextDeletedName(); }
@@ -35,10 +29,10 @@ class StreamSweeper {
   void RestoreCursors(CursorMap cursors) { cursors_ = std::move(cursors); }
 
  private:
-  // Visits one version or moves to the next name. Returns false after the stream's last name.
-  bool AdvanceCursor(const std::string& stream, Cursor& cursor, Duration now);
+  void ApplyOptions(VersionId id, Duration now);
 
   Catalog& catalog_;
+  StreamCounters& counters_;
   ReplicaTracker& replicas_;
   Retention& retention_;
   CursorMap cursors_;

@@ -39,7 +39,8 @@ class EventSource {
   // Returns 0 for an unknown name.
   virtual Version GetLatestVersion(std::string_view name) const = 0;
   // Returns the first event above version `position` that `group`, unless it is empty, has not
-  // acknowledged. Consecutive retired versions form one event, and so do lost ones.
+  // acknowledged. Consecutive retired versions form one event, and so do a
+  // bounded number of lost ones.
   virtual std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                                     Version position) const = 0;
   // Returns the rollbacks of `stream` that have retired all their versions, oldest first.

@@ -129,6 +129,15 @@ void SubscriberGroup::OnAcknowledged(std::string_view name) {
   TryHandover(*entry, /*may_request_release=*/true);
 }
 
+void SubscriberGroup::OnVersionReturned(std::string_view name) {
+  if (!source_.FindNextEvent(name, group_, 0)) return;
+  const auto entry = assignments_.find(name);
+  if (entry == assignments_.end()) return EnqueueUnassigned(name);
+  Assignment& assignment = entry->second;
+  SetUnacknowledged(assignment, true);
+  if (assignment.owner != nullptr) assignment.owner->subscriber.GrantName(name, assignment.rate);
+}
+
 void SubscriberGroup::OnNameReleased(std::string_view name) {
   const auto entry = assignments_.find(name);
   if (entry != assignments_.end()) TryHandover(*entry, /*may_request_release=*/false);

@@ -41,6 +41,7 @@ class SubscriberGroup {
 
   void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer);
   void OnAcknowledged(std::string_view name);
+  void OnVersionReturned(std::string_view name);
   // A member's node has discarded its queued events of `name`.
   void OnNameReleased(std::string_view name);
   void ScheduleRebalancing();

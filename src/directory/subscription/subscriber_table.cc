@@ -55,6 +55,10 @@ void SubscriberTable::OnAcknowledged(std::string_view name, std::string_view gro
   if (IsClosed(name)) entry->second.NotifyMembers();
 }
 
+void SubscriberTable::OnVersionReturned(std::string_view name) {
+  for (auto& [group_name, group] : groups_) group.OnVersionReturned(name);
+}
+
 void SubscriberTable::OnMapApplied() {
   for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {
     const SubscriptionSpec& spec = entry->second.spec();

@@ -19,6 +19,7 @@ class SubscriberTable : public ShardSubscriptions {
 
   void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) override;
   void OnAcknowledged(std::string_view name, std::string_view group) override;
+  void OnVersionReturned(std::string_view name) override;
   void OnMapApplied() override;
   void OnRunRecordApplied(std::string_view stream) override;
   std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size, NodeId producer) override;

@@ -21,6 +21,8 @@ class ShardSubscriptions {
 
   virtual void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) = 0;
   virtual void OnAcknowledged(std::string_view name, std::string_view group) = 0;
+  // A version that some group has acknowledged as lost is readable.
+  virtual void OnVersionReturned(std::string_view name) = 0;
   virtual void OnMapApplied() = 0;
   virtual void OnRunRecordApplied(std::string_view stream) = 0;
 

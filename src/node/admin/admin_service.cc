@@ -4,6 +4,7 @@
 #include "cluster/voter_fault_reporter.h"
 #include "node/admin/admin_shutdown.h"
 #include "node/admin/admin_status.h"
+#include "node/admin/admin_streams.h"
 #include "node/admin/shutdown_participant.h"
 
 namespace rostrum {
@@ -36,7 +37,7 @@ class AdminServiceImpl final : public AdminService {
     handlers->Register<session::DrainRequest>(std::bind_front(DrainNode, context_));
     handlers->Register<session::RemoveNodeRequest>(std::bind_front(RemoveNode, context_));
     handlers->Register(this, &AdminServiceImpl::HandleStatus);
-    handlers->Register(this, &AdminServiceImpl::HandleChangeStream);
+    RegisterStreamHandlers(context_, *handlers);
     return handlers;
   }
 
@@ -57,28 +58,6 @@ class AdminServiceImpl final : public AdminService {
                                          context_.view.settings().failure_timeout / 4)));
     if (!has_map) co_return MakeNoMapError();
     co_return co_await CollectStatus(context_, deadline);
-  }
-
-  Task<Result<session::ChangeStreamReply>> HandleChangeStream(
-      session::ChangeStreamRequest request) {
-    const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
-    const StreamChangeRequest change{request.id, request.stream, std::move(request.change),
-                                     request.known_change_count};
-    const Result<MapChangeReply> reply =
-        co_await context_.leaders.Call(kControllerGroup, change, deadline);
-    if (reply.code() == ErrorCode::kLost)
-      co_return Status(ErrorCode::kUnavailable, reply.status().message());
-    ROSTRUM_CO_RETURN_IF_ERROR(reply);
-    const session::ChangeStreamReply client_reply{reply->retry_change_count};
-    if (reply->retry_change_count) co_return client_reply;
-    Status status = MakeNoMapError();
-    const bool has_map = co_await context_.AwaitLocalMap(reply->epoch, deadline);
-    if (has_map) status = co_await context_.AwaitShards(reply->epoch, deadline);
-    if (status.ok()) co_return client_reply;
-    co_return MakeError(
-        ErrorCode::kUnavailable,
-        "the change of stream {:?} is committed, but not every shard has applied it: {}",
-        request.stream, status.message());
   }
 
   AdminContext context_;

@@ -9,6 +9,7 @@
 #include "cluster/controller_messages.h"
 #include "cluster/membership_messages.h"
 #include "directory/stream_usage.h"
+#include "node/admin/admin_streams.h"
 #include "node/admin/fault_tolerance.h"
 
 namespace rostrum {
@@ -86,6 +87,7 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   if (status.problems.size() > node_problem_count && !rejoined_nodes.empty()) {
     status.problems.push_back(DescribeRejoins(rejoined_nodes));
   }
+  DescribeStreams(view.map(), status);
   AssessFaultTolerance(status, view);
 }
 

@@ -15,7 +15,8 @@ inline VersionInfo MakeVersionInfo(const ClusterMap& map, const VersionRecord& r
                    .attributes = record.metadata.attributes,
                    .lineage = record.lineage,
                    .relies_on_lineage = record.relies_on_lineage,
-                   .run = record.metadata.run};
+                   .run = record.metadata.run,
+                   .origin = record.origin};
   for (const ReplicaId& replica : record.replicas) {
     const NodeEntry* entry = map.FindNode(replica.node);
     if (entry == nullptr) continue;

@@ -119,7 +119,8 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
                         .sequence = header_.sequence,
                         .lineage = header_.lineage,
                         .regenerated_object = header_.regenerated_object,
-                        .predecessor_timestamp = header_.predecessor_timestamp};
+                        .predecessor_timestamp = header_.predecessor_timestamp,
+                        .sequence_source = header_.sequence_source};
   std::optional<ReplicaId> pinning_claim;
   while (true) {
     Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);

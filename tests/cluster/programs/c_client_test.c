@@ -87,6 +87,26 @@ static void test_reads(rostrum_client* client) {
   EXPECT(step == 10);
 }
 
+static void test_event_sequence(rostrum_client* client, const rostrum_object* event) {
+  rostrum_put_options options = ROSTRUM_PUT_OPTIONS_INIT;
+  options.event_sequence = event->sequence;
+  EXPECT_OK(rostrum_put(client, "c_output", &event->payload, &options, kTimeout, NULL));
+  EXPECT(rostrum_put(client, "c_output", &event->payload, &options, kTimeout, NULL) ==
+         ROSTRUM_ALREADY_EXISTS);
+}
+
+static void test_closed_stream(rostrum_client* client) {
+  for (int64_t is_closed = 1; is_closed >= 0; --is_closed) {
+    rostrum_stream_info* info = NULL;
+    EXPECT_OK(rostrum_get_stream(client, "c", kTimeout, &info));
+    EXPECT(info->is_closed == is_closed && info->options->keep_last == ROSTRUM_NONE);
+    EXPECT(info->options->group_count == 2 &&
+           strcmp(info->options->until_consumed[1], "second") == 0);
+    rostrum_free_stream_info(info);
+    EXPECT_OK(rostrum_reopen_stream(client, "c", kTimeout));
+  }
+}
+
 static void test_subscription(rostrum_client* client) {
   const char* pattern = "c/*";
   rostrum_subscribe_options options = ROSTRUM_SUBSCRIBE_OPTIONS_INIT;
@@ -99,6 +119,7 @@ static void test_subscription(rostrum_client* client) {
     EXPECT_OK(rostrum_poll_event(subscription, kTimeout, &event));
     EXPECT(event->version == version);
     EXPECT(event->event_kind == (version == 1 ? ROSTRUM_EVENT_DATA : ROSTRUM_EVENT_RETIRED));
+    if (version == 1) test_event_sequence(client, event);
     EXPECT_OK(rostrum_ack_event(subscription, event, kTimeout));
     rostrum_free_object(event);
   }
@@ -158,6 +179,7 @@ int main(void) {
   test_puts(client);
   test_reads(client);
   test_subscription(client);
+  test_closed_stream(client);
   test_runs(client);
   EXPECT_OK(rostrum_delete_stream(client, "c", kTimeout));
   EXPECT(signal(SIGINT, SIG_DFL) == SIG_DFL && signal(SIGPIPE, SIG_DFL) == SIG_DFL);

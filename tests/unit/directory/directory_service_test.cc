@@ -66,7 +66,7 @@ TEST_F(DirectoryServiceTest, NewLeaderDeliversUnconfirmedDrops) {
 }
 
 TEST_F(DirectoryServiceTest, AwaitEpochReturnsOnceAStreamChangeHasReachedEveryVersion) {
-  for (size_t index = 0; index < 6 * StreamSweeper::kStepSize; ++index) {
+  for (size_t index = 0; index < 6 * kScanStepSize; ++index) {
     PutVersion(index % 2 == 0 ? "updated/a" : "deleted/a", {5, 6});
   }
   map_.streams["updated"].options.keep_last = 1;

@@ -41,7 +41,7 @@ class ShardBoundedWorkTest : public testing::Test, public ShardStateDriver {
 };
 
 TEST_F(ShardBoundedWorkTest, DeletionHidesEveryNameButWritesOnlyOneStepOfRows) {
-  constexpr size_t kNameCount = 4 * StreamSweeper::kStepSize;
+  constexpr size_t kNameCount = 4 * kScanStepSize;
   PutNames(kNameCount);
   for (const char* name : {"r/a", "s", "s-a", "s/", "s0"}) PutVersion(name);
   const Catalog& catalog = state.catalog();
@@ -53,7 +53,7 @@ TEST_F(ShardBoundedWorkTest, DeletionHidesEveryNameButWritesOnlyOneStepOfRows) {
     return !catalog.names().Contains(entry.first) ||
            Encode(catalog.GetName(entry.first)) != entry.second;
   };
-  EXPECT_LE(std::ranges::count_if(old_rows, was_written), StreamSweeper::kStepSize);
+  EXPECT_LE(std::ranges::count_if(old_rows, was_written), kScanStepSize);
   EXPECT_THAT(ListNames(), ElementsAre("r/a", "s-a", "s0"));
   for (size_t index = 0; index < kNameCount; ++index) {
     ASSERT_EQ(LookUp(MakeName(index)).code(), ErrorCode::kNotFound);
@@ -64,7 +64,7 @@ TEST_F(ShardBoundedWorkTest, DeletionHidesEveryNameButWritesOnlyOneStepOfRows) {
 }
 
 TEST_F(ShardBoundedWorkTest, UnfinishedDeletionsSpareTheNamesThatArePutAfterThem) {
-  constexpr size_t kNameCount = 2 * StreamSweeper::kStepSize;
+  constexpr size_t kNameCount = 2 * kScanStepSize;
   for (int round = 0; round < 3; ++round) {
     DeleteStream("s");
     PutNames(kNameCount, round);

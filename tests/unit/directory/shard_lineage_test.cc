@@ -82,7 +82,7 @@ TEST_F(ShardLineageTest, PinKeepsTheProtectionOfItsInput) {
 
 // A replica that restores a snapshot during the sweep must decide as the others do.
 TEST_F(ShardLineageTest, PinIsRefusedBeforeTheSweepFindsItsInputUnderProtected) {
-  for (size_t index = 0; index < 2 * StreamSweeper::kStepSize; ++index) PutVersion("in/a");
+  for (size_t index = 0; index < 2 * kScanStepSize; ++index) PutVersion("in/a");
   PutVersion("in/b");
   DeclareStream("in", {.tolerated_failures = 2});
   ASSERT_TRUE(state.IsSweeping());

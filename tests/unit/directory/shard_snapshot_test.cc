@@ -118,7 +118,7 @@ TEST_P(ShardSnapshotTest, SnapshotIsUnaffectedByConcurrentCommands) {
   RestartNode(0);
   RestartNode(1);
   // The snapshot begins while one stream's deletion and another's update are in progress.
-  for (size_t index = 0; index < 2 * StreamSweeper::kStepSize; ++index) {
+  for (size_t index = 0; index < 2 * kScanStepSize; ++index) {
     PutVersion("deleted/" + std::to_string(index % 3));
     PutVersion("updated/" + std::to_string(index % 3));
   }
@@ -131,7 +131,7 @@ TEST_P(ShardSnapshotTest, SnapshotIsUnaffectedByConcurrentCommands) {
 TEST_P(ShardSnapshotTest, SnapshotSeparatesUnfinishedDeletionsOfOneStream) {
   for (int round = 0; round < 3; ++round) {
     DeleteStream("s");
-    for (size_t index = 0; index < 4 * StreamSweeper::kStepSize; ++index) {
+    for (size_t index = 0; index < 4 * kScanStepSize; ++index) {
       PutVersion("s/" + std::to_string(DrawBelow(2000)));
     }
   }
@@ -147,7 +147,7 @@ TEST_P(ShardSnapshotTest, SnapshotSeparatesUnfinishedDeletionsOfOneStream) {
 TEST_P(ShardSnapshotTest, SnapshotKeepsTheAgeChecksThatASweepPostponed) {
   DeclareStream("s", {.min_age = std::chrono::seconds(1)});
   PutVersion("s/a");
-  for (size_t index = 0; index < 3 * StreamSweeper::kStepSize; ++index) PutVersion("t/a");
+  for (size_t index = 0; index < 3 * kScanStepSize; ++index) PutVersion("t/a");
   DeclareStream("t", {.keep_last = 1 + DrawBelow(100)});
   AdvanceTime(std::chrono::seconds(2));
   ASSERT_TRUE(LookUp("s/a").ok());
@@ -156,6 +156,34 @@ TEST_P(ShardSnapshotTest, SnapshotKeepsTheAgeChecksThatASweepPostponed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ShardSnapshotTest, testing::Range(0, 8));
+
+// The restored replica counts the deleted versions of "s" under "*", and the original does not.
+TEST(ShardRestorerTest, RestoredReplicaAdmitsTheSamePutsNearItsBudget) {
+  ShardStateDriver driver;
+  driver.PutVersion("s/a");
+  driver.RetireVersion("s/a", 1);
+  for (size_t index = 0; index < StreamCounters::kMaxStreamCount; ++index) {
+    driver.PutVersion("undeclared" + std::to_string(index));
+  }
+  for (size_t index = 0; index < 8 * kScanStepSize; ++index) driver.PutVersion("s/a");
+  driver.DeleteStream("s");
+  driver.map.streams.erase("s");
+  driver.PublishMap();
+
+  ShardState restored_state;
+  ShardSnapshotSource source(driver.state);
+  while (const std::optional<Bytes> part = source.ReadNextPart()) {
+    ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored_state).ok());
+  }
+  const size_t snapshot_index = driver.log.size();
+  driver.memory_budget_bytes = driver.state.catalog().memory_bytes();
+  driver.DeclareStream("s", {});
+  while (driver.Apply(driver.MakeCommit("s/b")).ok()) {
+  }
+  for (size_t index = snapshot_index; index < driver.log.size(); ++index) {
+    ASSERT_EQ(restored_state.ApplyEntry(driver.log[index]), driver.replies[index]);
+  }
+}
 
 TEST(ShardRestorerTest, RejectsTruncatedPartsAndUnknownFormats) {
   ShardStateDriver driver;

@@ -3,6 +3,7 @@
 
 #include <tuple>
 
+#include "directory/state/acknowledgements.h"
 #include "support/shard_state_driver.h"
 
 namespace rostrum {
@@ -283,13 +284,13 @@ TEST_F(ShardVersionsTest, EventsCoverEveryUnacknowledgedVersion) {
 
 TEST_F(ShardVersionsTest, SparseAcknowledgementsOfRetiredVersionsStayBounded) {
   PutVersion("s/a");
-  for (Version version = 2; version < 6 * ShardState::kMaxRetiredAckRangeCount; ++version) {
+  for (Version version = 2; version < 6 * kMaxRetiredAckRangeCount; ++version) {
     PutVersion("s/a");
     RetireVersion("s/a", version);
     if (version % 2 == 0) AckVersions("s/a", "g", version, version);
   }
   const NameRow& name = state.catalog().GetName(state.catalog().FindName("s/a").value());
-  EXPECT_LE(name.GetAcknowledgements("g").ranges.size(), ShardState::kMaxRetiredAckRangeCount + 2);
+  EXPECT_LE(name.GetAcknowledgements("g").ranges.size(), kMaxRetiredAckRangeCount + 2);
   EXPECT_EQ(ListEvents("g").front(), EventSummary(EventKind::kData, 1, 1));
 }
 

@@ -1,0 +1,65 @@
+#include "directory/state/acknowledgements.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// A group that samples a stream leaves a gap for each version that retires unacknowledged. Closing
+// the oldest of those gaps bounds memory, and omits only their `retired` events for that group.
+void CompactAcknowledgements(const Catalog& catalog, NameId name, VersionSet& acknowledged) {
+  const size_t range_count = acknowledged.ranges.size();
+  if (range_count <= kMaxRetiredAckRangeCount + 2 * catalog.GetVersions(name).size()) return;
+  VersionSet compacted{.floor = acknowledged.floor};
+  Version gap_start = acknowledged.floor + 1;
+  for (size_t index = 0; index < range_count; ++index) {
+    VersionRange range = acknowledged.ranges[index];
+    const bool is_old = index < range_count - kMaxRetiredAckRangeCount / 2;
+    if (is_old && catalog.GetVersions(name, {gap_start, range.first - 1}).empty()) {
+      range.first = gap_start;
+    }
+    compacted.InsertRange(range);
+    gap_start = range.last + 1;
+  }
+  acknowledged = std::move(compacted);
+}
+
+}  // namespace
+
+Status RecordAcknowledgement(Catalog& catalog, StreamCounters& counters, const ClusterMap& map,
+                             NameId name, const AckRequest& request) {
+  NameRow& row = catalog.GetMutableName(name);
+  auto& acknowledgements = row.details.GetMutableValue().acknowledgements;
+  if (acknowledgements.size() >= kMaxGroupsPerName && !acknowledgements.contains(request.group) &&
+      std::ranges::count(map.GetStream(request.name).options.until_consumed, request.group) == 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "group {:?} exceeds the limit of {} groups that acknowledge name {:?}",
+                     request.group, kMaxGroupsPerName, request.name);
+  }
+  const VersionRange range{request.first_version, request.last_version};
+  counters.CountAcknowledgement(name, request.group, range);
+  for (const VersionId id : catalog.GetVersions(name, range)) {
+    // Skipping a lost version must not retire it, because a returning holder makes it readable.
+    const VersionRow& version = catalog.GetVersion(id);
+    const bool is_skipped = (request.is_lost_event || version.is_lost) &&
+                            !row.HasConsumed(request.group, version.version);
+    catalog.SetAcknowledgedAsLost(id, request.group, is_skipped);
+  }
+  VersionSet& acknowledged = acknowledgements[request.group];
+  acknowledged.InsertRange(range);
+  CompactAcknowledgements(catalog, name, acknowledged);
+  return {};
+}
+
+std::map<std::string, VersionSet> ListConsumedVersions(const NameRow& name) {
+  std::map<std::string, VersionSet> consumed(name.details->acknowledgements.begin(),
+                                             name.details->acknowledgements.end());
+  for (const auto& [version, groups] : name.details->lost_acknowledgements) {
+    for (const std::string& group : groups) consumed[group].Erase(version);
+  }
+  return consumed;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,76 @@
+#include "directory/state/event_sequence_set.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace rostrum {
+namespace {
+
+using Entry = EventSequenceSet::Entry;
+
+uint64_t GetSourceId(const Entry& entry) { return entry.source.id; }
+
+auto* FindEntry(auto& entries, const SequenceSource& source) {
+  const auto entry = std::ranges::lower_bound(entries, source.id, {}, GetSourceId);
+  return entry != entries.end() && entry->source.id == source.id ? &*entry : nullptr;
+}
+
+// Evicts the older half of the less recently used half. Use alone would let one producer's clock
+// raise `min_new_origin` above every new name, and age alone would evict long-lived names.
+void EvictSources(EventSequenceSet& set) {
+  const auto select_lower_half = [](std::span<Entry> entries, auto get_key) {
+    std::ranges::nth_element(
+        entries, entries.begin() + std::ssize(entries) / 2, {},
+        [&](const Entry& entry) { return std::pair(get_key(entry), entry.source.id); });
+    return entries.first(entries.size() / 2);
+  };
+  const std::span<Entry> unused =
+      select_lower_half(set.entries, [](const Entry& entry) { return entry.last_output; });
+  const std::span<Entry> evicted =
+      select_lower_half(unused, [](const Entry& entry) { return entry.source.origin; });
+  for (const Entry& entry : evicted) {
+    set.min_new_origin = std::max(set.min_new_origin, entry.source.origin + 1);
+  }
+  set.entries.erase(set.entries.begin(), set.entries.begin() + std::ssize(evicted));
+  std::ranges::sort(set.entries, {}, GetSourceId);
+}
+
+}  // namespace
+
+EventSequenceSet::Membership EventSequenceSet::GetMembership(const Sequence& sequence) const {
+  const Entry* entry = FindEntry(entries, sequence.source);
+  if (entry == nullptr) {
+    return sequence.source.origin < min_new_origin ? Membership::kForgotten : Membership::kAbsent;
+  }
+  if (entry->numbers.Contains(sequence.number)) return Membership::kPresent;
+  return sequence.number <= entry->forgotten_floor ? Membership::kForgotten : Membership::kAbsent;
+}
+
+bool EventSequenceSet::IsValid() const {
+  return entries.size() <= kMaxSourceCount && std::ranges::is_sorted(entries, {}, GetSourceId) &&
+         std::ranges::all_of(entries, &VersionSet::IsValid, &Entry::numbers);
+}
+
+void EventSequenceSet::Insert(const Sequence& sequence, Version output) {
+  Entry* entry = FindEntry(entries, sequence.source);
+  if (entry == nullptr) {
+    if (entries.size() == kMaxSourceCount) EvictSources(*this);
+    entry = &*entries.insert(std::ranges::lower_bound(entries, sequence.source.id, {}, GetSourceId),
+                             {.source = sequence.source});
+  }
+  entry->last_output = output;
+  entry->numbers.InsertRange({sequence.number, sequence.number});
+  std::vector<VersionRange>& ranges = entry->numbers.ranges;
+  const ptrdiff_t max_count = std::min(kMaxRangeCount, kTotalRangeCount / entries.size());
+  if (std::ssize(ranges) <= max_count) return;
+  const auto first_kept = ranges.end() - max_count;
+  entry->forgotten_floor = std::max(entry->forgotten_floor, std::prev(first_kept)->last);
+  ranges.erase(ranges.begin(), first_kept);
+}
+
+void EventSequenceSet::Erase(const Sequence& sequence) {
+  if (Entry* entry = FindEntry(entries, sequence.source)) entry->numbers.Erase(sequence.number);
+}
+
+}  // namespace rostrum

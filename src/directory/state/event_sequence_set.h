@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/version_set.h"
+
+namespace rostrum {
+
+// The event sequences that have committed to one name. It is bounded, and knows what it has
+// forgotten. Snapshots and archives store it, so only append to its fields.
+struct EventSequenceSet {
+  static constexpr size_t kMaxSourceCount = 8192;
+  // A source has at most kMaxRangeCount ranges, and fewer once the sources share kTotalRangeCount.
+  static constexpr size_t kMaxRangeCount = 1024;
+  static constexpr size_t kTotalRangeCount = 16 * kMaxSourceCount;
+
+  enum class Membership : uint8_t { kAbsent, kPresent, kForgotten };
+
+  struct Entry {
+    SequenceSource source;
+    VersionSet numbers;
+    Version forgotten_floor = 0;  // Up to here, an absent number may have committed.
+    Version last_output = 0;      // The version that the latest number committed as.
+  };
+
+  std::vector<Entry> entries;   // Sorted by `source.id`.
+  uint64_t min_new_origin = 0;  // An absent source with a lower origin may have been evicted.
+
+  Membership GetMembership(const Sequence& sequence) const;
+  // Checks a set from outside the shard.
+  bool IsValid() const;
+  // Requires kAbsent. `output` is the version that commits with `sequence`.
+  void Insert(const Sequence& sequence, Version output);
+  void Erase(const Sequence& sequence);
+};
+
+}  // namespace rostrum

@@ -1,0 +1,218 @@
+#include "node/admin/admin_streams.h"
+
+#include <fmt/ranges.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "cluster/controller_messages.h"
+#include "cluster/stream_changes.h"
+#include "directory/state/released_versions.h"
+#include "protocol/names.h"
+#include "protocol/stream_messages.h"
+
+namespace rostrum {
+namespace {
+
+// kLost would mean that data is lost.
+Status ConvertControllerError(const Status& error) {
+  return error.code() == ErrorCode::kLost ? Status(ErrorCode::kUnavailable, error.message())
+                                          : error;
+}
+
+std::string WidenToPattern(const std::string& glob) {
+  return glob.substr(0, glob.find_first_of("*?[")) + '*';
+}
+
+std::string FormatRetention(const StreamOptions& options) {
+  std::vector<std::string> parts;
+  for (const auto& group : options.until_consumed)
+    parts.push_back(fmt::format("group {:?}", group));
+  if (options.keep_last) parts.emplace_back("keep_last");
+  if (options.keep_steps) parts.emplace_back("keep_steps");
+  if (options.min_age) parts.emplace_back("min_age");
+  return fmt::format("{}", fmt::join(parts, " and "));
+}
+
+Task<Result<bool>> HasName(AdminContext context, std::string name, TimePoint deadline) {
+  const SampleNamesRequest request{context.view.map().GetShard(name), name};
+  const auto names = co_await context.leaders.Call(request.shard, request, deadline);
+  ROSTRUM_CO_RETURN_IF_ERROR(names);
+  co_return !names->empty();
+}
+
+// Returns a name that matches the shell pattern `glob`, among a sample from each shard.
+Task<Result<std::optional<std::string>>> FindMatchingName(AdminContext context, std::string glob,
+                                                          TimePoint deadline) {
+  SampleNamesRequest request{.pattern = WidenToPattern(glob)};
+  const auto samples = co_await context.leaders.CallAllShards(request, deadline);
+  for (const Result<std::vector<std::string>>& names : samples) {
+    if (!names.ok()) continue;
+    for (const std::string& name : *names) {
+      if (fnmatch(glob.c_str(), name.c_str(), FNM_NOESCAPE) == 0) co_return std::optional(name);
+    }
+  }
+  for (const Result<std::vector<std::string>>& names : samples) ROSTRUM_CO_RETURN_IF_ERROR(names);
+  co_return std::optional<std::string>();
+}
+
+// An undeclared stream exists, with the default entry, once it has a name.
+Task<Result<StreamEntry>> ReadStream(AdminContext context, std::string stream, TimePoint deadline) {
+  const ReadStreamRequest request{stream};
+  const auto entry = co_await context.leaders.Call(kControllerGroup, request, deadline);
+  if (!entry.ok()) co_return ConvertControllerError(entry.status());
+  if (entry->has_value()) co_return entry->value();
+  const std::vector<std::string> patterns = {stream + "/*", stream};
+  Status status =
+      MakeError(ErrorCode::kNotFound, "stream {:?} has not been created, and has no names", stream);
+  for (const std::string& pattern : patterns) {
+    SampleNamesRequest sample{.pattern = pattern};
+    const auto samples = co_await context.leaders.CallAllShards(sample, deadline);
+    for (const Result<std::vector<std::string>>& names : samples) {
+      if (names.ok() && !names->empty()) co_return StreamEntry();
+      if (!names.ok()) status = names.status();
+    }
+  }
+  co_return status;
+}
+
+Task<Result<uint64_t>> CountReleasedInShard(AdminContext context,
+                                            CountReleasedVersionsRequest request,
+                                            TimePoint deadline) {
+  uint64_t version_count = 0;
+  while (true) {
+    auto reply = co_await context.leaders.Call(request.shard, request, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    version_count += reply->version_count;
+    if (!reply->next_cursor) co_return version_count;
+    request.cursor = std::move(*reply->next_cursor);
+  }
+}
+
+Task<Status> CheckUpdate(AdminContext context, const std::string& stream,
+                         const StreamUpdate& update, TimePoint deadline) {
+  const ReadStreamRequest read{stream};
+  const auto entry = co_await context.leaders.Call(kControllerGroup, read, deadline);
+  if (!entry.ok()) co_return ConvertControllerError(entry.status());
+  if (!entry->has_value()) co_return Status();  // The controller refuses the update.
+  const StreamOptions& options = entry->value().options;
+  const Result<StreamOptions> new_options = ApplyUpdate(context.view.map(), options, update);
+  ROSTRUM_CO_RETURN_IF_ERROR(new_options);
+  const std::optional<StreamOptions> removed = FindRemovedRetention(options, *new_options);
+  if (!removed) co_return Status();
+
+  std::vector<Task<Result<uint64_t>>> calls;
+  for (uint32_t index = 0; index < context.view.map().shards.size(); ++index) {
+    const CountReleasedVersionsRequest request{
+        GroupId{index}, stream, options, *new_options, {.name = stream}};
+    calls.push_back(CountReleasedInShard(context, request, deadline));
+  }
+  auto all_calls = RunAll(context.loop, std::move(calls));
+  const std::vector<Result<uint64_t>> counts = co_await all_calls;
+  uint64_t version_count = 0;
+  for (const Result<uint64_t>& count : counts) {
+    ROSTRUM_CO_RETURN_IF_ERROR(count);
+    version_count += *count;
+  }
+  if (version_count == 0) co_return Status();
+  co_return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the update of stream {:?} would let {} retained versions retire that otherwise would not, "
+      "because it {}; {}force allows it",
+      stream, version_count,
+      HasRetentionCondition(*removed) ? "removes " + FormatRetention(*removed)
+                                      : "adds the first retention condition",
+      update.until_consumed && !removed->until_consumed.empty()
+          ? "until_consumed replaces the groups, add_groups (--add-group) extends them, and "
+          : "");
+}
+
+// `request.known_change_count` ensures that the settings have not changed since this check.
+Task<Status> CheckChange(AdminContext context, const session::ChangeStreamRequest& request,
+                         TimePoint deadline) {
+  const auto* update = std::get_if<StreamUpdate>(&request.change);
+  if (update != nullptr && !update->force) {
+    co_return co_await CheckUpdate(context, request.stream, *update, deadline);
+  }
+  if (std::holds_alternative<session::StreamClosure>(request.change) ||
+      std::holds_alternative<session::StreamReopening>(request.change)) {
+    const Result<StreamEntry> entry = co_await ReadStream(context, request.stream, deadline);
+    co_return entry.status();
+  }
+  co_return Status();
+}
+
+Task<Result<session::ChangeStreamReply>> HandleChangeStream(AdminContext context,
+                                                            session::ChangeStreamRequest request) {
+  const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await CheckChange(context, request, deadline));
+  const StreamChangeRequest change{request.id, request.stream, std::move(request.change),
+                                   request.known_change_count};
+  const Result<MapChangeReply> reply =
+      co_await context.leaders.Call(kControllerGroup, change, deadline);
+  if (!reply.ok()) co_return ConvertControllerError(reply.status());
+  const session::ChangeStreamReply client_reply{reply->retry_change_count};
+  if (reply->retry_change_count) co_return client_reply;
+  Status status(ErrorCode::kUnavailable, "the node has not received the new cluster map");
+  const bool has_map = co_await context.AwaitLocalMap(reply->epoch, deadline);
+  if (has_map) status = co_await context.AwaitShards(reply->epoch, deadline);
+  if (status.ok()) co_return client_reply;
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      "the change of stream {:?} is committed, but not every shard has applied it: {}",
+      request.stream, status.message());
+}
+
+Task<Result<StreamInfo>> HandleGetStream(AdminContext context, session::GetStreamRequest request) {
+  const Result<StreamEntry> entry =
+      co_await ReadStream(context, request.stream, context.loop.MakeDeadline(request.timeout));
+  ROSTRUM_CO_RETURN_IF_ERROR(entry);
+  StreamInfo info{entry->options, entry->state == StreamState::kClosed};
+  info.options.tolerated_failures =
+      entry->options.tolerated_failures.value_or(context.view.map().tolerated_failures);
+  co_return info;
+}
+
+// A call on one name needs only that name's shard, so the others do not fail or delay it for long.
+Task<Result<EmptyReply>> HandleCheckPattern(AdminContext context,
+                                            session::CheckPatternRequest request) {
+  const std::optional<std::string> glob = GetIntendedGlob(request.pattern);
+  if (!glob) co_return EmptyReply{};
+  const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
+  const Result<bool> is_name = co_await HasName(context, request.pattern, deadline);
+  ROSTRUM_CO_RETURN_IF_ERROR(is_name);
+  if (*is_name) co_return EmptyReply{};
+  const Duration timeout =
+      std::min(context.loop.GetTimeUntil(deadline) / 2, context.view.settings().failure_timeout);
+  const auto match = co_await FindMatchingName(context, *glob, context.loop.MakeDeadline(timeout));
+  if (!match.ok() || !match->has_value()) co_return EmptyReply{};
+  co_return MakeError(
+      ErrorCode::kInvalidArgument,
+      "pattern {:?} equals no name, and only a final '*' is a wildcard; use {:?} to "
+      "match names such as {:?}",
+      request.pattern, WidenToPattern(*glob), match->value());
+}
+
+}  // namespace
+
+void RegisterStreamHandlers(const AdminContext& context, RpcHandlers& handlers) {
+  handlers.Register<session::ChangeStreamRequest>(std::bind_front(HandleChangeStream, context));
+  handlers.Register<session::GetStreamRequest>(std::bind_front(HandleGetStream, context));
+  handlers.Register<session::CheckPatternRequest>(std::bind_front(HandleCheckPattern, context));
+}
+
+void DescribeStreams(const ClusterMap& map, SpaceStatus& status) {
+  for (const auto& [name, entry] : map.streams) {
+    if (entry.state == StreamState::kClosed) status.streams[name].is_closed = true;
+  }
+  for (const auto& [name, stream] : status.streams) {
+    for (const auto& [group, version_count] : stream.returned_counts) {
+      status.problems.push_back(
+          fmt::format("stream {:?} retains {} readable versions that group {:?} skipped as lost; a "
+                      "new subscription of the group receives them",
+                      name, version_count, group));
+    }
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "support/shard_state_driver.h"
+
+namespace rostrum {
+namespace {
+
+class ShardSequencesTest : public testing::Test, public ShardStateDriver {
+ protected:
+  ErrorCode PutWithSequence(Sequence sequence, std::optional<int64_t> step = std::nullopt) {
+    CommitRequest request = MakeCommit("s/a");
+    request.metadata.step = step;
+    request.sequence = sequence.number;
+    request.sequence_source = sequence.source;
+    return Apply(request).code();
+  }
+
+  CommitOutcome PutAsClient(uint64_t client, uint64_t timestamp) {
+    CommitRequest request = MakeCommit("s/a");
+    request.put = {ClientId{client}, timestamp};
+    return Apply(request)->outcome;
+  }
+
+  void EvictEarlierPuts() {
+    for (size_t count = 0; count < PutHistory::kMinPutCount; ++count) PutVersion("other/a");
+    while (state.GetNextDeadline()) AdvanceTime(PutHistory::kMinAge);
+  }
+};
+
+TEST_F(ShardSequencesTest, ShuffledEventSequencesCommitExactlyOnce) {
+  std::vector<Version> numbers(2000);
+  std::iota(numbers.begin(), numbers.end(), 1);
+  std::ranges::shuffle(numbers, std::mt19937(1));
+  for (const ErrorCode expected : {ErrorCode::kOk, ErrorCode::kAlreadyExists}) {
+    for (const Version number : numbers) ASSERT_EQ(PutWithSequence({{1, 5}, number}), expected);
+  }
+}
+
+TEST_F(ShardSequencesTest, ForgottenNumbersAreStale) {
+  for (Version number = 10; number <= 10 * (EventSequenceSet::kMaxRangeCount + 1); number += 10) {
+    ASSERT_EQ(PutWithSequence({{1, 5}, number}), ErrorCode::kOk);
+  }
+  EXPECT_EQ(PutWithSequence({{1, 5}, 10}), ErrorCode::kStaleSequence);
+  EXPECT_EQ(PutWithSequence({{1, 5}, 20}), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(PutWithSequence({{1, 5}, 15}), ErrorCode::kOk);
+  EXPECT_EQ(PutWithSequence({{1, 5}, 15}), ErrorCode::kStaleSequence);
+}
+
+TEST_F(ShardSequencesTest, EvictionSparesActiveAndNewSources) {
+  const SequenceSource long_lived{1, 1};
+  const SequenceSource with_fast_clock{2, 1'000'000'000};
+  ASSERT_EQ(PutWithSequence({with_fast_clock, 1}), ErrorCode::kOk);
+  for (uint64_t id = 10; id < 3 * EventSequenceSet::kMaxSourceCount; ++id) {
+    ASSERT_EQ(PutWithSequence({{id, id}, 1}), ErrorCode::kOk);
+    if (id % 10 == 0) {
+      ASSERT_EQ(PutWithSequence({long_lived, id / 10}), ErrorCode::kOk);
+    }
+  }
+  EXPECT_EQ(PutWithSequence({{10, 10}, 1}), ErrorCode::kStaleSequence);
+  EXPECT_EQ(PutWithSequence({long_lived, 1}), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(ShardSequencesTest, RecreatedNameHasAHigherOriginWhateverTheClock) {
+  PutAsClient(7, 5'000'000'000);
+  const uint64_t origin = LookUp("s/a")->origin;
+  DeleteStream("s");
+  PutAsClient(8, 5'000'000'000);
+  EXPECT_GT(LookUp("s/a")->origin, origin);
+}
+
+TEST_F(ShardSequencesTest, EntriesOfTheFirstReleaseKeepTheirResults) {
+  rules = ShardRules::kRelease1;
+  ASSERT_EQ(PutWithSequence(1, 100), ErrorCode::kOk);
+  EXPECT_EQ(PutWithSequence(1, 200), ErrorCode::kAlreadyExists);
+  ASSERT_TRUE(Apply(RetireAfterStepRequest{{}, "s/*", 0, state.time()}).ok());
+  EXPECT_EQ(PutWithSequence(1, 100), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(ShardSequencesTest, ClientWithAFastClockExpiresNoOtherClientsPut) {
+  constexpr uint64_t kFutureTime = 3'600'000'000'000;
+  constexpr uint64_t kClientCount = 2 * ClientHorizons::kMaxClientCount;
+  ASSERT_EQ(PutAsClient(2, kFutureTime), CommitOutcome::kCommitted);
+  for (uint64_t client = 3; client < kClientCount; ++client) PutAsClient(client, client);
+  EvictEarlierPuts();
+  EXPECT_EQ(PutAsClient(kClientCount, kClientCount), CommitOutcome::kCommitted);
+  DeleteStream("s");
+  EXPECT_EQ(PutAsClient(kClientCount + 1, kClientCount), CommitOutcome::kCommitted);
+
+  EXPECT_EQ(PutAsClient(2, kFutureTime), CommitOutcome::kExpired);
+  for (uint64_t client = 3; client < kClientCount; ++client) {
+    ASSERT_EQ(PutAsClient(client, client), CommitOutcome::kExpired);
+  }
+}
+
+}  // namespace
+}  // namespace rostrum
