@@ -17,6 +17,12 @@
 #include "rostrum/status.h"
 #include "rostrum/types.h"
 
+// The names of the exported functions do not reveal the layout of std::string, so this would link.
+#if defined(_GLIBCXX_DEBUG) || !defined(__GLIBCXX__) || !_GLIBCXX_USE_CXX11_ABI
+#error \
+    "rostrum/client.h needs libstdc++ with _GLIBCXX_USE_CXX11_ABI=1 and no _GLIBCXX_DEBUG; use rostrum/c.h"
+#endif
+
 namespace rostrum {
 namespace client {
 struct NameStateAccess;
@@ -53,6 +59,9 @@ struct PutOptions {
   // Lets the version have one replica while its recipe is verified and has enough workers.
   std::optional<Lineage> lineage;
   std::optional<RunId> run;  // Defaults to the run that $ROSTRUM_RUN gives for the stream.
+  // If set, it is called with the object's checksum once the payload has been copied, and an error
+  // aborts the put. It serves a payload that another process can change, such as a mapped file.
+  std::function<Status(uint64_t checksum)> verify_source;
 };
 
 // Selects one of an object's named arrays, or a range of a bytes object. Only the chunks that
@@ -72,6 +81,8 @@ struct GetOptions {
   // If set, receives the bytes or the elements. It must be writable and match the object's layout.
   std::optional<Payload> out;
   ObjectPart part;
+  // If set, the get fails with kNotFound if the stream was deleted after this Backlog::epoch.
+  std::optional<uint64_t> epoch;
 };
 
 struct SubscribeOptions {
@@ -92,6 +103,7 @@ struct Event {
   std::optional<int64_t> step;
   // Set for kData: the PutOptions::sequence of an output that is computed from `object`.
   std::optional<Sequence> sequence;
+  uint64_t epoch = 0;            // See Backlog::epoch.
 };
 
 // The retained versions, lost ones included, that a group has not acknowledged.
@@ -104,6 +116,10 @@ struct Backlog {
 
   std::vector<Range> ranges;      // In the order of names and versions.
   bool is_stream_closed = false;  // If true, no further version can appear.
+  // A deleted stream's version numbers are reused. With this epoch, Get and Ack cannot reach a
+  // version of the stream's successor.
+  uint64_t epoch = 0;
+  uint64_t deletion_epoch = 0;  // The versions of a backlog with a lower `epoch` are unreachable.
 };
 
 // The pending acknowledgement of Client::PutAsync. Destroying it does not cancel the put.
@@ -200,8 +216,12 @@ class ROSTRUM_EXPORT Client {
   // Waits for a space or node that is still starting.
   static Result<Client> Connect(const ConnectOptions& options = {}, const CallOptions& call = {});
   // Waits for asynchronous puts, within the bounds of `call`, then cancels every running call.
-  // Later calls return kCancelled. Destroying a client's last handle closes it too.
+  // Later calls return kCancelled. Destroying a client's last handle closes it too. A failed put
+  // that neither its future nor Flush has returned is printed on standard error, here or at exit.
   void Close(const CallOptions& call = {kNoTimeout, {}});
+  // Waits for the asynchronous puts that have started. Returns the earliest failure that neither
+  // its future nor an earlier Flush has returned, or kOutcomeUnknown at the timeout.
+  Status Flush(const CallOptions& call = {kNoTimeout, {}});
 
   // Stream calls return once every directory shard has applied them. CreateStream is idempotent,
   // and returns kAlreadyExists unless the stream has `options` or was created with them.
@@ -239,6 +259,9 @@ class ROSTRUM_EXPORT Client {
                                  const CallOptions& call = {});
   Status Ack(std::string_view name, Version version, std::string_view group,
              const CallOptions& call = {});
+  // Like Ack, but fails with kNotFound if the stream was deleted after the Backlog::epoch `epoch`.
+  Status AckInEpoch(std::string_view name, Version version, std::string_view group, uint64_t epoch,
+                    const CallOptions& call = {});
 
   Result<Backlog> ListUnacknowledged(std::string_view pattern, std::string_view group,
                                      const CallOptions& call = {});

@@ -35,16 +35,24 @@ class GilRelease {
   bool has_exception_ = false;
 };
 
-// Calls `function(CallOptions)` without the GIL. Returns the value of its Result, or raises its
-// error or the exception of a signal handler, such as KeyboardInterrupt.
+// Returns `function(CallOptions)`, which runs without the GIL. RaiseIfFailed must follow.
+template <typename Function>
+auto RunWithoutGil(Duration timeout, const Function& function) {
+  GilRelease release;
+  return function(CallOptions{timeout, [&release] { return release.CheckSignals(); }});
+}
+
+// Raises the exception of a signal handler, such as KeyboardInterrupt, or the error in `status`.
+inline void RaiseIfFailed(const Status& status) {
+  if (PyErr_Occurred() != nullptr) throw nb::python_error();
+  if (!status.ok()) RaiseError(status);
+}
+
+// Combines the two, and returns the value of the function's Result.
 template <typename Function>
 auto RunBlocking(Duration timeout, const Function& function) {
-  auto result = [&] {
-    GilRelease release;
-    return function(CallOptions{timeout, [&release] { return release.CheckSignals(); }});
-  }();
-  if (PyErr_Occurred() != nullptr) throw nb::python_error();
-  if (!result.ok()) RaiseError(result.status());
+  auto result = RunWithoutGil(timeout, function);
+  RaiseIfFailed(result.status());
   if constexpr (!std::is_same_v<decltype(result), Status>) return *std::move(result);
 }
 

@@ -7,6 +7,7 @@
 #include "arguments.h"
 #include "blocking_call.h"
 #include "buffers.h"
+#include "client/put/put_ledger.h"
 #include "conversions.h"
 
 namespace rostrum::python {
@@ -37,6 +38,15 @@ auto CallMethod(Handle<T>& handle, Method method, nb::handle timeout,
   return RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) {
     return std::invoke(method, *handle, arguments..., call);
   });
+}
+
+void Flush(ClientHandle& client, nb::handle timeout) {
+  CallMethod(client, &Client::Flush, timeout);
+}
+
+void FinishPutsAtExit() {
+  const GilRelease release;
+  client::PutLedger::GetInstance().FinishPuts();
 }
 
 void CreateStream(ClientHandle& client, nb::handle stream, const nb::dict& settings,
@@ -94,9 +104,12 @@ Handle<Writer> Allocate(ClientHandle& client, nb::handle name, nb::handle layout
 }
 
 nb::tuple Get(ClientHandle& client, nb::handle name, nb::handle selector, nb::handle part,
-              bool wait, bool copy, nb::handle out, nb::handle timeout) {
-  GetOptions options{
-      .selector = ToSelector(selector), .wait = wait, .copy = copy, .part = ToObjectPart(part)};
+              bool wait, bool copy, nb::handle out, nb::handle epoch, nb::handle timeout) {
+  GetOptions options{.selector = ToSelector(selector),
+                     .wait = wait,
+                     .copy = copy,
+                     .part = ToObjectPart(part),
+                     .epoch = ToOptionalNumber<uint64_t>("epoch", epoch)};
   std::optional<BorrowedPayload> output;
   if (!out.is_none()) {
     options.out = output.emplace(out).payload();
@@ -134,6 +147,13 @@ void Ack(ClientHandle& client, nb::handle name, nb::handle version, nb::handle g
              ToNumber<Version>("version", version), ToText("group", group));
 }
 
+void AckInEpoch(ClientHandle& client, nb::handle name, nb::handle version, nb::handle group,
+                nb::handle epoch, nb::handle timeout) {
+  CallMethod(client, &Client::AckInEpoch, timeout, ToText("name", name),
+             ToNumber<Version>("version", version), ToText("group", group),
+             ToNumber<uint64_t>("epoch", epoch));
+}
+
 nb::tuple ListUnacknowledged(ClientHandle& client, nb::handle pattern, nb::handle group,
                              nb::handle timeout) {
   const Backlog backlog = CallMethod(client, &Client::ListUnacknowledged, timeout,
@@ -141,7 +161,7 @@ nb::tuple ListUnacknowledged(ClientHandle& client, nb::handle pattern, nb::handl
   nb::list ranges;
   for (const Backlog::Range& range : backlog.ranges)
     ranges.append(nb::make_tuple(range.name, range.version, range.last_version));
-  return nb::make_tuple(ranges, backlog.is_stream_closed);
+  return nb::make_tuple(ranges, backlog.is_stream_closed, backlog.epoch, backlog.deletion_epoch);
 }
 
 void Retire(ClientHandle& client, nb::handle name, nb::handle version, nb::handle timeout) {
@@ -198,21 +218,34 @@ nb::object GetNextInfo(Handle<NameIterator>& names, nb::handle timeout) {
   return info ? nb::object(ExportInfo(*info)) : nb::none();
 }
 
-nb::object PollEvent(Handle<Subscription>& subscription, nb::handle timeout) {
-  const std::optional<Event> event = CallMethod(subscription, &Subscription::Poll, timeout);
-  if (!event) return nb::none();
-  return nb::make_tuple(static_cast<int>(event->kind), event->name, event->version,
-                        event->last_version,
-                        event->object ? nb::object(ExportObject(*event->object)) : nb::none(),
-                        event->step, ExportSequence(event->sequence));
+nb::tuple ExportEvent(const Event& event) {
+  return nb::make_tuple(static_cast<int>(event.kind), event.name, event.version, event.last_version,
+                        event.object ? nb::object(ExportObject(*event.object)) : nb::none(),
+                        event.step, ExportSequence(event.sequence), event.epoch);
+}
+
+// Appends the event to `events` instead of returning it, so that the exception of a signal handler
+// cannot drop it (P3). Returns whether there was one.
+bool PollEvent(Handle<Subscription>& subscription, nb::list events, nb::handle timeout) {
+  const Result<std::optional<Event>> result = RunWithoutGil(
+      ToTimeout(timeout), [&](const CallOptions& call) { return subscription->Poll(call); });
+  const bool has_event = result.ok() && result->has_value();
+  if (has_event) {
+    const nb::error_scope keep_exception;
+    events.append(ExportEvent(**result));
+  }
+  RaiseIfFailed(result.status());
+  return has_event;
 }
 
 void AckEvent(Handle<Subscription>& subscription, const std::string& name, Version version,
-              Version last_version, uint8_t kind, nb::handle timeout) {
-  CallMethod(
-      subscription, &Subscription::Ack, timeout,
-      Event{
-          .kind = EventKind{kind}, .name = name, .version = version, .last_version = last_version});
+              Version last_version, uint8_t kind, uint64_t epoch, nb::handle timeout) {
+  CallMethod(subscription, &Subscription::Ack, timeout,
+             Event{.kind = EventKind{kind},
+                   .name = name,
+                   .version = version,
+                   .last_version = last_version,
+                   .epoch = epoch});
 }
 
 void CloseSubscription(Handle<Subscription>& subscription) {
@@ -251,6 +284,7 @@ void DefineMethod(Class& bound_class, const char* name, Return (*function)(Self&
 void BindClient(nb::module_& module) {
   nb::class_<ClientHandle> client(module, "Client");
   DefineMethod(client, "close", CloseClient);
+  DefineMethod(client, "flush", Flush);
   DefineMethod(client, "create_stream", CreateStream);
   DefineMethod(client, "update_stream", UpdateStream);
   DefineMethod(client, "get_stream", GetStream);
@@ -265,6 +299,7 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "list", List);
   DefineMethod(client, "subscribe", Subscribe);
   DefineMethod(client, "ack", Ack);
+  DefineMethod(client, "ack_in_epoch", AckInEpoch);
   DefineMethod(client, "list_unacknowledged", ListUnacknowledged);
   DefineMethod(client, "retire", Retire);
   DefineMethod(client, "begin_run", BeginRun);
@@ -272,6 +307,7 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "find_complete_step", FindCompleteStep);
   DefineMethod(client, "retire_after_step", RetireAfterStep);
   DefineMethod(client, "start_worker", StartWorker);
+  module.def("finish_puts_at_exit", FinishPutsAtExit);
   module.def("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
 }
 

@@ -19,12 +19,10 @@ Info: TypeAlias = tuple[
 # (name, dtype, shape, is_column_major, buffer)
 Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]
 Payload: TypeAlias = Buffer | Array | list[Array]
-# (kind, name, version, last_version, object, step, sequence)
-_Event: TypeAlias = tuple[
-    int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None
-]
-# ([(name, version, last_version)], is_stream_closed)
-_Backlog: TypeAlias = tuple[list[tuple[str, int, int]], bool]
+# (kind, name, version, last_version, object, step, sequence, epoch)
+Event: TypeAlias = tuple[int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None, int]
+# ([(name, version, last_version)], is_stream_closed, epoch, deletion_epoch)
+_Backlog: TypeAlias = tuple[list[tuple[str, int, int]], bool, int, int]
 
 version: str
 
@@ -45,9 +43,16 @@ class NameIterator:
 
 class Subscription:
     def has_ended(self) -> bool: ...
-    def poll(self, timeout: _Timeout, /) -> _Event | None: ...
+    def poll(self, events: list[Event], timeout: _Timeout, /) -> bool: ...
     def ack(
-        self, name: str, version: int, last_version: int, kind: int, timeout: _Timeout, /
+        self,
+        name: str,
+        version: int,
+        last_version: int,
+        kind: int,
+        epoch: int,
+        timeout: _Timeout,
+        /,
     ) -> None: ...
     def close(self) -> None: ...
 
@@ -59,6 +64,7 @@ class RecipeWorker:
 class Client:
     def start_worker(self, recipe: str, timeout: _Timeout, /) -> RecipeWorker: ...
     def close(self, timeout: _Timeout, /) -> None: ...
+    def flush(self, timeout: _Timeout, /) -> None: ...
     def create_stream(
         self, stream: str, settings: dict[str, Any], timeout: _Timeout, /
     ) -> None: ...
@@ -98,6 +104,7 @@ class Client:
         wait: bool,
         copy: bool,
         out: EncodedPayload | None,
+        epoch: int | None,
         timeout: _Timeout,
         /,
     ) -> tuple[Info, Payload | None]: ...
@@ -114,6 +121,9 @@ class Client:
         /,
     ) -> Subscription: ...
     def ack(self, name: str, version: int, group: str, timeout: _Timeout, /) -> None: ...
+    def ack_in_epoch(
+        self, name: str, version: int, group: str, epoch: int, timeout: _Timeout, /
+    ) -> None: ...
     def list_unacknowledged(self, pattern: str, group: str, timeout: _Timeout, /) -> _Backlog: ...
     def retire(self, name: str, version: int, timeout: _Timeout, /) -> None: ...
     def begin_run(
@@ -125,4 +135,5 @@ class Client:
     ) -> int | None: ...
     def retire_after_step(self, pattern: str, step: int, timeout: _Timeout, /) -> None: ...
 
+def finish_puts_at_exit() -> None: ...
 def connect(space: bytes, node: str, shared_memory: bool, timeout: _Timeout, /) -> Client: ...

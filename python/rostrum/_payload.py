@@ -11,6 +11,12 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from rostrum._arrays import (
+    EXTENSION_TYPES,
+    convert_to_array,
+    find_extension_name,
+    load_extension_dtype,
+)
 from rostrum.errors import InvalidArgumentError
 
 if TYPE_CHECKING:
@@ -22,6 +28,8 @@ EncodedPayload: TypeAlias = bytes | bytearray | memoryview | EncodedArray | list
 
 
 def _describe_dtype(dtype: np.dtype[Any]) -> Any:
+    if extension_name := find_extension_name(dtype):
+        return extension_name
     if dtype.subdtype is not None:
         return [_describe_dtype(dtype.base), dtype.shape]
     if dtype.fields is not None and dtype.names is not None:
@@ -34,7 +42,7 @@ def _describe_dtype(dtype: np.dtype[Any]) -> Any:
         }
         titles = [next(iter(field[2:]), None) for field in fields]
         return description | {"titles": titles} if any(titles) else description
-    if dtype.hasobject or dtype.isbuiltin == 2:  # 2 marks an extension type, such as bfloat16.
+    if dtype.hasobject or dtype.isbuiltin == 2:  # 2 marks an extension type.
         raise InvalidArgumentError(
             f"dtype {dtype} has no portable representation; convert it with astype() or view()"
         )
@@ -42,6 +50,8 @@ def _describe_dtype(dtype: np.dtype[Any]) -> Any:
 
 
 def _build_dtype(description: Any) -> np.dtype[Any]:
+    if isinstance(description, str) and description in EXTENSION_TYPES:
+        return load_extension_dtype(description)
     if isinstance(description, list):
         description = (_build_dtype(description[0]), tuple(description[1]))
     elif isinstance(description, dict):
@@ -57,48 +67,39 @@ def _encode_simple_dtype(dtype: np.dtype[Any]) -> str:
 
 def encode_dtype(dtype: np.dtype[Any]) -> str:
     # Structured dtypes are not cached, because their field names are mutable.
-    return (
-        _encode_simple_dtype(dtype) if dtype.names is None else json.dumps(_describe_dtype(dtype))
-    )
+    if dtype.names is None:
+        return _encode_simple_dtype(dtype)
+    return find_extension_name(dtype) or json.dumps(_describe_dtype(dtype))
 
 
-def _convert_to_array(data: Any, parameter: str) -> NDArray[Any]:
-    if type(data) is np.ndarray:
-        return data
-    if isinstance(data, np.ma.MaskedArray):
-        raise InvalidArgumentError(
-            f"{parameter} is a masked array; pass its data and mask as two named arrays"
-        )
-    if isinstance(data, np.ndarray | np.generic):
-        return np.asarray(data)
+def _encode_array(name: str, data: Any, parameter: str, is_output: bool) -> EncodedArray:
+    array = convert_to_array(data, parameter, is_output)
+    if is_output and array.size > 0 and 0 in array.squeeze().strides and array.itemsize > 0:
+        raise InvalidArgumentError(f"{parameter} is broadcast, so its elements share their memory")
     try:
-        return np.from_dlpack(data) if hasattr(data, "__dlpack__") else np.asarray(memoryview(data))
-    except (BufferError, RuntimeError, TypeError, ValueError) as error:
-        raise InvalidArgumentError(
-            f"{parameter} has type {type(data).__name__}, which is not usable as bytes or as a CPU "
-            f"array with a NumPy dtype: {error}"
-        ) from error
-
-
-def _encode_array(name: str, data: Any, parameter: str) -> EncodedArray:
-    array = _convert_to_array(data, parameter)
-    return name, encode_dtype(array.dtype), array
+        return name, encode_dtype(array.dtype), array
+    except InvalidArgumentError as error:
+        raise InvalidArgumentError(f"{parameter}: {error}") from None
 
 
 def encode_payload(data: Any, parameter: str = "data") -> EncodedPayload:
     """Describe the memory of `data`, which is the argument `data` or `out`."""
+    is_output = parameter == "out"
     if isinstance(data, np.ndarray):
-        return _encode_array("", data, parameter)
+        return _encode_array("", data, parameter, is_output)
     if isinstance(data, bytes | bytearray):
         return data
     if isinstance(data, memoryview) and data.ndim == 1 and data.format in ("B", "c"):
         if data.contiguous:
             return data
-        if parameter == "data":
+        if not is_output:
             return data.tobytes()
     if isinstance(data, Mapping):
-        return [_encode_array(name, item, f"{parameter}[{name!r}]") for name, item in data.items()]
-    return _encode_array("", data, parameter)
+        return [
+            _encode_array(name, item, f"{parameter}[{name!r}]", is_output)
+            for name, item in data.items()
+        ]
+    return _encode_array("", data, parameter, is_output)
 
 
 def view_output(output: EncodedPayload | None) -> Any:
@@ -111,7 +112,12 @@ def view_output(output: EncodedPayload | None) -> Any:
 
 
 def _decode_array(array: _native.Array) -> NDArray[Any]:
-    _, dtype_text, shape, is_column_major, buffer = array
+    name, dtype_text, shape, is_column_major, buffer = array
+    if "@" in dtype_text and not dtype_text.endswith("}"):
+        raise InvalidArgumentError(
+            f"array {name!r} has the dtype {dtype_text!r}, the long double of another kind of "
+            "processor; put it as float64"
+        )
     try:
         dtype = _build_dtype(json.loads(dtype_text) if dtype_text[0] == "{" else dtype_text)
     except (LookupError, SyntaxError, TypeError, ValueError) as error:
@@ -133,28 +139,3 @@ def decode_payload(payload: _native.Payload) -> Any:
     if isinstance(payload, list):
         return {array[0]: _decode_array(array) for array in payload}
     return memoryview(payload)
-
-
-def _convert_to_json_value(value: object) -> object:
-    # The tolist() method of a longdouble returns a longdouble, and that of a datetime64 an int.
-    if isinstance(value, np.generic | np.ndarray) and value.dtype.char in "?bhilqBHILQefdU":
-        return value.tolist()
-    raise TypeError(f"type {type(value).__name__} is not JSON serializable")
-
-
-_ATTRIBUTE_ENCODER = json.JSONEncoder(
-    ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_to_json_value
-)
-
-
-def encode_attributes(attrs: Mapping[str, Any] | None, parameter: str = "attrs") -> str:
-    if attrs is None:
-        return ""
-    if not isinstance(attrs, Mapping) or not all(isinstance(key, str) for key in attrs):
-        raise InvalidArgumentError(
-            f"{parameter} is {attrs!r:.200}; it must be a dict with string keys"
-        )
-    try:
-        return _ATTRIBUTE_ENCODER.encode(dict(attrs))
-    except (TypeError, ValueError) as error:
-        raise InvalidArgumentError(f"{parameter} is {attrs!r:.200}: {error}") from error

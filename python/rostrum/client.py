@@ -2,20 +2,19 @@
 
 from __future__ import annotations
 
-import atexit
 import functools
 import os
-import weakref
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from rostrum import _native
+from rostrum import _exit, _native
+from rostrum._attributes import encode_attributes
 from rostrum._payload import (
     decode_payload,
-    encode_attributes,
     encode_dtype,
     encode_payload,
     view_output,
@@ -36,14 +35,6 @@ from rostrum.objects import (
 from rostrum.pending_puts import PutFuture, Writer
 from rostrum.recipes import RecipeFunction, encode_lineage, start_recipe_thread
 from rostrum.subscription import Subscription
-
-_clients_with_background_work: weakref.WeakSet[Client] = weakref.WeakSet()
-
-
-@atexit.register
-def _finish_background_work() -> None:
-    for client in tuple(_clients_with_background_work):
-        client.close()
 
 
 def connect(
@@ -86,12 +77,29 @@ class Client:
     def __enter__(self) -> Client:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        if exception_type is None:
+            self.close()
+        else:
+            self._native.close(None)  # Prints a put's failure instead of replacing the exception.
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Wait for asynchronous puts, and raise the earliest failure that no call has raised yet.
+
+        Raises OutcomeUnknownError if one is still running after `timeout` seconds.
+        """
+        self._native.flush(timeout)
 
     def close(self, timeout: float | None = None) -> None:
-        """Wait for asynchronous puts, then disconnect. Views of objects stay valid."""
-        self._native.close(timeout)
+        """Call `flush`, and disconnect even if that raises. Views of objects stay valid."""
+        deadline = None if timeout is None else time.monotonic() + timeout
+        try:
+            self.flush(timeout)
+        except KeyboardInterrupt:
+            deadline = 0
+            raise
+        finally:
+            self._native.close(None if deadline is None else max(deadline - time.monotonic(), 0))
 
     def create_stream(
         self,
@@ -175,7 +183,7 @@ class Client:
     ) -> VersionInfo:
         """Publish the next version of `name`, and return once it is protected and committed.
 
-        `data` is bytes, an array (buffer protocol or CPU DLPack, any strides) or a dict of arrays.
+        `data` is bytes, an array or CPU tensor with any strides, a number, or a dict of those.
         `attrs` is stored as JSON. If `sequence` has already committed for `name`, the put commits
         nothing and raises AlreadyExistsError. It is an input's `event.sequence`, or an integer that
         increases with each put. `run` defaults to the one in $ROSTRUM_RUN, and the put raises
@@ -197,7 +205,7 @@ class Client:
         run: int | None = None,
     ) -> PutFuture:
         """Start a `put`, and return once `data` is reusable. `timeout` bounds the whole put."""
-        _clients_with_background_work.add(self)
+        _exit.finish_puts_at_exit()
         options = step, encode_attributes(attrs), sequence, encode_lineage(lineage), run
         return PutFuture(self._native.put_async(name, encode_payload(data), options, timeout))
 
@@ -237,6 +245,7 @@ class Client:
         array: str | None = None,
         offset: int | None = None,
         length: int | None = None,
+        epoch: int | None = None,
     ) -> Object:
         """Return one whole, verified version of `name`, by default the latest.
 
@@ -248,13 +257,13 @@ class Client:
         must be writable and have the object's layout.
 
         `array` reads one of the named arrays, and `offset` and `length` a range of a bytes object.
-        That part is verified, and the rest does not move.
+        That part is verified, and the rest does not move. See Backlog for `epoch`.
         """
         output = None if out is None else encode_payload(out, "out")
         selector = version, step, newer_than
         part = array, offset, length
         info, payload = self._native.get(
-            name, selector, part, bool(wait), bool(copy), output, timeout
+            name, selector, part, bool(wait), bool(copy), output, epoch, timeout
         )
         return Object(
             *decode_info_fields(info),
@@ -301,17 +310,36 @@ class Client:
         )
 
     def ack(
-        self, name: str, version: int, group: str, timeout: float | None = DEFAULT_TIMEOUT
+        self,
+        name: str,
+        version: int,
+        group: str,
+        timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        epoch: int | None = None,
     ) -> None:
-        """Commit the acknowledgement of one version by `group`. Idempotent."""
-        self._native.ack(name, version, group, timeout)
+        """Commit the acknowledgement of one version by `group`. Idempotent.
+
+        With the `epoch` of a Backlog, raises NotFoundError if the stream has since been deleted.
+        """
+        if epoch is None:
+            self._native.ack(name, version, group, timeout)
+        else:
+            self._native.ack_in_epoch(name, version, group, epoch, timeout)
 
     def list_unacknowledged(
         self, pattern: str, group: str, timeout: float | None = DEFAULT_TIMEOUT
     ) -> Backlog:
         """Return what remains for `group` to pull, lost versions included."""
-        ranges, is_closed = self._native.list_unacknowledged(pattern, group, timeout)
-        return Backlog([(name, range(first, last + 1)) for name, first, last in ranges], is_closed)
+        ranges, is_closed, epoch, deletion_epoch = self._native.list_unacknowledged(
+            pattern, group, timeout
+        )
+        return Backlog(
+            [(name, range(first, last + 1)) for name, first, last in ranges],
+            is_closed,
+            epoch,
+            deletion_epoch,
+        )
 
     def retire(self, name: str, version: int, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Retire one version, whatever the stream's retention. Idempotent."""
@@ -356,4 +384,4 @@ class Client:
         version relies on this worker.
         """
         start_recipe_thread(self._native, recipe, function, timeout)
-        _clients_with_background_work.add(self)
+        _exit.close_at_exit(self)

@@ -93,10 +93,16 @@ def decode_json_object(text: str) -> dict[str, Any]:
 
 @dataclasses.dataclass(slots=True)
 class Backlog:
-    """The retained versions that a group has not acknowledged, as (name, versions) in order."""
+    """The retained versions that a group has not acknowledged, as (name, versions) in order.
+
+    A deleted stream's version numbers are reused. With this `epoch`, `get` and `ack` cannot reach
+    the stream's successor. A backlog whose `epoch` is below `deletion_epoch` is obsolete.
+    """
 
     ranges: list[tuple[str, range]]
     stream_closed: bool
+    epoch: int = dataclasses.field(default=0, compare=False)
+    deletion_epoch: int = dataclasses.field(default=0, compare=False)
 
 
 @dataclasses.dataclass(slots=True, frozen=True)

@@ -7,7 +7,8 @@ import threading
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, TypeAlias
 
-from rostrum._payload import decode_payload, encode_attributes, encode_payload
+from rostrum._attributes import encode_attributes
+from rostrum._payload import decode_payload, encode_payload
 from rostrum.errors import CancelledError, InvalidArgumentError
 from rostrum.objects import Lineage, Object, decode_info_fields, decode_json_object
 

@@ -6,6 +6,7 @@ import dataclasses
 from typing import TYPE_CHECKING, Literal, TypeAlias
 
 from rostrum._payload import decode_payload
+from rostrum.errors import InvalidArgumentError
 from rostrum.objects import DEFAULT_TIMEOUT, EventSequence, Object, decode_info_fields
 
 if TYPE_CHECKING:
@@ -31,59 +32,76 @@ class Event:
     step: int | None
     sequence: EventSequence | None
     _subscription: _native.Subscription = dataclasses.field(repr=False)
+    _epoch: int = dataclasses.field(repr=False)
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Commit the group's acknowledgement of the event. Does nothing without a group."""
         kind = _EVENT_KINDS.index(self.kind)
-        self._subscription.ack(self.name, self.version, self.last_version, kind, timeout)
+        self._subscription.ack(
+            self.name, self.version, self.last_version, kind, self._epoch, timeout
+        )
+
+
+def _decode_event(fields: _native.Event, subscription: _native.Subscription) -> Event:
+    kind, name, version, last_version, content, step, sequence, epoch = fields
+    delivered = (
+        None
+        if content is None
+        else Object(*decode_info_fields(content[0]), decode_payload(content[1]))
+    )
+    return Event(_EVENT_KINDS[kind], name, version, last_version, delivered, step, None if sequence is None else EventSequence(*sequence), subscription, epoch)
 
 
 class Subscription:
     """An iterator over events, from `Client.subscribe`.
 
     Iteration ends after `close`, or when every subscribed stream is closed and fully delivered.
+    Dropping the last reference closes it. Its events can still be acknowledged.
     """
 
     def __init__(self, native: _native.Subscription) -> None:
         self._native = native
+        self._received_events: list[_native.Event] = []
+
+    def __del__(self) -> None:
+        self._native.close()
 
     @property
     def ended(self) -> bool:
         """Whether no further event can arrive."""
-        return self._native.has_ended()
+        return self._native.has_ended() and not self._received_events
 
     def poll(self, timeout: float | None = DEFAULT_TIMEOUT) -> Event | None:
         """Return the next event, or None after `timeout` seconds or at the end."""
-        event = self._native.poll(timeout)
-        if event is None:
-            return None
-        kind, name, version, last_version, content, step, sequence = event
-        delivered = (
-            None
-            if content is None
-            else Object(*decode_info_fields(content[0]), decode_payload(content[1]))
-        )
-        event_sequence = None if sequence is None else EventSequence(*sequence)
-        return Event(
-            _EVENT_KINDS[kind],
-            name,
-            version,
-            last_version,
-            delivered,
-            step,
-            event_sequence,
-            self._native,
-        )
+        native, received = self._native, self._received_events
+        # A notebook keeps the traceback of an interrupt, which must not keep the group's member.
+        del self
+        # An event leaves `received` after the last point at which a signal handler can raise.
+        while received or native.poll(received, timeout):
+            for fields in received[:1]:
+                try:
+                    event = _decode_event(fields, native)
+                except InvalidArgumentError:
+                    received[:] = [other for other in received if other is not fields]
+                    raise
+                if received and received[0] is fields:  # Unless another thread has taken it.
+                    del received[0]
+                    return event
+        return None
 
     def close(self) -> None:
         """Leave the group, whose other members receive what is not acknowledged."""
         self._native.close()
+        self._received_events.clear()
 
     def __iter__(self) -> Subscription:
         return self
 
     def __next__(self) -> Event:
-        event = self.poll(None)
+        try:
+            event = self.poll(None)
+        finally:
+            del self  # As in poll.
         if event is None:
             raise StopIteration
         return event

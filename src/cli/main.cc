@@ -2,6 +2,7 @@
 #include <exception>
 
 #include "base/errors.h"
+#include "base/standard_descriptors.h"
 #include "bench/commands.h"
 #include "cli/commands.h"
 #include "cli/worker_command.h"
@@ -58,6 +59,7 @@ int RunCommandLine(int argument_count, char** arguments) {
 extern "C" [[gnu::visibility("default")]] const char* const malloc_conf = "dirty_decay_ms:1000";
 
 int main(int argc, char** argv) {
+  rostrum::ReserveStandardDescriptors();
   try {
     return rostrum::RunCommandLine(argc, argv);
   } catch (const std::exception& error) {

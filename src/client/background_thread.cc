@@ -1,30 +1,71 @@
 #include "client/background_thread.h"
 
+#include <link.h>
 #include <pthread.h>
 
+#include <cerrno>
 #include <csignal>
-#include <system_error>
-#include <thread>
+#include <memory>
+#include <span>
+#include <tuple>
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
 
 namespace rostrum::client {
+namespace {
+
+struct ThreadStart {
+  const char* name;
+  std::function<void()> function;
+};
+
+void* RunThread(void* argument) {
+  const std::unique_ptr<ThreadStart> start(static_cast<ThreadStart*>(argument));
+  pthread_setname_np(pthread_self(), start->name);
+  start->function();
+  return nullptr;
+}
+
+// glibc takes these bytes, which include OpenMP's threadprivate arrays, out of each thread's stack.
+size_t CountThreadLocalBytes() {
+  size_t byte_count = 0;
+  dl_iterate_phdr(
+      [](dl_phdr_info* module, size_t /*size*/, void* total) {
+        for (const auto& segment : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
+          if (segment.p_type != PT_TLS) continue;
+          *static_cast<size_t*>(total) += segment.p_memsz + segment.p_align;
+        }
+        return 0;
+      },
+      &byte_count);
+  return byte_count;
+}
+
+}  // namespace
 
 Status StartBackgroundThread(const char* name, std::function<void()> function) {
-  sigset_t all_signals;
+  sigset_t blocked_signals;
   sigset_t previous_mask;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-  const ScopeExit restore_mask([&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); });
-  try {
-    std::thread([name, function = std::move(function)] {
-      pthread_setname_np(pthread_self(), name);
-      function();
-    }).detach();
-  } catch (const std::system_error& error) {
-    return MakeError(ErrorCode::kIoError, "start thread {}: {}", name, error.what());
-  }
+  sigfillset(&blocked_signals);
+  for (const int fault : {SIGBUS, SIGFPE, SIGILL, SIGSEGV}) sigdelset(&blocked_signals, fault);
+  pthread_sigmask(SIG_SETMASK, &blocked_signals, &previous_mask);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  const ScopeExit clean_up([&] {
+    pthread_attr_destroy(&attributes);
+    pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  });
+  size_t default_stack_size = 0;
+  pthread_attr_getstacksize(&attributes, &default_stack_size);
+  pthread_attr_setstacksize(&attributes, default_stack_size + CountThreadLocalBytes());
+  pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
+
+  auto start = std::make_unique<ThreadStart>(ThreadStart{name, std::move(function)});
+  pthread_t thread{};
+  errno = pthread_create(&thread, &attributes, RunThread, start.get());
+  if (errno != 0) return MakeSystemError(fmt::format("start thread {}", name));
+  std::ignore = start.release();
   return {};
 }
 

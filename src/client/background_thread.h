@@ -7,7 +7,8 @@
 namespace rostrum::client {
 
 // Runs `function`, which must own the state that it uses, on a detached thread. The thread blocks
-// every signal, so that the application's own threads receive them. `name` has at most 15 bytes.
+// asynchronous signals, so that the application's own threads receive them. `name` has at most 15
+// bytes.
 Status StartBackgroundThread(const char* name, std::function<void()> function);
 
 }  // namespace rostrum::client

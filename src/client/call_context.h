@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "client/call_scope.h"
 #include "rostrum/client.h"
 
 namespace rostrum::client {
@@ -22,6 +23,7 @@ class CallContext {
   explicit CallContext(const CallOptions& options)
       : CallContext(AddTimeout(Clock::now(), options.timeout), options.is_interrupted) {
     progress_ = options.progress;
+    scope_.Enter();
   }
   CallContext(TimePoint deadline, std::function<bool()> is_interrupted)
       : deadline_(deadline), is_interrupted_(std::move(is_interrupted)) {}
@@ -83,6 +85,7 @@ class CallContext {
   }
 
  private:
+  CallScope scope_;
   TimePoint deadline_;
   std::function<bool()> is_interrupted_;
   TransferProgress* progress_ = nullptr;

@@ -24,6 +24,14 @@ Status ValidateSelector(const VersionSelector& selector) {
   return selector.version ? ValidateVersion(*selector.version) : Status();
 }
 
+Result<session::AckRequest> MakeAckRequest(std::string_view name, Version version,
+                                           std::string_view group) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
+  ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
+  ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(group));
+  return session::AckRequest{std::string(name), std::string(group), version, version};
+}
+
 Status ChangeStream(Client::Impl& impl, std::string_view stream, session::StreamChange change,
                     const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
@@ -61,6 +69,14 @@ Result<Client> Client::Connect(const ConnectOptions& options, const CallOptions&
 }
 
 void Client::Close(const CallOptions& call) { impl_->Close(call); }
+
+Status Client::Flush(const CallOptions& call) {
+  if (client::IsExitingDuringCall())
+    return {ErrorCode::kCancelled, "exit interrupted another call"};
+  client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(impl_->GetAsyncPuts().WaitForSubmittedPuts(context));
+  return impl_->GetAsyncPuts().TakeFailures();
+}
 
 Status Client::CreateStream(std::string_view stream, const StreamOptions& options,
                             const CallOptions& call) {
@@ -122,11 +138,17 @@ Result<VersionInfo> Client::Stat(std::string_view name, const VersionSelector& s
 
 Status Client::Ack(std::string_view name, Version version, std::string_view group,
                    const CallOptions& call) {
-  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
-  ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
-  ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(group));
-  const session::AckRequest request{std::string(name), std::string(group), version, version};
-  return impl_->CallInCurrentEpoch(request, call);
+  const Result<session::AckRequest> request = MakeAckRequest(name, version, group);
+  ROSTRUM_RETURN_IF_ERROR(request);
+  return impl_->CallInCurrentEpoch(*request, call);
+}
+
+Status Client::AckInEpoch(std::string_view name, Version version, std::string_view group,
+                          uint64_t epoch, const CallOptions& call) {
+  Result<session::AckRequest> request = MakeAckRequest(name, version, group);
+  ROSTRUM_RETURN_IF_ERROR(request);
+  request->call_epoch = Epoch{epoch};
+  return impl_->Call(*request, call).status();
 }
 
 Status Client::Retire(std::string_view name, Version version, const CallOptions& call) {

@@ -10,6 +10,15 @@ Client::Impl::Impl(client::ConnectorOptions options)
                                                   is_inherited_ = true;
                                                 }}) {}
 
+Client::Impl::~Impl() {
+  if (client::IsExitingDuringCall()) client::AbandonInherited(state_);
+  if (!state_) return;
+  client::CallContext put_call({.timeout = client::PutLedger::GetInstance().GetExitTimeout()});
+  std::ignore = GetAsyncPuts().WaitForSubmittedPuts(put_call);
+  client::CallContext call({.timeout = kNoTimeout});
+  Disconnect(call);
+}
+
 Client::Impl::ProcessState& Client::Impl::GetState() {
   const std::lock_guard lock(mutex_);
   if (!state_) {
@@ -38,12 +47,19 @@ void Client::Impl::StopWorkers(client::CallContext& call) {
 }
 
 void Client::Impl::Close(const CallOptions& call) {
+  if (client::IsExitingDuringCall()) return;
   client::CallContext context(call);
-  // A put that is still running reports its cancellation through its future.
-  std::ignore = GetAsyncPuts().WaitUntilEmpty(context);
-  StopWorkers(context);
+  // A put that is still running is cancelled, and reported as a failure.
+  std::ignore = GetAsyncPuts().WaitForSubmittedPuts(context);
+  Disconnect(context);
+}
+
+void Client::Impl::Disconnect(client::CallContext& call) {
+  StopWorkers(call);
   GetSession()->connections->Close();
   GetSession()->bulk_client.CloseIdleConnections();
+  GetSession()->workers->Close();
+  GetAsyncPuts().Close();
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
 }

@@ -17,7 +17,7 @@ namespace rostrum {
 class Client::Impl {
  public:
   explicit Impl(client::ConnectorOptions options);
-  ~Impl() { Close({kNoTimeout, {}}); }
+  ~Impl();
 
   const std::shared_ptr<client::Session>& GetSession() { return GetState().session; }
   client::AsyncPutQueue& GetAsyncPuts() { return *GetState().async_puts; }
@@ -62,6 +62,7 @@ class Client::Impl {
   };
 
   ProcessState& GetState();
+  void Disconnect(client::CallContext& call);
   void StopWorkers(client::CallContext& call);
 
   const client::ConnectorOptions options_;

@@ -1,6 +1,9 @@
 #include "client/event_stream.h"
 
 #include <algorithm>
+#include <set>
+#include <string_view>
+#include <thread>
 
 #include "client/get/object_loader.h"
 
@@ -12,6 +15,16 @@ constexpr Duration kMinRecoveryTimeout = std::chrono::milliseconds(500);
 
 // Between polls, a subscription follows the client back to its preferred node.
 constexpr Duration kMaxPollTimeout = std::chrono::seconds(2);
+
+// While some names are stalled, polls alternate with checks of their loads.
+constexpr Duration kStalledPollTimeout = std::chrono::milliseconds(10);
+constexpr Duration kLocateTimeout = std::chrono::seconds(5);
+constexpr size_t kMaxBufferedEventCount = 16384;
+constexpr ptrdiff_t kMaxLoadCount = 16;
+
+bool IsRemote(const ReceivedObject& object) {
+  return std::holds_alternative<session::RemoteLocation>(object.message.location);
+}
 
 CallContext ExtendForRecovery(const CallContext& call) {
   return call.WithDeadline(std::max(call.deadline(), Clock::now() + kMinRecoveryTimeout));
@@ -75,14 +88,9 @@ Result<std::optional<Event>> EventStream::Poll(CallContext& call) {
   while (!HasEnded()) {
     if (events_.empty() && !rollbacks_.empty()) return std::optional(TakeRollbackEvent());
     Status status = events_.empty() ? ReceiveEvents(call) : Status();
-    if (!events_.empty()) {
-      status = LoadEventObject(events_.front(), call);
-      if (status.ok()) {
-        std::optional<Event> event = std::move(events_.front().event);
-        events_.pop_front();
-        return event;
-      }
-    }
+    Result<std::optional<Event>> event = TakeLoadedEvent(call);
+    if (!event.ok() || *event) return event;
+    if (!events_.empty()) status = ReceiveBesideStalledEvents(call);
     if (!status.ok() && !IsTransient(status)) return status;
     if (call.HasExpired()) break;
     if (!status.ok()) ROSTRUM_RETURN_IF_ERROR(call.SleepBeforeRetry(++failure_count));
@@ -135,6 +143,7 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
     BufferedEvent& buffered = events_.emplace_back();
     buffered.event = {event.kind, std::move(event.name), event.version, event.last_version};
     buffered.event.step = event.step;
+    buffered.event.epoch = ToInteger(event.epoch);
     if (!event.object) continue;
     ReceivedObject location{std::move(*event.object), reply.connection};
     if (const auto* shared = std::get_if<session::SharedLocation>(&location.message.location)) {
@@ -145,34 +154,90 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
   }
 }
 
-Status EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& call) {
-  Event& event = buffered.event;
-  if (event.kind != EventKind::kData) return {};
-  if (!buffered.location) {
-    CallContext get_call = ExtendForRecovery(call);
-    Result<ReceivedObject> reply = session_->connections->Call(
-        session::GetRequest{
-            .name = event.name, .selector = {event.version}, .start_epoch = request_.start_epoch},
-        get_call);
-    // A published version is not found after the deletion of its stream.
-    if (reply.code() == ErrorCode::kRetired || reply.code() == ErrorCode::kNotFound ||
-        reply.code() == ErrorCode::kLost) {
-      event.kind = reply.code() == ErrorCode::kLost ? EventKind::kLost : EventKind::kRetired;
-      return {};
-    }
-    ROSTRUM_RETURN_IF_ERROR(reply);
-    buffered.location = std::move(*reply);
+Status EventStream::ReceiveBesideStalledEvents(CallContext& call) {
+  const TimePoint deadline = std::min(call.deadline(), Clock::now() + kStalledPollTimeout);
+  ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
+  if (has_received_all_ || !rollbacks_.empty() || events_.size() >= kMaxBufferedEventCount) {
+    std::this_thread::sleep_until(deadline);
+    return {};
   }
-  // The timeout bounds the wait for an event. If it also ended a download that makes progress,
-  // short polls would never deliver a large object.
-  CallContext load_call = call.WithDeadline(kNoDeadline);
-  Result<Object> object = LoadObject(*session_, *buffered.location, {.copy = copy_},
-                                     ++buffered.attempt_count, load_call);
-  if (object.code() == ErrorCode::kUnavailable) buffered.location.reset();
-  ROSTRUM_RETURN_IF_ERROR(object);
-  event.sequence = MakeSequence(object->info, request_.group);
-  event.object = std::move(*object);
-  return {};
+  CallContext short_call = call.WithDeadline(deadline);
+  return ReceiveEvents(short_call);
+}
+
+Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
+  std::set<std::string_view> stalled_names;
+  for (auto buffered = events_.begin(); buffered != events_.end(); ++buffered) {
+    if (stalled_names.contains(buffered->event.name)) {
+      buffered->location.reset();  // It holds a pin or the object's bytes.
+      continue;
+    }
+    const Result<bool> is_loaded = LoadEventObject(*buffered, call);
+    ROSTRUM_RETURN_IF_ERROR(is_loaded);
+    if (*is_loaded) {
+      std::optional<Event> event = std::move(buffered->event);
+      events_.erase(buffered);
+      return event;
+    }
+    stalled_names.insert(buffered->event.name);
+  }
+  return std::optional<Event>();
+}
+
+Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& call) {
+  Event& event = buffered.event;
+  if (event.kind != EventKind::kData) return true;
+  Result<Object> object = Status();
+  if (buffered.location && !IsRemote(*buffered.location)) {
+    CallContext load_call = call.WithDeadline(kNoDeadline);
+    object = LoadObject(*session_, *buffered.location, {.copy = copy_}, ++buffered.attempt_count,
+                        load_call);
+  } else {
+    if (!buffered.load && !StartLoad(buffered)) return false;
+    Result<bool> has_ended = buffered.load->WaitWhileProgressing(call);
+    if (!has_ended.ok() || !*has_ended) return has_ended;
+    object = std::exchange(buffered.load, nullptr)->TakeResult();
+  }
+
+  if (object.ok()) {
+    event.sequence = MakeSequence(object->info, request_.group);
+    event.object = std::move(*object);
+  } else if (object.code() == ErrorCode::kLost) {
+    event.kind = EventKind::kLost;
+  } else if (object.code() == ErrorCode::kRetired || object.code() == ErrorCode::kNotFound) {
+    event.kind = EventKind::kRetired;  // It is not found after the deletion of its stream.
+  } else if (IsTransient(object.status())) {
+    buffered.location.reset();
+    buffered.retry_time = Clock::now() + CallContext::GetRetryDelay(buffered.attempt_count);
+    return false;
+  } else {
+    return object.status();
+  }
+  return true;
+}
+
+bool EventStream::StartLoad(BufferedEvent& buffered) {
+  // Retries leave half of the threads to objects that have not failed yet.
+  const ptrdiff_t max_load_count = buffered.attempt_count == 0 ? kMaxLoadCount : kMaxLoadCount / 2;
+  const auto is_loading = [](const BufferedEvent& other) { return other.load != nullptr; };
+  if (Clock::now() < buffered.retry_time ||
+      std::ranges::count_if(events_, is_loading) >= max_load_count) {
+    return false;
+  }
+  const Event& event = buffered.event;
+  const session::GetRequest request{
+      .name = event.name, .selector = {event.version}, .start_epoch = Epoch{event.epoch}};
+  buffered.load = std::make_unique<BackgroundLoad>(
+      [session = session_, request, location = std::exchange(buffered.location, std::nullopt),
+       copy = copy_,
+       attempt_number = ++buffered.attempt_count](CallContext& call) -> Result<Object> {
+        CallContext get_call = call.WithDeadline(Clock::now() + kLocateTimeout * attempt_number);
+        const Result<ReceivedObject> reply =
+            location ? *location : session->connections->Call(request, get_call);
+        ROSTRUM_RETURN_IF_ERROR(reply);
+        return LoadObject(*session, *reply, {.copy = copy}, attempt_number, call);
+      });
+  return true;
 }
 
 }  // namespace rostrum::client

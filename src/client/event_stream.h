@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/get/arrival_checksummer.h"
+#include "client/get/background_load.h"
 #include "client/get/object_source.h"
 #include "client/session.h"
 #include "rostrum/client.h"
@@ -12,7 +13,8 @@
 namespace rostrum::client {
 
 // The events of one subscription, through failovers. An event leaves the stream only when Poll
-// returns it, so a call that times out, fails or is interrupted loses none (P3). Not thread-safe.
+// returns it, so a call that times out, fails or is interrupted loses none (P3). A name whose
+// object does not arrive delays no other. Not thread-safe.
 class EventStream {
  public:
   // `request` has the patterns, the group and the start.
@@ -33,14 +35,21 @@ class EventStream {
   struct BufferedEvent {
     Event event;
     std::optional<ReceivedObject> location;  // Empty after a failed attempt to load the object.
+    std::unique_ptr<BackgroundLoad> load;    // Takes over a location that needs the network.
     uint32_t attempt_count = 0;
+    TimePoint retry_time;
   };
 
   void Unsubscribe();
   Status ReceiveEvents(CallContext& call);
   Event TakeRollbackEvent();
   void BufferEvents(Received<session::PollReply> reply);
-  Status LoadEventObject(BufferedEvent& buffered, CallContext& call);
+  Status ReceiveBesideStalledEvents(CallContext& call);
+  // Returns the first event that is complete, and that no event of its name precedes.
+  Result<std::optional<Event>> TakeLoadedEvent(CallContext& call);
+  // These return false if the event has to wait.
+  Result<bool> LoadEventObject(BufferedEvent& buffered, CallContext& call);
+  bool StartLoad(BufferedEvent& buffered);
 
   const std::shared_ptr<Session> session_;
   const bool copy_;
@@ -50,7 +59,7 @@ class EventStream {
   bool is_subscribed_ = false;
   std::optional<PendingReply<session::PollReply>> poll_;
   TimePoint poll_deadline_;
-  std::deque<BufferedEvent> events_;  // At most those of one PollReply.
+  std::deque<BufferedEvent> events_;  // Those of one PollReply, and those of stalled names.
   bool has_received_all_ = false;
   std::deque<RollbackEvent>
       rollbacks_;  // They follow `events_`, and precede all that is unreceived.

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "client/call_scope.h"
+
 namespace rostrum::client {
 
 struct ForkGuard::Registry {
@@ -19,6 +21,7 @@ ForkGuard::ForkGuard(std::mutex& mutex, Handlers handlers)
 }
 
 ForkGuard::~ForkGuard() {
+  if (IsExitingDuringCall()) return;
   Registry& registry = GetRegistry();
   const std::lock_guard lock(registry.mutex);
   registry.guards.erase(position_);

@@ -36,8 +36,8 @@ class ForkGuard {
   std::list<ForkGuard*>::iterator position_;
 };
 
-// Leaks an object that a forked child inherited. Its destructor could wait for the parent's
-// threads, which do not exist in the child.
+// Leaks an object that a forked child, or an exit during a call, inherited. Its destructor could
+// wait for a thread or a call that never continues.
 template <typename Pointer>
 void AbandonInherited(Pointer& pointer) {
   [[maybe_unused]] const auto* leaked = pointer.release();

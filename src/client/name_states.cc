@@ -59,7 +59,10 @@ Result<Backlog> Client::ListUnacknowledged(std::string_view pattern, std::string
   auto snapshot = client::NameStateAccess::ListNameStates(
       *this, pattern, {context.GetRemainingTime(), call.is_interrupted});
   ROSTRUM_RETURN_IF_ERROR(snapshot);
-  Backlog backlog{.is_stream_closed = snapshot->stream.state == StreamState::kClosed};
+  Backlog backlog{.is_stream_closed = snapshot->stream.state == StreamState::kClosed,
+                  .epoch = ToInteger(snapshot->epoch),
+                  .deletion_epoch = ToInteger(std::max(snapshot->stream.deletion_epoch,
+                                                       snapshot->stream.forgotten_deletion_epoch))};
   for (NameState& name : snapshot->names) {
     VersionSet& acknowledged = name.acknowledgements[std::string(group)];
     for (const VersionRange range : name.skipped_versions[std::string(group)].ListRanges()) {

@@ -22,6 +22,10 @@ class Subscription::Impl {
                  .start = options_.start,
                  .complete_steps = options_.complete_steps} {}
 
+  ~Impl() {
+    if (client::IsExitingDuringCall()) client::AbandonInherited(state_);
+  }
+
   Status Open(client::CallContext& call) {
     std::unique_ptr<client::EventStream> stream = CreateStream();
     ROSTRUM_RETURN_IF_ERROR(stream->Subscribe(call));
@@ -46,13 +50,17 @@ class Subscription::Impl {
 
   Status Ack(const Event& event, const CallOptions& call) {
     if (options_.group.empty() || event.kind == EventKind::kRollback) return {};
-    const session::AckRequest request{event.name,    options_.group,
-                                      event.version, event.last_version,
-                                      start_epoch_,  event.kind == EventKind::kLost};
+    const session::AckRequest request{event.name,
+                                      options_.group,
+                                      event.version,
+                                      event.last_version,
+                                      event.epoch == 0 ? start_epoch_ : Epoch{event.epoch},
+                                      event.kind == EventKind::kLost};
     return client_->Call(request, call).status();
   }
 
   void Close() {
+    if (client::IsExitingDuringCall()) return;
     std::unique_ptr<client::EventStream> stream;  // Destroyed after the lock is released.
     const std::lock_guard lock(mutex_);
     has_ended_ = true;
@@ -108,7 +116,7 @@ class Subscription::Impl {
 
   const std::shared_ptr<Client::Impl> client_;
   const SubscribeOptions options_;
-  Epoch start_epoch_{};  // Constant after Open.
+  Epoch start_epoch_{};  // For events that the caller has built. Constant after Open.
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_closed_ = false;
 

@@ -77,9 +77,18 @@ void WorkerPool::RequestHelpers(Job& job, uint32_t helper_count) {
   request_added_.notify_all();
 }
 
+void WorkerPool::Close() {
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+  request_added_.notify_all();
+}
+
 void WorkerPool::RunThread() {
   std::unique_lock lock(mutex_);
-  while (request_added_.wait_for(lock, kThreadIdleTimeout, [this] { return !requests_.empty(); })) {
+  while (true) {
+    request_added_.wait_for(lock, kThreadIdleTimeout,
+                            [this] { return is_closed_ || !requests_.empty(); });
+    if (requests_.empty()) break;
     Job& job = *requests_.front();
     requests_.pop_front();
     ++job.running_helper_count;

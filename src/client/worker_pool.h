@@ -23,6 +23,8 @@ class WorkerPool : public std::enable_shared_from_this<WorkerPool> {
   // calling thread and up to `thread_count - 1` others. Stops early at an error or an interruption.
   Status ForEachIndex(uint32_t index_count, uint32_t thread_count, CallContext& call,
                       const std::function<Status(uint32_t index, CallContext& call)>& function);
+  // Makes the threads exit as soon as they are idle.
+  void Close();
 
  private:
   struct Job;
@@ -35,6 +37,7 @@ class WorkerPool : public std::enable_shared_from_this<WorkerPool> {
   std::condition_variable helper_finished_;
   std::deque<Job*> requests_;  // One element for each helper that a job lacks.
   uint32_t thread_count_ = 0;
+  bool is_closed_ = false;
 };
 
 }  // namespace rostrum::client

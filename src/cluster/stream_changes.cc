@@ -78,7 +78,8 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
                      "cannot create stream {:?}: the space has its limit of {} streams", stream,
                      kMaxStreamCount);
   }
-  StreamEntry& entry = map.streams[stream];
+  const StreamEntry new_entry{.forgotten_deletion_epoch = map.forgotten_deletion_epoch};
+  StreamEntry& entry = map.streams.try_emplace(stream, new_entry).first->second;
   entry.options = *options;
   entry.state = StreamState::kOpen;
   return {};
@@ -95,9 +96,11 @@ Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdat
 void DeleteStream(ClusterMap& map, const std::string& stream) {
   map.streams[stream] = {.state = StreamState::kDeleted, .deletion_epoch = map.epoch};
   if (CountDeletedStreams(map) <= kMaxDeletedStreamCount) return;
-  map.streams.erase(std::ranges::min_element(map.streams, {}, [](const auto& entry) {
+  const auto oldest = std::ranges::min_element(map.streams, {}, [](const auto& entry) {
     return std::pair(entry.second.state != StreamState::kDeleted, entry.second.deletion_epoch);
-  }));
+  });
+  map.forgotten_deletion_epoch = oldest->second.deletion_epoch;
+  map.streams.erase(oldest);
 }
 
 }  // namespace

@@ -80,6 +80,13 @@ const StreamEntry& ClusterMap::GetStream(std::string_view name) const {
   return entry == streams.end() ? kUndeclaredStream : entry->second;
 }
 
+bool ClusterMap::MayBeDeletedAfter(std::string_view name, Epoch reference_epoch) const {
+  const auto entry = streams.find(GetStreamName(name));
+  if (entry == streams.end()) return forgotten_deletion_epoch > reference_epoch;
+  return std::max(entry->second.deletion_epoch, entry->second.forgotten_deletion_epoch) >
+         reference_epoch;
+}
+
 Protection ClusterMap::GetProtection(std::string_view name) const {
   const StreamOptions& options = GetStream(name).options;
   return {options.tolerated_failures.value_or(tolerated_failures) + 1, options.durability};

@@ -75,6 +75,7 @@ struct StreamEntry {
   Epoch deletion_epoch{};
   // Set by the first update. A restarted stage repeats the creation with these options.
   std::optional<StreamOptions> initial_options;
+  Epoch forgotten_deletion_epoch{};  // That of the map when this entry was added.
 
   bool operator==(const StreamEntry&) const = default;
 };
@@ -97,6 +98,7 @@ struct ClusterMap {
   SpacePhase phase = SpacePhase::kRunning;
   Epoch phase_epoch{};         // The epoch at which `phase` last changed; 0 if it never has.
   uint32_t feature_level = 1;  // Of the latest release that has led the controller.
+  Epoch forgotten_deletion_epoch{};  // Of the latest deletion whose entry has left `streams`.
 
   bool operator==(const ClusterMap&) const = default;
 
@@ -125,6 +127,9 @@ struct ClusterMap {
 
   // `name` is an object name, a pattern or a stream. An undeclared stream has the default entry.
   const StreamEntry& GetStream(std::string_view name) const;
+  // False if a version number of `name` that was read at `reference_epoch` still means that
+  // version.
+  bool MayBeDeletedAfter(std::string_view name, Epoch reference_epoch) const;
   Protection GetProtection(std::string_view name) const;
 };
 

@@ -315,6 +315,7 @@ struct EventReply {
   Version last_version = 0;
   std::optional<ObjectReply> object;
   std::optional<int64_t> step;
+  Epoch epoch{};  // See ShardEvent.
 };
 
 struct PollReply {

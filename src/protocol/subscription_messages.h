@@ -98,6 +98,7 @@ struct ShardEvent {
   std::optional<VersionRecord> record;  // Set for kData.
   ByteRate rate = 0;                    // Not 0 for a group member, which now claims the name.
   std::optional<int64_t> step;
+  Epoch epoch{};  // The shard's applied epoch, which identifies the stream's incarnation.
 
   // The approximate memory of a queued event in bytes, which is the unit of flow control.
   uint64_t GetCost() const {

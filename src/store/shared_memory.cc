@@ -53,8 +53,10 @@ Status PopulateMemory(const FileDescriptor& file, MutableByteView memory, bool u
 
 Result<FileDescriptor> MapSharedMemory(MutableByteView address_range, bool use_huge_pages) {
   FileDescriptor file(memfd_create("rostrum-arena", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  // With O_APPEND and a sealed size, a client's stray write to the descriptor fails.
   if (!file.IsOpen() || ftruncate(file.get(), static_cast<off_t>(address_range.size())) != 0 ||
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0 ||
+      fcntl(file.get(), F_SETFL, O_APPEND) != 0 ||
       mmap(address_range.data(), address_range.size(), PROT_READ | PROT_WRITE,
            MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED) {
     return MakeSystemError("create the shared memory for --ram");

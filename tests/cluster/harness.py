@@ -311,7 +311,8 @@ class Cluster:
     def close(self):
         """End every process, then fail if a node crashed or a sanitizer reported an error."""
         for client in self._clients:
-            client.close(timeout=0)
+            with contextlib.suppress(rostrum.Error):  # The failures of abandoned puts.
+                client.close(timeout=0)
         for node in self.nodes:
             node.kill()
         for node in self.nodes:

@@ -270,3 +270,13 @@ def test_up_succeeds_although_link_reports_an_error(space, disk_directory, body)
     preload = {"LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0"}
     space.start(env=os.environ | preload)
     assert space.run("create", env=os.environ | preload, check=False).returncode == 9
+
+
+def test_clients_of_a_discarded_space_are_told_so(space):
+    space.start(node_count=3)
+    with rostrum.connect(space.path) as client:
+        subscription = client.subscribe("field")
+        space.run("down", "--discard")
+        for call in (lambda: client.put("field", b"", timeout=15), lambda: subscription.poll(15)):
+            with pytest.raises(rostrum.CancelledError, match="was deleted"):
+                call()

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/checksum.h"
+#include "base/standard_descriptors.h"
 
 namespace rostrum::client {
 namespace {
@@ -125,6 +126,7 @@ Result<std::unique_ptr<BulkConnection>> BulkClient::AcquireConnection(
     }
   }
   const SpaceAccess space = connections_.GetSpaceAccess();
+  ReserveStandardDescriptors();
   return BulkConnection::Connect(transfer.node, space.token,
                                  Clock::now() + space.suspicion_timeout * transfer.stall_factor);
 }

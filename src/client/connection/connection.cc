@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/standard_descriptors.h"
 #include "protocol/session_messages.h"
 
 namespace rostrum::client {
@@ -225,6 +226,9 @@ Pin Connection::AdoptPin(PinId pin) {
 }
 
 void Connection::ReleasePin(PinId pin, uint64_t pin_number) {
+  if (IsExitingDuringCall()) return;
+  CallScope scope;
+  scope.Enter();
   const Bytes payload = Encode(session::ReleasePinsNotice{{pin}});
   std::unique_lock lock(mutex_);
   --live_pin_count_;
@@ -236,6 +240,7 @@ void Connection::ReleasePin(PinId pin, uint64_t pin_number) {
 
 void Connection::SharePinsWithChild() {
   if (live_pin_count_ == 0 || !is_socket_usable_) return;
+  ReserveStandardDescriptors();
   std::array<int, 2> pipe_ends{};
   if (!socket_.HasQueuedBytes() && pipe2(pipe_ends.data(), O_CLOEXEC) == 0) {
     const FileDescriptor read_end(pipe_ends[0]);

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "client/call_scope.h"
 #include "client/connection/frame_socket.h"
 #include "client/connection/silence_detector.h"
 #include "client/fork_guard.h"
@@ -51,6 +52,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Status StartCall(MessageType type, ByteView payload, ReplyHandler on_reply);
   template <typename Notice>
   void Send(const Notice& notice) {
+    if (IsExitingDuringCall()) return;
+    CallScope scope;
+    scope.Enter();
     const Bytes payload = Encode(notice);
     std::unique_lock lock(mutex_);
     SendFrame(Notice::kType, 0, payload);

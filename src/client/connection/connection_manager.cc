@@ -13,7 +13,9 @@ constexpr Duration kMinMaintenanceInterval = std::chrono::milliseconds(250);
 constexpr Duration kMaxMaintenanceInterval = std::chrono::seconds(30);
 
 // True for an error that no starting node or space can resolve.
-bool IsPermanent(const Status& error) { return error.code() == ErrorCode::kInvalidArgument; }
+bool IsPermanent(const Status& error) {
+  return error.code() == ErrorCode::kInvalidArgument || error.code() == ErrorCode::kCancelled;
+}
 
 }  // namespace
 
@@ -37,6 +39,7 @@ Status ConnectionManager::WaitForConnection(std::unique_lock<std::mutex>& lock, 
     const Result<bool> has_finished = call.WaitUntil(
         lock, state_changed_, [this] { return is_closed_ || !is_connector_running_; });
     --waiter_count_;
+    last_wait_time_ = Clock::now();
     ROSTRUM_RETURN_IF_ERROR(has_finished);
     if (IsPermanent(connect_error_)) return connect_error_;
     if (*has_finished) continue;
@@ -113,7 +116,9 @@ void ConnectionManager::RunConnector() {
       connect_time_ = Clock::now();
       next_maintenance_time_ = connect_time_ + kMinMaintenanceInterval;
     }
-    if (IsConnected() || waiter_count_ == 0 || IsPermanent(connect_error_)) break;
+    // A caller that polls with short timeouts must not reset the backoff.
+    const bool is_awaited = waiter_count_ > 0 || Clock::now() < last_wait_time_ + kMaxRetryDelay;
+    if (IsConnected() || !is_awaited || IsPermanent(connect_error_)) break;
     state_changed_.wait_for(lock, delay, [this] { return is_closed_; });
   }
   is_connector_running_ = false;

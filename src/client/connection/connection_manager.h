@@ -100,6 +100,7 @@ class ConnectionManager : public std::enable_shared_from_this<ConnectionManager>
   bool is_connection_preferred_ = false;
   bool is_connector_running_ = false;
   bool is_closed_ = false;
+  TimePoint last_wait_time_;
   TimePoint connect_time_;
   TimePoint next_maintenance_time_;
 };

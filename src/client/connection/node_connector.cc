@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/ip/host_name.hpp>
 
+#include "base/standard_descriptors.h"
 #include "client/connection/pending_reply.h"
 #include "client/oom_score.h"
 #include "net/blocking_connect.h"
@@ -21,6 +22,7 @@ NodeConnector::NodeConnector(ConnectorOptions options)
 
 Result<std::shared_ptr<Connection>> NodeConnector::Connect(bool allows_any_node,
                                                            std::string_view failed_node) {
+  ReserveStandardDescriptors();
   Status error = MakeError(ErrorCode::kUnavailable, "no node has started");
   const TimePoint start_time = Clock::now();
   std::vector<NodeContact> tried_nodes;
@@ -47,6 +49,9 @@ Result<std::shared_ptr<Connection>> NodeConnector::Connect(bool allows_any_node,
     Result<SpaceDirectory> space = SpaceDirectory::Open(options_.space);
     ROSTRUM_RETURN_IF_ERROR(space);
     space_ = std::move(*space);
+  } else if (allows_any_node && IsSpaceDeleted()) {
+    return MakeError(ErrorCode::kCancelled, "the space {:?} was deleted after the client connected",
+                     options_.space.string());
   }
   if (auto connection = connect_to_first(ListCandidates(allows_any_node, error))) return connection;
   if (Clock::now() - start_time >= GetAttemptTimeout()) {
@@ -55,9 +60,15 @@ Result<std::shared_ptr<Connection>> NodeConnector::Connect(bool allows_any_node,
   return error;
 }
 
+bool NodeConnector::IsSpaceDeleted() const {
+  const Result<SpaceDirectory> current = SpaceDirectory::Open(options_.space);
+  return current.ok() ? current->token() != space().token()
+                      : current.code() == ErrorCode::kNotFound;
+}
+
 bool NodeConnector::IsPreferred(const Connection& connection) const {
   if (!options_.node.empty()) return connection.node().name == options_.node;
-  return connection.arena() != nullptr || !options_.use_shared_memory;
+  return connection.arena() != nullptr || !can_share_memory_;
 }
 
 std::vector<NodeContact> NodeConnector::ListCandidates(bool allows_any_node, Status& error) {
@@ -94,7 +105,7 @@ Duration NodeConnector::GetAttemptTimeout() const {
 }
 
 bool NodeConnector::ShouldShareMemory(const NodeContact& node) const {
-  return options_.use_shared_memory && node.host == host_ &&
+  return can_share_memory_ && node.host == host_ &&
          (options_.node.empty() || options_.node == node.name);
 }
 
@@ -108,10 +119,14 @@ Result<std::shared_ptr<Connection>> NodeConnector::OpenConnection(const NodeCont
   if (ShouldShareMemory(node)) {
     Result<LocalConnection> local = ConnectLocal(node, space().token(), deadline);
     if (local.ok()) {
-      return Connection::Create(node, std::move(local->socket), std::move(local->arena), liveness);
+      auto connection =
+          Connection::Create(node, std::move(local->socket), std::move(local->arena), liveness);
+      if (connection.code() != ErrorCode::kBackpressure) return connection;
+      can_share_memory_ = false;
+    } else if (Clock::now() >= deadline) {
+      // An immediate failure may mean that the Unix socket is in another network namespace.
+      return local.status();
     }
-    // An immediate failure may mean that the Unix socket is in another network namespace.
-    if (Clock::now() >= deadline) return local.status();
   }
   Result<FileDescriptor> socket = ConnectTcp(node, Plane::kSession, space().token(), deadline);
   ROSTRUM_RETURN_IF_ERROR(socket);

@@ -26,7 +26,7 @@ class NodeConnector {
   explicit NodeConnector(ConnectorOptions options);
 
   // Tries each of a few candidates once: the preferred nodes, then, if `allows_any_node`, others.
-  // `failed_node` is tried last.
+  // `failed_node` is tried last. Fails with kCancelled if the space has been deleted.
   Result<std::shared_ptr<Connection>> Connect(bool allows_any_node, std::string_view failed_node);
 
   // True if no other connection would be better.
@@ -37,6 +37,7 @@ class NodeConnector {
  private:
   std::vector<NodeContact> ListCandidates(bool allows_any_node, Status& error);
   std::vector<NodeContact> ReadRandomContacts(std::string_view host, Status& error);
+  bool IsSpaceDeleted() const;
   Duration GetAttemptTimeout() const;
   bool ShouldShareMemory(const NodeContact& node) const;
   Result<std::shared_ptr<Connection>> OpenConnection(const NodeContact& node, TimePoint deadline);
@@ -46,6 +47,7 @@ class NodeConnector {
   const std::string host_;
   std::minstd_rand random_{std::random_device()()};
   std::optional<SpaceDirectory> space_;
+  bool can_share_memory_ = options_.use_shared_memory;  // Until an arena cannot be mapped.
   bool has_joined_space_ = false;
   std::vector<NodeContact> failover_nodes_;
   uint32_t timeout_factor_ = 1;  // Grows while attempts time out, as on an overloaded machine.

@@ -95,6 +95,7 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
                          CallContext& call, std::optional<ObjectId> pinned_input) {
   session::GetRequest request{.name = std::string(name)};
   request.pinned_input = pinned_input;
+  if (options.epoch) request.start_epoch = Epoch{*options.epoch};
   request.is_partial = !options.part.IsWholeObject();
   std::optional<Version> started_version;
   for (uint32_t attempt_number = 1;; ++attempt_number) {

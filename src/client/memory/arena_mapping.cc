@@ -23,7 +23,7 @@ Result<std::unique_ptr<ArenaMapping>> ArenaMapping::Create(FileDescriptor arena)
   std::unique_ptr<ArenaMapping> mapping(new ArenaMapping(std::move(arena)));
   for (const ArenaAccess access : {ArenaAccess::kReadOnly, ArenaAccess::kReadWrite}) {
     Result<MemoryRegion> region = ReserveAddressSpace(whole_arena.length);
-    ROSTRUM_RETURN_IF_ERROR(region);
+    if (!region.ok()) return Status(ErrorCode::kBackpressure, region.status().message());
     ROSTRUM_RETURN_IF_ERROR(mapping->MapExtents({&whole_arena, 1}, access, region->bytes));
     madvise(region->bytes.data(), whole_arena.length, MADV_DONTDUMP);
     mapping->GetWholeMapping(access) = {

@@ -24,6 +24,7 @@ enum class ArenaAccess : uint8_t {
 // Thread-safe.
 class ArenaMapping {
  public:
+  // Fails with kBackpressure if the process lacks the address space, as under `ulimit -v`.
   static Result<std::unique_ptr<ArenaMapping>> Create(FileDescriptor arena);
 
   // Returns `extents` in the long-lived mapping for `access`, which is not kCopyOnWrite. Fails

@@ -38,13 +38,14 @@ void ReleasePrivateRegion(MemoryRegion* released_region) {
 }  // namespace
 
 Result<MemoryRegion> ReserveAddressSpace(uint64_t size) {
-  const uint64_t reserved_size = size + kHugePageBytes;
+  const uint64_t reserved_size = size + kHugePageBytes + 2 * kGuardBytes;
   void* start = mmap(nullptr, reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) {
     return MakeSystemError(fmt::format("reserve {} bytes of address space", size));
   }
   const auto address = reinterpret_cast<uintptr_t>(start);
-  std::byte* data = static_cast<std::byte*>(start) + (AlignUp(address, kHugePageBytes) - address);
+  std::byte* data =
+      static_cast<std::byte*>(start) + (AlignUp(address + kGuardBytes, kHugePageBytes) - address);
   return MemoryRegion{{data, size},
                       {start, [reserved_size](void* mapping) { munmap(mapping, reserved_size); }}};
 }

@@ -9,6 +9,7 @@
 namespace rostrum::client {
 
 inline constexpr uint64_t kHugePageBytes = 2 * kMiB;
+inline constexpr uint64_t kGuardBytes = 8 * kMiB;
 
 // Memory that stays valid as long as any copy of `owner`.
 struct MemoryRegion {
@@ -16,7 +17,8 @@ struct MemoryRegion {
   std::shared_ptr<const void> owner;
 };
 
-// Returns inaccessible address space that starts at a huge page boundary.
+// Returns inaccessible address space that starts at a huge page boundary. kGuardBytes on each side
+// stay inaccessible, so an overrun of a neighboring array faults before it reaches the region.
 Result<MemoryRegion> ReserveAddressSpace(uint64_t size);
 
 // Replaces the pages of `range` with private, writable pages of zeros.

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "client/memory/portable_dtype.h"
 #include "protocol/codec.h"
 #include "protocol/records.h"
 
@@ -57,6 +58,7 @@ Result<std::vector<StoredArray>> AssignOffsets(const std::vector<ArrayDescriptio
     const Result<uint64_t> size = ComputeArraySize(description);
     ROSTRUM_RETURN_IF_ERROR(size);
     arrays.push_back({description, AlignUp(end, kArrayAlignment), *size});
+    arrays.back().description.dtype = ConvertToHostDtype(description.dtype);
     end = arrays.back().offset + *size;
   }
   return arrays;
@@ -106,6 +108,7 @@ Result<EncodedPayload> EncodeHeader(PayloadKind kind, std::span<const ArrayView>
   std::vector<ArrayDescription> descriptions;
   for (const ArrayView& array : arrays) {
     descriptions.push_back(DescribeArray(array));
+    descriptions.back().dtype = ConvertToStoredDtype(array.dtype);
     if (kind != PayloadKind::kNamedArrays) descriptions.back().name.clear();
   }
   auto header = std::make_shared<Bytes>(sizeof(Preamble));

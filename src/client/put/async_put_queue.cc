@@ -19,23 +19,26 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
                                         CallContext& call) {
   ROSTRUM_RETURN_IF_ERROR(AcquireSlot(call));
   const ScopeExit release_unused_slot([&] {
-    if (operation) ReleaseSlots(1);
+    if (operation) ReleaseSlot();
   });
   ROSTRUM_RETURN_IF_ERROR(operation->SendAttempt(call));
   auto future = std::make_shared<PutFuture::Impl>();
-  if (!operation->OwnsSource()) {
+  if (!operation->OwnsSource() || operation->HasOutcome() || ledger_.IsExiting()) {
     // An uploaded object has no local copy to resend. Its replication overlapped the upload, so
     // waiting for the commit takes less time than making a copy would.
     Result<VersionInfo> result = operation->Finish(call);
     if (result.code() == ErrorCode::kCancelled) return result.status();
-    future->SetResult(std::move(result));
+    ResolveFuture(*future, operation->name(), std::move(result));
     return PutFuture(std::move(future));
   }
 
   const PendingReply<session::PutReply> commit = operation->commit().value();
   {
     const std::lock_guard lock(mutex_);
-    submitted_puts_.push_back({std::move(operation), CallContext(call.deadline(), {}), future});
+    running_numbers_.insert(running_numbers_.end(), ++submitted_count_);
+    submitted_puts_.push_back(
+        {std::move(operation), CallContext(call.deadline(), {}), future, submitted_count_});
+    ledger_.RecordStart(call.deadline());
     has_submitted_puts_ = true;
   }
   put_submitted_.notify_one();
@@ -44,9 +47,27 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
   return PutFuture(std::move(future));
 }
 
-Result<bool> AsyncPutQueue::WaitUntilEmpty(CallContext& call) {
+Status AsyncPutQueue::WaitForSubmittedPuts(CallContext& call) {
   std::unique_lock lock(mutex_);
-  return call.WaitUntil(lock, slot_released_, [this] { return used_slot_count_ == 0; });
+  const Result<bool> have_ended =
+      call.WaitUntil(lock, slot_released_, [this, last_number = submitted_count_] {
+        return running_numbers_.empty() || *running_numbers_.begin() > last_number;
+      });
+  ROSTRUM_RETURN_IF_ERROR(have_ended);
+  if (*have_ended) return {};
+  return MakeError(ErrorCode::kOutcomeUnknown,
+                   "{} asynchronous puts were still running at the timeout",
+                   running_numbers_.size());
+}
+
+void AsyncPutQueue::Close() {
+  // Without a connection, the remaining puts fail at once.
+  CallContext call({.timeout = kReplyMargin});
+  std::ignore = WaitForSubmittedPuts(call);
+  ledger_.PrintFailures(this);
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+  put_submitted_.notify_one();
 }
 
 Status AsyncPutQueue::AcquireSlot(CallContext& call) {
@@ -68,10 +89,30 @@ Status AsyncPutQueue::AcquireSlot(CallContext& call) {
   return {};
 }
 
-void AsyncPutQueue::ReleaseSlots(size_t count) {
+void AsyncPutQueue::ReleaseSlot() {
   const std::lock_guard lock(mutex_);
-  used_slot_count_ -= count;
+  --used_slot_count_;
   slot_released_.notify_all();
+}
+
+void AsyncPutQueue::ResolveFuture(PutFuture::Impl& future, std::string_view name,
+                                  Result<VersionInfo> result) {
+  std::function<void()> mark_observed;
+  if (!result.ok()) {
+    mark_observed = ledger_.RecordFailure(
+        this, MakeError(result.code(), "the asynchronous put of {:?} failed: {}", name,
+                        result.status().message()));
+  }
+  future.SetResult(std::move(result), std::move(mark_observed));
+}
+
+void AsyncPutQueue::EndPut(Put& put, Result<VersionInfo> result) {
+  const std::string name = std::exchange(put.operation, nullptr)->name();
+  ResolveFuture(*put.future, name, std::move(result));
+  ledger_.RecordEnd();
+  const std::lock_guard lock(mutex_);
+  running_numbers_.erase(put.number);
+  --used_slot_count_;
 }
 
 void AsyncPutQueue::RunThread() {
@@ -81,7 +122,10 @@ void AsyncPutQueue::RunThread() {
     {
       std::unique_lock lock(mutex_);
       const auto has_work = [&] { return !puts.empty() || has_submitted_puts_; };
-      while (!put_submitted_.wait_for(lock, kThreadIdleTimeout, has_work)) {
+      while (!has_work()) {
+        put_submitted_.wait_for(lock, kThreadIdleTimeout, [&] {
+          return has_work() || (is_closed_ && used_slot_count_ == 0);
+        });
         is_thread_running_ = used_slot_count_ > 0;
         if (!is_thread_running_) return;
       }
@@ -95,12 +139,10 @@ void AsyncPutQueue::RunThread() {
       const bool is_waiting = commit && !commit->HasReply() && !commit->connection()->HasFailed();
       if (is_waiting && !should_check_timeouts) return false;
       PutOperation::Outcome outcome = put.operation->Advance(put.call);
-      if (!outcome) return false;
-      put.operation.reset();
-      put.future->SetResult(std::move(*outcome));
-      return true;
+      if (outcome) EndPut(put, std::move(*outcome));
+      return outcome.has_value();
     });
-    if (finished_count > 0) ReleaseSlots(finished_count);
+    if (finished_count > 0) slot_released_.notify_all();
     if (!puts.empty()) WaitForProgress(puts);
   }
 }

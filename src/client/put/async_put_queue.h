@@ -5,8 +5,11 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <set>
+#include <string_view>
 
 #include "client/put/put_future.h"
+#include "client/put/put_ledger.h"
 #include "client/put/put_operation.h"
 
 namespace rostrum::client {
@@ -22,28 +25,39 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
   // Sends the put's first attempt on the calling thread, and returns once the memory of its payload
   // is reusable.
   Result<PutFuture> Submit(std::unique_ptr<PutOperation> operation, CallContext& call);
-  // Returns false if a put is still running at the deadline.
-  Result<bool> WaitUntilEmpty(CallContext& call);
+  // Waits for the puts whose Submit has returned. Fails with kOutcomeUnknown at the deadline.
+  Status WaitForSubmittedPuts(CallContext& call);
+  // Returns the failures that no future has returned.
+  Status TakeFailures() { return ledger_.TakeFailures(this); }
+  // Prints those failures, and lets the thread exit. Requires that the connections are closed.
+  void Close();
 
  private:
   struct Put {
     std::unique_ptr<PutOperation> operation;
     CallContext call;
     std::shared_ptr<PutFuture::Impl> future;
+    uint64_t number = 0;
   };
 
   Status AcquireSlot(CallContext& call);
-  void ReleaseSlots(size_t count);
+  void ReleaseSlot();
+  void ResolveFuture(PutFuture::Impl& future, std::string_view name, Result<VersionInfo> result);
+  void EndPut(Put& put, Result<VersionInfo> result);
   void RunThread();
   void WaitForProgress(const std::list<Put>& puts);
 
+  PutLedger& ledger_ = PutLedger::GetInstance();
   std::mutex mutex_;
   std::condition_variable slot_released_;
   std::condition_variable put_submitted_;
   size_t used_slot_count_ = 0;
+  uint64_t submitted_count_ = 0;
+  std::set<uint64_t> running_numbers_;
   std::list<Put> submitted_puts_;  // Those that the thread has not taken yet.
   std::atomic<bool> has_submitted_puts_ = false;
   bool is_thread_running_ = false;
+  bool is_closed_ = false;
 };
 
 }  // namespace rostrum::client

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/runs.h"
+#include "base/scope_exit.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/names.h"
 
@@ -13,6 +14,8 @@ namespace {
 // A put that used up its timeout on earlier attempts, or while it waited for capacity, still gets
 // this long to commit, which avoids an unknown outcome.
 constexpr Duration kMinCommitTimeout = kReplyMargin / 2;
+
+thread_local PutOperation* running_put = nullptr;
 
 }  // namespace
 
@@ -37,8 +40,10 @@ Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Sessi
     header.sequence = options.sequence->number;
     header.sequence_source = options.sequence->source;
   }
-  return std::unique_ptr<PutOperation>(
+  std::unique_ptr<PutOperation> put(
       new PutOperation(std::move(session), std::move(header), payload.memory));
+  put->verify_source_ = options.verify_source;
+  return put;
 }
 
 PutOperation::PutOperation(std::shared_ptr<Session> session, session::PutHeader header,
@@ -64,19 +69,60 @@ Result<const PutReservation*> PutOperation::Reserve(CallContext& call) {
   return &reservation_.value();
 }
 
+template <typename Function>
+Status PutOperation::RunSuspendably(CallContext& call, Function function) {
+  PutOperation* predecessor = running_put;
+  while (predecessor != nullptr &&
+         (predecessor->session_ != session_ || predecessor->name() != name())) {
+    predecessor = predecessor->suspended_put_;
+  }
+  if (predecessor != nullptr && predecessor->ticket_ != ticket_) {
+    ROSTRUM_RETURN_IF_ERROR(predecessor->FinishWhileSuspended(call));
+  }
+  suspended_put_ = std::exchange(running_put, this);
+  const ScopeExit restore_running_put([this] { running_put = suspended_put_; });
+  CallContext suspendable_call =
+      call.WithInterruption([this](bool is_interrupted) { return is_interrupted || outcome_; });
+  const Status status = function(suspendable_call);
+  return outcome_ ? Status() : status;
+}
+
+Status PutOperation::FinishWhileSuspended(CallContext& call) {
+  if (outcome_) return {};
+  PutOperation continuation(*this);
+  if (reservation_) {
+    ROSTRUM_RETURN_IF_ERROR(reservation_->Abort(call));
+    continuation.reservation_.reset();
+    continuation.MarkAttemptEnded();
+    // Helper threads may still announce chunks of the aborted attempt under its id.
+    if (!may_have_committed_) ticket_->DiscardTimestamp(0);
+  }
+  outcome_ = continuation.Finish(call);
+  ticket_->Release();
+  return {};
+}
+
 Status PutOperation::SendAttempt(CallContext& call) {
+  return RunSuspendably(call, std::bind_front(&PutOperation::SendUnlessOutstanding, this));
+}
+
+Status PutOperation::SendUnlessOutstanding(CallContext& call) {
   if (commit_) return {};
   return RunWithFailover(
       call, [&](const auto& connection) { return SendOnConnection(connection, call); });
 }
 
 Result<VersionInfo> PutOperation::Finish(CallContext& call) {
-  while (true) {
-    ROSTRUM_RETURN_IF_ERROR(SendAttempt(call));
-    CallContext commit_call = call.WithDeadline(commit_deadline_);
-    if (Outcome outcome = EndAttempt(commit_.value().Wait(commit_call), call))
-      return std::move(*outcome);
-  }
+  ROSTRUM_RETURN_IF_ERROR(RunSuspendably(call, [this](CallContext& put_call) -> Status {
+    while (!outcome_) {
+      ROSTRUM_RETURN_IF_ERROR(SendUnlessOutstanding(put_call));
+      CallContext commit_call = put_call.WithDeadline(commit_deadline_);
+      const Status wait_status = commit_.value().Wait(commit_call);
+      if (!outcome_) outcome_ = EndAttempt(wait_status, put_call);
+    }
+    return {};
+  }));
+  return std::move(outcome_).value();
 }
 
 PutOperation::Outcome PutOperation::Advance(CallContext& call) {
@@ -85,13 +131,29 @@ PutOperation::Outcome PutOperation::Advance(CallContext& call) {
     if (progress.ok() && !commit_->HasReply()) return std::nullopt;
     if (Outcome outcome = EndAttempt(progress, call)) return outcome;
   }
-  const Result<std::shared_ptr<Connection>> connection = session_->connections->GetConnection(call);
-  if (!connection.ok()) return MakeFinalError(connection.status());
-  if (Clock::now() < retry_time_) return std::nullopt;
-  if (!ticket_->CanBeginAttempt(connection->get()) && !call.HasExpired()) return std::nullopt;
-  const Status status = SendOnConnection(*connection, call);
+  CallContext poll_call = call.WithDeadline(Clock::now());
+  const Result<std::shared_ptr<Connection>> connection =
+      reservation_ ? reservation_->connection() : session_->connections->GetConnection(poll_call);
+  if (!connection.ok()) {
+    if (connection.code() != ErrorCode::kCancelled && !call.HasExpired()) return std::nullopt;
+    return MakeFinalError(connection.status());
+  }
+  const Status status = AdvanceAttempt(*connection, call);
   if (status.ok() || AbortAttempt(status, **connection, call)) return std::nullopt;
   return MakeFinalError(status);
+}
+
+Status PutOperation::AdvanceAttempt(const std::shared_ptr<Connection>& connection,
+                                    CallContext& call) {
+  if (!reservation_) {
+    if (Clock::now() < retry_time_) return {};
+    if (!ticket_->CanBeginAttempt(connection.get()) && !call.HasExpired()) return {};
+    if (IsInline()) return SendInline(connection, call);
+    ROSTRUM_RETURN_IF_ERROR(RequestCopy(connection, call));
+  }
+  if (reservation_->IsPending(call.deadline())) return {};
+  ROSTRUM_RETURN_IF_ERROR(reservation_->Wait(call));
+  return WriteAndCommit(call);
 }
 
 Status PutOperation::BeginAttempt(const Connection& connection, CallContext& call) {
@@ -107,7 +169,7 @@ Status PutOperation::BeginAttempt(const Connection& connection, CallContext& cal
   return {};
 }
 
-Status PutOperation::ReserveCopy(const std::shared_ptr<Connection>& connection, CallContext& call) {
+Status PutOperation::RequestCopy(const std::shared_ptr<Connection>& connection, CallContext& call) {
   const bool is_allocation = ticket_ == nullptr;
   if (is_allocation) {
     header_.id = session_->put_sequencer.CreateId();
@@ -118,7 +180,13 @@ Status PutOperation::ReserveCopy(const std::shared_ptr<Connection>& connection, 
       PutReservation::Request(connection, {header_, call.GetRemainingTime(), is_allocation});
   ROSTRUM_RETURN_IF_ERROR(reservation);
   if (!is_allocation) ticket_->MarkRequestSent(connection.get());
-  return reservation_.emplace(std::move(*reservation)).Wait(call);
+  reservation_ = std::move(*reservation);
+  return {};
+}
+
+Status PutOperation::ReserveCopy(const std::shared_ptr<Connection>& connection, CallContext& call) {
+  ROSTRUM_RETURN_IF_ERROR(RequestCopy(connection, call));
+  return reservation_.value().Wait(call);
 }
 
 Status PutOperation::SendOnConnection(const std::shared_ptr<Connection>& connection,
@@ -127,9 +195,7 @@ Status PutOperation::SendOnConnection(const std::shared_ptr<Connection>& connect
   // The first attempt of an allocation has its reservation already.
   ROSTRUM_RETURN_IF_ERROR(reservation_ ? BeginAttempt(*connection, call)
                                        : ReserveCopy(connection, call));
-  ROSTRUM_RETURN_IF_ERROR(WriteAndCommit(reservation_.value(), call));
-  reservation_.reset();
-  return {};
+  return WriteAndCommit(call);
 }
 
 Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, CallContext& call) {
@@ -139,6 +205,7 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
   request->header.predecessor_timestamp = ticket_->GetPredecessorTimestamp();
   request->data.resize(header_.size);
   request->checksum = source_.ReadWithChecksum(0, request->data);
+  ROSTRUM_RETURN_IF_ERROR(VerifySource(request->checksum));
   request->timeout =
       std::max(call.GetRemainingTime(), attempt_count_ > 1 ? kMinCommitTimeout : Duration::zero());
   source_ = ObjectMemory(request->data);
@@ -153,10 +220,12 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
   return {};
 }
 
-Status PutOperation::WriteAndCommit(PutReservation& reservation, CallContext& call) {
+Status PutOperation::WriteAndCommit(CallContext& call) {
+  PutReservation& reservation = reservation_.value();
   const Result<uint64_t> checksum =
       reservation.WriteObject(source_, *session_, attempt_count_, call);
   ROSTRUM_RETURN_IF_ERROR(checksum);
+  ROSTRUM_RETURN_IF_ERROR(VerifySource(*checksum));
   if (source_checksum_.value_or(*checksum) != *checksum) {
     return MakeError(ErrorCode::kUnavailable,
                      "the copy of {:?} in the failed node's arena does not match its checksum",
@@ -176,14 +245,19 @@ Status PutOperation::WriteAndCommit(PutReservation& reservation, CallContext& ca
   ticket_->MarkRequestSent(reservation.connection().get());
   commit_ = std::move(*commit);
   commit_deadline_ = AddTimeout(Clock::now(), timeout);
+  reservation_.reset();
   return {};
+}
+
+Status PutOperation::VerifySource(uint64_t checksum) const {
+  return verify_source_ && !OwnsSource() ? verify_source_(checksum) : Status();
 }
 
 bool PutOperation::AbortAttempt(const Status& error, const Connection& connection,
                                 const CallContext& call) {
   reservation_.reset();
   if (ticket_) MarkAttemptEnded();
-  if (is_refused_by_order_) return false;
+  if (is_refused_by_order_ || outcome_) return false;
   return IsConnectionFailure(error, connection) || CanRetry(error, call);
 }
 

@@ -32,34 +32,49 @@ class PutOperation {
 
   // Fixes the put's position among the puts of its name. The methods below require it.
   void EnterOrder() {
-    ticket_ = std::make_unique<PutSequencer::Ticket>(session_->put_sequencer, header_.name);
+    ticket_ = std::make_shared<PutSequencer::Ticket>(session_->put_sequencer, header_.name);
   }
 
-  // Writes the object and sends its commit, unless that is outstanding. An error ends the put.
+  // Writes the object and sends its commit, unless that is outstanding or the put has its outcome.
+  // An error ends the put.
   Status SendAttempt(CallContext& call);
   // True if further attempts do not need the memory of the payload.
   bool OwnsSource() const { return source_checksum_.has_value(); }
 
   // Runs the put to its end.
   Result<VersionInfo> Finish(CallContext& call);
-  // Like Finish, but waits neither for the reply to a commit nor for other puts.
+  // Like Finish, but waits neither for a connection or a reply nor for other puts.
   Outcome Advance(CallContext& call);
 
+  const std::string& name() const { return header_.name; }
+  bool HasOutcome() const { return outcome_.has_value(); }
   // The outstanding commit, if there is one.
   const std::optional<PendingReply<session::PutReply>>& commit() const { return commit_; }
 
  private:
   PutOperation(std::shared_ptr<Session> session, session::PutHeader header, ObjectMemory source);
+  PutOperation(const PutOperation&) = default;
+
+  // An interruption check, such as a Python signal handler, can put to the name of the put that it
+  // has suspended. The later put must not overtake that one and cannot wait for it, so it finishes
+  // a copy of it, and the suspended call only returns the outcome. Runs `function(call)` that way.
+  template <typename Function>
+  Status RunSuspendably(CallContext& call, Function function);
+  Status FinishWhileSuspended(CallContext& call);
+  Status SendUnlessOutstanding(CallContext& call);
 
   bool IsInline() const { return header_.size <= kMaxInlineBytes; }
   // Runs `attempt` with the current connection until it succeeds or fails permanently.
   template <typename Attempt>
   Status RunWithFailover(CallContext& call, Attempt attempt);
   Status BeginAttempt(const Connection& connection, CallContext& call);
+  Status RequestCopy(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status ReserveCopy(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status SendOnConnection(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status SendInline(const std::shared_ptr<Connection>& connection, CallContext& call);
-  Status WriteAndCommit(PutReservation& reservation, CallContext& call);
+  Status AdvanceAttempt(const std::shared_ptr<Connection>& connection, CallContext& call);
+  Status WriteAndCommit(CallContext& call);
+  Status VerifySource(uint64_t checksum) const;
   // Ends an attempt that failed before its commit was sent. Returns true if another may follow.
   bool AbortAttempt(const Status& error, const Connection& connection, const CallContext& call);
   // Ends the attempt whose commit has a reply, or has none because of `wait_status`.
@@ -72,14 +87,17 @@ class PutOperation {
   session::PutHeader header_;
   ObjectMemory source_;
   std::optional<uint64_t> source_checksum_;  // Set once `source_` is an immutable copy.
+  std::function<Status(uint64_t)> verify_source_;
   std::optional<PutReservation> reservation_;
   std::optional<PendingReply<session::PutReply>> commit_;
   TimePoint commit_deadline_;
-  std::unique_ptr<PutSequencer::Ticket> ticket_;
+  std::shared_ptr<PutSequencer::Ticket> ticket_;
   uint32_t attempt_count_ = 0;
   TimePoint retry_time_;  // No attempt begins before it.
   bool is_refused_by_order_ = false;
   bool may_have_committed_ = false;
+  PutOperation* suspended_put_ = nullptr;  // The put from within which this one runs.
+  Outcome outcome_;
 };
 
 }  // namespace rostrum::client

@@ -44,8 +44,12 @@ std::vector<uint64_t> WriteChunks(const ObjectDescriptor& object, uint32_t first
 
 // The pending BeginPut shares it, so that the abort of an interrupted put follows the node's reply.
 struct PutReservation::AbortGuard {
-  ~AbortGuard() {
-    if (const auto target = connection.lock()) target->Send(session::AbortPutNotice{put});
+  ~AbortGuard() { Abort(); }
+
+  void Abort() {
+    if (const auto target = std::exchange(connection, {}).lock()) {
+      target->Send(session::AbortPutNotice{put});
+    }
   }
 
   PutId put;
@@ -60,6 +64,18 @@ Result<PutReservation> PutReservation::Request(const std::shared_ptr<Connection>
   auto pending = PendingReply<session::BeginPutReply>::Start(connection, request, abort_guard);
   ROSTRUM_RETURN_IF_ERROR(pending);
   return PutReservation(std::move(abort_guard), std::move(*pending));
+}
+
+bool PutReservation::IsPending(TimePoint deadline) const {
+  connection()->ProcessAvailableReplies();
+  return pending_.CheckProgress(deadline).ok() && !pending_.HasReply();
+}
+
+Status PutReservation::Abort(CallContext& call) {
+  Status status = pending_.Wait(call);
+  if (!status.ok() && !IsConnectionFailure(status, *connection())) return status;
+  abort_guard_->Abort();
+  return {};
 }
 
 Status PutReservation::Wait(CallContext& call) {

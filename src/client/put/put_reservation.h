@@ -16,6 +16,10 @@ class PutReservation {
   // Sends BeginPut.
   static Result<PutReservation> Request(const std::shared_ptr<Connection>& connection,
                                         const session::BeginPutRequest& request);
+  // False once Wait would not block.
+  bool IsPending(TimePoint deadline) const;
+  // Ends the attempt on the node, once that has replied. The memory stays pinned.
+  Status Abort(CallContext& call);
   // Waits until the node has reserved the copy. The methods below require its success.
   Status Wait(CallContext& call);
 

@@ -31,9 +31,10 @@ PutSequencer::Ticket::Ticket(PutSequencer& sequencer, const std::string& name)
   entry_ = queue_->second.emplace(queue_->second.end());
 }
 
-PutSequencer::Ticket::~Ticket() {
+void PutSequencer::Ticket::Release() {
   const std::lock_guard lock(sequencer_.mutex_);
-  queue_->second.erase(entry_);
+  if (!released_entry_.empty()) return;
+  released_entry_.splice(released_entry_.end(), queue_->second, entry_);
   if (queue_->second.empty()) sequencer_.queues_.erase(queue_);
   sequencer_.entry_changed_.notify_all();
 }

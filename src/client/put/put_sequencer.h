@@ -37,7 +37,10 @@ class PutSequencer {
     Ticket(PutSequencer& sequencer, const std::string& name);
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
-    ~Ticket();
+    ~Ticket() { Release(); }
+
+    // Leaves the order. Only EndAttempt may follow.
+    void Release();
 
     // True if BeginAttempt would not block.
     bool CanBeginAttempt(const Connection* connection) const;
@@ -61,6 +64,7 @@ class PutSequencer {
     PutSequencer& sequencer_;
     Queues::iterator queue_;
     std::list<Entry>::iterator entry_;
+    std::list<Entry> released_entry_;  // Holds `entry_` after Release.
   };
 
   PutSequencer();

@@ -34,7 +34,8 @@ UpdateMapCommand MakeMapUpdate(const ClusterMap& applied_map, const ClusterMap& 
                           .phase_epoch = new_map.phase_epoch,
                           .tolerated_failures = new_map.tolerated_failures,
                           .shard_count = static_cast<uint16_t>(new_map.shards.size()),
-                          .memory_budget_bytes = memory_budget_bytes};
+                          .memory_budget_bytes = memory_budget_bytes,
+                          .forgotten_deletion_epoch = new_map.forgotten_deletion_epoch};
   CollectChanges(applied_map.nodes, new_map.nodes, ProjectNode, update.nodes);
   CollectChanges(applied_map.streams, new_map.streams, std::identity(), update.streams);
   return update;
@@ -44,6 +45,7 @@ void ApplyMapUpdate(const UpdateMapCommand& update, ClusterMap& applied_map) {
   applied_map.epoch = update.epoch;
   applied_map.phase = update.phase;
   applied_map.phase_epoch = update.phase_epoch;
+  applied_map.forgotten_deletion_epoch = update.forgotten_deletion_epoch;
   applied_map.tolerated_failures = update.tolerated_failures;
   applied_map.shards.resize(update.shard_count);
   for (const auto& [id, node] : update.nodes) {

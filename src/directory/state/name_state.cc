@@ -64,7 +64,7 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
 
 Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
                                 const RestoreNameRequest& request) {
-  if (map.GetStream(request.name).deletion_epoch > request.call_epoch) {
+  if (map.MayBeDeletedAfter(request.name, request.call_epoch)) {
     return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the import",
                      request.name);
   }

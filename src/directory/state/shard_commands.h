@@ -39,6 +39,7 @@ struct UpdateMapCommand {
   // An empty value removes the entry.
   std::map<NodeId, std::optional<Node>> nodes;
   std::map<std::string, std::optional<StreamEntry>> streams;
+  Epoch forgotten_deletion_epoch{};
 };
 
 // Records that holders have deleted dropped replicas.

@@ -9,8 +9,7 @@
 namespace rostrum {
 
 Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
-  if (request.start_epoch &&
-      state_.map().GetStream(request.name).deletion_epoch > *request.start_epoch) {
+  if (request.start_epoch && state_.map().MayBeDeletedAfter(request.name, *request.start_epoch)) {
     return MakeError(ErrorCode::kNotFound, "name {:?} was deleted with its stream", request.name);
   }
   const Result<VersionId> id = request.pinned_input

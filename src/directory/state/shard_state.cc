@@ -202,8 +202,10 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
 
 Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version,
                                              Epoch call_epoch) const {
-  if (map_.GetStream(name).deletion_epoch > call_epoch) {
-    return MakeError(ErrorCode::kNotFound, "version {} of name {:?} was deleted with its stream",
+  if (map_.MayBeDeletedAfter(name, call_epoch)) {
+    return MakeError(ErrorCode::kNotFound,
+                     "version {} of name {:?} was deleted with its stream, or was read too long "
+                     "ago to check that",
                      version, name);
   }
   const std::optional<NameId> id = catalog_.FindName(name);

@@ -1,5 +1,8 @@
 #include "node/get/object_reader.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "base/errors.h"
 #include "protocol/directory_messages.h"
 
@@ -73,15 +76,27 @@ Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& r
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::LoadIntoArena(const VersionRecord& record) {
-  const TimePoint admission_deadline = loop_.MakeDeadline(kAdmissionTimeout);
+  const uint64_t size = record.object.size;
+  const bool was_refused = size >= refused_size_;
+  const bool was_in_memory = was_refused && IsInMemory(record.object.id);
+  const TimePoint admission_deadline =
+      loop_.MakeDeadline(was_refused ? Duration::zero() : kAdmissionTimeout);
   const auto copy = co_await fetcher_.Fetch(record, CopyPurpose::kRead, admission_deadline);
   if (copy.code() == ErrorCode::kUnavailable) co_return copy.status();
   if (copy.ok()) {
     auto memory = co_await store_.LoadCopy(*copy, CopyPurpose::kRead, admission_deadline);
+    if (memory.ok() && was_refused && !was_in_memory) refused_size_ = kNoRefusedSize;
     if (memory.ok()) co_return OpenedObject::Data(std::move(*memory));
   }
+  if (loop_.HasPassed(admission_deadline))
+    refused_size_ = std::min(refused_size_, std::bit_floor(size));
   // A full arena or a failing local disk never blocks a read.
   co_return LocateHolders(record);
+}
+
+bool ObjectReader::IsInMemory(ObjectId object) const {
+  const std::shared_ptr<Copy> copy = store_.FindCopy(object);
+  return copy && copy->PinMemory();
 }
 
 Result<OpenedObject::Data> ObjectReader::LocateHolders(const VersionRecord& record) const {

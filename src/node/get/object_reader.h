@@ -40,9 +40,12 @@ class ObjectReader {
   Task<> Prefetch(VersionRecord record);
 
  private:
+  static constexpr uint64_t kNoRefusedSize = UINT64_MAX;
+
   Task<Result<OpenedObject>> OpenWithRetries(VersionRecord record, bool is_local_client);
   Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record);
   Task<Result<OpenedObject::Data>> LoadIntoArena(const VersionRecord& record);
+  bool IsInMemory(ObjectId object) const;
   Result<OpenedObject::Data> LocateHolders(const VersionRecord& record) const;
 
   EventLoop& loop_;
@@ -51,6 +54,9 @@ class ObjectReader {
   Store& store_;
   ObjectFetcher& fetcher_;
   PollAggregator polls_;
+  // A read of about this size has waited for RAM in vain, as it does while views fill the arena.
+  // Reads of at least this size do not wait until one of them is admitted.
+  uint64_t refused_size_ = kNoRefusedSize;
 };
 
 }  // namespace rostrum

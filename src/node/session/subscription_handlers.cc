@@ -66,6 +66,7 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
   for (auto& [event, object] : result->events) {
     reply.events.push_back({event.kind, std::move(event.name), event.version, event.last_version});
     reply.events.back().step = event.step;
+    reply.events.back().epoch = event.epoch;
     if (object) reply.events.back().object = context_.ExportObject(std::move(*object));
   }
   co_return reply;

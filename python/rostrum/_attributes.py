@@ -1,0 +1,54 @@
+"""Encodes attributes as JSON, and refuses by name what would not come back with its value."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Mapping
+from typing import Any
+
+from rostrum._arrays import convert_to_array
+from rostrum.errors import InvalidArgumentError
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
+# The tolist() method of a longdouble returns a longdouble, and that of a datetime64 an int.
+_JSON_TYPE_CODES = "?bhilqBHILQefdU"
+
+
+def _convert_to_json_value(value: object, path: str) -> object:
+    if value is None or isinstance(value, str | int | float):
+        return value
+    if isinstance(value, Mapping):
+        for key in value:
+            if not isinstance(key, str):
+                raise InvalidArgumentError(
+                    f"{path} has the key {key!r:.200}; it must be a dict with string keys"
+                )
+        return {
+            key: _convert_to_json_value(item, f"{path}[{key!r}]") for key, item in value.items()
+        }
+    if isinstance(value, list | tuple):
+        return [
+            _convert_to_json_value(item, f"{path}[{index}]") for index, item in enumerate(value)
+        ]
+    if hasattr(value, "__array__"):
+        array = convert_to_array(value, path)
+        if array.dtype.char in _JSON_TYPE_CODES:
+            return array.tolist()
+    raise InvalidArgumentError(
+        f"{path} is {value!r:.200}; JSON cannot represent this {type(value).__name__}"
+    )
+
+
+def encode_attributes(attrs: Mapping[str, Any] | None, parameter: str = "attrs") -> str:
+    if attrs is None:
+        return ""
+    if not isinstance(attrs, Mapping):
+        raise InvalidArgumentError(
+            f"{parameter} is {attrs!r:.200}; it must be a dict with string keys"
+        )
+    try:
+        return _ENCODER.encode(_convert_to_json_value(attrs, parameter))
+    except RecursionError:
+        raise InvalidArgumentError(
+            f"{parameter} contains itself, or is nested too deeply"
+        ) from None

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "client/call_context.h"
+
+namespace rostrum::client {
+
+// Loads one object on a thread of its own, so that its owner can serve others while the object's
+// holder is silent. Destroying it cancels the load.
+class BackgroundLoad {
+ public:
+  // It must own the state that it uses.
+  using Function = std::function<Result<Object>(CallContext&)>;
+
+  explicit BackgroundLoad(Function function);
+  BackgroundLoad(const BackgroundLoad&) = delete;
+  BackgroundLoad& operator=(const BackgroundLoad&) = delete;
+  ~BackgroundLoad();
+
+  // Waits while bytes arrive, also beyond the deadline of `call`. Returns whether the load has
+  // ended.
+  Result<bool> WaitWhileProgressing(CallContext& call);
+  // Requires that the load has ended, and may be called once.
+  Result<Object> TakeResult();
+
+ private:
+  struct State;
+
+  std::shared_ptr<State> state_;
+  uint64_t copied_bytes_ = 0;
+  TimePoint progress_time_ = Clock::now();  // When `copied_bytes_` last changed.
+};
+
+}  // namespace rostrum::client
