@@ -1,4 +1,8 @@
+#include <unistd.h>
+
+#include <csignal>
 #include <memory>
+#include <tuple>
 
 #include "base/errors.h"
 #include "base/units.h"
@@ -28,6 +32,14 @@ class TransferBar {
   ProgressBar bar_;
   TransferProgress progress_;
 };
+
+// Reading a mapping beyond the end of its file raises SIGBUS.
+void ExitOnTruncatedInput(int /*signal*/) {
+  constexpr std::string_view kMessage =
+      "rostrum: the input file changed while it was read, or its disk failed; nothing was put\n";
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  _exit(GetExitCode(ErrorCode::kIoError));
+}
 
 void AddPutCommand(CLI::App& app) {
   struct Arguments {
@@ -63,6 +75,8 @@ void AddPutCommand(CLI::App& app) {
     if (recipe->count() > 0) arguments->options.lineage = arguments->lineage;
     const Result<FileContents> contents = LoadFile(arguments->path);
     ROSTRUM_RETURN_IF_ERROR(contents);
+    arguments->options.verify_source = contents->verify;
+    std::ignore = std::signal(SIGBUS, ExitOnTruncatedInput);
     const Result<VersionInfo> info =
         client.Put(arguments->name, contents->bytes, arguments->options,
                    TransferBar(arguments->name).MakeCallOptions(call.timeout));

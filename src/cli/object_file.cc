@@ -8,8 +8,10 @@
 #include <filesystem>
 #include <random>
 
+#include "base/checksum.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "cli/npy_header.h"
 #include "console/progress_bar.h"
 #include "console/text.h"
 
@@ -73,48 +75,58 @@ Status WriteFile(const FileParts& parts, const std::string& path) {
   return status;
 }
 
-// Version 1.0 of the format that numpy.lib.format documents.
-std::string MakeNpyHeader(const ArrayView& array) {
-  constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
-  constexpr size_t kPrefixBytes = kMagic.size() + sizeof(uint16_t);
-  const std::string fields =
-      fmt::format("{{'descr': {:?}, 'fortran_order': {}, 'shape': ({}{})}}", array.dtype,
-                  array.is_column_major ? "True" : "False", fmt::join(array.shape, ", "),
-                  array.shape.size() == 1 ? "," : "");
-  const size_t length = AlignUp(kPrefixBytes + fields.size() + 1, 64) - kPrefixBytes;
-  return fmt::format("{}{}{}{:<{}}\n", kMagic, static_cast<char>(length),
-                     static_cast<char>(length >> 8), fields, length - 1);
-}
-
 Status WriteArrayFile(const ArrayView& array, const std::string& path) {
-  if (array.dtype.starts_with('{')) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the array has the structured dtype {}; read it with a client library",
-                     array.dtype);
-  }
-  const std::string header = MakeNpyHeader(array);
+  const Result<std::string> header = MakeNpyHeader(array);
+  ROSTRUM_RETURN_IF_ERROR(header);
   return WriteFile(
-      {AsBytes(header), ByteView(static_cast<const std::byte*>(array.data), array.GetByteCount())},
+      {AsBytes(*header), ByteView(static_cast<const std::byte*>(array.data), array.GetByteCount())},
       path);
 }
+
+struct MappedFile {
+  ~MappedFile() { munmap(const_cast<std::byte*>(bytes.data()), bytes.size()); }
+
+  // The modification time misses a write that is under way, and one through a mapping.
+  Status VerifyUnchanged(uint64_t checksum) const {
+    const bool has_same_bytes = ComputeChecksum(bytes) == checksum;
+    struct stat current {};
+    if (fstat(file.get(), &current) != 0) return MakeSystemError("fstat " + path);
+    if (has_same_bytes && current.st_size == std::ssize(bytes) &&
+        current.st_mtim.tv_sec == modification_time.tv_sec &&
+        current.st_mtim.tv_nsec == modification_time.tv_nsec) {
+      return {};
+    }
+    return MakeError(ErrorCode::kIoError, "{:?} changed while it was read; nothing was put", path);
+  }
+
+  std::string path;
+  FileDescriptor file;
+  timespec modification_time{};
+  ByteView bytes;
+};
 
 }  // namespace
 
 Result<FileContents> LoadFile(const std::string& path) {
-  const Result<FileDescriptor> file =
-      path == "-" ? FileDescriptor(dup(STDIN_FILENO)) : OpenFile(path, O_RDONLY);
+  Result<FileDescriptor> file = path == "-"
+                                    ? FileDescriptor(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))
+                                    : OpenFile(path, O_RDONLY);
   // kNotFound is reserved for objects.
   if (!file.ok()) return Status(ErrorCode::kIoError, file.status().message());
   struct stat attributes {};
   if (fstat(file->get(), &attributes) != 0) return MakeSystemError("fstat " + path);
   const auto size = static_cast<size_t>(attributes.st_size);
-  if (path == "-" || !S_ISREG(attributes.st_mode) || size < kMiB) return ReadToEnd(*file, path);
+  if (!S_ISREG(attributes.st_mode) || lseek(file->get(), 0, SEEK_CUR) != 0)
+    return ReadToEnd(*file, path);
 
   void* const address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file->get(), 0);
-  if (address == MAP_FAILED) return MakeSystemError("mmap " + path);
+  if (address == MAP_FAILED) return ReadToEnd(*file, path);  // It is empty, or in /proc or /sys.
   madvise(address, size, MADV_SEQUENTIAL);
-  return FileContents{ByteView(static_cast<const std::byte*>(address), size),
-                      std::shared_ptr<void>(address, [size](void* start) { munmap(start, size); })};
+  lseek(file->get(), 0, SEEK_END);  // The next reader of standard input continues here.
+  const std::shared_ptr<MappedFile> mapping(new MappedFile{
+      path, std::move(*file), attributes.st_mtim, {static_cast<const std::byte*>(address), size}});
+  return FileContents{mapping->bytes, mapping,
+                      std::bind_front(&MappedFile::VerifyUnchanged, mapping)};
 }
 
 Status WriteObjectFile(const Object& object, const std::string& path) {

@@ -1,6 +1,7 @@
 // Moves objects from and to files. The path "-" is standard input or output.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -13,6 +14,7 @@ namespace rostrum {
 struct FileContents {
   ByteView bytes;
   std::shared_ptr<const void> owner;
+  std::function<Status(uint64_t checksum)> verify;  // For PutOptions::verify_source.
 };
 
 // Maps a regular file, or reads a pipe to its end.

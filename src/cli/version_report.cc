@@ -3,13 +3,21 @@
 #include <fmt/core.h>
 
 #include "base/units.h"
+#include "client/put/put_sequencer.h"
 #include "console/text.h"
+#include "protocol/attribute_text.h"
 
 namespace rostrum {
 namespace {
 
+// Marks the strings that PrintJson prints as the numbers that they spell. No user can predict it.
+const std::string& GetNumberMarker() {
+  static const std::string kMarker = fmt::format("number-{:016x}-", client::GenerateRandomId());
+  return kMarker;
+}
+
 Json ParseObject(const std::string& text) {
-  return text.empty() ? Json::object() : Json::parse(text);
+  return text.empty() ? Json::object() : Json::parse(QuoteNumbers(text, GetNumberMarker()));
 }
 
 Json ConvertLineage(const Lineage& lineage) {
@@ -57,7 +65,16 @@ Json ConvertToJson(const VersionInfo& info) {
 }
 
 void PrintJson(const Json& value, int indent) {
-  fmt::print("{}\n", value.dump(indent, ' ', true, Json::error_handler_t::replace));
+  const std::string text = value.dump(indent, ' ', true, Json::error_handler_t::replace);
+  const std::string opening = '"' + GetNumberMarker();
+  std::string_view rest = text;
+  for (size_t start = rest.find(opening); start != std::string::npos; start = rest.find(opening)) {
+    const std::string_view tail = rest.substr(start + opening.size());
+    const size_t length = tail.find('"');
+    fmt::print("{}{}", rest.substr(0, start), tail.substr(0, length));
+    rest = tail.substr(length + 1);
+  }
+  fmt::print("{}\n", rest);
 }
 
 }  // namespace rostrum

@@ -1,9 +1,10 @@
 #include "protocol/names.h"
 
+#include <algorithm>
 #include <boost/locale/utf.hpp>
-#include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "protocol/attribute_text.h"
 
 namespace rostrum {
 namespace {
@@ -73,9 +74,7 @@ Status ValidateJsonObject(std::string_view parameter, std::string_view text) {
     return MakeError(ErrorCode::kInvalidArgument, "{} has {} bytes as JSON; the limit is {}",
                      parameter, text.size(), kMaxAttributeBytes);
   }
-  if (text.empty()) return {};
-  if (nlohmann::json::accept(text) && text[text.find_first_not_of(" \t\r\n")] == '{') return {};
-  return MakeError(ErrorCode::kInvalidArgument, "{} {:?} is not a JSON object", parameter, text);
+  return text.empty() ? Status() : ValidateAttributeText(parameter, text);
 }
 
 }  // namespace rostrum
