@@ -1,31 +1,29 @@
-"""Trains PyTorch models from a stream. Only this module imports PyTorch."""
+"""Trains PyTorch models from a stream, and stores their state. Importing it imports PyTorch."""
 
 from __future__ import annotations
 
 import collections
 import concurrent.futures
+import contextlib
 import functools
-import heapq
-import itertools
 import random
-import time
-from collections.abc import Callable, Iterator
-from typing import Any, TypeAlias
+import sys
+import warnings
+from collections.abc import Callable, Generator, Iterator
+from typing import Any
 
 import numpy as np
-import torch.distributed
 import torch.utils.data
 
+from rostrum._arrays import find_extension_name
+from rostrum._batch_counter import BatchCounter
+from rostrum._round_planner import RoundPlanner, SampleKey
+from rostrum._training_state import convert_to_tensor, get_state, put_state
 from rostrum.client import Client
-from rostrum.errors import Error, InvalidArgumentError, LostError, RetiredError
-from rostrum.objects import Backlog, Object
+from rostrum.errors import InvalidArgumentError, LostError, NotFoundError, RetiredError
+from rostrum.objects import Object
 
-# (name, version)
-_Key: TypeAlias = tuple[str, int]
-
-_POLL_INTERVAL = 0.1
-# The loader's prefetch restarts after each round, and a round's keys are broadcast at once.
-_MAX_BATCHES_PER_ROUND = 64
+__all__ = ["StreamDataset", "get_state", "put_state"]
 
 
 class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
@@ -34,7 +32,8 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
     `transform` converts an Object to a sample in a DataLoader worker; the default is its `data`.
     Under torch.distributed, every rank of `process_group` creates a dataset and iterates over
     `load_batches`. Rank 0 divides the unacknowledged versions, so that all ranks get the same
-    number of batches however uneven the names are. The group must have no other consumer.
+    number of batches however uneven the names are. It takes the oldest first, or with `shuffle`
+    draws them at random. The group must have no other consumer.
 
     After each batch of new samples come `replay_count` batches that are drawn at random from the
     rank's last `window` samples. A lost version raises LostError, unless `skip_lost` is set.
@@ -47,23 +46,29 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         group: str,
         transform: Callable[[Object], Any] | None = None,
         *,
+        shuffle: bool = False,
         window: int = 0,
         replay_count: int = 1,
         skip_lost: bool = False,
         seed: int = 0,
         process_group: Any = None,
     ) -> None:
+        self._client = client
+        self._group = group
         self._reader = _SampleReader(client, transform, skip_lost)
-        self._planner = _RoundPlanner(client, pattern, group, process_group)
-        self._acknowledge = functools.partial(client.ack, group=group)
+        self._planner = RoundPlanner(client, pattern, group, process_group, seed)
+        self._shuffle = shuffle
         self._replay_count = replay_count if window else 0
         self._random = random.Random(seed)
-        self._window: collections.deque[_Key] = collections.deque(maxlen=window)
-        self._planned_batches: collections.deque[list[_Key]] = collections.deque()
-        self._consumed_keys: set[_Key] = set()
+        self._window: collections.deque[SampleKey] = collections.deque(maxlen=window)
+        # A batch's keys move through these three in order.
+        self._planned_batches: collections.deque[list[SampleKey]] = collections.deque()
+        self._yielded_batches: collections.deque[list[SampleKey]] = collections.deque()
+        self._trained_keys: set[SampleKey] = set()
+        self._counter = BatchCounter()
 
-    def __getitem__(self, key: _Key) -> Any:
-        return self._reader[key]
+    def __getitem__(self, key: tuple[str, int]) -> Any:
+        return self._reader[SampleKey(*key)]
 
     def __len__(self) -> int:
         raise TypeError(
@@ -75,6 +80,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         batch_size: int = 1,
         *,
         idle_timeout: float | None = None,
+        shuffle: bool | None = None,
         collate_fn: Callable[[list[Any]], Any] = torch.utils.data.default_collate,
         **loader_options: Any,
     ) -> Iterator[Any]:
@@ -82,52 +88,148 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
 
         Ends on all ranks together, when the remaining versions cannot fill a batch on every rank
         and the stream is closed or `idle_timeout` seconds have passed. Those stay unacknowledged.
+        `shuffle` overrides the dataset's setting. Batches arrive in order, whatever `in_order` is.
         """
         if batch_size < 1:
             raise InvalidArgumentError(f"batch_size is {batch_size}; it must be at least 1")
-        round_batches: list[list[_Key]] = []
+        loader_options.pop("in_order", None)
+        round_batches: list[list[SampleKey]] = []
         loader = torch.utils.data.DataLoader(
             self._reader,
             batch_sampler=round_batches,
             collate_fn=functools.partial(_collate_available_samples, collate_fn),
             **{"persistent_workers": bool(loader_options.get("num_workers")), **loader_options},
         )
-        batch = None
-        while self._planned_batches or self._plan_round(batch_size, idle_timeout):
-            round_batches[:] = self._planned_batches
-            for loaded_batch in loader:
-                keys = self._planned_batches.popleft()
-                # If all samples have vanished, repeating a batch keeps the step counts equal.
-                batch = batch if loaded_batch is None else loaded_batch
-                if batch is None:
-                    raise RetiredError(
-                        f"every version of the first batch is retired or lost: {keys}"
-                    )
-                self._consumed_keys.update(keys)
-                yield batch
+        should_shuffle = self._shuffle if shuffle is None else shuffle
 
-    def commit(self) -> None:
-        """Acknowledge the samples that `load_batches` has yielded on this rank.
+        def generate_batches() -> Generator[Any, None, None]:
+            batch = None
+            while self._planned_batches or self._plan_round(
+                batch_size, should_shuffle, idle_timeout
+            ):
+                round_batches[:] = self._planned_batches
+                for loaded_batch in loader:
+                    keys = self._planned_batches.popleft()
+                    if loaded_batch is None and self._planner.count_ranks() == 1:
+                        self._trained_keys.update(keys)
+                        continue
+                    # If all samples have vanished, repeating a batch keeps the step counts equal.
+                    batch = batch if loaded_batch is None else loaded_batch
+                    if batch is None:
+                        raise RetiredError(
+                            f"every version of the first batch is retired or lost: {keys}"
+                        )
+                    self._yielded_batches.append(keys)
+                    yield batch
 
-        Call it on every rank once the model is saved. Prefetched samples are not acknowledged, and
-        those in the window only after they have left it or the iteration has ended.
+        return _BatchIterator(self, generate_batches)
+
+    def commit(self, batch_count: int | None = None) -> None:
+        """Acknowledge the samples that this rank has trained on.
+
+        Call it on every rank after a step, once the model is saved. `batch_count` is the number of
+        batches of the current iteration that are trained. The default is exact in a plain loop. If
+        another iterator or thread takes the batches, it omits those that may be prefetched.
+        Samples in the window are acknowledged after they leave it, or the closed stream has ended.
         """
-        keys = self._consumed_keys.difference(self._window, *self._planned_batches)
+        counter = self._counter
+        if batch_count is None:
+            counter.record_commit()
+        elif 0 <= batch_count <= counter.yielded_count:
+            counter.trained_count = max(counter.trained_count, batch_count)
+        else:
+            raise InvalidArgumentError(
+                f"batch_count is {batch_count}; this iteration has yielded {counter.yielded_count}"
+            )
+        untrained_count = counter.yielded_count - counter.trained_count
+        if batch_count is None and untrained_count > 1:
+            warnings.warn(
+                "commit() omits several batches that may only be prefetched; pass batch_count",
+                stacklevel=2,
+            )
+        while len(self._yielded_batches) > untrained_count:
+            self._trained_keys.update(self._yielded_batches.popleft())
+        keys = self._trained_keys.difference(self._window, *self._planned_batches)
         # Concurrent acknowledgements share their log syncs.
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            list(pool.map(lambda key: self._acknowledge(*key), keys))
-        self._consumed_keys -= keys
+            list(pool.map(self._acknowledge_sample, keys))
+        self._trained_keys -= keys
 
-    def _plan_round(self, batch_size: int, idle_timeout: float | None) -> bool:
-        keys = self._planner.wait_for_keys(batch_size, idle_timeout)
-        for start in range(0, len(keys), batch_size):
-            self._planned_batches.append(keys[start : start + batch_size])
+    def _acknowledge_sample(self, key: SampleKey) -> None:
+        with contextlib.suppress(NotFoundError):  # The stream was deleted.
+            self._client.ack(key.name, key.version, self._group, epoch=key.epoch)
+
+    def _begin_iteration(self) -> BatchCounter:
+        if self._counter.is_plain_loop():
+            self._trained_keys.update(*self._yielded_batches)
+        elif len(self._yielded_batches) == 1:
+            # A framework drops its prefetched batch at the end of an epoch.
+            self._planned_batches.appendleft(self._yielded_batches[0])
+        self._yielded_batches.clear()
+        self._counter = BatchCounter()
+        return self._counter
+
+    def _plan_round(self, batch_size: int, shuffle: bool, idle_timeout: float | None) -> bool:
+        plan = self._planner.wait_for_round(batch_size, shuffle, idle_timeout)
+        while self._window and (self._window[0].epoch or 0) < plan.deletion_epoch:
+            self._window.popleft()
+        for start in range(0, len(plan.keys), batch_size):
+            self._planned_batches.append(plan.keys[start : start + batch_size])
             self._window.extend(self._planned_batches[-1])
             for _ in range(self._replay_count):
                 self._planned_batches.append(self._random.choices(self._window, k=batch_size))
-        if not keys:
+        if not plan.keys and plan.is_stream_closed:
             self._window.clear()
-        return bool(keys)
+        return bool(plan.keys)
+
+
+class _BatchIterator:
+    """The result of load_batches. A framework iterates over it again in each epoch."""
+
+    def __init__(
+        self, dataset: StreamDataset, generate_batches: Callable[[], Generator[Any, None, None]]
+    ) -> None:
+        self._dataset = dataset
+        self._generate_batches = generate_batches
+        self._epoch = _Epoch(dataset, generate_batches())
+
+    def __iter__(self) -> Iterator[Any]:
+        if self._epoch.counter is not None and self._epoch.counter.is_wrapped:
+            self.close()
+            self._epoch = _Epoch(self._dataset, self._generate_batches())
+        return self._epoch
+
+    def __next__(self) -> Any:
+        return self._epoch.take_batch()
+
+    def close(self) -> None:
+        self._epoch.batches.close()
+
+
+class _Epoch:
+    """Records who takes each batch of one iteration."""
+
+    def __init__(self, dataset: StreamDataset, batches: Generator[Any, None, None]) -> None:
+        self._dataset = dataset
+        self.batches = batches
+        self.counter: BatchCounter | None = None
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        return self.take_batch()
+
+    def take_batch(self) -> Any:
+        """Implement __next__ for the caller's caller."""
+        self.counter = self.counter or self._dataset._begin_iteration()
+        try:
+            batch = next(self.batches)
+        except StopIteration:
+            self.counter.has_ended = True
+            raise
+        self.counter.record_batch(batch, sys._getframe(2).f_code)
+        return batch
 
 
 class _SampleReader:
@@ -138,78 +240,26 @@ class _SampleReader:
     ) -> None:
         self._client = client
         self._transform = transform or _get_arrays
-        self._skipped_errors = (RetiredError, LostError) if skip_lost else (RetiredError,)
+        self._skipped_errors = (RetiredError, NotFoundError, *([LostError] if skip_lost else []))
 
-    def __getitem__(self, key: _Key) -> Any:
+    def __getitem__(self, key: SampleKey) -> Any:
         try:
-            version = self._client.get(*key)
+            version = self._client.get(key.name, key.version, epoch=key.epoch)
         except self._skipped_errors:
             return None
         return self._transform(version)
 
 
 def _get_arrays(version: Object) -> Any:
-    return np.asarray(version.data) if isinstance(version.data, memoryview) else version.data
+    def convert_array(data: Any) -> Any:
+        array = np.asarray(data)
+        return convert_to_tensor(array) if find_extension_name(array.dtype) else array
+
+    if isinstance(version.data, dict):
+        return {name: convert_array(array) for name, array in version.data.items()}
+    return convert_array(version.data)
 
 
 def _collate_available_samples(collate: Callable[[list[Any]], Any], samples: list[Any]) -> Any:
     available_samples = [sample for sample in samples if sample is not None]
     return collate(available_samples) if available_samples else None
-
-
-class _RoundPlanner:
-    """Divides a group's backlog equally among the ranks. Only rank 0 queries the directory."""
-
-    def __init__(self, client: Client, pattern: str, group: str, process_group: Any) -> None:
-        self._list_backlog = functools.partial(client.list_unacknowledged, pattern, group)
-        self._process_group = process_group
-        self._assigned_versions: dict[str, int] = {}  # The highest of each name.
-
-    def wait_for_keys(self, batch_size: int, idle_timeout: float | None) -> list[_Key]:
-        """Return this rank's share of the next round, or no key at the end."""
-        group = self._process_group
-        rank, rank_count = 0, 1
-        if torch.distributed.is_available() and torch.distributed.is_initialized():
-            rank, rank_count = (
-                torch.distributed.get_rank(group),
-                torch.distributed.get_world_size(group),
-            )
-        deadline = None if idle_timeout is None else time.monotonic() + idle_timeout
-        # Every poll is broadcast, so that an idle stream cannot exceed the collective's timeout.
-        while True:
-            message = [self._poll_keys(batch_size * rank_count, deadline) if rank == 0 else None]
-            if rank_count > 1:
-                source = 0 if group is None else torch.distributed.get_global_rank(group, 0)
-                torch.distributed.broadcast_object_list(message, source, group)
-            if isinstance(message[0], Error):
-                raise message[0]
-            if message[0] is not None:
-                return message[0][rank::rank_count]
-            time.sleep(_POLL_INTERVAL)
-
-    def _poll_keys(
-        self, samples_per_step: int, deadline: float | None
-    ) -> list[_Key] | Error | None:
-        try:
-            backlog = self._list_backlog()
-        except Error as error:
-            return error
-        keys = self._select_keys(backlog, samples_per_step * _MAX_BATCHES_PER_ROUND)
-        del keys[len(keys) - len(keys) % samples_per_step :]
-        self._assigned_versions.update(keys)
-        has_ended = backlog.stream_closed or (deadline is not None and time.monotonic() >= deadline)
-        return keys if keys or has_ended else None
-
-    def _select_keys(self, backlog: Backlog, limit: int) -> list[_Key]:
-        """Take the oldest unassigned version of each name in turn."""
-        ranges = collections.defaultdict(list)
-        for name, versions in backlog.ranges:
-            start = max(versions.start, self._assigned_versions.get(name, 0) + 1)
-            ranges[name].append(range(start, versions.stop))
-        queues = [
-            zip(itertools.count(), itertools.repeat(name), itertools.chain(*name_ranges))
-            for name, name_ranges in ranges.items()
-        ]
-        return [
-            (name, version) for _, name, version in itertools.islice(heapq.merge(*queues), limit)
-        ]

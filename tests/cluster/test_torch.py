@@ -88,6 +88,14 @@ def test_replays_come_from_the_window_although_commits_retire_samples(
     assert list_unacknowledged(client, stream) == []
 
 
+@pytest.mark.parametrize("case", ["TensorTest", "DatasetTest"])
+def test_single_process_cases(shared_cluster, case):
+    require_modules("rostrum, torch")
+    program = Path(__file__).parent / "programs/torch_cases.py"
+    environment = make_environment(shared_cluster.space) | {"OMP_NUM_THREADS": "1"}
+    assert run_program(PYTHON, program, case, env=environment).stderr.endswith("OK\n")
+
+
 def test_package_does_not_import_torch():
     script = "import sys, rostrum; print('torch' in sys.modules)"
     assert run_program(sys.executable, "-c", script, env=make_environment("")).stdout == "False\n"

@@ -1,0 +1,128 @@
+"""Divides a group's backlog equally among the ranks of a training job."""
+
+from __future__ import annotations
+
+import bisect
+import collections
+import dataclasses
+import functools
+import heapq
+import itertools
+import random
+import time
+from typing import Any, NamedTuple
+
+import torch.distributed
+
+from rostrum.client import Client
+from rostrum.errors import Error
+from rostrum.objects import Backlog
+
+_POLL_INTERVAL = 0.1
+# The loader's prefetch restarts after each round, and a round's keys are broadcast at once.
+_MAX_BATCHES_PER_ROUND = 64
+_SHUFFLE_BUFFER_SIZE = 65536
+
+
+class SampleKey(NamedTuple):
+    """A version, with the epoch of the backlog that listed it."""
+
+    name: str
+    version: int
+    epoch: int | None = None
+
+
+@dataclasses.dataclass
+class Round:
+    """No keys mean the end of the iteration."""
+
+    keys: list[SampleKey]
+    is_stream_closed: bool
+    deletion_epoch: int
+
+
+def is_in_backlog(key: SampleKey, backlog: Backlog) -> bool:
+    index = bisect.bisect_right(
+        backlog.ranges, key[:2], key=lambda entry: (entry[0], entry[1].start)
+    )
+    if index == 0 or backlog.deletion_epoch > (key.epoch or 0):
+        return False
+    name, versions = backlog.ranges[index - 1]
+    return name == key.name and key.version in versions
+
+
+class RoundPlanner:
+    """Only rank 0 queries the directory."""
+
+    def __init__(
+        self, client: Client, pattern: str, group: str, process_group: Any, seed: int
+    ) -> None:
+        self._list_backlog = functools.partial(client.list_unacknowledged, pattern, group)
+        self._process_group = process_group
+        self._random = random.Random(seed)
+        self._epoch = 0
+        self._listed_versions: dict[str, int] = {}  # The highest of each name.
+        self._unassigned_keys: list[SampleKey] = []
+
+    def count_ranks(self) -> int:
+        is_distributed = torch.distributed.is_available() and torch.distributed.is_initialized()
+        return int(torch.distributed.get_world_size(self._process_group)) if is_distributed else 1
+
+    def wait_for_round(self, batch_size: int, shuffle: bool, idle_timeout: float | None) -> Round:
+        """Return this rank's share of the next round."""
+        group = self._process_group
+        rank_count = self.count_ranks()
+        rank = torch.distributed.get_rank(group) if rank_count > 1 else 0
+        deadline = None if idle_timeout is None else time.monotonic() + idle_timeout
+        # Every poll is broadcast, so that an idle stream cannot exceed the collective's timeout.
+        while True:
+            message = [
+                self._poll_round(batch_size * rank_count, shuffle, deadline) if rank == 0 else None
+            ]
+            if rank_count > 1:
+                source = 0 if group is None else torch.distributed.get_global_rank(group, 0)
+                torch.distributed.broadcast_object_list(message, source, group)
+            if isinstance(message[0], Error):
+                raise message[0]
+            if message[0] is not None:
+                return dataclasses.replace(message[0], keys=message[0].keys[rank::rank_count])
+            time.sleep(_POLL_INTERVAL)
+
+    def _poll_round(
+        self, samples_per_step: int, shuffle: bool, deadline: float | None
+    ) -> Round | Error | None:
+        try:
+            backlog = self._list_backlog()
+        except Error as error:
+            return error
+        if backlog.deletion_epoch > self._epoch:
+            self._listed_versions.clear()
+            self._unassigned_keys.clear()
+        self._epoch = backlog.epoch
+        max_count = samples_per_step * _MAX_BATCHES_PER_ROUND
+        self._update_keys(backlog, max(max_count, _SHUFFLE_BUFFER_SIZE) if shuffle else max_count)
+        if shuffle:
+            self._random.shuffle(self._unassigned_keys)
+        count = min(len(self._unassigned_keys) // samples_per_step * samples_per_step, max_count)
+        keys, self._unassigned_keys = self._unassigned_keys[:count], self._unassigned_keys[count:]
+        if keys or backlog.stream_closed or (deadline is not None and time.monotonic() >= deadline):
+            return Round(keys, backlog.stream_closed, backlog.deletion_epoch)
+        return None
+
+    def _update_keys(self, backlog: Backlog, max_count: int) -> None:
+        """Drop the versions that have retired, and add the oldest new one of each name in turn."""
+        new_ranges = collections.defaultdict(list)
+        for name, versions in backlog.ranges:
+            start = max(versions.start, self._listed_versions.get(name, 0) + 1)
+            new_ranges[name].append(range(start, versions.stop))
+        keys = [key for key in self._unassigned_keys if is_in_backlog(key, backlog)]
+        queues = [
+            zip(itertools.count(), itertools.repeat(name), itertools.chain(*name_ranges))
+            for name, name_ranges in new_ranges.items()
+        ]
+        for _, name, version in itertools.islice(
+            heapq.merge(*queues), max(max_count - len(keys), 0)
+        ):
+            keys.append(SampleKey(name, version, backlog.epoch))
+            self._listed_versions[name] = version
+        self._unassigned_keys = keys

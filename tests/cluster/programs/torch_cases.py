@@ -1,0 +1,257 @@
+"""The cases of test_torch.py that run inside the interpreter that has PyTorch."""
+
+import collections
+import itertools
+import math
+import queue
+import threading
+import unittest
+import warnings
+
+import numpy as np
+import torch
+
+import rostrum
+import rostrum.torch
+from rostrum.torch import StreamDataset
+
+
+class WrapperTensor(torch.Tensor):
+    """Like a DTensor, it has no storage of its own."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+    def __new__(cls, inner):
+        tensor = cls._make_wrapper_subclass(cls, inner.shape, dtype=inner.dtype)
+        tensor.inner = inner
+        return tensor
+
+    @classmethod
+    def __torch_dispatch__(cls, function, types, args=(), kwargs=None):
+        return cls(function(args[0].inner, *args[1:], **(kwargs or {})))
+
+
+class ClientTestCase(unittest.TestCase):
+    def setUp(self):
+        self.client = rostrum.connect()
+        self.name = self._testMethodName
+
+
+class TensorTest(ClientTestCase):
+    def test_lazy_views_are_stored_by_value(self):
+        conjugate = torch.tensor([1 + 2j]).conj()
+        for tensor in (conjugate.imag, conjugate):
+            self.client.put(self.name, tensor)
+            assert self.client.get(self.name).data.tolist() == [tensor[0].item()]
+            with self.assertRaises(rostrum.InvalidArgumentError):
+                self.client.get(self.name, out=tensor)
+
+    def test_tensors_without_dense_memory_are_refused_by_name(self):
+        dense = torch.ones(4)
+        self.client.put(self.name, {"weight": dense})
+        quantized = torch.quantize_per_tensor(dense, 0.1, 0, torch.qint8)
+        for tensor in (WrapperTensor(dense), dense.to_sparse(), dense.to("meta"), quantized):
+            with self.assertRaisesRegex(rostrum.InvalidArgumentError, "'weight'"):
+                self.client.put(self.name, {"weight": tensor})
+            with self.assertRaisesRegex(rostrum.InvalidArgumentError, "'weight'"):
+                self.client.get(self.name, out={"weight": tensor})
+
+    def test_out_fills_parameters(self):
+        for dtype in (torch.float32, torch.bfloat16):
+            source, target = (torch.nn.Linear(3, 2).to(dtype) for _ in range(2))
+            self.client.put(self.name, source.state_dict())
+            self.client.put(self.name, self.client.get(self.name).data)
+            self.client.get(self.name, out=dict(target.named_parameters()))
+            assert torch.equal(source.weight, target.weight)
+
+    def assert_same_state(self, actual, expected):
+        assert type(actual) is type(expected)
+        if isinstance(expected, dict):
+            self.assert_same_state(list(actual.items()), list(expected.items()))
+            assert getattr(actual, "_metadata", None) == getattr(expected, "_metadata", None)
+        elif isinstance(expected, list | tuple):
+            for pair in zip(actual, expected, strict=True):
+                self.assert_same_state(*pair)
+        elif isinstance(expected, torch.Tensor):
+            assert actual.dtype == expected.dtype
+            assert torch.equal(actual, expected)
+        else:
+            assert repr(actual) == repr(expected)
+
+    def test_state_keeps_its_nesting_types_and_ties(self):
+        model = torch.nn.Sequential(
+            torch.nn.Linear(200, 200), torch.nn.BatchNorm1d(200), torch.nn.Linear(200, 200)
+        )
+        model[2].weight = model[0].weight
+        optimizer = torch.optim.Adam(model.parameters())
+        scheduler = torch.optim.lr_scheduler.MultiStepLR(optimizer, [3, 5])
+        model(torch.rand(4, 200)).sum().backward()
+        optimizer.step()
+        parts = {"model": model.bfloat16(), "optimizer": optimizer, "scheduler": scheduler}
+        expected = {name: part.state_dict() for name, part in parts.items()}
+        expected[1, None] = [math.nan, 2**70, b"\0", 1j, {3}, np.float64(2), torch.half, "\ud800"]
+        expected["1"] = torch.empty(0, 2), torch.tensor(1.5).bfloat16(), torch.rand(2, 3).T
+        expected["random"] = np.random.get_state()
+        rostrum.torch.put_state(self.client, self.name, expected, step=5)
+        info = rostrum.torch.put_state(self.client, self.name, model.state_dict())
+        assert info.size < 1.2 * 200 * 200 * 2
+
+        actual = rostrum.torch.get_state(self.client, self.name, step=5)
+        self.assert_same_state(actual, expected)
+        assert actual["model"]["0.weight"] is actual["model"]["2.weight"]
+        for name, part in parts.items():
+            part.load_state_dict(actual[name])
+
+    def test_state_refuses_other_objects_by_path(self):
+        with self.assertRaisesRegex(rostrum.InvalidArgumentError, r"state\['hooks'\]\[0\]"):
+            rostrum.torch.put_state(self.client, self.name, {"hooks": [print]})
+        self.client.put(self.name, b"")
+        with self.assertRaisesRegex(rostrum.InvalidArgumentError, "not from put_state"):
+            rostrum.torch.get_state(self.client, self.name)
+
+
+class Prefetcher:
+    """Like Lightning's, it fetches ahead in each epoch. It keeps only converted batches."""
+
+    def __init__(self, batches, depth=1):
+        self._batches = batches
+        self._depth = depth
+
+    def __iter__(self):
+        self._iterator = (batch.clone() for batch in self._batches)
+        self._queue = collections.deque(itertools.islice(self._iterator, self._depth))
+        return self
+
+    def __next__(self):
+        self._queue.extend(itertools.islice(self._iterator, 1))
+        if not self._queue:
+            raise StopIteration
+        return self._queue.popleft()
+
+
+def prefetch_in_thread(batches):
+    buffer = queue.Queue()
+
+    def fill_buffer():
+        for batch in itertools.chain(batches, [None]):
+            buffer.put(batch)
+
+    threading.Thread(target=fill_buffer).start()
+    while (batch := buffer.get()) is not None:
+        yield batch
+
+
+class DatasetTest(ClientTestCase):
+    def setUp(self):
+        super().setUp()
+        warnings.filterwarnings("ignore", "commit")
+        self.trained_steps = []
+        self.put_steps(range(24))
+
+    def put_steps(self, steps):
+        self.client.create_stream(self.name, until_consumed=["training"])
+        for step in steps:
+            self.client.put(f"{self.name}/0", b"", step=step)
+
+    def create_dataset(self, **options):
+        return StreamDataset(
+            self.client, f"{self.name}/*", "training", lambda sample: sample.step, **options
+        )
+
+    def list_unacknowledged(self):
+        ranges = self.client.list_unacknowledged(f"{self.name}/*", "training").ranges
+        return [
+            self.client.stat(name, version).step
+            for name, versions in ranges
+            for version in versions
+        ]
+
+    def train_and_commit(self, dataset, batch, **options):
+        self.trained_steps += batch.tolist()
+        dataset.commit(**options)
+        assert self.trained_steps + self.list_unacknowledged() == list(range(24))
+
+    def check_prefetcher(self, wrap):
+        dataset = self.create_dataset()
+        for batch in wrap(dataset.load_batches(4, idle_timeout=0)):
+            self.train_and_commit(dataset, batch)
+        assert len(self.trained_steps) == 24
+
+    def test_commit_omits_one_prefetched_batch(self):
+        self.check_prefetcher(Prefetcher)
+
+    def test_commit_omits_three_prefetched_batches(self):
+        self.check_prefetcher(lambda batches: Prefetcher(batches, 3))
+
+    def test_commit_omits_the_batches_of_a_thread(self):
+        self.check_prefetcher(prefetch_in_thread)
+
+    def test_commit_omits_the_lookahead_of_a_loop(self):
+        dataset = self.create_dataset()
+        for batch, _ in itertools.pairwise(dataset.load_batches(4, idle_timeout=0)):
+            self.train_and_commit(dataset, batch)
+        assert len(self.trained_steps) == 20
+
+    def test_batch_that_an_epoch_drops_returns(self):
+        dataset = self.create_dataset()
+        batches = Prefetcher(dataset.load_batches(4, idle_timeout=0))
+        for _ in range(3):
+            for batch in itertools.islice(batches, 2):
+                self.train_and_commit(dataset, batch)
+        assert len(self.trained_steps) == 24
+
+    def test_plain_loop_commits_several_batches_at_once(self):
+        dataset = self.create_dataset()
+        for index, batch in enumerate(dataset.load_batches(4, idle_timeout=0)):
+            if index % 3 == 2:
+                self.train_and_commit(dataset, batch)
+            else:
+                self.trained_steps += batch.tolist()
+        assert self.list_unacknowledged() == []
+
+    def test_batch_count_is_exact_behind_a_prefetcher(self):
+        dataset = self.create_dataset()
+        batches = list(itertools.islice(Prefetcher(dataset.load_batches(4), 2), 3))
+        self.train_and_commit(dataset, torch.cat(batches), batch_count=3)
+
+    def test_unordered_loading_acknowledges_what_was_yielded(self):
+        dataset = self.create_dataset()
+        for batch in dataset.load_batches(4, idle_timeout=0, num_workers=2, in_order=False):
+            self.train_and_commit(dataset, batch)
+        assert len(self.trained_steps) == 24
+
+    def test_recreated_stream_is_read_from_its_start(self):
+        dataset = self.create_dataset()
+        batches = dataset.load_batches(4, idle_timeout=0)
+        next(batches)
+        self.client.delete_stream(self.name)
+        self.put_steps(range(100, 108))
+        dataset.commit()
+        assert self.list_unacknowledged() == list(range(100, 108))
+        assert torch.cat(list(batches)).tolist() == list(range(100, 108))
+
+    def test_shuffle_yields_each_sample_once_in_the_order_of_its_seed(self):
+        orders = [
+            torch.cat(
+                list(self.create_dataset(shuffle=True, seed=seed).load_batches(4, idle_timeout=0))
+            ).tolist()
+            for seed in (1, 1, 2)
+        ]
+        assert orders[0] == orders[1] != orders[2]
+        assert orders[0] != sorted(orders[0]) == list(range(24))
+
+    def test_window_outlasts_an_idle_stream(self):
+        dataset = self.create_dataset(window=8, replay_count=4)
+        list(dataset.load_batches(4, idle_timeout=0))
+        dataset.commit()
+        assert self.list_unacknowledged() == list(range(16, 24))
+        self.put_steps(range(24, 28))
+        self.client.close_stream(self.name)
+        steps = set(torch.cat(list(dataset.load_batches(4))).tolist())
+        assert set(range(24, 28)) < steps <= set(range(20, 28))
+        dataset.commit()
+        assert self.list_unacknowledged() == []
+
+
+if __name__ == "__main__":
+    unittest.main()
