@@ -20,11 +20,18 @@ foreach(rank RANGE 1 7)
     string(SUBSTRING "${dtype}_rank${rank}" 1 -1 suffix)
     string(CONFIGURE "${array_template}" procedures @ONLY)
     string(APPEND array_procedures "${procedures}")
-    foreach(generic add put get read)
+    foreach(generic add add_copy put get read)
       string(APPEND ${generic}_bindings "    procedure, private :: ${generic}_${suffix}\n"
                                         "    generic :: ${generic} => ${generic}_${suffix}\n")
     endforeach()
   endforeach()
+endforeach()
+
+# Options such as -fno-automatic make local variables static, except in recursive procedures. There
+# gfortran 12 miscompiles character(:) variables and results, so the module has none.
+foreach(variable conversions operations array_procedures)
+  string(REGEX REPLACE "(^|\n)  ((pure )?([a-z]+\\([a-z0-9_]+\\) |logical )?(function|subroutine) )"
+         "\\1  recursive \\2" ${variable} "${${variable}}")
 endforeach()
 
 configure_file(rostrum.f90.in rostrum.f90 @ONLY)

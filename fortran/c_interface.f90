@@ -59,14 +59,19 @@ module rostrum_c_interface
   end type
 
   interface
-    integer(c_size_t) function strlen(text) bind(c)
+    pure integer(c_size_t) function strlen(text) bind(c)
       import
       type(c_ptr), value :: text
     end function
 
-    type(c_ptr) function get_c_error_message() bind(c, name="rostrum_get_error_message")
+    pure type(c_ptr) function get_c_error_message() bind(c, name="rostrum_get_error_message")
       import
     end function
+
+    subroutine rostrum_set_error_message(message) bind(c)
+      import
+      character(kind=c_char), intent(in) :: message(*)
+    end subroutine
 
     integer(c_int) function rostrum_connect(space, node, timeout, client) bind(c)
       import
@@ -79,6 +84,12 @@ module rostrum_c_interface
       import
       type(c_ptr), value :: client
     end subroutine
+
+    integer(c_int) function rostrum_flush_puts(client, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      real(c_double), value :: timeout
+    end function
 
     integer(c_int) function rostrum_create_stream(client, stream, options, timeout) bind(c)
       import
@@ -153,6 +164,22 @@ module rostrum_c_interface
       import
       type(c_ptr), value :: object
     end subroutine
+
+    integer(c_int) function rostrum_share_object(object, copy) bind(c)
+      import
+      type(c_ptr), value :: object
+      type(c_ptr), intent(inout) :: copy
+    end function
+
+    integer(c_int64_t) function rostrum_get_object_id(object) bind(c)
+      import
+      type(c_ptr), value :: object
+    end function
+
+    type(c_ptr) function rostrum_find_object(id) bind(c)
+      import
+      integer(c_int64_t), value :: id
+    end function
 
     integer(c_int) function rostrum_subscribe(client, patterns, pattern_count, options, timeout, handle) &
         bind(c)

@@ -77,6 +77,9 @@
     integer(int64), intent(in) :: lengths(:)
     type(c_ptr), intent(in) :: addresses(0:)
     type(array_entry) :: entry
+    type(array_entry), allocatable :: entries(:)
+    integer(int8), allocatable :: copy(:)
+    integer :: i
 
     allocate (entry%name, source=to_c_text(name))
     allocate (entry%dtype, source=to_c_text(dtype))
@@ -85,7 +88,75 @@
     entry%item_size = item_size
     entry%data = addresses(0)
     if (.not. allocated(arrays%entries)) allocate (arrays%entries(0))
-    arrays%entries = [arrays%entries, entry]
+    allocate (entries(size(arrays%entries) + 1))
+    do i = 1, size(arrays%entries)
+      call move_alloc(arrays%entries(i)%copy, copy)
+      entries(i) = arrays%entries(i)
+      call move_alloc(copy, entries(i)%copy)
+    end do
+    entries(size(entries)) = entry
+    call move_alloc(entries, arrays%entries)
+  end subroutine
+
+  ! Appends an entry that owns its elements, which the caller stores at `address`.
+  subroutine append_copy_entry(arrays, name, dtype, item_size, lengths, address)
+    type(rostrum_arrays), target, intent(inout) :: arrays
+    character(*), intent(in) :: name, dtype
+    integer, intent(in) :: item_size
+    integer(int64), intent(in) :: lengths(:)
+    type(c_ptr), intent(out) :: address
+    type(array_entry), pointer :: entry
+
+    call append_entry(arrays, name, dtype, item_size, lengths, [c_null_ptr])
+    entry => arrays%entries(size(arrays%entries))
+    allocate (entry%copy(max(item_size * product(lengths), 1_int64)))
+    address = c_loc(entry%copy)
+  end subroutine
+
+  ! For a part of each element of an array, such as particles%y or z%im, gfortran passes a pointer
+  ! argument the address of the whole element, and any other argument a temporary copy. Only the
+  ! span in its array descriptor, which is the size of that element, reveals such an argument.
+  subroutine check_descriptor(entry, descriptor)
+    type(array_entry), intent(inout) :: entry
+    integer(int64), intent(in) :: descriptor(:)
+    integer, parameter :: span_index = 5
+
+    if (index(compiler_version(), "GCC") /= 1 .or. .not. c_associated(entry%data)) return
+    entry%has_valid_address = descriptor(span_index) == entry%item_size
+  end subroutine
+
+  integer(c_int) function make_argument_error(message)
+    character(*), intent(in) :: message
+
+    call rostrum_set_error_message(to_c_text(message))
+    make_argument_error = rostrum_invalid_argument
+  end function
+
+  function describe_entry(entry) result(description)
+    type(array_entry), intent(in) :: entry
+    character(size(entry%name) + 7) :: description
+
+    description = 'array "'//transfer(entry%name, repeat(" ", size(entry%name) - 1))//'"'
+  end function
+
+  subroutine validate_arrays(arrays, is_output, status)
+    type(rostrum_arrays), intent(in) :: arrays
+    logical, intent(in) :: is_output
+    integer, intent(out) :: status
+    integer :: i
+
+    status = rostrum_ok
+    if (.not. allocated(arrays%entries)) return
+    do i = 1, size(arrays%entries)
+      if (.not. arrays%entries(i)%has_valid_address) then
+        status = make_argument_error(describe_entry(arrays%entries(i))//' is a component of an array, ' &
+          //"such as particles%y, whose address gfortran does not pass to add; use add_copy for a " &
+          //"put, and get it by itself with array=")
+      else if (is_output .and. allocated(arrays%entries(i)%copy)) then
+        status = make_argument_error(describe_entry(arrays%entries(i)) &
+          //" comes from add_copy, so a get cannot fill it")
+      end if
+    end do
   end subroutine
 
   ! `payload` points to `descriptors`, which point into `arrays`.
@@ -103,6 +174,9 @@
       entry => arrays%entries(i)
       descriptors(i) = c_array(c_loc(entry%name), c_loc(entry%dtype), entry%item_size, &
         size(entry%shape), c_loc(entry%shape), c_loc(entry%strides), entry%data, is_column_major=1)
+      if (.not. allocated(entry%copy)) cycle
+      descriptors(i)%strides = c_null_ptr
+      descriptors(i)%data = c_loc(entry%copy)
     end do
     payload%arrays = c_loc(descriptors)
     payload%array_count = size(descriptors)
@@ -117,7 +191,7 @@
     call free_object(object)
     if (.not. c_associated(handle)) return
     call c_f_pointer(handle, fields)
-    object%handle = handle
+    object%id = rostrum_get_object_id(handle)
     object%event_kind = int(fields%event_kind)
     object%version = fields%version
     object%last_version = fields%last_version
@@ -130,6 +204,18 @@
     call read_c_text(fields%attributes, object%attrs)
   end subroutine
 
+  subroutine get_object_handle(object, handle, status)
+    type(rostrum_object), intent(in) :: object
+    type(c_ptr), intent(out) :: handle
+    integer, intent(out) :: status
+
+    handle = rostrum_find_object(object%id)
+    status = rostrum_ok
+    if (c_associated(handle)) return
+    status = make_argument_error("the object is empty, or is an alias of one that has been freed " &
+      //"or has received another version")
+  end subroutine
+
   ! If the array has another rank, `lengths` is zero, and copy_array reports the two shapes.
   subroutine find_array(object, name, array, lengths, status)
     type(rostrum_object), intent(in) :: object
@@ -139,10 +225,12 @@
     integer, intent(out) :: status
     type(c_array), pointer :: fields
     integer(c_int64_t), pointer :: stored_lengths(:)
+    type(c_ptr) :: handle
 
     lengths = 0
     array = c_null_ptr
-    status = rostrum_find_array(object%handle, to_c_text(name), array)
+    call get_object_handle(object, handle, status)
+    if (status == rostrum_ok) status = rostrum_find_array(handle, to_c_text(name), array)
     if (status /= rostrum_ok) return
     call c_f_pointer(array, fields)
     if (fields%dimension_count /= size(lengths)) return

@@ -1,7 +1,9 @@
   function rostrum_get_error_message() result(message)
-    character(:), allocatable :: message
+    character(strlen(get_c_error_message())) :: message
+    character(kind=c_char), pointer :: characters(:)
 
-    call read_c_text(get_c_error_message(), message)
+    call c_f_pointer(get_c_error_message(), characters, [len(message)])
+    if (len(message) > 0) message = transfer(characters, message)
   end function
 
   subroutine connect_client(self, status, space, node, timeout)
@@ -14,9 +16,20 @@
     status = rostrum_connect(to_c_text(space), to_c_text(node), to_c_timeout(timeout), self%handle)
   end subroutine
 
-  subroutine close_client(self)
-    class(rostrum_client), intent(inout) :: self
+  ! Waits for asynchronous puts, and returns the earliest failure that no call has returned yet.
+  subroutine flush_puts(self, status)
+    class(rostrum_client), intent(in) :: self
+    integer, intent(out) :: status
 
+    status = rostrum_flush_puts(self%handle, -1.0_c_double)
+  end subroutine
+
+  ! `status` is that of flush. Without it, such a failure is printed.
+  subroutine close_client(self, status)
+    class(rostrum_client), intent(inout) :: self
+    integer, intent(out), optional :: status
+
+    if (present(status)) call flush_puts(self, status)
     call rostrum_close_client(self%handle)
     self%handle = c_null_ptr
   end subroutine
@@ -86,6 +99,9 @@
       to_c_integer(run))
     if (present(sequence)) call set_sequence(options, sequence)
     committed_version = 0
+    if (present(version)) version = 0
+    call validate_arrays(values, .false., status)
+    if (status /= rostrum_ok) return
     if (present(future)) then
       call wait_for_future(future, status)
       if (status == rostrum_ok) status = rostrum_put_async(self%handle, to_c_text(name), payload, &
@@ -169,6 +185,8 @@
     type(c_payload), target :: payload
     type(rostrum_object) :: object
 
+    call validate_arrays(values, .true., status)
+    if (status /= rostrum_ok) return
     call describe_arrays(values, descriptors, payload)
     call request_object(self, name, c_loc(payload), object, status, version, step, newer_than, &
       wait, array, timeout)
@@ -179,9 +197,27 @@
   subroutine free_object(self)
     class(rostrum_object), intent(inout) :: self
 
-    call rostrum_free_object(self%handle)
-    self%handle = c_null_ptr
+    call rostrum_free_object(rostrum_find_object(self%id))
+    self%id = 0
     self%event_kind = rostrum_no_event
+  end subroutine
+
+  ! Not elemental, because that would disable the reallocation in `objects = [objects, object]`.
+  subroutine copy_object(self, source)
+    class(rostrum_object), intent(inout) :: self
+    type(rostrum_object), intent(in) :: source
+    type(c_ptr) :: handle, copy
+
+    if (self%id == source%id .and. self%id /= 0) return
+    handle = rostrum_find_object(source%id)
+    copy = c_null_ptr
+    if (c_associated(handle)) then
+      if (rostrum_share_object(handle, copy) /= rostrum_ok) copy = c_null_ptr
+    end if
+    call assign_object(self, copy)
+    self%rostrum_info = source%rostrum_info
+    self%last_version = source%last_version
+    self%sequence = source%sequence
   end subroutine
 
   subroutine open_subscription(self, pattern, subscription, status, group, start_at_latest, &
@@ -226,8 +262,10 @@
     type(rostrum_object), intent(in) :: event
     integer, intent(out) :: status
     real(real64), intent(in), optional :: timeout
+    type(c_ptr) :: handle
 
-    status = rostrum_ack_event(self%handle, event%handle, to_c_timeout(timeout))
+    call get_object_handle(event, handle, status)
+    if (status == rostrum_ok) status = rostrum_ack_event(self%handle, handle, to_c_timeout(timeout))
   end subroutine
 
   logical function has_ended(self)

@@ -1,8 +1,9 @@
 /* The C API of Rostrum, over the client of rostrum/client.h, which documents the operations.
  *
- * Functions are thread-safe. They never abort, print, install signal handlers or call MPI. On
- * failure they return an error code and leave their results unchanged. A pointer may be NULL only
- * where that is stated; NULL options select the defaults. Timeouts are in seconds.
+ * Functions are thread-safe. They never abort, install signal handlers or call MPI, and print only
+ * the failure of an asynchronous put that no call has returned. On failure they return an error
+ * code and leave their results unchanged. A pointer may be NULL only where that is stated; NULL
+ * options select the defaults. Timeouts are in seconds.
  *
  * The ABI is stable: handles are opaque, and structs that begin with struct_size only grow at their
  * end. Initialize those with their _INIT macro. */
@@ -161,6 +162,8 @@ typedef struct rostrum_subscribe_options {
 
 /* Describes this thread's last error. Valid until its next error. */
 const char* rostrum_get_error_message(void);
+/* For language bindings that detect an error themselves. */
+void rostrum_set_error_message(const char* message);
 
 /* `space` and `node` may be NULL. */
 rostrum_status rostrum_connect(const char* space, const char* node, double timeout,
@@ -168,6 +171,8 @@ rostrum_status rostrum_connect(const char* space, const char* node, double timeo
 /* Waits for asynchronous puts and frees the client. Like every function that frees, it ignores NULL
  * and must not overlap another call on the same handle. */
 void rostrum_close_client(rostrum_client* client);
+/* Waits for asynchronous puts, and returns the earliest failure that no call has returned yet. */
+rostrum_status rostrum_flush_puts(rostrum_client* client, double timeout);
 
 rostrum_status rostrum_create_stream(rostrum_client* client, const char* stream,
                                      const rostrum_stream_options* options, double timeout);
@@ -212,6 +217,11 @@ rostrum_status rostrum_find_array(const rostrum_object* object, const char* name
  * same dtype and shape, and any strides. */
 rostrum_status rostrum_copy_array(const rostrum_array* array, const rostrum_array* out);
 void rostrum_free_object(rostrum_object* object);
+/* Creates a second object over the same memory. Each is freed separately. */
+rostrum_status rostrum_share_object(const rostrum_object* object, rostrum_object** copy);
+/* For language bindings: an id is never 0 and never reused, and finds NULL once it is freed. */
+int64_t rostrum_get_object_id(const rostrum_object* object);
+rostrum_object* rostrum_find_object(int64_t id);
 
 rostrum_status rostrum_list(rostrum_client* client, const char* pattern,
                             rostrum_name_iterator** iterator);

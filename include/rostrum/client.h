@@ -103,7 +103,7 @@ struct Event {
   std::optional<int64_t> step;
   // Set for kData: the PutOptions::sequence of an output that is computed from `object`.
   std::optional<Sequence> sequence;
-  uint64_t epoch = 0;            // See Backlog::epoch.
+  uint64_t epoch = 0;  // See Backlog::epoch.
 };
 
 // The retained versions, lost ones included, that a group has not acknowledged.

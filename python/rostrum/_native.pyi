@@ -20,7 +20,9 @@ Info: TypeAlias = tuple[
 Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]
 Payload: TypeAlias = Buffer | Array | list[Array]
 # (kind, name, version, last_version, object, step, sequence, epoch)
-Event: TypeAlias = tuple[int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None, int]
+Event: TypeAlias = tuple[
+    int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None, int
+]
 # ([(name, version, last_version)], is_stream_closed, epoch, deletion_epoch)
 _Backlog: TypeAlias = tuple[list[tuple[str, int, int]], bool, int, int]
 

@@ -49,7 +49,17 @@ def _decode_event(fields: _native.Event, subscription: _native.Subscription) -> 
         if content is None
         else Object(*decode_info_fields(content[0]), decode_payload(content[1]))
     )
-    return Event(_EVENT_KINDS[kind], name, version, last_version, delivered, step, None if sequence is None else EventSequence(*sequence), subscription, epoch)
+    return Event(
+        _EVENT_KINDS[kind],
+        name,
+        version,
+        last_version,
+        delivered,
+        step,
+        None if sequence is None else EventSequence(*sequence),
+        subscription,
+        epoch,
+    )
 
 
 class Subscription:

@@ -3,14 +3,15 @@
 #include <cstdio>
 
 #include "c_api/conversions.h"
+#include "c_api/handle_table.h"
 #include "client/get/output_binding.h"
 #include "rostrum/c.h"
 
-struct rostrum_client : rostrum::Client {};
-struct rostrum_future : rostrum::PutFuture {};
-struct rostrum_writer : rostrum::Writer {};
-struct rostrum_subscription : rostrum::Subscription {};
-struct rostrum_name_iterator : rostrum::NameIterator {};
+struct rostrum_client : rostrum::c_api::OpaqueHandle<rostrum::Client> {};
+struct rostrum_future : rostrum::c_api::OpaqueHandle<rostrum::PutFuture> {};
+struct rostrum_writer : rostrum::c_api::OpaqueHandle<rostrum::Writer> {};
+struct rostrum_subscription : rostrum::c_api::OpaqueHandle<rostrum::Subscription> {};
+struct rostrum_name_iterator : rostrum::c_api::OpaqueHandle<rostrum::NameIterator> {};
 
 namespace rostrum::c_api {
 namespace {
@@ -27,7 +28,7 @@ rostrum_status RunCall(const Function& function) {
     function();
     return ROSTRUM_OK;
   } catch (const std::exception& error) {
-    std::snprintf(error_message.data(), error_message.size(), "%s", error.what());
+    rostrum_set_error_message(error.what());
     const auto* call_error = dynamic_cast<const CallError*>(&error);
     return call_error == nullptr ? ROSTRUM_IO_ERROR : static_cast<rostrum_status>(call_error->code);
   }
@@ -38,9 +39,33 @@ void StoreVersion(Result<VersionInfo> info, int64_t* version) {
   if (version != nullptr) *version = info->version;
 }
 
+Status MakeStaleHandleError(const char* parameter) {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "{} has been freed, closed or reused, possibly through a copy of it", parameter);
+}
+
+// Returns a pointer that is not null, or the value behind an opaque handle.
+template <typename T>
+auto RequireArgument(const char* parameter, T* pointer) {
+  RequirePointer(parameter, pointer);
+  if constexpr (requires { typename T::Value; }) {
+    if (auto value = FindHandle(pointer)) return value;
+    throw CallError(MakeStaleHandleError(parameter));
+  } else {
+    return pointer;
+  }
+}
+
+template <typename Source>
+rostrum_object* CreateObject(Source source) {
+  const auto object = std::make_shared<OwnedObject>(std::move(source));
+  object->set_id(HandleTable<OwnedObject>::GetInstance().Insert(object));
+  return object.get();
+}
+
 }  // namespace
 
-#define REQUIRE(parameter) RequirePointer(#parameter, parameter)
+#define REQUIRE(parameter) RequireArgument(#parameter, parameter)
 
 // Functions with C linkage are the same in every namespace.
 extern "C" {
@@ -48,18 +73,26 @@ extern "C" {
 
 const char* rostrum_get_error_message() { return error_message.data(); }
 
+void rostrum_set_error_message(const char* message) {
+  std::snprintf(error_message.data(), error_message.size(), "%s",
+                message == nullptr ? "" : message);
+}
+
 rostrum_status rostrum_connect(const char* space, const char* node, double timeout,
                                rostrum_client** client) {
   return RunCall([&] {
     REQUIRE(client);
-    *client = new rostrum_client{Unwrap(
-        Client::Connect({ToOptionalText(space), ToOptionalText(node)}, ToCallOptions(timeout)))};
+    *client = CreateHandle<rostrum_client>(Unwrap(
+        Client::Connect({ToOptionalText(space), ToOptionalText(node)}, ToCallOptions(timeout))));
   });
 }
 
 void rostrum_close_client(rostrum_client* client) {
-  if (client != nullptr) RunCall([&] { client->Close(); });
-  delete client;
+  if (const auto value = RemoveHandle(client)) RunCall([&] { value->Close(); });
+}
+
+rostrum_status rostrum_flush_puts(rostrum_client* client, double timeout) {
+  return RunCall([&] { Unwrap(REQUIRE(client)->Flush(ToCallOptions(timeout))); });
 }
 
 rostrum_status rostrum_create_stream(rostrum_client* client, const char* stream,
@@ -120,8 +153,8 @@ rostrum_status rostrum_put_async(rostrum_client* client, const char* name,
                                  double timeout, rostrum_future** future) {
   return RunCall([&] {
     REQUIRE(future);
-    *future = new rostrum_future{Unwrap(REQUIRE(client)->PutAsync(
-        REQUIRE(name), ToPayload(payload), ToPutOptions(options), ToCallOptions(timeout)))};
+    *future = CreateHandle<rostrum_future>(Unwrap(REQUIRE(client)->PutAsync(
+        REQUIRE(name), ToPayload(payload), ToPutOptions(options), ToCallOptions(timeout))));
   });
 }
 
@@ -129,7 +162,7 @@ rostrum_status rostrum_wait_for_future(rostrum_future* future, double timeout, i
   return RunCall([&] { StoreVersion(REQUIRE(future)->Wait(ToCallOptions(timeout)), version); });
 }
 
-void rostrum_free_future(rostrum_future* future) { delete future; }
+void rostrum_free_future(rostrum_future* future) { RemoveHandle(future); }
 
 rostrum_status rostrum_allocate(rostrum_client* client, const char* name,
                                 const rostrum_array* layout, const rostrum_put_options* options,
@@ -137,9 +170,9 @@ rostrum_status rostrum_allocate(rostrum_client* client, const char* name,
   return RunCall([&] {
     REQUIRE(writer);
     REQUIRE(data);
-    *writer = new rostrum_writer{Unwrap(REQUIRE(client)->Allocate(
-        REQUIRE(name), ToArrayView(layout), ToPutOptions(options), ToCallOptions(timeout)))};
-    *data = (*writer)->GetData().data();
+    *writer = CreateHandle<rostrum_writer>(Unwrap(REQUIRE(client)->Allocate(
+        REQUIRE(name), ToArrayView(layout), ToPutOptions(options), ToCallOptions(timeout))));
+    *data = FindHandle(*writer)->GetData().data();
   });
 }
 
@@ -147,14 +180,14 @@ rostrum_status rostrum_commit_writer(rostrum_writer* writer, double timeout, int
   return RunCall([&] { StoreVersion(REQUIRE(writer)->Commit(ToCallOptions(timeout)), version); });
 }
 
-void rostrum_free_writer(rostrum_writer* writer) { delete writer; }
+void rostrum_free_writer(rostrum_writer* writer) { RemoveHandle(writer); }
 
 rostrum_status rostrum_get(rostrum_client* client, const char* name,
                            const rostrum_get_options* options, double timeout,
                            rostrum_object** object) {
   return RunCall([&] {
     REQUIRE(object);
-    *object = new OwnedObject(
+    *object = CreateObject(
         Unwrap(REQUIRE(client)->Get(REQUIRE(name), ToGetOptions(options), ToCallOptions(timeout))));
   });
 }
@@ -164,7 +197,7 @@ rostrum_status rostrum_stat(rostrum_client* client, const char* name,
                             rostrum_object** object) {
   return RunCall([&] {
     REQUIRE(object);
-    *object = new OwnedObject(Object{Unwrap(REQUIRE(client)->Stat(
+    *object = CreateObject(Object{Unwrap(REQUIRE(client)->Stat(
         REQUIRE(name), ToGetOptions(options).selector, ToCallOptions(timeout)))});
   });
 }
@@ -187,13 +220,31 @@ rostrum_status rostrum_copy_array(const rostrum_array* array, const rostrum_arra
   return RunCall([&] { Unwrap(client::CopyArray(ToArrayView(array), ToArrayView(REQUIRE(out)))); });
 }
 
-void rostrum_free_object(rostrum_object* object) { delete static_cast<OwnedObject*>(object); }
+void rostrum_free_object(rostrum_object* object) {
+  HandleTable<OwnedObject>::GetInstance().Remove(rostrum_get_object_id(object));
+}
+
+rostrum_status rostrum_share_object(const rostrum_object* object, rostrum_object** copy) {
+  return RunCall([&] {
+    REQUIRE(copy);
+    *copy = CreateObject(static_cast<const OwnedObject*>(REQUIRE(object))->event());
+  });
+}
+
+int64_t rostrum_get_object_id(const rostrum_object* object) {
+  return object == nullptr ? 0 : static_cast<const OwnedObject*>(object)->id();
+}
+
+rostrum_object* rostrum_find_object(int64_t id) {
+  return HandleTable<OwnedObject>::GetInstance().Find(id).get();
+}
 
 rostrum_status rostrum_list(rostrum_client* client, const char* pattern,
                             rostrum_name_iterator** iterator) {
   return RunCall([&] {
     REQUIRE(iterator);
-    *iterator = new rostrum_name_iterator{Unwrap(REQUIRE(client)->List(REQUIRE(pattern)))};
+    *iterator =
+        CreateHandle<rostrum_name_iterator>(Unwrap(REQUIRE(client)->List(REQUIRE(pattern))));
   });
 }
 
@@ -203,20 +254,20 @@ rostrum_status rostrum_get_next_name(rostrum_name_iterator* iterator, double tim
     REQUIRE(object);
     const std::optional<VersionInfo> info =
         Unwrap(REQUIRE(iterator)->GetNext(ToCallOptions(timeout)));
-    *object = info ? new OwnedObject(Object{*info}) : nullptr;
+    *object = info ? CreateObject(Object{*info}) : nullptr;
   });
 }
 
-void rostrum_free_name_iterator(rostrum_name_iterator* iterator) { delete iterator; }
+void rostrum_free_name_iterator(rostrum_name_iterator* iterator) { RemoveHandle(iterator); }
 
 rostrum_status rostrum_subscribe(rostrum_client* client, const char* const* patterns,
                                  uint64_t pattern_count, const rostrum_subscribe_options* options,
                                  double timeout, rostrum_subscription** subscription) {
   return RunCall([&] {
     REQUIRE(subscription);
-    *subscription = new rostrum_subscription{
+    *subscription = CreateHandle<rostrum_subscription>(
         Unwrap(REQUIRE(client)->Subscribe(ToTexts("patterns", patterns, pattern_count),
-                                          ToSubscribeOptions(options), ToCallOptions(timeout)))};
+                                          ToSubscribeOptions(options), ToCallOptions(timeout))));
   });
 }
 
@@ -225,12 +276,13 @@ rostrum_status rostrum_poll_event(rostrum_subscription* subscription, double tim
   return RunCall([&] {
     REQUIRE(event);
     std::optional<Event> next = Unwrap(REQUIRE(subscription)->Poll(ToCallOptions(timeout)));
-    *event = next ? new OwnedObject(*std::move(next)) : nullptr;
+    *event = next ? CreateObject(*std::move(next)) : nullptr;
   });
 }
 
 int rostrum_has_subscription_ended(const rostrum_subscription* subscription) {
-  return subscription == nullptr || subscription->HasEnded() ? 1 : 0;
+  const auto value = FindHandle(subscription);
+  return value == nullptr || value->HasEnded() ? 1 : 0;
 }
 
 rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostrum_object* event,
@@ -242,8 +294,7 @@ rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostr
 }
 
 void rostrum_close_subscription(rostrum_subscription* subscription) {
-  if (subscription != nullptr) RunCall([&] { subscription->Close(); });
-  delete subscription;
+  if (const auto value = RemoveHandle(subscription)) RunCall([&] { value->Close(); });
 }
 
 rostrum_status rostrum_ack(rostrum_client* client, const char* name, int64_t version,

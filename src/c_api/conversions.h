@@ -63,8 +63,11 @@ class OwnedObject : public rostrum_object {
   OwnedObject& operator=(const OwnedObject&) = delete;
 
   const Event& event() const { return event_; }
+  int64_t id() const { return id_; }
+  void set_id(int64_t id) { id_ = id; }
 
  private:
+  int64_t id_ = 0;
   Event event_;
   std::vector<rostrum_array> arrays_;
 };

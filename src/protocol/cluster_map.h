@@ -96,8 +96,8 @@ struct ClusterMap {
   std::vector<GroupPlacement> shards;  // Indexed by GroupId. The count never changes.
   std::map<std::string, StreamEntry, std::less<>> streams;
   SpacePhase phase = SpacePhase::kRunning;
-  Epoch phase_epoch{};         // The epoch at which `phase` last changed; 0 if it never has.
-  uint32_t feature_level = 1;  // Of the latest release that has led the controller.
+  Epoch phase_epoch{};               // The epoch at which `phase` last changed; 0 if it never has.
+  uint32_t feature_level = 1;        // Of the latest release that has led the controller.
   Epoch forgotten_deletion_epoch{};  // Of the latest deletion whose entry has left `streams`.
 
   bool operator==(const ClusterMap&) const = default;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "client/runs.h"
 #include "base/scope_exit.h"
+#include "client/runs.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/names.h"
 

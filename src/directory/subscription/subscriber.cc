@@ -166,7 +166,8 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     state.position = event->last_version;
     state.is_claimed = state.rate != 0;
     batch.events.push_back({event->kind, name, event->version, event->last_version,
-                            std::move(event->record), state.rate, step, source_.GetAppliedMap().epoch});
+                            std::move(event->record), state.rate, step,
+                            source_.GetAppliedMap().epoch});
     batch_cost += batch.events.back().GetCost();
   }
   return state.position >= source_.GetLatestVersion(name);
