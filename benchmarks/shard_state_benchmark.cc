@@ -104,13 +104,13 @@ class ShardWorkload {
   }
 
   void RepairVersions() {
-    for (const VersionId id : state_.replicas().ListDegradedVersions()) {
+    for (const VersionId id : ListDegradedVersions()) {
       const VersionRow& row = state_.catalog().GetVersion(id);
       const NodeId source = row.replicas[row.replicas[0].IsLive(map_) ? 0 : 1].node;
       Apply(OfferReplicasRequest{
           .offers = {{row.object, row.checksum, MakeClaimOutsideDomainOf(source)}}});
     }
-    ROSTRUM_CHECK(state_.replicas().ListDegradedVersions().empty());
+    ROSTRUM_CHECK(ListDegradedVersions().empty());
   }
 
   void UpdateStream() {
@@ -135,6 +135,14 @@ class ShardWorkload {
   }
 
  private:
+  std::vector<VersionId> ListDegradedVersions() const {
+    std::vector<VersionId> ids;
+    for (std::optional<VersionId> cursor = VersionId{}; cursor;) {
+      std::ranges::copy(state_.replicas().ScanDegradedVersions(cursor), std::back_inserter(ids));
+    }
+    return ids;
+  }
+
   template <typename Command>
   typename Command::Reply Apply(const Command& command) {
     const Bytes entry = Encode(ShardLogEntry{log_time_, command, kCurrentShardRules});

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "client/get/object_loader.h"
+#include "client/subscription_positions.h"
 
 namespace rostrum::client {
 namespace {
@@ -60,7 +61,7 @@ Status EventStream::Subscribe(CallContext& call) {
 
     CallContext subscribe_call = ExtendForRecovery(call);
     request_.timeout = subscribe_call.GetRemainingTime();
-    const auto reply = CallNode(connection_, request_, subscribe_call);
+    const auto reply = SendSubscription(connection_, request_, subscribe_call);
     ++request_.attempt;
     if (IsConnectionFailure(reply.status(), *connection_)) continue;
     if (reply.code() == ErrorCode::kOutcomeUnknown) {
@@ -136,6 +137,8 @@ Event EventStream::TakeRollbackEvent() {
 }
 
 void EventStream::BufferEvents(Received<session::PollReply> reply) {
+  ForgetPositions(reply.message.finished_positions, request_.positions);
+  finished_positions_.merge(reply.message.finished_positions);
   has_received_all_ = reply.message.has_ended;
   rollbacks_.assign(reply.message.rollbacks.begin(), reply.message.rollbacks.end());
   for (session::EventReply& event : reply.message.events) {

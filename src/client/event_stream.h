@@ -30,6 +30,10 @@ class EventStream {
   bool HasEnded() const { return has_received_all_ && events_.empty(); }
   // Resumes the subscription after every event received, whether or not Poll has returned it.
   const session::SubscribeRequest& request() const { return request_; }
+  // Returns the positions that the stream has forgotten since the last call.
+  session::SubscriptionPositions TakeFinishedPositions() {
+    return std::exchange(finished_positions_, {});
+  }
 
  private:
   struct BufferedEvent {
@@ -54,6 +58,7 @@ class EventStream {
   const std::shared_ptr<Session> session_;
   const bool copy_;
   session::SubscribeRequest request_;
+  session::SubscriptionPositions finished_positions_;
   std::shared_ptr<Connection> connection_;      // Where the latest SubscribeRequest was sent.
   std::optional<ArrivalChecksummer> arrivals_;  // For views on that connection.
   bool is_subscribed_ = false;

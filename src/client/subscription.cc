@@ -5,6 +5,7 @@
 #include "client/client_impl.h"
 #include "client/event_stream.h"
 #include "client/pattern_check.h"
+#include "client/subscription_positions.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -102,6 +103,7 @@ class Subscription::Impl {
         request_.positions[event.name] = event.last_version;
       }
     }
+    client::ForgetPositions(stream->TakeFinishedPositions(), request_.positions);
     if (stream->HasEnded()) has_ended_ = true;
     if (!is_closed_) state_->stream = std::move(stream);
     state_->is_polling = false;

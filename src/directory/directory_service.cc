@@ -25,6 +25,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::LookUpVersion);
     AddRoute(&Shard::AckVersions);
     AddRoute(&Shard::GetStatus);
+    AddRoute(&Shard::ReadChecksum);
     AddRoute(&Shard::AwaitEpoch);
     AddRoute(&Shard::ChargeQuota);
     AddRoute(&Shard::ReadState<ReadClockRequest>);

@@ -16,7 +16,20 @@ constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
 }  // namespace
 
 DropSender::DropSender(const LeaderContext& context) : context_(context) {
-  EnqueueDrops(context.state().claims().ListDrops());
+  tasks_.Spawn(EnqueueInheritedDrops());
+}
+
+Task<> DropSender::EnqueueInheritedDrops() {
+  ClaimLedger::DropTable::Cursor cursor(context_.state().claims().drops());
+  std::vector<DroppedReplica> drops;
+  for (const auto* drop = cursor.ReadNextRow().second; drop != nullptr;
+       drop = cursor.ReadNextRow().second) {
+    drops.push_back(*drop);
+    if (drops.size() < kScanStepSize) continue;
+    EnqueueDrops(std::exchange(drops, {}));
+    co_await Sleep(context_.loop(), Duration::zero());
+  }
+  EnqueueDrops(drops);
 }
 
 void DropSender::EnqueueDrops(const std::vector<DroppedReplica>& drops) {

@@ -21,6 +21,7 @@ class DropSender {
   using Holder = std::pair<NodeId, Incarnation>;
 
   // Runs while `holder` has an entry in `queues_`.
+  Task<> EnqueueInheritedDrops();
   Task<> SendDrops(Holder holder);
   // Runs while `confirmations_` is not empty.
   Task<> CommitConfirmations();

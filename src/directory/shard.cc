@@ -100,6 +100,10 @@ Task<Result<EmptyReply>> Shard::AckVersions(AckRequest request) {
   co_return EmptyReply{};
 }
 
+Task<Result<ReadChecksumRequest::Reply>> Shard::ReadChecksum(ReadChecksumRequest request) {
+  co_return checksummer_.ReadChecksum(*state_, request.log_time);
+}
+
 Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
   Result<ShardStatus> status = co_await ReadState(request);
   if (status.ok() && state_->replicas().HasStaleHealth()) {
@@ -114,6 +118,11 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
     status->voters = group_status.voters;
     status->quorum = {group_status.voter_count, group_status.stalled_nodes};
     if (leader_) status->recipes = leader_->recipes().ListRecipes();
+    for (const NodeId voter : status->voters) {
+      if (leader_ && leader_->checksums().divergent_voters().contains(voter)) {
+        status->divergent_voters.push_back(voter);
+      }
+    }
     status->usage = {state_->catalog().memory_bytes() + state_->lineage().memory_bytes(),
                      snapshot_count_, is_taking_snapshot_};
   }
@@ -174,6 +183,7 @@ Bytes Shard::Apply(ByteView command) {
   const ShardLogEntry entry = DecodeEntry(command);
   const bool was_sweeping = state_->IsSweeping();
   Bytes reply = state_->ApplyEntry(entry);
+  if (std::holds_alternative<ChecksumCommand>(entry.command)) checksummer_.StartChecksum(state_);
   ScheduleHealthRefresh();
   if (!leader_) return reply;
 
@@ -196,14 +206,14 @@ std::unique_ptr<raft::SnapshotSource> Shard::BeginSnapshot() {
 
 std::unique_ptr<raft::SnapshotSink> Shard::BeginRestore() {
   ROSTRUM_CHECK(!leader_);
-  const auto decode_part = [](ByteView part, std::unique_ptr<ShardState>& state) {
+  const auto decode_part = [](ByteView part, std::shared_ptr<ShardState>& state) {
     return ShardRestorer::RestorePart(part, *state);
   };
-  const auto apply_command = [](ByteView command, std::unique_ptr<ShardState>& state) {
+  const auto apply_command = [](ByteView command, std::shared_ptr<ShardState>& state) {
     state->ApplyEntry(DecodeEntry(command));
   };
-  return std::make_unique<raft::SwappingSnapshotSink<std::unique_ptr<ShardState>>>(
-      state_, decode_part, std::make_unique<ShardState>(), apply_command);
+  return std::make_unique<raft::SwappingSnapshotSink<std::shared_ptr<ShardState>>>(
+      state_, decode_part, std::make_shared<ShardState>(), apply_command);
 }
 
 void Shard::OnLeadershipStarted(raft::Term term) {

@@ -71,6 +71,7 @@ class Shard : public raft::StateMachine {
   Task<Result<EmptyReply>> ChargeQuota(ChargeQuotaRequest request);
   Task<Result<CommitReply>> CommitVersion(CommitRequest request);
   Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
+  Task<Result<ReadChecksumRequest::Reply>> ReadChecksum(ReadChecksumRequest request);
   Task<Result<EmptyReply>> AckVersions(AckRequest request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);
   Task<Result<EmptyReply>> AwaitEpoch(const AwaitEpochRequest& request);
@@ -102,7 +103,9 @@ class Shard : public raft::StateMachine {
   ClusterView& view_;
   SubscriptionService& subscription_service_;
   LeaderAnnouncer announce_leader_;
-  std::unique_ptr<ShardState> state_ = std::make_unique<ShardState>();
+  // Shared with `checksummer_`, because a restore can replace it at any time.
+  std::shared_ptr<ShardState> state_ = std::make_shared<ShardState>();
+  StateChecksummer checksummer_{rpc_.loop()};
   uint64_t snapshot_count_ = 0;
   bool is_taking_snapshot_ = false;
   Notifier map_applied_;

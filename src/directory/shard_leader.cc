@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "directory/state/map_update.h"
+#include "directory/state/name_reclamation.h"
 
 namespace rostrum {
 namespace {
@@ -14,7 +15,8 @@ constexpr Duration kMaxTickInterval = std::chrono::seconds(5);
 
 // Returns the log time at which an otherwise idle shard needs an entry, or Duration::max().
 Duration GetNextTickTime(const ShardState& state) {
-  if (state.IsSweeping() || !state.replicas().surplus_versions().empty()) return state.time();
+  if (state.IsSweeping() || NeedsReclamation(state) || !state.replicas().surplus_versions().empty())
+    return state.time();
   const std::optional<Duration> deadline = state.GetNextDeadline();
   if (!deadline) return Duration::max();
   return std::clamp(*deadline, state.time() + kMinTickInterval, state.time() + kMaxTickInterval);
@@ -26,6 +28,7 @@ TickCommand MakeTick(const ShardState& state) {
     tick.surplus_objects.push_back(state.catalog().GetVersion(id).object);
     if (tick.surplus_objects.size() == kScanStepSize) break;
   }
+  PlanReclamation(state, tick);
   return tick;
 }
 
@@ -36,7 +39,7 @@ ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subs
       reader_(context.state()),
       subscriptions_(subscription_service.ServeShard(context.shard(), reader_, context.group())),
       deadline_changed_(context.loop()) {
-  HandleDegradedVersions(context.state().replicas().ListDegradedVersions());
+  tasks_.Spawn(ScanDegradedVersions());
   pin_resolver_.OnStateChanged();
   tasks_.Spawn(ProposeMapUpdates());
   tasks_.Spawn(ProposeTicks());
@@ -75,6 +78,15 @@ void ShardLeader::HandleDegradedVersions(const std::vector<VersionId>& ids) {
     } else {
       repair_scheduler_.EnqueueVersion(id);
     }
+  }
+}
+
+// A version that degrades during the scan arrives as an effect.
+Task<> ShardLeader::ScanDegradedVersions() {
+  const ReplicaTracker& replicas = context_.state().replicas();
+  for (std::optional<VersionId> cursor = VersionId{}; cursor;) {
+    HandleDegradedVersions(replicas.ScanDegradedVersions(cursor));
+    co_await Sleep(context_.loop(), Duration::zero());
   }
 }
 

@@ -14,6 +14,7 @@
 #include "directory/repair/repair_scheduler.h"
 #include "directory/runs/leader/run_service.h"
 #include "directory/state/shard_reader.h"
+#include "directory/state_checksums.h"
 #include "directory/subscription/subscription_service.h"
 
 namespace rostrum {
@@ -26,6 +27,7 @@ class ShardLeader {
   const LeaderContext& context() const { return context_; }
   ShardSubscriptions& subscriptions() { return *subscriptions_; }
   RecipeRegistry& recipes() { return recipes_; }
+  const ChecksumMonitor& checksums() const { return checksums_; }
   QuotaLedger& quotas() { return quotas_; }
   RunService& runs() { return runs_; }
 
@@ -50,6 +52,7 @@ class ShardLeader {
   }
 
   void HandleDegradedVersions(const std::vector<VersionId>& ids);
+  Task<> ScanDegradedVersions();
   Task<> ProposeMapUpdates();
   Task<> ProposeTicks();
 
@@ -65,6 +68,7 @@ class ShardLeader {
   Regenerator regenerator_{context_, leaders_};
   RecipeRegistry recipes_{context_};
   QuotaLedger quotas_{context_, leaders_};
+  ChecksumMonitor checksums_{context_};
   RunService runs_{context_, leaders_};
   // The log time until which ProposeTicks sleeps, unless it is notified.
   Duration next_tick_time_ = Duration::max();

@@ -306,6 +306,17 @@ struct SubscribeRequest {
   Duration timeout{};
   RollbackPositions rollback_positions;  // To resume.
   bool complete_steps = false;
+  bool has_more_positions = false;  // The resumption continues with AddPositionsRequest.
+};
+
+// The next page of a resumed subscription's positions. Events flow after the last page.
+struct AddPositionsRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.AddPositions"};
+  using Reply = EmptyReply;
+
+  SubscriptionId subscription{};
+  SubscriptionPositions positions;
+  bool has_more_positions = false;
 };
 
 struct EventReply {
@@ -322,6 +333,7 @@ struct PollReply {
   std::vector<EventReply> events;        // Empty at the timeout. The node sends each event once.
   bool has_ended = false;                // No event follows these.
   std::vector<RollbackEvent> rollbacks;  // If there are any, there is no other event.
+  SubscriptionPositions finished_positions;  // See EventBatch.
 };
 
 // A subscription has at most one outstanding poll.

@@ -126,7 +126,9 @@ struct EventBatch {
   std::map<std::string, Version> releases;
   ByteRate shard_load = 0;  // The member's load from this shard.
   ShardProgress progress = ShardProgress::kOpen;
-  bool holds_unacknowledged = false;     // One of the member's names has an unacknowledged version.
+  bool holds_unacknowledged = false;  // One of the member's names has an unacknowledged version.
+  // The group's acknowledgements cover these positions, so the node and the client forget them.
+  std::map<std::string, Version> finished_positions;
   std::vector<RollbackEvent> rollbacks;  // Those after `rollback_positions`, in order.
   std::vector<VersionRecord>
       upcoming_versions;  // Their events follow once their steps are complete.

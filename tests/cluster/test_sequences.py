@@ -64,9 +64,12 @@ def test_reused_integer_sequence_with_a_new_step_is_no_repeat(client, stream):
         client.put(stream, b"x", step=100, sequence=1)
 
 
-def test_rollback_forgets_integer_sequences(client, stream):
+@pytest.mark.parametrize("retired_versions", [[], [2], [2, 3]])
+def test_rollback_forgets_integer_sequences(client, stream, retired_versions):
     for step in (100, 200, 300):
         client.put(f"{stream}/0", b"abandoned", step=step, sequence=step)
+    for version in retired_versions:
+        client.retire(f"{stream}/0", version)
     client.retire_after_step(f"{stream}/*", 100)
     for step in (200, 300):
         client.put(f"{stream}/0", b"repeated", step=step, sequence=step)

@@ -60,6 +60,45 @@ std::optional<NameId> Catalog::FindName(std::string_view name) const {
   return id && IsNameDeleted(*id) ? std::nullopt : id;
 }
 
+std::optional<NameId> Catalog::ReadName(std::string_view name) const {
+  if (const std::optional<NameId> id = FindName(name)) return id;
+  std::optional<NameRow> row = reclaimed_names_.FindRow(name);
+  if (!row) return std::nullopt;
+  reclaimed_row_ = std::move(*row);
+  return kReclaimedName;
+}
+
+std::optional<NameId> Catalog::FindNameForUpdate(std::string_view name) {
+  if (const std::optional<NameId> id = FindName(name)) return id;
+  std::optional<NameRow> row = reclaimed_names_.TakeRow(name);
+  return row ? std::optional(AddNameRow(std::move(*row))) : std::nullopt;
+}
+
+void Catalog::VisitAllNames(std::string_view pattern, std::string_view start_after,
+                            const std::function<bool(std::string_view)>& visit) const {
+  bool is_stopped = false;
+  std::optional<std::string_view> next_row_name = "";  // Empty after the last row.
+  const auto visit_rows_before = [&](std::optional<std::string_view> end_name) {
+    if (!next_row_name || (end_name && end_name < next_row_name)) return;
+    next_row_name.reset();
+    VisitNames(pattern, start_after, [&](NameId id) {
+      if (end_name && end_name < GetName(id).name()) {
+        next_row_name = GetName(id).name();
+        return false;
+      }
+      start_after = GetName(id).name();
+      is_stopped = !visit(start_after);
+      return !is_stopped;
+    });
+  };
+  reclaimed_names_.VisitNames(pattern, start_after, [&](std::string_view name) {
+    visit_rows_before(name);
+    is_stopped = is_stopped || !visit(name);
+    return !is_stopped;
+  });
+  if (!is_stopped) visit_rows_before(std::nullopt);
+}
+
 void Catalog::VisitNames(std::string_view pattern, std::string_view start_after,
                          const std::function<bool(NameId)>& visit) const {
   sorted_names_.VisitIds(std::max(GetPatternPrefix(pattern), start_after), [&](NameId id) {
@@ -87,8 +126,13 @@ std::optional<VersionId> Catalog::FindVersion(NameId name, Version version) cons
 }
 
 NameId Catalog::AddName(std::string_view name) {
-  const std::string stream(GetStreamName(name));
-  const NameId id = names_.InsertRow({.text = {name.data(), name.size()}});
+  return AddNameRow({.text = {name.data(), name.size()}});
+}
+
+NameId Catalog::AddNameRow(NameRow row) {
+  const std::string stream(GetStreamName(row.name()));
+  row.reclaim_count = reclaimed_names_.header().reclaim_count;
+  const NameId id = names_.InsertRow(std::move(row));
   // The key is above the deletions of `stream`, and below those of every later stream.
   auto deletion = deleted_names_.lower_bound({stream + '\0', Epoch{}});
   if (deletion != deleted_names_.begin() && (--deletion)->first.stream == stream) {
@@ -104,7 +148,31 @@ void Catalog::SetOrigin(NameId id, uint64_t origin) {
   origins_.highest = std::max(origins_.highest, origin);
 }
 
+void Catalog::ReclaimName(NameId id) {
+  if (!GetVersions(id).empty() || reclaimed_names_.IsBeingDeleted(GetName(id).name())) return;
+  NameRow row = GetName(id);
+  sorted_names_.EraseId(id);
+  hashed_names_.EraseId(id);
+  EraseName(id);
+  row.put_horizon = 0;
+  row.reclaim_count = 0;
+  if (row.details.size() > 0) row.details.GetMutableValue().previous_deletion_epoch = {};
+  reclaimed_names_.AddRow(std::move(row));
+}
+
+void Catalog::MarkIfIdle(NameId id) {
+  // A row with many sources would hardly shrink, and would slow every access to its block.
+  constexpr size_t kMaxSourceCount = 64;
+  const NameDetails& details = GetName(id).details.GetValue();
+  if (GetVersions(id).empty() && !details.is_detached &&
+      details.event_sequences->entries.size() <= kMaxSourceCount) {
+    idle_names_.InsertId(id);
+  }
+}
+
 bool Catalog::DeleteNames(const std::string& stream, Epoch epoch) {
+  reclaimed_names_.DeleteStream(stream);
+  origins_.highest_deleted = origins_.highest;
   constexpr char kSeparatorSuccessor = '/' + 1;
   SortedNameSet names = sorted_names_.ExtractRange(stream + '/', stream + kSeparatorSuccessor);
   if (const std::optional<NameId> id = FindName(stream)) {
@@ -112,7 +180,6 @@ bool Catalog::DeleteNames(const std::string& stream, Epoch epoch) {
     names.InsertId(*id);
   }
   if (names.size() == 0) return false;
-  origins_.highest_deleted = origins_.highest;
   step_index_.DeleteStream(stream);
   deleted_names_.emplace(StreamDeletion{stream, epoch}, std::move(names));
   return true;
@@ -145,6 +212,7 @@ std::optional<StreamDeletion> Catalog::FindDeletion(NameId id) const {
 
 void Catalog::EraseName(NameId id) {
   version_index_.EraseName(id);
+  idle_names_.EraseId(id);
   memory_bytes_ -= EstimateMemory(names_.EraseRow(id));
 }
 
@@ -180,7 +248,8 @@ void Catalog::SupersedeStep(VersionId id) {
 
 void Catalog::DetachVersion(VersionId id) {
   RemoveFromName(id);
-  const NameId name = names_.InsertRow({.text = GetNameOf(id).text});
+  const NameId name = names_.InsertRow(
+      {.text = GetNameOf(id).text, .reclaim_count = reclaimed_names_.header().reclaim_count});
   GetMutableName(name).details.GetMutableValue().is_detached = true;
   IndexName(name);
   VersionRow& row = GetMutableVersion(id);
@@ -247,7 +316,7 @@ void Catalog::ForgetSequence(VersionId id) {
   if (row.sequence.size() == 0) return;
   const Sequence sequence(row.sequence->source, row.sequence->number);
   if (sequence.source.id == 0) {
-    GetMutableName(row.name).sequences.Erase(sequence.number);
+    GetMutableName(row.name).sequences.EraseRange(sequence.number, sequence.number);
   } else {
     UpdateEventSequences(row.name, [&](EventSequenceSet& set) { set.Erase(sequence); });
   }
@@ -266,6 +335,7 @@ void Catalog::RemoveFromName(VersionId id) {
   version_index_.RemoveVersion(id);
   UnindexStep(id);
   CountVersion(id, -1);
+  MarkIfIdle(row.name);
   IndexReturnedVersion(id, /*is_readable=*/false);
   if (GetName(row.name).details->lost_acknowledgements.contains(row.version)) {
     GetMutableName(row.name).details.GetMutableValue().lost_acknowledgements.erase(row.version);
@@ -298,6 +368,7 @@ bool Catalog::RestoreVersion(VersionId id, VersionRow row) {
 
 bool Catalog::IndexName(NameId id) {
   version_index_.AddName(id);
+  MarkIfIdle(id);
   memory_bytes_ += EstimateMemory(GetName(id));
   if (GetName(id).details->is_detached) return true;
   if (const auto deletion = FindDeletion(id)) return deleted_names_.at(*deletion).InsertId(id);
@@ -319,6 +390,7 @@ void Catalog::UnindexStep(VersionId id) {
 bool Catalog::IndexObject(VersionId id) {
   memory_bytes_ += EstimateMemory(GetVersion(id));
   CountVersion(id, 1);
+  idle_names_.EraseId(GetVersion(id).name);
   IndexReturnedVersion(id, !GetVersion(id).is_lost);
   return objects_.InsertId(id);
 }

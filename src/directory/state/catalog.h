@@ -14,6 +14,7 @@
 #include "directory/runs/state/step_index.h"
 #include "directory/state/catalog_rows.h"
 #include "directory/state/hash_index.h"
+#include "directory/state/reclaimed_names.h"
 #include "directory/state/returned_versions.h"
 #include "directory/state/sorted_id_set.h"
 #include "directory/state/version_index.h"
@@ -44,13 +45,19 @@ class Catalog {
   const VersionTable& versions() const { return versions_; }
   const StepIndex& steps() const { return step_index_; }
   // A deterministic estimate that includes the indexes.
-  uint64_t memory_bytes() const { return memory_bytes_; }
+  uint64_t memory_bytes() const { return memory_bytes_ + reclaimed_names_.header().charged_bytes; }
+  const ReclaimedNames& reclaimed_names() const { return reclaimed_names_; }
+  ReclaimedNames& reclaimed_names() { return reclaimed_names_; }
+  // The names without live versions that are worth reclaiming. The set differs between replicas.
+  const SortedIdSet<NameId>& idle_names() const { return idle_names_; }
   const ReturnedVersions& returned_versions() const { return returned_versions_; }
   ReturnedVersions& returned_versions() { return returned_versions_; }
   // Includes the versions of the stream's deleted names, but no detached version.
   uint64_t CountVersions(std::string_view stream) const;
 
-  const NameRow& GetName(NameId id) const { return names_.GetRow(id); }
+  const NameRow& GetName(NameId id) const {
+    return id == kReclaimedName ? reclaimed_row_ : names_.GetRow(id);
+  }
   const VersionRow& GetVersion(VersionId id) const { return versions_.GetRow(id); }
   const NameRow& GetNameOf(VersionId id) const { return GetName(GetVersion(id).name); }
   // The caller must not change the name, object, version, step, attributes, `is_lost`,
@@ -59,6 +66,15 @@ class Catalog {
   VersionRow& GetMutableVersion(VersionId id) { return versions_.GetMutableRow(id); }
   VersionRecord MakeRecord(VersionId id) const;
 
+  // Also finds a reclaimed name. Its id is valid only for reading, and until the next call.
+  std::optional<NameId> ReadName(std::string_view name) const;
+  // Also finds a reclaimed name, which gets a row again.
+  std::optional<NameId> FindNameForUpdate(std::string_view name);
+  // Like VisitNames, with the reclaimed names. `pattern` must be within one stream.
+  void VisitAllNames(std::string_view pattern, std::string_view start_after,
+                     const std::function<bool(std::string_view)>& visit) const;
+
+  // These three omit the reclaimed names, which have no live version.
   std::optional<NameId> FindName(std::string_view name) const;
   // Visits the matching names after `start_after` in order, until `visit` returns false.
   void VisitNames(std::string_view pattern, std::string_view start_after,
@@ -70,10 +86,12 @@ class Catalog {
   // These two results are invalid once a version of `name` is added or removed.
   // Returns the live versions in `range`, in version order.
   std::span<const VersionId> GetVersions(NameId name, VersionRange range = {}) const {
+    if (name == kReclaimedName) return {};
     return version_index_.GetVersions(name, range);
   }
   // Returns the live versions with a current step of at most `max_step`, in step order.
   std::span<const VersionId> GetVersionsByStep(NameId name, int64_t max_step) const {
+    if (name == kReclaimedName) return {};
     return version_index_.GetVersionsByStep(name, max_step);
   }
 
@@ -83,9 +101,11 @@ class Catalog {
     SetOrigin(id, std::max(time_ms, origins_.highest_deleted + 1));
   }
   void SetOrigin(NameId id, uint64_t origin);
+  // Moves the row, without its `put_horizon`, to the reclaimed names, unless it has a live version.
+  void ReclaimName(NameId id);
   // Hides the stream's names from FindName and VisitNames without visiting them. Their rows and
   // versions stay until they are erased. `epoch` must exceed that of the stream's last deletion.
-  // Returns false if the stream has no name.
+  // Returns false if the stream has no name with a row.
   bool DeleteNames(const std::string& stream, Epoch epoch);
   bool IsNameDeleted(NameId id) const { return FindDeletion(id).has_value(); }
   // Every replica returns the deleted names in the same order.
@@ -122,6 +142,8 @@ class Catalog {
   void FinishRestore() { version_index_.FinishRestore(); }
 
  private:
+  static constexpr NameId kReclaimedName{NameTable::kMaxRowCount};
+
   struct NameKey {
     std::string_view operator()(NameId id) const { return names->GetRow(id).name(); }
 
@@ -137,7 +159,9 @@ class Catalog {
   using SortedNameSet = SortedIdSet<NameId, NameKey>;
 
   std::optional<StreamDeletion> FindDeletion(NameId id) const;
+  NameId AddNameRow(NameRow row);
   void EraseName(NameId id);
+  void MarkIfIdle(NameId id);
   bool IndexName(NameId id);
   bool IndexObject(VersionId id);
   void IndexStep(VersionId id);
@@ -154,6 +178,9 @@ class Catalog {
   VersionIndex version_index_{versions_};
   StepIndex step_index_;
   HashIndex<VersionId, ObjectKey> objects_{ObjectKey{&versions_}};
+  SortedIdSet<NameId> idle_names_;
+  ReclaimedNames reclaimed_names_;
+  mutable NameRow reclaimed_row_;  // The row of kReclaimedName.
   ReturnedVersions returned_versions_;
   PartitionedMap<uint64_t, uint64_t> version_counts_;  // By the hash of the stream.
   Origins origins_;

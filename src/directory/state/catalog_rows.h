@@ -49,6 +49,9 @@ struct NameRow {
   // About the time of the name's first put, in milliseconds since 1970. It exceeds the origin of
   // every name that had been deleted by then.
   uint64_t origin = 0;
+  // ReclaimedNames::Header::reclaim_count when the row was added, so it differs from that of a
+  // reclaimed row with the same id.
+  uint32_t reclaim_count = 0;
 
   std::string_view name() const { return {text.data(), text.size()}; }
   // Returns the highest version that was not rolled back and has `newer_count` such versions above

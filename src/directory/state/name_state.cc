@@ -53,7 +53,8 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
                              const ListNameStatesRequest& request) {
   NameStatePage page{.epoch = map.epoch, .stream = map.GetStream(request.pattern)};
   size_t version_count = 0;
-  catalog.VisitNames(request.pattern, request.start_after, [&](NameId name) {
+  catalog.VisitAllNames(request.pattern, request.start_after, [&](std::string_view text) {
+    const NameId name = catalog.ReadName(text).value();
     page.names.push_back(DescribeName(catalog, name));
     version_count += catalog.GetVersions(name).size();
     page.has_more = page.names.size() == kMaxPageNames || version_count >= kMaxPageVersions;
@@ -68,7 +69,7 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
     return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the import",
                      request.name);
   }
-  const std::optional<NameId> existing = catalog.FindName(request.name);
+  const std::optional<NameId> existing = catalog.FindNameForUpdate(request.name);
   const Version version = existing ? catalog.GetName(*existing).latest_version : 0;
   if (version != request.expected_version && version != request.latest_version) {
     return MakeError(ErrorCode::kAlreadyExists,

@@ -56,16 +56,18 @@ bool NumberHistory::IsValid() const {
   return true;
 }
 
-void NumberHistory::Erase(uint64_t number) {
+void NumberHistory::EraseRange(uint64_t first, uint64_t last) {
   std::vector<Run> runs;
   for (size_t index = 0; index < GetRunCount(); ++index) {
     const Run run = GetRun(*this, index);
-    if (!run.Contains(number)) {
-      runs.push_back(run);
-      continue;
+    const auto round_down = [&](uint64_t bound) {
+      return bound >= run.last ? run.last : bound - (bound - run.first) % run.stride;
+    };
+    if (run.first < first) runs.push_back({run.first, round_down(first - 1), run.stride});
+    if (run.last > last) {
+      runs.push_back(
+          {run.first > last ? run.first : round_down(last) + run.stride, run.last, run.stride});
     }
-    if (run.first < number) runs.push_back({run.first, number - run.stride, run.stride});
-    if (number < run.last) runs.push_back({number + run.stride, run.last, run.stride});
   }
   words.clear();
   for (const Run& run : std::span(runs).last(std::min(runs.size(), kMaxRunCount))) {

@@ -26,7 +26,8 @@ struct NumberHistory {
   bool IsValid() const;
 
   void Append(uint64_t number);
-  void Erase(uint64_t number);
+  // Erases the numbers from `first` to `last`.
+  void EraseRange(uint64_t first, uint64_t last);
 };
 
 }  // namespace rostrum

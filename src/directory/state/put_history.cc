@@ -54,6 +54,7 @@ void PutHistory::AddRefusal(PutId put, std::string_view name, std::optional<Name
 
 void PutHistory::AppendRow(Row row, ClientId client, Duration now) {
   if (rules_ >= ShardRules::kRelease2) row.client = client;
+  if (row.name != kNoName) row.reclaim_count = catalog_.GetName(row.name).reclaim_count;
   header_.newest_time_ms = now / std::chrono::milliseconds(1);
   row.time_ms = static_cast<uint32_t>(header_.newest_time_ms);
   const RowId id = rows_.GetEndId();
@@ -67,6 +68,10 @@ void PutHistory::AppendRow(Row row, ClientId client, Duration now) {
 void PutHistory::ShareHorizons() {
   header_.shared_horizon = header_.max_horizon;
   header_.put_count_at_deletion = header_.evicted_count + rows_.size();
+}
+
+void PutHistory::ShareHorizon(NameId name) {
+  header_.shared_horizon = std::max(header_.shared_horizon, catalog_.GetName(name).put_horizon);
 }
 
 std::optional<Duration> PutHistory::GetNextEvictionTime() const {
@@ -84,8 +89,9 @@ void PutHistory::EvictPuts(Duration now, size_t max_count) {
     const RowId id = rows_.front_id();
     if (newest_rows_.FindId(rows_.GetRow(id).key) == id) newest_rows_.EraseId(id);
     const Row row = rows_.PopRow();
-    const bool has_valid_name =
-        row.name != kNoName && header_.evicted_count >= header_.put_count_at_deletion;
+    const bool has_valid_name = header_.evicted_count >= header_.put_count_at_deletion &&
+                                catalog_.names().Contains(row.name) &&
+                                catalog_.GetName(row.name).reclaim_count == row.reclaim_count;
     uint64_t& horizon =
         has_valid_name ? catalog_.GetMutableName(row.name).put_horizon : header_.shared_horizon;
     horizon = std::max(horizon, row.timestamp);

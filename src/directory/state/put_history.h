@@ -19,7 +19,7 @@ class PutHistory {
   // A put is evicted once it is older than kMinAge and not among the newest kMinPutCount.
   static constexpr size_t kMinPutCount = 16384;
   static constexpr Duration kMinAge = std::chrono::seconds(20);
-  // 10 s at 50,000 commits per second, which is ten failovers, in about 25 MB.
+  // 10 s at 50,000 commits per second, which is ten failovers, in about 35 MB.
   static constexpr size_t kMaxPutCount = 500'000;
   // The puts of a burst expire together, and must not delay the few requests that follow it.
   static constexpr size_t kMaxEvictionsPerRequest = 16;
@@ -39,13 +39,14 @@ class PutHistory {
     uint32_t predecessor_distance = 0;
     ErrorCode refusal = ErrorCode::kOk;  // kOk if the put has committed as `version`.
     ClientId client = ClientHorizons::kUnknownClient;
+    uint32_t reclaim_count = 0;  // Of the row `name`.
   };
   using Queue = SnapshotQueue<RowId, Row>;
 
   struct Header {
     uint64_t evicted_count = 0;
-    // The horizon of deleted names, and of the puts before the last deletion, whose NameId may be
-    // stale. It applies to every name.
+    // The horizon of deleted and reclaimed names, and of the puts before the last deletion, whose
+    // NameId may be stale. It applies to every name.
     uint64_t shared_horizon = 0;
     uint64_t put_count_at_deletion = 0;
     uint64_t max_horizon = 0;     // Of all names.
@@ -69,6 +70,8 @@ class PutHistory {
                   ErrorCode refusal, Duration now);
   // Call when names are deleted, because their horizons are.
   void ShareHorizons();
+  // Call before the name is reclaimed.
+  void ShareHorizon(NameId name);
 
   std::optional<Duration> GetNextEvictionTime() const;
   void EvictPuts(Duration now, size_t max_count);

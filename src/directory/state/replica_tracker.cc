@@ -27,11 +27,16 @@ Protection ReplicaTracker::GetRequiredProtection(VersionId id) const {
   return protection;
 }
 
-std::vector<VersionId> ReplicaTracker::ListDegradedVersions() const {
+std::vector<VersionId> ReplicaTracker::ScanDegradedVersions(
+    std::optional<VersionId>& cursor) const {
+  constexpr size_t kMaxVisitCount = 1 << 18;  // A visit reads one byte.
   std::vector<VersionId> ids;
-  for (uint32_t index = 0; index < health_.size(); ++index) {
+  uint32_t index = ToInteger(cursor.value());
+  const size_t end_index = std::min(health_.size(), index + kMaxVisitCount);
+  for (; index < end_index && ids.size() < kScanStepSize; ++index) {
     if (health_[index] != Health::kProtected) ids.push_back(VersionId{index});
   }
+  cursor = index < health_.size() ? std::optional(VersionId{index}) : std::nullopt;
   return ids;
 }
 

@@ -10,6 +10,7 @@
 #include "directory/state/claim_ledger.h"
 #include "directory/state/shard_effects.h"
 #include "directory/state/stream_counters.h"
+#include "directory/state/version_scan.h"
 
 namespace rostrum {
 
@@ -21,7 +22,7 @@ namespace rostrum {
 // (journal/directory-state.md).
 class ReplicaTracker {
  public:
-  static constexpr size_t kRefreshStepSize = 512;
+  static constexpr size_t kRefreshStepSize = kScanStepSize;
 
   ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimLedger& claims,
                  LineageTable& lineage, StreamCounters& counters, ShardEffects& effects)
@@ -40,7 +41,8 @@ class ReplicaTracker {
   // Returns the part of the promised protection that replicas must provide.
   Protection GetRequiredProtection(VersionId id) const;
   // Uses the recorded health. RefreshHealth reports the remaining versions as effects.
-  std::vector<VersionId> ListDegradedVersions() const;
+  // Runs one step from `cursor` and advances it, or resets it after the last version.
+  std::vector<VersionId> ScanDegradedVersions(std::optional<VersionId>& cursor) const;
   // Omits lost versions, which list their former holders although those have nothing to move.
   size_t CountReplicas(NodeId node) const;
 

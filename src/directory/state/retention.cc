@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace rostrum {
+namespace {
+
+auto& SelectEarlierHeap(auto& first, auto& second) {
+  return first.empty() || (!second.empty() && second.top() < first.top()) ? second : first;
+}
+
+}  // namespace
 
 bool HasRetentionCondition(const StreamOptions& options) {
   return !options.until_consumed.empty() || options.keep_last || options.min_age ||
@@ -89,30 +96,42 @@ void Retention::RecordRollback(VersionId id) {
   versions.InsertRange({row.version, row.version});
 }
 
+// Compaction moves the heap aside, and each later call takes a few of its valid entries back.
 void Retention::ScheduleAgeCheck(VersionId id) {
   constexpr size_t kMinCompactionSize = 65536;
-  PushAgeCheck(id);
-  if (age_checks_.size() < kMinCompactionSize + 2 * catalog_.versions().GetRowCount()) return;
-  age_checks_ = {};
-  for (const NameId name : catalog_.ListNames("*")) {
-    for (const VersionId version : catalog_.GetVersions(name)) PushAgeCheck(version);
+  constexpr int kCompactionStepSize = 4;
+  const std::optional<Duration> time = GetMinAgeTime(id);
+  if (time && *time > age_check_time_) age_checks_.emplace(*time, id);
+  if (uncompacted_checks_.empty() &&
+      age_checks_.size() >= kMinCompactionSize + 2 * catalog_.versions().GetRowCount()) {
+    std::swap(age_checks_, uncompacted_checks_);
+  }
+  for (int count = 0; count < kCompactionStepSize && !uncompacted_checks_.empty(); ++count) {
+    const AgeCheck check = uncompacted_checks_.top();
+    uncompacted_checks_.pop();
+    const bool is_repeated = !uncompacted_checks_.empty() && uncompacted_checks_.top() == check;
+    if (!is_repeated && IsValid(check)) age_checks_.push(check);
   }
 }
 
 std::optional<Duration> Retention::GetNextAgeCheckTime() const {
-  return age_checks_.empty() ? std::nullopt : std::optional(age_checks_.top().first);
+  const AgeCheckHeap& checks = SelectEarlierHeap(age_checks_, uncompacted_checks_);
+  return checks.empty() ? std::nullopt : std::optional(checks.top().first);
 }
 
 // Obsolete and repeated entries, and the order of equal times, differ between replicas. So the
 // limit counts the distinct times of the valid entries.
 void Retention::RunAgeChecks(Duration now) {
   size_t time_count = 0;
-  for (; !age_checks_.empty() && age_checks_.top().first <= now; age_checks_.pop()) {
-    const auto [time, id] = age_checks_.top();
-    if (!catalog_.versions().Contains(id) || GetMinAgeTime(id) != time) continue;
-    if (time > age_check_time_ && ++time_count > kMaxRetirementCount) return;
-    age_check_time_ = time;
-    if (AllowsRetirement(id, now)) RetireVersion(id);
+  while (GetNextAgeCheckTime().value_or(Duration::max()) <= now) {
+    AgeCheckHeap& checks = SelectEarlierHeap(age_checks_, uncompacted_checks_);
+    if (IsValid(checks.top())) {
+      const auto [time, id] = checks.top();
+      if (time > age_check_time_ && ++time_count > kMaxRetirementCount) return;
+      age_check_time_ = time;
+      if (AllowsRetirement(id, now)) RetireVersion(id);
+    }
+    checks.pop();
   }
   age_check_time_ = now;
 }
@@ -131,9 +150,8 @@ std::optional<Duration> Retention::GetMinAgeTime(VersionId id) const {
   return row.commit_time + *min_age;
 }
 
-void Retention::PushAgeCheck(VersionId id) {
-  const std::optional<Duration> time = GetMinAgeTime(id);
-  if (time && *time > age_check_time_) age_checks_.emplace(*time, id);
+bool Retention::IsValid(const AgeCheck& check) const {
+  return catalog_.versions().Contains(check.second) && GetMinAgeTime(check.second) == check.first;
 }
 
 }  // namespace rostrum

@@ -52,11 +52,12 @@ class Retention {
 
  private:
   using AgeCheck = std::pair<Duration, VersionId>;
+  using AgeCheckHeap = std::priority_queue<AgeCheck, std::vector<AgeCheck>, std::greater<>>;
 
   // Returns null for a detached or deleted name, to which no condition applies.
   const StreamOptions* FindOptions(NameId name) const;
   std::optional<Duration> GetMinAgeTime(VersionId id) const;
-  void PushAgeCheck(VersionId id);
+  bool IsValid(const AgeCheck& check) const;
   void RecordRollback(VersionId id);
 
   const ShardRules& rules_;
@@ -66,7 +67,8 @@ class Retention {
   ReplicaTracker& replicas_;
   RunTable& runs_;
   // Keeps the entries of versions that retired early, until they are due or outnumber the others.
-  std::priority_queue<AgeCheck, std::vector<AgeCheck>, std::greater<>> age_checks_;
+  AgeCheckHeap age_checks_;
+  AgeCheckHeap uncompacted_checks_;
   Duration age_check_time_{};
 };
 

@@ -69,6 +69,8 @@ struct TickCommand {
   using Reply = EmptyReply;
 
   std::vector<ObjectId> surplus_objects;  // These drop the replicas that they do not need.
+  std::vector<std::string> idle_names;    // These are reclaimed, unless they have a live version.
+  std::optional<uint64_t> reclaimed_name_bytes;  // As measured on the leader.
 };
 
 struct ReleasePinsCommand {
@@ -111,12 +113,17 @@ struct RecordAssignmentCommand {
   std::vector<WorkerId> expired_workers;  // Their assignments are erased.
 };
 
+// Has every replica compute the checksum of its state at this entry.
+struct ChecksumCommand {
+  using Reply = Duration;  // The entry's log time, which identifies the checksum.
+};
+
 using ShardCommand = std::variant<
     CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest, OfferReplicasRequest,
     ReportBadReplicaRequest, UpdateMapCommand, ConfirmDropsCommand, MarkLostCommand, TickCommand,
     PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
     FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
-    DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand>;
+    DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

@@ -34,7 +34,7 @@ Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
 }
 
 bool ShardReader::IsAwaitingRepeat(const LookupRequest& request) const {
-  const std::optional<NameId> name = catalog_.FindName(request.name);
+  const std::optional<NameId> name = catalog_.ReadName(request.name);
   return name && request.selector.step && request.wait_time > Duration::zero() &&
          state_.runs().IsAwaitingRepeat(catalog_.GetName(*name), *request.selector.step);
 }
@@ -56,7 +56,7 @@ Result<VersionId> ShardReader::SelectPinnedInput(const std::string& name, Object
 
 Result<VersionId> ShardReader::SelectVersion(const std::string& name,
                                              const VersionSelector& selector) const {
-  const std::optional<NameId> name_id = catalog_.FindName(name);
+  const std::optional<NameId> name_id = catalog_.ReadName(name);
   if (!name_id) return MakeError(ErrorCode::kNotFound, "name {:?} has not been published", name);
   if (selector.step) return SelectStep(*name_id, *selector.step);
 
@@ -135,19 +135,24 @@ ShardStatus ShardReader::Read(const ShardStatusRequest& /*request*/) const {
 
 void ShardReader::VisitNames(std::string_view pattern, std::string_view start_after,
                              const std::function<bool(std::string_view name)>& visit) const {
-  catalog_.VisitNames(pattern, start_after,
-                      [&](NameId id) { return visit(catalog_.GetName(id).name()); });
+  catalog_.VisitAllNames(pattern, start_after, visit);
+}
+
+bool ShardReader::HasConsumedName(std::string_view name, std::string_view group) const {
+  const std::optional<NameId> id = catalog_.FindName(name);
+  return (!id || catalog_.GetName(*id).details->lost_acknowledgements.empty()) &&
+         EventSource::HasConsumedName(name, group);
 }
 
 Version ShardReader::GetLatestVersion(std::string_view name) const {
-  const std::optional<NameId> id = catalog_.FindName(name);
+  const std::optional<NameId> id = catalog_.ReadName(name);
   return id ? catalog_.GetName(*id).latest_version : 0;
 }
 
 std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
                                                        std::string_view group,
                                                        Version position) const {
-  const std::optional<NameId> name_id = catalog_.FindName(name);
+  const std::optional<NameId> name_id = catalog_.ReadName(name);
   if (!name_id) return std::nullopt;
   const NameRow& name_row = catalog_.GetName(*name_id);
   if (position >= name_row.latest_version) return std::nullopt;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/checksum.h"
 #include "base/errors.h"
 
 namespace rostrum {
@@ -27,7 +28,14 @@ struct SnapshotHeader {
   RunTable::StreamMap runs;
   Catalog::Origins origins;
   std::optional<ClientHorizons::Table> client_horizons;
+  ReclaimedNames::Header reclaimed_names;
 };
+
+template <typename Row>
+uint64_t HashRow(Row row) {
+  if constexpr (requires { row.name = NameId{}; }) row.name = NameId{};
+  return MixBits(ComputeChecksum(Encode(row)));
+}
 
 template <typename Id, typename Row>
 Status DecodeRows(Decoder& decoder, auto restore_row) {
@@ -42,22 +50,26 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 
 }  // namespace
 
-ShardSnapshotSource::ShardSnapshotSource(const ShardState& state)
+ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* checksum)
     : part_(Encode(std::tuple(
           SnapshotPartKind::kHeader, kFormatVersion,
-          SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
-                         state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
-                         state.sweeper_.cursors(), state.lineage_.recipes(),
-                         state.catalog_.ListDeletions(), state.retention_.age_check_time(),
-                         state.runs_.streams(), state.catalog_.origins(),
-                         state.puts_.client_horizons().table()}))),
+          SnapshotHeader{
+              state.time_, state.map_, state.memory_budget_bytes_, state.phase_change_time_,
+              state.puts_.header(), state.claims_.fences(), state.sweeper_.cursors(),
+              state.lineage_.recipes(), state.catalog_.ListDeletions(),
+              state.retention_.age_check_time(), state.runs_.streams(), state.catalog_.origins(),
+              state.puts_.client_horizons().table(), state.catalog_.reclaimed_names().header()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
       versions_(state.catalog_.versions()),
       puts_(state.puts_.rows()),
       drops_(state.claims_.drops()),
-      end_part_(Encode(SnapshotPartKind::kEnd)) {}
+      reclaimed_names_(state.catalog_.reclaimed_names().rows().blocks()),
+      end_part_(Encode(SnapshotPartKind::kEnd)),
+      checksum_(checksum) {
+  if (checksum_ != nullptr) *checksum_ = ComputeChecksum(part_);
+}
 
 template <typename Cursor>
 bool ShardSnapshotSource::EncodeRows(SnapshotPartKind kind, Cursor& cursor) {
@@ -73,6 +85,7 @@ bool ShardSnapshotSource::EncodeRows(SnapshotPartKind kind, Cursor& cursor) {
     if (row != nullptr) {
       encoder.Write(std::optional(id));
       encoder.Write(*row);
+      if (checksum_ != nullptr) *checksum_ += HashRow(*row);
     }
     if (row == nullptr || part_.size() >= kTargetPartBytes) {
       encoder.Write(false);
@@ -89,7 +102,8 @@ bool ShardSnapshotSource::PrepareNextPart() {
   // The health of a restored version depends on its lineage and its pins.
   const bool has_rows = EncodeRows(kOutputs, outputs_) || EncodeRows(kPins, pins_) ||
                         EncodeRows(kNames, names_) || EncodeRows(kVersions, versions_) ||
-                        EncodeRows(kPuts, puts_) || EncodeRows(kDrops, drops_);
+                        EncodeRows(kPuts, puts_) || EncodeRows(kDrops, drops_) ||
+                        EncodeRows(kReclaimedNames, reclaimed_names_);
   return is_part_complete_ || !has_rows;
 }
 
@@ -125,6 +139,10 @@ Status ShardRestorer::RestorePart(ByteView part, ShardState& state) {
     case SnapshotPartKind::kDrops:
       return DecodeRows<ClaimLedger::DropId, DroppedReplica>(
           decoder, std::bind_front(&ClaimLedger::RestoreDrop, &state.claims_));
+    case SnapshotPartKind::kReclaimedNames:
+      return DecodeRows<DeltaCodedMap::BlockId, DeltaCodedMap::Block>(
+          decoder,
+          std::bind_front(&ReclaimedNames::RestoreBlock, &state.catalog_.reclaimed_names()));
     case SnapshotPartKind::kEnd:
       state.catalog_.FinishRestore();
       // The refresh finds the surplus replicas that the snapshot's source had not dropped yet.
@@ -156,6 +174,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.retention_.RestoreAgeCheckTime(header.age_check_time);
   state.runs_.RestoreStreams(std::move(header.runs));
   state.catalog_.RestoreOrigins(header.origins);
+  state.catalog_.reclaimed_names().RestoreHeader(std::move(header.reclaimed_names));
   return decoder.Finish();
 }
 

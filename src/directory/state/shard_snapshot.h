@@ -18,13 +18,16 @@ enum class SnapshotPartKind : uint8_t {
   kDrops,
   kEnd,
   kOutputs,
-  kPins
+  kPins,
+  kReclaimedNames
 };
 
 // Commands may apply while it is read. The state must outlive it.
 class ShardSnapshotSource : public raft::SnapshotSource {
  public:
-  explicit ShardSnapshotSource(const ShardState& state);
+  // Once every part has been read, `*checksum`, if given, is the same on all correct replicas. It
+  // does not depend on row ids, or on the order of the rows.
+  explicit ShardSnapshotSource(const ShardState& state, uint64_t* checksum = nullptr);
 
   bool PrepareNextPart() override;
   std::optional<Bytes> ReadNextPart() override;
@@ -42,7 +45,9 @@ class ShardSnapshotSource : public raft::SnapshotSource {
   VersionTable::Cursor versions_;
   PutHistory::Queue::Cursor puts_;
   ClaimLedger::DropTable::Cursor drops_;
+  DeltaCodedMap::BlockTable::Cursor reclaimed_names_;
   std::optional<Bytes> end_part_;
+  uint64_t* checksum_;
 };
 
 class ShardRestorer {

@@ -44,7 +44,7 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
     return lineage_machine_.CommitRegeneration(*request.regenerated_object, request, map_);
   }
   const std::string& name = request.object.name;
-  const std::optional<NameId> name_id = catalog_.FindName(name);
+  const std::optional<NameId> name_id = catalog_.FindNameForUpdate(name);
   // The PutId comes before the sequence, so that a retry is not taken for a repeated put (I2).
   if (const PutHistory::Row* put = puts_.FindPut(name, request.put)) {
     return RepeatDecision(*put, request, name_id);
@@ -58,6 +58,7 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
       puts_.FindPut(name, {request.put.client, *request.predecessor_timestamp}) == nullptr) {
     return Status(ErrorCode::kUnavailable, "the client's preceding put has not committed");
   }
+  if (name_id) ForgetRolledBackSteps(request, *name_id);
   if (const Status refusal = CheckSequenceAndStream(request, name_id); !refusal.ok()) {
     puts_.AddRefusal(request.put, name, name_id, refusal.code(), time_);
     return refusal;
@@ -73,6 +74,17 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
                        .replicas = ListReplicaIds(replicas)};
   }
   return PublishVersion(request, name_id ? *name_id : AddName(request), replicas);
+}
+
+// A rollback finds no row for a version that had retired earlier. But a sequence that equals its
+// step shows that the version was rolled back, and readers wait for its repeat.
+void ShardState::ForgetRolledBackSteps(const CommitRequest& request, NameId name) {
+  const std::optional<int64_t> step = request.metadata.step;
+  if (step && request.sequence && request.sequence_source.id == 0 &&
+      std::cmp_equal(*request.sequence, *step) &&
+      runs_.IsAwaitingRepeat(catalog_.GetName(name), *step)) {
+    catalog_.GetMutableName(name).sequences.EraseRange(*request.sequence, UINT64_MAX);
+  }
 }
 
 NameId ShardState::AddName(const CommitRequest& request) {
@@ -131,7 +143,8 @@ Status ShardState::CheckAdmission(const CommitRequest& request) const {
     return MakeError(ErrorCode::kBackpressure,
                      "the directory shard of name {:?} has {} names and {} live versions, which "
                      "fill its memory budget of {} bytes",
-                     request.object.name, catalog_.names().GetRowCount(),
+                     request.object.name,
+                     catalog_.names().GetRowCount() + catalog_.reclaimed_names().rows().size(),
                      catalog_.versions().GetRowCount(), memory_budget_bytes_);
   }
   return {};
@@ -201,14 +214,14 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
 }
 
 Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version,
-                                             Epoch call_epoch) const {
+                                             Epoch call_epoch) {
   if (map_.MayBeDeletedAfter(name, call_epoch)) {
     return MakeError(ErrorCode::kNotFound,
                      "version {} of name {:?} was deleted with its stream, or was read too long "
                      "ago to check that",
                      version, name);
   }
-  const std::optional<NameId> id = catalog_.FindName(name);
+  const std::optional<NameId> id = catalog_.FindNameForUpdate(name);
   if (id && version <= catalog_.GetName(*id).latest_version) return *id;
   return MakeError(ErrorCode::kNotFound, "version {} of name {:?} has not been published", version,
                    name);
@@ -292,6 +305,15 @@ Result<EmptyReply> ShardState::Apply(const TickCommand& command) {
   for (const ObjectId object : command.surplus_objects) {
     if (const std::optional<VersionId> id = catalog_.FindObject(object))
       replicas_.ReassessVersion(*id);
+  }
+  for (const std::string& name : command.idle_names) {
+    if (const std::optional<NameId> id = catalog_.FindName(name)) {
+      puts_.ShareHorizon(*id);
+      catalog_.ReclaimName(*id);
+    }
+  }
+  if (command.reclaimed_name_bytes) {
+    catalog_.reclaimed_names().SetChargedBytes(*command.reclaimed_name_bytes);
   }
   sweeper_.RunStep(time_);
   puts_.EvictPuts(time_, kScanStepSize);

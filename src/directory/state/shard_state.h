@@ -32,6 +32,7 @@ class ShardState {
   // The log time of the last stop or cold start of the space.
   std::optional<Duration> phase_change_time() const { return phase_change_time_; }
   const ClusterMap& map() const { return map_; }
+  uint64_t memory_budget_bytes() const { return memory_budget_bytes_; }
   const Catalog& catalog() const { return catalog_; }
   const ClaimLedger& claims() const { return claims_; }
   const LineageTable& lineage() const { return lineage_; }
@@ -60,6 +61,7 @@ class ShardState {
   Result<EmptyReply> Apply(const ConfirmDropsCommand& command);
   Result<EmptyReply> Apply(const MarkLostCommand& command);
   Result<EmptyReply> Apply(const TickCommand& command);
+  Result<Duration> Apply(const ChecksumCommand& /*command*/) { return time_; }
   Result<EmptyReply> Apply(const DecideRunRecordCommand& command) { return runs_.Apply(command); }
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command) { return runs_.Apply(command); }
   Result<EmptyReply> Apply(const CheckRetentionCommand& command);
@@ -75,13 +77,13 @@ class ShardState {
   Status CheckAdmission(const CommitRequest& request) const;
   uint64_t CountStreamVersions(std::string_view name) const;
   bool HasMemoryFor(std::string_view name) const;
+  void ForgetRolledBackSteps(const CommitRequest& request, NameId name);
   NameId AddName(const CommitRequest& request);
   CommitReply MakeCommitReply(VersionId id) const;
   CommitReply PublishVersion(const CommitRequest& request, NameId name,
                              const ReplicaList& replicas);
   // Fails with kNotFound unless `version` of `name` is live or retired.
-  Result<NameId> FindPublishedName(const std::string& name, Version version,
-                                   Epoch call_epoch) const;
+  Result<NameId> FindPublishedName(const std::string& name, Version version, Epoch call_epoch);
   void EndIncarnations(const UpdateMapCommand& command);
 
   ShardRules rules_{};  // Of the entry that is being applied.

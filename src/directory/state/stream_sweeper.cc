@@ -20,6 +20,12 @@ void StreamSweeper::RunStep(Duration now) {
       catalog_.EraseNextDeletedName();
     }
   }
+  constexpr size_t kBlockCost = 4;
+  ReclaimedNames& reclaimed_names = catalog_.reclaimed_names();
+  for (; budget >= kBlockCost && !reclaimed_names.header().deleted_streams.empty();
+       budget -= kBlockCost) {
+    reclaimed_names.EraseDeletedBlock();
+  }
 }
 
 void StreamSweeper::ApplyOptions(VersionId id, Duration now) {

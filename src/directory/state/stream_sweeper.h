@@ -21,7 +21,10 @@ class StreamSweeper {
       : catalog_(catalog), counters_(counters), replicas_(replicas), retention_(retention) {}
 
   const CursorMap& cursors() const { return cursors_; }
-  bool HasWork() const { return !cursors_.empty() || catalog_.FindNextDeletedName(); }
+  bool HasWork() const {
+    return !cursors_.empty() || catalog_.FindNextDeletedName() ||
+           !catalog_.reclaimed_names().header().deleted_streams.empty();
+  }
 
   void StartSweep(const std::string& stream) { cursors_[stream] = {.name = stream}; }
   void RunStep(Duration now);

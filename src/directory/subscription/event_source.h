@@ -33,14 +33,18 @@ class EventSource {
 
   virtual const ClusterMap& GetAppliedMap() const = 0;
   // Visits the matching names after `start_after` in order, until `visit` returns false. A name
-  // stays valid until the next entry applies.
+  // is valid only during its visit.
   virtual void VisitNames(std::string_view pattern, std::string_view start_after,
                           const std::function<bool(std::string_view name)>& visit) const = 0;
   // Returns 0 for an unknown name.
   virtual Version GetLatestVersion(std::string_view name) const = 0;
+  // True if `group` has acknowledged every version of `name`, and none of them can be due again.
+  virtual bool HasConsumedName(std::string_view name, std::string_view group) const {
+    return !FindNextEvent(name, group, 0);
+  }
   // Returns the first event above version `position` that `group`, unless it is empty, has not
-  // acknowledged. Consecutive retired versions form one event, and so do a
-  // bounded number of lost ones.
+  // acknowledged. Consecutive retired versions form one event, and so do a bounded number of lost
+  // ones.
   virtual std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                                     Version position) const = 0;
   // Returns the rollbacks of `stream` that have retired all their versions, oldest first.

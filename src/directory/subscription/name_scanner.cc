@@ -7,7 +7,7 @@ void NameScanner::VisitNextNames(const EventSource& source,
   size_t name_count = 0;
   while (!IsFinished()) {
     const auto entry = last_names_.begin();
-    std::string_view last_name;
+    std::string last_name;
     source.VisitNames(entry->first, entry->second, [&](std::string_view name) {
       visit(name);
       last_name = name;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/subscription/deferred_destruction.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -15,7 +16,8 @@ constexpr uint64_t kMaxBatchCost = kMiB;
 
 Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
                        const RegisterSubscriberRequest& request)
-    : source_(source),
+    : loop_(loop),
+      source_(source),
       spec_(request.spec),
       node_(request.node),
       incarnation_(request.incarnation),
@@ -28,10 +30,16 @@ Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
   for (const std::string& pattern : spec_.patterns) existing_names_.AddPattern(pattern);
 }
 
+Subscriber::~Subscriber() {
+  NotifyChange();
+  DestroyInSteps(loop_, std::move(cursors_));
+  DestroyInSteps(loop_, std::move(pending_releases_));
+}
+
 void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
   for (const auto& [name, position] : page.positions) {
     // The name may have been granted since the first page, but none of its events has been sent.
-    Cursor& cursor = cursors_.try_emplace(cursors_.end(), name)->second;
+    Cursor& cursor = GetCursor(name)->second;
     cursor.position = position;
     cursor.is_claimed = page.claims.contains(name);
   }
@@ -53,11 +61,17 @@ std::optional<VersionEvent> Subscriber::FindNextEvent(std::string_view name) con
   return source_.FindNextEvent(name, spec_.group, GetPosition(name));
 }
 
-void Subscriber::GrantName(std::string_view name, ByteRate rate) {
+Subscriber::CursorMap::iterator Subscriber::GetCursor(std::string_view name) {
   auto cursor = cursors_.lower_bound(name);
   if (cursor == cursors_.end() || cursor->first != name) {
     cursor = cursors_.emplace_hint(cursor, name, Cursor());
   }
+  ApplyRevocation(cursor);
+  return cursor;
+}
+
+void Subscriber::GrantName(std::string_view name, ByteRate rate) {
+  const auto cursor = GetCursor(name);
   cursor->second.rate = rate;
   cursor->second.is_granted = true;
   MarkReady(cursor);
@@ -71,13 +85,25 @@ void Subscriber::RevokeName(std::string_view name) {
 }
 
 void Subscriber::RevokeAllNames() {
-  for (auto& [name, cursor] : cursors_) {
-    cursor.is_granted = false;
-    if (cursor.is_claimed) {
-      pending_releases_.insert_or_assign(pending_releases_.end(), name, kUnconditionalRelease);
-    }
-  }
+  ++revocation_count_;
+  next_revoked_name_ = "";
   NotifyChange();
+}
+
+void Subscriber::ApplyRevocation(CursorMap::iterator cursor) {
+  auto& [name, state] = *cursor;
+  if (std::exchange(state.revocation_count, revocation_count_) == revocation_count_) return;
+  state.is_granted = false;
+  if (state.is_claimed) pending_releases_[name] = kUnconditionalRelease;
+}
+
+void Subscriber::ContinueRevocation() {
+  if (!next_revoked_name_) return;
+  auto cursor = cursors_.lower_bound(*next_revoked_name_);
+  for (size_t count = 0; count < kMaxNamesPerBatch && cursor != cursors_.end(); ++count) {
+    ApplyRevocation(cursor++);
+  }
+  next_revoked_name_ = cursor == cursors_.end() ? std::nullopt : std::optional(cursor->first);
 }
 
 void Subscriber::RequestRelease(std::string_view name, Version max_position) {
@@ -127,6 +153,7 @@ std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, T
 EventBatch Subscriber::CollectBatch() {
   if (!step_gate_.HasSameRollbacks()) return {.rollbacks = step_gate_.ListNewRollbacks()};
   existing_names_.VisitNextNames(source_, [this](std::string_view name) { GrantName(name, 0); });
+  ContinueRevocation();
   EventBatch batch;
   uint64_t batch_cost = 0;
   const uint64_t credit = std::min(last_request_.credit_bytes, kMaxBatchCost);
@@ -134,6 +161,7 @@ EventBatch Subscriber::CollectBatch() {
        ++count) {
     const auto cursor = ready_names_.front();
     ready_names_.pop_front();
+    ApplyRevocation(cursor);
     // A release can move the position back, so the name waits for the node's answer.
     const bool is_blocked =
         pending_releases_.contains(cursor->first) ||
@@ -148,7 +176,25 @@ EventBatch Subscriber::CollectBatch() {
     batch.releases.insert(pending_releases_.extract(pending_releases_.begin()));
   }
   batch.refusal = step_gate_.GetRefusal();
+  if (!spec_.group.empty()) CollectFinishedNames(batch);
   return batch;
+}
+
+// Each event adds at most one cursor, so inspecting two keeps the finished ones in the minority.
+void Subscriber::CollectFinishedNames(EventBatch& batch) {
+  auto cursor = cursors_.lower_bound(next_inspected_name_);
+  for (size_t count = 2 * (batch.events.size() + batch.releases.size());
+       count > 0 && cursor != cursors_.end(); --count) {
+    const auto& [name, state] = *cursor;
+    if (state.is_granted || state.is_claimed || state.is_ready ||
+        !source_.HasConsumedName(name, spec_.group)) {
+      ++cursor;
+      continue;
+    }
+    batch.finished_positions.emplace(name, state.position);
+    cursor = cursors_.erase(cursor);
+  }
+  next_inspected_name_ = cursor == cursors_.end() ? "" : cursor->first;
 }
 
 bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,

@@ -23,7 +23,7 @@ class Subscriber {
   Subscriber(EventLoop& loop, const EventSource& source, const RegisterSubscriberRequest& request);
   Subscriber(const Subscriber&) = delete;
   Subscriber& operator=(const Subscriber&) = delete;
-  ~Subscriber() { NotifyChange(); }
+  ~Subscriber();
 
   const SubscriptionSpec& spec() const { return spec_; }
   NodeId node() const { return node_; }
@@ -64,12 +64,12 @@ class Subscriber {
   void RetainBatch(EventBatch batch);
   // True if some name may have events that have not been collected.
   bool HasReadyNames() const {
-    return !ready_names_.empty() || !deferred_names_.empty() || !existing_names_.IsFinished() ||
-           step_gate_.IsHoldingEvents();
+    return !ready_names_.empty() || !deferred_names_.empty() || next_revoked_name_ ||
+           !existing_names_.IsFinished() || step_gate_.IsHoldingEvents();
   }
   // True if CollectBatch stopped at its work limit.
   bool CanCollectMore() const {
-    return (!ready_names_.empty() || !existing_names_.IsFinished()) &&
+    return (!ready_names_.empty() || !existing_names_.IsFinished() || next_revoked_name_) &&
            last_request_.credit_bytes > 0 && step_gate_.HasSameRollbacks();
   }
   // True if `batch` tells the node something that the last batch did not.
@@ -84,14 +84,23 @@ class Subscriber {
     ByteRate rate = 0;
     bool is_granted = false;
     bool is_claimed = false;
-    bool is_ready = false;  // The name is in `ready_names_` or `deferred_names_`.
+    bool is_ready = false;          // The name is in `ready_names_` or `deferred_names_`.
+    uint32_t revocation_count = 0;  // The calls of RevokeAllNames that it reflects.
   };
   using CursorMap = std::map<std::string, Cursor, std::less<>>;
 
+  // Returns the cursor of `name`, after ApplyRevocation. Adds one if there is none.
+  CursorMap::iterator GetCursor(std::string_view name);
+  // RevokeAllNames visits no cursor, so this precedes each use of `is_granted`.
+  void ApplyRevocation(CursorMap::iterator cursor);
+  void ContinueRevocation();
+  // Erases some cursors of names that the group has finished, and reports them in `batch`.
+  void CollectFinishedNames(EventBatch& batch);
   void MarkReady(CursorMap::iterator cursor);
   // Returns true if the name has no further event.
   bool CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
 
+  EventLoop& loop_;
   const EventSource& source_;
   SubscriptionSpec spec_;
   NodeId node_;
@@ -103,7 +112,11 @@ class Subscriber {
 
   NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
   CursorMap cursors_;
-  std::deque<CursorMap::iterator> ready_names_;      // Served round-robin.
+  uint32_t revocation_count_ = 0;
+  std::optional<std::string>
+      next_revoked_name_;                        // Set until a revocation has reached every cursor.
+  std::string next_inspected_name_;              // Of CollectFinishedNames.
+  std::deque<CursorMap::iterator> ready_names_;  // Served round-robin.
   std::vector<CursorMap::iterator> deferred_names_;  // Ready again with the next request.
   std::map<std::string, Version> pending_releases_;
 

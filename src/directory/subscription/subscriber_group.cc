@@ -5,6 +5,9 @@
 #include <ranges>
 #include <tuple>
 
+#include "directory/subscription/deferred_destruction.h"
+#include "protocol/names.h"
+
 namespace rostrum {
 namespace {
 
@@ -24,6 +27,9 @@ constexpr Duration kMinRebalancingWindow = 100ms;
 constexpr int kMaxBackoffExponent = 8;
 // Bounds the time for which the group occupies the consensus loop.
 constexpr size_t kMaxNamesPerStep = 1024;
+constexpr size_t kMaxNamesPerRebalancingRound = 16 * kMaxNamesPerStep;
+// With more unacknowledged names, a member's patterns decide who could inherit them.
+constexpr size_t kMaxInspectedNameCount = 16;
 // A fully acknowledged name stops counting as load after one or two of these.
 constexpr Duration kIdleTimeout = 60s;
 
@@ -44,6 +50,15 @@ bool ShouldMoveName(ByteRate rate, ByteRate source_load, ByteRate destination_lo
   return destination_load + rate + std::max(rate / 4, source_load / 16) < source_load;
 }
 
+bool HaveOverlappingPatterns(const Subscriber& first, const Subscriber& second) {
+  const auto covers_a_pattern = [](const Subscriber& outer, const Subscriber& inner) {
+    return std::ranges::any_of(inner.spec().patterns, [&](std::string_view pattern) {
+      return outer.MatchesName(GetPatternPrefix(pattern));
+    });
+  };
+  return covers_a_pattern(first, second) || covers_a_pattern(second, first);
+}
+
 }  // namespace
 
 SubscriberGroup::SubscriberGroup(EventLoop& loop, const EventSource& source, GroupId shard,
@@ -53,6 +68,11 @@ SubscriberGroup::SubscriberGroup(EventLoop& loop, const EventSource& source, Gro
       shard_(shard),
       group_(std::move(group)),
       claim_deadline_(claim_deadline) {}
+
+SubscriberGroup::~SubscriberGroup() {
+  DestroyInSteps(loop_, std::move(assignments_));
+  DestroyInSteps(loop_, std::move(unassigned_names_));
+}
 
 void SubscriberGroup::AddMember(Subscriber& subscriber) {
   members_[subscriber.spec().id] =
@@ -83,22 +103,55 @@ void SubscriberGroup::ExtendClaimPeriod(Duration period) {
 }
 
 void SubscriberGroup::RemoveMember(Subscriber& subscriber) {
-  const Member* member = members_.at(subscriber.spec().id).get();
-  for (Entry& entry : assignments_) {
-    Assignment& assignment = entry.second;
-    if (assignment.owner == member) {
-      assignment.owner = nullptr;
-      AssignName(entry, assignment.target == member ? nullptr : assignment.target);
-      if (assignment.owner == nullptr) EnqueueUnassigned(entry.first);
-    } else if (assignment.target == member) {
-      AssignName(entry, assignment.owner);
-    }
-  }
   for (const std::string& pattern : subscriber.spec().patterns) {
     patterns_.RemovePattern(pattern, subscriber.spec().id);
   }
+  former_members_.push_back(std::move(members_.at(subscriber.spec().id)));
+  former_members_.back()->has_left = true;
   members_.erase(subscriber.spec().id);
+  if (releaser_.GetTaskCount() == 0) releaser_.Spawn(ReleaseFormerMembers());
   RestartRebalancing();
+}
+
+Task<> SubscriberGroup::ReleaseFormerMembers() {
+  const std::function<bool(Entry&)> keep_entry = [](Entry& /*entry*/) { return true; };
+  while (!former_members_.empty()) {
+    co_await Sleep(loop_, Duration::zero());  // Members that leave together share one scan.
+    const ptrdiff_t member_count = std::ssize(former_members_);
+    co_await ScanEntries(keep_entry);
+    former_members_.erase(former_members_.begin(), former_members_.begin() + member_count);
+  }
+  NotifyMembers();
+}
+
+void SubscriberGroup::DetachFormerMembers(Entry& entry) {
+  Assignment& assignment = entry.second;
+  const bool has_owner_left = assignment.owner != nullptr && assignment.owner->has_left;
+  const bool has_target_left = assignment.target != nullptr && assignment.target->has_left;
+  if (!has_owner_left && !has_target_left) return;
+  if (has_owner_left) assignment.owner = nullptr;  // Nothing reads its list any more.
+  if (has_target_left) assignment.target = nullptr;
+  AssignName(entry, has_owner_left ? assignment.target : assignment.owner);
+  if (assignment.owner == nullptr) EnqueueUnassigned(entry.first);
+}
+
+SubscriberGroup::Entry* SubscriberGroup::FindEntry(std::string_view name) {
+  const auto entry = assignments_.find(name);
+  if (entry == assignments_.end()) return nullptr;
+  DetachFormerMembers(*entry);
+  return &*entry;
+}
+
+Task<> SubscriberGroup::ScanEntries(const std::function<bool(Entry&)>& visit) {
+  auto entry = assignments_.begin();
+  for (size_t count = 1; entry != assignments_.end(); ++count) {
+    DetachFormerMembers(*entry);
+    entry = visit(*entry) ? std::next(entry) : assignments_.erase(entry);
+    if (count % kMaxNamesPerStep != 0 || entry == assignments_.end()) continue;
+    const std::string next_name = entry->first;
+    co_await Sleep(loop_, Duration::zero());
+    entry = assignments_.lower_bound(next_name);
+  }
 }
 
 bool SubscriberGroup::HasMember(const Subscriber& subscriber) const {
@@ -122,25 +175,26 @@ void SubscriberGroup::OnVersionCommitted(std::string_view name, uint64_t size, N
   if (assignment.owner != nullptr) assignment.owner->subscriber.GrantName(name, assignment.rate);
 }
 
-void SubscriberGroup::OnAcknowledged(std::string_view name) {
-  const auto entry = assignments_.find(name);
-  if (entry == assignments_.end()) return;
+bool SubscriberGroup::OnAcknowledged(std::string_view name) {
+  Entry* entry = FindEntry(name);
+  if (entry == nullptr) return false;
   SetUnacknowledged(entry->second, source_.FindNextEvent(name, group_, 0).has_value());
+  const Member* owner = entry->second.owner;
   TryHandover(*entry, /*may_request_release=*/true);
+  return owner != nullptr && owner->unacknowledged_names.size() <= kMaxInspectedNameCount;
 }
 
 void SubscriberGroup::OnVersionReturned(std::string_view name) {
   if (!source_.FindNextEvent(name, group_, 0)) return;
-  const auto entry = assignments_.find(name);
-  if (entry == assignments_.end()) return EnqueueUnassigned(name);
+  Entry* entry = FindEntry(name);
+  if (entry == nullptr) return EnqueueUnassigned(name);
   Assignment& assignment = entry->second;
   SetUnacknowledged(assignment, true);
   if (assignment.owner != nullptr) assignment.owner->subscriber.GrantName(name, assignment.rate);
 }
 
 void SubscriberGroup::OnNameReleased(std::string_view name) {
-  const auto entry = assignments_.find(name);
-  if (entry != assignments_.end()) TryHandover(*entry, /*may_request_release=*/false);
+  if (Entry* entry = FindEntry(name)) TryHandover(*entry, /*may_request_release=*/false);
 }
 
 std::optional<NodeId> SubscriberGroup::FindConsumer(std::string_view name, uint64_t size,
@@ -155,19 +209,21 @@ ByteRate SubscriberGroup::GetShardLoad(const Subscriber& subscriber) const {
 }
 
 bool SubscriberGroup::HoldsUnacknowledged(const Subscriber& subscriber) const {
-  return members_.at(subscriber.spec().id)->unacknowledged_name_count > 0;
+  return !members_.at(subscriber.spec().id)->unacknowledged_names.empty();
 }
 
 bool SubscriberGroup::CanInheritVersions(const Subscriber& subscriber) const {
-  if (HasUnassignedNames()) return true;
-  return std::ranges::any_of(assignments_, [&](const Entry& entry) {
-    const auto& [name, assignment] = entry;
-    if (!assignment.is_unacknowledged) return false;
-    const Subscriber& owner = assignment.owner->subscriber;
+  if (HasUnassignedNames() || !former_members_.empty()) return true;
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    const Subscriber& owner = entry.second->subscriber;
+    const AssignmentList& names = entry.second->unacknowledged_names;
     const bool is_mutual_wait =
         owner.last_request().is_awaiting_end && subscriber.last_request().is_awaiting_end;
-    return &owner != &subscriber && !is_mutual_wait && subscriber.MatchesName(name) &&
-           subscriber.FindNextEvent(name).has_value();
+    if (&owner == &subscriber || is_mutual_wait) return false;
+    if (names.size() > kMaxInspectedNameCount) return HaveOverlappingPatterns(owner, subscriber);
+    return std::ranges::any_of(names, [&](const Assignment& assignment) {
+      return subscriber.MatchesName(assignment.name) && subscriber.FindNextEvent(assignment.name);
+    });
   });
 }
 
@@ -178,10 +234,10 @@ std::optional<DomainId> SubscriberGroup::FindDomain(NodeId node) const {
 
 SubscriberGroup::Entry* SubscriberGroup::ActivateName(std::string_view name, uint64_t size,
                                                       NodeId producer) {
-  const auto position = assignments_.find(name);
-  const bool is_new = position == assignments_.end();
+  Entry* const existing = FindEntry(name);
+  const bool is_new = existing == nullptr;
   if (is_new && patterns_.FindMatches(name).empty()) return nullptr;
-  Entry& entry = is_new ? AddEntry(name, EstimateInitialRate(size)) : *position;
+  Entry& entry = is_new ? AddEntry(name, EstimateInitialRate(size)) : *existing;
   entry.second.producer_domain = FindDomain(producer);
   // No member can claim a name that has never been published.
   if (!loop_.HasPassed(claim_deadline_) && source_.GetLatestVersion(name) > 0) {
@@ -197,8 +253,10 @@ SubscriberGroup::Entry& SubscriberGroup::AddEntry(std::string_view name, ByteRat
   if (is_new) {
     entry->second = {.rate = rate,
                      .last_use_time = loop_.GetTime(),
-                     .is_unacknowledged = source_.FindNextEvent(name, group_, 0).has_value()};
+                     .is_unacknowledged = source_.FindNextEvent(name, group_, 0).has_value(),
+                     .name = entry->first};
   }
+  DetachFormerMembers(*entry);
   if (expirer_.GetTaskCount() == 0) expirer_.Spawn(ExpireIdleNames());
   return *entry;
 }
@@ -253,8 +311,12 @@ void SubscriberGroup::SetOwner(Entry& entry, Member* owner) {
 void SubscriberGroup::SetUnacknowledged(Assignment& assignment, bool is_unacknowledged) {
   if (std::exchange(assignment.is_unacknowledged, is_unacknowledged) == is_unacknowledged) return;
   if (assignment.owner == nullptr) return;
-  size_t& count = assignment.owner->unacknowledged_name_count;
-  count = is_unacknowledged ? count + 1 : count - 1;
+  AssignmentList& names = assignment.owner->unacknowledged_names;
+  if (is_unacknowledged) {
+    names.push_back(assignment);
+  } else {
+    names.erase(names.iterator_to(assignment));
+  }
 }
 
 void SubscriberGroup::AssignName(Entry& entry, Member* member) {
@@ -289,9 +351,12 @@ Task<> SubscriberGroup::AssignQueuedNames() {
   while (HasUnassignedNames()) {
     co_await Sleep(loop_, loop_.GetTimeUntil(claim_deadline_));
     if (!loop_.HasPassed(claim_deadline_)) continue;
-    existing_names_.VisitNextNames(
-        source_, [this](std::string_view name) { unassigned_names_.emplace_back(name); });
-    for (size_t count = 0; count < kMaxNamesPerStep && !unassigned_names_.empty(); ++count) {
+    if (unassigned_names_.size() < kMaxNamesPerStep) {
+      existing_names_.VisitNextNames(
+          source_, [this](std::string_view name) { unassigned_names_.emplace_back(name); });
+    }
+    for (size_t count = 0; count < kMaxNamesPerStep && !unassigned_names_.empty();
+         count += GetChoiceCost()) {
       AssignQueuedName(unassigned_names_.front());
       unassigned_names_.pop_front();
     }
@@ -327,64 +392,81 @@ void SubscriberGroup::RestartRebalancing() {
 }
 
 Task<> SubscriberGroup::RebalanceNames() {
-  std::vector<std::string> names;
-  bool has_moved_name = false;
-  while (has_load_changed_ || !names.empty()) {
-    const Duration window = kMinRebalancingWindow * (names.empty() ? 1 << backoff_exponent_ : 1);
+  while (has_load_changed_) {
+    const Duration window = kMinRebalancingWindow * (1 << backoff_exponent_);
     co_await Sleep(loop_, Duration(loop_.GenerateRandom() % window.count()));
-    if (names.empty()) {
-      has_load_changed_ = false;
-      has_moved_name = false;
-      names = ListMovableNames();
+    has_load_changed_ = false;
+    std::vector<std::string> names = co_await SampleMovableNames();
+    // The next round continues a round that had too many names, and so does not wait longer.
+    const int backoff_increment = names.size() < kMaxNamesPerRebalancingRound ? 2 : 0;
+    bool has_moved_name = MoveNames(names);
+    while (!names.empty()) {
+      co_await Sleep(loop_, Duration(loop_.GenerateRandom() % kMinRebalancingWindow.count()));
+      has_moved_name |= MoveNames(names);
     }
-    for (size_t count = 0; count < kMaxNamesPerStep && !names.empty(); ++count, names.pop_back()) {
-      const auto entry = assignments_.find(names.back());
-      if (entry == assignments_.end() || entry->second.target == nullptr) continue;
-      Assignment& assignment = entry->second;
-      Member* target = ChooseMember(*entry);
-      if (ShouldMoveName(assignment.rate, assignment.target->GetLoad(), target->GetLoad())) {
-        SetTarget(assignment, target, assignment.rate);
-        TryHandover(*entry, /*may_request_release=*/true);
-        has_moved_name = true;
-      }
-    }
-    if (names.empty()) {
-      backoff_exponent_ =
-          std::clamp(backoff_exponent_ + (has_moved_name ? 2 : -1), 0, kMaxBackoffExponent);
-    }
+    backoff_exponent_ = std::clamp(backoff_exponent_ + (has_moved_name ? backoff_increment : -1), 0,
+                                   kMaxBackoffExponent);
   }
 }
 
-std::vector<std::string> SubscriberGroup::ListMovableNames() const {
-  const auto [min_load, max_load] =
-      std::ranges::minmax(members_ | std::views::transform([](const auto& member) {
-                            return member.second->GetLoad();
-                          }));
+std::ranges::minmax_result<ByteRate> SubscriberGroup::GetLoadRange() const {
+  return std::ranges::minmax(members_ | std::views::transform([](const auto& member) {
+                               return member.second->GetLoad();
+                             }));
+}
+
+Task<std::vector<std::string>> SubscriberGroup::SampleMovableNames() {
+  const std::ranges::minmax_result<ByteRate> loads = GetLoadRange();
   std::vector<std::string> names;
-  if (!ShouldMoveName(0, max_load, min_load)) return names;
-  for (const auto& [name, assignment] : assignments_) {
-    if (assignment.target != nullptr &&
-        ShouldMoveName(assignment.rate, assignment.target->GetLoad(), min_load)) {
-      names.push_back(name);
+  if (!ShouldMoveName(0, loads.max, loads.min)) co_return names;
+  std::minstd_rand random(loop_.GenerateRandom());
+  uint64_t movable_count = 0;
+  const std::function<bool(Entry&)> add_to_reservoir = [&](Entry& entry) {
+    const Member* target = entry.second.target;
+    if (target == nullptr || !ShouldMoveName(entry.second.rate, target->GetLoad(), loads.min)) {
+      return true;
     }
-  }
+    if (++movable_count <= kMaxNamesPerRebalancingRound) {
+      names.push_back(entry.first);
+    } else if (const uint64_t index = random() % movable_count; index < names.size()) {
+      names[index] = entry.first;
+    }
+    return true;
+  };
+  co_await ScanEntries(add_to_reservoir);
   // In name order, a member that joins during a backlog would get only the consumed names.
-  std::ranges::shuffle(names, std::minstd_rand(loop_.GenerateRandom()));
-  return names;
+  std::ranges::shuffle(names, random);
+  co_return names;
+}
+
+bool SubscriberGroup::MoveNames(std::vector<std::string>& names) {
+  const ByteRate min_load = GetLoadRange().min;
+  bool has_moved_name = false;
+  for (size_t count = 0; count < kMaxNamesPerStep && !names.empty(); ++count, names.pop_back()) {
+    Entry* entry = FindEntry(names.back());
+    if (entry == nullptr || entry->second.target == nullptr) continue;
+    Assignment& assignment = entry->second;
+    if (!ShouldMoveName(assignment.rate, assignment.target->GetLoad(), min_load)) continue;
+    Member* target = ChooseMember(*entry);
+    count += GetChoiceCost() - 1;
+    if (!ShouldMoveName(assignment.rate, assignment.target->GetLoad(), target->GetLoad())) continue;
+    SetTarget(assignment, target, assignment.rate);
+    TryHandover(*entry, /*may_request_release=*/true);
+    has_moved_name = true;
+  }
+  return has_moved_name;
 }
 
 Task<> SubscriberGroup::ExpireIdleNames() {
+  const std::function<bool(Entry&)> keep_if_active = [this](Entry& entry) {
+    const bool is_active = entry.second.is_unacknowledged ||
+                           !loop_.HasPassed(entry.second.last_use_time + kIdleTimeout);
+    if (!is_active) AssignName(entry, nullptr);
+    return is_active;
+  };
   while (!assignments_.empty()) {
     co_await Sleep(loop_, kIdleTimeout);
-    for (auto entry = assignments_.begin(); entry != assignments_.end();) {
-      if (entry->second.is_unacknowledged ||
-          !loop_.HasPassed(entry->second.last_use_time + kIdleTimeout)) {
-        ++entry;
-      } else {
-        AssignName(*entry, nullptr);
-        entry = assignments_.erase(entry);
-      }
-    }
+    co_await ScanEntries(keep_if_active);
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/flat_map.hpp>
+#include <boost/intrusive/list.hpp>
 #include <deque>
 #include <functional>
 #include <map>
@@ -21,11 +23,16 @@ namespace rostrum {
 // There is no central assigner. Each member reports its load from the other shards, and each shard
 // moves its own names, after a random delay, while that makes the total loads more even. See
 // journal/group-assignment.md.
+//
+// No step takes time in proportion to the number of names (I13).
 class SubscriberGroup {
  public:
   // Until `claim_deadline`, names go only to the members that claim them.
   SubscriberGroup(EventLoop& loop, const EventSource& source, GroupId shard, std::string group,
                   TimePoint claim_deadline);
+  SubscriberGroup(const SubscriberGroup&) = delete;
+  SubscriberGroup& operator=(const SubscriberGroup&) = delete;
+  ~SubscriberGroup();
 
   void AddMember(Subscriber& subscriber);
   // Returns a name to the member that had it under the previous leader, unless another member has
@@ -40,7 +47,8 @@ class SubscriberGroup {
   bool IsEmpty() const { return members_.empty(); }
 
   void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer);
-  void OnAcknowledged(std::string_view name);
+  // Returns false if the acknowledgement cannot have ended a member's subscription.
+  bool OnAcknowledged(std::string_view name);
   void OnVersionReturned(std::string_view name);
   // A member's node has discarded its queued events of `name`.
   void OnNameReleased(std::string_view name);
@@ -58,14 +66,7 @@ class SubscriberGroup {
   bool CanInheritVersions(const Subscriber& subscriber) const;
 
  private:
-  struct Member {
-    ByteRate GetLoad() const { return shard_load + subscriber.last_request().other_shards_load; }
-
-    Subscriber& subscriber;
-    std::optional<DomainId> domain;
-    ByteRate shard_load = 0;               // Over the names whose `target` it is.
-    size_t unacknowledged_name_count = 0;  // Over the names whose `owner` it is.
-  };
+  struct Member;
 
   struct Assignment {
     Member* owner = nullptr;   // Receives the name's events.
@@ -75,17 +76,43 @@ class SubscriberGroup {
     TimePoint last_use_time;
     bool has_rate_sample = false;  // `last_use_time` is the time of a commit.
     bool is_unacknowledged = false;
+    std::string_view name;
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>
+        hook;
   };
+  using AssignmentList = boost::intrusive::list<
+      Assignment,
+      boost::intrusive::member_hook<Assignment, decltype(Assignment::hook), &Assignment::hook>>;
+
+  struct Member {
+    ByteRate GetLoad() const { return shard_load + subscriber.last_request().other_shards_load; }
+
+    Subscriber& subscriber;  // Invalid once `has_left`.
+    std::optional<DomainId> domain;
+    ByteRate shard_load = 0;                // Over the names whose `target` it is.
+    AssignmentList unacknowledged_names{};  // Among the names whose `owner` it is.
+    bool has_left = false;
+  };
+
   using AssignmentMap = std::map<std::string, Assignment, std::less<>>;
   using Entry = AssignmentMap::value_type;
 
   std::optional<DomainId> FindDomain(NodeId node) const;
+  // An entry may refer to members that have left, until it passes through DetachFormerMembers. So
+  // every access uses one of FindEntry, AddEntry and ScanEntries.
+  Entry* FindEntry(std::string_view name);
+  // Yields between its steps. `visit` returns false to erase the entry.
+  Task<> ScanEntries(const std::function<bool(Entry&)>& visit);
+  void DetachFormerMembers(Entry& entry);
+  Task<> ReleaseFormerMembers();
   // Returns the assigned entry of a name that is being published, or null if no member matches it.
   Entry* ActivateName(std::string_view name, uint64_t size, NodeId producer);
   Entry& AddEntry(std::string_view name, ByteRate rate);
 
   // Returns null if no member matches the name.
   Member* ChooseMember(const Entry& entry) const;
+  // The cost of ChooseMember, as a number of visited names.
+  size_t GetChoiceCost() const { return 1 + members_.size() / 32; }
   void SetTarget(Assignment& assignment, Member* target, ByteRate rate);
   static void SetOwner(Entry& entry, Member* owner);
   static void SetUnacknowledged(Assignment& assignment, bool is_unacknowledged);
@@ -101,7 +128,10 @@ class SubscriberGroup {
   void AssignQueuedName(const std::string& name);
   void RestartRebalancing();
   Task<> RebalanceNames();
-  std::vector<std::string> ListMovableNames() const;
+  std::ranges::minmax_result<ByteRate> GetLoadRange() const;
+  Task<std::vector<std::string>> SampleMovableNames();
+  // Takes one step's names from the end of `names`. Returns true if one of them has moved.
+  bool MoveNames(std::vector<std::string>& names);
   Task<> ExpireIdleNames();
 
   EventLoop& loop_;
@@ -110,12 +140,14 @@ class SubscriberGroup {
   std::string group_;
   TimePoint claim_deadline_;
   boost::container::flat_map<SubscriptionId, std::unique_ptr<Member>> members_;
+  std::deque<std::unique_ptr<Member>> former_members_;  // Entries may still refer to them.
   PatternIndex patterns_;
   AssignmentMap assignments_;
   NameScanner existing_names_;  // Feeds `unassigned_names_`.
   std::deque<std::string> unassigned_names_;
   bool has_load_changed_ = false;
   int backoff_exponent_ = 0;
+  TaskGroup releaser_;
   TaskGroup assigner_;
   TaskGroup rebalancer_;
   TaskGroup expirer_;

@@ -51,8 +51,7 @@ void SubscriberTable::OnVersionCommitted(std::string_view name, uint64_t size, N
 void SubscriberTable::OnAcknowledged(std::string_view name, std::string_view group) {
   const auto entry = groups_.find(group);
   if (entry == groups_.end()) return;
-  entry->second.OnAcknowledged(name);
-  if (IsClosed(name)) entry->second.NotifyMembers();
+  if (entry->second.OnAcknowledged(name) && IsClosed(name)) entry->second.NotifyMembers();
 }
 
 void SubscriberTable::OnVersionReturned(std::string_view name) {

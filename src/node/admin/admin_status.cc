@@ -171,6 +171,13 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
     status.shards.push_back(
         SummarizeGroup(view, static_cast<GroupId>(status.shards.size()), shard, status.problems));
     if (!shard.ok()) continue;
+    for (const NodeId voter : shard->divergent_voters) {
+      status.problems.push_back(fmt::format(
+          "the state of directory shard {} on node {:?} differs from that on its leader {:?}, by a "
+          "bug "
+          "or a memory error; drain the node that differs from the other voters",
+          status.shards.size() - 1, view.map().GetNodeName(voter), status.shards.back().leader));
+    }
     AddStreamStatuses(*shard, status.streams);
     for (const auto& [name, recipe] : shard->recipes) status.recipes[name].MergeShard(recipe);
   }

@@ -31,6 +31,7 @@ ObjectAccess MakeObjectAccess(SessionContext& context) {
 SubscriptionHandlers::SubscriptionHandlers(SessionContext& context)
     : context_(context), handlers_(context.dispatcher) {
   handlers_.Register(this, &SubscriptionHandlers::Subscribe);
+  handlers_.Register(this, &SubscriptionHandlers::AddPositions);
   handlers_.Register(this, &SubscriptionHandlers::Poll);
   handlers_.Register(this, &SubscriptionHandlers::Unsubscribe);
 }
@@ -53,6 +54,15 @@ Task<Result<session::SubscribeReply>> SubscriptionHandlers::Subscribe(
   co_return reply;
 }
 
+Result<EmptyReply> SubscriptionHandlers::AddPositions(const session::AddPositionsRequest& request) {
+  const auto entry = feeds_.find(request.subscription);
+  if (entry == feeds_.end()) {
+    return Status(ErrorCode::kUnavailable, "the session has no such subscription");
+  }
+  entry->second->AddPositions(request.positions, /*is_last_page=*/!request.has_more_positions);
+  return EmptyReply{};
+}
+
 Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest request) {
   const auto entry = feeds_.find(request.subscription);
   if (entry == feeds_.end()) {
@@ -62,7 +72,8 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
   auto result = co_await feed->Poll(context_.loop.MakeDeadline(request.timeout));
   ROSTRUM_CO_RETURN_IF_ERROR(result);
   session::PollReply reply{.has_ended = result->has_ended,
-                           .rollbacks = std::move(result->rollbacks)};
+                           .rollbacks = std::move(result->rollbacks),
+                           .finished_positions = std::move(result->finished_positions)};
   for (auto& [event, object] : result->events) {
     reply.events.push_back({event.kind, std::move(event.name), event.version, event.last_version});
     reply.events.back().step = event.step;

@@ -19,6 +19,7 @@ class SubscriptionHandlers {
  private:
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
   Task<Result<session::PollReply>> Poll(session::PollRequest request);
+  Result<EmptyReply> AddPositions(const session::AddPositionsRequest& request);
   void Unsubscribe(const session::UnsubscribeNotice& notice);
 
   SessionContext& context_;

@@ -159,6 +159,12 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   for (VersionRecord& record : std::exchange(batch.upcoming_versions, {})) {
     context_.queue.PrefetchUpcomingVersion(std::move(record));
   }
+  for (const auto& [name, position] : std::exchange(batch.finished_positions, {})) {
+    const auto entry = names_.find(name);
+    if (entry == names_.end() || entry->second.queued_cost > 0) continue;
+    names_.erase(entry);
+    finished_positions_[name] = position;
+  }
   summary_ = std::move(batch);
   context_.on_update();
 }

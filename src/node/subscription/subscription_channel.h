@@ -41,6 +41,11 @@ class SubscriptionChannel {
   void SetTotalLoad(ByteRate total_load);
   void SetAwaitingEnd(bool is_awaiting_end);
 
+  // Returns the positions that the client can forget since the last call.
+  std::map<std::string, Version> TakeFinishedPositions() {
+    return std::exchange(finished_positions_, {});
+  }
+
   bool IsRegistered() const { return token_.has_value(); }
   // The error of the latest attempt to register.
   const Status& status() const { return status_; }
@@ -85,6 +90,7 @@ class SubscriptionChannel {
   FetchEventsRequest request_;
   EventBatch summary_;
   std::map<std::string, Version> released_positions_;
+  std::map<std::string, Version> finished_positions_;
   Notifier changed_;
   TaskGroup tasks_;
 };

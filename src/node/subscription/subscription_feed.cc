@@ -53,17 +53,25 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   spec_.rollback_positions = reply->rollback_positions;
 
   for (const GroupId shard : ListShards()) channels_.try_emplace(shard, context_, shard);
-  for (const auto& [name, position] : reply->positions) {
-    const auto channel = channels_.find(context_.view.map().GetShard(name));
-    if (channel != channels_.end()) channel->second.SetInitialPosition(name, position);
-  }
-  for (auto& [shard, channel] : channels_) channel.Start();
+  AddPositions(reply->positions, /*is_last_page=*/!request.has_more_positions);
   // A resumed subscription does not wait, so one shard's election delays only that shard's names.
   if (is_new) {
     const Status status = co_await WaitForRegistration(deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(status);
   }
   co_return reply;
+}
+
+void SubscriptionFeed::AddPositions(const session::SubscriptionPositions& positions,
+                                    bool is_last_page) {
+  if (has_started_) return;
+  for (const auto& [name, position] : positions) {
+    const auto channel = channels_.find(context_.view.map().GetShard(name));
+    if (channel != channels_.end()) channel->second.SetInitialPosition(name, position);
+  }
+  if (!is_last_page) return;
+  has_started_ = true;
+  for (auto& [shard, channel] : channels_) channel.Start();
 }
 
 std::vector<GroupId> SubscriptionFeed::ListShards() const {
@@ -159,6 +167,9 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     co_await changed_.Wait(wake_time);
   }
   result.has_ended = has_ended_;
+  for (auto& [shard, channel] : channels_) {
+    result.finished_positions.merge(channel.TakeFinishedPositions());
+  }
   co_return result;
 }
 

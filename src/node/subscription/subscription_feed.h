@@ -16,12 +16,15 @@ class SubscriptionFeed {
     std::vector<OpenedEvent> events;
     bool has_ended = false;
     std::vector<RollbackEvent> rollbacks;  // If there are any, there is no other event.
+    session::SubscriptionPositions finished_positions;
   };
 
   SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access);
 
   // Call it once. A new subscription is registered with its shards when this returns.
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
+  // Starts the channels once `is_last_page`.
+  void AddPositions(const session::SubscriptionPositions& positions, bool is_last_page);
   // Returns many events with small objects or one with a large object, or none at `deadline`. While
   // no event is queued, fails with the error of a shard that refuses the subscription or is lost.
   Task<Result<PollResult>> Poll(TimePoint deadline);
@@ -42,6 +45,7 @@ class SubscriptionFeed {
 
   EventLoop& loop_;
   SubscriptionSpec spec_;
+  bool has_started_ = false;
   bool is_closed_ = false;
   bool has_ended_ = false;
   size_t batch_limit_ = 1;

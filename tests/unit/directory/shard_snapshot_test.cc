@@ -31,6 +31,10 @@ Bytes EncodeLogicalState(const ShardState& state) {
                   [](const auto& entry) { return entry.second.version_count == 0; });
   }
   encoder.Write(std::tuple(drops, totals, state.claims().fences(), catalog.memory_bytes()));
+  uint64_t checksum = 0;
+  for (ShardSnapshotSource source(state, &checksum); source.ReadNextPart();) {
+  }
+  encoder.Write(checksum);
   return output;
 }
 
@@ -142,6 +146,20 @@ TEST_P(ShardSnapshotTest, SnapshotSeparatesUnfinishedDeletionsOfOneStream) {
     PutVersion("s/" + std::to_string(DrawBelow(2000)));
     AdvanceTime(std::chrono::seconds(1));
   });
+}
+
+TEST_P(ShardSnapshotTest, SnapshotKeepsReclaimedNames) {
+  const auto reclaim_random_names = [this] {
+    for (int count = 0; count < 400; ++count) {
+      const std::string name = "s/" + std::to_string(DrawBelow(2000));
+      PutVersion(name);
+      RetireVersion(name, reader.GetLatestVersion(name));
+      ASSERT_TRUE(Apply(TickCommand{.idle_names = {name}}).ok());
+    }
+  };
+  reclaim_random_names();
+  ASSERT_GT(state.catalog().reclaimed_names().rows().blocks().GetRowCount(), 1);
+  ExpectEqualReplicaAfterRestore(reclaim_random_names);
 }
 
 TEST_P(ShardSnapshotTest, SnapshotKeepsTheAgeChecksThatASweepPostponed) {

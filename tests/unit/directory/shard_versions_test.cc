@@ -49,11 +49,12 @@ TEST_F(ShardVersionsTest, LookupReturnsTheCommittedRecord) {
   request.object.chunk_size = kMaxChunkBytes;
   request.metadata = {PayloadKind::kArray, -7, R"({"unit":"eV"})"};
   ASSERT_EQ(Apply(request)->version, 1);
-  const VersionRecord expected{request.object,
-                               1,
-                               request.checksum,
-                               request.metadata,
-                               {request.claims[0].id, request.claims[1].id}};
+  VersionRecord expected{request.object,
+                         1,
+                         request.checksum,
+                         request.metadata,
+                         {request.claims[0].id, request.claims[1].id}};
+  expected.origin = 1;
   EXPECT_EQ(Encode(*LookUp("s/a")), Encode(expected));
 }
 

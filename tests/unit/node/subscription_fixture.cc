@@ -1,5 +1,6 @@
 #include "subscription_fixture.h"
 
+#include "client/subscription_positions.h"
 #include "directory/subscription/name_scanner.h"
 #include "protocol/names.h"
 
@@ -198,6 +199,7 @@ void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index
 Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
   const auto result = co_await consumer.feed->Poll(loop_.MakeDeadline(1s));
   EXPECT_TRUE(result.ok()) << result.status().message();
+  client::ForgetPositions(result->finished_positions, consumer.request.positions);
   std::vector<ReceivedEvent> events;
   for (const auto& [event, object] : result->events) {
     EXPECT_EQ(object.has_value(), event.kind == EventKind::kData);

@@ -255,6 +255,43 @@ TEST_F(SubscriptionGroupTest, LateMembersShareABacklogWithoutDuplicates) {
   EXPECT_THAT(GetEventCounts(), Each(Le(110)));
 }
 
+TEST_F(SubscriptionGroupTest, BacklogOfMembersThatLeaveInTurnReachesTheLastOne) {
+  constexpr size_t kNameCount = 20000;
+  StartCluster(8, /*shard_count=*/1);
+  for (size_t index = 0; index < 8; ++index) Subscribe(index, {"s/*"}, "g");
+  CommitBurst("s", kNameCount);
+  CloseStream("s");
+  loop_.RunFor(1s);
+  StartPolling(consumers_[0]);
+  SetSuspect(1, true);
+  for (size_t index = 2; index < 8; ++index) {
+    Unsubscribe(consumers_[index]);
+    loop_.RunFor(20us);
+  }
+  loop_.RunFor(30s);
+  EXPECT_EQ(consumers_[0].events.size(), kNameCount);
+  EXPECT_TRUE(consumers_[0].has_ended);
+  SetSuspect(1, false);
+  PollOnce(consumers_[1]);
+  EXPECT_TRUE(consumers_[1].events.empty());
+}
+
+TEST_F(SubscriptionGroupTest, MemberForgetsThePositionsOfFinishedNames) {
+  StartCluster(4);
+  StartMembers(1, "s/*");
+  for (int round = 0; round < 40; ++round) {
+    CommitBurst(fmt::format("s/{}", round), 50);
+    loop_.RunFor(60s);
+  }
+  EXPECT_LT(consumers_[0].request.positions.size(), 500);
+  ClearEvents();
+  ResumeOnNode(consumers_[0], 1);
+  StartPolling(consumers_[0]);
+  CommitVersion("s/0/0");
+  loop_.RunFor(5s);
+  EXPECT_EQ(consumers_[0].events, (std::vector<ReceivedEvent>{{"s/0/0", 2}}));
+}
+
 TEST_F(SubscriptionGroupTest, IdleNamesStopCountingAsLoad) {
   StartCluster(8);
   StartMembers(2, "a/*");

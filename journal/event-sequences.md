@@ -1,0 +1,50 @@
+# Sequences that identify an input
+
+## Problem
+
+`sequence=event.version` lost outputs in four ways, each reproduced on release 0.1: two outputs finished out of
+order, the input stream was created again, a new group reprocessed the history, or the output was rolled back. The
+put was refused, and the consumer acknowledged its input.
+
+## What identifies a stream's incarnation
+
+| Option | Result |
+| --- | --- |
+| The stream's deletion epoch | The map forgets it after 1,024 deletions, and it is 0 in every new space. An imported output stream would refuse the outputs of a new input stream. |
+| A random id from `create_stream` | An undeclared stream has none, and a put must not involve the controller. |
+| A random id per name | Correct, but 8 incompressible bytes in each reclaimed name, and no order for eviction. |
+| **The time of the name's first put**, in milliseconds, raised above the origin of every deleted name | Chosen. Uniqueness within a space depends on no clock. It is part of the name's history, so an import keeps it. |
+
+## Bounding the history
+
+A set that forgets must refuse what it has forgotten and still accept what is new. Per source (name, origin and
+group) it keeps ranges of version numbers, so in-order or shuffled delivery ends as one range. Beyond 8,192 sources it
+evicts a quarter, and from then on refuses an unknown source whose origin is not above every evicted one.
+
+Evicting the least recently used sources lets one producer with a fast clock raise that bound above every new name.
+Evicting the lowest origins removes a long-lived name that is still in use, for good. The set evicts the lower-origin
+half of the less recently used half. These two were rejected by reasoning; `EvictionSparesActiveAndNewSources` has both
+inputs.
+
+What remains: more than 8,192 input names that feed one output name, consumed far from their order of creation, get
+`StaleSequenceError`. That is explicit, and the input stays unacknowledged.
+
+## Rollbacks
+
+A live version stores its sequence, for 8 bytes in every row, and a rollback erases it. That misses a version which was
+consumed and retired before the rollback. For `sequence=step` the number itself shows that it was rolled back, so the
+shard forgets those when the repeat arrives. Other sequences of already retired versions stay refused.
+
+## Replaying old logs
+
+Each of these changes the result of an existing command. A replica with a snapshot from before the upgrade and one
+that replays the same entries after it would diverge, so each log entry names its rules.
+
+## Related decisions
+
+- **A version that was skipped as lost** stays in the stored acknowledgements, and an index of the readable ones is
+  rebuilt at each restore. Erasing the acknowledgement when the holder returns would not have freed the versions that
+  are already stuck in existing spaces.
+- **One client's clock** raised the deduplication horizon of a name, and after a deletion that of the shard. Comparing
+  timestamps with the leader's clock fails when the leader is on the same host. An evicted put is below both its name's
+  and its client's horizon, so the shard uses the lower of the two, and needs no clock.
