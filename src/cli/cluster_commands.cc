@@ -1,6 +1,7 @@
 
 #include <memory>
 
+#include "base/clock.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/status_report.h"
@@ -62,11 +63,16 @@ void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string
   command.add_option("NODE", arguments->node_name, "Node name")->required();
   AddConnectionOptions(command, arguments->connection);
   SetAction(command, [arguments]() -> Status {
-    const Duration timeout = arguments->connection.call.timeout;
-    const auto admin =
-        AdminClient::Connect(arguments->connection.connect, {std::min(timeout, kDefaultTimeout)});
-    ROSTRUM_RETURN_IF_ERROR(admin);
-    ROSTRUM_RETURN_IF_ERROR((*admin)->Call(Request{arguments->node_name, timeout}));
+    const TimePoint deadline = AddTimeout(Clock::now(), arguments->connection.call.timeout);
+    // The node that serves the request may itself be drained meanwhile.
+    for (ConnectOptions options = arguments->connection.connect;; options.node = {}) {
+      const Duration timeout = GetRemainingTime(Clock::now(), deadline);
+      const auto admin = AdminClient::Connect(options, {std::min(timeout, kDefaultTimeout)});
+      ROSTRUM_RETURN_IF_ERROR(admin);
+      const Status status = (*admin)->Call(Request{arguments->node_name, timeout}).status();
+      if (status.ok()) break;
+      if ((*admin)->IsConnected()) return status;
+    }
     const Result<SpaceDirectory> space = OpenSpace(arguments->connection.connect.space);
     ROSTRUM_RETURN_IF_ERROR(space);
     return space->MarkNodeRemoved(arguments->node_name);

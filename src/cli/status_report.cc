@@ -171,6 +171,16 @@ std::string FormatNodes(const SpaceStatus& status, size_t row_limit) {
       return std::pair(GetStateName(node) != "up",
                        node.usage.ram_used_bytes + node.usage.disk_used_bytes);
     });
+    // Dead nodes stay in the map, so in a long campaign they could take every row.
+    size_t dead_count = 0;
+    std::vector<NodeStatus> ordered_nodes;
+    std::vector<NodeStatus> last_nodes;
+    for (NodeStatus& node : nodes) {
+      const bool is_last = node.entry.state == NodeState::kDead && ++dead_count > row_limit / 4;
+      (is_last ? last_nodes : ordered_nodes).push_back(std::move(node));
+    }
+    nodes = std::move(ordered_nodes);
+    nodes.insert(nodes.end(), last_nodes.begin(), last_nodes.end());
   }
   std::vector<TableRow> rows;
   for (const NodeStatus& node : nodes) {

@@ -13,6 +13,8 @@ class NodeAdminClient final : public AdminClient {
                   std::function<bool()> is_interrupted)
       : connection_(std::move(connection)), is_interrupted_(std::move(is_interrupted)) {}
 
+  bool IsConnected() const override { return connection_->GetFailure().ok(); }
+
  private:
   struct Reply {
     Bytes payload;

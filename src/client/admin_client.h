@@ -32,6 +32,9 @@ class AdminClient {
     return DecodeResult<typename Request::Reply>(*reply);
   }
 
+  // False once the node has closed the connection or has stopped answering.
+  virtual bool IsConnected() const = 0;
+
  private:
   virtual Result<Bytes> CallEncoded(MessageType type, Bytes payload, Duration timeout) = 0;
 };

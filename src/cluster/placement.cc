@@ -57,6 +57,20 @@ std::optional<NodeId> ReplicaPlacer::ChooseTarget(uint64_t object_size,
   return target;
 }
 
+std::optional<NodeId> ReplicaPlacer::ChooseTarget(uint64_t object_size,
+                                                  const NodeFilter& is_allowed,
+                                                  const RackSpread::NodeList& holders) {
+  if (const RackSpread::RackList avoided_racks = racks_.ListAvoidedRacks(holders);
+      !avoided_racks.empty()) {
+    const std::optional<NodeId> target =
+        ChooseTarget(object_size, [&](NodeId node, DomainId domain) {
+          return racks_.IsOutsideRacks(node, avoided_racks) && is_allowed(node, domain);
+        });
+    if (target) return target;
+  }
+  return ChooseTarget(object_size, is_allowed);
+}
+
 std::optional<NodeId> ReplicaPlacer::ChooseLeastSharedPeer(uint64_t object_size,
                                                            const NodeFilter& is_allowed) {
   // Excludes a peer that is receiving another such object, or has much less free RAM than others.

@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/domain_balance.h"
+#include "cluster/rack_spread.h"
 #include "protocol/replica_messages.h"
 
 namespace rostrum {
@@ -35,6 +36,12 @@ class ReplicaPlacer {
 
   // Looks beyond the peer set if no peer is eligible.
   std::optional<NodeId> ChooseTarget(uint64_t object_size, const NodeFilter& is_allowed);
+  // Prefers the racks that have none of the `holders` of the object's other replicas.
+  std::optional<NodeId> ChooseTarget(uint64_t object_size, const NodeFilter& is_allowed,
+                                     const RackSpread::NodeList& holders);
+  bool IsInPreferredRack(NodeId node, const RackSpread::NodeList& holders) {
+    return racks_.IsOutsideRacks(node, racks_.ListAvoidedRacks(holders));
+  }
 
   void RecordLoad(NodeId node, const LoadReport& load);
   // `node` declined a replica or did not answer in time.
@@ -57,6 +64,7 @@ class ReplicaPlacer {
   EventLoop& loop_;
   const ClusterView& view_;
   DomainBalance* balance_;
+  RackSpread racks_{view_};
   Epoch candidates_epoch_{};
   std::vector<NodeId> peers_;
   std::vector<NodeId> all_nodes_;

@@ -6,15 +6,20 @@
 
 namespace rostrum {
 
+CopyList ListCopiesInBlock(const CopyTable& table, const DiskBlock& block) {
+  CopyList copies;
+  for (const ObjectId object : block.objects) {
+    std::shared_ptr<StoredCopy> copy = table.Find(object);
+    if (copy && copy->GetDiskLocation().block.get() == &block) copies.push_back(std::move(copy));
+  }
+  return copies;
+}
+
 Task<Result<uint64_t>> MoveBlockToMemory(EventLoop& loop, Store& store, CopyTable& table,
                                          std::shared_ptr<DiskBlock> block,
                                          Store::CopyFilter is_movable) {
   if (!block) co_return uint64_t{0};
-  CopyList copies;
-  for (const ObjectId object : block->objects) {
-    std::shared_ptr<StoredCopy> copy = table.Find(object);
-    if (copy && copy->GetDiskLocation().block == block) copies.push_back(std::move(copy));
-  }
+  const CopyList copies = ListCopiesInBlock(table, *block);
   const auto can_leave_disk = [&](const std::shared_ptr<StoredCopy>& copy) {
     return !copy->is_sync_requested && !copy->disk_operation && is_movable(*copy);
   };

@@ -40,6 +40,7 @@ struct CopyState : boost::intrusive::list_base_hook<> {
   bool is_durable = false;  // It has to stay synced to disk.
   bool is_sync_requested = false;
   bool is_incoming = false;
+  bool is_recovered = false;  // An earlier process wrote it, and may have synced it.
 };
 
 // This node's unconsumed replicas of one name, in order of their commits.

@@ -13,8 +13,8 @@ Residency ComputeResidency(const StoredCopy& copy, bool is_complete) {
   if (!copy.is_in_store || !copy.IsInMemory()) return Residency::kNone;
   if (copy.is_cache) return Residency::kCache;
   if (!is_complete) return Residency::kFilling;
-  if (copy.IsOnDisk() && !copy.GetDiskLocation().is_suspect) return Residency::kClean;
   if (copy.disk_operation) return Residency::kWriting;
+  if (copy.IsOnDisk() && !copy.GetDiskLocation().is_suspect) return Residency::kClean;
   return copy.is_moving ? Residency::kMoving : Residency::kDirty;
 }
 

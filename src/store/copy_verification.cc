@@ -30,7 +30,8 @@ Task<Status> CopyVerifier::VerifyCopy(std::shared_ptr<StoredCopy> copy, Verifica
   }
   ROSTRUM_CO_RETURN_IF_ERROR(status);
   if (space_.disk_failure().ok() && (copy->is_durable || DependsOnFailingDisk(*copy))) {
-    co_await RestoreBlock(copy);
+    // The copy is intact, so a failure to rewrite it is no reason to discard it.
+    std::ignore = co_await RestoreBlock(copy);
   }
   co_return Status();
 }
@@ -58,6 +59,8 @@ Task<Status> CopyVerifier::VerifyTiers(std::shared_ptr<StoredCopy> copy, Verific
   const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
   DiskLocation location = copy->GetDiskLocation();
   if (location.is_suspect) scope = {.min_header_check_time = kNoDeadline};
+  scope.includes_data |=
+      memory && location.block && location.block->write_time < scope.min_trusted_write_time;
   BlockCheck block;
   if (location.block) block = co_await CheckBlock(copy, scope);
   const Status& disk_status = block.data.ok() ? block.header : block.data;
@@ -98,17 +101,17 @@ Task<Status> CopyVerifier::VerifyTiers(std::shared_ptr<StoredCopy> copy, Verific
   co_return status;
 }
 
-Task<> CopyVerifier::RestoreBlock(std::shared_ptr<StoredCopy> copy) {
+Task<Status> CopyVerifier::RestoreBlock(std::shared_ptr<StoredCopy> copy) {
   DiskLocation old_location = copy->GetDiskLocation();
-  const Status write_status = co_await spiller_.WriteCopy(copy);
-  if (!write_status.ok()) co_return;
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));
   const DiskLocation location = copy->GetDiskLocation();
   const Status sync_status = co_await space_.SyncBlock(*location.block);
-  if (sync_status.ok() || copy->GetDiskLocation() != location) co_return;
+  if (sync_status.ok() || copy->GetDiskLocation() != location) co_return sync_status;
   if (!old_location.block) old_location = location;
   old_location.is_suspect = true;
   copy->SetDiskLocation(std::move(old_location));
   table_.UpdateResidency(*copy);
+  co_return sync_status;
 }
 
 }  // namespace rostrum

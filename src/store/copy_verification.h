@@ -17,6 +17,8 @@ class CopyVerifier {
 
   Task<Status> VerifyCopy(std::shared_ptr<StoredCopy> copy, VerificationScope scope);
   bool DependsOnFailingDisk(const StoredCopy& copy) const;
+  // Moves the copy out of a suspect block, and syncs it. After a failure it is in a suspect block.
+  Task<Status> RestoreBlock(std::shared_ptr<StoredCopy> copy);
 
  private:
   struct BlockCheck {
@@ -27,8 +29,6 @@ class CopyVerifier {
   Task<BlockCheck> CheckBlock(std::shared_ptr<StoredCopy> copy, VerificationScope scope);
   // Fails with kCancelled if the copy changes tiers meanwhile.
   Task<Status> VerifyTiers(std::shared_ptr<StoredCopy> copy, VerificationScope scope);
-  // Moves the copy out of a suspect block, and syncs it. After a failure it is in a suspect block.
-  Task<> RestoreBlock(std::shared_ptr<StoredCopy> copy);
 
   EventLoop& loop_;
   CopyTable& table_;

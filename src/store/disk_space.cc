@@ -88,7 +88,7 @@ Task<Status> DiskSpace::AwaitFileCreation(const DiskBlock& block) {
 
 void DiskSpace::MarkWritten(DiskBlock& block) {
   block.write_number = ++files_.at(block.file).write_count;
-  block.header_check_time = loop_.GetTime();
+  block.write_time = block.header_check_time = loop_.GetTime();
 }
 
 Task<Status> DiskSpace::SyncBlock(const DiskBlock& block) {

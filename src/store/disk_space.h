@@ -23,7 +23,9 @@ struct DiskBlock {
   // The block's position in the order of its file's finished writes, or 0 before MarkWritten.
   uint64_t write_number = 0;
   std::vector<ObjectId> objects;  // Those that were written to the block.
-  TimePoint header_check_time;    // When its header was last written, or read and found intact.
+  TimePoint write_time;
+  TimePoint header_check_time;  // When its header was last written, or read and found intact.
+  uint64_t removed_bytes = 0;   // Of its objects that have left the store.
 };
 
 // Allocates, syncs and reclaims the blocks of the spill files, within the disk tier's capacity and

@@ -181,6 +181,12 @@ Task<Status> DiskTier::ReadCopy(std::shared_ptr<StoredCopy> copy,
                                      load_chunk);
 }
 
+Task<Status> DiskTier::ConfirmCopy(std::shared_ptr<StoredCopy> copy) {
+  const std::shared_ptr<DiskBlock> block = copy->GetDiskLocation().block;
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await ReadCopy(copy, nullptr));
+  co_return co_await space_.SyncBlock(*block);
+}
+
 Task<Status> DiskTier::VerifyHeader(std::shared_ptr<DiskBlock> block) {
   const TimePoint start_time = loop_.GetTime();
   const DiskJob job{IoClass::kRead, kSectorBytes,

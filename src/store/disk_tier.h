@@ -36,6 +36,8 @@ class DiskTier {
   // Reads a complete copy into `destination` or, if that is null, only verifies it.
   Task<Status> ReadCopy(std::shared_ptr<StoredCopy> copy, std::shared_ptr<ArenaBuffer> destination);
 
+  // Verifies and syncs a recovered copy, before an older block of its object is released.
+  Task<Status> ConfirmCopy(std::shared_ptr<StoredCopy> copy);
   // Reads the header of a written block, without which the next process cannot find its copies.
   Task<Status> VerifyHeader(std::shared_ptr<DiskBlock> block);
 

@@ -8,7 +8,7 @@ Task<std::vector<std::shared_ptr<Copy>>> RecoverCopies(EventLoop& loop, CopyTabl
                                                        DiskTier& disk,
                                                        std::vector<SpillFileInfo> files) {
   constexpr size_t kConcurrentFileCount = 8;
-  // An object is written again only after its earlier block was given up, so the newest wins.
+  // The newest block of an object wins, unless a crash has interrupted its write.
   std::ranges::sort(files, {}, &SpillFileInfo::id);
   std::vector<std::shared_ptr<Copy>> recovered_copies;
   while (!files.empty()) {
@@ -22,9 +22,14 @@ Task<std::vector<std::shared_ptr<Copy>>> RecoverCopies(EventLoop& loop, CopyTabl
         const ObjectId object = copies.back()->GetDescriptor().id;
         // A cache copy or an incomplete one is no substitute for the file.
         const std::shared_ptr<StoredCopy> existing = table.Find(object);
-        if (existing && !existing->is_cache && existing->GetChecksum()) continue;
+        if (existing && !existing->is_cache && existing->GetChecksum()) {
+          if (!existing->is_recovered || !existing->IsOnDisk()) continue;
+          const Status status = co_await disk.ConfirmCopy(existing);
+          if (status.ok() || table.Find(object) != existing) continue;
+        }
         table.Remove(object);
         copies.back()->is_standby = true;
+        copies.back()->is_recovered = true;
         table.Insert(copies.back());
         recovered_copies.push_back(copies.back());
       }

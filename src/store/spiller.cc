@@ -140,7 +140,7 @@ Task<Status> Spiller::WriteCopy(std::shared_ptr<StoredCopy> copy) {
 }
 
 void Spiller::RequestWrite(const std::shared_ptr<StoredCopy>& copy) {
-  if (!IsPackable(*copy) || copy->IsOnDisk()) return StartFileWrite(copy);
+  if (!IsPackable(*copy) || !copy->IsInMemory()) return StartFileWrite(copy);
   MarkWriting(*copy);
   requested_copies_.push_back(copy);
   if (requested_writes_.GetTaskCount() == 0) requested_writes_.Spawn(WriteRequestedCopies());

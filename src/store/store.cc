@@ -12,6 +12,7 @@
 #include "store/copy_verification.h"
 #include "store/disk_monitor.h"
 #include "store/file_disk.h"
+#include "store/pack_compactor.h"
 #include "store/recovery.h"
 
 namespace rostrum {
@@ -119,6 +120,7 @@ class TieredStore final : public Store {
   std::shared_ptr<Copy> FindCopy(ObjectId object) const override { return table_.Find(object); }
 
   void RemoveCopy(ObjectId object) override {
+    if (const auto copy = table_.Find(object)) compactor_.RecordRemoval(*copy);
     table_.Remove(object);
     // Paced writes would pin the whole copy for seconds, while its removal lowers their rate.
     queue_.CancelSpill(object);
@@ -355,6 +357,7 @@ class TieredStore final : public Store {
   Spiller spiller_;
   CapacityManager capacity_;
   CopyVerifier verifier_{loop_, table_, space_, disk_, spiller_};
+  PackCompactor compactor_{loop_, *this, table_, space_, verifier_};
   DiskMonitor monitor_{loop_, queue_, space_};
   Notifier capacity_changed_;
   Future<std::vector<std::shared_ptr<Copy>>> recovered_copies_;

@@ -42,6 +42,8 @@ struct VerificationScope {
   // The header of the copy's disk block is read if its last check was before this time. A pass over
   // many copies so reads a shared header once.
   TimePoint min_header_check_time = TimePoint::min();
+  // The data is included if the copy is in RAM, and in a block that was written before this time.
+  TimePoint min_trusted_write_time = TimePoint::min();
 };
 
 class DiskMonitor;

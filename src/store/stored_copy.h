@@ -18,7 +18,8 @@ struct DiskBlock;
 struct DiskLocation {
   std::shared_ptr<DiskBlock> block;  // Null if the copy is not on disk.
   uint64_t offset = 0;               // Of the object's first byte in the file.
-  // The block has failed a check. It is kept until it passes one, or another block replaces it.
+  // The block has failed a check or is being compacted. It is kept until it passes a check, or
+  // another block replaces it.
   bool is_suspect = false;
 
   bool operator==(const DiskLocation&) const = default;

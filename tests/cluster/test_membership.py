@@ -1,6 +1,7 @@
 """Starting a space, joining, draining and replacing nodes."""
 
 import concurrent.futures
+import re
 import shutil
 import sys
 from pathlib import Path
@@ -115,6 +116,23 @@ def test_dead_voters_are_replaced_until_no_initial_node_remains(start_cluster):
     check_versions(cluster.connect("n5"), versions)
 
 
+def test_status_shows_live_nodes_and_their_problems_after_many_deaths(start_cluster):
+    cluster = start_cluster(1, tolerated_failures=0, ram="16MiB", failure_timeout="2s")
+    for _ in range(2):
+        cluster.add_node()  # These take the remaining votes.
+    replaced_nodes = [cluster.add_node() for _ in range(17)]
+    last_node = cluster.add_node()
+    for node in replaced_nodes:
+        node.kill()
+    wait_for_protection(cluster, replaced_nodes)
+    shutil.rmtree(*last_node.data_directory.rglob("spill"))
+    cluster.wait_until(lambda: last_node.get_status()["disk_error"])
+
+    report = cluster.run_cli("status").stdout
+    assert re.search(r"^n0 .* up ", report, re.MULTILINE), report
+    assert re.search(rf'"{last_node.name}".* disk', report), report
+
+
 def test_drain_moves_replicas_and_voters_and_stops_the_node(start_cluster):
     cluster = start_cluster(4, tolerated_failures=0)
     versions = [version for node in cluster.nodes for version in put_versions(node.connect())]
@@ -128,6 +146,26 @@ def test_drain_moves_replicas_and_voters_and_stops_the_node(start_cluster):
     check_versions(cluster.connect("n3"), versions)
     assert "would leave 0 failure domains" in cluster.run_cli("drain", "n3", check=False).stderr
     assert 'no node "n9"' in cluster.run_cli("drain", "n9", check=False).stderr
+
+
+def test_drain_ends_although_the_node_that_serves_it_is_drained_first(create_cluster):
+    cluster = create_cluster(4, tolerated_failures=0, ram="16MiB", disk="1MiB")
+    server, holder = cluster.nodes[2:]
+    holder.options["disk"] = "256MB"
+    payload = bytes(range(256)) * 100_000
+    info = cluster.start().connect(holder.name).put("data/0", payload)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        drain = executor.submit(
+            cluster.run_cli, "drain", holder.name, f"--node={server.name}", "--timeout=60"
+        )
+        cluster.wait_until(lambda: holder.get_status()["draining"])
+        cluster.run_cli("drain", server.name)
+        assert server.wait_for_exit() == 0
+        cluster.add_node(disk="256MB")  # No other node has capacity for the replica.
+        drain.result()
+
+    assert holder.wait_for_exit() == 0
+    check_versions(cluster.connect("n0"), [(info, payload)])
 
 
 def test_drain_loses_no_unreplicated_put_of_a_client_on_the_node(start_cluster):

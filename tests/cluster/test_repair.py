@@ -78,6 +78,20 @@ def test_repair_continues_through_a_second_failure(start_cluster):
     check_objects(cluster.connect(), payloads, domain_count=3)
 
 
+def test_puts_and_repair_use_both_racks_of_a_space_with_smaller_domains(start_cluster):
+    cluster = start_cluster(6, rack_count=2, failure_domain="node", failure_timeout="8s")
+    client = cluster.connect("n0")
+    payloads = put_objects(client, 100)
+
+    def count_versions_in_one_rack():
+        return sum(len({r.rack for r in client.stat(name).replicas}) == 1 for name in payloads)
+
+    # A put or a repair may use the same rack while the other one does not answer.
+    assert count_versions_in_one_rack() <= 5
+    cluster.run_cli("drain", "n1")
+    assert count_versions_in_one_rack() <= 5
+
+
 def test_changed_protection_applies_to_existing_versions(start_cluster):
     cluster = start_cluster(4, failure_timeout=FAILURE_TIMEOUT)
     client = cluster.connect("n0")

@@ -110,6 +110,11 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   }
   if (awaits_holder) return std::nullopt;
   const uint64_t size = state_.catalog().GetVersion(id).size;
+  RackSpread::NodeList holders;
+  for (const Replica& replica : replicas) {
+    if (GetPermissions(replica, state_.map()).is_permanent) holders.push_back(replica.node);
+  }
+  const RackSpread::RackList avoided_racks = racks_.ListAvoidedRacks(holders);
   // A node whose own copy has failed replaces it only if no other node is drawn.
   const auto estimate_cost = [&](NodeId node) {
     const auto replica = std::ranges::find(replicas, node, &Replica::node);
@@ -118,7 +123,7 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   };
   std::optional<NodeId> best_node;
   for (int sample_index = 0; sample_index < kTargetSampleCount; ++sample_index) {
-    const std::optional<NodeId> node = SampleTarget(covered_domains);
+    const std::optional<NodeId> node = SampleTarget(covered_domains, avoided_racks);
     if (!node) break;
     if (!best_node || estimate_cost(*node) < estimate_cost(*best_node)) {
       best_node = node;
@@ -140,7 +145,8 @@ uint64_t RepairScheduler::EstimateTargetLoad(NodeId node, uint64_t size) {
   return target.active_bytes + (is_busy ? kTransfersPerBusyNode * size : 0);
 }
 
-std::optional<NodeId> RepairScheduler::SampleTarget(const DomainList& covered_domains) {
+std::optional<NodeId> RepairScheduler::SampleTarget(const DomainList& covered_domains,
+                                                    const RackSpread::RackList& avoided_racks) {
   // A scan alone would favor the nodes that follow unusable ones.
   constexpr size_t kRandomAttemptCount = 8;
   const auto& nodes = state_.map().nodes;
@@ -149,9 +155,10 @@ std::optional<NodeId> RepairScheduler::SampleTarget(const DomainList& covered_do
     index = (attempt < kRandomAttemptCount ? context_.loop().GenerateRandom() : index + 1) %
             nodes.size();
     const NodeId node = nodes.nth(index)->first;
-    if (IsUsableTarget(node, covered_domains)) return node;
+    if (IsUsableTarget(node, covered_domains) && racks_.IsOutsideRacks(node, avoided_racks))
+      return node;
   }
-  return std::nullopt;
+  return avoided_racks.empty() ? std::nullopt : SampleTarget(covered_domains, {});
 }
 
 Task<> RepairScheduler::DispatchRepairs() {

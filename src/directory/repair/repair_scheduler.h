@@ -9,6 +9,7 @@
 #include <set>
 #include <type_traits>
 
+#include "cluster/rack_spread.h"
 #include "directory/leader_context.h"
 #include "directory/repair/fixed_repair_window.h"
 #include "directory/repair/repair_backlog.h"
@@ -69,7 +70,8 @@ class RepairScheduler {
   bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
   std::optional<NodeId> ChooseTarget(VersionId id);
   uint64_t EstimateTargetLoad(NodeId node, uint64_t size);
-  std::optional<NodeId> SampleTarget(const DomainList& covered_domains);
+  std::optional<NodeId> SampleTarget(const DomainList& covered_domains,
+                                     const RackSpread::RackList& avoided_racks);
 
   Task<> DispatchRepairs();
   void AssignSource(VersionId id);
@@ -95,6 +97,7 @@ class RepairScheduler {
   const ShardSubscriptions& subscriptions_;
   std::set<NodeId> subscriber_nodes_;
   TimePoint subscriber_nodes_expiry_time_;
+  RackSpread racks_{context_.view()};
   RepairBacklog backlog_;
   // Queues may contain an id more than once, or after its version has retired. Each id is checked
   // when it is taken, and `deferred_versions_` merges the duplicates that remain.

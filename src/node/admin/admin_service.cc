@@ -2,6 +2,7 @@
 
 #include "cluster/controller_messages.h"
 #include "cluster/voter_fault_reporter.h"
+#include "node/admin/admin_drain.h"
 #include "node/admin/admin_shutdown.h"
 #include "node/admin/admin_status.h"
 #include "node/admin/admin_streams.h"
@@ -28,6 +29,7 @@ class AdminServiceImpl final : public AdminService {
     handlers_.Register<DiskErrorRequest>(
         [this](DiskErrorRequest /*request*/) { return callbacks_.get_usage().disk_error; });
     tasks_.Spawn(RecordJoins());
+    tasks_.Spawn(CompleteLocalDrain(context_));
   }
 
   std::unique_ptr<RpcHandlers> RegisterSession(Dispatcher& dispatcher) override {

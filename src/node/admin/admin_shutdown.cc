@@ -164,34 +164,6 @@ ShutdownReport MakeReport(const ClusterMap& map, const Redundancy& redundancy,
   return report;
 }
 
-// Returns what still depends on the draining `node`.
-Task<Status> CheckDrained(AdminContext context, NodeId node) {
-  ShardStatusRequest request{.epoch = context.view.map().epoch};
-  const auto shards = co_await context.leaders.CallAllShards(request, MakeStepDeadline(context));
-  uint64_t replica_count = 0;
-  for (const Result<ShardStatus>& shard : shards) {
-    ROSTRUM_CO_RETURN_IF_ERROR(shard);
-    const auto count = shard->draining_replica_counts.find(node);
-    if (count != shard->draining_replica_counts.end()) replica_count += count->second;
-  }
-  if (replica_count > 0)
-    co_return MakeError(ErrorCode::kUnavailable, "it holds {} replicas", replica_count);
-  for (const GroupId group : context.view.map().ListGroups()) {
-    if (context.view.map().GetPlacement(group).active_voters.contains(node)) {
-      co_return MakeError(ErrorCode::kUnavailable, "it is a voter of {}", DescribeGroup(group));
-    }
-  }
-  co_return Status();
-}
-
-template <RequestMessage Request>
-Task<Status> ChangeNodeState(AdminContext context, const Request& request, TimePoint deadline) {
-  const Result<MapChangeReply> reply =
-      co_await context.leaders.Call(kControllerGroup, request, deadline);
-  if (reply.ok()) co_await context.AwaitLocalMap(reply->epoch, deadline);
-  co_return reply.status();
-}
-
 }  // namespace
 
 // The shards refuse commits before the flush starts. A group without a majority cannot be told, but
@@ -220,47 +192,6 @@ Task<Result<ShutdownReport>> ShutDownSpace(AdminContext context, session::Shutdo
   lease_task.CancelAll();
   const auto stopped_names = co_await StopNodes(context, *flushed, request.discard);
   co_return MakeReport(context.view.map(), redundancy, stopped_names);
-}
-
-Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest request) {
-  const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
-  const NodeId node = MakeNodeId(request.node_name);
-  const NodeEntry* entry = context.view.map().FindNode(node);
-  if (entry == nullptr)
-    co_return MakeError(ErrorCode::kNotFound, "the space has no node {:?}", request.node_name);
-  const std::vector<Participant> participants = {
-      {.contact = entry->contact, .process = entry->process}};
-  SetNodeStateRequest change{node, entry->incarnation, NodeState::kDraining};
-  Status status = co_await ChangeNodeState(context, change, deadline);
-  while (status.ok() && context.view.map().IsLive(node, change.incarnation)) {
-    const Status progress = co_await CheckDrained(context, node);
-    if (context.loop.HasPassed(deadline)) {
-      co_return MakeError(ErrorCode::kUnavailable, "node {:?} is still draining: {}",
-                          request.node_name, progress.message());
-    }
-    if (progress.ok()) {
-      change.state = NodeState::kDead;
-      status = co_await ChangeNodeState(context, change, deadline);
-    } else {
-      co_await Sleep(context.loop, context.view.settings().GetSuspicionTimeout() / 4);
-    }
-  }
-  ROSTRUM_CO_RETURN_IF_ERROR(status);
-  if (!context.view.map().nodes.at(node).was_drained) {
-    co_return MakeError(
-        ErrorCode::kUnavailable,
-        "node {:?} died or restarted before it was drained; repair replaces its replicas",
-        request.node_name);
-  }
-  co_await StopNodes(context, participants, /*discard=*/false);
-  co_return EmptyReply{};
-}
-
-Task<Result<EmptyReply>> RemoveNode(AdminContext context, session::RemoveNodeRequest request) {
-  const RemoveDeadNodeRequest removal{request.node_name};
-  const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await ChangeNodeState(context, removal, deadline));
-  co_return EmptyReply{};
 }
 
 }  // namespace rostrum

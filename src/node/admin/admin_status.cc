@@ -71,11 +71,14 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
         fmt::format("node {:?}, which reports this status, cannot reach most other nodes",
                     view.map().GetNodeName(view.local_node())));
   }
+  std::vector<std::string> deaths;
   for (const NodeStatus& node : status.nodes) {
     const std::string fault = DescribeNodeFault(node, view.settings());
     if (fault.empty()) continue;
-    status.problems.push_back(fmt::format("node {:?} on host {:?} {}", node.entry.contact.name,
-                                          node.entry.contact.host, fault));
+    std::vector<std::string>& problems =
+        node.entry.state == NodeState::kDead ? deaths : status.problems;
+    problems.push_back(fmt::format("node {:?} on host {:?} {}", node.entry.contact.name,
+                                   node.entry.contact.host, fault));
   }
   const size_t node_problem_count = status.problems.size();
   for (const auto& [name, stream] : status.streams) {
@@ -89,6 +92,8 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   }
   DescribeStreams(view.map(), status);
   AssessFaultTolerance(status, view);
+  // Dead nodes accumulate, and must not push the other problems out of a truncated report.
+  status.problems.insert(status.problems.end(), deaths.begin(), deaths.end());
 }
 
 Task<std::vector<NodeStatus>> QueryNodes(AdminContext context, TimePoint deadline,

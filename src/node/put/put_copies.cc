@@ -263,9 +263,19 @@ bool PutCopies::IsCandidate(NodeId node, DomainId domain) const {
          std::ranges::find(targets_, node, &PutTarget::node) == targets_.end();
 }
 
+RackSpread::NodeList PutCopies::ListHolders() const {
+  RackSpread::NodeList holders;
+  if (local_domain_) holders.push_back(services_.view.local_node());
+  for (const PutTarget& target : targets_) {
+    if (target.IsActive()) holders.push_back(target.node());
+  }
+  return holders;
+}
+
 bool PutCopies::AddConsumerTarget() {
   const auto consumer = std::ranges::find_if(consumer_nodes_, [&](NodeId node) {
     return !Contains(tried_consumer_nodes_, node) &&
+           services_.placer.IsInPreferredRack(node, ListHolders()) &&
            services_.placer.IsEligible(node, std::bind_front(&PutCopies::IsCandidate, this));
   });
   if (consumer == consumer_nodes_.end()) return false;
@@ -276,8 +286,8 @@ bool PutCopies::AddConsumerTarget() {
 
 bool PutCopies::AddStandbyTarget() {
   if (failed_nodes_.size() >= kMaxFailedNodeCount) return false;
-  const std::optional<NodeId> node =
-      services_.placer.ChooseTarget(object_.size, std::bind_front(&PutCopies::IsCandidate, this));
+  const std::optional<NodeId> node = services_.placer.ChooseTarget(
+      object_.size, std::bind_front(&PutCopies::IsCandidate, this), ListHolders());
   if (node) AddTarget(*node, /*is_for_consumer=*/false);
   return node.has_value();
 }

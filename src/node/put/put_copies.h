@@ -72,6 +72,7 @@ class PutCopies {
   void RemoveRedundantTargets();
   void AddTargets();
   bool IsCandidate(NodeId node, DomainId domain) const;
+  RackSpread::NodeList ListHolders() const;
   bool AddConsumerTarget();
   bool AddStandbyTarget();
   void AddTarget(NodeId node, bool is_for_consumer);

@@ -80,7 +80,7 @@ class ReplicaService final : public ReplicaHolder {
       return SyncReplica(objects[index], failure);
     };
     std::ignore = co_await RunForEachIndex(loop_, objects.size(), kMaxConcurrency, sync);
-    co_await scrubber_.VerifyHeaders(start_time);
+    co_await scrubber_.VerifyFlush(start_time);
     co_return failure;
   }
 

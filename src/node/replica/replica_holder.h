@@ -39,7 +39,7 @@ class ReplicaHolder {
 
   // Re-reads the copy of `object`. If that fails, quarantines or removes it, and tells its shard.
   virtual Task<> VerifyCopy(ObjectId object) = 0;
-  // Returns an empty string unless a replica is unreadable, or recently was.
+  // Returns an empty string unless a replica is damaged, or has recently become unreadable.
   virtual std::string DescribeReadErrors() const = 0;
 
   // Refuses every further claim, so that none is made after the last SyncAllReplicas.

@@ -72,9 +72,12 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow) {
   ROSTRUM_CO_RETURN_IF_ERROR(record);
 
   std::set<DomainId> covered_domains;
+  RackSpread::NodeList other_holders;
   for (const ReplicaId& other : record->replicas) {
     const NodeEntry* holder = view_.map().FindNode(other.node);
-    if (other != replica && holder != nullptr) covered_domains.insert(holder->domain);
+    if (other == replica || holder == nullptr) continue;
+    covered_domains.insert(holder->domain);
+    other_holders.push_back(other.node);
   }
   // Once every peer has declined, the placer looks beyond the peer set.
   const ReplicaPlacer::NodeFilter is_allowed = [&](NodeId node, DomainId domain) {
@@ -86,7 +89,8 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow) {
                                         replica, is_overflow};
   const Duration timeout = failure_timeout * (1 + object.size / (32 * kMiB));
   for (size_t attempt = 0; attempt < kMaxTargetCount; ++attempt) {
-    const std::optional<NodeId> target = placer_.ChooseTarget(object.size, is_allowed);
+    const std::optional<NodeId> target =
+        placer_.ChooseTarget(object.size, is_allowed, other_holders);
     if (!target) break;
     const Result<LoadReport> load =
         co_await rpc_.Call(*target, request, loop_.MakeDeadline(timeout));

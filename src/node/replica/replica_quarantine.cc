@@ -25,14 +25,17 @@ void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition cond
     if (is_new) {
       retries_.emplace(loop_.MakeDeadline(kMinRetryDelay), object.id);
       retry_added_.NotifyAll();
+      ++readable_entry_count_;
     }
     if (condition != previous_condition) entry->second.start_time = loop_.GetTime();
   }
   if (const auto entry = entries_.find(object.id); entry != entries_.end()) {
+    if (entry->second.error == ErrorCode::kOk) --readable_entry_count_;
+    if (error.ok()) ++readable_entry_count_;
     entry->second.error = error.code();
   }
   if (condition == previous_condition) return;
-  if (!error.ok()) RecordError(object, error);
+  if (!error.ok()) RecordError(replica, error);
 
   const bool is_current = claims_.IsCurrent(replica);
   if (is_current && condition < previous_condition) {
@@ -45,14 +48,18 @@ void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition cond
   if (is_current && !claims_.IsPutActive(object.id)) offerer_.Offer(replica);
 }
 
-void ReplicaQuarantine::RecordError(const ObjectDescriptor& object, const Status& error) {
+void ReplicaQuarantine::RecordError(const HeldReplica& replica, const Status& error) {
+  // A failed disk can have a million copies.
+  if (std::has_single_bit(++quarantined_count_)) {
+    Log(LogLevel::kError, "quarantining a bad copy of {:?} ({} so far): {}",
+        replica.copy->GetDescriptor().name, quarantined_count_, error.message());
+  }
+  // A power loss tears the unsynced writes of the previous process, also on a healthy disk.
+  if (replica.claim.id.incarnation == Incarnation{} && error.code() == ErrorCode::kCorruption)
+    return;
+  ++error_count_;
   last_error_ = error.message();
   last_error_time_ = loop_.GetTime();
-  // A failed disk can have a million copies.
-  if (std::has_single_bit(++error_count_)) {
-    Log(LogLevel::kError, "quarantining a bad copy of {:?} ({} so far): {}", object.name,
-        error_count_, error.message());
-  }
 }
 
 Task<std::vector<ObjectId>> ReplicaQuarantine::AwaitDueObjects() {
@@ -65,7 +72,7 @@ Task<std::vector<ObjectId>> ReplicaQuarantine::AwaitDueObjects() {
     const ObjectId object = retries_.extract(retries_.begin()).mapped();
     const HeldReplica* replica = claims_.Find(object);
     if (replica == nullptr || replica->claim.condition == CopyCondition::kIntact) {
-      entries_.erase(object);
+      if (entries_.extract(object).mapped().error == ErrorCode::kOk) --readable_entry_count_;
       continue;
     }
     const Duration age = loop_.GetTime() - entries_.at(object).start_time;
@@ -87,12 +94,13 @@ bool ReplicaQuarantine::IsPresumedLost(ObjectId object) const {
 }
 
 std::string ReplicaQuarantine::DescribeErrors() const {
-  if (error_count_ == 0 ||
-      (entries_.empty() && loop_.HasPassed(last_error_time_ + kErrorReportTime))) {
-    return "";
+  if (error_count_ > 0 && !loop_.HasPassed(last_error_time_ + kErrorReportTime)) {
+    return fmt::format("{} replicas have been unreadable; the last error was: {}", error_count_,
+                       last_error_);
   }
-  return fmt::format("{} replicas have been unreadable; the last error was: {}", error_count_,
-                     last_error_);
+  if (readable_entry_count_ == 0) return "";
+  return fmt::format("{} replicas could not be rewritten after a disk fault",
+                     readable_entry_count_);
 }
 
 }  // namespace rostrum

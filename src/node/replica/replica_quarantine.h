@@ -26,9 +26,10 @@ class ReplicaQuarantine {
   // True if the copy is corrupt, or has been unreadable for so long that readers should not wait.
   bool IsPresumedLost(ObjectId object) const;
 
-  // How often a copy has become unreadable.
+  // How often a verified copy has become unreadable.
   uint64_t error_count() const { return error_count_; }
-  // Returns a description of the present or recent read errors, or an empty string.
+  // Describes recent read errors, and the damaged replicas that their shards still count. Returns
+  // an empty string if there are none.
   std::string DescribeErrors() const;
 
  private:
@@ -37,7 +38,7 @@ class ReplicaQuarantine {
     ErrorCode error = ErrorCode::kOk;
   };
 
-  void RecordError(const ObjectDescriptor& object, const Status& error);
+  void RecordError(const HeldReplica& replica, const Status& error);
 
   EventLoop& loop_;
   ClusterView& view_;
@@ -47,6 +48,8 @@ class ReplicaQuarantine {
   std::map<ObjectId, Entry> entries_;
   std::multimap<TimePoint, ObjectId> retries_;  // One for each entry.
   Notifier retry_added_{loop_};
+  size_t readable_entry_count_ = 0;
+  uint64_t quarantined_count_ = 0;
   uint64_t error_count_ = 0;
   std::string last_error_;
   TimePoint last_error_time_;

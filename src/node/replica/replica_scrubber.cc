@@ -20,21 +20,25 @@ ReplicaScrubber::ReplicaScrubber(EventLoop& loop, Store& store, ReplicaClaims& c
   tasks_.Spawn(ScrubReplicas());
 }
 
-Task<> ReplicaScrubber::VerifyHeaders(TimePoint min_check_time) {
-  return VerifyHeadersOf(claims_.ListObjects(), min_check_time);
+Task<> ReplicaScrubber::VerifyFlush(TimePoint flush_start_time) {
+  constexpr Duration kMinInterval = std::chrono::seconds(10);  // One shutdown flushes repeatedly.
+  if (flush_start_time < next_flush_check_time_) co_return;
+  const VerificationScope scope{.includes_data = false,
+                                .min_header_check_time = flush_start_time,
+                                .min_trusted_write_time = flush_start_time};
+  auto verification = VerifyCopies(claims_.ListObjects(), scope);
+  co_await verification;
+  next_flush_check_time_ = loop_.MakeDeadline(kMinInterval);
 }
 
-Task<> ReplicaScrubber::VerifyHeadersOf(std::vector<ObjectId> objects, TimePoint min_check_time) {
+Task<> ReplicaScrubber::VerifyCopies(std::vector<ObjectId> objects, VerificationScope scope) {
   constexpr size_t kMaxConcurrency = 8;
-  const IndexedOperation verify = [&](size_t index) {
-    return VerifyHeader(objects[index], min_check_time);
-  };
+  const IndexedOperation verify = [&](size_t index) { return VerifyCopy(objects[index], scope); };
   std::ignore = co_await RunForEachIndex(loop_, objects.size(), kMaxConcurrency, verify);
 }
 
 // Always succeeds, so that one failure does not end the pass.
-Task<Status> ReplicaScrubber::VerifyHeader(ObjectId object, TimePoint min_check_time) {
-  const VerificationScope scope{.includes_data = false, .min_header_check_time = min_check_time};
+Task<Status> ReplicaScrubber::VerifyCopy(ObjectId object, VerificationScope scope) {
   std::ignore = co_await verifier_.AssessCopy(object, scope);
   co_await Sleep(loop_, Duration::zero());  // Nothing above suspends for a copy in RAM.
   co_return Status();
@@ -51,7 +55,8 @@ Task<> ReplicaScrubber::WatchDisk() {
     co_await monitor.WaitForChange(loop_.MakeDeadline(kPollInterval));
     if (count_events() == handled_count && !loop_.HasPassed(next_pass_time)) continue;
     handled_count = count_events();
-    co_await VerifyHeaders(loop_.GetTime());
+    auto verification = VerifyCopies(claims_.ListObjects(), MakeHeaderScope());
+    co_await verification;
     next_pass_time =
         monitor.failure().ok() ? kNoDeadline : loop_.MakeDeadline(kFailedDiskPassInterval);
   }
@@ -61,7 +66,7 @@ Task<> ReplicaScrubber::WatchDisk() {
 Task<> ReplicaScrubber::RetryQuarantinedReplicas() {
   while (true) {
     std::vector<ObjectId> objects = co_await quarantine_.AwaitDueObjects();
-    auto verification = VerifyHeadersOf(std::move(objects), loop_.GetTime());
+    auto verification = VerifyCopies(std::move(objects), MakeHeaderScope());
     co_await verification;
   }
 }

@@ -13,13 +13,16 @@ class ReplicaScrubber {
   ReplicaScrubber(EventLoop& loop, Store& store, ReplicaClaims& claims, ReplicaVerifier& verifier,
                   ReplicaQuarantine& quarantine);
 
-  // Checks that the next process would find each replica that is on disk, and rewrites those whose
-  // header is damaged. It skips the headers that were written or checked since `min_check_time`.
-  Task<> VerifyHeaders(TimePoint min_check_time);
+  // Checks the blocks that a flush has found already written, while this process can still rewrite
+  // them: every header, and the data of the copies that are also in RAM.
+  Task<> VerifyFlush(TimePoint flush_start_time);
 
  private:
-  Task<> VerifyHeadersOf(std::vector<ObjectId> objects, TimePoint min_check_time);
-  Task<Status> VerifyHeader(ObjectId object, TimePoint min_check_time);
+  Task<> VerifyCopies(std::vector<ObjectId> objects, VerificationScope scope);
+  Task<Status> VerifyCopy(ObjectId object, VerificationScope scope);
+  VerificationScope MakeHeaderScope() const {
+    return {.includes_data = false, .min_header_check_time = loop_.GetTime()};
+  }
   Task<> WatchDisk();
   Task<> RetryQuarantinedReplicas();
   Task<> ScrubReplicas();
@@ -29,6 +32,7 @@ class ReplicaScrubber {
   ReplicaClaims& claims_;
   ReplicaVerifier& verifier_;
   ReplicaQuarantine& quarantine_;
+  TimePoint next_flush_check_time_;
   TaskGroup tasks_;
 };
 

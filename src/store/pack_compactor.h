@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <utility>
+
+#include "store/copy_verification.h"
+
+namespace rostrum {
+
+// One live object keeps its whole block of a pack file allocated. This moves the remaining objects
+// out of the blocks that are mostly dead.
+class PackCompactor {
+ public:
+  PackCompactor(EventLoop& loop, Store& store, CopyTable& table, DiskSpace& space,
+                CopyVerifier& verifier)
+      : loop_(loop), store_(store), table_(table), space_(space), verifier_(verifier) {}
+
+  void RecordRemoval(const StoredCopy& copy);
+
+ private:
+  Task<> CompactSparseBlocks();
+  Task<Status> CompactBlock(std::shared_ptr<DiskBlock> block);
+  Task<Status> RewriteCopy(std::shared_ptr<StoredCopy> copy, const DiskBlock& block);
+
+  EventLoop& loop_;
+  Store& store_;
+  CopyTable& table_;
+  DiskSpace& space_;
+  CopyVerifier& verifier_;
+  std::deque<std::pair<TimePoint, std::weak_ptr<DiskBlock>>> sparse_blocks_;  // By due time.
+  TaskGroup compaction_;
+};
+
+}  // namespace rostrum
