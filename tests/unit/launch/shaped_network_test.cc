@@ -16,12 +16,12 @@ TEST(ShapedNetworkTest, RpcFailsAcrossEachPartitionAndRecovers) {
 
   ASSERT_TRUE(network.EnterHost(0).ok());
   LoopbackNode client("client", kTestToken, "eth0");
-  client.network().Start({});
+  ASSERT_TRUE(client.network().Start({}).ok());
   ASSERT_TRUE(network.EnterHost(1).ok());
   LoopbackNode server("server", kTestToken, "eth0");
   RpcHandlers handlers(server.GetRpc().dispatcher());
   handlers.Register<EchoRequest>([](const EchoRequest& request) { return request.text; });
-  server.network().Start({});
+  ASSERT_TRUE(server.network().Start({}).ok());
   client.AddPeer(server);
   const auto is_reachable = [&](Duration timeout) {
     const EchoRequest request{"text"};
