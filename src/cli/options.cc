@@ -17,6 +17,8 @@ void AddSettingsOptions(CLI::App& command, SpaceSettings& settings) {
       ->type_name("rack|host|node");
   AddDurationOption(command, "--failure-timeout", settings.failure_timeout,
                     "Silence after which a node is declared dead");
+  AddDurationOption(command, "--worker-timeout", settings.worker_timeout,
+                    "Time for which a version awaits a worker of its recipe before it is lost");
   command.add_option("--shards", settings.shard_count,
                      "Directory shard count (default: derived from the node count)");
   AddSizeOption(command, "--shard-memory", settings.shard_memory_bytes,

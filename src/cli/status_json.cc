@@ -65,11 +65,19 @@ Json ConvertToJson(const SpaceStatus& status) {
   for (const auto& [name, stream] : status.streams) streams[name] = ConvertStream(stream);
   Json recipes = Json::object();
   for (const auto& [name, recipe] : status.recipes) {
+    Json recipe_streams = Json::object();
+    for (const auto& [stream_name, stream] : recipe.streams) {
+      recipe_streams[stream_name] = {{"trust", GetTrustName(stream.trust)},
+                                     {"worker_domains", stream.worker_domain_count},
+                                     {"dependent_versions", stream.dependent_count},
+                                     {"regenerating_versions", stream.regenerating_count}};
+    }
     recipes[name] = {{"trust", GetTrustName(recipe.trust)},
                      {"workers", recipe.worker_count},
                      {"worker_domains", recipe.worker_domain_count},
                      {"dependent_versions", recipe.dependent_count},
-                     {"regenerations", recipe.regeneration_count}};
+                     {"regenerations", recipe.regeneration_count},
+                     {"streams", recipe_streams}};
   }
   return {{"tolerated_failures", status.tolerated_failures},
           {"survivable_failures", status.survivable_failures},

@@ -157,7 +157,9 @@ Status RecipeWorker::Impl::SubmitOutput(const Payload& output) {
     return {};
   }
   const Status status = job->pins ? StoreOutput(*job, *payload) : Status();
-  FinishJob(status.ok() ? JobOutcome::kReproduced : JobOutcome::kAborted, status.message());
+  const JobOutcome failure =
+      status.code() == ErrorCode::kBackpressure ? JobOutcome::kNoCapacity : JobOutcome::kAborted;
+  FinishJob(status.ok() ? JobOutcome::kReproduced : failure, status.message());
   return {};
 }
 
@@ -165,7 +167,7 @@ Status RecipeWorker::Impl::StoreOutput(const RecipeJob& job,
                                        const client::EncodedPayload& payload) {
   const auto put = client::PutOperation::Create(session_, job.output.name, payload, {});
   ROSTRUM_RETURN_IF_ERROR(put);
-  (*put)->SetRegeneratedObject(job.output.id);
+  (*put)->SetRegeneratedObject(job.output.id, job.regeneration);
   (*put)->EnterOrder();
   client::CallContext call = MakeCallContext();
   return (*put)->Finish(call).status();

@@ -39,7 +39,9 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);
     AddRoute(&Shard::ProposeRequest<ReportBadReplicaRequest>);
     AddRoute(&Shard::ProposeRequest<PinInputRequest>);
-    AddRoute(&Shard::ProposeRequest<ResolvePinsRequest>);
+    AddRoute(&Shard::ResolvePins);
+    AddRoute(&Shard::ServeRecipeRequest<AssessRecipeRequest>);
+    AddRoute(&Shard::ServeRecipeRequest<ReportDependentsRequest>);
     AddRoute(&Shard::ServeRecipeRequest<RecipeStatusRequest>);
     AddRoute(&Shard::ServeRecipeRequest<ReportWorkerRequest>);
     AddRoute(&Shard::ServeRecipeRequest<RegenerateRequest>);

@@ -38,8 +38,9 @@ Status ValidateRequest(const CommitRequest& request) {
                                           std::numeric_limits<int64_t>::max()));
   }
   if (request.lineage) ROSTRUM_RETURN_IF_ERROR(ValidateLineage(*request.lineage));
-  if (request.pins && (!request.lineage || request.claims.size() != 1 ||
-                       request.pins->inputs.size() != request.lineage->inputs.size())) {
+  if (request.pins && !request.regenerated_object &&
+      (!request.lineage || request.claims.size() != 1 ||
+       request.pins->inputs.size() != request.lineage->inputs.size())) {
     return {ErrorCode::kInvalidArgument, "pins require one claim, and a lineage with their inputs"};
   }
   return ValidateRange("claim count", request.claims.size(), 0, kMaxClaimsPerCommit);

@@ -83,6 +83,9 @@ Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
     // The state is at least as new as at the read barrier, so it needs no second one.
     record = ShardReader(*state_).Read(request);
   }
+  if (record.ok() && record->relies_on_lineage && leader_) {
+    leader_->regenerator().PrioritizeObject(record->object.id);
+  }
   co_return record;
 }
 
@@ -102,6 +105,14 @@ Task<Result<EmptyReply>> Shard::AckVersions(AckRequest request) {
 
 Task<Result<ReadChecksumRequest::Reply>> Shard::ReadChecksum(ReadChecksumRequest request) {
   co_return checksummer_.ReadChecksum(*state_, request.log_time);
+}
+
+Task<Result<ResolvePinsRequest::Reply>> Shard::ResolvePins(ResolvePinsRequest request) {
+  if (!leader_) co_return MakeNotLeaderError(id_);
+  RemoveUnchangedQueries(state_->lineage(), request);
+  if (request.queries.empty()) co_return ResolvePinsRequest::Reply();
+  auto proposal = ProposeRequest(std::move(request));
+  co_return co_await proposal;
 }
 
 Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {

@@ -73,6 +73,7 @@ class Shard : public raft::StateMachine {
   Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
   Task<Result<ReadChecksumRequest::Reply>> ReadChecksum(ReadChecksumRequest request);
   Task<Result<EmptyReply>> AckVersions(AckRequest request);
+  Task<Result<ResolvePinsRequest::Reply>> ResolvePins(ResolvePinsRequest request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);
   Task<Result<EmptyReply>> AwaitEpoch(const AwaitEpochRequest& request);
 

@@ -28,6 +28,7 @@ class ShardLeader {
   ShardSubscriptions& subscriptions() { return *subscriptions_; }
   RecipeRegistry& recipes() { return recipes_; }
   const ChecksumMonitor& checksums() const { return checksums_; }
+  Regenerator& regenerator() { return regenerator_; }
   QuotaLedger& quotas() { return quotas_; }
   RunService& runs() { return runs_; }
 
@@ -66,7 +67,7 @@ class ShardLeader {
   PinResolver pin_resolver_{context_, leaders_};
   RecipeMonitor recipe_monitor_{context_, leaders_};
   Regenerator regenerator_{context_, leaders_};
-  RecipeRegistry recipes_{context_};
+  RecipeRegistry recipes_{context_, regenerator_};
   QuotaLedger quotas_{context_, leaders_};
   ChecksumMonitor checksums_{context_};
   RunService runs_{context_, leaders_};

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/message.h"
+#include "protocol/recipe_status.h"
 #include "protocol/records.h"
 
 namespace rostrum {
@@ -58,6 +59,7 @@ struct CommitRequest {
   std::optional<Lineage> lineage;
   std::optional<InputPins> pins;  // With them, the one claim that they name suffices.
   // If set, `object` replaces this object of an existing version, and no version is assigned.
+  // `pins` then only asks to keep the version's own.
   std::optional<ObjectId> regenerated_object;
   // The timestamp of the client's preceding put to the name, if that is unfinished. The request
   // fails with kUnavailable until the shard has committed or refused that put.
@@ -196,44 +198,6 @@ struct StreamStatus {
   // By group: the part of `unacknowledged` that it skipped as lost, and that is readable again.
   std::map<std::string, uint64_t> returned_counts;
   bool is_closed = false;
-};
-
-// The values are in the order of the possible transitions.
-enum class RecipeTrust : uint8_t {
-  kUnverified,
-  kVerified,    // It has reproduced an output on another node.
-  kMismatched,  // It has failed to reproduce an output.
-};
-
-constexpr const char* GetTrustName(RecipeTrust trust) {
-  if (trust == RecipeTrust::kUnverified) return "unverified";
-  return trust == RecipeTrust::kVerified ? "verified" : "mismatched";
-}
-
-struct RecipeStatus {
-  // From the recipe's shard.
-  RecipeTrust trust = RecipeTrust::kUnverified;
-  uint32_t worker_count = 0;
-  uint32_t worker_domain_count = 0;     // Without workers that have failed or are overdue.
-  bool is_discovering_workers = false;  // The leader is new, so these counts may be too low.
-  // From the shards of the outputs.
-  uint64_t dependent_count = 0;        // Versions that rely on the recipe.
-  uint32_t required_domain_count = 0;  // The most worker domains that one of them needs.
-  uint64_t regeneration_count = 0;
-
-  // Returns the number of replicas for which the recipe can substitute.
-  uint32_t GetProvidedReplicaCount() const {
-    return trust == RecipeTrust::kVerified ? worker_domain_count : 0;
-  }
-
-  void MergeShard(const RecipeStatus& other) {
-    trust = std::max(trust, other.trust);
-    worker_count += other.worker_count;
-    worker_domain_count += other.worker_domain_count;
-    dependent_count += other.dependent_count;
-    required_domain_count = std::max(required_domain_count, other.required_domain_count);
-    regeneration_count += other.regeneration_count;
-  }
 };
 
 // Describes the replica on the shard's leader.

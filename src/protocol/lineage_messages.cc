@@ -5,6 +5,8 @@
 
 namespace rostrum {
 
+std::string RecipeJob::GetStream() const { return std::string(GetStreamName(output.name)); }
+
 Status ValidateLineage(const Lineage& lineage) {
   ROSTRUM_RETURN_IF_ERROR(ValidateRecipeName(lineage.recipe));
   if (lineage.inputs.size() > kMaxLineageInputCount) {

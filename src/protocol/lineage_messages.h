@@ -5,10 +5,12 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/directory_messages.h"
+#include "protocol/regeneration_options.h"
 
 namespace rostrum {
 
@@ -44,7 +46,8 @@ struct PinInputRequest {
 };
 
 // From an input's shard to an output's. The reply has the owners that will never need their pins.
-// The claim of an output that has not committed is fenced first (I3).
+// The claim of an output that has not committed is fenced first (I3). Only the queries that change
+// or release something enter the log.
 struct ResolvePinsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ResolvePins"};
   using Reply = std::vector<ObjectId>;
@@ -67,34 +70,70 @@ struct RecipeStatusRequest {
   std::string recipe;
 };
 
+// Returns the number of replicas for which `recipe` can substitute in a put by `producer`.
+struct AssessRecipeRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "AssessRecipe"};
+  using Reply = uint32_t;
+
+  GroupId shard{};
+  std::string recipe;
+  std::string stream;
+  ClientId producer{};
+};
+
+// Both are random.
+enum class WorkerId : uint64_t {};
+enum class AssignmentId : uint64_t {};
+
 struct RecipeJob {
   Lineage lineage;
   ObjectDescriptor output;
   uint64_t checksum = 0;
   // Set for a regeneration. Without it, the job only checks that the recipe is deterministic.
   std::optional<InputPins> pins;
+  RegenerationOptions regeneration;
+
+  std::string GetStream() const;
+};
+
+// From an output's shard: versions that rely on `recipe`, with which its shard checks the workers.
+struct ReportDependentsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReportDependents"};
+  using Reply = RecipeStatus;
+
+  GroupId shard{};
+  std::string recipe;
+  GroupId output_shard{};
+  std::vector<RecipeJob> dependents;  // At most one of each stream.
 };
 
 enum class JobOutcome : uint8_t {
   kPending,
   kReproduced,  // For a regeneration, the new copy has also committed.
   kMismatch,
-  kFailed,   // The recipe raised an error, or has no worker.
-  kAborted,  // An input could not be read, or the output could not be stored.
+  kFailed,      // The recipe raised an error.
+  kAborted,     // An input could not be read, or the output could not be stored.
+  kNoCapacity,  // The output is right, but the space is full.
 };
 
 struct JobResult {
   JobOutcome outcome = JobOutcome::kPending;
   std::string message;
+  std::set<WorkerId> mismatched_workers;  // In the reply to a RegenerateRequest.
 };
 
 // Has one of the recipe's workers regenerate the output. Repeat it while the result is kPending.
+// The result is kMismatch if a worker that reproduces the stream's other outputs computed other
+// bytes, and kFailed if there is no such worker.
 struct RegenerateRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Regenerate"};
   using Reply = JobResult;
 
   GroupId shard{};
   RecipeJob job;
+  std::set<WorkerId> mismatched_workers;  // From the last result. They do not run the job again.
+  // Concurrent requests with one id share a success. A new id asks for another execution.
+  std::optional<uint64_t> attempt_id;
 };
 
 // Offers a committed output as a sample, which a worker on another node may recompute.
@@ -103,18 +142,16 @@ struct SampleNotice {
 
   GroupId shard{};
   RecipeJob job;
-  NodeId producer{};
+  NodeId producer_node{};
+  ClientId producer{};
 };
-
-// Both are random.
-enum class WorkerId : uint64_t {};
-enum class AssignmentId : uint64_t {};
 
 // One execution of a job by one worker.
 struct JobAssignment {
   AssignmentId id{};
   ObjectId output;
-  bool is_sample = false;
+  bool is_sample = false;  // The output is only compared, and not stored.
+  std::string stream;
 };
 
 struct WorkerReport {

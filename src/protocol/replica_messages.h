@@ -7,6 +7,7 @@
 
 #include "protocol/message.h"
 #include "protocol/records.h"
+#include "protocol/regeneration_options.h"
 
 namespace rostrum {
 
@@ -43,6 +44,7 @@ struct StoreReplicaRequest {
   bool is_lagging = false;  // See IsNameLaggingRequest.
   // Fails with kNotFound if the lease has ended. A new copy would lack the uploaded chunks.
   bool is_renewal = false;
+  std::optional<RegenerationOptions> regeneration;
 };
 
 // The coordinator's notice that a put has ended. The holder deletes an unclaimed copy, and asks the
@@ -87,6 +89,7 @@ struct ReplicateVersionRequest {
   uint64_t reserved_bytes = 0;  // What puts have to leave free for the shard's further repairs.
   bool may_compact =
       false;  // Other nodes have refused, so this one may move smaller replicas away.
+  bool yields_to_puts = false;  // Lineage still protects the version in part (I19).
 };
 
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.

@@ -12,6 +12,7 @@
 #include "protocol/contact.h"
 #include "protocol/message.h"
 #include "protocol/records.h"
+#include "protocol/regeneration_options.h"
 #include "protocol/run_record.h"
 
 namespace rostrum::session {
@@ -84,6 +85,7 @@ struct PutHeader {
   std::optional<ObjectId> regenerated_object;     // See CommitRequest.
   std::optional<uint64_t> predecessor_timestamp;  // See CommitRequest.
   SequenceSource sequence_source;                 // Of `sequence`.
+  RegenerationOptions regeneration;               // With `regenerated_object`.
 };
 
 struct PutReply {

@@ -78,6 +78,7 @@ Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_v
   if (key == "failure_timeout") {
     return AssignField(settings.failure_timeout, ParseTimeout(key, text));
   }
+  if (key == "worker_timeout") return AssignField(settings.worker_timeout, ParseTimeout(key, text));
   if (key == "shard_memory") return AssignField(settings.shard_memory_bytes, ParseSize(text));
   if (key == "striped_relay") {
     return AssignField(settings.use_striped_relay, ParseBoolean(key, text));
@@ -91,7 +92,7 @@ Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_v
   }
   return MakeError(ErrorCode::kInvalidArgument,
                    "unknown setting {:?}; the settings are tolerated_failures, failure_domain, "
-                   "shard_count, striped_relay, failure_timeout and shard_memory",
+                   "shard_count, striped_relay, failure_timeout, worker_timeout and shard_memory",
                    key);
 }
 
@@ -160,13 +161,18 @@ striped_relay = {}
 # A node that is silent for this long is declared dead. Each node reads it when it starts.
 failure_timeout = "{}s"
 
+# A version that only its recipe can restore awaits a worker for this long before it is lost.
+# Each node reads it when it starts.
+worker_timeout = "{}s"
+
 # The memory budget of each directory shard, in bytes. Each node reads it when it starts.
 shard_memory = "{}"
 )",
       kFormatVersion, settings.tolerated_failures,
       settings.failure_domain ? GetFailureDomainName(*settings.failure_domain) : "auto",
       settings.shard_count ? std::to_string(*settings.shard_count) : R"("auto")",
-      settings.use_striped_relay, ToSeconds(settings.failure_timeout), settings.shard_memory_bytes);
+      settings.use_striped_relay, ToSeconds(settings.failure_timeout),
+      ToSeconds(settings.worker_timeout), settings.shard_memory_bytes);
 }
 
 Result<SpaceSettings> ParseSettings(std::string_view text) {

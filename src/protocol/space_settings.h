@@ -26,6 +26,8 @@ struct SpaceSettings {
   // because one slow reader slows its whole subtree. Turn it on only if all links are equal and
   // the readers start together. See journal/fan-in.md.
   bool use_striped_relay = false;
+  // A version that only its recipe can restore awaits a worker for this long before it is lost.
+  Duration worker_timeout = std::chrono::minutes(10);
 
   // The silence that triggers what is cheap to undo: elections, failover and reassignment.
   Duration GetSuspicionTimeout() const { return failure_timeout / 10; }

@@ -72,6 +72,14 @@ class LineageSpace:
 
         self.cluster.wait_until(put_sample, description=f"the recipe to be {trust}")
 
+    def wait_for_verified_workers(self, domain_count=2):
+        """A worker counts only once it has reproduced an output itself."""
+        self.wait_for_trust("verified")
+        self.cluster.wait_until(
+            lambda: self.get_recipe_status()["worker_domains"] == domain_count,
+            description=f"verified workers in {domain_count} domains",
+        )
+
     def choose_step(self, name, sizes):
         """Return an unused step for which the payload of `name` has a size in `sizes`."""
         return next(step for step in self._counter if generate_payload(name, step).size in sizes)

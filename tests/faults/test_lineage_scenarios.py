@@ -49,7 +49,7 @@ def test_many_readers_and_a_subscriber_cause_one_regeneration(space):
         return expand_inputs(inputs, parameters)
 
     space.start_workers(record_execution)
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     source = space.put_input()
     space.put_input("output/0")
     output = space.put_dependent_output("output/0", [source])
@@ -73,7 +73,7 @@ def test_many_readers_and_a_subscriber_cause_one_regeneration(space):
 def test_chain_regenerates_without_a_reader_and_its_depth_is_bounded(space):
     assert len(space.cluster.get_status()["shards"]) > 1
     space.start_workers()
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     chain = []
     for depth in range(3):
         inputs = [space.put_input() for _ in range(6)] + chain[-1:]
@@ -92,7 +92,7 @@ def test_stat_and_status_show_lineage_workers_and_regenerations(space):
         return [line.split() for line in space.cluster.run_cli(*arguments).stdout.splitlines()]
 
     space.start_workers()
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     source = space.put_input()
     lineage = space.make_lineage("output/0", [source])
     output = space.put_with_lineage(lineage)
@@ -124,7 +124,7 @@ def test_failed_worker_is_replaced(space, fault):
         return expand_inputs(inputs, parameters)
 
     space.start_workers(fail_once)
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     output = space.put_dependent_output("output/0", [space.put_input()])
     space.fail_holder("freeze")
     space.holder.wait_for_state("suspect")
@@ -156,7 +156,7 @@ def put_output_with_cli(space, path, inputs):
 def test_crashed_worker_is_replaced_and_leaks_no_pin(
     space, command_workers, crash_marker, tmp_path
 ):
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     source = space.put_input(LARGE_NAME)
     inputs = [space.put_input("input/$(x)"), source]
     output = put_output_with_cli(space, tmp_path / "output", inputs)
@@ -176,7 +176,7 @@ def test_crashed_coordinator_leaks_no_pin(space):
     """The node dies during concurrent puts, so some are between their pins and their commit."""
     writer_count = 16
     space.start_workers()
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     source = space.put_input(LARGE_NAME)
     outputs = [space.put_dependent_output("output/first", [source])]
     completions = []
@@ -212,7 +212,7 @@ def test_nondeterministic_recipe_never_replaces_replicas(space):
 def test_mismatch_of_a_sample_converts_earlier_outputs(space):
     suffix = bytearray()
     space.start_workers(lambda *arguments: expand_inputs(*arguments) + suffix)
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     output = space.put_dependent_output("output/0", [space.put_input()])
     suffix.extend(b"changed")
     space.wait_for_trust("mismatched")
@@ -224,11 +224,12 @@ def test_mismatch_of_a_sample_converts_earlier_outputs(space):
 
 def test_unsuitable_workers_inputs_and_streams_cause_replicas(space):
     space.start_workers(nodes=["n1", "n1"])
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers(1)
     source = space.put_input()
     replicated_output = space.put_output("output/0", [source])
     assert replicated_output.protection == "replicas"
     space.start_workers(nodes=["n2"])
+    space.wait_for_verified_workers()
     space.put_dependent_output("output/0", [source])
 
     check_result(space.client.create_stream("unprotected", tolerated_failures=0))
@@ -243,7 +244,7 @@ def test_unsuitable_workers_inputs_and_streams_cause_replicas(space):
 
 def test_closing_a_worker_waits_for_replicas(space):
     workers = space.start_workers()
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     output = space.put_dependent_output("output/0", [space.put_input()])
     for worker in workers:
         worker.close()
@@ -253,8 +254,7 @@ def test_closing_a_worker_waits_for_replicas(space):
 
 
 def test_crash_of_every_worker_causes_replicas(space, command_workers):
-    space.wait_for_trust("verified")
-    space.cluster.wait_until(lambda: space.get_recipe_status()["workers"] == 2)
+    space.wait_for_verified_workers()
     output = space.put_dependent_output("output/0", [space.put_input()])
     for worker in command_workers:
         worker.kill()
@@ -266,7 +266,7 @@ def test_crash_of_every_worker_causes_replicas(space, command_workers):
 
 def test_retired_input_is_freed_after_its_output_takes_replicas(space):
     space.start_workers()
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     source = space.put_input(LARGE_NAME)
     output = space.put_dependent_output("output/0", [source])
     space.retire_version(source)
@@ -278,8 +278,11 @@ def test_retired_input_is_freed_after_its_output_takes_replicas(space):
 def test_differing_regeneration_is_reported_as_lost(space):
     suffix = bytearray()
     space.start_workers(lambda *arguments: expand_inputs(*arguments) + suffix)
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers()
     output = space.put_dependent_output("output/0", [space.put_input()])
+    space.cluster.wait_until(
+        lambda: space.get_recipe_status()["streams"]["output"]["trust"] == "verified"
+    )
     space.fail_holder("kill")
     # The checker counts this note as a second failure, which would justify a loss of any name.
     space.client.history.record_note("fault", kind="change_recipe")
@@ -292,7 +295,7 @@ def test_differing_regeneration_is_reported_as_lost(space):
 
 def test_lost_input_is_the_reason_for_a_lost_output(space):
     space.start_workers(nodes=["n1", "n2", "n3"])
-    space.wait_for_trust("verified")
+    space.wait_for_verified_workers(3)
     source = space.put_input("input/local", space.producer)
     output = space.put_dependent_output("output/0", [source])
     space.run.inject_fault("kill", source.holders)

@@ -28,7 +28,10 @@ class PutOperation {
   Result<const PutReservation*> Reserve(CallContext& call);
   void SetSource(ObjectMemory source) { source_ = std::move(source); }
   // Makes the put restore the version of `object` instead of publishing a new one.
-  void SetRegeneratedObject(ObjectId object) { header_.regenerated_object = object; }
+  void SetRegeneratedObject(ObjectId object, const RegenerationOptions& options) {
+    header_.regenerated_object = object;
+    header_.regeneration = options;
+  }
 
   // Fixes the put's position among the puts of its name. The methods below require it.
   void EnterOrder() {

@@ -43,7 +43,8 @@ void RepairScheduler::EnqueueVersion(VersionId id) {
   for (const Replica& replica : row.replicas) {
     if (!replica.IsLive(state_.map())) former_holders.push_back(replica.node);
   }
-  backlog_.AddRepair(id, row.size, std::move(former_holders), overdue_time);
+  const uint64_t reserved_bytes = state_.lineage().YieldsToPuts(row.object) ? 0 : row.size;
+  backlog_.AddRepair(id, reserved_bytes, std::move(former_holders), overdue_time);
   if (reservation_task_.GetTaskCount() == 0) reservation_task_.Spawn(ReserveOnFormerHolders());
   unassigned_versions_.push_back(id);
   work_added_.NotifyAll();
@@ -239,6 +240,7 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   std::iter_swap(holders.begin(), std::ranges::find(holders, transfer.source, &ReplicaId::node));
   const RepairBacklog::Repair& repair = *backlog_.FindRepair(transfer.version);
   request.may_compact = repair.refusal_count >= kRefusalCountBeforeCompaction;
+  request.yields_to_puts = state_.lineage().YieldsToPuts(request.record.object.id);
   request.reserved_bytes =
       backlog_.GetBytesPerTarget(state_.map(), ListProtectingDomains(transfer.version));
   // A drain lowers no version's protection, so it is never overdue.

@@ -84,6 +84,7 @@ struct ConvertOutputsCommand {
   using Reply = EmptyReply;
 
   std::vector<ObjectId> objects;
+  bool is_urgent = true;  // See OutputState::kConvertingAtLowPriority.
 };
 
 // Allows a version that relies on lineage to become lost.
@@ -92,15 +93,19 @@ struct FailRegenerationCommand {
 
   ObjectId object;
   std::string reason;
-  bool is_final = false;  // No further attempt is made.
+  bool is_final = false;  // No further attempt is made. Only logs of format 1 set it.
 };
 
+// Records that `worker` has, or has not, reproduced an output in `stream`.
 struct RecordTrustCommand {
   using Reply = EmptyReply;
 
   std::string recipe;
   RecipeTrust trust = RecipeTrust::kUnverified;
   Duration run_time{};
+  std::optional<WorkerId> worker;  // Empty in a log of format 1.
+  std::string stream;
+  std::vector<WorkerId> expired_workers;  // The recipe's row forgets them.
 };
 
 // Commits before `worker` receives the regeneration of `output`.
@@ -110,7 +115,7 @@ struct RecordAssignmentCommand {
   std::string recipe;
   WorkerId worker{};
   ObjectId output;
-  std::vector<WorkerId> expired_workers;  // Their assignments are erased.
+  std::vector<WorkerId> expired_workers;  // The recipe's row forgets them.
 };
 
 // Has every replica compute the checksum of its state at this entry.

@@ -180,6 +180,9 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
 
 bool ShardRestorer::RestoreVersion(VersionId id, VersionRow row, ShardState& state) {
   if (!state.catalog_.RestoreVersion(id, std::move(row))) return false;
+  const VersionRow& version = state.catalog_.GetVersion(id);
+  state.lineage_.LinkOutput(version.object, state.catalog_.GetNameOf(id).name(),
+                            version.commit_time);
   state.replicas_.AddVersion(id);
   state.retention_.ScheduleAgeCheck(id);
   return true;

@@ -194,12 +194,13 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   }
   puts_.AddPut(request.put, catalog_.GetVersion(id));
   if (request.lineage) {
-    lineage_.AddOutput(
-        {.original_object = request.object.id,
-         .object = request.object.id,
-         .lineage = *request.lineage,
-         .pins = request.pins.value_or(InputPins()),
-         .state = request.pins ? OutputState::kDependent : OutputState::kIndependent});
+    lineage_.AddOutput({.original_object = request.object.id,
+                        .object = request.object.id,
+                        .lineage = *request.lineage,
+                        .pins = request.pins.value_or(InputPins()),
+                        .state = request.pins ? OutputState::kDependent : OutputState::kIndependent,
+                        .stream = std::string(GetStreamName(request.object.name)),
+                        .commit_time = time_});
   }
   replicas_.AddVersion(id);
   runs_.CountCommit(id);
@@ -275,7 +276,14 @@ Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest
     return MakeError(ErrorCode::kUnavailable, "incarnation {} of node {:x} is not live in epoch {}",
                      ToInteger(holder.incarnation), ToInteger(holder.node), ToInteger(map_.epoch));
   }
+  const bool accepts_originals = rules_ >= ShardRules::kRelease2;
   for (const ReplicaOffer& offer : request.offers) {
+    if (accepts_originals && lineage_machine_.MustDeferOffer(offer, map_)) {
+      return Status(ErrorCode::kUnavailable, "the holders of a regenerated version are restarting");
+    }
+  }
+  for (const ReplicaOffer& offer : request.offers) {
+    if (accepts_originals) lineage_machine_.RestoreOriginalObject(offer);
     decisions.push_back(replicas_.DecideOffer(offer));
   }
   claims_.FenceClaimsBelow(holder.node, request.decided_below);

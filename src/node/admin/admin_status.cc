@@ -11,6 +11,7 @@
 #include "directory/stream_usage.h"
 #include "node/admin/admin_streams.h"
 #include "node/admin/fault_tolerance.h"
+#include "node/admin/recipe_problems.h"
 
 namespace rostrum {
 namespace {
@@ -91,6 +92,7 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
     status.problems.push_back(DescribeRejoins(rejoined_nodes));
   }
   DescribeStreams(view.map(), status);
+  AddRecipeProblems(status, view.settings());
   AssessFaultTolerance(status, view);
   // Dead nodes accumulate, and must not push the other problems out of a truncated report.
   status.problems.insert(status.problems.end(), deaths.begin(), deaths.end());

@@ -54,6 +54,11 @@ uint32_t CountFailuresThatVersionsSurvive(const SpaceStatus& status) {
   for (const auto& [name, stream] : status.streams) {
     if (stream.under_protected_count > 0) return 0;
   }
+  for (const auto& [name, recipe] : status.recipes) {
+    for (const auto& [stream_name, stream] : recipe.streams) {
+      if (stream.LacksWorkers()) return 0;
+    }
+  }
   std::set<DomainId> silent_domains;
   for (const NodeStatus& node : status.nodes) {
     if (node.entry.state != NodeState::kDead && (node.is_suspect || !node.is_ready)) {

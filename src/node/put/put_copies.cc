@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
+#include "node/replica/put_purpose.h"
 #include "store/copy_completion.h"
 
 namespace rostrum {
@@ -44,7 +45,7 @@ Task<> PutCopies::Start(bool may_forward) {
   if (!is_forwarded && local_entry != nullptr && local_entry->state == NodeState::kUp) {
     const DomainId domain = local_entry->domain;
     const TimePoint now = services_.loop.GetTime();
-    const CopyPurpose purpose = is_lagging_ ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+    const CopyPurpose purpose = GetPutPurpose(is_lagging_, regeneration_);
     auto creation = object_.IsInline() ? services_.store.CreateInlineCopy(
                                              object_, CopyBytes(inline_data_), purpose, now)
                                        : services_.store.CreateCopy(object_, purpose, now);
@@ -300,7 +301,8 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
                               .inline_data = CopyBytes(inline_data_),
                               .sources = ListSources(),
                               .is_for_consumer = is_for_consumer,
-                              .is_lagging = is_lagging_};
+                              .is_lagging = is_lagging_,
+                              .regeneration = regeneration_};
   targets_.emplace_back(services_, progress_, node, std::move(request));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 #include <optional>
@@ -8,6 +9,7 @@
 
 #include "base/notifier.h"
 #include "node/put/put_target.h"
+#include "protocol/regeneration_options.h"
 
 namespace rostrum {
 
@@ -46,6 +48,8 @@ class PutCopies {
     progress_.target_changed.NotifyAll();
   }
   bool relies_on_lineage() const { return relies_on_lineage_; }
+  // Call it before Start.
+  void set_regeneration(const RegenerationOptions& options) { regeneration_ = options; }
 
   void MarkCommitted(Version version, std::vector<ReplicaId> replicas);
 
@@ -55,6 +59,9 @@ class PutCopies {
   Protection GetProtection() const {
     Protection protection = services_.view.map().GetProtection(object_.name);
     if (relies_on_lineage_) protection.replica_count = 1;
+    if (regeneration_) {
+      protection.durability = std::max(protection.durability, regeneration_->min_durability);
+    }
     return protection;
   }
   // The progress of a standby replica that is given up for a replica on the consumer's node.
@@ -88,6 +95,7 @@ class PutCopies {
   const ObjectDescriptor object_;
   const ByteView inline_data_;
   bool relies_on_lineage_ = false;
+  std::optional<RegenerationOptions> regeneration_;
   std::vector<NodeId> consumer_nodes_;
   std::vector<NodeId> tried_consumer_nodes_;
   PutProgress progress_;

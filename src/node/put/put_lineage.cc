@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/names.h"
+
 namespace rostrum {
 namespace {
 
@@ -13,13 +15,14 @@ TimePoint MakeFallbackDeadline(const PutServices& services) {
 }  // namespace
 
 Task<bool> CanRelyOnRecipe(PutServices& services, const std::string& name,
-                           const std::string& recipe) {
+                           const std::string& recipe, ClientId producer) {
   const Protection protection = services.view.map().GetProtection(name);
   if (protection.replica_count == 1 || protection.durability == Durability::kDisk) co_return false;
-  const RecipeStatusRequest request{services.view.map().GetShard(recipe), recipe};
-  const Result<RecipeStatus> status =
+  const AssessRecipeRequest request{services.view.map().GetShard(recipe), recipe,
+                                    std::string(GetStreamName(name)), producer};
+  const Result<uint32_t> replica_count =
       co_await services.leaders.Call(request.shard, request, MakeFallbackDeadline(services));
-  co_return status.ok() && status->GetProvidedReplicaCount() >= protection.replica_count;
+  co_return replica_count.ok() && *replica_count >= protection.replica_count;
 }
 
 Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequest& request,
@@ -42,11 +45,12 @@ Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequ
   co_return pins;
 }
 
-void OfferSample(PutServices& services, const VersionRecord& record) {
+void OfferSample(PutServices& services, const VersionRecord& record, ClientId producer) {
   if (!record.lineage) return;
   const SampleNotice notice{services.view.map().GetShard(record.lineage->recipe),
                             {*record.lineage, record.object, record.checksum},
-                            services.view.local_node()};
+                            services.view.local_node(),
+                            producer};
   if (const auto leader = services.view.FindLeader(notice.shard))
     services.rpc.Send(*leader, notice);
 }

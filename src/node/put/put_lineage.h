@@ -9,9 +9,9 @@
 
 namespace rostrum {
 
-// True if `recipe` is verified, and has workers in as many domains as `name` needs replicas.
+// True if `recipe` has verified workers in as many domains as `name` needs replicas.
 Task<bool> CanRelyOnRecipe(PutServices& services, const std::string& name,
-                           const std::string& recipe);
+                           const std::string& recipe, ClientId producer);
 
 // Pins the inputs of `request.lineage` for the copy with `claim`. The shards of the inputs release
 // the pins of a put that does not use them.
@@ -19,6 +19,6 @@ Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequ
                                          const ReplicaId& claim);
 
 // If `record` has lineage, lets its recipe's shard check it.
-void OfferSample(PutServices& services, const VersionRecord& record);
+void OfferSample(PutServices& services, const VersionRecord& record, ClientId producer);
 
 }  // namespace rostrum

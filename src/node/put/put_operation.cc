@@ -40,7 +40,10 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
   bool relies_on_lineage = false;
   if (header_.lineage) {
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
-    relies_on_lineage = co_await CanRelyOnRecipe(services_, header_.name, header_.lineage->recipe);
+    relies_on_lineage = co_await CanRelyOnRecipe(services_, header_.name, header_.lineage->recipe,
+                                                 header_.id.client);
+  } else if (header_.regenerated_object) {
+    relies_on_lineage = header_.regeneration.pinned_replica_count > 0;
   }
 
   Status failure;
@@ -48,6 +51,7 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
     object.id = services_.GenerateObjectId();
     copies_.emplace(services_, object, inline_data_);
     copies_->SetReliesOnLineage(relies_on_lineage);
+    if (header_.regenerated_object) copies_->set_regeneration(header_.regeneration);
     co_await copies_->Start(/*may_forward=*/failure.ok());
     // While the space has capacity, the client writes without waiting for the remote reservations.
     if (copies_->local_copy() && !object.IsInline() && object.size <= kMaxOptimisticBytes &&
@@ -56,6 +60,8 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
     }
     const Status status = co_await copies_->AwaitReservations(deadline);
     if (status.ok()) co_return status;
+    // The worker must not wait, because only its next job may let a consumer free capacity.
+    if (header_.regenerated_object && status.code() == ErrorCode::kBackpressure) co_return status;
     // An attempt that the deadline cut short says less than the refusals before it.
     if (failure.ok() || !loop.HasPassed(deadline)) failure = status;
 
@@ -104,7 +110,7 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
                              .replicas = std::move(reply->replicas),
                              .lineage = header_.lineage,
                              .relies_on_lineage = reply->relies_on_lineage};
-  OfferSample(services_, record);
+  OfferSample(services_, record, header_.id.client);
   co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record)};
 }
 
@@ -134,7 +140,9 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
                           header_.name);
     }
     request.pins.reset();
-    if (copies_->relies_on_lineage()) {
+    if (copies_->relies_on_lineage() && header_.regenerated_object) {
+      request.pins = {.replica_count = header_.regeneration.pinned_replica_count};
+    } else if (copies_->relies_on_lineage()) {
       pinning_claim = claims->front().id;
       request.pins = co_await PinInputs(services_, request, claims->front().id);
       copies_->SetReliesOnLineage(request.pins.has_value());

@@ -17,6 +17,7 @@ RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, Store& stor
 
 CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) {
   if (request.is_overflow) return CopyPurpose::kOverflow;
+  if (request.yields_to_puts) return CopyPurpose::kConversion;
   // A name without versions counts as lagging.
   return request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
 }
@@ -28,6 +29,7 @@ Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
     if (compaction_bytes_ > 0) co_return Status(ErrorCode::kBackpressure, "the node is compacting");
     co_return co_await AttemptWithDiskSpace(request, attempt);
   }
+  if (request.yields_to_puts) co_return co_await AttemptWithDiskSpace(request, attempt);
   ShardReservation& reservation = reservations_[view_.map().GetShard(request.record.object.name)];
   reservation.share_bytes = request.reserved_bytes;
   ++reservation.active_count;

@@ -1,6 +1,7 @@
 #include "node/replica/replica_receiver.h"
 
 #include "base/errors.h"
+#include "node/replica/put_purpose.h"
 #include "protocol/arrival_messages.h"
 #include "store/copy_completion.h"
 
@@ -117,7 +118,7 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
     StoreReplicaRequest& request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
   ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
-  CopyPurpose purpose = request.is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+  CopyPurpose purpose = GetPutPurpose(request.is_lagging, request.regeneration);
   if (request.is_for_consumer) purpose = CopyPurpose::kDelivery;
   inline_counters_.received_bytes += request.inline_data.size();
   // The coordinator has other candidates, so a full node declines without waiting.

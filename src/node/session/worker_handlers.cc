@@ -1,5 +1,7 @@
 #include "node/session/worker_handlers.h"
 
+#include <algorithm>
+
 namespace rostrum {
 
 WorkerHandlers::WorkerHandlers(SessionContext& context)
@@ -23,7 +25,8 @@ Task<Result<WorkerInstruction>> WorkerHandlers::ReportWorker(session::ReportWork
     if (!status.ok()) co_return instruction;
     total.MergeShard(*status);
   }
-  instruction->may_exit = total.GetProvidedReplicaCount() >= total.required_domain_count;
+  instruction->may_exit = std::ranges::none_of(
+      total.streams, [](const auto& stream) { return stream.second.LacksWorkers(); });
   co_return instruction;
 }
 

@@ -152,7 +152,11 @@ void InvariantChecker::CheckReplicaChange(Group& group, const std::string& name,
   const bool has_drop = std::ranges::any_of(previous, [&](const Replica& replica) {
     return std::ranges::count(row.replicas, replica.node, &Replica::node) == 0;
   });
-  if (is_commit || (has_drop && !reports_bad_replica)) {
+  // A regeneration gives a version without a replica its first one, and the inputs stay pinned.
+  const OutputRow* output = group.state.lineage().FindRegenerableOutput(row.object);
+  if (is_commit && output != nullptr && output->object != output->original_object) {
+    ASSERT_FALSE(row.replicas.empty()) << "I11: a regeneration committed without a replica";
+  } else if (is_commit || (has_drop && !reports_bad_replica)) {
     ASSERT_TRUE(IsProtected(group.state, name, row))
         << "I11: a " << (is_commit ? "commit" : "drop") << " left a version under-protected";
   }

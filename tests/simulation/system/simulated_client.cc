@@ -273,6 +273,7 @@ Task<Status> SimulatedClient::RunJob(const RecipeJob& job) {
   session::PutInlineRequest put{.header = {CreateCallId(), job.output.name, job.output.size},
                                 .data = MakeTestContents(MakeTestObject(number, job.output.size))};
   put.header.regenerated_object = job.output.id;
+  put.header.regeneration = job.regeneration;
   put.checksum = ComputeChecksum(put.data);
   const Result<session::PutReply> reply = co_await AttemptPut(put);
   if (reply.ok()) Log(LogLevel::kInfo, "put {} is regenerated", number);

@@ -31,7 +31,7 @@ class RecipeRegistryTest : public DirectoryClusterTest {
   }
 
   void StartSample() {
-    const SampleNotice notice{.job = {{"recipe"}, {.id = {1, 1}}}, .producer = kProducerNode};
+    const SampleNotice notice{.job = {{"recipe"}, {.id = {1, 1}}}, .producer_node = kProducerNode};
     processes_.at(kNodeCount)->rpc.Send(NodeId{1}, notice);
     loop_.RunFor(milliseconds(5));
     EXPECT_TRUE(SendReport(executor_).assignment.is_sample);
@@ -84,6 +84,18 @@ TEST_F(RecipeRegistryTest, OneOutputCanBeRegeneratedTwice) {
   SendReport(executor_);
   EXPECT_EQ(PollRegeneration(), JobOutcome::kPending);
   EXPECT_TRUE(SendReport(executor_).job);
+}
+
+TEST_F(RecipeRegistryTest, RequestsOfOneAttemptShareASuccess) {
+  const RegenerateRequest request{.job = {{"recipe"}, {.id = {1, 2}}, 0, InputPins()},
+                                  .attempt_id = 7};
+  EXPECT_EQ(CallShard(request)->outcome, JobOutcome::kPending);
+  EXPECT_TRUE(SendReport(executor_).job);
+  executor_.result = {JobOutcome::kReproduced};
+  SendReport(executor_);
+  EXPECT_EQ(CallShard(request)->outcome, JobOutcome::kReproduced);
+  EXPECT_EQ(CallShard(request)->outcome, JobOutcome::kReproduced);
+  EXPECT_FALSE(SendReport(executor_).job);
 }
 
 TEST_F(RecipeRegistryTest, NewLeaderReassignsARegenerationThatFails) {

@@ -110,5 +110,47 @@ TEST_F(ShardLineageTest, RegenerationKeepsTheVersionAndRequiresItsChecksum) {
   EXPECT_TRUE(ResolvePin(false));
 }
 
+TEST_F(ShardLineageTest, RegenerationWithOneCopyKeepsItsPinsUntilItHasReplicas) {
+  ASSERT_EQ(Apply(output_)->version, 1);
+  SetNodeState(2, NodeState::kDead);
+  CommitRequest regeneration = MakeCommit("out/a", {4});
+  regeneration.regenerated_object = output_.object.id;
+  regeneration.checksum = output_.checksum;
+  EXPECT_EQ(Apply(regeneration)->outcome, CommitOutcome::kUnprotected);
+  regeneration.pins = InputPins();
+  EXPECT_EQ(Apply(regeneration)->version, 1);
+  EXPECT_TRUE(state.lineage().YieldsToPuts(regeneration.object.id));
+  EXPECT_FALSE(ResolvePin(true));
+  EXPECT_FALSE(state.lineage().YieldsToPuts(regeneration.object.id));
+  EXPECT_EQ(OfferReplica(regeneration, MakeClaim(5)), 1);
+  EXPECT_TRUE(ResolvePin(false));
+}
+
+TEST_F(ShardLineageTest, OriginalCopyReplacesRegeneratedOnesThatHaveGone) {
+  ASSERT_EQ(Apply(output_)->version, 1);
+  SetNodeState(2, NodeState::kDead);
+  CommitRequest regeneration = MakeCommit("out/a", {4, 5});
+  regeneration.regenerated_object = output_.object.id;
+  regeneration.checksum = output_.checksum;
+  ASSERT_EQ(Apply(regeneration)->version, 1);
+  EXPECT_EQ(OfferReplica(output_, MakeClaim(3)), std::nullopt);
+  SetNodeState(4, NodeState::kDead);
+  SetNodeState(5, NodeState::kDead);
+  EXPECT_EQ(OfferReplica(output_, MakeClaim(3)), 1);
+  EXPECT_EQ(LookUp("out/a")->object.id, output_.object.id);
+  EXPECT_THAT(ListHolders("out/a"), ElementsAre(3));
+}
+
+TEST_F(ShardLineageTest, StreamMismatchesOnlyIfOneWorkerBothReproducesAndDiffers) {
+  const auto record_trust = [&](uint64_t worker, const char* stream, RecipeTrust trust) {
+    EXPECT_TRUE(Apply(RecordTrustCommand{"recipe", trust, {}, WorkerId{worker}, stream}).ok());
+  };
+  record_trust(1, "a", RecipeTrust::kVerified);
+  record_trust(1, "b", RecipeTrust::kVerified);
+  record_trust(2, "a", RecipeTrust::kMismatched);
+  record_trust(1, "b", RecipeTrust::kMismatched);
+  EXPECT_THAT(state.lineage().recipes().at("recipe").mismatched_streams, ElementsAre("b"));
+}
+
 }  // namespace
 }  // namespace rostrum

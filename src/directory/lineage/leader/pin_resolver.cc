@@ -7,8 +7,18 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kMaxPinsPerBatch = 512;
+// Keeps the passes over the pins at a few percent of a core.
+constexpr Duration kDelayPerPin = std::chrono::microseconds(50);
 
 }  // namespace
+
+void RemoveUnchangedQueries(const LineageTable& table, ResolvePinsRequest& request) {
+  std::erase_if(request.queries, [&](const ResolvePinsRequest::Query& query) {
+    const OutputRow* output = table.FindRegenerableOutput(query.owner.output);
+    return output != nullptr &&
+           (!query.requires_release || output->state == OutputState::kConverting);
+  });
+}
 
 PinResolver::PinResolver(const LeaderContext& context, LeaderClient& leaders)
     : context_(context), table_(context.state().lineage()), leaders_(leaders) {}
@@ -26,7 +36,8 @@ void PinResolver::OnStateChanged() {
 // A retired input occupies its holders until its last pin is released, so this does not wait for
 // the next scan.
 Task<> PinResolver::ResolveRetiredInputs() {
-  for (Duration delay{}; !retired_inputs_.empty(); delay = context_.GetRetryDelay()) {
+  for (Duration delay{}; !retired_inputs_.empty();
+       delay = context_.GetRetryDelay() + std::ssize(retired_inputs_) * kDelayPerPin) {
     co_await Sleep(context_.loop(), delay);
     auto resolution = ResolvePins(&retired_inputs_);
     co_await resolution;
@@ -37,7 +48,6 @@ Task<> PinResolver::ResolveRetiredInputs() {
 
 // Finds the pins of outputs that have retired, taken replicas or never committed.
 Task<> PinResolver::ScanAllPins() {
-  constexpr Duration kDelayPerPin = std::chrono::microseconds(20);
   while (!table_.pin_index().empty()) {
     co_await Sleep(context_.loop(),
                    context_.GetFailureTimeout() + std::ssize(table_.pin_index()) * kDelayPerPin);

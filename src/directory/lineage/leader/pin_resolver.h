@@ -8,6 +8,10 @@
 
 namespace rostrum {
 
+// On the leader of an output's shard: removes the queries whose outputs keep their pins and their
+// state. Keeping a pin is always safe, so that answer needs no log entry.
+void RemoveUnchangedQueries(const LineageTable& table, ResolvePinsRequest& request);
+
 // On the leader of an input's shard: asks the shards of the outputs whether they still need their
 // pins. Nobody else releases a pin, so no crash can leak one.
 class PinResolver {

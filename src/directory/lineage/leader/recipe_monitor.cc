@@ -1,5 +1,10 @@
 #include "directory/lineage/leader/recipe_monitor.h"
 
+#include <algorithm>
+#include <map>
+
+#include "directory/lineage/leader/worker_table.h"
+
 namespace rostrum {
 
 RecipeMonitor::RecipeMonitor(const LeaderContext& context, LeaderClient& leaders)
@@ -13,41 +18,91 @@ void RecipeMonitor::WatchRecipe(const std::string& recipe) {
 
 Task<> RecipeMonitor::PollRecipe(std::string recipe) {
   EventLoop& loop = context_.loop();
-  const RecipeStatusRequest request{context_.state().map().GetShard(recipe), recipe};
+  ReportDependentsRequest request{context_.state().map().GetShard(recipe), recipe,
+                                  context_.shard()};
+  // A node that failed together with the missing workers is declared dead by this time.
+  TimePoint detection_end_time = kNoDeadline;
   while (context_.state().lineage().dependents().contains(recipe)) {
-    co_await Sleep(loop, context_.GetFailureTimeout() / 8);
+    co_await Sleep(loop, GetReportInterval(context_));
     if (!context_.view().IsReady()) continue;
-    const Result<RecipeStatus> status = co_await leaders_.Call(
+    request.dependents = ListReferences(recipe);
+    const Result<RecipeStatus> reply = co_await leaders_.Call(
         request.shard, request, loop.MakeDeadline(context_.GetFailureTimeout()));
-    if (status.ok() && status->is_discovering_workers) continue;
-    while (true) {
-      ConvertOutputsCommand command =
-          SelectOutputs(recipe, status.ok() ? status->GetProvidedReplicaCount() : 0);
-      if (command.objects.empty()) break;
-      auto proposal = context_.Propose(std::move(command));
-      const Result<EmptyReply> result = co_await proposal;
-      if (!result.ok()) break;
+    const RecipeStatus status = reply.ok() ? *reply : RecipeStatus();
+    if (status.is_discovering_workers) continue;
+    co_await ConvertOutputs(recipe, status, /*is_urgent=*/true);
+
+    // While a worker remains, the free capacity goes to the versions without a replica first (I19).
+    if (SelectOutputs(recipe, status, /*is_urgent=*/false).objects.empty()) {
+      detection_end_time = kNoDeadline;
+      continue;
     }
+    if (detection_end_time == kNoDeadline) {
+      const bool has_suspect = !context_.view().snapshot().suspects.empty();
+      detection_end_time =
+          loop.MakeDeadline(has_suspect ? context_.GetFailureTimeout() : Duration());
+    }
+    if (status.has_regenerations || !loop.HasPassed(detection_end_time)) continue;
+    co_await ConvertOutputs(recipe, status, /*is_urgent=*/false);
   }
   watched_recipes_.erase(recipe);
 }
 
+std::vector<RecipeJob> RecipeMonitor::ListReferences(const std::string& recipe) const {
+  const ShardState& state = context_.state();
+  // The inputs of an output that is converting may have retired, so it is the last choice.
+  std::map<std::string, std::pair<bool, LineageTable::Dependent>> oldest_by_stream;
+  for (const auto& [key, dependents] : state.lineage().GetDependents(recipe)) {
+    const std::pair candidate(key.state == OutputState::kConverting, *dependents.begin());
+    auto& oldest = oldest_by_stream.try_emplace(key.stream, candidate).first->second;
+    oldest = std::min(oldest, candidate);
+  }
+  // A lineage can have over a megabyte. The reports of a few intervals cover all streams.
+  constexpr size_t kMaxReportBytes = 256 * kKiB;
+  std::vector<ObjectId> objects;
+  for (const auto& [stream, oldest] : oldest_by_stream) objects.push_back(oldest.second.object);
+  std::vector<RecipeJob> jobs;
+  const uint32_t first_index = context_.loop().GenerateRandom();
+  for (size_t byte_count = 0; jobs.size() < objects.size() && byte_count < kMaxReportBytes;) {
+    const ObjectId object = objects[(first_index + jobs.size()) % objects.size()];
+    const VersionRecord record =
+        state.catalog().MakeRecord(state.catalog().FindObject(object).value());
+    jobs.push_back({state.lineage().FindOutput(object)->lineage, record.object, record.checksum});
+    byte_count += Encode(jobs.back()).size();
+  }
+  return jobs;
+}
+
 ConvertOutputsCommand RecipeMonitor::SelectOutputs(const std::string& recipe,
-                                                   uint32_t domain_count) const {
+                                                   const RecipeStatus& status,
+                                                   bool is_urgent) const {
   constexpr size_t kMaxOutputsPerCommand = 512;
-  ConvertOutputsCommand command;
-  const auto& dependents = context_.state().lineage().dependents();
-  const auto groups = dependents.find(recipe);
-  if (groups == dependents.end()) return command;
-  for (const auto& [key, objects] : groups->second) {
-    const auto [replica_count, state] = key;
-    if (replica_count <= domain_count || state != OutputState::kDependent) continue;
-    for (const ObjectId object : objects) {
-      command.objects.push_back(object);
+  ConvertOutputsCommand command{.is_urgent = is_urgent};
+  for (const auto& [key, dependents] : context_.state().lineage().GetDependents(recipe)) {
+    const auto stream = status.streams.find(key.stream);
+    const uint32_t domain_count =
+        stream == status.streams.end() ? 0 : stream->second.worker_domain_count;
+    if (domain_count >= (is_urgent ? 1 : key.replica_count) ||
+        GetConvertedState(key.state, is_urgent) == key.state) {
+      continue;
+    }
+    for (const LineageTable::Dependent& dependent : dependents) {
+      command.objects.push_back(dependent.object);
       if (command.objects.size() == kMaxOutputsPerCommand) return command;
     }
   }
   return command;
+}
+
+Task<> RecipeMonitor::ConvertOutputs(const std::string& recipe, const RecipeStatus& status,
+                                     bool is_urgent) {
+  while (true) {
+    ConvertOutputsCommand command = SelectOutputs(recipe, status, is_urgent);
+    if (command.objects.empty()) co_return;
+    auto proposal = context_.Propose(std::move(command));
+    const Result<EmptyReply> result = co_await proposal;
+    if (!result.ok()) co_return;
+  }
 }
 
 }  // namespace rostrum

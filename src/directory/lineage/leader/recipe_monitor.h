@@ -2,14 +2,16 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/leader_client.h"
 #include "directory/leader_context.h"
 
 namespace rostrum {
 
-// On the leader of an output's shard: converts outputs to replicas once their recipe has
-// mismatched, has workers in too few failure domains, or cannot be asked.
+// On the leader of an output's shard: reports the versions with which a recipe's shard checks its
+// workers. Converts outputs to replicas once workers in too few failure domains reproduce them, or
+// the recipe's shard cannot be asked.
 class RecipeMonitor {
  public:
   RecipeMonitor(const LeaderContext& context, LeaderClient& leaders);
@@ -19,8 +21,13 @@ class RecipeMonitor {
 
  private:
   Task<> PollRecipe(std::string recipe);
-  // Selects outputs that need workers in more than `domain_count` domains.
-  ConvertOutputsCommand SelectOutputs(const std::string& recipe, uint32_t domain_count) const;
+  // Returns the oldest dependent of each stream.
+  std::vector<RecipeJob> ListReferences(const std::string& recipe) const;
+  // Selects outputs that need more workers than `status` has. With `is_urgent`, selects only those
+  // that have none.
+  ConvertOutputsCommand SelectOutputs(const std::string& recipe, const RecipeStatus& status,
+                                      bool is_urgent) const;
+  Task<> ConvertOutputs(const std::string& recipe, const RecipeStatus& status, bool is_urgent);
 
   const LeaderContext& context_;
   LeaderClient& leaders_;

@@ -5,10 +5,10 @@
 
 namespace rostrum {
 
-RecipeRegistry::RecipeRegistry(const LeaderContext& context)
+RecipeRegistry::RecipeRegistry(const LeaderContext& context, const Regenerator& regenerator)
     : context_(context),
-      discovery_end_time_(
-          context.loop().MakeDeadline(RecipeWorkerPool::GetWorkerTimeout(context))) {}
+      regenerator_(regenerator),
+      discovery_end_time_(context.loop().MakeDeadline(GetReportLifetime(context))) {}
 
 std::map<std::string, RecipeStatus> RecipeRegistry::ListRecipes() const {
   std::map<std::string, RecipeStatus> statuses;
@@ -29,22 +29,37 @@ Task<Result<RecipeStatus>> RecipeRegistry::Serve(RecipeStatusRequest request) {
   co_return DescribeRecipe(request.recipe);
 }
 
+Task<Result<RecipeStatus>> RecipeRegistry::Serve(ReportDependentsRequest request) {
+  if (const auto pool = OpenPool(request.recipe); pool.ok()) {
+    for (const RecipeJob& job : request.dependents)
+      (*pool)->OfferDependent(job, request.output_shard);
+  }
+  return Serve(RecipeStatusRequest{request.shard, std::move(request.recipe)});
+}
+
+Task<Result<uint32_t>> RecipeRegistry::Serve(AssessRecipeRequest request) {
+  const Status status = co_await context_.group().AwaitReadBarrier();
+  ROSTRUM_CO_RETURN_IF_ERROR(status);
+  const auto pool = OpenPool(request.recipe);
+  ROSTRUM_CO_RETURN_IF_ERROR(pool);
+  co_return (*pool)->verifier().GetProvidedReplicaCount(request.stream, request.producer);
+}
+
 Task<Result<WorkerInstruction>> RecipeRegistry::Serve(ReportWorkerRequest request) {
   const auto pool = OpenPool(request.report.recipe);
   ROSTRUM_CO_RETURN_IF_ERROR(pool);
-  if (const std::optional<RecordTrustCommand> command = (*pool)->AssessReport(request.report)) {
+  if (const auto command = (*pool)->verifier().AssessReport(request.report)) {
     auto proposal = context_.Propose(*command);
     const Result<EmptyReply> result = co_await proposal;
     ROSTRUM_CO_RETURN_IF_ERROR(result);
     if (command->trust == RecipeTrust::kMismatched) {
-      Log(LogLevel::kWarning, "the outputs of recipe {:?} take replicas from now on: {:?}",
-          command->recipe, request.report.result.message);
+      Log(LogLevel::kWarning, "a worker does not reproduce the outputs in stream {:?}: {:?}",
+          command->stream, request.report.result.message);
     }
   }
   const Result<bool> waits_for_job = (*pool)->AcceptReport(request.report, request.node);
   ROSTRUM_CO_RETURN_IF_ERROR(waits_for_job);
-  const TimePoint deadline =
-      context_.loop().MakeDeadline(RecipeWorkerPool::GetReportInterval(context_));
+  const TimePoint deadline = context_.loop().MakeDeadline(GetReportInterval(context_));
   while (true) {
     WorkerInstruction instruction = (*pool)->InstructWorker(request.report);
     if (instruction.job && !instruction.assignment.is_sample) {
@@ -56,27 +71,19 @@ Task<Result<WorkerInstruction>> RecipeRegistry::Serve(ReportWorkerRequest reques
     if (instruction.job || !*waits_for_job || context_.loop().HasPassed(deadline)) {
       co_return instruction;
     }
-    co_await (*pool)->WaitForChange(deadline);
+    co_await (*pool)->WaitForJob(deadline);
   }
 }
 
 Task<Result<JobResult>> RecipeRegistry::Serve(RegenerateRequest request) {
   const auto pool = OpenPool(request.job.lineage.recipe);
   ROSTRUM_CO_RETURN_IF_ERROR(pool);
-  const TimePoint deadline =
-      context_.loop().MakeDeadline(RecipeWorkerPool::GetReportInterval(context_));
-  while (true) {
-    JobResult result = (*pool)->PollRegeneration(request.job);
-    if (result.outcome != JobOutcome::kPending || context_.loop().HasPassed(deadline)) {
-      co_return result;
-    }
-    co_await (*pool)->WaitForChange(deadline);
-  }
+  co_return co_await (*pool)->AwaitRegeneration(request);
 }
 
 void RecipeRegistry::OfferSample(const SampleNotice& notice) {
   const auto pool = OpenPool(notice.job.lineage.recipe);
-  if (pool.ok()) (*pool)->OfferSample(notice.job, notice.producer);
+  if (pool.ok()) (*pool)->OfferSample(notice);
 }
 
 RecipeStatus RecipeRegistry::DescribeRecipe(const std::string& recipe) const {
@@ -85,15 +92,22 @@ RecipeStatus RecipeRegistry::DescribeRecipe(const std::string& recipe) const {
   if (const auto row = table.recipes().find(recipe); row != table.recipes().end()) {
     status.trust = row->second.trust;
     status.regeneration_count = row->second.regeneration_count;
+    for (const std::string& stream : row->second.mismatched_streams) {
+      status.streams[stream].trust = RecipeTrust::kMismatched;
+    }
   }
-  status.is_discovering_workers = IsDiscoveringWorkers() && status.trust == RecipeTrust::kVerified;
+  status.is_discovering_workers =
+      IsDiscoveringWorkers() && status.trust != RecipeTrust::kUnverified;
   if (const auto pool = pools_.find(recipe); pool != pools_.end()) {
-    pool->second->CountWorkers(status);
+    pool->second->DescribePool(status);
   }
-  if (const auto groups = table.dependents().find(recipe); groups != table.dependents().end()) {
-    for (const auto& [key, objects] : groups->second) status.dependent_count += objects.size();
-    status.required_domain_count = groups->second.rbegin()->first.first;
+  for (const auto& [key, dependents] : table.GetDependents(recipe)) {
+    RecipeStreamStatus& stream = status.streams[key.stream];
+    status.dependent_count += dependents.size();
+    stream.dependent_count += dependents.size();
+    stream.required_domain_count = std::max(stream.required_domain_count, key.replica_count);
   }
+  regenerator_.DescribeBacklog(recipe, status);
   return status;
 }
 

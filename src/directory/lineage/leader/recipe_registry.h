@@ -5,18 +5,21 @@
 #include <string>
 
 #include "directory/lineage/leader/recipe_worker_pool.h"
+#include "directory/lineage/leader/regenerator.h"
 
 namespace rostrum {
 
 // Serves the requests about recipes on a shard's leader. Its tasks must not outlive it.
 class RecipeRegistry {
  public:
-  explicit RecipeRegistry(const LeaderContext& context);
+  RecipeRegistry(const LeaderContext& context, const Regenerator& regenerator);
 
   // Has every recipe that this shard knows something about.
   std::map<std::string, RecipeStatus> ListRecipes() const;
 
   Task<Result<RecipeStatus>> Serve(RecipeStatusRequest request);
+  Task<Result<RecipeStatus>> Serve(ReportDependentsRequest request);
+  Task<Result<uint32_t>> Serve(AssessRecipeRequest request);
   Task<Result<WorkerInstruction>> Serve(ReportWorkerRequest request);
   Task<Result<JobResult>> Serve(RegenerateRequest request);
   void OfferSample(const SampleNotice& notice);
@@ -29,6 +32,7 @@ class RecipeRegistry {
   Task<> RemoveExpiredEntries();
 
   const LeaderContext& context_;
+  const Regenerator& regenerator_;
   // Until then, workers that reported to the previous leader may not have found this one.
   TimePoint discovery_end_time_;
   std::map<std::string, std::shared_ptr<RecipeWorkerPool>> pools_;

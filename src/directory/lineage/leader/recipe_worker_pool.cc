@@ -8,224 +8,194 @@
 namespace rostrum {
 namespace {
 
-constexpr size_t kMaxWorkerCount = 16384;
-constexpr size_t kMaxJobCount = 1024;
-// Samples of a verified recipe take 5% of one worker's time.
+// Awaited regenerations may add as many again.
+constexpr size_t kMaxRegenerationCount = 1024;
+// After this many mismatches, a job skips the workers that are known to have other code.
+constexpr size_t kMaxMismatchCount = 4;
+// Samples of verified producers take 5% of one worker's time.
 constexpr int kSamplePauseFactor = 19;
-constexpr int kOverdueFactor = 4;
 
+// True if no other worker would have a better result now.
 bool IsFinal(JobOutcome outcome) {
-  return outcome != JobOutcome::kPending && outcome != JobOutcome::kFailed;
+  return outcome == JobOutcome::kReproduced || outcome == JobOutcome::kAborted ||
+         outcome == JobOutcome::kNoCapacity;
 }
 
 }  // namespace
 
 bool RecipeWorkerPool::RemoveExpiredEntries() {
   const EventLoop& loop = context_.loop();
-  std::erase_if(workers_, [&](const auto& entry) { return loop.HasPassed(entry.second.expiry); });
-  std::erase_if(jobs_, [&](const Job& job) {
-    const Worker* executor = FindExecutor(job);
-    return loop.HasPassed(job.expiry) && (executor == nullptr || IsOverdue(*executor));
+  workers_.RemoveExpiredWorkers();
+  std::erase_if(regenerations_, [&](const std::shared_ptr<Regeneration>& job) {
+    return loop.HasPassed(job->expiry) && job.use_count() == 1 && !IsProgressing(*job, false);
   });
-  return workers_.empty() && jobs_.empty();
+  const auto has_expired = [&](const auto& entry) { return loop.HasPassed(entry.second); };
+  std::erase_if(backpressure_end_times_, has_expired);
+  std::erase_if(successful_attempts_, has_expired);
+  if (sample_ && loop.HasPassed(sample_->expiry) && !IsProgressing(*sample_, true)) sample_.reset();
+  return verifier_.RemoveExpiredEntries() && workers_.entries().empty() && regenerations_.empty();
 }
 
-void RecipeWorkerPool::CountWorkers(RecipeStatus& status) const {
-  std::set<DomainId> domains;
-  for (const auto& [id, worker] : workers_) {
-    if (!IsAlive(worker) || worker.is_leaving) continue;
-    ++status.worker_count;
-    if (worker.node && !worker.has_failed && !IsOverdue(worker)) {
-      domains.insert(context_.view().map().FindNode(*worker.node)->domain);
-    }
-  }
-  status.worker_domain_count = domains.size();
-}
-
-std::optional<RecordTrustCommand> RecipeWorkerPool::AssessReport(const WorkerReport& report) const {
-  RecordTrustCommand command{recipe_};
-  if (report.result.outcome == JobOutcome::kMismatch) {
-    command.trust = RecipeTrust::kMismatched;
-  } else if (const auto worker = workers_.find(report.worker); worker != workers_.end()) {
-    const std::optional<Assignment>& assignment = worker->second.assignment;
-    if (assignment && assignment->id == report.last_assignment.id && assignment->is_sample &&
-        !assignment->is_inherited && report.result.outcome == JobOutcome::kReproduced) {
-      command.trust = RecipeTrust::kVerified;
-      command.run_time = context_.loop().GetTime() - assignment->start_time;
-    }
-  }
-  return command.trust > GetRecipeRow().trust ? std::optional(command) : std::nullopt;
+void RecipeWorkerPool::DescribePool(RecipeStatus& status) const {
+  verifier_.DescribeWorkers(status);
+  status.has_regenerations = !regenerations_.empty();
 }
 
 Result<bool> RecipeWorkerPool::AcceptReport(const WorkerReport& report,
                                             std::optional<NodeId> node) {
-  const bool is_known = workers_.contains(report.worker);
-  if (!is_known && workers_.size() >= kMaxWorkerCount) {
-    return MakeError(ErrorCode::kBackpressure, "recipe {:?} is at its limit of {} workers", recipe_,
-                     kMaxWorkerCount);
-  }
-  Worker& worker = workers_[report.worker];
-  worker.node = node;
-  worker.expiry = context_.loop().MakeDeadline(GetWorkerTimeout(context_));
-  worker.is_leaving |= report.is_leaving;
+  const bool is_known = workers_.entries().contains(report.worker);
+  const Result<WorkerEntry*> entry = workers_.RenewWorker(report, node);
+  ROSTRUM_RETURN_IF_ERROR(entry);
+  WorkerEntry& worker = **entry;
+  const JobAssignment& assignment = report.last_assignment;
   if (report.IsBusy()) {
-    if (!worker.assignment) {
-      worker.assignment = {report.last_assignment, context_.loop().GetTime(),
-                           /*is_inherited=*/true};
-    }
-  } else if (worker.assignment && worker.assignment->id == report.last_assignment.id) {
+    if (!worker.assignment) worker.assignment = {assignment, context_.loop().GetTime()};
+  } else if (worker.assignment && worker.assignment->id == assignment.id) {
     FinishAssignment(worker, report.result);
   }
-  if (!report.last_assignment.is_sample) {
-    const ObjectId output = report.last_assignment.output;
-    const AssignmentId id = report.last_assignment.id;
-    if (report.result.outcome == JobOutcome::kReproduced &&
-        std::exchange(worker.last_success, id) != id) {
-      worker.regenerated_output = output;
-    }
-    if (const auto job = FindJob(output, false); job != jobs_.end()) {
-      AdoptExecution(*job, report.worker, worker);
-    }
+  const bool is_new_success = !assignment.is_sample &&
+                              report.result.outcome == JobOutcome::kReproduced &&
+                              std::exchange(worker.last_success, assignment.id) != assignment.id;
+  if (is_new_success) worker.regenerated_output = assignment.output;
+  if (is_new_success || report.IsBusy()) {
+    const auto job = FindRegeneration(assignment.output);
+    if (job != regenerations_.end()) AdoptExecution(**job, worker);
   }
   return is_known && !report.IsBusy() && !worker.is_leaving;
 }
 
 WorkerInstruction RecipeWorkerPool::InstructWorker(const WorkerReport& report) {
   WorkerInstruction instruction{.report_interval = GetReportInterval(context_)};
-  const auto worker = workers_.find(report.worker);
-  if (worker == workers_.end()) return instruction;
+  WorkerEntry* worker = workers_.FindLiveWorker(report.worker);
+  if (worker == nullptr) return instruction;
   if (report.IsBusy()) {
     instruction.should_abort_sample =
-        report.last_assignment.is_sample && std::ranges::any_of(jobs_, [&](const Job& job) {
-          return !job.producer && CanAssign(job, report.worker);
-        });
+        report.last_assignment.is_sample && ChooseRegeneration(report.worker) != nullptr;
     return instruction;
   }
-  std::optional<Assignment>& assignment = worker->second.assignment;
-  auto job = jobs_.end();
-  if (assignment) job = FindJob(assignment->output, assignment->is_sample);  // The reply was lost.
-  if (job == jobs_.end()) {
-    assignment.reset();
-    job = std::ranges::find_if(jobs_,
-                               [&](const Job& next) { return CanAssign(next, report.worker); });
-    if (job == jobs_.end()) return instruction;
-    job->tried_workers.insert(report.worker);
-    assignment = {{AssignmentId{context_.loop().GenerateRandom() | 1}, job->description.output.id,
-                   job->producer.has_value()},
-                  context_.loop().GetTime()};
+  // If it still has an assignment, the reply was lost.
+  const std::optional<WorkerAssignment>& assignment = worker->assignment;
+  if (!assignment || !assignment->job ||
+      (!assignment->is_sample && FindRegeneration(assignment->output) == regenerations_.end())) {
+    AssignJob(*worker);
   }
-  instruction.assignment = static_cast<const JobAssignment&>(assignment.value());
-  instruction.job = job->description;
+  if (!assignment) return instruction;
+  instruction.assignment = static_cast<const JobAssignment&>(*assignment);
+  instruction.job = assignment->job;
   return instruction;
 }
 
 RecordAssignmentCommand RecipeWorkerPool::MakeAssignmentCommand(WorkerId worker_id,
                                                                 ObjectId output) const {
-  RecordAssignmentCommand command{recipe_, worker_id, output};
-  if (IsDiscoveringWorkers()) return command;
-  for (const auto& [id, assigned_output] : GetRecipeRow().assigned_outputs) {
-    if (!workers_.contains(id)) command.expired_workers.push_back(id);
-  }
-  return command;
+  return {workers_.recipe(), worker_id, output, workers_.ListExpiredWorkers()};
 }
 
-JobResult RecipeWorkerPool::PollRegeneration(const RecipeJob& description) {
-  auto job = FindJob(description.output.id, false);
-  if (job == jobs_.end()) {
-    if (jobs_.size() >= kMaxJobCount) return {};
-    const bool has_sample = !jobs_.empty() && jobs_.back().producer;
-    job = jobs_.insert(has_sample ? std::prev(jobs_.end()) : jobs_.end(), {description});
-    for (const auto& [id, worker] : workers_) AdoptExecution(*job, id, worker);
-    changed_.NotifyAll();
+Task<JobResult> RecipeWorkerPool::AwaitRegeneration(const RegenerateRequest& request) {
+  if (request.attempt_id && successful_attempts_.contains(*request.attempt_id)) {
+    co_return JobResult{JobOutcome::kReproduced};
   }
-  job->expiry = context_.loop().MakeDeadline(4 * context_.GetFailureTimeout());
-  JobResult result = job->last_result;
-  if (!IsFinal(result.outcome)) {
-    const bool has_untried_worker = std::ranges::any_of(workers_, [&](const auto& entry) {
-      return IsAlive(entry.second) && !job->tried_workers.contains(entry.first);
-    });
-    if (IsDiscoveringWorkers() || context_.IsColdStart() || has_untried_worker ||
-        FindExecutor(*job) != nullptr) {
-      return {};
+  const Duration timeout = GetReportInterval(context_);
+  const TimePoint deadline = context_.loop().MakeDeadline(timeout);
+  const std::shared_ptr<Regeneration> job = OpenRegeneration(request);
+  if (!job) co_await Sleep(context_.loop(), timeout);
+  while (job) {
+    ConcludeRegeneration(*job);
+    if (job->result.outcome == JobOutcome::kReproduced && request.attempt_id) {
+      successful_attempts_[*request.attempt_id] =
+          context_.loop().MakeDeadline(context_.GetFailureTimeout());
     }
-    if (result.outcome == JobOutcome::kPending) {
-      result = {JobOutcome::kFailed, fmt::format("recipe {:?} has no worker", recipe_)};
-    }
+    if (job->is_removed) co_return job->result;
+    if (context_.loop().HasPassed(deadline)) break;
+    co_await job->execution_ended.Wait(deadline);
   }
-  // A reported success answers one job. Only the output's shard knows whether the regenerated copy
-  // committed, and it asks again if not.
-  for (auto& [id, worker] : workers_) {
-    if (worker.regenerated_output == description.output.id) worker.regenerated_output.reset();
-  }
-  jobs_.erase(job);
-  return result;
+  co_return JobResult();
 }
 
-void RecipeWorkerPool::OfferSample(const RecipeJob& job, NodeId producer) {
-  if (GetRecipeRow().trust == RecipeTrust::kMismatched ||
-      !context_.loop().HasPassed(next_sample_time_)) {
+void RecipeWorkerPool::OfferDependent(const RecipeJob& job, GroupId output_shard) {
+  if (verifier_.OfferDependent(job, output_shard)) job_added_.NotifyAll();
+}
+
+void RecipeWorkerPool::OfferSample(const SampleNotice& notice) {
+  if (workers_.GetRecipeRow().HasMismatched(notice.job.GetStream())) return;
+  if (verifier_.OfferOutput(notice.job, notice.producer)) job_added_.NotifyAll();
+  if (sample_ && IsProgressing(*sample_, true)) return;
+  // A new producer may have new code, so its sample waits for neither the pause nor other samples.
+  if (verifier_.IsProducerVerified(notice.job.GetStream(), notice.producer) &&
+      (!context_.loop().HasPassed(next_sample_time_) ||
+       (sample_ &&
+        !verifier_.IsProducerVerified(sample_->description.GetStream(), sample_->producer) &&
+        !context_.loop().HasPassed(sample_->expiry)))) {
     return;
   }
-  if (!jobs_.empty() && jobs_.back().producer) {
-    const Worker* executor = FindExecutor(jobs_.back());
-    if (executor != nullptr && !IsOverdue(*executor)) return;
-    jobs_.pop_back();  // The inputs of a newer sample are more likely to be live.
-  }
-  jobs_.push_back({job, producer, context_.loop().MakeDeadline(4 * context_.GetFailureTimeout())});
-  changed_.NotifyAll();
+  // The inputs of a newer sample are more likely to be live. It inherits the expiry, so that
+  // samples which no worker can run neither wake the workers at each put, nor displace others for
+  // ever.
+  const bool is_pending = sample_ && !context_.loop().HasPassed(sample_->expiry);
+  const TimePoint expiry =
+      is_pending ? sample_->expiry : context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  sample_ = {{notice.job, expiry}, notice.producer_node, notice.producer};
+  if (!is_pending) job_added_.NotifyAll();
 }
 
-const RecipeRow& RecipeWorkerPool::GetRecipeRow() const {
-  static const RecipeRow kUnknownRecipe;
-  const LineageTable::RecipeMap& recipes = context_.state().lineage().recipes();
-  const auto entry = recipes.find(recipe_);
-  return entry == recipes.end() ? kUnknownRecipe : entry->second;
-}
-
-bool RecipeWorkerPool::IsAlive(const Worker& worker) const {
-  return !context_.loop().HasPassed(worker.expiry) &&
-         (!worker.node || !context_.view().map().IsDead(*worker.node));
-}
-
-bool RecipeWorkerPool::IsOverdue(const Worker& worker) const {
-  if (!worker.assignment) return false;
-  const Duration run_time = std::max(longest_run_time_, GetRecipeRow().run_time);
-  return context_.loop().HasPassed(worker.assignment->start_time + context_.GetFailureTimeout() +
-                                   kOverdueFactor * run_time);
-}
-
-const RecipeWorkerPool::Worker* RecipeWorkerPool::FindExecutor(const Job& job) const {
-  const Worker* executor = nullptr;
+const WorkerEntry* RecipeWorkerPool::FindExecutor(const Job& job, bool is_sample) const {
+  const WorkerEntry* executor = nullptr;
   for (const WorkerId id : job.tried_workers) {
-    const auto entry = workers_.find(id);
-    if (entry == workers_.end() || !IsAlive(entry->second)) continue;
-    const std::optional<Assignment>& assignment = entry->second.assignment;
-    if (assignment && assignment->output == job.description.output.id &&
-        assignment->is_sample == job.producer.has_value() &&
-        (executor == nullptr || IsOverdue(*executor))) {
-      executor = &entry->second;
+    const WorkerEntry* worker = workers_.FindLiveWorker(id);
+    if (worker != nullptr && worker->assignment &&
+        worker->assignment->output == job.description.output.id &&
+        worker->assignment->is_sample == is_sample &&
+        (executor == nullptr || workers_.IsOverdue(*executor))) {
+      executor = worker;
     }
   }
   return executor;
 }
 
+bool RecipeWorkerPool::IsProgressing(const Job& job, bool is_sample) const {
+  const WorkerEntry* executor = FindExecutor(job, is_sample);
+  return executor != nullptr && !workers_.IsOverdue(*executor);
+}
+
 // A sample cannot be aborted once the recipe runs, so samples leave one of several workers free for
 // regenerations.
-bool RecipeWorkerPool::CanRunSample(const Worker& worker, NodeId producer) const {
-  if (worker.node.value_or(producer) == producer) return false;
+bool RecipeWorkerPool::CanRunSample(const WorkerEntry& worker) const {
+  if (!sample_ || worker.node.value_or(sample_->producer_node) == sample_->producer_node ||
+      sample_->tried_workers.contains(worker.id) || IsProgressing(*sample_, true) ||
+      verifier_.GetWorkerTrust(worker.id, sample_->description.GetStream()) !=
+          RecipeTrust::kVerified) {
+    return false;
+  }
   bool is_only_worker = true;
-  for (const auto& [id, other] : workers_) {
-    if (&other == &worker || !IsAlive(other)) continue;
+  for (const auto& [id, other] : workers_.entries()) {
+    if (id == worker.id || !workers_.IsAlive(other)) continue;
     if (!other.assignment || !other.assignment->is_sample) return true;
     is_only_worker = false;
   }
   return is_only_worker;
 }
 
-bool RecipeWorkerPool::IsReservedForAnotherWorker(const Job& job, WorkerId worker_id) const {
-  if (job.producer || !IsDiscoveringWorkers()) return false;
+bool RecipeWorkerPool::IsCandidate(const Regeneration& job, WorkerId worker_id) const {
+  return !job.tried_workers.contains(worker_id) &&
+         (job.result.mismatched_workers.size() < kMaxMismatchCount ||
+          verifier_.GetWorkerTrust(worker_id, job.description.GetStream()) !=
+              RecipeTrust::kMismatched);
+}
+
+bool RecipeWorkerPool::HasCandidate(const Regeneration& job,
+                                    bool includes_mismatched_workers) const {
+  const std::string stream = job.description.GetStream();
+  return std::ranges::any_of(workers_.entries(), [&](const auto& entry) {
+    return workers_.IsAlive(entry.second) && IsCandidate(job, entry.first) &&
+           (includes_mismatched_workers ||
+            verifier_.GetWorkerTrust(entry.first, stream) != RecipeTrust::kMismatched);
+  });
+}
+
+bool RecipeWorkerPool::IsReservedForAnotherWorker(const Regeneration& job,
+                                                  WorkerId worker_id) const {
+  if (!workers_.IsDiscovering()) return false;
   bool is_reserved = false;
-  for (const auto& [id, output] : GetRecipeRow().assigned_outputs) {
+  for (const auto& [id, output] : workers_.GetRecipeRow().assigned_outputs) {
     if (output != job.description.output.id || job.tried_workers.contains(id)) continue;
     if (id == worker_id) return false;
     is_reserved = true;
@@ -233,41 +203,156 @@ bool RecipeWorkerPool::IsReservedForAnotherWorker(const Job& job, WorkerId worke
   return is_reserved;
 }
 
-bool RecipeWorkerPool::CanAssign(const Job& job, WorkerId worker_id) const {
-  if (IsFinal(job.last_result.outcome) || job.tried_workers.contains(worker_id)) return false;
-  if (job.producer && !CanRunSample(workers_.at(worker_id), *job.producer)) return false;
-  if (IsReservedForAnotherWorker(job, worker_id)) return false;
-  const Worker* executor = FindExecutor(job);
-  return executor == nullptr || IsOverdue(*executor);
-}
-
-std::list<RecipeWorkerPool::Job>::iterator RecipeWorkerPool::FindJob(ObjectId output,
-                                                                     bool is_sample) {
-  return std::ranges::find_if(jobs_, [&](const Job& job) {
-    return job.description.output.id == output && job.producer.has_value() == is_sample;
-  });
-}
-
-void RecipeWorkerPool::AdoptExecution(Job& regeneration, WorkerId worker_id, const Worker& worker) {
-  const ObjectId output = regeneration.description.output.id;
-  if (worker.assignment && !worker.assignment->is_sample && worker.assignment->output == output) {
-    regeneration.tried_workers.insert(worker_id);
+RecipeWorkerPool::Regeneration* RecipeWorkerPool::ChooseRegeneration(WorkerId worker_id) {
+  for (const std::shared_ptr<Regeneration>& job : regenerations_) {
+    if (IsFinal(job->result.outcome) || IsProgressing(*job, false) ||
+        !IsCandidate(*job, worker_id) || IsReservedForAnotherWorker(*job, worker_id)) {
+      continue;
+    }
+    const std::string stream = job->description.GetStream();
+    if (const auto end_time = backpressure_end_times_.find(stream);
+        !job->description.regeneration.is_awaited && end_time != backpressure_end_times_.end() &&
+        !context_.loop().HasPassed(end_time->second)) {
+      continue;
+    }
+    // The checksum decides, so any worker may try. One with other code tries last.
+    if (verifier_.GetWorkerTrust(worker_id, stream) != RecipeTrust::kMismatched ||
+        !HasCandidate(*job, /*includes_mismatched_workers=*/false)) {
+      return job.get();
+    }
   }
-  if (worker.regenerated_output == output) regeneration.last_result = {JobOutcome::kReproduced};
+  return nullptr;
 }
 
-void RecipeWorkerPool::FinishAssignment(Worker& worker, const JobResult& result) {
-  const Assignment assignment = std::exchange(worker.assignment, std::nullopt).value();
-  if (result.outcome != JobOutcome::kAborted)
-    worker.has_failed = result.outcome == JobOutcome::kFailed;
+void RecipeWorkerPool::AssignJob(WorkerEntry& worker) {
+  worker.assignment.reset();
+  Job* job = ChooseRegeneration(worker.id);
+  const bool is_sample = job == nullptr;
+  const RecipeJob* description = is_sample ? verifier_.TakeCheck(worker) : nullptr;
+  if (is_sample && description == nullptr && CanRunSample(worker)) job = &sample_.value();
+  if (job != nullptr) {
+    job->tried_workers.insert(worker.id);
+    description = &job->description;
+  }
+  if (description == nullptr) return;
+  const AssignmentId id{context_.loop().GenerateRandom() | 1};
+  worker.assignment = {{id, description->output.id, is_sample, description->GetStream()},
+                       context_.loop().GetTime(),
+                       *description};
+}
+
+RecipeWorkerPool::RegenerationList::iterator RecipeWorkerPool::FindRegeneration(ObjectId output) {
+  return std::ranges::find_if(
+      regenerations_, [&](const auto& job) { return job->description.output.id == output; });
+}
+
+std::shared_ptr<RecipeWorkerPool::Regeneration> RecipeWorkerPool::OpenRegeneration(
+    const RegenerateRequest& request) {
+  const auto is_awaited = [](const auto& job) { return job->description.regeneration.is_awaited; };
+  auto position = FindRegeneration(request.job.output.id);
+  const bool is_new = position == regenerations_.end();
+  if (is_new) {
+    const size_t limit = kMaxRegenerationCount * (request.job.regeneration.is_awaited ? 2 : 1);
+    if (regenerations_.size() >= limit) return nullptr;
+    position = regenerations_.insert(position, std::make_shared<Regeneration>(context_.loop()));
+  }
+  const std::shared_ptr<Regeneration> job = *position;
+  const bool is_promoted = request.job.regeneration.is_awaited && !is_awaited(job);
+  if (is_promoted) {
+    regenerations_.splice(std::ranges::find_if_not(regenerations_, is_awaited), regenerations_,
+                          position);
+  }
+  if (is_new || is_promoted) {
+    job->description = request.job;
+    job_added_.NotifyAll();
+  }
+  if (is_new) {
+    job->tried_workers = job->result.mismatched_workers = request.mismatched_workers;
+    for (const auto& [id, worker] : workers_.entries()) AdoptExecution(*job, worker);
+  }
+  job->expiry = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  return job;
+}
+
+void RecipeWorkerPool::ConcludeRegeneration(Regeneration& job) {
+  if (job.is_removed) return;
+  if (!IsFinal(job.result.outcome)) {
+    if (workers_.IsDiscovering() || FindExecutor(job, false) != nullptr ||
+        HasCandidate(job, /*includes_mismatched_workers=*/true)) {
+      return;
+    }
+    if (job.result.outcome == JobOutcome::kPending) {
+      job.result.outcome = JobOutcome::kFailed;
+      job.result.message = fmt::format(
+          "recipe {:?} has no worker{}", workers_.recipe(),
+          job.result.mismatched_workers.empty() ? "" : " whose output has the right checksum");
+    }
+  }
+  // A reported success answers one job. Only the output's shard knows whether the regenerated copy
+  // committed, and it asks again if not.
+  workers_.ForgetRegeneratedOutput(job.description.output.id);
+  std::erase_if(job.result.mismatched_workers,
+                [this](WorkerId id) { return !workers_.entries().contains(id); });
+  job.is_removed = true;
+  job.execution_ended.NotifyAll();
+  regenerations_.erase(FindRegeneration(job.description.output.id));
+}
+
+void RecipeWorkerPool::AdoptExecution(Regeneration& job, const WorkerEntry& worker) {
+  const ObjectId output = job.description.output.id;
+  if (worker.assignment && !worker.assignment->is_sample && worker.assignment->output == output) {
+    job.tried_workers.insert(worker.id);
+  }
+  if (worker.regenerated_output != output) return;
+  job.result = {JobOutcome::kReproduced};
+  job.execution_ended.NotifyAll();
+}
+
+void RecipeWorkerPool::FinishAssignment(WorkerEntry& worker, const JobResult& result) {
+  const WorkerAssignment assignment = std::exchange(worker.assignment, std::nullopt).value();
   if (result.outcome == JobOutcome::kReproduced) {
     const Duration run_time = context_.loop().GetTime() - assignment.start_time;
-    longest_run_time_ = std::max(longest_run_time_, run_time);
+    workers_.RecordRunTime(run_time);
     next_sample_time_ = context_.loop().MakeDeadline(kSamplePauseFactor * run_time);
   }
-  const auto job = FindJob(assignment.output, assignment.is_sample);
-  if (job != jobs_.end() && !IsFinal(job->last_result.outcome)) job->last_result = result;
-  changed_.NotifyAll();
+  if (result.outcome == JobOutcome::kNoCapacity) {
+    backpressure_end_times_[assignment.stream] =
+        context_.loop().MakeDeadline(context_.GetFailureTimeout() + workers_.GetLongestRunTime());
+  } else {
+    verifier_.RecordOutcome(worker.id, assignment, result.outcome);
+  }
+  if (!assignment.is_sample) {
+    const auto job = FindRegeneration(assignment.output);
+    if (job != regenerations_.end()) RecordExecution(**job, worker.id, result);
+  } else if (sample_ && sample_->description.output.id == assignment.output) {
+    // A check of the same output on another node proves as much as the sample.
+    if (result.outcome == JobOutcome::kReproduced && worker.node != sample_->producer_node) {
+      verifier_.MarkProducerVerified(assignment.stream, sample_->producer);
+      sample_.reset();
+    } else if (result.outcome != JobOutcome::kFailed &&
+               sample_->tried_workers.contains(worker.id)) {
+      sample_.reset();
+    }
+  }
+  if (!IsFinal(result.outcome)) job_added_.NotifyAll();  // Another worker can try.
+}
+
+void RecipeWorkerPool::RecordExecution(Regeneration& job, WorkerId worker_id, JobResult result) {
+  job.execution_ended.NotifyAll();
+  if (result.outcome == JobOutcome::kMismatch) {
+    job.result.mismatched_workers.insert(worker_id);
+    // Unless this worker has the stream's code, the version only awaits a worker that has.
+    if (verifier_.GetWorkerTrust(worker_id, job.description.GetStream()) !=
+        RecipeTrust::kVerified) {
+      result.outcome = JobOutcome::kFailed;
+    }
+  }
+  if (IsFinal(job.result.outcome) ||
+      (job.result.outcome == JobOutcome::kMismatch && result.outcome == JobOutcome::kFailed)) {
+    return;
+  }
+  job.result.outcome = result.outcome;
+  job.result.message = std::move(result.message);
 }
 
 }  // namespace rostrum

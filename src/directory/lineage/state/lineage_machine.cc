@@ -1,8 +1,20 @@
 #include "directory/lineage/state/lineage_machine.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 
 namespace rostrum {
+namespace {
+
+void ForgetWorkers(RecipeRow& row, const std::vector<WorkerId>& workers) {
+  for (const WorkerId worker : workers) {
+    row.assigned_outputs.erase(worker);
+    row.worker_trust.erase(worker);
+  }
+}
+
+}  // namespace
 
 Result<PinInputReply> LineageMachine::Apply(const PinInputRequest& request) {
   const auto& [name, version] = request.input;
@@ -32,7 +44,7 @@ Result<EmptyReply> LineageMachine::Apply(const ReleasePinsCommand& command) {
 Result<ResolvePinsRequest::Reply> LineageMachine::Apply(const ResolvePinsRequest& request) {
   std::vector<ObjectId> released_outputs;
   for (const auto& [owner, requires_release] : request.queries) {
-    if (requires_release) ConvertOutput(owner.output);
+    if (requires_release) ConvertOutput(owner.output, /*is_urgent=*/true);
     if (table_.FindRegenerableOutput(owner.output) != nullptr) continue;
     if (table_.FindOutput(owner.output) == nullptr) replicas_.FenceClaim(owner.claim);
     released_outputs.push_back(owner.output);
@@ -41,7 +53,7 @@ Result<ResolvePinsRequest::Reply> LineageMachine::Apply(const ResolvePinsRequest
 }
 
 Result<EmptyReply> LineageMachine::Apply(const ConvertOutputsCommand& command) {
-  for (const ObjectId object : command.objects) ConvertOutput(object);
+  for (const ObjectId object : command.objects) ConvertOutput(object, command.is_urgent);
   return EmptyReply{};
 }
 
@@ -50,7 +62,7 @@ Result<EmptyReply> LineageMachine::Apply(const FailRegenerationCommand& command)
   if (!id || replicas_.GetHealth(*id) < Health::kUnavailable) return EmptyReply{};
   table_.UpdateOutput(command.object, [&](OutputRow& row) {
     row.failure = command.reason;
-    if (row.state == OutputState::kDependent) row.state = OutputState::kConverting;
+    row.state = GetConvertedState(row.state, /*is_urgent=*/true);
     if (command.is_final) row.state = OutputState::kIndependent;
   });
   return EmptyReply{};
@@ -76,7 +88,12 @@ Result<CommitReply> LineageMachine::CommitRegeneration(ObjectId lost_object,
                      request.object.name);
   }
   const ReplicaList replicas = replicas_.FilterClaims(request.claims);
-  if (AssessHealth(replicas, map, map.GetProtection(request.object.name)) != Health::kProtected) {
+  Protection protection = map.GetProtection(request.object.name);
+  const OutputRow* output = table_.FindRegenerableOutput(lost_object);
+  const bool keeps_pins =
+      request.pins && output != nullptr && CanSubstitute(output->pins, protection);
+  if (keeps_pins) protection.replica_count = 1;
+  if (AssessHealth(replicas, map, protection) != Health::kProtected) {
     return CommitReply{.outcome = CommitOutcome::kUnprotected,
                        .replicas = ListReplicaIds(replicas)};
   }
@@ -84,22 +101,64 @@ Result<CommitReply> LineageMachine::CommitRegeneration(ObjectId lost_object,
   catalog_.ReplaceObject(*id, request.object, replicas);
   table_.UpdateOutput(lost_object, [&](OutputRow& row) {
     row.object = request.object.id;
-    row.state = OutputState::kIndependent;
+    row.state =
+        keeps_pins ? GetConvertedState(row.state, /*is_urgent=*/false) : OutputState::kIndependent;
     row.failure.clear();
     ++table_.recipes()[row.lineage.recipe].regeneration_count;
   });
   replicas_.AddVersion(*id);
+  if (keeps_pins) replicas_.ReassessVersion(*id);  // The stream may need no further replica.
   return CommitReply{.version = catalog_.GetVersion(*id).version,
                      .replicas = ListReplicaIds(replicas)};
+}
+
+std::optional<VersionId> LineageMachine::FindRegeneratedVersion(const ReplicaOffer& offer) const {
+  const ObjectId current_object = table_.GetCurrentId(offer.object);
+  if (current_object == offer.object) return std::nullopt;
+  const std::optional<VersionId> id = catalog_.FindObject(current_object);
+  return id && catalog_.GetVersion(*id).checksum == offer.checksum ? id : std::nullopt;
+}
+
+bool LineageMachine::MustDeferOffer(const ReplicaOffer& offer, const ClusterMap& map) const {
+  const std::optional<VersionId> id = FindRegeneratedVersion(offer);
+  return id && replicas_.GetHealth(*id) < Health::kUnavailable &&
+         std::ranges::none_of(catalog_.GetVersion(*id).replicas, [&](const Replica& replica) {
+           return GetPermissions(replica, map).is_readable;
+         });
+}
+
+void LineageMachine::RestoreOriginalObject(const ReplicaOffer& offer) {
+  const std::optional<VersionId> id = FindRegeneratedVersion(offer);
+  if (!id || replicas_.GetHealth(*id) < Health::kUnavailable) return;
+  const ReplicaList replicas = replicas_.FilterClaims({offer.claim});
+  if (replicas.empty()) return;
+  ObjectDescriptor object = catalog_.MakeRecord(*id).object;
+  object.id = offer.object;
+  replicas_.RemoveVersion(*id);
+  catalog_.ReplaceObject(*id, object, replicas);
+  table_.UpdateOutput(offer.object, [&](OutputRow& row) { row.object = offer.object; });
+  replicas_.AddVersion(*id);
 }
 
 Result<EmptyReply> LineageMachine::Apply(const RecordTrustCommand& command) {
   LineageTable::RecipeMap& recipes = table_.recipes();
   // A recipe beyond the limit stays unverified, so its outputs take replicas.
-  if (recipes.size() < LineageTable::kMaxRecipeCount || recipes.contains(command.recipe)) {
-    RecipeRow& row = recipes[command.recipe];
-    row.trust = std::max(row.trust, command.trust);
-    row.run_time = std::max(row.run_time, command.run_time);
+  if (recipes.size() >= LineageTable::kMaxRecipeCount && !recipes.contains(command.recipe)) {
+    return EmptyReply{};
+  }
+  RecipeRow& row = recipes[command.recipe];
+  row.trust = std::max(row.trust, command.trust);
+  row.run_time = std::max(row.run_time, command.run_time);
+  ForgetWorkers(row, command.expired_workers);
+  if (!command.worker) return EmptyReply{};
+  std::map<std::string, RecipeTrust>& streams = row.worker_trust[*command.worker];
+  // At least half of them are no longer in use. The worker is checked again for the others.
+  if (streams.size() >= 2 * RecipeRow::kMaxStreamCount) streams.clear();
+  RecipeTrust& trust = streams[command.stream];
+  if (trust != RecipeTrust::kVerified) {
+    trust = command.trust;
+  } else if (command.trust == RecipeTrust::kMismatched && !row.HasMismatched(command.stream)) {
+    row.mismatched_streams.insert(command.stream);
   }
   return EmptyReply{};
 }
@@ -107,17 +166,18 @@ Result<EmptyReply> LineageMachine::Apply(const RecordTrustCommand& command) {
 Result<EmptyReply> LineageMachine::Apply(const RecordAssignmentCommand& command) {
   const auto entry = table_.recipes().find(command.recipe);
   if (entry == table_.recipes().end()) return EmptyReply{};
-  std::map<WorkerId, ObjectId>& outputs = entry->second.assigned_outputs;
-  for (const WorkerId worker : command.expired_workers) outputs.erase(worker);
-  outputs[command.worker] = command.output;
+  ForgetWorkers(entry->second, command.expired_workers);
+  entry->second.assigned_outputs[command.worker] = command.output;
   return EmptyReply{};
 }
 
-void LineageMachine::ConvertOutput(ObjectId object) {
+void LineageMachine::ConvertOutput(ObjectId object, bool is_urgent) {
   const OutputRow* output = table_.FindOutput(object);
-  if (output == nullptr || output->state != OutputState::kDependent) return;
+  if (output == nullptr) return;
+  const OutputState state = GetConvertedState(output->state, is_urgent);
+  if (state == output->state) return;
   const VersionId id = catalog_.FindObject(output->object).value();
-  table_.UpdateOutput(object, [](OutputRow& row) { row.state = OutputState::kConverting; });
+  table_.UpdateOutput(object, [state](OutputRow& row) { row.state = state; });
   replicas_.ReassessVersion(id);
 }
 

@@ -24,13 +24,21 @@ class LineageMachine {
   // Gives the version of `lost_object` the object and the replicas of `request`.
   Result<CommitReply> CommitRegeneration(ObjectId lost_object, const CommitRequest& request,
                                          const ClusterMap& map);
+  // The holder of a regenerated version's original copy can return after the new copies have gone,
+  // as in a power failure. Call these two before the decision on its offer.
+  // True while it is not known whether the new copies have survived a cold start.
+  bool MustDeferOffer(const ReplicaOffer& offer, const ClusterMap& map) const;
+  // Gives the version its original object again, if it has no other replica.
+  void RestoreOriginalObject(const ReplicaOffer& offer);
 
   // On a recipe's shard.
   Result<EmptyReply> Apply(const RecordTrustCommand& command);
   Result<EmptyReply> Apply(const RecordAssignmentCommand& command);
 
  private:
-  void ConvertOutput(ObjectId object);
+  // Returns the version of which `offer` has the original object, if that has been replaced.
+  std::optional<VersionId> FindRegeneratedVersion(const ReplicaOffer& offer) const;
+  void ConvertOutput(ObjectId object, bool is_urgent);
 
   const Duration& time_;
   Catalog& catalog_;

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "protocol/names.h"
+
 namespace rostrum {
 namespace {
 
@@ -18,6 +20,12 @@ bool ReliesOnWorkers(const OutputRow& row) {
 }
 
 }  // namespace
+
+const LineageTable::OutputGroups& LineageTable::GetDependents(const std::string& recipe) const {
+  static const OutputGroups kNoGroups;
+  const auto entry = dependents_.find(recipe);
+  return entry == dependents_.end() ? kNoGroups : entry->second;
+}
 
 const OutputRow* LineageTable::FindOutput(ObjectId object) const {
   const auto entry = output_ids_.find(object);
@@ -54,7 +62,21 @@ bool LineageTable::ProvidesProtection(ObjectId object, Protection protection) co
          CanSubstitute(row->pins, protection);
 }
 
+bool LineageTable::YieldsToPuts(ObjectId object) const {
+  const OutputRow* row = FindOutput(object);
+  return row != nullptr && row->state == OutputState::kConvertingAtLowPriority;
+}
+
 void LineageTable::AddOutput(OutputRow row) { IndexOutput(outputs_.InsertRow(std::move(row))); }
+
+void LineageTable::LinkOutput(ObjectId object, std::string_view name, Duration commit_time) {
+  const OutputRow* output = FindOutput(object);
+  if (output == nullptr || !output->stream.empty()) return;
+  UpdateOutput(object, [&](OutputRow& row) {
+    row.stream = GetStreamName(name);
+    row.commit_time = commit_time;
+  });
+}
 
 void LineageTable::EraseOutput(ObjectId object) {
   const auto entry = output_ids_.find(object);
@@ -65,8 +87,9 @@ void LineageTable::EraseOutput(ObjectId object) {
   memory_bytes_ -= EstimateMemory(row);
   if (!ReliesOnWorkers(row)) return;
   OutputGroups& groups = dependents_[row.lineage.recipe];
-  groups[{row.pins.replica_count, row.state}].erase(row.object);
-  std::erase_if(groups, [](const auto& group) { return group.second.empty(); });
+  const auto group = groups.find({row.stream, row.pins.replica_count, row.state});
+  group->second.erase({row.commit_time, row.object});
+  if (group->second.empty()) groups.erase(group);
   if (groups.empty()) dependents_.erase(row.lineage.recipe);
 }
 
@@ -101,7 +124,8 @@ void LineageTable::IndexOutput(RowId id) {
   output_ids_[row.object] = id;
   memory_bytes_ += EstimateMemory(row);
   if (ReliesOnWorkers(row)) {
-    dependents_[row.lineage.recipe][{row.pins.replica_count, row.state}].insert(row.object);
+    dependents_[row.lineage.recipe][{row.stream, row.pins.replica_count, row.state}].insert(
+        {row.commit_time, row.object});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "directory/state/snapshot_table.h"
@@ -17,7 +18,14 @@ enum class OutputState : uint8_t {
   kIndependent,  // It has no pins, so its lineage is only descriptive.
   kDependent,    // It needs one replica.
   kConverting,   // It needs all replicas, and keeps its pins until it has them.
+  // kConverting while its inputs are live and a worker remains. Its replicas yield to puts (I19).
+  kConvertingAtLowPriority,
 };
+
+constexpr OutputState GetConvertedState(OutputState state, bool is_urgent) {
+  if (state == OutputState::kIndependent || state == OutputState::kConverting) return state;
+  return is_urgent ? OutputState::kConverting : OutputState::kConvertingAtLowPriority;
+}
 
 // A live version that was put with lineage.
 struct OutputRow {
@@ -27,6 +35,9 @@ struct OutputRow {
   InputPins pins;
   OutputState state = OutputState::kIndependent;
   std::string failure;  // Why the last regeneration failed.
+  // These repeat the version's row. See LineageTable::LinkOutput.
+  std::string stream;
+  Duration commit_time{};
 };
 
 struct PinKey {
@@ -46,11 +57,23 @@ struct PinRow {
 };
 
 struct RecipeRow {
-  RecipeTrust trust = RecipeTrust::kUnverified;  // On the recipe's shard.
-  Duration run_time{};                           // Of the job that verified it.
-  uint64_t regeneration_count = 0;               // Of this shard's versions.
-  // On the recipe's shard: the output that each worker was last assigned to regenerate.
+  static constexpr size_t kMaxStreamCount = 256;
+
+  RecipeTrust trust =
+      RecipeTrust::kUnverified;     // On the recipe's shard: the highest of any worker.
+  Duration run_time{};              // Of the longest job that verified a worker.
+  uint64_t regeneration_count = 0;  // Of this shard's versions.
+  // The others are on the recipe's shard. The output that each worker was last assigned to
+  // regenerate.
   std::map<WorkerId, ObjectId> assigned_outputs;
+  // Whether each worker reproduces the outputs in each stream.
+  std::map<WorkerId, std::map<std::string, RecipeTrust>> worker_trust;
+  // One worker has reproduced some outputs of each of these streams, but not all.
+  std::set<std::string> mismatched_streams;
+
+  bool HasMismatched(const std::string& stream) const {
+    return mismatched_streams.size() >= kMaxStreamCount || mismatched_streams.contains(stream);
+  }
 };
 
 // A shard's replicated lineage data. It is apart from the Catalog, so that versions without lineage
@@ -63,14 +86,30 @@ class LineageTable {
   using OutputTable = SnapshotTable<RowId, OutputRow>;
   using PinTable = SnapshotTable<RowId, PinRow>;
   using RecipeMap = std::map<std::string, RecipeRow>;
-  // Outputs by the replica count that their pins stand for, and by state.
-  using OutputGroups = std::map<std::pair<uint32_t, OutputState>, std::set<ObjectId>>;
+
+  struct GroupKey {
+    std::string stream;
+    uint32_t replica_count = 0;  // For which the pins stand.
+    OutputState state = OutputState::kDependent;
+
+    auto operator<=>(const GroupKey&) const = default;
+  };
+
+  struct Dependent {
+    Duration commit_time{};
+    ObjectId object;
+
+    auto operator<=>(const Dependent&) const = default;
+  };
+
+  using OutputGroups = std::map<GroupKey, std::set<Dependent>>;  // No set is empty.
 
   const OutputTable& outputs() const { return outputs_; }
   const PinTable& pins() const { return pins_; }
   const std::map<PinKey, RowId>& pin_index() const { return pin_index_; }
   // By recipe. Omits independent outputs, and those whose regeneration has failed.
   const std::map<std::string, OutputGroups>& dependents() const { return dependents_; }
+  const OutputGroups& GetDependents(const std::string& recipe) const;
   const RecipeMap& recipes() const { return recipes_; }
   RecipeMap& recipes() { return recipes_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
@@ -84,9 +123,13 @@ class LineageTable {
   uint32_t GetPinnedReplicaCount(ObjectId object) const;
   // True if the lineage of `object` is a substitute for `protection`.
   bool ProvidesProtection(ObjectId object, Protection protection) const;
+  // True if the further replicas of `object` have a lower priority than puts.
+  bool YieldsToPuts(ObjectId object) const;
 
   void AddOutput(OutputRow row);
-  // These two ignore a version without lineage.
+  // These three ignore a version without lineage.
+  // Copies the fields of the version's row, which a snapshot of format 1 does not repeat.
+  void LinkOutput(ObjectId object, std::string_view name, Duration commit_time);
   void EraseOutput(ObjectId object);
   void UpdateOutput(ObjectId object, const auto& update_row) {
     const OutputRow* old_row = FindOutput(object);

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/regeneration_options.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+// Returns the purpose with which a node admits a put's first copy or standby replica.
+inline CopyPurpose GetPutPurpose(bool is_lagging,
+                                 const std::optional<RegenerationOptions>& regeneration) {
+  if (!regeneration) return is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+  return regeneration->is_awaited ? CopyPurpose::kAwaitedRegeneration : CopyPurpose::kRegeneration;
+}
+
+}  // namespace rostrum
