@@ -156,3 +156,11 @@ So the round trip does not explain 60 MB/s, and the window stays at 2 MiB per st
 Named namespaces outlive a crash and collide between users, so the harness holds unnamed ones by descriptor. It routes
 instead of bridging: no ARP floods, and a partition is one policy rule, which can be one-way. A namespace belongs to a
 thread, and the test fixture first started `init` from a helper thread that was still outside.
+
+## A slow reader outlives its relays
+
+The disk probe shifted the simulator's random numbers, and the test with two tenfold slower readers failed. Over
+30 seeds they needed 11.5 to 15.0 transfer times, where their links allow 10, and 6 seeds exceeded the limit of 13.
+I first blamed the backoff from slow sources. A trace showed that the fast relays had stopped supplying pieces, and that
+the reader then waited four of its own long piece times before each request to a holder. It now waits only
+the silence timeout if every known reader has said that it has no needed piece: 10.9 to 11.5, with the fast readers unchanged.

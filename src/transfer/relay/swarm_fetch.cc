@@ -141,6 +141,7 @@ Task<bool> SwarmFetch::RequestPiece(Peer& peer, bool& has_grant) {
     co_return false;
   }
   if (grant->other_reader) peers_.AddReader(*grant->other_reader);
+  peer.lacks_pieces = !has_grant && !grant->is_busy;
   if (!has_grant) {
     peer.has_failed = peer.is_holder && !grant->is_busy;  // A holder must have every piece.
     peer.retry_time = loop_.MakeDeadline(2 * GetRetryInterval());
@@ -217,8 +218,10 @@ Duration SwarmFetch::GetRetryInterval() const {
 bool SwarmFetch::IsSuppliedByRelays() const {
   if (!peers_.HasWorkingReader()) return false;
   // On an overloaded node, the search for a relay slows down as much as the pieces do.
-  const Duration search_timeout =
-      std::max(silence_timeout_, kOverdueFactor * timer_.GetMedian().value_or(Duration::zero()));
+  const Duration piece_time = peers_.MayReaderHavePieces()
+                                  ? timer_.GetMedian().value_or(Duration::zero())
+                                  : Duration::zero();
+  const Duration search_timeout = std::max(silence_timeout_, kOverdueFactor * piece_time);
   return relay_transit_count_ > 0 || !loop_.HasPassed(last_relay_time_ + search_timeout);
 }
 

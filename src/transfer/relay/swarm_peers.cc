@@ -47,4 +47,10 @@ bool SwarmPeers::HasWorkingReader() const {
                              [](const Peer& peer) { return !peer.is_holder && !peer.has_failed; });
 }
 
+bool SwarmPeers::MayReaderHavePieces() const {
+  return std::ranges::any_of(peers_, [](const Peer& peer) {
+    return !peer.is_holder && !peer.has_failed && !peer.lacks_pieces;
+  });
+}
+
 }  // namespace rostrum

@@ -16,6 +16,7 @@ class SwarmPeers {
     bool is_in_use = false;
     bool has_failed = false;  // Its latest request or transfer did.
     TimePoint retry_time;
+    bool lacks_pieces = false;  // At its last reply, it had no piece that this node needs.
   };
 
   SwarmPeers(EventLoop& loop, NodeId local_node, const std::vector<NodeId>& holders);
@@ -27,6 +28,7 @@ class SwarmPeers {
 
   bool HasWorkingHolder() const;
   bool HasWorkingReader() const;
+  bool MayReaderHavePieces() const;
 
  private:
   EventLoop& loop_;
