@@ -15,6 +15,10 @@ put was refused, and the consumer acknowledged its input.
 | A random id per name | Correct, but 8 incompressible bytes in each reclaimed name, and no order for eviction. |
 | **The time of the name's first put**, in milliseconds, raised above the origin of every deleted name | Chosen. Uniqueness within a space depends on no clock. It is part of the name's history, so an import keeps it. |
 
+The first version kept one origin per name through an import. That was wrong: the exported space can go on to use
+version 6, and so can the importing one, for other bytes. Imported versions keep their origins, and the next put takes a
+new one.
+
 ## Bounding the history
 
 A set that forgets must refuse what it has forgotten and still accept what is new. Per source (name, origin and

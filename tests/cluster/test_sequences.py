@@ -94,3 +94,17 @@ def test_sequences_survive_an_import_and_then_a_rollback(start_cluster, shared_c
     assert [put_output(client, "output/0", event) for event in events] == [False, True, False]
     client.retire_after_step("output/*", 2)
     assert [put_output(client, "output/0", event) for event in events] == [False, False, True]
+
+
+def test_version_that_is_put_after_an_import_has_a_new_sequence(
+    shared_cluster, client, stream, tmp_path
+):
+    client.put(f"{stream}/0", b"exported", step=1)
+    shared_cluster.run_cli("export", stream, tmp_path / "archive")
+    for attempt in range(3):
+        client.put(f"{stream}/0", bytes([attempt]), step=2)
+        events = poll_events(client, f"{stream}/*", "analysis", 2)
+        results = [put_output(client, f"{stream}_output", event) for event in events]
+        assert results == [attempt == 0, True]
+        client.delete_stream(stream)
+        shared_cluster.run_cli("import", tmp_path / "archive")

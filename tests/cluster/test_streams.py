@@ -104,9 +104,15 @@ def test_command_line_changes_groups(shared_cluster, client, stream):
     assert list_groups() == []
 
 
-def test_restarted_stage_repeats_its_creation_after_an_update(client, stream):
+def test_restarted_stage_repeats_its_creation_after_an_update(
+    shared_cluster, client, stream, tmp_path
+):
     client.create_stream(stream, until_consumed=["a"])
     client.update_stream(stream, until_consumed=["a", "b"])
+    client.create_stream(stream, until_consumed=["a"])
+    shared_cluster.run_cli("export", stream, tmp_path / "archive")
+    client.delete_stream(stream)
+    shared_cluster.run_cli("import", tmp_path / "archive")
     client.create_stream(stream, until_consumed=["a"])
     assert client.get_stream(stream).until_consumed == ["a", "b"]
     with pytest.raises(rostrum.AlreadyExistsError):

@@ -30,7 +30,7 @@ Task<> LossDetector::RunChecks() {
     Task<> check = CheckObjects(TakeDueObjects());
     co_await check;
   }
-  check_times_.rehash(0);
+  check_times_ = {};
 }
 
 std::vector<ObjectId> LossDetector::TakeDueObjects() {
@@ -39,9 +39,9 @@ std::vector<ObjectId> LossDetector::TakeDueObjects() {
          objects.size() < kMaxObjectsPerCheck) {
     const auto [check_time, object] = checks_.front();
     checks_.pop_front();
-    const auto entry = check_times_.find(object);
-    if (entry == check_times_.end() || entry->second != check_time) continue;
-    check_times_.erase(entry);
+    const TimePoint* current_time = check_times_.FindValue(object);
+    if (current_time == nullptr || *current_time != check_time) continue;
+    check_times_.EraseKey(object);
     objects.push_back(object);
   }
   return objects;
@@ -75,7 +75,8 @@ Task<> LossDetector::CheckObjects(std::vector<ObjectId> objects) {
   for (const std::vector<ObjectId>& recoverable_objects : replies) {
     for (const ObjectId object : recoverable_objects) ScheduleCheck(object);
   }
-  std::erase_if(command.objects, [this](ObjectId object) { return check_times_.contains(object); });
+  std::erase_if(command.objects,
+                [this](ObjectId object) { return check_times_.FindValue(object) != nullptr; });
   if (command.objects.empty()) co_return;
 
   auto proposal = context_.Propose(command);

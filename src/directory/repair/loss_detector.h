@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/partitioned_map.h"
 #include "directory/leader_context.h"
 
 namespace rostrum {
@@ -27,7 +28,7 @@ class LossDetector {
   Task<std::vector<ObjectId>> ProbeHolder(NodeId node, std::vector<ObjectId> objects);
 
   const LeaderContext& context_;
-  boost::unordered_flat_map<ObjectId, TimePoint> check_times_;
+  PartitionedMap<ObjectId, TimePoint> check_times_;
   // In time order. An entry that differs from `check_times_` is obsolete.
   std::deque<std::pair<TimePoint, ObjectId>> checks_;
   // A node whose probe failed is not probed again before this time, so that a million versions do

@@ -7,7 +7,9 @@ namespace rostrum {
 
 void RepairBacklog::AddRepair(VersionId id, uint64_t size, NodeList former_holders,
                               TimePoint overdue_time) {
-  Repair& repair = repairs_.try_emplace(id, Repair{.overdue_time = overdue_time}).first->second;
+  const bool is_new = FindRepair(id) == nullptr;
+  Repair& repair = repairs_[id];
+  if (is_new) repair.overdue_time = overdue_time;
   SubtractWaitingBytes(repair);
   repair.size = size;
   repair.former_holders = std::move(former_holders);
@@ -15,22 +17,21 @@ void RepairBacklog::AddRepair(VersionId id, uint64_t size, NodeList former_holde
 }
 
 const RepairBacklog::Repair* RepairBacklog::FindRepair(VersionId id) const {
-  const auto entry = repairs_.find(id);
-  return entry == repairs_.end() ? nullptr : &entry->second;
+  return repairs_.FindValue(id);
 }
 
 void RepairBacklog::SetActive(VersionId id, bool is_active) {
-  Repair& repair = repairs_.at(id);
+  Repair& repair = repairs_[id];
   SubtractWaitingBytes(repair);
   repair.is_active = is_active;
   AddWaitingBytes(repair);
 }
 
 void RepairBacklog::RemoveRepair(VersionId id) {
-  SubtractWaitingBytes(repairs_.at(id));
-  repairs_.erase(id);
+  SubtractWaitingBytes(repairs_[id]);
+  repairs_.EraseKey(id);
   // Forgets the failed targets, and frees a table that can have had millions of entries.
-  if (repairs_.empty()) *this = RepairBacklog();
+  if (IsEmpty()) *this = RepairBacklog();
 }
 
 void RepairBacklog::AddWaitingBytes(const Repair& repair) {

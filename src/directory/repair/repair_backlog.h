@@ -1,11 +1,11 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/partitioned_map.h"
 #include "directory/state/catalog.h"
 #include "directory/state/replica_policy.h"
 
@@ -31,10 +31,10 @@ class RepairBacklog {
 
   // These require an entry for `id`. RemoveRepair requires that it is not active.
   void SetActive(VersionId id, bool is_active);
-  void RecordRefusal(VersionId id) { ++repairs_.at(id).refusal_count; }
+  void RecordRefusal(VersionId id) { ++repairs_[id].refusal_count; }
   void RemoveRepair(VersionId id);
 
-  bool IsEmpty() const { return repairs_.empty(); }
+  bool IsEmpty() const { return repairs_.size() == 0; }
 
   void RecordTargetResult(const ClusterMap& map, NodeId target, bool has_succeeded);
   // True if `node` is up, and the last repair of its incarnation has not failed.
@@ -54,7 +54,7 @@ class RepairBacklog {
   void SubtractWaitingBytes(const Repair& repair);
   void CountTargets(const ClusterMap& map);
 
-  boost::unordered_flat_map<VersionId, Repair> repairs_;
+  PartitionedMap<VersionId, Repair> repairs_;
   uint64_t waiting_bytes_ = 0;
   std::map<NodeId, uint64_t> bytes_by_former_holder_;
   std::map<NodeId, Incarnation> failed_targets_;

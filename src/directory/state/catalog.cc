@@ -24,6 +24,11 @@ const VersionSet& NameRow::GetAcknowledgements(std::string_view group) const {
   return entry == details->acknowledgements.end() ? kEmptySet : entry->second;
 }
 
+uint64_t NameRow::GetOrigin(Version version) const {
+  const auto entry = details->imported_origins.lower_bound(version);
+  return entry == details->imported_origins.end() ? origin : entry->second;
+}
+
 bool NameRow::HasConsumed(const std::string& group, Version version) const {
   const auto entry = details->lost_acknowledgements.find(version);
   return GetAcknowledgements(group).Contains(version) &&
@@ -51,7 +56,7 @@ VersionRecord Catalog::MakeRecord(VersionId id) const {
                        .metadata = {.kind = row.kind, .attributes = row.attributes.GetValue()}};
   if (row.step_state != StepState::kAbsent) record.metadata.step = row.step;
   record.replicas = ListReplicaIds(row.replicas);
-  record.origin = GetName(row.name).origin;
+  record.origin = GetName(row.name).GetOrigin(row.version);
   return record;
 }
 
@@ -143,9 +148,20 @@ NameId Catalog::AddNameRow(NameRow row) {
   return id;
 }
 
-void Catalog::SetOrigin(NameId id, uint64_t origin) {
+void Catalog::AssignOrigin(NameId id, uint64_t time_ms) {
+  const NameRow& row = GetName(id);
+  if (row.latest_version > 0 && !row.details->imported_origins.contains(row.latest_version)) return;
+  const uint64_t origin =
+      std::max({time_ms, origins_.highest_deleted + 1, row.GetOrigin(row.latest_version) + 1});
   GetMutableName(id).origin = origin;
   origins_.highest = std::max(origins_.highest, origin);
+}
+
+void Catalog::ImportOrigins(NameId id,
+                            const boost::container::flat_map<Version, uint64_t>& origins) {
+  GetMutableName(id).details.GetMutableValue().imported_origins = origins;
+  for (const auto& [version, origin] : origins)
+    origins_.highest = std::max(origins_.highest, origin);
 }
 
 void Catalog::ReclaimName(NameId id) {

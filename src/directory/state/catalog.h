@@ -96,11 +96,10 @@ class Catalog {
   }
 
   NameId AddName(std::string_view name);
-  // Gives a new name the origin `time_ms`, or the lowest one that no deleted name has had.
-  void AssignOrigin(NameId id, uint64_t time_ms) {
-    SetOrigin(id, std::max(time_ms, origins_.highest_deleted + 1));
-  }
-  void SetOrigin(NameId id, uint64_t origin);
+  // Call before each put. A name that is new, or has only imported versions, gets the origin
+  // `time_ms`, or the lowest higher one that it cannot have had.
+  void AssignOrigin(NameId id, uint64_t time_ms);
+  void ImportOrigins(NameId id, const boost::container::flat_map<Version, uint64_t>& origins);
   // Moves the row, without its `put_horizon`, to the reclaimed names, unless it has a live version.
   void ReclaimName(NameId id);
   // Hides the stream's names from FindName and VisitNames without visiting them. Their rows and

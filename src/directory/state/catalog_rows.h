@@ -36,6 +36,9 @@ struct NameDetails {
   VersionSet rolled_back_versions;
   Revision record_revision = 0;  // Of the stream's RunRecord, at the name's last put with a step.
   SparseField<EventSequenceSet> event_sequences;
+  // The origins of imported versions, by the last version that has each. A later put takes a new
+  // origin, because the exported space may have used its version number too.
+  boost::container::flat_map<Version, uint64_t> imported_origins;
 };
 
 // What a shard remembers about a name until its stream is deleted.
@@ -58,6 +61,7 @@ struct NameRow {
   // it, or 0.
   Version FindVersionFromEnd(uint64_t newer_count) const;
   const VersionSet& GetAcknowledgements(std::string_view group) const;
+  uint64_t GetOrigin(Version version) const;
   bool HasConsumed(const std::string& group, Version version) const;
 };
 

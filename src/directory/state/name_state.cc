@@ -16,10 +16,20 @@ struct NameHistory {
   NumberHistory sequences;
   NumberHistory steps;
   std::vector<Version> superseded_versions;
-  uint64_t origin = 0;
+  boost::container::flat_map<Version, uint64_t> origins;  // As NameDetails::imported_origins.
   EventSequenceSet event_sequences;
   std::map<Version, StoredSequence> version_sequences;
 };
+
+boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog, NameId name) {
+  const NameRow& row = catalog.GetName(name);
+  boost::container::flat_map<Version, uint64_t> origins;
+  for (const auto& [last_version, origin] : row.details->imported_origins) {
+    if (!catalog.GetVersions(name, {.last = last_version}).empty()) origins[last_version] = origin;
+  }
+  origins[row.latest_version] = row.GetOrigin(row.latest_version);
+  return origins;
+}
 
 NameState DescribeName(const Catalog& catalog, NameId name) {
   const NameRow& row = catalog.GetName(name);
@@ -32,7 +42,7 @@ NameState DescribeName(const Catalog& catalog, NameId name) {
   }
   NameHistory history{.sequences = row.sequences,
                       .steps = row.steps,
-                      .origin = row.origin,
+                      .origins = ListOrigins(catalog, name),
                       .event_sequences = row.details->event_sequences.GetValue()};
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
@@ -89,7 +99,7 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   if (request.history.empty()) return name;
   row.sequences = history->sequences;
   row.steps = history->steps;
-  catalog.SetOrigin(name, history->origin);
+  if (!history->origins.empty()) catalog.ImportOrigins(name, history->origins);
   if (!history->event_sequences.entries.empty()) {
     catalog.UpdateEventSequences(name,
                                  [&](EventSequenceSet& set) { set = history->event_sequences; });

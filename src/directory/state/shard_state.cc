@@ -73,7 +73,7 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
     return CommitReply{.outcome = CommitOutcome::kUnprotected,
                        .replicas = ListReplicaIds(replicas)};
   }
-  return PublishVersion(request, name_id ? *name_id : AddName(request), replicas);
+  return PublishVersion(request, name_id ? *name_id : catalog_.AddName(name), replicas);
 }
 
 // A rollback finds no row for a version that had retired earlier. But a sequence that equals its
@@ -85,14 +85,6 @@ void ShardState::ForgetRolledBackSteps(const CommitRequest& request, NameId name
       runs_.IsAwaitingRepeat(catalog_.GetName(name), *step)) {
     catalog_.GetMutableName(name).sequences.EraseRange(*request.sequence, UINT64_MAX);
   }
-}
-
-NameId ShardState::AddName(const CommitRequest& request) {
-  const NameId id = catalog_.AddName(request.object.name);
-  if (rules_ >= ShardRules::kRelease2) {
-    catalog_.AssignOrigin(id, Duration(request.put.timestamp) / std::chrono::milliseconds(1));
-  }
-  return id;
 }
 
 CommitReply ShardState::MakeCommitReply(VersionId id) const {
@@ -176,6 +168,9 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   const VersionMetadata& metadata = request.metadata;
   SparseField<std::string> attributes;
   if (!metadata.attributes.empty()) attributes.GetMutableValue() = metadata.attributes;
+  if (rules_ >= ShardRules::kRelease2) {
+    catalog_.AssignOrigin(name, Duration(request.put.timestamp) / std::chrono::milliseconds(1));
+  }
   const VersionId id = catalog_.AppendVersion(
       {.object = request.object.id,
        .size = request.object.size,

@@ -78,7 +78,6 @@ class ShardState {
   uint64_t CountStreamVersions(std::string_view name) const;
   bool HasMemoryFor(std::string_view name) const;
   void ForgetRolledBackSteps(const CommitRequest& request, NameId name);
-  NameId AddName(const CommitRequest& request);
   CommitReply MakeCommitReply(VersionId id) const;
   CommitReply PublishVersion(const CommitRequest& request, NameId name,
                              const ReplicaList& replicas);
