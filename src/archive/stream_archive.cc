@@ -26,6 +26,17 @@ Result<StreamSnapshot> ReadStreamSnapshot(Client& client, const std::string& str
   return snapshot;
 }
 
+Status RestoreSettings(Client& client, const std::string& stream, const StreamEntry& entry,
+                       const CallOptions& call) {
+  if (!entry.initial_options || !client.CreateStream(stream, *entry.initial_options, call).ok()) {
+    return client.CreateStream(stream, entry.options, call);
+  }
+  const auto& [groups, keep_last, min_age, failures, durability, max_bytes, keep_steps] =
+      entry.options;
+  return client.UpdateStream(
+      stream, {groups, keep_last, min_age, failures, durability, max_bytes, keep_steps}, call);
+}
+
 // Copies names concurrently, and each name's versions in order.
 class StreamCopier {
  public:
@@ -156,7 +167,7 @@ Result<ArchiveProgress> ImportStream(Client& client, const ArchiveOptions& optio
                      "stream {:?} already has {} names; `rostrum stream delete` removes them",
                      stream, existing->names.size());
   }
-  ROSTRUM_RETURN_IF_ERROR(client.CreateStream(stream, manifest.stream.options, options.call));
+  ROSTRUM_RETURN_IF_ERROR(RestoreSettings(client, stream, manifest.stream, options.call));
 
   uint64_t version_count = 0;
   for (const ArchivedName& name : manifest.names) version_count += name.versions.size();
