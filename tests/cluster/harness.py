@@ -24,7 +24,9 @@ BUILD_DIRECTORY = SOURCE_DIRECTORY / "build" / PRESET
 EXECUTABLE = BUILD_DIRECTORY / "bin" / "rostrum"
 TEST_DIRECTORY = os.environ.get("ROSTRUM_TEST_DIRECTORY", "/var/tmp")
 
-_CRASH_REPORT = re.compile(r"\w+Sanitizer:|runtime error:|invariant violated|terminate called")
+_CRASH_REPORT = re.compile(
+    r"\w+Sanitizer:|runtime error:|invariant violated|terminate called|has the state checksum"
+)
 
 # The parent-death signal is tied to the spawning thread, so one long-lived thread spawns them all.
 _spawner = concurrent.futures.ThreadPoolExecutor(max_workers=1)

@@ -5,6 +5,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "base/errors.h"
+#include "protocol/stream_messages.h"
 
 namespace rostrum {
 namespace {
@@ -35,6 +36,8 @@ class FakeNode::Session {
     handlers_.Register(this, &Session::GetObject);
     handlers_.Register(this, &Session::ReportCorruption);
     handlers_.Register(this, &Session::Subscribe);
+    handlers_.Register<session::CheckPatternRequest>(
+        [](const session::CheckPatternRequest& /*request*/) { return EmptyReply{}; });
     handlers_.Register(this, &Session::Poll);
     handlers_.Register(this, &Session::AwaitArrival);
     handlers_.Register(this, &Session::OpenArrival);
