@@ -5,26 +5,23 @@
 #SBATCH --no-kill
 #SBATCH --exclusive
 set -euo pipefail
-rank_count=$1
-shift
+stage=(rostrum run --stream snapshot --name-count "$1" --
+  srun --ntasks="$1" --kill-on-bad-exit "${@:2}")
 
 export ROSTRUM_SPACE=$PWD/space-$SLURM_JOB_ID
 # shellcheck disable=SC2086
 rostrum up --slurm ${UP_OPTIONS:-}
 trap 'rostrum down' EXIT
-rostrum stream create snapshot --keep-last 3
+rostrum stream create snapshot --keep-steps 2
 
-for attempt in 1 2 3 4 5; do
-  # Exit code 3 means that no step is complete. Any other error ends the job.
-  step=$(rostrum find-complete-step 'snapshot/*' --name-count "$rank_count") ||
-    { (($? == 3)) || exit 1; step=0; }
-  rostrum retire 'snapshot/*' --after-step "$step"
-  echo "Attempt $attempt starts after step $step."
-
-  # Slurm's variables still count the hosts that have failed.
-  host_count=$(rostrum up --slurm --list-hosts | wc -l)
-  if START_STEP=$step srun --nodes="$host_count" --ntasks="$rank_count" --kill-on-bad-exit "$@"; then
-    exit 0
-  fi
-done
-exit 1
+# The standby takes over if this host dies. It needs the job's variables, not those of its step.
+run_standby() {
+  unset "${!SLURM_@}"
+  eval "$JOB_VARIABLES"
+  trap : USR1 USR2
+  "$@" && sleep 15m && scancel "$SLURM_JOB_ID"  # Ends a job that has lost this script.
+}
+export -f run_standby
+JOB_VARIABLES=$(declare -p "${!SLURM_@}") srun --overlap --nodes=1 --ntasks=1 \
+  --exclude="$SLURMD_NODENAME" --output=standby-%j-%t.out bash -c 'run_standby "$@"' - "${stage[@]}" &
+"${stage[@]}"

@@ -7,6 +7,7 @@ namespace rostrum {
 
 void AddUpCommand(CLI::App& app);
 void AddDownCommand(CLI::App& app);
+void AddRunCommand(CLI::App& app);
 void AddShapedNetworkCommand(CLI::App& app);
 void AddTopCommand(CLI::App& app);
 void AddMetricsCommand(CLI::App& app);

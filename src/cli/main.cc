@@ -17,7 +17,7 @@ void AddCommands(CLI::App& app, std::string_view selected_name) {
   for (const auto add_commands :
        {AddUpCommand, AddDownCommand, AddStatusCommands, AddTopCommand, AddMetricsCommand,
         AddFileCommands, AddVersionCommands, AddStreamCommands, AddArchiveCommands,
-        AddWorkerCommand, AddClusterCommands, AddBenchCommands}) {
+        AddWorkerCommand, AddRunCommand, AddClusterCommands, AddBenchCommands}) {
     add_commands(app);
     if (!app.get_subcommands(is_selected).empty()) return;
   }

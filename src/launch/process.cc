@@ -10,13 +10,13 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <cerrno>
 #include <csignal>
+#include <cstdlib>
 #include <thread>
 #include <utility>
 
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/file.h"
-#include "base/oom_score.h"
 
 namespace rostrum {
 namespace {
@@ -86,6 +86,16 @@ std::vector<int> ListOpenDescriptors() {
   return descriptors;
 }
 
+// Linux has no system call that signals a session.
+void KillSession(pid_t session) {
+  killpg(session, SIGKILL);
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    const pid_t pid = std::strtol(entry.path().filename().c_str(), nullptr, 10);
+    if (pid > 0 && getsid(pid) == session) kill(pid, SIGKILL);
+  }
+}
+
 // What the child needs between fork and exec, when it must not allocate.
 struct ChildSetup {
   const ProcessOptions& options;
@@ -97,15 +107,21 @@ struct ChildSetup {
   pid_t parent = getpid();
 };
 
+// Raising the score needs no privilege.
+void MaximizeOomScore() {
+  constexpr std::string_view kMaxAdjustment = "1000";
+  const FileDescriptor file(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC));
+  std::ignore = write(file.get(), kMaxAdjustment.data(), kMaxAdjustment.size());
+}
+
 // Returns only on failure.
 void ExecuteChild(const ChildSetup& setup) {
   const StandardStreams& streams = setup.streams;
-  if (setup.options.is_daemon) {
-    setsid();
-  } else if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != setup.parent) {
+  if (setup.options.is_daemon || setup.options.has_own_session) setsid();
+  if (!setup.options.is_daemon &&
+      (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != setup.parent)) {
     return;
   }
-  if (setup.options.has_own_process_group) setpgid(0, 0);
   if (setup.options.is_first_oom_victim) MaximizeOomScore();
   for (const int descriptor : setup.closed_descriptors) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   for (int index = 0; index < std::ssize(streams); ++index) {
@@ -149,13 +165,13 @@ Result<Process> Process::Spawn(const ProcessOptions& options) {
 Process::Process(Process&& other) noexcept
     : pid_(other.pid_),
       is_owned_(std::exchange(other.is_owned_, false)),
-      kills_group_(other.kills_group_),
+      kills_session_(other.kills_session_),
       exit_code_(other.exit_code_) {}
 
 Process& Process::operator=(Process other) noexcept {
   std::swap(pid_, other.pid_);
   std::swap(is_owned_, other.is_owned_);
-  std::swap(kills_group_, other.kills_group_);
+  std::swap(kills_session_, other.kills_session_);
   std::swap(exit_code_, other.exit_code_);
   return *this;
 }
@@ -191,7 +207,7 @@ void Process::Reap(int wait_flags) {
       info.si_pid == 0) {
     return;
   }
-  if (kills_group_) SignalGroup(SIGKILL);
+  if (kills_session_) KillSession(pid_);
   int wait_status = 0;
   TEMP_FAILURE_RETRY(waitpid(pid_, &wait_status, 0));
   is_owned_ = false;
@@ -236,6 +252,12 @@ Result<std::string> RunProgram(const ProcessOptions& options, const CallOptions&
   ROSTRUM_RETURN_IF_ERROR(process);
   ROSTRUM_RETURN_IF_ERROR(process->WaitForSuccess(call));
   return process->ReadOutput();
+}
+
+std::string GetEnvironmentValue(const char* name) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): Rostrum never modifies the environment.
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
 }
 
 std::filesystem::path GetExecutablePath() {

@@ -22,7 +22,7 @@ struct ProcessOptions {
   // A daemon has its own session, inherits no other descriptor and can outlive this process. Any
   // other child is killed when the thread that spawned it exits, even by SIGKILL.
   bool is_daemon = false;
-  bool has_own_process_group = false;  // A daemon always has one.
+  bool has_own_session = false;  // A daemon always has one.
   // Changes to the inherited environment. A name without a value is removed.
   std::map<std::string, std::optional<std::string>> environment;
   bool is_first_oom_victim = false;  // Sets the highest oom_score_adj, which descendants inherit.
@@ -46,10 +46,10 @@ class Process {
   // These do nothing after the process has been reaped.
   void SendSignal(int signal_number) const;
   void Kill();
-  // Signals the process and its descendants. Requires that it has its own process group.
+  // These two require that the process has its own session.
   void SignalGroup(int signal_number) const;
-  // Kills what is left of that group whenever the process is reaped.
-  void KillGroupOnExit() { kills_group_ = true; }
+  // Kills the descendants when the process is reaped, also those in other process groups.
+  void KillSessionOnExit() { kills_session_ = true; }
 
   // Lets a daemon continue after this object is destroyed.
   void Detach() { is_owned_ = false; }
@@ -61,7 +61,7 @@ class Process {
 
   pid_t pid_;
   bool is_owned_ = true;  // While it is true, the kernel cannot reuse `pid_`.
-  bool kills_group_ = false;
+  bool kills_session_ = false;
   std::optional<int> exit_code_;
 };
 
@@ -89,6 +89,9 @@ class CapturedProcess {
 
 // Runs a program and returns its standard output. If it fails, the error has its standard error.
 Result<std::string> RunProgram(const ProcessOptions& options, const CallOptions& call = {});
+
+// Returns an empty string if the variable is not set.
+std::string GetEnvironmentValue(const char* name);
 
 // Returns the path of the running executable.
 std::filesystem::path GetExecutablePath();

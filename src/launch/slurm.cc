@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <cstdlib>
 #include <iterator>
 #include <set>
 #include <sstream>
@@ -78,11 +77,7 @@ Result<std::vector<std::string>> ExpandHostList(const std::string& expression) {
 
 }  // namespace
 
-std::string GetSlurmJobId() {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): Rostrum never modifies the environment.
-  const char* value = std::getenv("SLURM_JOB_ID");
-  return value == nullptr ? "" : value;
-}
+std::string GetSlurmJobId() { return GetEnvironmentValue("SLURM_JOB_ID"); }
 
 Result<std::vector<Host>> ListSlurmHosts() {
   const std::string job_id = GetSlurmJobId();
@@ -167,6 +162,23 @@ Status StartSlurmTask(const Host& host, const std::vector<std::string>& argument
   srun->process().SignalGroup(SIGSTOP);
   srun->process().SignalGroup(SIGKILL);
   return {};
+}
+
+Status CancelSlurmSteps(const std::function<bool(const std::string&)>& is_selected,
+                        const CallOptions& call) {
+  const Result<std::string> steps =
+      RunProgram(MakeSlurmCommand({"squeue", "--noheader", "--steps", "--jobs=" + GetSlurmJobId(),
+                                   "--format=%i %j"}),
+                 call);
+  ROSTRUM_RETURN_IF_ERROR(steps);
+  std::vector<std::string> arguments;
+  std::istringstream lines(*steps);
+  for (std::string id, name; lines >> id && std::getline(lines.ignore(), name);) {
+    if (is_selected(name)) arguments.push_back(id);
+  }
+  if (arguments.empty()) return {};
+  arguments.insert(arguments.begin(), {"scancel", "--quiet"});
+  return RunProgram(MakeSlurmCommand(std::move(arguments)), call).status();
 }
 
 }  // namespace rostrum

@@ -1,6 +1,7 @@
 // What Rostrum knows about Slurm. srun(1) documents the options and variables.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -32,5 +33,9 @@ void AssignRacks(const LeafSwitches& switches, std::vector<Host>& hosts);
 // signalled or loses a connection (I12).
 Status StartSlurmTask(const Host& host, const std::vector<std::string>& arguments,
                       const CallOptions& call);
+
+// Kills the steps of the current job whose names satisfy `is_selected`.
+Status CancelSlurmSteps(const std::function<bool(const std::string&)>& is_selected,
+                        const CallOptions& call);
 
 }  // namespace rostrum

@@ -56,30 +56,6 @@ def test_slurm_failure_names_the_host_and_stops_the_others(site):
     wait_until(lambda: site.count_nodes() == [0, 0, 0, 0])
 
 
-def test_batch_script_resumes_after_a_host_failure(site):
-    site.start_slurm(rack_count=3)
-    # In the first attempt, only rank 0 reaches step 3.
-    (site.directory / "stage.sh").write_text("""
-        put() { echo $START_STEP | rostrum put snapshot/$SLURM_PROCID - --step $1; }
-        put $((START_STEP + 1)); put $((START_STEP + 2))
-        if ((START_STEP == 0)); then
-          if ((SLURM_PROCID == 0)); then put 3; fi
-          touch waiting-$SLURM_PROCID; sleep infinity
-        fi
-        until [ "$(rostrum find-complete-step 'snapshot/*' --name-count 4)" = 4 ]; do sleep 1; done
-        rostrum get snapshot/$SLURM_PROCID --step 3 -o result-$SLURM_PROCID""")
-    script = SOURCE_DIRECTORY / "examples/slurm/campaign.sbatch"
-    site.login.run_script(
-        f"UP_OPTIONS='{NODE_OPTIONS}' SLURM_WAIT=0 sbatch --nodes=4 {script} 4 bash -e stage.sh"
-    )
-    wait_until(lambda: len(list(site.directory.glob("waiting-*"))) == 4)
-    site.hosts.pop().power_off()
-    site.login.run("scontrol", "update", "NodeName=h4", "State=DOWN", "Reason=test")
-    output = site.directory / "slurm-1.out"
-    wait_until(lambda: "Stopped." in output.read_text(), timeout=180)
-    assert [path.read_text() for path in site.directory.glob("result-*")] == ["2\n"] * 4
-
-
 @pytest.mark.parametrize("repetition", range(int(os.environ.get("ROSTRUM_TEST_REBOOT_COUNT", "2"))))
 def test_the_other_nodes_survive_a_silent_crash_and_reboot(site, repetition):
     start_batch_space(site)

@@ -6,6 +6,7 @@
 #include "node/admin/admin_shutdown.h"
 #include "node/admin/admin_status.h"
 #include "node/admin/admin_streams.h"
+#include "node/admin/run_monitor.h"
 #include "node/admin/shutdown_participant.h"
 
 namespace rostrum {
@@ -40,6 +41,7 @@ class AdminServiceImpl final : public AdminService {
     handlers->Register<session::RemoveNodeRequest>(std::bind_front(RemoveNode, context_));
     handlers->Register(this, &AdminServiceImpl::HandleStatus);
     RegisterStreamHandlers(context_, *handlers);
+    run_monitor_.RegisterSession(*handlers);
     return handlers;
   }
 
@@ -64,6 +66,7 @@ class AdminServiceImpl final : public AdminService {
 
   AdminContext context_;
   AdminCallbacks callbacks_;
+  RunMonitor run_monitor_{context_};
   ShutdownParticipant shutdown_participant_{context_, callbacks_};
   Incarnation last_incarnation_{};  // Of this process.
   TimePoint join_time_;

@@ -4,6 +4,7 @@
 #include "cluster/placement.h"
 #include "node/put/consumer_hints.h"
 #include "node/put/hedge_timeout.h"
+#include "node/put/local_writers.h"
 #include "node/put/put_admission.h"
 #include "node/replica/replica_holder.h"
 #include "store/store.h"
@@ -26,6 +27,7 @@ struct PutServices {
   ReplicaPlacer placer{loop, view, &holder.GetDomainBalance()};
   ConsumerHints hints{loop, view, leaders};
   PutAdmission admission{loop, view, leaders};
+  LocalWriters local_writers{rpc, view};
   HedgeTimeout hedge{view.settings()};
   // In the future while nodes have recently refused standby replicas.
   TimePoint capacity_shortage_end{};

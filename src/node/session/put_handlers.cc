@@ -20,6 +20,8 @@ Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest
                         request.data.size(), request.header.size, kMaxInlineBytes);
   }
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+  if (context_.is_local)
+    services_.local_writers.RecordPut(request.header.name, request.header.metadata.run);
   OpenPut put(*this, std::move(request.header), std::move(request.data));
   ROSTRUM_CO_RETURN_IF_ERROR(co_await put.operation.Reserve(deadline));
   co_return co_await put.operation.Commit(request.checksum, deadline);
@@ -30,6 +32,8 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
     co_return MakeError(ErrorCode::kInvalidArgument, "a put of size {} must be inline",
                         request.header.size);
   }
+  if (context_.is_local)
+    services_.local_writers.RecordPut(request.header.name, request.header.metadata.run);
   const PutId id = request.header.id;
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
   auto put =

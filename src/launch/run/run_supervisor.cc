@@ -1,0 +1,183 @@
+#include "launch/run/run_supervisor.h"
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <set>
+#include <thread>
+
+#include "console/command.h"
+#include "console/text.h"
+#include "launch/run/heartbeat_sender.h"
+#include "launch/run/stage_process.h"
+#include "launch/run/standby.h"
+
+namespace rostrum {
+namespace {
+
+// The exit code is repeated, so that a standby reads it before the job stops the space.
+constexpr int kFinalHeartbeatCount = 3;
+
+struct RunOutcome {
+  int exit_code = 0;
+  std::string description;
+};
+
+class RunSupervisor {
+ public:
+  RunSupervisor(const SpaceDirectory& space, Client& client, const StageOptions& options,
+                const CallOptions& call)
+      : space_(space), client_(client), options_(options), call_(call) {}
+
+  Result<int> SuperviseStage() {
+    for (bool was_superseded = false;; was_superseded = true) {
+      const Result<std::optional<int>> other_exit_code = WaitAsStandby(was_superseded);
+      ROSTRUM_RETURN_IF_ERROR(other_exit_code);
+      if (*other_exit_code) return **other_exit_code;
+      Result<int> exit_code = ExecuteRuns();
+      heartbeats_.SetHeartbeat(std::nullopt);
+      if (exit_code.code() != ErrorCode::kFenced) return exit_code;
+    }
+  }
+
+ private:
+  Status CheckInterruption() const {
+    return call_.is_interrupted() ? Status(ErrorCode::kCancelled, "interrupted") : Status();
+  }
+
+  Result<RunId> ReadCurrentRun(Duration timeout) {
+    const auto status = client_.GetRun(options_.stream, {timeout, call_.is_interrupted});
+    ROSTRUM_RETURN_IF_ERROR(status);
+    return status->id;
+  }
+
+  Result<RunObservation> Observe() {
+    return admin_.Call(MakeObserveRequest(space_, options_.stream));
+  }
+
+  // Returns the exit code of a stage that has finished, or no value to begin the run after `run_`.
+  Result<std::optional<int>> WaitAsStandby(bool was_superseded) {
+    Standby standby(settings_.failure_timeout, was_superseded);
+    TimePoint deadline = AddTimeout(Clock::now(), call_.timeout);
+    for (;; std::this_thread::sleep_for(GetHeartbeatInterval(settings_))) {
+      ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
+      const Result<RunId> run = ReadCurrentRun(settings_.failure_timeout / 2);
+      const Result<RunObservation> observation = run.ok() ? Observe() : run.status();
+      if (!observation.ok()) {
+        if (Clock::now() >= deadline) return observation.status();
+        standby.ResetTimer();
+        continue;
+      }
+      deadline = AddTimeout(Clock::now(), call_.timeout);
+      const bool is_new_run = std::exchange(run_, *run) != *run;
+      const Standby::Action action = standby.Observe(run_, *observation, Clock::now());
+      if (action == Standby::Action::kBeginRun) return std::optional<int>();
+      if (action == Standby::Action::kExit) return observation->heartbeat->exit_code;
+      if (is_new_run) Report("is owned by another process; this one is the standby");
+    }
+  }
+
+  // Fails with kFenced once another process has begun a run.
+  Result<int> ExecuteRuns() {
+    while (true) {
+      heartbeats_.SetHeartbeat(RunHeartbeat{run_ + 1});
+      const Result<Run> run = client_.BeginRun(options_.stream, options_.name_count, run_, call_);
+      ROSTRUM_RETURN_IF_ERROR(run);
+      run_ = run->id;
+      ++attempt_count_;
+      const Result<RunOutcome> outcome = ExecuteRun(*run);
+      ROSTRUM_RETURN_IF_ERROR(outcome);
+      ROSTRUM_RETURN_IF_ERROR(CheckRunIsCurrent(settings_.failure_timeout));
+      if (outcome->exit_code != 0) {
+        Report("has failed: " + outcome->description);
+        ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
+        if (attempt_count_ < options_.attempt_limit) continue;
+      }
+      heartbeats_.SetHeartbeat(RunHeartbeat{run_, outcome->exit_code});
+      std::this_thread::sleep_for(kFinalHeartbeatCount * GetHeartbeatInterval(settings_));
+      return outcome->exit_code;
+    }
+  }
+
+  Result<RunOutcome> ExecuteRun(const Run& run) {
+    const Result<SpaceStatus> status = FetchStatus();
+    ROSTRUM_RETURN_IF_ERROR(status);
+    std::set<std::string> live_names;
+    for (const NodeStatus& node : status->nodes) {
+      if (node.is_ready) live_names.insert(node.entry.contact.name);
+    }
+    Report(run.step ? fmt::format("resumes from step {}", *run.step) : "starts");
+    StageProcess process(space_, options_.stream, run);
+    ROSTRUM_RETURN_IF_ERROR(process.Start(options_.command, status->nodes, call_));
+    while (true) {
+      if (const std::optional<int> exit_code = process.WaitForExit(GetHeartbeatInterval(settings_)))
+        return RunOutcome{*exit_code, fmt::format("the command exited with code {}", *exit_code)};
+      ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
+      ROSTRUM_RETURN_IF_ERROR(CheckRunIsCurrent(settings_.failure_timeout / 4));
+      if (const Status health = CheckWriters(live_names); !health.ok())
+        return RunOutcome{GetExitCode(health.code()), health.message()};
+    }
+  }
+
+  Result<SpaceStatus> FetchStatus() {
+    Result<SpaceStatus> status = SpaceStatus();
+    PollUntil(
+        [&] {
+          status = admin_.Call(session::StatusRequest{settings_.failure_timeout});
+          return status.ok() || call_.is_interrupted();
+        },
+        call_.timeout);
+    return status;
+  }
+
+  // These two checks succeed while the space does not answer: that is no reason to end the stage.
+  Status CheckRunIsCurrent(Duration timeout) {
+    const Result<RunId> run = ReadCurrentRun(timeout);
+    if (!run.ok() || *run == run_) return {};
+    Report(fmt::format("is superseded by run {}", *run));
+    return {ErrorCode::kFenced, "the run is superseded"};
+  }
+
+  // Removes the nodes that have died from `live_names`, unless a writer was on one of their hosts.
+  // A name that has not been put yet can be on any host.
+  Status CheckWriters(std::set<std::string>& live_names) {
+    const Result<RunObservation> observation = Observe();
+    if (!observation.ok()) return {};
+    std::vector<std::string> dead_names = observation->dead_node_names;
+    std::erase_if(dead_names, [&](const std::string& name) { return !live_names.contains(name); });
+    if (dead_names.empty()) return {};
+    const Result<uint64_t> writer_count = admin_.Call(
+        session::CountLiveWritersRequest{options_.stream, run_, settings_.failure_timeout / 2});
+    if (!writer_count.ok()) return {};
+    if (*writer_count < options_.name_count) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "{} died, and the other hosts write only {} of the {} names",
+                       SummarizeList(dead_names), *writer_count, options_.name_count);
+    }
+    for (const std::string& name : dead_names) live_names.erase(name);
+    return {};
+  }
+
+  void Report(std::string_view event) const {
+    PrintError(fmt::format("run {} of stream {:?} {}", run_, options_.stream, event));
+  }
+
+  const SpaceDirectory& space_;
+  const SpaceSettings& settings_ = space_.settings();
+  Client& client_;
+  const StageOptions& options_;
+  const CallOptions& call_;
+  AdminSession admin_ = MakeSupervisionSession(space_);
+  HeartbeatSender heartbeats_{space_, options_.stream};
+  RunId run_ = 0;  // The newest that this process knows.
+  uint32_t attempt_count_ = 0;
+};
+
+}  // namespace
+
+Result<int> SuperviseStage(const SpaceDirectory& space, Client& client, const StageOptions& options,
+                           const CallOptions& call) {
+  return RunSupervisor(space, client, options, call).SuperviseStage();
+}
+
+}  // namespace rostrum

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launch/process.h"
+#include "protocol/admin_messages.h"
+#include "protocol/space_directory.h"
+
+namespace rostrum {
+
+// The command of one run. The destructor ends it and its descendants.
+class StageProcess {
+ public:
+  StageProcess(const SpaceDirectory& space, std::string stream, const Run& run);
+  StageProcess(const StageProcess&) = delete;
+  StageProcess& operator=(const StageProcess&) = delete;
+  ~StageProcess();
+
+  // Tells `command` its run, and the hosts of those `nodes` that are ready.
+  Status Start(std::vector<std::string> command, const std::vector<NodeStatus>& nodes,
+               const CallOptions& call);
+  std::optional<int> WaitForExit(Duration timeout) { return process_->WaitForExit(timeout); }
+
+ private:
+  const std::filesystem::path space_path_;
+  const std::string stream_;
+  const Run run_;
+  const std::string slurm_step_prefix_;    // The run id follows it.
+  const std::filesystem::path directory_;  // Holds the files of this run, and has its step name.
+  std::optional<Process> process_;
+};
+
+}  // namespace rostrum

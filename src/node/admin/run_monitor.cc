@@ -1,0 +1,80 @@
+#include "node/admin/run_monitor.h"
+
+#include <algorithm>
+
+#include "cluster/broadcaster.h"
+#include "node/put/local_writers.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMaxStreamCount = 4096;
+
+}  // namespace
+
+RunMonitor::RunMonitor(const AdminContext& context)
+    : context_(context), handlers_(context.rpc.dispatcher()) {
+  handlers_.Register(this, &RunMonitor::HandleObserve);
+}
+
+void RunMonitor::RegisterSession(RpcHandlers& handlers) {
+  handlers.Register(this, &RunMonitor::ForwardToLeader);
+  handlers.Register(this, &RunMonitor::CountLiveWriters);
+}
+
+Task<Result<RunObservation>> RunMonitor::ForwardToLeader(session::ObserveRunRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateStreamName(request.stream));
+  const std::optional<NodeId> leader = context_.view.FindLeader(kControllerGroup);
+  if (!leader) co_return Status(ErrorCode::kUnavailable, "the controller has no leader");
+  const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+  const ForwardedRequest forwarded{std::move(request)};
+  co_return co_await context_.rpc.Call(*leader, forwarded, deadline);
+}
+
+Result<RunObservation> RunMonitor::HandleObserve(const ForwardedRequest& forwarded) {
+  const session::ObserveRunRequest& request = forwarded.request;
+  const ClusterView& view = context_.view;
+  // Heartbeats do not reach such a node, so their absence means nothing.
+  if (view.FindLeader(kControllerGroup) != view.local_node() || view.snapshot().is_isolated)
+    return Status(ErrorCode::kUnavailable, "the node no longer leads the controller");
+  if (request.heartbeat) RecordHeartbeat(request.stream, *request.heartbeat);
+  RunObservation observation;
+  if (const auto entry = heartbeats_.find(request.stream); entry != heartbeats_.end())
+    observation = {entry->second.heartbeat, context_.loop.GetTime() - entry->second.time};
+  for (const auto& [node, entry] : view.map().nodes) {
+    if (entry.state == NodeState::kDead && !entry.was_drained)
+      observation.dead_node_names.push_back(entry.contact.name);
+  }
+  return observation;
+}
+
+void RunMonitor::RecordHeartbeat(const std::string& stream, const RunHeartbeat& heartbeat) {
+  const TimePoint now = context_.loop.GetTime();
+  ReceivedHeartbeat& latest = heartbeats_[stream];
+  // A superseded process must not hide a live one. Run ids restart if the stream is deleted.
+  const bool is_active =
+      !latest.heartbeat.exit_code && now - latest.time < context_.view.settings().failure_timeout;
+  if (heartbeat.run >= latest.heartbeat.run || !is_active) latest = {heartbeat, now};
+  if (heartbeats_.size() > kMaxStreamCount) {
+    heartbeats_.erase(std::ranges::min_element(
+        heartbeats_, {}, [](const auto& entry) { return entry.second.time; }));
+  }
+}
+
+Task<Result<uint64_t>> RunMonitor::CountLiveWriters(session::CountLiveWritersRequest request) {
+  const Bytes payload = Encode(ListLocalWritersRequest{request.stream, request.run});
+  std::vector<BroadcastTarget> targets;
+  for (const NodeId node : context_.view.map().ListLiveNodes())
+    targets.push_back({.node = node, .payload = payload});
+  const BroadcastOptions options{.timeout = request.timeout, .skips_suspects = true};
+  const auto replies =
+      co_await Broadcast<ListLocalWritersRequest>(context_.rpc, std::move(targets), options);
+  boost::unordered_flat_set<uint64_t> name_hashes;
+  for (const Result<std::vector<uint64_t>>& reply : replies) {
+    if (reply.ok()) name_hashes.insert(reply->begin(), reply->end());
+  }
+  co_return name_hashes.size();
+}
+
+}  // namespace rostrum

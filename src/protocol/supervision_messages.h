@@ -1,0 +1,50 @@
+// Session messages of `rostrum run`. They carry soft state that affects only when a run begins:
+// the compare-and-swap of begin_run decides which process owns it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/message.h"
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+// The process that supervises `run`, or is about to begin it, repeats this.
+struct RunHeartbeat {
+  RunId run = 0;
+  std::optional<int32_t> exit_code;  // Set once the stage has finished, or has used its attempts.
+};
+
+struct RunObservation {
+  std::optional<RunHeartbeat> heartbeat;  // The stream's latest. A change of leader forgets it.
+  Duration heartbeat_age{};
+  std::vector<std::string> dead_node_names;
+};
+
+namespace session {
+
+// Stores `heartbeat`, if it is set, on the node that leads the controller.
+struct ObserveRunRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ObserveRun"};
+  using Reply = RunObservation;
+
+  std::string stream;
+  std::optional<RunHeartbeat> heartbeat;
+  Duration timeout{};
+};
+
+// Returns the number of names that clients on the hosts of live nodes have put in `run`.
+struct CountLiveWritersRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.CountLiveWriters"};
+  using Reply = uint64_t;
+
+  std::string stream;
+  RunId run = 0;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

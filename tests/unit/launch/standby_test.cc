@@ -1,0 +1,35 @@
+#include "launch/run/standby.h"
+
+#include <gtest/gtest.h>
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Standby::Action;
+
+constexpr TimePoint kStart;
+
+TEST(StandbyTest, CountsOnlyTheSilenceThatItHasObserved) {
+  Standby standby(4s, /*was_superseded=*/false);
+  EXPECT_EQ(standby.Observe(1, {RunHeartbeat{1}, 0s}, kStart), kWait);
+  standby.ResetTimer();
+  EXPECT_EQ(standby.Observe(1, {RunHeartbeat{1}, 60s}, kStart + 60s), kWait);
+  EXPECT_EQ(standby.Observe(1, {RunHeartbeat{1}, 64s}, kStart + 64s), kBeginRun);
+}
+
+TEST(StandbyTest, GivesTheSupervisorTimeToReachANewLeader) {
+  Standby standby(4s, /*was_superseded=*/false);
+  EXPECT_EQ(standby.Observe(1, {RunHeartbeat{1}, 0s}, kStart), kWait);
+  EXPECT_EQ(standby.Observe(1, {}, kStart + 60s), kWait);
+  EXPECT_EQ(standby.Observe(1, {}, kStart + 64s), kBeginRun);
+}
+
+TEST(StandbyTest, ExitsOnlyForAStageThatFinishesWhileItWaits) {
+  const RunObservation finished{RunHeartbeat{.run = 1, .exit_code = 0}};
+  EXPECT_EQ(Standby(4s, /*was_superseded=*/false).Observe(1, finished, kStart), kBeginRun);
+  EXPECT_EQ(Standby(4s, /*was_superseded=*/true).Observe(1, finished, kStart), kExit);
+}
+
+}  // namespace
+}  // namespace rostrum
