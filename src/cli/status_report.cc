@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "net/listen_address.h"
 
 namespace rostrum {
 namespace {
@@ -49,6 +50,24 @@ std::string DescribeDirectory(const SpaceStatus& status) {
       "{} of {} shards available; controller {}", std::ranges::count_if(status.shards, has_leader),
       status.shards.size(),
       has_leader(status.controller) ? "on " + status.controller.leader : "unavailable");
+}
+
+// Shows the interface only on a host that runs a node.
+std::string DescribeNetwork(const SpaceStatus& status) {
+  if (status.nodes.empty()) return "";
+  const auto get_address = [](const NodeStatus& node) {
+    return node.entry.contact.endpoint.address;
+  };
+  std::string text = get_address(status.nodes.front());
+  if (const std::string last = get_address(status.nodes.back()); last != text)
+    text += " to " + last;
+  const Result<std::vector<InterfaceAddress>> interfaces = ListInterfaceAddresses();
+  if (!interfaces.ok()) return text;
+  for (const InterfaceAddress& local : *interfaces) {
+    if (std::ranges::count(status.nodes, local.address, get_address) > 0)
+      return fmt::format("{} ({})", text, local.interface);
+  }
+  return text;
 }
 
 }  // namespace
@@ -108,6 +127,7 @@ std::string FormatSummary(const SpaceStatus& status) {
   return FormatTable({
       {"Space", DescribeProtection(status)},
       {"Nodes", DescribeNodeStates(status)},
+      {"Network", DescribeNetwork(status)},
       {"Directory", DescribeDirectory(status)},
       {"RAM", FormatUse(SumUsage(status, &NodeUsage::ram_used_bytes),
                         SumUsage(status, &NodeUsage::ram_capacity_bytes))},

@@ -154,12 +154,12 @@ Result<SpaceStatus> StartNewSpace(const UpArguments& arguments, const fs::path& 
   return status;
 }
 
-// Makes simultaneous commands run in turn, if the filesystem supports flock(2).
+// Makes simultaneous commands run in turn, if the filesystem supports flock(2) and has room.
 Result<FileDescriptor> LockSpace(const fs::path& path, Duration timeout) {
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path / kLogDirectory));
   Result<FileDescriptor> file =
       OpenFile(path / kLogDirectory / "up.lock", O_RDWR | O_CREAT | O_NOFOLLOW);
-  ROSTRUM_RETURN_IF_ERROR(file);
+  if (!file.ok()) return FileDescriptor();
   const auto try_lock = [&] {
     return flock(file->get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
   };

@@ -23,9 +23,7 @@ Result<T> ReadJsonFile(const std::filesystem::path& path, uint64_t max_size = 64
   }
 }
 
-inline Status WriteJsonFile(const std::filesystem::path& path, const nlohmann::json& value) {
-  return WriteFileAtomically(
-      path, AsBytes(value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"));
-}
+// Replaces the file atomically if possible. Without a free inode, overwrites an existing file.
+Status WriteJsonFile(const std::filesystem::path& path, const nlohmann::json& value);
 
 }  // namespace rostrum

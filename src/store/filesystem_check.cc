@@ -1,6 +1,10 @@
 #include "store/filesystem_check.h"
 
+#include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/vfs.h>
 
 #include <array>
@@ -8,14 +12,38 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/file.h"
 
 namespace rostrum {
+namespace {
+
+Status MakeFilesystemError(const std::filesystem::path& directory, std::string_view filesystem) {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "--data-dir {:?} is on {}, not on a local disk; pass --allow-any-filesystem to "
+                   "use it anyway",
+                   directory.string(), filesystem);
+}
+
+// An overlay hides the type of its upper layer. Only files on a disk have an extent map.
+Status CheckOverlay(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / "overlay-probe";
+  const Result<FileDescriptor> file = OpenFile(path, O_RDWR | O_CREAT);
+  ROSTRUM_RETURN_IF_ERROR(file);
+  unlink(path.c_str());
+  fiemap extents{};
+  extents.fm_length = FIEMAP_MAX_OFFSET;
+  if (ioctl(file->get(), FS_IOC_FIEMAP, &extents) == 0) return {};
+  return MakeFilesystemError(directory, "an overlay whose upper layer appears to be in RAM");
+}
+
+}  // namespace
 
 Status CheckIsOnLocalDisk(const std::filesystem::path& directory) {
   struct statfs filesystem {};
   if (statfs(directory.c_str(), &filesystem) != 0) {
     return MakeSystemError("statfs " + directory.string());
   }
+  if (filesystem.f_type == OVERLAYFS_SUPER_MAGIC) return CheckOverlay(directory);
   return CheckFilesystemType(directory, static_cast<uint32_t>(filesystem.f_type));
 }
 
@@ -37,12 +65,7 @@ Status CheckFilesystemType(const std::filesystem::path& directory, uint32_t type
       {0x19830326, "BeeGFS"},
   });
   for (const auto& [refused_type, name] : kRefusedTypes) {
-    if (type != refused_type) continue;
-    return MakeError(
-        ErrorCode::kInvalidArgument,
-        "--data-dir {:?} is on {}, not on a local disk; pass --allow-any-filesystem to "
-        "use it anyway",
-        directory.string(), name);
+    if (type == refused_type) return MakeFilesystemError(directory, name);
   }
   return {};
 }

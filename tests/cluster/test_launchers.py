@@ -29,6 +29,7 @@ def test_hostfile_space_uses_the_chosen_network_and_resumes(site):
     ]
     assert all(node["address"].startswith(SUBNETS["ib0"]) for node in nodes)
     assert len(list((site.directory / data_directory).iterdir())) == 4
+    assert "198.18.1.2 to 198.18.1.5 (ib0)" in site.hosts[0].run("rostrum", "status").stdout
 
     site.login.run_script("ip link set eth0 down; head -c 3000000 /dev/urandom > input")
     site.hosts[0].run_script("rostrum put a input")

@@ -110,6 +110,17 @@ def test_down_without_the_fast_network_ends_no_other_node(site):
     site.check_objects()
 
 
+def test_a_crashed_host_does_not_end_the_nodes_that_up_restarts(site):
+    run_in_job = allocate_job(site)
+    run_in_job(UP_COMMAND)
+    site.put_objects()
+    run_in_job("rostrum down")
+    site.crash_host(site.hosts.pop())
+    assert "h4 failed to start" in run_in_job("rostrum up --timeout 10", check=False).stderr
+    site.check_objects()
+    assert site.count_nodes() == [1, 1, 1]
+
+
 def test_hosts_under_several_leaf_switches_with_dotted_names_get_their_racks(site):
     site.start_slurm(rack_count=3, switch_suffixes=[f"-rail{index}.ib" for index in range(8)])
     assert "4 nodes in 3 racks" in site.allocate_job()(UP_COMMAND).stdout

@@ -9,7 +9,16 @@ import signal
 import pytest
 
 import rostrum
-from harness import EXECUTABLE, find_processes, run_cli, run_program, spawn_process, wait_until
+from harness import (
+    EXECUTABLE,
+    find_processes,
+    make_environment,
+    run_cli,
+    run_program,
+    spawn_process,
+    wait_until,
+)
+from virtual_hosts import can_create_hosts
 
 DATA = os.urandom(1_000_000)
 
@@ -280,3 +289,26 @@ def test_clients_of_a_discarded_space_are_told_so(space):
         for call in (lambda: client.put("field", b"", timeout=15), lambda: subscription.poll(15)):
             with pytest.raises(rostrum.CancelledError, match="was deleted"):
                 call()
+
+
+def run_with_private_mounts(directory, script):
+    """Run `script` in namespaces that end with it, and its nodes with them."""
+    if not can_create_hosts():
+        pytest.skip("needs root, to mount filesystems")
+    command = ["unshare", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", script]
+    return run_program(*command, cwd=directory, env=make_environment(directory / "space"))
+
+
+def test_a_space_stops_and_resumes_without_a_free_inode_in_its_directory(disk_directory):
+    script = """mkdir space; mount -t tmpfs -o nr_inodes=100 none space
+        use_inodes() { while mktemp -qp space > /dev/null; do :; done; }
+        rostrum up --nodes 3 --ram 16MB --disk 64MB --data-dir data; echo saved | rostrum put a -
+        use_inodes; rostrum down; use_inodes; rostrum up --timeout 30; rostrum get a -o -"""
+    assert run_with_private_mounts(disk_directory, script).stdout.endswith("saved\n")
+
+
+def test_up_refuses_a_data_directory_on_an_overlay_in_ram(disk_directory):
+    script = """mkdir ram data; mount -t tmpfs none ram; mkdir ram/{lower,upper,work}
+        mount -t overlay -o lowerdir=ram/lower,upperdir=ram/upper,workdir=ram/work none data
+        ! rostrum up --nodes 3 --ram 16MB --disk 64MB --data-dir data"""
+    assert "is on an overlay" in run_with_private_mounts(disk_directory, script).stderr

@@ -136,7 +136,8 @@ Task<Redundancy> QueryRedundancy(AdminContext context, Epoch stopping_epoch) {
     if (!shard.ok()) co_return Redundancy();
     AddStreamStatuses(*shard, streams);
   }
-  Redundancy redundancy{.tolerated_domain_count = kMaxNodeCount, .needs_dead_nodes = false};
+  Redundancy redundancy{.tolerated_domain_count = map.tolerated_failures,
+                        .needs_dead_nodes = false};
   for (const auto& [name, stream] : streams) {
     if (stream.live.version_count == 0) continue;
     const uint32_t tolerated_count = stream.under_protected_count + stream.lost_count > 0
