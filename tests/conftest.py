@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TEST_DIRECTORY, Cluster, run_program
+from harness import PRESET, TEST_DIRECTORY, Cluster, run_program
 from shaped_network import enter_empty_network, open_shaped_network
 from virtual_hosts import VirtualSite, can_create_hosts
 
@@ -84,6 +84,17 @@ def make_tmpfs_prefix():
         return ["unshare", "--mount", "sh", "-c", script, directory]
 
     return make_prefix
+
+
+@pytest.fixture(scope="session")
+def fault_library(tmp_path_factory):
+    """The path of an LD_PRELOAD library that injects disk faults."""
+    if PRESET != "release":
+        pytest.skip("a sanitizer's runtime must be the first library of a process")
+    path = tmp_path_factory.mktemp("library") / "spill_fault_library.so"
+    source = Path(__file__).parent / "cluster/programs/spill_fault_library.c"
+    run_program("gcc", "-shared", "-fPIC", "-o", path, source, "-ldl")
+    return path
 
 
 @pytest.fixture(scope="module")

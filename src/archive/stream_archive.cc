@@ -16,11 +16,13 @@ using client::NameStateAccess;
 using client::StreamSnapshot;
 
 Result<StreamSnapshot> ReadStreamSnapshot(Client& client, const std::string& stream,
-                                          const CallOptions& call) {
+                                          const CallOptions& call, bool skips_lost_shards = false) {
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
-  Result<StreamSnapshot> snapshot = NameStateAccess::ListNameStates(client, stream, call);
+  Result<StreamSnapshot> snapshot =
+      NameStateAccess::ListNameStates(client, stream, call, skips_lost_shards);
   ROSTRUM_RETURN_IF_ERROR(snapshot);
-  Result<StreamSnapshot> children = NameStateAccess::ListNameStates(client, stream + "/*", call);
+  Result<StreamSnapshot> children =
+      NameStateAccess::ListNameStates(client, stream + "/*", call, skips_lost_shards);
   ROSTRUM_RETURN_IF_ERROR(children);
   std::ranges::move(children->names, std::back_inserter(snapshot->names));
   return snapshot;
@@ -132,7 +134,8 @@ class StreamCopier {
 
 Result<ArchiveProgress> ExportStream(Client& client, const std::string& stream,
                                      const ArchiveOptions& options) {
-  Result<StreamSnapshot> snapshot = ReadStreamSnapshot(client, stream, options.call);
+  Result<StreamSnapshot> snapshot =
+      ReadStreamSnapshot(client, stream, options.call, options.skip_lost);
   ROSTRUM_RETURN_IF_ERROR(snapshot);
   if (snapshot->names.empty() && snapshot->stream.options == StreamOptions()) {
     return MakeError(ErrorCode::kNotFound, "stream {:?} has neither names nor settings", stream);
@@ -152,6 +155,7 @@ Result<ArchiveProgress> ExportStream(Client& client, const std::string& stream,
   });
   ROSTRUM_RETURN_IF_ERROR(progress);
   ROSTRUM_RETURN_IF_ERROR((*writer)->Finish(manifest));
+  progress->lost_shard_count = snapshot->lost_shard_count;
   return progress;
 }
 

@@ -16,7 +16,8 @@ struct ArchiveProgress {
   uint64_t version_count = 0;
   uint64_t byte_count = 0;
   uint64_t lost_count = 0;
-  uint64_t retired_count = 0;  // Versions that retired before the export reached them.
+  uint32_t lost_shard_count = 0;  // The export omits their names.
+  uint64_t retired_count = 0;     // Versions that retired before the export reached them.
 };
 
 struct ArchiveOptions {

@@ -37,6 +37,9 @@ void SetCopyAction(CLI::App& command, const std::shared_ptr<ArchiveOptions>& opt
     fmt::print("Copied {} versions ({}).\n", progress->version_count,
                FormatSize(progress->byte_count));
     if (progress->lost_count > 0) fmt::print("Skipped {} lost versions.\n", progress->lost_count);
+    if (progress->lost_shard_count > 0) {
+      fmt::print("Skipped the names of {} lost shards.\n", progress->lost_shard_count);
+    }
     if (progress->retired_count > 0) {
       fmt::print("Skipped {} versions that retired during the export.\n", progress->retired_count);
     }
@@ -52,7 +55,8 @@ void AddArchiveCommands(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("export", "Copy a stream and its group positions to a file");
   command.add_option("STREAM", *stream, "Stream name")->required();
-  command.add_flag("--skip-lost", options->skip_lost, "Omit lost versions; they import as retired");
+  command.add_flag("--skip-lost", options->skip_lost,
+                   "Omit lost versions, which import as retired, and the names of lost shards");
   SetCopyAction(command, options, [stream](Client& client, const ArchiveOptions& given_options) {
     return ExportStream(client, *stream, given_options);
   });

@@ -89,6 +89,7 @@ void AddClusterCommands(CLI::App& app) {
       app, "drain", "Move a node's replicas and votes elsewhere, then stop it");
   AddRemovalCommand<session::RemoveNodeRequest>(app, "node-remove",
                                                 "Remove a dead node that will not return");
+  AddRecoverCommand(app);
 }
 
 }  // namespace rostrum

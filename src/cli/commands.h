@@ -11,9 +11,10 @@ void AddRunCommand(CLI::App& app);
 void AddShapedNetworkCommand(CLI::App& app);
 void AddTopCommand(CLI::App& app);
 void AddMetricsCommand(CLI::App& app);
-// create, node, init, drain and node-remove.
+// create, node, init, drain, node-remove and recover.
 void AddClusterCommands(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
+void AddRecoverCommand(CLI::App& app);
 // put and get.
 void AddFileCommands(CLI::App& app);
 // ls, stat, subscribe, ack, retire and complete-step.

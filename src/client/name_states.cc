@@ -10,16 +10,19 @@ namespace rostrum {
 namespace client {
 
 Result<StreamSnapshot> NameStateAccess::ListNameStates(Client& client, std::string_view pattern,
-                                                       const CallOptions& call) {
+                                                       const CallOptions& call,
+                                                       bool skips_lost_shards) {
   ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
   CallContext context(call);
   StreamSnapshot snapshot;
   ListNameStatesRequest request{.pattern = std::string(pattern)};
   for (uint32_t shard_count = 1; ToInteger(request.shard) < shard_count;) {
     Result<NameStatePage> page =
-        client.impl_->Call(session::ListNameStatesRequest{request}, context);
+        client.impl_->Call(session::ListNameStatesRequest{request, skips_lost_shards}, context);
     ROSTRUM_RETURN_IF_ERROR(page);
-    if (snapshot.epoch == Epoch{} || page->epoch < snapshot.epoch) {
+    if (page->is_shard_lost) {
+      ++snapshot.lost_shard_count;
+    } else if (snapshot.epoch == Epoch{} || page->epoch < snapshot.epoch) {
       snapshot.epoch = page->epoch;
       snapshot.stream = page->stream;
     }
@@ -27,6 +30,10 @@ Result<StreamSnapshot> NameStateAccess::ListNameStates(Client& client, std::stri
     request.start_after = page->has_more ? page->names.back().name : "";
     if (!page->has_more) request.shard = GetSuccessor(request.shard);
     std::ranges::move(page->names, std::back_inserter(snapshot.names));
+  }
+  if (snapshot.epoch == Epoch{}) {
+    return Status(ErrorCode::kLost,
+                  "every directory shard has lost a majority of its voters; see `rostrum recover`");
   }
   std::ranges::sort(snapshot.names, {}, &NameState::name);
   return snapshot;

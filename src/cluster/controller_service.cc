@@ -7,6 +7,7 @@
 #include "cluster/discovery.h"
 #include "cluster/map_changes.h"
 #include "cluster/raft_placement.h"
+#include "cluster/recovery_changes.h"
 #include "cluster/supervisor.h"
 #include "protocol/feature_level.h"
 #include "protocol/stream_messages.h"
@@ -35,6 +36,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
                         LeaderAnnouncer announce_leader)
       : rpc_(rpc),
         view_(view),
+        host_(host),
         announce_leader_(std::move(announce_leader)),
         group_(host.OpenGroup(kControllerGroup, *this)),
         handlers_(rpc.dispatcher()) {
@@ -47,6 +49,12 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     handlers_.Register(this, &ControllerServiceImpl::HandleRemoveDeadNode);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetStopping);
     handlers_.Register(this, &ControllerServiceImpl::HandleStatus);
+    handlers_.Register(this, &ControllerServiceImpl::HandleInspectNode);
+    handlers_.Register(this, &ControllerServiceImpl::HandleRefound);
+    handlers_.Register(this, &ControllerServiceImpl::HandleRecoveryChange<FenceShardsRequest>);
+    handlers_.Register(this, &ControllerServiceImpl::HandleRecoveryChange<AssignFoundersRequest>);
+    handlers_.Register(this,
+                       &ControllerServiceImpl::HandleRecoveryChange<DiscardUnknownCopiesRequest>);
     tasks_.Spawn(FollowPlacement());
   }
 
@@ -98,8 +106,11 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   Task<> StartLeading(raft::Term term) {
     const bool is_cold_start = co_await HasMajorityRestarted();
     writer_ = std::make_unique<MapWriter>(rpc_, view_, *group_, state_);
-    const MapWriter::Change first_change = [this, is_cold_start](ClusterMap& map) {
-      if (map.nodes.empty()) map = initial_map_;
+    const MapWriter::Change first_change = [this, is_cold_start, term](ClusterMap& map) {
+      if (state_.map.epoch < initial_map_.epoch) map = initial_map_;
+      if (GetRecoveryGeneration(term) > map.controller.generation) {
+        RefoundController(map, GetRecoveryGeneration(term), rpc_.local_node());
+      }
       map.feature_level = std::max(map.feature_level, kFeatureLevel);
       if (is_cold_start) {
         map.phase = SpacePhase::kRestarting;
@@ -121,8 +132,14 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   Task<> FollowPlacement() {
     for (Epoch epoch{};; epoch = view_.map().epoch) {
       while (view_.map().epoch == epoch) co_await view_.WaitForChange();
-      group_->SetPlacement(MakeRaftPlacement(view_.snapshot().map, kControllerGroup));
+      SetPlacement(view_.snapshot().map);
     }
+  }
+
+  void SetPlacement(const std::shared_ptr<const ClusterMap>& map) {
+    if (map->controller.generation < generation_) return;
+    generation_ = map->controller.generation;
+    group_->SetPlacement(MakeRaftPlacement(map, kControllerGroup));
   }
 
   ChangeTask CommitChange(MapWriter::Change change) {
@@ -134,10 +151,28 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   Result<EmptyReply> HandleBootstrap(BootstrapRequest request) {
     if (view_.map().epoch != Epoch{} || request.map.controller.voters.empty()) return EmptyReply{};
     initial_map_ = std::move(request.map);
-    group_->SetPlacement(
-        MakeRaftPlacement(std::make_shared<ClusterMap>(initial_map_), kControllerGroup));
+    SetPlacement(std::make_shared<ClusterMap>(initial_map_));
     if (initial_map_.controller.voters.front() == rpc_.local_node()) group_->Bootstrap();
     return EmptyReply{};
+  }
+
+  Result<NodeInspection> HandleInspectNode(InspectNodeRequest /*request*/) {
+    return NodeInspection{view_.map().epoch, view_.IsReady(), !host_.GetStorageFault().ok(),
+                          host_.SummarizeMembers()};
+  }
+
+  Result<EmptyReply> HandleRefound(RefoundControllerRequest request) {
+    if (request.generation <= generation_) return EmptyReply{};
+    initial_map_ = request.map;
+    RefoundController(request.map, request.generation, rpc_.local_node());
+    SetPlacement(std::make_shared<ClusterMap>(std::move(request.map)));
+    group_->Refound(std::nullopt);
+    return EmptyReply{};
+  }
+
+  template <typename Request>
+  ChangeTask HandleRecoveryChange(Request request) {
+    return CommitChange([request](ClusterMap& map) { return ApplyRecoveryChange(map, request); });
   }
 
   ChangeTask HandleJoin(JoinRequest request) {
@@ -203,8 +238,10 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
 
   Rpc& rpc_;
   ClusterView& view_;
+  const raft::Host& host_;
   LeaderAnnouncer announce_leader_;
-  ClusterMap initial_map_;  // From the bootstrap until the first commit.
+  ClusterMap initial_map_;           // From a founding until the first commit.
+  RecoveryGeneration generation_{};  // Of the group's placement.
   ControllerState state_;
   std::unique_ptr<raft::Group> group_;
   // These exist while this node leads.

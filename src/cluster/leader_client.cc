@@ -1,5 +1,7 @@
 #include "cluster/leader_client.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
@@ -17,6 +19,22 @@ bool IsGroupLost(const ClusterSnapshot& snapshot, GroupId group) {
          snapshot.map->HasLostQuorum(group, [&](NodeId node, Incarnation /*incarnation*/) {
            return snapshot.map->IsDead(node) || snapshot.expired_suspects.contains(node);
          });
+}
+
+// Returns the cause and the remedy if too many voters of `group` are silent, and otherwise "".
+std::string DescribeSilentQuorum(const ClusterView& view, GroupId group) {
+  std::vector<std::string> names;
+  const auto is_silent = [&](NodeId node, Incarnation /*incarnation*/) {
+    if (!view.IsResponsive(node)) names.push_back(view.map().GetNodeName(node));
+    return !view.IsResponsive(node);
+  };
+  if (!view.map().HasGroup(group)) return "";
+  if (view.map().HasLostQuorum(group, is_silent)) {
+    std::ranges::sort(names);
+    return fmt::format("; its voters {} do not answer. {}", names, kLostQuorumRemedy);
+  }
+  if (!view.map().GetPlacement(group).has_failed_recovery) return "";
+  return fmt::format("; too few of them have returned with their logs. {}", kLostQuorumRemedy);
 }
 
 // One request's attempts. An attempt stays outstanding while later ones are sent, because a request
@@ -98,8 +116,8 @@ TimePoint LeaderCall::SendNextAttempt() {
   const bool is_leader_pending =
       leader && view_.IsResponsive(*leader) && GetTarget(*leader).is_pending;
   if (!options_.ignores_group_loss && !is_leader_pending && IsGroupLost(view_.snapshot(), group_)) {
-    result_ =
-        MakeError(ErrorCode::kLost, "{} has lost a majority of its voters", DescribeGroup(group_));
+    result_ = MakeError(ErrorCode::kLost, "{} has lost a majority of its voters{}",
+                        DescribeGroup(group_), DescribeSilentQuorum(view_, group_));
     return start_time_;
   }
   return SendToVoters();
@@ -211,8 +229,8 @@ Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, B
   if (call.result()) co_return std::move(*call.result());
   co_return MakeError(
       call.HasUnknownOutcome() ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
-      "no leader of {} answered the {} request before the timeout", DescribeGroup(group),
-      type.name);
+      "no leader of {} answered the {} request before the timeout{}", DescribeGroup(group),
+      type.name, DescribeSilentQuorum(view_, group));
 }
 
 }  // namespace rostrum

@@ -10,6 +10,9 @@
 
 namespace rostrum {
 
+inline constexpr std::string_view kLostQuorumRemedy =
+    "Start or reconnect the missing nodes, or run `rostrum recover` if they cannot return";
+
 struct LeaderCallOptions {
   Duration wait_time{};             // The leader may hold a long poll for this long.
   bool ignores_group_loss = false;  // The call tries the voters instead of failing with kLost.
@@ -51,6 +54,19 @@ class LeaderClient {
     std::vector<Task<Result<typename Request::Reply>>> calls;
     for (uint32_t index = 0; index < view_.map().shards.size(); ++index) {
       request.shard = GroupId{index};
+      calls.push_back(Call(request.shard, request, deadline));
+    }
+    return RunAll(rpc_.loop(), std::move(calls));
+  }
+
+  // Calls the shards that can have a name matching `request.pattern`, concurrently.
+  template <RequestMessage Request>
+  Task<std::vector<Result<typename Request::Reply>>> CallMatchingShards(Request& request,
+                                                                        TimePoint deadline) {
+    std::vector<Task<Result<typename Request::Reply>>> calls;
+    for (uint32_t index = 0; index < view_.map().shards.size(); ++index) {
+      request.shard = GroupId{index};
+      if (!view_.map().CanMatch(request.pattern, request.shard)) continue;
       calls.push_back(Call(request.shard, request, deadline));
     }
     return RunAll(rpc_.loop(), std::move(calls));

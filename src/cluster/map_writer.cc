@@ -109,8 +109,9 @@ ControllerCommand MapWriter::PrepareCommand() {
     }
   }
   CompleteMap(next, view_);
+  const Epoch next_epoch = std::max(next.epoch, GetSuccessor(map().epoch));  // A recovery skips.
   next.epoch = map().epoch;
-  if (next != map()) next.epoch = GetSuccessor(map().epoch);
+  if (next != map()) next.epoch = next_epoch;
   command.delta = ComputeMapDelta(map(), next);
   return command;
 }

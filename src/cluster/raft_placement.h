@@ -15,7 +15,8 @@ inline raft::Placement MakeRaftPlacement(const std::shared_ptr<const ClusterMap>
   };
   return {.voters = map->GetPlacement(group).voters,
           .get_domain = get_domain,
-          .is_dead = [map](NodeId node) { return map->IsDead(node); }};
+          .is_dead = [map](NodeId node) { return map->IsDead(node); },
+          .generation = map->GetPlacement(group).generation};
 }
 
 }  // namespace rostrum

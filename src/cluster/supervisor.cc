@@ -37,6 +37,7 @@ GroupPlacement RecordVoters(const ClusterMap& map, GroupId group, const Controll
   const std::vector<NodeId>& voters = status.voters;
   GroupPlacement placement = map.GetPlacement(group);
   placement.has_failed_recovery = false;
+  placement.founding_state = FoundingState::kFounded;
   for (const NodeId node : status.quorum.stalled_nodes) {
     if (map.phase == SpacePhase::kRunning && !map.IsDead(node) &&
         std::ranges::count(placement.stalled_learners, node) == 0) {
@@ -61,6 +62,18 @@ GroupPlacement RecordSilence(const ClusterMap& map, GroupId group) {
   placement.has_failed_recovery = map.HasLostQuorum(
       group, [&](NodeId node, Incarnation incarnation) { return !map.IsLive(node, incarnation); });
   return placement;
+}
+
+// Copies the fields that the supervisor decides, unless a recovery has overtaken `observed`.
+void StoreObservation(const GroupPlacement& observed, GroupPlacement& placement) {
+  if (observed.generation != placement.generation ||
+      observed.founding_state != FoundingState::kFounded) {
+    return;
+  }
+  placement.active_voters = observed.active_voters;
+  placement.has_failed_recovery = observed.has_failed_recovery;
+  placement.stalled_learners = observed.stalled_learners;
+  placement.founding_state = observed.founding_state;
 }
 
 // True if most of the controller's voters have run since before the current phase. A partition then
@@ -203,8 +216,10 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
     const TimePoint start_time = loop_.GetTime();
     TimePoint silence_start_time = start_time;
     while (!HasConverged(map(), group)) {
+      const RecoveryGeneration generation = map().GetPlacement(group).generation;
       const Result<ControllerStatus> voters = co_await QueryVoters(group);
       GroupPlacement placement = map().GetPlacement(group);
+      if (placement.generation != generation) continue;
       // A recovery can start only once a majority is running again.
       const bool is_majority_dead = map().HasLostQuorum(
           group, [&](NodeId node, Incarnation /*incarnation*/) { return map().IsDead(node); });
@@ -217,9 +232,7 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
       }
       if (placement != map().GetPlacement(group)) {
         auto commit = writer_.CommitChange([group, placement](ClusterMap& map) {
-          map.GetPlacement(group).active_voters = placement.active_voters;
-          map.GetPlacement(group).has_failed_recovery = placement.has_failed_recovery;
-          map.GetPlacement(group).stalled_learners = placement.stalled_learners;
+          StoreObservation(placement, map.GetPlacement(group));
           return Status();
         });
         std::ignore = co_await commit;

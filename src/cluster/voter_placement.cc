@@ -118,4 +118,16 @@ void PlaceVoters(ClusterMap& map, const boost::container::flat_map<GroupId, Node
   }
 }
 
+void PlaceFoundingVoters(ClusterMap& map, GroupId group, NodeId founder) {
+  GroupPlacement& placement = map.GetPlacement(group);
+  placement.stalled_learners.clear();
+  std::erase(placement.voters, founder);
+  placement.voters.insert(placement.voters.begin(), founder);
+  VoterSelector selector(map);
+  const size_t voter_count = selector.ChooseVoterCount(map.tolerated_failures);
+  if (voter_count > 0) selector.ReplaceVoters(placement, voter_count, founder);
+  // Too few nodes are up, or the founder is draining. The group grows once it can.
+  if (voter_count == 0 || placement.voters.front() != founder) placement.voters = {founder};
+}
+
 }  // namespace rostrum

@@ -17,4 +17,7 @@ namespace rostrum {
 // gone, which saves a transfer of leadership.
 void PlaceVoters(ClusterMap& map, const boost::container::flat_map<GroupId, NodeId>& leaders = {});
 
+// Gives `group` new voters, of which `founder` is the first.
+void PlaceFoundingVoters(ClusterMap& map, GroupId group, NodeId founder);
+
 }  // namespace rostrum

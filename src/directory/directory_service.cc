@@ -27,6 +27,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::GetStatus);
     AddRoute(&Shard::ReadChecksum);
     AddRoute(&Shard::AwaitEpoch);
+    AddRoute(&Shard::ListRunRecords);
     AddRoute(&Shard::ChargeQuota);
     AddRoute(&Shard::ReadState<ReadClockRequest>);
     AddRoute(&Shard::ReadState<ListRequest>);
@@ -109,6 +110,11 @@ class DirectoryServiceImpl : public DirectoryService {
       raft::Group& group = OpenShard(id).group();
       group.SetPlacement(MakeRaftPlacement(view_.snapshot().map, id));
       if (!map.is_ready && voters.front() == view_.local_node()) group.Bootstrap();
+      if (map.shards[index].founding_state == FoundingState::kFounding &&
+          voters.front() == view_.local_node()) {
+        group.Refound(
+            Encode(ShardLogEntry{.command = RefoundShardCommand{map.shards[index].generation}}));
+      }
       const bool has_log = group.GetStatus().is_member || std::ranges::count(stored_groups, id) > 0;
       if (!is_placed_here && !has_log && shards_.at(id).use_count() == 1) shards_.erase(id);
     }

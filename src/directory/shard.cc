@@ -148,8 +148,18 @@ Task<Result<EmptyReply>> Shard::AwaitEpoch(const AwaitEpochRequest& request) {
   co_return EmptyReply{};
 }
 
+Task<Result<RunRecordList>> Shard::ListRunRecords(ListRunRecordsRequest /*request*/) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await group_->AwaitReadBarrier());
+  if (!leader_) co_return MakeNotLeaderError(id_);
+  RunRecordList list{state_->map().epoch};
+  for (const auto& [stream, runs] : state_->runs().streams()) list.records[stream] = runs.record;
+  co_return list;
+}
+
 Task<Status> Shard::AwaitAppliedEpoch(Epoch epoch) {
-  while (leader_ && state_->map().epoch < epoch) {
+  // A change of a stream does not wait for a lost shard.
+  epoch = std::max(epoch, leadership_epoch_);
+  while (leader_ && (state_->map().epoch < epoch || !state_->recovery().header().is_open)) {
     const bool is_notified =
         co_await map_applied_.Wait(rpc_.loop().MakeDeadline(view_.settings().failure_timeout));
     if (!is_notified) {
@@ -204,6 +214,7 @@ Bytes Shard::Apply(ByteView command) {
         version_notifiers_.find(std::get<CommitRequest>(entry.command).object.name);
     if (notifier != version_notifiers_.end()) notifier->second.NotifyAll();
   } else if (std::holds_alternative<UpdateMapCommand>(entry.command) ||
+             std::holds_alternative<OpenShardCommand>(entry.command) ||
              was_sweeping != state_->IsSweeping()) {
     map_applied_.NotifyAll();
   }
@@ -228,6 +239,7 @@ std::unique_ptr<raft::SnapshotSink> Shard::BeginRestore() {
 }
 
 void Shard::OnLeadershipStarted(raft::Term term) {
+  leadership_epoch_ = view_.map().epoch;
   leader_ = std::make_unique<ShardLeader>(LeaderContext(id_, rpc_, view_, *group_, *state_),
                                           subscription_service_);
   ScheduleHealthRefresh();

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "cluster/leader_announcer.h"
 #include "directory/shard_leader.h"
+#include "directory/shard_opener.h"
 #include "raft/host.h"
 
 namespace rostrum {
@@ -76,6 +77,7 @@ class Shard : public raft::StateMachine {
   Task<Result<ResolvePinsRequest::Reply>> ResolvePins(ResolvePinsRequest request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);
   Task<Result<EmptyReply>> AwaitEpoch(const AwaitEpochRequest& request);
+  Task<Result<RunRecordList>> ListRunRecords(ListRunRecordsRequest request);
 
   Bytes Apply(ByteView command) override;
   std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override;
@@ -109,6 +111,7 @@ class Shard : public raft::StateMachine {
   StateChecksummer checksummer_{rpc_.loop()};
   uint64_t snapshot_count_ = 0;
   bool is_taking_snapshot_ = false;
+  Epoch leadership_epoch_{};  // Of the node's map when it began to lead.
   Notifier map_applied_;
   std::map<std::string, Notifier> version_notifiers_;  // By name, while a lookup waits.
   size_t waiting_lookup_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "directory/shard_opener.h"
 #include "directory/state/map_update.h"
 #include "directory/state/name_reclamation.h"
 
@@ -43,6 +44,7 @@ ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subs
   pin_resolver_.OnStateChanged();
   tasks_.Spawn(ProposeMapUpdates());
   tasks_.Spawn(ProposeTicks());
+  tasks_.Spawn(OpenRecoveredShard(context_, leaders_, runs_));
 }
 
 void ShardLeader::OnCommandApplied(const ShardCommand& command) {

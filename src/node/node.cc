@@ -49,6 +49,7 @@ NodeUsage Node::GetUsage() const {
   usage.sent_bytes = bulk_counters.sent_bytes + inline_counters_.sent_bytes;
   usage.received_bytes = bulk_counters.received_bytes + inline_counters_.received_bytes;
   if (usage.disk_error.empty()) usage.disk_error = holder_->DescribeReadErrors();
+  usage.unknown_copy_count = holder_->CountUnknownCopies();
   usage.cpu_time = environment_.get_cpu_time();
   return usage;
 }

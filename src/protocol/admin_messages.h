@@ -24,7 +24,8 @@ struct NodeUsage {
   uint64_t disk_written_bytes = 0;
   uint64_t disk_read_bytes = 0;
   Duration cpu_time{};
-  std::string disk_error;  // Empty while the disk tier is healthy.
+  std::string disk_error;           // Empty while the disk tier is healthy.
+  uint64_t unknown_copy_count = 0;  // Kept after `rostrum recover`, although no shard lists them.
 };
 
 struct NodeStatus {

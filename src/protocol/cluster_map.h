@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "protocol/contact.h"
+#include "protocol/recovery_generation.h"
 #include "protocol/space_settings.h"
 #include "rostrum/types.h"
 
@@ -37,8 +38,16 @@ struct NodeEntry {
   bool was_drained = false;  // It is dead, and `drain` or `node-remove` has removed it.
   Epoch join_epoch{};
   std::string voter_fault;  // The node's report of why it cannot vote. Empty while its disk works.
+  bool was_abandoned = false;  // It is dead because `rostrum recover` did not find it running.
 
   bool operator==(const NodeEntry&) const = default;
+};
+
+// The steps by which `rostrum recover` founds a shard again.
+enum class FoundingState : uint8_t {
+  kFounded,
+  kFenced,    // The old voters stop, and the surviving logs are compared.
+  kFounding,  // The first voter founds the group from its log.
 };
 
 // The nodes that should vote in a consensus group. The group's leader converges on them.
@@ -50,6 +59,11 @@ struct GroupPlacement {
   bool has_failed_recovery = false;
   // Nodes that recently made no progress in catching up. They are the last choice as voters.
   std::vector<NodeId> stalled_learners;
+  RecoveryGeneration generation{};  // Of the group's latest founding.
+  FoundingState founding_state = FoundingState::kFounded;
+  // Holders keep the copies that the recovered shard does not know, until the operator discards
+  // them.
+  bool keeps_unknown_copies = false;
 
   bool operator==(const GroupPlacement&) const = default;
 };
@@ -114,6 +128,10 @@ struct ClusterMap {
 
   // Requires at least one shard.
   GroupId GetShard(std::string_view name) const;
+  // True if a name that matches `pattern` can belong to `shard`.
+  bool CanMatch(std::string_view pattern, GroupId shard) const {
+    return pattern.ends_with('*') || GetShard(pattern) == shard;
+  }
   // Returns the controller, then the shards.
   std::vector<GroupId> ListGroups() const;
   bool HasGroup(GroupId group) const {

@@ -165,6 +165,8 @@ struct ReplicaOffer {
 struct OfferReplicasRequest {
   static constexpr MessageType kType{Plane::kConsensus, "OfferReplicas"};
   using Reply = std::vector<std::optional<Version>>;
+  // The refusal of a shard that has no record of the object, but may have lost it in a recovery.
+  static constexpr Version kUnknownObject = 0;
 
   GroupId shard{};
   Epoch epoch{};

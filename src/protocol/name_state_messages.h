@@ -31,6 +31,7 @@ struct NameStatePage {
   StreamEntry stream;
   std::vector<NameState> names;
   bool has_more = false;
+  bool is_shard_lost = false;  // The request did not need it. Only `shard_count` is set.
 };
 
 // A linearizable read of one shard's next matching names after `start_after`.
@@ -64,6 +65,7 @@ struct ListNameStatesRequest {
   using Reply = NameStatePage;
 
   rostrum::ListNameStatesRequest shard_request;
+  bool skips_lost_shard = false;
   Duration timeout{};
 };
 

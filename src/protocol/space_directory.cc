@@ -29,6 +29,7 @@ constexpr std::string_view kInitializedFile = "initialized";
 constexpr std::string_view kContactsDirectory = "contacts";
 // Indexes the contacts by host, so that a client finds its local node without a scan of all nodes.
 constexpr std::string_view kHostsDirectory = "contacts-by-host";
+constexpr std::string_view kRecoveriesDirectory = "recoveries";
 constexpr std::string_view kShutdownDirectory = "shutdown-records";
 constexpr std::string_view kRemovedDirectory = "removed-nodes";
 constexpr std::string_view kStoppedFile = "stopped";
@@ -250,11 +251,23 @@ Status SpaceDirectory::CheckFixedSettings() const {
                    (path_ / kSettingsFile).string(), (path_ / kInitializedFile).string());
 }
 
+Result<RecoveryGeneration> SpaceDirectory::ReserveRecoveryGeneration(
+    RecoveryGeneration last_generation) const {
+  const fs::path directory = path_ / kRecoveriesDirectory;
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  for (auto generation = GetSuccessor(last_generation);; generation = GetSuccessor(generation)) {
+    const Status status =
+        CreateFileExclusively(directory / std::to_string(ToInteger(generation)), "");
+    if (status.ok()) return generation;
+    if (status.code() != ErrorCode::kAlreadyExists) return status;
+  }
+}
+
 Status SpaceDirectory::Remove() const {
   // An interrupted removal must not leave a usable token without the `initialized` file.
   for (const std::string_view name :
-       {kHostsDirectory, kContactsDirectory, kShutdownDirectory, kRemovedDirectory, kStoppedFile,
-        kSettingsFile, kTokenFile, kInitializedFile}) {
+       {kHostsDirectory, kContactsDirectory, kShutdownDirectory, kRemovedDirectory,
+        kRecoveriesDirectory, kStoppedFile, kSettingsFile, kTokenFile, kInitializedFile}) {
     ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(path_ / name));
   }
   return {};

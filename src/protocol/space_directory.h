@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "protocol/contact.h"
+#include "protocol/recovery_generation.h"
 #include "protocol/space_settings.h"
 #include "rostrum/status.h"
 
@@ -57,6 +58,9 @@ class SpaceDirectory {
   bool IsInitialized() const;
   // Returns kInvalidArgument if a setting that initialization fixes has been edited since.
   Status CheckFixedSettings() const;
+  // Returns a generation above `last_generation` that no earlier call has returned, although the
+  // nodes of an earlier recovery may all be gone.
+  Result<RecoveryGeneration> ReserveRecoveryGeneration(RecoveryGeneration last_generation) const;
   // Deletes the files of the space and no others, so that Create succeeds again.
   Status Remove() const;
 

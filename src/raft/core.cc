@@ -4,9 +4,7 @@
 #include <boost/container/flat_set.hpp>
 #include <boost/range/irange.hpp>
 
-#include "base/errors.h"
 #include "base/hash.h"
-#include "raft/reconfiguration.h"
 
 namespace rostrum::raft {
 namespace {
@@ -22,7 +20,8 @@ constexpr size_t kMaxHeldMessageCount = 256;
 
 CoreState MakeState(const HostOptions& options, MemberId self, StoredGroup stored) {
   stored.TrimToSnapshot();
-  return {options, self, stored.hard_state, EntryLog(stored.snapshot, std::move(stored.entries))};
+  return {options, self, stored.hard_state, EntryLog(stored.snapshot, std::move(stored.entries)),
+          stored.commit_index};
 }
 
 }  // namespace
@@ -30,23 +29,12 @@ CoreState MakeState(const HostOptions& options, MemberId self, StoredGroup store
 Core::Core(const HostOptions& options, MemberId self, StoredGroup stored, TimePoint now)
     : state_(MakeState(options, self, std::move(stored))), random_state_(self.nonce), now_(now) {}
 
-void Core::Bootstrap(TimePoint now) {
-  now_ = now;
-  if (GetVotingPosition() != LogPosition{} || leader_node_) return;
-  ROSTRUM_CHECK(state_.placement.Contains(self().node));
-  founding_configuration_.emplace();
-  for (const NodeId node : state_.placement.voters)
-    founding_configuration_->voters.push_back({node});
-  founding_configuration_ = AssignDomains(*founding_configuration_, state_.placement);
-  StartPreVote();
-}
-
 void Core::SetCanLead(bool can_lead, TimePoint now) {
   now_ = now;
   if (std::exchange(can_lead_, can_lead) == can_lead || leader_) return;
   if (leader_node_) {
     SendAppendReply();
-  } else if (can_lead && HasLog()) {
+  } else if (can_lead && (HasLog() || refounding_payload_)) {
     // A pre-vote cannot disrupt a leader, so a restarted member need not wait for its heartbeat.
     deadline_ = std::min(deadline_, now + GetCandidacyDelay());
   }
@@ -131,6 +119,7 @@ void Core::EraseLog(LogPosition vote_floor, TimePoint now) {
   state_.hard_state.vote_floor = std::max(state_.hard_state.vote_floor, vote_floor);
   is_hard_state_dirty_ = true;
   state_.log = EntryLog({}, {});
+  state_.stored_commit_index = LogIndex{};
 }
 
 std::vector<Message> Core::TakeMessages() {
@@ -145,11 +134,16 @@ std::vector<Message> Core::TakeMessages() {
 }
 
 std::optional<LogWrite> Core::BeginWrite() {
+  // The commit index travels with the next entries, and costs a sync only when the group goes idle.
+  is_write_requested_ |= log().commit_index() > state_.stored_commit_index &&
+                         now_ >= last_write_time_ + GetHeartbeatInterval();
   if (is_writing_ || (IsSynced() && !is_write_requested_)) return std::nullopt;
   is_write_requested_ = false;
+  last_write_time_ = now_;
+  state_.stored_commit_index = GetKnownCommitIndex();
   is_writing_ = true;
   is_writing_hard_state_ = std::exchange(is_hard_state_dirty_, false);
-  return state_.log.BeginWrite(state_.hard_state);
+  return state_.log.BeginWrite(state_.hard_state, state_.stored_commit_index);
 }
 
 void Core::FinishWrite(TimePoint now) {
@@ -194,6 +188,7 @@ void Core::HandlePreVoteRequest(const Message& message, const VoteRequest& reque
 void Core::HandleMessage(MemberId sender, const VoteRequest& request) {
   // Every member answers, because it may not know of its promotion. The candidate decides whether
   // the vote counts.
+  if (HasLog()) DiscardEarlierGeneration(request.last.term);
   MemberId& vote = state_.hard_state.vote;
   const LogPosition position = GetVotingPosition();
   const bool is_granted = (vote.nonce == 0 || vote == sender) && request.last >= position;
@@ -203,13 +198,15 @@ void Core::HandleMessage(MemberId sender, const VoteRequest& request) {
     pre_votes_.reset();
     ResetElectionTimer();
   }
-  state_.Send(sender, VoteReply{false, is_granted, position == LogPosition{}});
+  state_.Send(sender,
+              VoteReply{false, is_granted, position == LogPosition{}, GetKnownCommitIndex()});
 }
 
 void Core::HandleMessage(MemberId sender, const VoteReply& reply) {
   std::optional<VoteTally>& tally = reply.is_pre_vote ? pre_votes_ : votes_;
   if (!tally || !reply.is_granted) return;
   tally->AddVote(sender, reply.has_empty_disk);
+  voters_commit_index_ = std::max(voters_commit_index_, reply.commit_index);
   CountVotes();
 }
 
@@ -218,9 +215,12 @@ void Core::HandleMessage(MemberId sender, AppendRequest& request) {
     has_diverged_ = true;
     return;
   }
+  // Only the vote for a founder shows that its log contains this member's committed entries.
+  if (state_.hard_state.vote != sender) DiscardEarlierGeneration(term());
   votes_.reset();
   pre_votes_.reset();
   founding_configuration_.reset();
+  refounding_payload_.reset();
   leader_node_ = sender.node;
   leader_contact_time_ = now_;
   attempt_count_ = 0;
@@ -293,6 +293,10 @@ void Core::SendAppendReply() {
 }
 
 void Core::EnterTerm(Term term) {
+  if (GetRecoveryGeneration(term) > GetRecoveryGeneration(state_.hard_state.term)) {
+    founding_configuration_.reset();
+    refounding_payload_.reset();
+  }
   state_.hard_state.term = term;
   state_.hard_state.vote = {};
   is_hard_state_dirty_ = true;
@@ -316,14 +320,16 @@ void Core::StartPreVote() {
   deadline_ = now_ + GetHeartbeatInterval() * (1 << exponent) + GetCandidacyDelay();
   if (!IsHardStateDurable()) return;
   RequestVotes(true);
-  // A member that has not rebuilt its erased log cannot stand. It asks only for a RemovalNotice.
-  if (log().GetLastPosition() < GetVotingPosition()) return;
+  // A member that is fenced, or has not rebuilt its erased log, cannot stand. It asks only for a
+  // RemovalNotice.
+  if (log().GetLastPosition() < GetVotingPosition() || (IsFenced() && !refounding_payload_)) return;
   pre_votes_.emplace().AddVote(self(), false);
   CountVotes();
 }
 
 void Core::StartElection(ElectionKind kind) {
   election_kind_ = kind;
+  voters_commit_index_ = LogIndex{};
   EnterTerm(GetSuccessor(term()));
   state_.hard_state.vote = self();
   deadline_ = now_ + GetHeartbeatInterval() + GetCandidacyDelay();
@@ -375,15 +381,17 @@ std::optional<Configuration> Core::FindRecoveryConfiguration(const VoteTally& ta
   // Founding a group is a recovery in which every disk may be empty, so it needs every vote. No
   // node with a log or a vote floor grants one to an empty log.
   const uint32_t failures =
-      HasLog() ? state_.options.tolerated_failures : GetElectorate().voters.size();
+      IsFounding() ? GetElectorate().voters.size() : state_.options.tolerated_failures;
   return tally.FindRecoveryConfiguration(GetElectorate(), failures);
 }
 
 const Configuration& Core::GetElectorate() const {
-  return founding_configuration_ && !HasLog() ? *founding_configuration_ : log().GetConfiguration();
+  return IsFounding() ? *founding_configuration_ : log().GetConfiguration();
 }
 
 void Core::BecomeLeader(Entry::Payload first_payload) {
+  if (refounding_payload_)
+    RewriteUncommittedEntries(*std::exchange(refounding_payload_, std::nullopt));
   votes_.reset();
   pre_votes_.reset();
   founding_configuration_.reset();
@@ -394,6 +402,10 @@ void Core::BecomeLeader(Entry::Payload first_payload) {
 }
 
 LogPosition Core::GetVotingPosition() const {
+  // The floor of an earlier generation may exceed every surviving log.
+  if (GetRecoveryGeneration(state_.hard_state.vote_floor.term) < GetRecoveryGeneration(term())) {
+    return log().GetLastPosition();
+  }
   return std::max(log().GetLastPosition(), state_.hard_state.vote_floor);
 }
 

@@ -37,9 +37,12 @@ class Core {
   bool has_diverged() const { return has_diverged_; }
   bool HasLog() const { return log().GetLastIndex() != LogIndex{}; }
 
-  // Implements Group::Bootstrap.
+  MemberSummary Summarize() const;
+
+  // These implement the methods of Group.
   void Bootstrap(TimePoint now);
-  void SetPlacement(Placement placement) { state_.placement = std::move(placement); }
+  void Refound(std::optional<Bytes> first_command, TimePoint now);
+  void SetPlacement(Placement placement);
   // Only a member that can lead stands for election or is promoted. It is false initially.
   void SetCanLead(bool can_lead, TimePoint now);
   void StepDown(TimePoint now);
@@ -87,6 +90,16 @@ class Core {
   const Configuration& GetElectorate() const;
   void BecomeLeader(Entry::Payload first_payload);
 
+  // These are in core_founding.cc.
+  bool IsFounding() const;
+  Configuration MakeFoundingConfiguration() const;
+  RecoveryGeneration GetLogGeneration() const;
+  bool IsFenced() const;
+  LogIndex GetKnownCommitIndex() const;
+  // Erases the log if it is of an earlier generation than `term`.
+  void DiscardEarlierGeneration(Term term);
+  void RewriteUncommittedEntries(Entry::Payload first_payload);
+
   // A candidate's log must reach this position.
   LogPosition GetVotingPosition() const;
   bool IsHardStateDurable() const { return !is_hard_state_dirty_ && !is_writing_hard_state_; }
@@ -106,6 +119,7 @@ class Core {
   bool is_write_requested_ = false;
   bool is_writing_ = false;
   bool is_writing_hard_state_ = false;
+  TimePoint last_write_time_;
 
   // What a follower knows about the leader of the current term.
   std::optional<NodeId> leader_node_;
@@ -119,6 +133,8 @@ class Core {
   std::optional<VoteTally> pre_votes_;
   std::optional<VoteTally> votes_;
   std::optional<Configuration> founding_configuration_;  // Its members have no nonce.
+  std::optional<Entry::Payload> refounding_payload_;  // Set from Refound until its election ends.
+  LogIndex voters_commit_index_{};  // The highest that a vote for the refounding has reported.
   ElectionKind election_kind_ = ElectionKind::kOrdinary;
   uint32_t attempt_count_ = 0;
   bool has_postponed_attempt_ = false;

@@ -20,6 +20,7 @@ struct CoreState {
   MemberId self;
   HardState hard_state;
   EntryLog log;
+  LogIndex stored_commit_index{};  // In the latest log write, possibly of an earlier process.
   Placement placement;
   std::vector<Message> outbox;
 

@@ -96,10 +96,10 @@ void EntryLog::CompactThrough(LogIndex index) {
   durable_index_ = std::max(durable_index_, index);
 }
 
-LogWrite EntryLog::BeginWrite(const HardState& hard_state) {
+LogWrite EntryLog::BeginWrite(const HardState& hard_state, LogIndex commit_index) {
   const LogIndex previous = std::exchange(written_index_, GetLastIndex());
   return {hard_state, GetPosition(previous),
-          CopyEntries(previous, std::numeric_limits<uint64_t>::max())};
+          CopyEntries(previous, std::numeric_limits<uint64_t>::max()), commit_index};
 }
 
 const EntryLog::Slot& EntryLog::GetSlot(LogIndex index) const {

@@ -47,7 +47,7 @@ class EntryLog {
 
   // At most one write is in progress. Entries that are appended meanwhile share the next sync.
   bool HasUnwrittenEntries() const { return written_index_ < GetLastIndex(); }
-  LogWrite BeginWrite(const HardState& hard_state);
+  LogWrite BeginWrite(const HardState& hard_state, LogIndex commit_index);
   void FinishWrite() { durable_index_ = written_index_; }
 
  private:

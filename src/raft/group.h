@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/task.h"
+#include "protocol/recovery_generation.h"
 #include "raft/types.h"
 #include "rostrum/status.h"
 
@@ -91,6 +92,7 @@ struct Placement {
   // These also answer for current members that are not in `voters`.
   std::function<DomainId(NodeId)> get_domain;
   std::function<bool(NodeId)> is_dead;
+  RecoveryGeneration generation{};  // The member leaves every earlier one for good.
 
   bool Contains(NodeId node) const { return std::ranges::find(voters, node) != voters.end(); }
 };
@@ -118,6 +120,10 @@ class Group {
   // Creates the group on the nodes of the current placement, which must include this one, once all
   // of them have confirmed that they have no log of it. It is therefore safe to repeat.
   virtual void Bootstrap() = 0;
+  // Founds the placement's generation from this member's log, once all nodes of the placement have
+  // confirmed that theirs are not more up to date. `first_command` is inserted before the entries
+  // that are not known to be committed. It is safe to repeat, but only on one node per generation.
+  virtual void Refound(std::optional<Bytes> first_command) = 0;
 
   // While it leads, this member adds, promotes and removes members one at a time until the voters
   // are the running processes of `placement.voters`, then transfers leadership if necessary.

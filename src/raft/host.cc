@@ -33,6 +33,9 @@ class OpenMember : public Group {
   ~OpenMember() override { member_.DetachStateMachine(); }
 
   void Bootstrap() override { member_.Bootstrap(); }
+  void Refound(std::optional<Bytes> first_command) override {
+    member_.Refound(std::move(first_command));
+  }
   void SetPlacement(Placement placement) override { member_.SetPlacement(std::move(placement)); }
   Task<Result<Bytes>> Propose(Bytes command) override {
     return member_.Propose(std::move(command));
@@ -83,6 +86,14 @@ class RpcHost : public Host {
                        ToInteger(group), member.failure().message());
     }
     return storage_.GetFault();
+  }
+
+  std::map<GroupId, MemberSummary> SummarizeMembers() const override {
+    std::map<GroupId, MemberSummary> summaries;
+    for (const auto& [group, member] : members_) {
+      if (member.failure().ok()) summaries[group] = member.core().Summarize();
+    }
+    return summaries;
   }
 
   Task<Bytes> Stop() override {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -28,6 +29,9 @@ class Host {
   // Returns why this node should not vote: its disk is full, fails or hangs, or a member has
   // stopped. The members retry meanwhile, and acknowledge nothing that they have not synced.
   virtual Status GetStorageFault() const = 0;
+
+  // Omits the members that have stopped.
+  virtual std::map<GroupId, MemberSummary> SummarizeMembers() const = 0;
 
   // Stops every member, syncs its log, and returns the next process's HostOptions::shutdown_record.
   // A member whose disk matches that record keeps its id, so a plain majority resumes the group.

@@ -70,6 +70,12 @@ void Member::Bootstrap() {
   context_.NotifyChange();
 }
 
+void Member::Refound(std::optional<Bytes> first_command) {
+  if (is_stopped_) return;
+  core_.Refound(std::move(first_command), context_.GetTime());
+  context_.NotifyChange();
+}
+
 void Member::SetPlacement(Placement placement) {
   core_.SetPlacement(std::move(placement));
   context_.NotifyChange();

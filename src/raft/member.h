@@ -25,6 +25,7 @@ class Member {
   void DetachStateMachine();
 
   void Bootstrap();
+  void Refound(std::optional<Bytes> first_command);
   void SetPlacement(Placement placement);
   Task<Result<Bytes>> Propose(Bytes command);
   Task<Status> AwaitReadBarrier();

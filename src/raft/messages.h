@@ -20,6 +20,7 @@ struct VoteReply {
   bool is_pre_vote = false;
   bool is_granted = false;
   bool has_empty_disk = false;  // The voter has neither a log nor a vote floor.
+  LogIndex commit_index{};
 };
 
 // Without entries, it is a heartbeat or a probe for the end of the common prefix.

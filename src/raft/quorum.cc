@@ -53,6 +53,20 @@ const MemberId* FindMember(std::span<const MemberId> members, NodeId node) {
   return member == members.end() ? nullptr : &*member;
 }
 
+bool CanElectLeader(std::span<const MemberSummary> members, uint32_t tolerated_failures) {
+  if (members.empty()) return false;
+  if (std::ranges::any_of(members, &MemberSummary::is_leader)) return true;
+  const MemberSummary& candidate = *std::ranges::max_element(members, {}, &MemberSummary::last);
+  if (candidate.is_fenced || candidate.configuration.voters.empty()) return false;
+  VoteTally tally;
+  for (const MemberSummary& member : members) {
+    if (member.voting_position > candidate.last) continue;
+    tally.AddVote(member.id, member.voting_position == LogPosition{});
+  }
+  return tally.HasQuorum(candidate.configuration, tolerated_failures) ||
+         tally.FindRecoveryConfiguration(candidate.configuration, tolerated_failures);
+}
+
 void VoteTally::AddVote(MemberId voter, bool has_empty_disk) {
   if (FindVote(voter.node) == nullptr) votes_.push_back({voter, has_empty_disk});
 }

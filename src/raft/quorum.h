@@ -55,6 +55,9 @@ auto GetQuorumValue(const Configuration& configuration, uint32_t tolerated_failu
 // Returns null if no member of `members` is on `node`.
 const MemberId* FindMember(std::span<const MemberId> members, NodeId node);
 
+// Returns whether `members`, the running ones of a group, have or can elect a leader.
+bool CanElectLeader(std::span<const MemberSummary> members, uint32_t tolerated_failures);
+
 // The votes or pre-votes that a candidate has received in one term, at most one per node.
 class VoteTally {
  public:

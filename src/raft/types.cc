@@ -13,6 +13,7 @@ DomainId Configuration::GetDomain(NodeId node) const {
 
 void StoredGroup::ApplyWrite(LogWrite write) {
   hard_state = write.hard_state;
+  commit_index = write.commit_index;
   if (!Contains(write.previous)) base = write.previous;
   entries.resize(write.previous.index - base.index);
   std::ranges::move(write.entries, std::back_inserter(entries));
@@ -23,6 +24,7 @@ void StoredGroup::TrimToSnapshot() {
       Contains(snapshot.position) ? snapshot.position.index - base.index : entries.size();
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(obsolete_count));
   base = snapshot.position;
+  commit_index = std::min(commit_index, GetLastPosition().index);
   if (hard_state.term < base.term) hard_state = {base.term, {}, hard_state.vote_floor};
 }
 

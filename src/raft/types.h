@@ -13,7 +13,8 @@
 
 namespace rostrum::raft {
 
-// Increases with every new leader of a group, also across a recovery.
+// Increases with every new leader of a group, also across a recovery. Its high bits are the
+// group's RecoveryGeneration, so every message and entry carries that.
 enum class Term : uint64_t {};
 // Numbers a log's entries from 1.
 enum class LogIndex : uint64_t {};
@@ -97,6 +98,18 @@ struct LogWrite {
   HardState hard_state;
   LogPosition previous;
   std::vector<Entry> entries;
+  LogIndex commit_index{};  // A lower bound. Only a new founding of the group reads it.
+};
+
+// What `rostrum recover` needs to know about a running member.
+struct MemberSummary {
+  MemberId id;
+  Term term{};
+  LogPosition last;
+  Configuration configuration;
+  LogPosition voting_position;  // The member refuses a candidate whose log ends before it.
+  bool is_leader = false;
+  bool is_fenced = false;  // `configuration` is of an earlier generation, and elects nobody.
 };
 
 // The durable state of one member.
@@ -105,6 +118,7 @@ struct StoredGroup {
   SnapshotMetadata snapshot;
   LogPosition base;  // Precedes `entries`.
   std::vector<Entry> entries;
+  LogIndex commit_index{};
   Status load_error;  // If the files are unreadable, the member neither votes nor writes to them.
 
   void ApplyWrite(LogWrite write);

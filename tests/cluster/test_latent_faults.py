@@ -2,26 +2,14 @@
 
 import contextlib
 import time
-from pathlib import Path
 
 import pytest
 
-from harness import PRESET, run_program
 from payloads import KIB, MIB, check_payload, put_payload
 from versions import list_voters, wait_for_protection
 
 OPTIONS = {"ram": "16MiB", "failure_timeout": "2s"}
 LARGER_THAN_RAM = 17 * MIB
-
-
-@pytest.fixture(scope="module")
-def fault_library(tmp_path_factory):
-    if PRESET != "release":
-        pytest.skip("a sanitizer's runtime must be the first library of a process")
-    path = tmp_path_factory.mktemp("library") / "spill_fault_library.so"
-    source = Path(__file__).with_name("programs") / "spill_fault_library.c"
-    run_program("gcc", "-shared", "-fPIC", "-o", path, source, "-ldl")
-    return path
 
 
 @pytest.fixture

@@ -61,6 +61,28 @@ def test_voters_that_cannot_write_are_replaced_before_the_next_failure(start_clu
     cluster.wait_for_status(lambda status: not any(has_voter_problem(status, n) for n in voters))
 
 
+@pytest.mark.parametrize("fault", ["full", "hang", "read error", "write error"])
+def test_idle_leader_and_follower_with_a_faulty_disk_are_replaced(
+    create_cluster, fault_library, fault
+):
+    cluster = create_cluster(7, shards=1)
+    fault_files = {node: cluster.directory / f"{node.name}.fault" for node in cluster.nodes}
+    for node, path in fault_files.items():
+        variables = [f"SPILL_FAULT_FILE={path}", f"SPILL_FAULT_PATH={node.data_directory}/"]
+        node.command_prefix = ["env", f"LD_PRELOAD={fault_library}", *variables]
+    shard = cluster.start().get_status()["shards"][0]
+    follower, *healthy_names = (name for name in shard["voters"] if name != shard["leader"])
+    faulty_nodes = [cluster.get_node(shard["leader"]), cluster.get_node(follower)]
+    client = cluster.connect(healthy_names[0])
+    versions = put_versions(faulty_nodes[0].connect())
+    for node in faulty_nodes:
+        fault_files[node].write_text(fault)
+
+    wait_for_replacement(cluster, faulty_nodes)
+    cluster.get_node(healthy_names[1]).kill()
+    check_versions(client, versions + put_versions(client))
+
+
 def test_status_states_what_the_space_survives_after_earlier_deaths(start_cluster):
     cluster = start_cluster(4, failure_timeout="2s")
     cluster.nodes[0].kill()

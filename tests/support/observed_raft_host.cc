@@ -16,6 +16,9 @@ class ObservedGroup : public raft::Group, public raft::StateMachine {
         group_(host.OpenGroup(id, *this)) {}
 
   void Bootstrap() override { group_->Bootstrap(); }
+  void Refound(std::optional<Bytes> first_command) override {
+    group_->Refound(std::move(first_command));
+  }
   void SetPlacement(raft::Placement placement) override {
     group_->SetPlacement(std::move(placement));
   }
@@ -58,6 +61,9 @@ class ObservedHost : public raft::Host {
     return std::make_unique<ObservedGroup>(*host_, group, state_machine, observer_);
   }
   Status GetStorageFault() const override { return host_->GetStorageFault(); }
+  std::map<GroupId, raft::MemberSummary> SummarizeMembers() const override {
+    return host_->SummarizeMembers();
+  }
   Task<Bytes> Stop() override { return host_->Stop(); }
 
  private:

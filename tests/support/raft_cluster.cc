@@ -102,6 +102,12 @@ void RaftCluster::SetPlacement(const std::vector<NodeId>& voters) {
   for (auto& [node, process] : processes_) ApplyPlacement(process);
 }
 
+void RaftCluster::Refound(const std::vector<NodeId>& voters, uint64_t first_value) {
+  generation_ = GetSuccessor(generation_);
+  SetPlacement(voters);
+  GetProcess(voters.front()).group->Refound(Encode(first_value));
+}
+
 std::optional<NodeId> RaftCluster::FindLeader() const {
   std::pair<raft::Term, std::optional<NodeId>> newest;
   for (const auto& [node, process] : processes_) {
@@ -128,7 +134,7 @@ bool RaftCluster::WaitForConvergence(Duration timeout) {
 void RaftCluster::ApplyPlacement(Process& process) {
   process.group->SetPlacement(
       {placement_, [this](NodeId node) { return DomainId{ToInteger(node) % domain_count_}; },
-       [this](NodeId node) { return !network_.IsRunning(node); }});
+       [this](NodeId node) { return !network_.IsRunning(node); }, generation_});
 }
 
 }  // namespace rostrum

@@ -70,6 +70,8 @@ class RaftCluster {
   // The node's next start uses its shutdown record.
   void StopNode(NodeId node);
   void SetPlacement(const std::vector<NodeId>& voters);
+  // Founds the next generation on the running `voters`, from the log of the first.
+  void Refound(const std::vector<NodeId>& voters, uint64_t first_value);
 
   // Returns the leader with the highest term.
   std::optional<NodeId> FindLeader() const;
@@ -85,6 +87,7 @@ class RaftCluster {
   raft::HostOptions options_;
   uint64_t domain_count_;
   std::vector<NodeId> placement_;
+  RecoveryGeneration generation_{};
   std::map<NodeId, SimulatedRaftDisk> disks_;
   std::map<NodeId, Bytes> shutdown_records_;
   std::map<NodeId, Process> processes_;

@@ -102,7 +102,10 @@ Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<O
     next_probe_times_[node] = loop.MakeDeadline(timeout);
   }
   // A node that has rejoined will either answer or be declared dead again.
-  if (context_.state().map().IsDead(node) && !context_.IsColdStart()) objects.clear();
+  const NodeEntry* entry = context_.view().map().FindNode(node);
+  const bool may_be_starting =
+      context_.IsColdStart() && (entry == nullptr || !entry->was_abandoned);
+  if (context_.state().map().IsDead(node) && !may_be_starting) objects.clear();
   co_return objects;
 }
 

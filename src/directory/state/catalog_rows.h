@@ -15,6 +15,7 @@
 #include "directory/state/replica_policy.h"
 #include "directory/state/snapshot_table.h"
 #include "directory/state/sparse_field.h"
+#include "protocol/recovery_generation.h"
 #include "protocol/run_record.h"
 #include "protocol/version_set.h"
 
@@ -22,6 +23,13 @@ namespace rostrum {
 
 enum class NameId : uint32_t {};
 enum class VersionId : uint32_t {};
+
+// See RecoveryTable.
+struct NameRecovery {
+  RecoveryGeneration generation{};  // Of the shard, at the name's last put.
+  bool is_latest_unknown = false;   // That put was an uncommitted entry of the surviving log.
+  VersionSet skipped_versions;
+};
 
 // The part of a NameRow that a name without consumers does not need.
 struct NameDetails {
@@ -39,6 +47,7 @@ struct NameDetails {
   // The origins of imported versions, by the last version that has each. A later put takes a new
   // origin, because the exported space may have used its version number too.
   boost::container::flat_map<Version, uint64_t> imported_origins;
+  SparseField<NameRecovery> recovery;
 };
 
 // What a shard remembers about a name until its stream is deleted.

@@ -123,12 +123,28 @@ struct ChecksumCommand {
   using Reply = Duration;  // The entry's log time, which identifies the checksum.
 };
 
-using ShardCommand = std::variant<
-    CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest, OfferReplicasRequest,
-    ReportBadReplicaRequest, UpdateMapCommand, ConfirmDropsCommand, MarkLostCommand, TickCommand,
-    PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
-    FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
-    DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand>;
+// The first entry of a generation. The uncommitted entries of the surviving log follow it.
+struct RefoundShardCommand {
+  using Reply = EmptyReply;
+
+  RecoveryGeneration generation{};
+};
+
+// Follows those entries, and precedes every request of the generation.
+struct OpenShardCommand {
+  using Reply = EmptyReply;
+
+  RecoveryGeneration generation{};
+};
+
+using ShardCommand =
+    std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
+                 OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
+                 ConfirmDropsCommand, MarkLostCommand, TickCommand, PinInputRequest,
+                 ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
+                 FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest,
+                 RecordAssignmentCommand, DecideRunRecordCommand, ApplyRunRecordCommand,
+                 CheckRetentionCommand, ChecksumCommand, RefoundShardCommand, OpenShardCommand>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

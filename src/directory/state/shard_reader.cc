@@ -57,6 +57,8 @@ Result<VersionId> ShardReader::SelectPinnedInput(const std::string& name, Object
 Result<VersionId> ShardReader::SelectVersion(const std::string& name,
                                              const VersionSelector& selector) const {
   const std::optional<NameId> name_id = catalog_.ReadName(name);
+  ROSTRUM_RETURN_IF_ERROR(state_.recovery().CheckIsKnown(
+      name, name_id ? &catalog_.GetName(*name_id) : nullptr, selector));
   if (!name_id) return MakeError(ErrorCode::kNotFound, "name {:?} has not been published", name);
   if (selector.step) return SelectStep(*name_id, *selector.step);
 
@@ -91,7 +93,10 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
 std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
   std::vector<VersionRecord> records;
   catalog_.VisitNames(request.pattern, request.start_after, [&](NameId name) {
-    if (const auto id = catalog_.FindVersion(name, catalog_.GetName(name).FindVersionFromEnd(0))) {
+    const NameRow& row = catalog_.GetName(name);
+    if (const auto version = state_.recovery().FindUnknownLatest(row.name(), &row)) {
+      records.push_back({.object = {.name = std::string(row.name())}, .version = *version});
+    } else if (const auto id = catalog_.FindVersion(name, row.FindVersionFromEnd(0))) {
       records.push_back(MakeRecord(*id));
     }
     return records.size() < request.limit;
@@ -161,6 +166,11 @@ std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
   if (returned && *returned < range.first) range = {*returned, *returned};
   range.last = std::min(range.last, name_row.latest_version);
   if (range.first > range.last) return std::nullopt;
+  const VersionRange known = name_row.details->recovery->skipped_versions.FindNextGap(range.first);
+  if (known.first > range.first) {
+    return VersionEvent{EventKind::kLost, range.first, std::min(range.last, known.first - 1)};
+  }
+  range.last = std::min(range.last, known.last);
 
   const std::span<const VersionId> ids = catalog_.GetVersions(*name_id, range);
   if (ids.empty()) return VersionEvent{EventKind::kRetired, range.first, range.last};

@@ -29,6 +29,7 @@ struct SnapshotHeader {
   Catalog::Origins origins;
   std::optional<ClientHorizons::Table> client_horizons;
   ReclaimedNames::Header reclaimed_names;
+  RecoveryTable::Header recovery;
 };
 
 template <typename Row>
@@ -53,12 +54,13 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* checksum)
     : part_(Encode(std::tuple(
           SnapshotPartKind::kHeader, kFormatVersion,
-          SnapshotHeader{
-              state.time_, state.map_, state.memory_budget_bytes_, state.phase_change_time_,
-              state.puts_.header(), state.claims_.fences(), state.sweeper_.cursors(),
-              state.lineage_.recipes(), state.catalog_.ListDeletions(),
-              state.retention_.age_check_time(), state.runs_.streams(), state.catalog_.origins(),
-              state.puts_.client_horizons().table(), state.catalog_.reclaimed_names().header()}))),
+          SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
+                         state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
+                         state.sweeper_.cursors(), state.lineage_.recipes(),
+                         state.catalog_.ListDeletions(), state.retention_.age_check_time(),
+                         state.runs_.streams(), state.catalog_.origins(),
+                         state.puts_.client_horizons().table(),
+                         state.catalog_.reclaimed_names().header(), state.recovery_.header()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -167,6 +169,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.memory_budget_bytes_ = header.memory_budget_bytes;
   state.phase_change_time_ = header.phase_change_time;
   state.puts_.RestoreHeader(header.puts, std::move(header.client_horizons));
+  state.recovery_.SetHeader(header.recovery);
   state.claims_.RestoreFences(std::move(header.fences));
   state.sweeper_.RestoreCursors(std::move(header.sweep_cursors));
   state.lineage_.recipes() = std::move(header.recipes);

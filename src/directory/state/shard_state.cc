@@ -171,6 +171,7 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   if (rules_ >= ShardRules::kRelease2) {
     catalog_.AssignOrigin(name, Duration(request.put.timestamp) / std::chrono::milliseconds(1));
   }
+  recovery_.SkipUnknownVersions(name);
   const VersionId id = catalog_.AppendVersion(
       {.object = request.object.id,
        .size = request.object.size,
@@ -219,6 +220,8 @@ Result<NameId> ShardState::FindPublishedName(const std::string& name, Version ve
   }
   const std::optional<NameId> id = catalog_.FindNameForUpdate(name);
   if (id && version <= catalog_.GetName(*id).latest_version) return *id;
+  ROSTRUM_RETURN_IF_ERROR(
+      recovery_.CheckIsKnown(name, id ? &catalog_.GetName(*id) : nullptr, {version}));
   return MakeError(ErrorCode::kNotFound, "version {} of name {:?} has not been published", version,
                    name);
 }
@@ -236,6 +239,13 @@ Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
   if (!HasMemoryFor(request.name)) {
     return MakeError(ErrorCode::kBackpressure, "the directory shard of name {:?} is full",
                      request.name);
+  }
+  if (recovery_.FindUnknownLatest(request.name, nullptr)) {
+    return MakeError(
+        ErrorCode::kAlreadyExists,
+        "name {:?} may have had versions that `rostrum recover` lost; delete its stream "
+        "before the import",
+        request.name);
   }
   const Result<NameId> name = RestoreNameState(catalog_, map_, request);
   ROSTRUM_RETURN_IF_ERROR(name);
@@ -280,6 +290,10 @@ Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest
   for (const ReplicaOffer& offer : request.offers) {
     if (accepts_originals) lineage_machine_.RestoreOriginalObject(offer);
     decisions.push_back(replicas_.DecideOffer(offer));
+    if (recovery_.header().generation != RecoveryGeneration{} &&
+        !catalog_.FindObject(offer.object)) {
+      decisions.back() = OfferReplicasRequest::kUnknownObject;
+    }
   }
   claims_.FenceClaimsBelow(holder.node, request.decided_below);
   return decisions;
@@ -301,6 +315,20 @@ Result<EmptyReply> ShardState::Apply(const ConfirmDropsCommand& command) {
 
 Result<EmptyReply> ShardState::Apply(const MarkLostCommand& command) {
   for (const ObjectId object : command.objects) replicas_.MarkLost(object);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const RefoundShardCommand& command) {
+  // The uncommitted entries may include those of an interrupted recovery.
+  if (command.generation > recovery_.header().generation) {
+    recovery_.SetHeader({command.generation, /*is_open=*/false});
+  }
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const OpenShardCommand& command) {
+  if (command.generation == recovery_.header().generation)
+    recovery_.SetHeader({command.generation});
   return EmptyReply{};
 }
 
@@ -329,8 +357,11 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
     // Its sweep gives the stream counters of its own.
     const bool is_new = rules_ >= ShardRules::kRelease2 && !map_.streams.contains(stream);
     // The map keeps only the newest deleted streams, so a lagging shard may see just the removal.
+    // A recovered controller may instead have lost the stream's creation.
+    const bool follows_recovery =
+        GetRecoveryGeneration(command.epoch) > GetRecoveryGeneration(map_.epoch);
     if (entry ? entry->deletion_epoch > map_.epoch
-              : map_.GetStream(stream).state != StreamState::kDeleted) {
+              : map_.GetStream(stream).state != StreamState::kDeleted && !follows_recovery) {
       runs_.DeleteStream(stream);
       if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareHorizons();
     } else if (is_new || entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {

@@ -7,6 +7,7 @@
 
 #include "directory/lineage/state/lineage_machine.h"
 #include "directory/state/put_history.h"
+#include "directory/state/recovery_table.h"
 #include "directory/state/shard_commands.h"
 #include "directory/state/stream_sweeper.h"
 
@@ -40,6 +41,7 @@ class ShardState {
   const ReplicaTracker& replicas() const { return replicas_; }
   const RunTable& runs() const { return runs_; }
   const Retention& retention() const { return retention_; }
+  const RecoveryTable& recovery() const { return recovery_; }
 
   // True while a change of a stream has not reached all of its versions.
   bool IsSweeping() const { return sweeper_.HasWork(); }
@@ -60,6 +62,8 @@ class ShardState {
   Result<EmptyReply> Apply(const UpdateMapCommand& command);
   Result<EmptyReply> Apply(const ConfirmDropsCommand& command);
   Result<EmptyReply> Apply(const MarkLostCommand& command);
+  Result<EmptyReply> Apply(const RefoundShardCommand& command);
+  Result<EmptyReply> Apply(const OpenShardCommand& command);
   Result<EmptyReply> Apply(const TickCommand& command);
   Result<Duration> Apply(const ChecksumCommand& /*command*/) { return time_; }
   Result<EmptyReply> Apply(const DecideRunRecordCommand& command) { return runs_.Apply(command); }
@@ -92,6 +96,7 @@ class ShardState {
   std::optional<Duration> phase_change_time_;
   Catalog catalog_;
   PutHistory puts_{catalog_, rules_};
+  RecoveryTable recovery_{map_, catalog_};
   ClaimLedger claims_;
   LineageTable lineage_;
   ShardEffects effects_;

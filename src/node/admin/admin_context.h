@@ -24,11 +24,14 @@ struct AdminContext {
   ClusterView& view;
   LeaderClient& leaders;
 
-  // Returns once every shard has applied a map with at least `epoch`.
+  // Returns once every shard has applied a map with at least `epoch`. A lost shard does that before
+  // it serves again.
   Task<Status> AwaitShards(Epoch epoch, TimePoint deadline) const {
     AwaitEpochRequest request{.epoch = epoch};
     const auto replies = co_await leaders.CallAllShards(request, deadline);
-    for (const Result<EmptyReply>& reply : replies) ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    for (const Result<EmptyReply>& reply : replies) {
+      if (reply.code() != ErrorCode::kLost) ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    }
     co_return Status();
   }
 

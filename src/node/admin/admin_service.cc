@@ -3,6 +3,7 @@
 #include "cluster/controller_messages.h"
 #include "cluster/voter_fault_reporter.h"
 #include "node/admin/admin_drain.h"
+#include "node/admin/admin_recovery.h"
 #include "node/admin/admin_shutdown.h"
 #include "node/admin/admin_status.h"
 #include "node/admin/admin_streams.h"
@@ -42,6 +43,7 @@ class AdminServiceImpl final : public AdminService {
     handlers->Register(this, &AdminServiceImpl::HandleStatus);
     RegisterStreamHandlers(context_, *handlers);
     run_monitor_.RegisterSession(*handlers);
+    RegisterRecoveryHandlers(context_, *handlers);
     return handlers;
   }
 

@@ -9,6 +9,7 @@
 #include "cluster/controller_messages.h"
 #include "cluster/membership_messages.h"
 #include "directory/stream_usage.h"
+#include "node/admin/admin_recovery.h"
 #include "node/admin/admin_streams.h"
 #include "node/admin/fault_tolerance.h"
 #include "node/admin/recipe_problems.h"
@@ -94,6 +95,7 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   DescribeStreams(view.map(), status);
   AddRecipeProblems(status, view.settings());
   AssessFaultTolerance(status, view);
+  AddRecoveryProblems(status);
   // Dead nodes accumulate, and must not push the other problems out of a truncated report.
   status.problems.insert(status.problems.end(), deaths.begin(), deaths.end());
 }

@@ -31,8 +31,10 @@ HeldReplica& ReplicaClaims::Add(const std::shared_ptr<Copy>& copy) {
 }
 
 HeldReplica& ReplicaClaims::Claim(const std::shared_ptr<Copy>& copy) {
+  const bool was_held = Find(copy->GetDescriptor().id) != nullptr;
   HeldReplica& replica = Add(copy);
   if (IsCurrent(replica) || !CanClaim()) return replica;
+  replica.is_renewed = was_held;
   if (incarnation_ != view_.local_incarnation()) {
     incarnation_ = view_.local_incarnation();
     last_generation_ = {};

@@ -13,8 +13,9 @@ namespace rostrum {
 
 struct HeldReplica {
   std::shared_ptr<Copy> copy;
-  ReplicaClaim claim;   // Its incarnation is 0 for a copy that was recovered from disk.
-  Version version = 0;  // Set once the shard is known to list the claim.
+  ReplicaClaim claim;       // Its incarnation is 0 for a copy that was recovered from disk.
+  Version version = 0;      // Set once the shard is known to list the claim.
+  bool is_renewed = false;  // An earlier incarnation held the copy.
 };
 
 // The copies that this node deletes only on the decision of their shards (I3).
@@ -39,6 +40,8 @@ class ReplicaClaims {
   // Gives a current, listed replica a new generation, which has to be offered.
   void RenewGeneration(HeldReplica& replica);
   void MarkListed(HeldReplica& replica, Version version);
+  // Records that the shard has listed or refused the claim.
+  void MarkDecided(const HeldReplica& replica);
   // Deletes the copy and its claim, if it has one.
   void Delete(ObjectId object);
 
@@ -57,8 +60,6 @@ class ReplicaClaims {
   Generation GetDecidedBound() const;
 
  private:
-  void MarkDecided(const HeldReplica& replica);
-
   ClusterView& view_;
   Store& store_;
   PartitionedMap<ObjectId, HeldReplica> replicas_;

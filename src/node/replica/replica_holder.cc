@@ -66,6 +66,8 @@ class ReplicaService final : public ReplicaHolder {
 
   std::string DescribeReadErrors() const override { return quarantine_.DescribeErrors(); }
 
+  size_t CountUnknownCopies() const override { return offerer_.CountUnknownCopies(); }
+
   void StopClaiming() override { claims_.StopClaiming(); }
 
   Task<Status> SyncAllReplicas() override {
@@ -109,6 +111,8 @@ class ReplicaService final : public ReplicaHolder {
 
   Result<DropReplicasReply> HandleDropReplicas(const DropReplicasRequest& request) {
     for (const auto& [object, replica] : request.replicas) {
+      // A recovered log may hold a drop that never committed. The copy is offered again instead.
+      if (replica.incarnation != view_.local_incarnation()) continue;
       if (claims_.Find(object, replica) != nullptr) claims_.Delete(object);
     }
     return DropReplicasReply{view_.local_incarnation(), claims_.GetDecidedBound()};

@@ -36,6 +36,8 @@ class ReplicaHolder {
   virtual Notifier& GetArrivalNotifier() = 0;
   // It includes the standby replicas that other nodes have placed here.
   virtual DomainBalance& GetDomainBalance() = 0;
+  // Implements NodeUsage::unknown_copy_count.
+  virtual size_t CountUnknownCopies() const = 0;
 
   // Re-reads the copy of `object`. If that fails, quarantines or removes it, and tells its shard.
   virtual Task<> VerifyCopy(ObjectId object) = 0;

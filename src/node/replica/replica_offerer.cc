@@ -1,5 +1,7 @@
 #include "node/replica/replica_offerer.h"
 
+#include <algorithm>
+
 namespace rostrum {
 
 Future<bool> ReplicaOfferer::Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces) {
@@ -54,13 +56,38 @@ std::vector<ReplicaOfferer::QueuedOffer> ReplicaOfferer::TakeBatch(std::deque<Qu
 void ReplicaOfferer::ApplyDecision(const QueuedOffer& queued_offer,
                                    std::optional<Version> version) {
   const ReplicaOffer& offer = queued_offer.offer;
-  queued_offer.is_listed.SetValue(version.has_value());
+  const bool is_listed = version && version != OfferReplicasRequest::kUnknownObject;
+  queued_offer.is_listed.SetValue(is_listed);
   HeldReplica* replica = claims_.Find(offer.object, offer.claim.id);
   if (replica == nullptr) return;
-  if (version) {
+  unknown_objects_.erase(offer.object);
+  if (is_listed) {
     claims_.MarkListed(*replica, *version);
+  } else if (version && KeepsUnknownCopy(*replica)) {
+    // It may be the last copy of an acknowledged put whose log entry is lost.
+    claims_.MarkDecided(*replica);
+    unknown_objects_.insert(offer.object);
+    if (discard_task_.GetTaskCount() == 0) discard_task_.Spawn(AwaitDiscard());
   } else {
     claims_.Delete(offer.object);
+  }
+}
+
+bool ReplicaOfferer::KeepsUnknownCopy(const HeldReplica& replica) const {
+  const ClusterMap& map = view_.map();
+  return replica.is_renewed &&
+         map.GetPlacement(map.GetShard(replica.copy->GetDescriptor().name)).keeps_unknown_copies;
+}
+
+Task<> ReplicaOfferer::AwaitDiscard() {
+  while (!unknown_objects_.empty()) {
+    if (std::ranges::any_of(view_.map().shards, &GroupPlacement::keeps_unknown_copies)) {
+      co_await view_.WaitForChange();
+      continue;
+    }
+    const ObjectId object = unknown_objects_.extract(unknown_objects_.begin()).value();
+    if (const HeldReplica* replica = claims_.Find(object)) Offer(*replica);
+    co_await Sleep(loop_, Duration::zero());
   }
 }
 

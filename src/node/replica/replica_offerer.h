@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/leader_client.h"
@@ -21,6 +22,9 @@ class ReplicaOfferer {
   // whether the shard lists the replica.
   Future<bool> Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces = std::nullopt);
 
+  // The copies that this node keeps although their recovered shards do not know them.
+  size_t CountUnknownCopies() const { return unknown_objects_.size(); }
+
  private:
   struct QueuedOffer {
     ReplicaOffer offer;
@@ -30,12 +34,16 @@ class ReplicaOfferer {
   Task<> SendOffers(GroupId shard);
   std::vector<QueuedOffer> TakeBatch(std::deque<QueuedOffer>& queue);
   void ApplyDecision(const QueuedOffer& queued_offer, std::optional<Version> version);
+  bool KeepsUnknownCopy(const HeldReplica& replica) const;
+  Task<> AwaitDiscard();
 
   EventLoop& loop_;
   ClusterView& view_;
   LeaderClient& leaders_;
   ReplicaClaims& claims_;
   std::map<GroupId, std::deque<QueuedOffer>> queues_;  // Each has one SendOffers task.
+  std::set<ObjectId> unknown_objects_;
+  TaskGroup discard_task_;
   TaskGroup tasks_;
 };
 

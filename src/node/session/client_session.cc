@@ -53,7 +53,9 @@ Result<session::HelloReply> ClientSession::AnswerHello(const session::HelloReque
 Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*request*/) {
   ROSTRUM_RETURN_IF_ERROR(channel_->CheckAdmission());
   if (context_.view.IsReady() && !context_.view.snapshot().is_isolated) return EmptyReply{};
-  return Status(ErrorCode::kUnavailable, "the node is disconnected from its space");
+  return MakeError(ErrorCode::kUnavailable,
+                   "the node is disconnected from its space: most other nodes do not answer it. {}",
+                   kLostQuorumRemedy);
 }
 
 void ClientSession::EndOperations(const session::CloseNotice& /*notice*/) { operations_.reset(); }

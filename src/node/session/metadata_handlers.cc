@@ -44,7 +44,8 @@ Task<Result<std::vector<VersionInfo>>> MetadataHandlers::ListNames(session::List
   ListRequest list{.pattern = std::move(request.pattern),
                    .start_after = std::move(request.start_after),
                    .limit = shard_limit};
-  const auto pages = co_await leaders_.CallAllShards(list, loop_.MakeDeadline(request.timeout));
+  const auto pages =
+      co_await leaders_.CallMatchingShards(list, loop_.MakeDeadline(request.timeout));
 
   std::vector<VersionInfo> infos;
   std::optional<std::string_view> last_complete_name;  // Every shard has listed up to here.
@@ -91,6 +92,9 @@ Task<Result<NameStatePage>> MetadataHandlers::ListNameStates(
   }
   Result<NameStatePage> page =
       co_await leaders_.Call(list.shard, list, loop_.MakeDeadline(request.timeout));
+  const bool is_needed =
+      !request.skips_lost_shard && view_.map().CanMatch(list.pattern, list.shard);
+  if (page.code() == ErrorCode::kLost && !is_needed) page = NameStatePage{.is_shard_lost = true};
   if (page.ok()) page->shard_count = shard_count;
   co_return page;
 }

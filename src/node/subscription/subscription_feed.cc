@@ -96,7 +96,11 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::ResolveStart(StartPositi
   }
   std::vector<Result<ResolveStartReply>> results = co_await RunAll(loop_, std::move(calls));
   session::SubscribeReply reply;
+  // Any other start depends on what a lost shard has now.
+  const bool skips_lost_shards = start == StartPosition::kEarliest &&
+                                 std::ranges::any_of(results, &Result<ResolveStartReply>::ok);
   for (Result<ResolveStartReply>& result : results) {
+    if (skips_lost_shards && result.code() == ErrorCode::kLost) continue;
     ROSTRUM_CO_RETURN_IF_ERROR(result);
     reply.positions.merge(result->positions);
     for (const auto& [stream, revision] : result->rollback_positions) {
@@ -111,7 +115,9 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::ResolveStart(StartPositi
 }
 
 Task<Status> SubscriptionFeed::WaitForRegistration(TimePoint deadline) {
-  const auto is_registered = [](const auto& entry) { return entry.second.IsRegistered(); };
+  const auto is_registered = [](const auto& entry) {
+    return entry.second.IsRegistered() || entry.second.status().code() == ErrorCode::kLost;
+  };
   while (GetStatus().ok() && !std::ranges::all_of(channels_, is_registered)) {
     if (loop_.HasPassed(deadline)) {
       co_return Status(ErrorCode::kUnavailable,
@@ -166,6 +172,11 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     if (has_ended_ || !result.events.empty() || loop_.HasPassed(deadline)) break;
     co_await changed_.Wait(wake_time);
   }
+  // The other shards' events come first, and a lost shard never looks like an idle one.
+  for (const auto& [shard, channel] : channels_) {
+    if (result.events.empty() && queue_.IsEmpty() && !has_ended_)
+      ROSTRUM_CO_RETURN_IF_ERROR(channel.status());
+  }
   result.has_ended = has_ended_;
   for (auto& [shard, channel] : channels_) {
     result.finished_positions.merge(channel.TakeFinishedPositions());
@@ -192,7 +203,9 @@ std::vector<OpenedEvent> SubscriptionFeed::TakeEvents() {
 
 Status SubscriptionFeed::GetStatus() const {
   if (is_closed_) return {ErrorCode::kCancelled, "the subscription is closed"};
-  for (const auto& [shard, channel] : channels_) ROSTRUM_RETURN_IF_ERROR(channel.status());
+  for (const auto& [shard, channel] : channels_) {
+    if (channel.status().code() != ErrorCode::kLost) ROSTRUM_RETURN_IF_ERROR(channel.status());
+  }
   return {};
 }
 

@@ -1,6 +1,6 @@
-// An LD_PRELOAD library that injects disk faults into the files of a node's spill directory. The
-// first letter in the file $SPILL_FAULT_FILE selects the fault: "hang", "read error" or "write
-// error".
+// An LD_PRELOAD library that injects disk faults into the files of a node's spill directory, or
+// into those whose path contains $SPILL_FAULT_PATH. The first letter in the file $SPILL_FAULT_FILE
+// selects the fault: "hang", "read error", "write error" or "full".
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -25,7 +25,9 @@ static bool IsSpillFile(int descriptor) {
   char link[64];
   char path[PATH_MAX] = "";
   snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
-  return readlink(link, path, sizeof(path) - 1) > 0 && strstr(path, "/spill/") != NULL;
+  const char* selected_path = secure_getenv("SPILL_FAULT_PATH");
+  return readlink(link, path, sizeof(path) - 1) > 0 &&
+         strstr(path, selected_path != NULL ? selected_path : "/spill/") != NULL;
 }
 
 // Blocks while the disk hangs. Returns true, with errno set to `error`, if `fault` is selected.
@@ -44,5 +46,6 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   ssize_t (*next)(int, const void*, size_t, off_t) = dlsym(RTLD_NEXT, "pwrite");
-  return InjectFault(descriptor, 'w', EROFS) ? -1 : next(descriptor, data, size, offset);
+  if (InjectFault(descriptor, 'w', EROFS) || InjectFault(descriptor, 'f', ENOSPC)) return -1;
+  return next(descriptor, data, size, offset);
 }

@@ -342,6 +342,47 @@ TEST_F(HostTest, ReadErrorsDuringAColdStartEraseNoLog) {
   ExpectValuesOnEveryVoter();
 }
 
+TEST_F(HostTest, RefoundingInsertsItsCommandBeforeTheUncommittedEntries) {
+  constexpr uint64_t kMarker = 7;
+  constexpr uint64_t kUncommittedValue = 8;
+  loop_.RunFor(seconds(1));
+  CrashNodes(3, 5);
+  EXPECT_FALSE(loop_.RunTask(GetGroup(1).Propose(Encode(kUncommittedValue))).ok());
+  CrashNodes(1, 2);
+  StartNodes(1, 2);
+  cluster_.Refound(MakeNodes(1, 2), kMarker);
+  values_.insert(values_.end(), {kMarker, kUncommittedValue});
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, ReturningMajorityAdoptsTheRefoundedLog) {
+  loop_.RunFor(seconds(1));
+  const std::vector<uint64_t> surviving_values = values_;
+  CrashNodes(4, 5);
+  CommitValues(300);
+  CrashNodes(1, 3);
+  StartNodes(4, 5);
+  values_ = surviving_values;
+  cluster_.Refound(MakeNodes(4, 5), values_.emplace_back(7));
+  ExpectValuesOnEveryVoter();
+
+  StartNodes(1, 3);
+  cluster_.SetPlacement(MakeNodes(1, 5));
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_F(HostTest, RefoundingNeedsTheMostUpToDateLogOfItsVoters) {
+  CrashNodes(4, 4);
+  CommitValues(1);
+  loop_.RunFor(seconds(1));
+  CrashNodes(1, 3);
+  StartNodes(4, 4);
+  cluster_.Refound(MakeNodes(4, 5), 7);
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+  cluster_.Refound({NodeId{5}, NodeId{4}}, values_.emplace_back(8));
+  ExpectValuesOnEveryVoter();
+}
+
 // The domains are {1, 4}, {2, 5} and {3}.
 class ThreeDomainTest : public HostTest {
  protected:

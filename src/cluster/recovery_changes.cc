@@ -1,0 +1,80 @@
+#include "cluster/recovery_changes.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "cluster/map_changes.h"
+#include "cluster/voter_placement.h"
+
+namespace rostrum {
+namespace {
+
+constexpr int kIncarnationShift = 19;
+
+// New incarnations void every listed replica, and make the holders offer their copies under new
+// claims. An absent node cannot rejoin without this map, because a join names the last incarnation.
+void EnterGeneration(ClusterMap& map, RecoveryGeneration generation) {
+  if (GetRecoveryGeneration(map.epoch) >= generation) return;
+  map.epoch = GetGenerationStart<Epoch>(generation);
+  SetPhase(map, SpacePhase::kRestarting);
+  const Incarnation first_incarnation{ToInteger(generation) << kIncarnationShift};
+  for (auto& [node, entry] : map.nodes) {
+    entry.incarnation = std::max(GetSuccessor(entry.incarnation), first_incarnation);
+    entry.join_epoch = map.epoch;
+  }
+}
+
+}  // namespace
+
+void RefoundController(ClusterMap& map, RecoveryGeneration generation, NodeId founder) {
+  EnterGeneration(map, generation);
+  map.controller = {
+      .voters = {founder}, .active_voters = {{founder, Incarnation{}}}, .generation = generation};
+}
+
+Status ApplyRecoveryChange(ClusterMap& map, const FenceShardsRequest& request) {
+  if (GetRecoveryGeneration(map.epoch) > request.generation) {
+    return MakeError(ErrorCode::kAlreadyExists, "recovery {} has superseded recovery {}",
+                     ToInteger(GetRecoveryGeneration(map.epoch)), ToInteger(request.generation));
+  }
+  EnterGeneration(map, request.generation);
+  for (auto& [node, entry] : map.nodes) {
+    const bool has_rejoined = entry.join_epoch > GetGenerationStart<Epoch>(request.generation);
+    if (has_rejoined || request.running_nodes.contains(node)) continue;
+    entry.state = NodeState::kDead;
+    entry.was_abandoned = true;
+  }
+  for (const GroupId shard : request.shards) {
+    if (!map.HasGroup(shard) || map.GetPlacement(shard).generation >= request.generation) continue;
+    GroupPlacement& placement = map.GetPlacement(shard);
+    placement.generation = request.generation;
+    placement.founding_state = FoundingState::kFenced;
+    placement.has_failed_recovery = placement.keeps_unknown_copies = true;
+  }
+  return {};
+}
+
+Status ApplyRecoveryChange(ClusterMap& map, const AssignFoundersRequest& request) {
+  for (const auto& [shard, founder] : request.founders) {
+    if (!map.HasGroup(shard)) continue;
+    GroupPlacement& placement = map.GetPlacement(shard);
+    if (placement.generation == request.generation &&
+        placement.founding_state == FoundingState::kFenced) {
+      placement.founding_state = FoundingState::kFounding;
+      PlaceFoundingVoters(map, shard, founder);
+    }
+  }
+  return {};
+}
+
+Status ApplyRecoveryChange(ClusterMap& map, const DiscardUnknownCopiesRequest& request) {
+  for (GroupPlacement& placement : map.shards) {
+    if (placement.generation <= request.generation &&
+        placement.founding_state == FoundingState::kFounded) {
+      placement.keeps_unknown_copies = false;
+    }
+  }
+  return {};
+}
+
+}  // namespace rostrum

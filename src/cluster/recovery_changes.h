@@ -1,0 +1,16 @@
+// The changes that `rostrum recover` makes to the cluster map, under the conventions of
+// map_changes.h.
+#pragma once
+
+#include "cluster/recovery_messages.h"
+
+namespace rostrum {
+
+// The first change of a controller that `founder` has founded again.
+void RefoundController(ClusterMap& map, RecoveryGeneration generation, NodeId founder);
+
+Status ApplyRecoveryChange(ClusterMap& map, const FenceShardsRequest& request);
+Status ApplyRecoveryChange(ClusterMap& map, const AssignFoundersRequest& request);
+Status ApplyRecoveryChange(ClusterMap& map, const DiscardUnknownCopiesRequest& request);
+
+}  // namespace rostrum

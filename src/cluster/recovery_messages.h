@@ -1,0 +1,66 @@
+// The requests by which the coordinator of `rostrum recover` founds lost groups again. All are
+// idempotent. docs/recovery.md describes the protocol.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/controller_messages.h"
+#include "raft/types.h"
+
+namespace rostrum {
+
+struct NodeInspection {
+  Epoch epoch{};  // Of the map that the node's members follow.
+  bool has_joined = false;
+  bool has_storage_fault = false;
+  std::map<GroupId, raft::MemberSummary> members;
+};
+
+// Any running process answers it, also one that has no map.
+struct InspectNodeRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "recovery.InspectNode"};
+  using Reply = NodeInspection;
+};
+
+// Makes the recipient the only voter of the controller in `generation`.
+struct RefoundControllerRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "recovery.RefoundController"};
+  using Reply = EmptyReply;
+
+  RecoveryGeneration generation{};
+  ClusterMap map;  // The newest that a running node has. It counts if the log's is older.
+};
+
+// The remaining requests go to the controller's leader.
+
+// Declares every other node dead, and moves `shards` to FoundingState::kFenced in `generation`.
+struct FenceShardsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "recovery.FenceShards"};
+  static constexpr bool kIgnoresGroupLoss = true;
+  using Reply = MapChangeReply;
+
+  RecoveryGeneration generation{};
+  std::set<NodeId> running_nodes;
+  std::vector<GroupId> shards;
+};
+
+// Moves the shards that are fenced in `generation` to FoundingState::kFounding.
+struct AssignFoundersRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "recovery.AssignFounders"};
+  using Reply = MapChangeReply;
+
+  RecoveryGeneration generation{};
+  std::map<GroupId, NodeId> founders;
+};
+
+// Clears GroupPlacement::keeps_unknown_copies of the shards founded in or before `generation`.
+struct DiscardUnknownCopiesRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "recovery.DiscardUnknownCopies"};
+  using Reply = MapChangeReply;
+
+  RecoveryGeneration generation{};
+};
+
+}  // namespace rostrum

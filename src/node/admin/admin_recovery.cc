@@ -1,0 +1,167 @@
+#include "node/admin/admin_recovery.h"
+
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "cluster/membership_messages.h"
+#include "node/admin/space_inspection.h"
+
+namespace rostrum {
+namespace {
+
+std::vector<LostGroup> FindLostGroups(const SpaceInspection& inspection, const ClusterView& view) {
+  std::vector<LostGroup> lost_groups;
+  for (const GroupId group : inspection.ListGroups(view.map())) {
+    if (auto lost = inspection.AssessGroup(group, view)) lost_groups.push_back(std::move(*lost));
+  }
+  return lost_groups;
+}
+
+// One run of `rostrum recover --accept-loss`. If it fails, another one with a new generation
+// continues from any of its steps.
+class Recovery {
+ public:
+  Recovery(const AdminContext& context, const session::RecoverRequest& request)
+      : context_(context),
+        generation_(request.generation),
+        deadline_(context.loop.MakeDeadline(request.timeout)) {}
+
+  Task<Result<std::vector<LostGroup>>> Run() {
+    const Result<SpaceInspection> inspection = co_await SpaceInspection::Collect(context_);
+    ROSTRUM_CO_RETURN_IF_ERROR(inspection);
+    if (generation_ <= inspection->GetLastGeneration() || generation_ > kMaxRecoveryGeneration) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "the recovery's generation is {}; it must be above {} and at most {}",
+                          ToInteger(generation_), ToInteger(inspection->GetLastGeneration()),
+                          ToInteger(kMaxRecoveryGeneration));
+    }
+    if (const auto controller = inspection->AssessGroup(kControllerGroup, context_.view)) {
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await RefoundController(*inspection, *controller));
+    }
+    // Only the map tells of a shard that has no member left.
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitEpoch(Epoch{1}));
+    const std::vector<LostGroup> lost_groups = FindLostGroups(*inspection, context_.view);
+    if (lost_groups.empty()) co_return lost_groups;
+
+    FenceShardsRequest fence{generation_, inspection->ListNodes()};
+    for (const LostGroup& lost : lost_groups) {
+      if (lost.group != kControllerGroup) fence.shards.push_back(lost.group);
+    }
+    const auto reply = co_await context_.leaders.Call(kControllerGroup, fence, deadline_);
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AssignFounders(fence.shards, reply->epoch));
+    for (const LostGroup& lost : lost_groups) {
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitVoters(lost.group));
+    }
+    co_return lost_groups;
+  }
+
+ private:
+  Task<Status> RefoundController(const SpaceInspection& inspection, const LostGroup& controller) {
+    const FetchMapRequest fetch;
+    auto newest = co_await context_.rpc.Call(inspection.FindNodeWithNewestMap(), fetch, deadline_);
+    ROSTRUM_CO_RETURN_IF_ERROR(newest);
+    if (!newest->map && controller.entry_count == 0) {
+      co_return Status(ErrorCode::kLost,
+                       "no running node has a log of the controller or a cluster map; start one of "
+                       "the controller's voters with its data directory");
+    }
+    const RefoundControllerRequest request{generation_, newest->map.value_or(ClusterMap())};
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        co_await context_.rpc.Call(MakeNodeId(controller.founder), request, deadline_));
+    co_return co_await AwaitEpoch(GetGenerationStart<Epoch>(generation_));
+  }
+
+  Task<Status> AwaitEpoch(Epoch epoch) {
+    const bool has_map = co_await context_.AwaitLocalMap(epoch, deadline_);
+    if (has_map) co_return Status();
+    co_return Status(ErrorCode::kUnavailable, "the controller did not start before the timeout");
+  }
+
+  // Once every node has `fence_epoch` or is dead, the surviving logs are final, and no holder obeys
+  // a decision of the earlier generation.
+  Task<Status> AssignFounders(const std::vector<GroupId>& shards, Epoch fence_epoch) {
+    while (true) {
+      const Result<SpaceInspection> inspection = co_await SpaceInspection::Collect(context_);
+      const Status adoption = inspection.ok()
+                                  ? inspection->CheckAdoption(context_.view.map(), fence_epoch)
+                                  : inspection.status();
+      if (adoption.ok()) {
+        AssignFoundersRequest request{generation_};
+        for (const GroupId shard : shards)
+          request.founders[shard] = inspection->ChooseFounder(shard);
+        const auto reply = co_await context_.leaders.Call(kControllerGroup, request, deadline_);
+        co_return reply.status();
+      }
+      if (context_.loop.HasPassed(deadline_)) co_return adoption;
+      co_await Sleep(context_.loop, context_.view.settings().GetSuspicionTimeout());
+    }
+  }
+
+  // Returns once `group` has reported every voter of its placement.
+  Task<Status> AwaitVoters(GroupId group) {
+    while (true) {
+      const ClusterMap& map = context_.view.map();
+      const GroupPlacement& placement = map.GetPlacement(group);
+      if (map.phase == SpacePhase::kRunning && placement.generation >= generation_ &&
+          placement.founding_state == FoundingState::kFounded &&
+          placement.active_voters.size() == placement.voters.size()) {
+        co_return Status();
+      }
+      if (context_.loop.HasPassed(deadline_)) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "{} did not start before the timeout; run `rostrum recover` again",
+                            DescribeGroup(group));
+      }
+      co_await context_.view.WaitForChange(deadline_);
+    }
+  }
+
+  const AdminContext context_;
+  const RecoveryGeneration generation_;
+  const TimePoint deadline_;
+};
+
+Task<Result<RecoveryPlan>> PlanRecovery(AdminContext context,
+                                        session::PlanRecoveryRequest /*request*/) {
+  const Result<SpaceInspection> inspection = co_await SpaceInspection::Collect(context);
+  ROSTRUM_CO_RETURN_IF_ERROR(inspection);
+  co_return RecoveryPlan{FindLostGroups(*inspection, context.view),
+                         inspection->GetLastGeneration()};
+}
+
+Task<Result<std::vector<LostGroup>>> RecoverSpace(AdminContext context,
+                                                  session::RecoverRequest request) {
+  Recovery recovery(context, request);
+  co_return co_await recovery.Run();
+}
+
+Task<Result<EmptyReply>> DiscardUnknownCopies(AdminContext context,
+                                              session::DiscardUnknownCopiesRequest request) {
+  const DiscardUnknownCopiesRequest change{GetRecoveryGeneration(context.view.map().epoch)};
+  const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await context.leaders.Call(kControllerGroup, change, deadline));
+  co_return EmptyReply{};
+}
+
+}  // namespace
+
+void AddRecoveryProblems(SpaceStatus& status) {
+  uint64_t copy_count = 0;
+  for (const NodeStatus& node : status.nodes) copy_count += node.usage.unknown_copy_count;
+  if (copy_count == 0) return;
+  status.problems.push_back(
+      fmt::format("the nodes keep {} copies that the recovered logs do not know; `rostrum recover "
+                  "--discard-unknown` deletes them",
+                  copy_count));
+}
+
+void RegisterRecoveryHandlers(const AdminContext& context, RpcHandlers& handlers) {
+  handlers.Register<session::PlanRecoveryRequest>(std::bind_front(PlanRecovery, context));
+  handlers.Register<session::RecoverRequest>(std::bind_front(RecoverSpace, context));
+  handlers.Register<session::DiscardUnknownCopiesRequest>(
+      std::bind_front(DiscardUnknownCopies, context));
+}
+
+}  // namespace rostrum

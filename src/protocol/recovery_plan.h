@@ -1,0 +1,56 @@
+// The session messages of `rostrum recover`.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/message.h"
+#include "protocol/recovery_generation.h"
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+// A group whose running members cannot elect a leader.
+struct LostGroup {
+  GroupId group{};
+  std::vector<NodeId> missing_voters;  // They are not running, or cannot write.
+  std::string founder;       // The name of the node with the most up-to-date surviving log.
+  uint64_t entry_count = 0;  // Of that log.
+};
+
+struct RecoveryPlan {
+  std::vector<LostGroup> lost_groups;
+  RecoveryGeneration last_generation{};  // The highest that a running node knows.
+};
+
+namespace session {
+
+// Changes nothing.
+struct PlanRecoveryRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.PlanRecovery"};
+  using Reply = RecoveryPlan;
+
+  Duration timeout{};
+};
+
+// Founds every lost group again in `generation`, which no other request may have used. Returns
+// those groups once they serve requests.
+struct RecoverRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Recover"};
+  using Reply = std::vector<LostGroup>;
+
+  RecoveryGeneration generation{};
+  Duration timeout{};
+};
+
+struct DiscardUnknownCopiesRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.DiscardUnknownCopies"};
+  using Reply = EmptyReply;
+
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

@@ -1,0 +1,93 @@
+// The part of Core that founds a group, for the first time or in a new RecoveryGeneration.
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/errors.h"
+#include "raft/core.h"
+#include "raft/reconfiguration.h"
+
+namespace rostrum::raft {
+
+MemberSummary Core::Summarize() const {
+  return {.id = self(),
+          .term = term(),
+          .last = log().GetLastPosition(),
+          .configuration = log().GetConfiguration(),
+          .voting_position = GetVotingPosition(),
+          .is_leader = leader_.has_value(),
+          .is_fenced = IsFenced()};
+}
+
+void Core::Bootstrap(TimePoint now) {
+  now_ = now;
+  if (GetVotingPosition() != LogPosition{} || leader_node_) return;
+  founding_configuration_ = MakeFoundingConfiguration();
+  StartPreVote();
+}
+
+void Core::Refound(std::optional<Bytes> first_command, TimePoint now) {
+  now_ = now;
+  const RecoveryGeneration generation = state_.placement.generation;
+  if (GetRecoveryGeneration(term()) != generation || GetLogGeneration() == generation ||
+      leader_node_ || refounding_payload_) {
+    return;
+  }
+  founding_configuration_ = MakeFoundingConfiguration();
+  refounding_payload_ = first_command ? Entry::Payload(std::move(*first_command)) : NoOperation{};
+  deadline_ = now;
+}
+
+void Core::SetPlacement(Placement placement) {
+  const auto first_term = GetGenerationStart<Term>(placement.generation);
+  state_.placement = std::move(placement);
+  if (term() < first_term) EnterTerm(first_term);
+}
+
+bool Core::IsFounding() const {
+  return founding_configuration_ && (refounding_payload_ || !HasLog());
+}
+
+Configuration Core::MakeFoundingConfiguration() const {
+  ROSTRUM_CHECK(state_.placement.Contains(self().node));
+  Configuration configuration;
+  for (const NodeId node : state_.placement.voters) configuration.voters.push_back({node});
+  return AssignDomains(std::move(configuration), state_.placement);
+}
+
+RecoveryGeneration Core::GetLogGeneration() const {
+  return GetRecoveryGeneration(std::max(log().GetLastPosition(), hard_state().vote_floor).term);
+}
+
+bool Core::IsFenced() const {
+  const LogIndex index = std::max(log().GetConfigurationIndex(), log().GetBaseIndex());
+  return GetRecoveryGeneration(log().GetPosition(index).term) < GetRecoveryGeneration(term());
+}
+
+LogIndex Core::GetKnownCommitIndex() const {
+  return std::clamp(state_.stored_commit_index, log().commit_index(), log().GetLastIndex());
+}
+
+// Such a log may have committed entries that the new generation has replaced. The floor marks the
+// entries that arrive from now on as the new generation's, although the first have earlier terms.
+void Core::DiscardEarlierGeneration(Term term) {
+  const RecoveryGeneration generation = GetRecoveryGeneration(term);
+  if (GetLogGeneration() < generation) EraseLog({GetGenerationStart<Term>(generation)}, now_);
+}
+
+// The lost voters may have committed other entries at these indexes, so the state machine must
+// learn of the new generation before it applies them.
+void Core::RewriteUncommittedEntries(Entry::Payload first_payload) {
+  EntryLog& log = state_.log;
+  log.CommitThrough(std::clamp(voters_commit_index_, GetKnownCommitIndex(), log.GetLastIndex()));
+  std::vector<Entry> tail =
+      log.CopyEntries(log.commit_index(), std::numeric_limits<uint64_t>::max());
+  log.TruncateAfter(log.commit_index());
+  log.Append({term(), std::move(first_payload)});
+  for (Entry& entry : tail) {
+    if (std::holds_alternative<Bytes>(entry.payload))
+      log.Append({term(), std::move(entry.payload)});
+  }
+}
+
+}  // namespace rostrum::raft
