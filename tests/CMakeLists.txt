@@ -20,6 +20,7 @@ foreach(module IN LISTS modules)
   rostrum_add_test(${module} unit/${module} rostrum_${module})
 endforeach()
 rostrum_add_test(raft_simulation simulation/raft)
+rostrum_add_test(run_simulation simulation/runs)
 rostrum_add_test(system_simulation simulation/system)
 rostrum_add_test(golden golden)
 target_compile_definitions(golden_test PRIVATE

@@ -21,13 +21,14 @@ from history_checker.records import (
     match_names,
 )
 from history_checker.rules import RULES_FOR_COMPLETE_HISTORIES, Rule, Violation
+from history_checker.run_checks import RunChecker, expand_runs
 from history_checker.stream_lifetimes import check_deletions, split_lifetimes
 from history_checker.stream_policy import PolicyTimeline, StreamPolicy
 from history_checker.subscription_checks import SubscriptionChecker
 
 _COMMON_RESULTS = {"ok", "pending", "unavailable", "cancelled"}
 _READ_RESULTS = _COMMON_RESULTS | {"not_found", "retired", "lost"}
-_PUT_ERRORS = {"backpressure", "outcome_unknown", "already_exists", "stale_sequence"}
+_PUT_ERRORS = {"backpressure", "outcome_unknown", "already_exists", "stale_sequence", "fenced"}
 _RESULTS_BY_OPERATION = {
     "put": _COMMON_RESULTS | _PUT_ERRORS | {"invalid_argument"},  # See check_closure.
     "get": _READ_RESULTS | {"invalid_argument"},  # See check_parts.
@@ -38,6 +39,7 @@ _RESULTS_BY_OPERATION = {
     "poll": _COMMON_RESULTS | {"lost"},
     "list": _COMMON_RESULTS | {"lost"},
     "list_unacknowledged": _COMMON_RESULTS | {"lost"},
+    "begin_run": _COMMON_RESULTS | {"lost", "retired", "fenced"},
     "find_complete_step": _COMMON_RESULTS | {"lost"},
     "retire_after_step": _COMMON_RESULTS | {"lost"},
     "create_stream": _COMMON_RESULTS | {"already_exists"},
@@ -76,18 +78,23 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
     loss_checker = LossChecker(find_outages(records), index_subscribe_calls(records), tolerance_ns)
     yield from loss_checker.check_directory_losses(records, options.tolerated_failures)
 
-    records = list(split_lifetimes([*records, *expand_listings(records)], tolerance_ns))
+    records = [*records, *expand_listings(records), *expand_runs(records)]
+    records = list(split_lifetimes(records, tolerance_ns))
+    subscribe_calls = index_subscribe_calls(records)
     yield from check_deletions(records)
     histories: dict[str, NameHistory] = {}
     for calls in group_records(records, lambda record: get_stream(record.name)).values():
         stream_histories = _build_name_histories(calls, options)
         yield from _check_stream(calls, stream_histories, loss_checker, tolerance_ns)
+        run_checker = RunChecker(calls, stream_histories, loss_checker, tolerance_ns)
+        yield from run_checker.check_runs()
+        yield from run_checker.check_events(subscribe_calls)
         histories |= stream_histories
 
     subscription_checker = SubscriptionChecker(records, histories, tolerance_ns)
     polls = (record for record in records if record.operation == "poll")
     polls_by_subscription = group_records(polls, lambda poll: (poll.process, poll.subscription))
-    for key, call in index_subscribe_calls(records).items():
+    for key, call in subscribe_calls.items():
         yield from subscription_checker.check_subscription(call, polls_by_subscription[key])
 
 

@@ -131,7 +131,7 @@ class NameHistory:
         return all(
             policy.keep_last is not None
             and policy.keep_last <= newer_count
-            and not (policy.until_consumed or policy.min_age_ns)
+            and not (policy.until_consumed or policy.min_age_ns or policy.keep_steps)
             for policy in self.policies.find_policies(time_ns, time_ns)
         )
 
@@ -186,6 +186,8 @@ class NameHistory:
         ]
         if policy.keep_last is not None:
             conditions.append(self.get_earliest_commit(version + policy.keep_last))
+        if policy.keep_steps is not None:  # RunChecker detects a resume step that has retired.
+            conditions.append(self.get_earliest_commit(version))
         if policy.min_age_ns is not None:
             conditions.append(self.get_earliest_commit(version) + policy.min_age_ns)
         return max(conditions, default=NEVER)

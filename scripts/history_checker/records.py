@@ -48,7 +48,7 @@ class Record:
         return self.operation in ("get", "stat", "list_entry")
 
     def is_event(self) -> bool:
-        return self.operation == "poll" and self.kind in ("data", "retired", "lost")
+        return self.operation == "poll" and self.kind in ("data", "retired", "lost", "incomplete")
 
     def describes_version(self) -> bool:
         """Return whether `step`, `size` and `checksum` are those of the committed `version`."""

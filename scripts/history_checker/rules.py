@@ -30,6 +30,11 @@ class Rule(enum.Enum):
     QUOTA_EXCEEDED = "A put took the live versions of its stream beyond max_bytes"
     INCOMPLETE_STEP = "find_complete_step returned a step that too few names had"
     STALE_STEP = "find_complete_step missed a higher step that was complete throughout the call"
+    RUN_ORDER = "Two calls got the same run, or a later call got an earlier run"
+    WRONG_FENCE = "A put of a replaced run committed, or one of the current run was fenced"
+    WRONG_RESUME_STEP = "begin_run returned an incomplete step, or rolled back a readable one"
+    ROLLBACK_ORDER = "A rollback event is missing, repeated or on the wrong side of a version"
+    ABANDONED_STEP = "complete_steps delivered an incomplete step, or withheld a complete one"
     UNCOMMITTED_VISIBLE = "A version is visible whose put failed or had not been called"
     DUPLICATE_COMMIT = "One put or sequence committed twice"
     VERSION_NUMBER_GAP = "A version number exceeds the number of puts that can have committed"
@@ -52,6 +57,10 @@ RULES_FOR_COMPLETE_HISTORIES = frozenset(
         Rule.QUOTA_EXCEEDED,
         Rule.INCOMPLETE_STEP,
         Rule.STALE_STEP,
+        Rule.WRONG_FENCE,
+        Rule.WRONG_RESUME_STEP,
+        Rule.ROLLBACK_ORDER,
+        Rule.ABANDONED_STEP,
         Rule.UNCOMMITTED_VISIBLE,
         Rule.VERSION_NUMBER_GAP,
         Rule.WRONG_SEQUENCE_ERROR,

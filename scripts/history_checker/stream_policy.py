@@ -22,6 +22,7 @@ class StreamPolicy:
     min_age_ns: int | None = None
     durability: str = "memory"
     max_bytes: int | None = None
+    keep_steps: int | None = None
 
 
 @dataclasses.dataclass(frozen=True)

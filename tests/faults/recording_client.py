@@ -139,7 +139,7 @@ class RecordingClient:
             self.client.close_stream(stream, timeout=self.timeout)
         return record
 
-    def start_put(self, name, step, method="bytes", has_sequence=False, lineage=None, tag=0):
+    def start_put(self, name, step, method="bytes", has_sequence=False, lineage=None, tag=0, run=0):
         """Return a function that completes the put.
 
         Until then, method "async" runs in the background, and "allocate" holds its filled memory.
@@ -147,9 +147,9 @@ class RecordingClient:
         payload = generate_payload(name, step, tag)
         labels = {"step": step} | describe_tag(tag)
         options = {"step": step, "attrs": labels, "timeout": self.timeout}
-        options |= {"sequence": step if has_sequence else None, "lineage": lineage}
+        options |= {"sequence": step if has_sequence else None, "lineage": lineage, "run": run}
         details = self._add_timeout({"method": method, "has_sequence": has_sequence})
-        details |= {"client": self._client_index, "layout": PUT_LAYOUTS[method]}
+        details |= {"client": self._client_index, "layout": PUT_LAYOUTS[method], "run": run}
         record = self.history.record_call("put", name=name, **labels, details=details)
         with self.history.record_error(record):
             wait_for_commit = self._submit_put(name, payload, method, options)
@@ -205,6 +205,12 @@ class RecordingClient:
             record["details"] |= {"ranges": ranges, "stream_closed": backlog.stream_closed}
         return record
 
+    def begin_run(self, stream, name_count):
+        with self._record("begin_run", {"name_count": name_count}, name=stream) as record:
+            run = self.client.begin_run(stream, name_count, self.timeout)
+            record["details"] |= {"run": run.id, "step": run.step}
+        return record
+
     def find_complete_step(self, pattern, name_count):
         with self._record("find_complete_step", {"name_count": name_count}, name=pattern) as record:
             step = self.client.find_complete_step(pattern, name_count, self.timeout)
@@ -226,11 +232,13 @@ class RecordingClient:
             self.client.retire(name, version, timeout=self.timeout)
         return record
 
-    def subscribe(self, patterns, group="", start="earliest", copy=True):
+    def subscribe(self, patterns, group="", start="earliest", copy=True, **options):
         """The record of a successful call also has the subscription's "handle"."""
-        details = {"patterns": patterns, "start": start}
+        details = {"patterns": patterns, "start": start, **options}
         with self._record("subscribe", details, group=group) as record:
-            handle = self.client.subscribe(patterns, group or None, start, copy, self.timeout)
+            handle = self.client.subscribe(
+                patterns, group or None, start, copy, self.timeout, **options
+            )
         return record | {"handle": handle} if record["result"] == "ok" else record
 
     def poll(self, subscription, timeout):
@@ -244,6 +252,10 @@ class RecordingClient:
                 record.update(describe_version(event.object) if event.object else {})
                 keys = "kind", "name", "version", "last_version"
                 record.update({key: getattr(event, key) for key in keys})
+                if event.kind == "rollback":
+                    record["details"]["step"] = event.step
+                elif event.object:
+                    record["details"]["run"] = event.object.run
         if event and event.object:
             self.verify_object(event.name, event.object)
         return record | {"event": event}

@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include "support/shard_state_driver.h"
+
+namespace rostrum {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+class ShardRunsTest : public testing::Test, protected ShardStateDriver {
+ protected:
+  ErrorCode ApplyRecord(const RunRecord& record) {
+    return Apply(ApplyRunRecordCommand{"s", map.epoch, record}).code();
+  }
+  ErrorCode PutInRun(const std::string& name, int64_t step, RunId run) {
+    CommitRequest request = MakeCommit(name);
+    request.metadata = {.step = step, .run = run};
+    return Apply(request).code();
+  }
+
+  const RunDefinition first_run_{.id = 1, .revision = 1, .name_count = 2};
+};
+
+TEST_F(ShardRunsTest, DelayedRecordRestoresNeitherARunNorAFloor) {
+  DeclareStream("s", {.until_consumed = {"g"}, .keep_steps = 1});
+  ApplyRecord({.revision = 1, .run = first_run_});
+  PutInRun("s/a", 1, 1);
+  const RunRecord delayed{.revision = 2, .run = first_run_, .floor = {2, 1}};
+  ApplyRecord(delayed);
+  ApplyRecord({.revision = 3, .run = first_run_, .is_fenced = true});
+  ApplyRecord(delayed);
+  AckVersions("s/a", "g", 1, 1);
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
+  EXPECT_EQ(PutInRun("s/a", 2, 1), ErrorCode::kFenced);
+}
+
+TEST_F(ShardRunsTest, FloorDoesNotApplyToALargerKeepSteps) {
+  DeclareStream("s", {.until_consumed = {"g"}, .keep_steps = 2});
+  ApplyRecord({.revision = 1, .run = first_run_, .floor = {2, 1}});
+  PutInRun("s/a", 1, 1);
+  AckVersions("s/a", "g", 1, 1);
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
+}
+
+TEST_F(ShardRunsTest, RecordOfADeletedStreamIsRefused) {
+  const ApplyRunRecordCommand delayed{"s", map.epoch, {.revision = 1, .run = first_run_}};
+  ASSERT_TRUE(Apply(delayed).ok());
+  DeleteStream("s");
+  EXPECT_EQ(Apply(delayed).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(PutInRun("s/a", 1, 0), ErrorCode::kOk);
+}
+
+TEST_F(ShardRunsTest, SnapshotKeepsRunsCountsAndLastSteps) {
+  ApplyRecord({.revision = 1, .run = first_run_});
+  PutInRun("s/a", 1, 1);
+  PutInRun("s/b", 1, 1);
+  RetireVersion("s/a", 1);
+  ShardState restored;
+  ShardSnapshotSource source(state);
+  while (const std::optional<Bytes> part = source.ReadNextPart()) {
+    ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored).ok());
+  }
+  EXPECT_THAT(restored.runs().GetStream("s").pending_steps, ElementsAre(Pair(1, 2)));
+  EXPECT_EQ(restored.catalog().steps().GetSteps("s").at(1).size(), 1);
+  EXPECT_EQ(ShardReader(restored).Read(LookupRequest{.name = "s/b"})->metadata.run, 1);
+  EXPECT_EQ(PutInRun("s/a", 1, 1), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(restored.ApplyEntry(log.back()), replies.back());
+}
+
+TEST_F(ShardRunsTest, LargeStepIsAssessedInSlicesAndLowerStepsAreOnlyCounted) {
+  constexpr uint64_t kNameCount = StepCounter::kSliceSize + 10;
+  for (const int64_t step : {1, 2}) {
+    for (uint64_t index = 0; index < kNameCount; ++index) {
+      PutVersion("s/a" + std::to_string(index), step);
+    }
+  }
+  CountStepsRequest request{.patterns = {"s/*"}, .limit = 8, .assessed_step_count = 1};
+  const StepCount readable{.readable_count = kNameCount};
+  EXPECT_TRUE(StepCounter(state, request).CountNextSlice());
+  EXPECT_THAT(CountSteps(request),
+              ElementsAre(Pair(2, readable), Pair(1, StepCount{.unassessed_count = kNameCount})));
+  request.patterns = {"s/a*"};
+  EXPECT_TRUE(StepCounter(state, request).CountNextSlice());
+  EXPECT_THAT(CountSteps(request), ElementsAre(Pair(2, readable), Pair(1, readable)));
+
+  DeleteStream("s");
+  PutVersion("s/a0", 1);
+  request.patterns = {"s/*"};
+  EXPECT_THAT(CountSteps(request), ElementsAre(Pair(1, StepCount{.readable_count = 1})));
+  FinishSweep();
+  EXPECT_THAT(CountSteps(request), ElementsAre(Pair(1, StepCount{.readable_count = 1})));
+}
+
+}  // namespace
+}  // namespace rostrum
