@@ -1,5 +1,6 @@
 """Times many ranks that ask for the newest complete step at once, over a large backlog."""
 
+import ctypes
 import multiprocessing
 import time
 from multiprocessing.queues import SimpleQueue
@@ -10,7 +11,7 @@ from local_space import create_argument_parser, create_local_space, report_value
 
 import rostrum
 
-ROUND_COUNT = 5
+ROUND_COUNT = 3
 ROUND_INTERVAL_SECONDS = 2
 
 
@@ -20,6 +21,7 @@ def run_rank(
     name: str,
     step_count: int,
     barrier: Barrier,
+    round_time: ctypes.c_double,
     results: "SimpleQueue[list[tuple[float, float]]]",
 ) -> None:
     """Put the steps of `name`, then report the start and end of each round's call."""
@@ -28,9 +30,11 @@ def run_rank(
         client.put(name, b"x", step=step)
     intervals = []
     for _ in range(ROUND_COUNT):
-        barrier.wait()
         # The barrier releases the ranks one by one, so they start at a common time instead.
-        time.sleep(ROUND_INTERVAL_SECONDS - time.monotonic() % ROUND_INTERVAL_SECONDS)
+        if barrier.wait() == 0:
+            round_time.value = time.monotonic() + ROUND_INTERVAL_SECONDS
+        barrier.wait()
+        time.sleep(max(0, round_time.value - time.monotonic()))
         start_time = time.monotonic()
         found_step = client.find_complete_step("field/*", barrier.parties, timeout=None)
         intervals.append((start_time, time.monotonic()))
@@ -48,10 +52,11 @@ def main() -> None:
         space.start()
         barrier = multiprocessing.Barrier(arguments.ranks)
         results: SimpleQueue[list[tuple[float, float]]] = multiprocessing.SimpleQueue()
+        round_time = multiprocessing.RawValue(ctypes.c_double)
         step_count = arguments.versions // arguments.ranks
         for rank in range(arguments.ranks):
             placement = space.path, f"n{rank % arguments.nodes}", f"field/{rank}"
-            options = (*placement, step_count, barrier, results)
+            options = (*placement, step_count, barrier, round_time, results)
             multiprocessing.Process(target=run_rank, args=options, daemon=True).start()
         rank_intervals = [results.get() for _ in range(arguments.ranks)]
         for intervals in zip(*rank_intervals, strict=True):

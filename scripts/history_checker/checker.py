@@ -5,7 +5,12 @@ from collections import Counter
 from collections.abc import Iterator
 
 from history_checker.backlog_checks import BacklogChecker
-from history_checker.listing_checks import check_complete_step, check_listed_names, expand_listings
+from history_checker.listing_checks import (
+    can_have_lost_step,
+    check_complete_step,
+    check_listed_names,
+    expand_listings,
+)
 from history_checker.loss_checks import LossChecker, find_outages
 from history_checker.name_history import NameHistory
 from history_checker.part_checks import check_parts
@@ -47,6 +52,7 @@ _RESULTS_BY_OPERATION = {
     "close_stream": _COMMON_RESULTS,
     "delete_stream": _COMMON_RESULTS,
 }
+_STEP_SEARCHES = ("find_complete_step", "begin_run")
 _NAME_OPERATIONS = ("put", "get", "stat", "list_entry", "ack", "retire", "poll")
 # Separates a hang from the scheduling delays of an overloaded host.
 _TIMEOUT_MARGIN_NS = 20_000_000_000
@@ -76,7 +82,8 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
 
     tolerance_ns = options.clock_tolerance_ns
     loss_checker = LossChecker(find_outages(records), index_subscribe_calls(records), tolerance_ns)
-    yield from loss_checker.check_directory_losses(records, options.tolerated_failures)
+    other_calls = (record for record in records if record.operation not in _STEP_SEARCHES)
+    yield from loss_checker.check_directory_losses(other_calls, options.tolerated_failures)
 
     records = [*records, *expand_listings(records), *expand_runs(records)]
     records = list(split_lifetimes(records, tolerance_ns))
@@ -86,6 +93,16 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
     for calls in group_records(records, lambda record: get_stream(record.name)).values():
         stream_histories = _build_name_histories(calls, options)
         yield from _check_stream(calls, stream_histories, loss_checker, tolerance_ns)
+        unexplained_searches = (
+            call
+            for call in calls
+            if call.operation in _STEP_SEARCHES
+            and call.result == "lost"
+            and not can_have_lost_step(call, stream_histories, loss_checker)
+        )
+        yield from loss_checker.check_directory_losses(
+            unexplained_searches, options.tolerated_failures
+        )
         run_checker = RunChecker(calls, stream_histories, loss_checker, tolerance_ns)
         yield from run_checker.check_runs()
         yield from run_checker.check_events(subscribe_calls)

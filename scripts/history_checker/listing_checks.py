@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from history_checker.loss_checks import LossChecker
 from history_checker.name_history import NameHistory
-from history_checker.records import Record, match_names
+from history_checker.records import NEVER, Record, match_names
 from history_checker.rules import Rule, Violation
 
 
@@ -49,6 +49,27 @@ def check_complete_step(
     )
     if steps := [step for step, count in name_counts.items() if count >= name_count]:
         yield Violation(Rule.STALE_STEP, call, explanation=f"Step {max(steps)} was complete.")
+
+
+def can_have_lost_step(
+    call: Record, histories: dict[str, NameHistory], loss_checker: LossChecker
+) -> bool:
+    """Return whether the search can have found a step that is complete only with a lost version."""
+    is_run = call.operation == "begin_run"  # It judges a step by the name_count of its run.
+    names = sorted(histories) if is_run else match_names(sorted(histories), call.name)
+    name_counts: Counter[int] = Counter()
+    lost_steps = set()
+    for history in map(histories.__getitem__, names):
+        for step in {put.step for put in history.puts}:
+            if _can_be_readable(history, step, call):
+                name_counts[step] += 1
+                if any(
+                    loss_checker.can_be_lost(history, version, call.call_ns, call.return_ns)
+                    for version in history.find_step_versions(step, call)
+                ):
+                    lost_steps.add(step)
+    name_count = 1 if is_run else call.details.get("name_count", NEVER)
+    return any(name_counts[step] >= name_count for step in lost_steps)
 
 
 def _can_be_readable(history: NameHistory, step: int, call: Record) -> bool:

@@ -1,6 +1,7 @@
 #include "directory/shard.h"
 
 #include "base/scope_exit.h"
+#include "directory/runs/state/run_problems.h"
 #include "directory/state/shard_snapshot.h"
 
 namespace rostrum {
@@ -134,6 +135,7 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
         status->divergent_voters.push_back(voter);
       }
     }
+    if (leader_) status->problems = ListRunProblems(*state_, leader_->context().GetLogTime());
     status->usage = {state_->catalog().memory_bytes() + state_->lineage().memory_bytes(),
                      snapshot_count_, is_taking_snapshot_};
   }

@@ -225,6 +225,7 @@ struct ShardStatus {
   std::map<NodeId, uint64_t> draining_replica_counts;  // Omits the nodes that have none left.
   ShardUsage usage;
   std::map<std::string, RecipeStatus> recipes;
+  std::vector<std::string> problems;     // Other shards can report the same ones.
   std::vector<NodeId> divergent_voters;  // Their last state checksum differed from the leader's.
 };
 

@@ -87,6 +87,8 @@ struct SyncRunRecordReply {
   Duration log_time{};
   PendingSteps pending_steps;             // The lowest kMaxStepCount above `start_after_step`.
   std::optional<RunRecord> newer_record;  // Set if the shard has a higher revision.
+  bool has_versions = false;
+  bool is_derived = false;  // A version has had the sequence of an event.
 };
 
 // Returns once the shard has applied `record` or a newer one, and finished its rollback.

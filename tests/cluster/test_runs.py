@@ -158,6 +158,7 @@ def test_unreachable_holders_are_reported_as_a_loss_not_as_no_step(start_cluster
     client.put("field/0", b"", step=1)
     (holder,) = cluster.get_holders(cluster.connect("n4").put("field/1", b"", step=1))
     holder.freeze()
+    holder.wait_for_state("dead")
     with pytest.raises(rostrum.LostError, match="step 1"):
         client.find_complete_step("field/*", 2)
     with pytest.raises(rostrum.LostError, match="step 1"):
@@ -343,3 +344,60 @@ def test_commands(shared_cluster, stream):
     lines = run_cli("subscribe", f"{stream}/*", "--complete-steps", "--json").stdout.splitlines()
     events = [(event["kind"], event["step"], event.get("run")) for event in map(json.loads, lines)]
     assert events == [("data", 5, 1), ("incomplete", 6, None)]
+
+
+def test_version_without_a_step_prevents_a_first_start(shared_cluster, stream):
+    client = shared_cluster.connect()
+    client.put(f"{stream}/0", b"")
+    with pytest.raises(rostrum.RetiredError, match="versions without a run"):
+        client.begin_run(stream, 1)
+
+
+def test_derived_stream_takes_no_run(shared_cluster, stream):
+    client = shared_cluster.connect()
+    put_step(client, stream, 1, run=client.begin_run(stream, 2).id)
+    with client.subscribe(f"{stream}/0") as subscription:
+        sequence = subscription.poll(30).sequence
+    with pytest.raises(rostrum.InvalidArgumentError, match="sequence of an event"):
+        client.put(f"{stream}/1", b"", step=2, run=1, sequence=sequence)
+    put_step(client, f"{stream}_output", 1, ranks=[0], sequence=sequence)
+    with pytest.raises(rostrum.InvalidArgumentError, match="sequences of events"):
+        client.begin_run(f"{stream}_output", 1)
+    put_step(client, f"{stream}_output", 1, ranks=[1], sequence=sequence)
+
+
+def test_status_names_runs_that_make_no_progress(start_cluster):
+    cluster = start_cluster(3)
+    client = cluster.connect()
+    client.create_stream("without_run", keep_steps=1)
+    client.begin_run("miscounted", 2)
+    for step in range(110):
+        client.put("without_run/0", b"", step=step)
+        client.put("miscounted/0", b"", step=step, run=1)
+    client.put("fenced", b"", step=1, run=client.begin_run("fenced", 1).id)
+    client.retire("fenced", 1)
+    with pytest.raises(rostrum.RetiredError):
+        client.begin_run("fenced", 1)
+    causes = ['"without_run" retains', '"miscounted" has over', '"fenced" refuses puts']
+    cluster.wait_for_status(
+        lambda status: all(" ".join(status["problems"]).count(cause) == 1 for cause in causes)
+    )
+    client.begin_run("without_run", 1)
+    client.begin_run("miscounted", 1)
+    client.delete_stream("fenced")
+    cluster.wait_for_status(lambda status: not status["problems"])
+
+
+def test_transfer_to_a_complete_steps_subscriber_starts_with_the_put(start_cluster):
+    cluster = start_cluster(3)
+    client = cluster.connect("n0")
+    client.create_stream("field", tolerated_failures=0)
+    client.begin_run("field", 2)
+    subscriptions = [
+        node.connect().subscribe("field/*", complete_steps=True) for node in cluster.nodes
+    ]
+    client.put("field/0", os.urandom(5_000_000), step=1, run=1)
+    cluster.wait_for_status(
+        lambda status: all(node["ram_used_bytes"] >= 5_000_000 for node in status["nodes"])
+    )
+    assert [subscription.poll(0) for subscription in subscriptions] == [None] * 3

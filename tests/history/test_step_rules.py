@@ -144,3 +144,13 @@ def test_listing_omits_retired_and_deleted_names():
     assert not history.check()
     list_names(history, [("s/b", 2)])
     assert history.check(is_complete=False) == {Rule.DELETION_UNDONE}
+
+
+@pytest.mark.parametrize(("name_count", "rules"), [(2, set()), (3, {Rule.UNJUSTIFIED_LOSS})])
+def test_loss_of_the_complete_steps_depends_on_the_protection_of_the_stream(name_count, rules):
+    history = create_two_names(tolerated_failures=0)
+    fault = history.fail_domains("r0")
+    find_complete_step(history, None, name_count).result = "lost"
+    assert history.check() == rules
+    fault.details["domains"] = []
+    assert history.check() == {Rule.UNJUSTIFIED_LOSS}

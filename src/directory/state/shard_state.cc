@@ -112,7 +112,7 @@ Result<CommitReply> ShardState::RepeatDecision(const PutHistory::Row& put,
 
 Status ShardState::CheckSequenceAndStream(const CommitRequest& request,
                                           std::optional<NameId> name) const {
-  ROSTRUM_RETURN_IF_ERROR(runs_.CheckCommit(request.object.name, name, request.metadata));
+  ROSTRUM_RETURN_IF_ERROR(runs_.CheckCommit(request, name));
   if (request.sequence && name) {
     ROSTRUM_RETURN_IF_ERROR(CheckSequence(catalog_.GetName(*name), request, rules_));
   }
@@ -199,7 +199,7 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
                         .commit_time = time_});
   }
   replicas_.AddVersion(id);
-  runs_.CountCommit(id);
+  runs_.CountCommit(request, id);
   retention_.ScheduleAgeCheck(id);
   effects_.has_new_version = true;
   CommitReply reply = MakeCommitReply(id);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/units.h"
 #include "cluster/broadcaster.h"
@@ -176,6 +177,7 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
   co_await shards.Wait();
   status.controller =
       SummarizeGroup(view, kControllerGroup, controller.GetValue(), status.problems);
+  std::set<std::string> shard_problems;
   for (const Result<ShardStatus>& shard : shards.GetValue()) {
     status.shards.push_back(
         SummarizeGroup(view, static_cast<GroupId>(status.shards.size()), shard, status.problems));
@@ -188,9 +190,11 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
           status.shards.size() - 1, view.map().GetNodeName(voter), status.shards.back().leader));
     }
     AddStreamStatuses(*shard, status.streams);
+    shard_problems.insert(shard->problems.begin(), shard->problems.end());
     for (const auto& [name, recipe] : shard->recipes) status.recipes[name].MergeShard(recipe);
   }
   AddProblems(status, view, rejoined_nodes);
+  status.problems.insert(status.problems.end(), shard_problems.begin(), shard_problems.end());
   co_return status;
 }
 

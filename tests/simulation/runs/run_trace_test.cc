@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "directory/state/retention.h"
 #include "simulation/runs/run_fixture.h"
 
 namespace rostrum {
@@ -55,6 +56,7 @@ TEST_F(RunTraceTest, StepThatWasNeverReadableStillPreventsAFirstStart) {
 TEST_F(RunTraceTest, CountsOfAnEarlierRunCompleteNoStep) {
   ASSERT_TRUE(BeginRun().ok());
   ASSERT_EQ(Put(0, 1, 1), ErrorCode::kOk);
+  RetireStep(0, 1);  // The rollback does not visit it.
   ASSERT_TRUE(BeginRun().ok());
   ASSERT_EQ(Put(1, 1, 2), ErrorCode::kOk);
   loop.RunFor(1s);
@@ -173,6 +175,25 @@ TEST_F(RunTraceTest, EachRollbackArrivesOnceWithoutAnyVersion) {
               ElementsAre(Pair(EventKind::kRollback, 7), Pair(EventKind::kRollback, 9)));
   subscriber.SubscribeOn(2);
   EXPECT_THAT(TakeEvents(subscriber), ElementsAre());
+}
+
+TEST_F(RunTraceTest, ShardThatLagsBehindARollbackDelaysTheCallAndSendsNoEvent) {
+  ASSERT_TRUE(BeginRun(4).ok());
+  // Rank 1's shard needs several log entries for the rollback, and the others need one.
+  for (size_t step = 1; step <= 4 * Retention::kMaxRetirementCount; ++step) {
+    ASSERT_EQ(Put(1, step, 1), ErrorCode::kOk);
+  }
+  RunSubscriber subscriber(*this, /*complete_steps=*/false);
+  const Future<Result<std::optional<rostrum::Run>>> run(loop);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(StartCall(MakeBeginRun()), run));
+  while (!run.IsReady()) subscriber.PollOnce(1ms);
+  EXPECT_EQ(StatStep(1, 1).code(), ErrorCode::kRetired);
+  subscriber.PollUntilIdle();
+  const auto kind = &session::EventReply::kind;
+  const auto rollback = std::ranges::find(subscriber.events, EventKind::kRollback, kind);
+  ASSERT_NE(rollback, subscriber.events.end());
+  EXPECT_EQ(std::ranges::count(rollback, subscriber.events.end(), EventKind::kData, kind), 0);
 }
 
 TEST_F(RunTraceTest, QueuedEventsAreFetchedAgainAfterARollback) {

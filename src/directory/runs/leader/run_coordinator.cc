@@ -22,9 +22,17 @@ void AddCompleteSteps(std::vector<int64_t> steps, RunRecord& record) {
   record.completed_steps = std::move(steps);
 }
 
+Status CheckNotDerived(const std::string& stream, const std::vector<SyncRunRecordReply>& replies) {
+  if (std::ranges::none_of(replies, &SyncRunRecordReply::is_derived)) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "stream {:?} takes no run, because its puts have the sequences of events; a "
+                   "rollback would lose outputs whose inputs were acknowledged",
+                   stream);
+}
+
 // Fails if a first start would discard a stream that had progress.
 Status CheckFirstStart(const BeginRunRequest& request, const RunRecord& record,
-                       const StepSearch::ResumeStep& found) {
+                       const StepSearch::ResumeStep& found, bool has_versions) {
   constexpr std::string_view kRemedy =
       "Nothing was retired. To start again, delete the stream or roll it back to before its first "
       "step";
@@ -39,7 +47,7 @@ Status CheckFirstStart(const BeginRunRequest& request, const RunRecord& record,
                      "keep_steps prevents that. {}",
                      request.stream, record.newest_complete_step.value(), kRemedy);
   }
-  if (record.run.id == 0 && found.has_versions) {
+  if (record.run.id == 0 && has_versions) {
     return MakeError(ErrorCode::kRetired,
                      "stream {:?} has versions without a run, but no step that name_count={} names "
                      "still have. {}",
@@ -169,7 +177,11 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
   ROSTRUM_CO_RETURN_IF_ERROR(found);
   RunRecord record = current;
   record.is_fenced = false;
-  const Status refusal = found->step ? Status() : CheckFirstStart(request, current, *found);
+  const bool has_versions =
+      std::ranges::any_of(transaction.replies, &SyncRunRecordReply::has_versions);
+  Status refusal = CheckNotDerived(request.stream, transaction.replies);
+  if (refusal.ok() && !found->step)
+    refusal = CheckFirstStart(request, current, *found, has_versions);
   if (!refusal.ok()) {
     // A stream that still has no run accepts puts again.
     if (current.run.id == 0) ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
@@ -178,7 +190,7 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
 
   const Revision revision = current.revision + 1;
   record.run = {current.run.id + 1, revision, request.token, request.name_count, found->step};
-  if (current.run.id != 0 || found->has_versions) {
+  if (current.run.id != 0 || has_versions) {
     ++record.rollback_count;
     record.rollback = {revision, MakeStreamPatterns(request.stream), found->step};
     for (const SyncRunRecordReply& reply : transaction.replies) {

@@ -37,7 +37,10 @@ Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest
   }
 
   const StreamRuns& runs = table.GetStream(request.stream);
-  SyncRunRecordReply reply{.log_time = context_.state().time()};
+  SyncRunRecordReply reply{
+      .log_time = context_.state().time(),
+      .has_versions = context_.state().catalog().CountVersions(request.stream) > 0,
+      .is_derived = runs.is_derived};
   if (runs.record.revision > request.record.revision) reply.newer_record = runs.record;
   for (auto entry = runs.pending_steps.upper_bound(request.start_after_step);
        entry != runs.pending_steps.end() &&

@@ -88,7 +88,7 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
                         "returned before the timeout",
                         outcome->step.value(), query.patterns.front());
   }
-  co_return ResumeStep{outcome->step, outcome->skipped_step, outcome->has_versions};
+  co_return ResumeStep{outcome->step, outcome->skipped_step};
 }
 
 Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
@@ -104,7 +104,6 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
     const Result<StepCounts> totals = co_await CountSteps(request, max_step);
     ROSTRUM_CO_RETURN_IF_ERROR(totals);
     request.limit = std::min(4 * request.limit, kMaxPageSize);
-    outcome.has_versions |= !totals->empty();
 
     for (const auto& [step, total] : *totals) {
       const bool has_run = query.uses_run_name_counts && total.run_name_count != 0;

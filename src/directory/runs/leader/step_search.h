@@ -21,7 +21,6 @@ class StepSearch {
   struct ResumeStep {
     std::optional<int64_t> step;       // The newest one that can be read, or regenerated.
     std::optional<int64_t> lost_step;  // The newest higher one that is complete with lost versions.
-    bool has_versions = false;         // Some live version has a step.
   };
 
   struct Floor {
@@ -54,8 +53,7 @@ class StepSearch {
     std::optional<int64_t> step;
     bool is_decided = true;
     std::optional<int64_t> skipped_step;  // The newest that has enough versions, but is unusable.
-    bool has_versions = false;
-    bool has_raced_retention = false;  // A candidate retired between two requests.
+    bool has_raced_retention = false;     // A candidate retired between two requests.
   };
 
   using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.

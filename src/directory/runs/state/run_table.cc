@@ -9,6 +9,8 @@
 namespace rostrum {
 namespace {
 
+bool IsDerived(const CommitRequest& request) { return request.sequence_source.id != 0; }
+
 Status CheckFence(const RunRecord& record, const std::string& name, RunId run) {
   const std::string_view stream = GetStreamName(name);
   if (run == record.run.id) {
@@ -86,6 +88,7 @@ Result<EmptyReply> RunTable::Apply(const ApplyRunRecordCommand& command) {
     steps.erase(steps.lower_bound(record.run.resume_step.value_or(kMinStep)), steps.end());
   }
   runs.record = record;
+  runs.record_time = time_;
   DecidePendingSteps(command.stream, runs);
   return EmptyReply{};
 }
@@ -113,12 +116,19 @@ void RunTable::DecidePendingSteps(const std::string& stream, StreamRuns& runs) c
   }
 }
 
-Status RunTable::CheckCommit(const std::string& name, std::optional<NameId> name_id,
-                             const VersionMetadata& metadata) const {
+Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId> name_id) const {
+  const std::string& name = request.object.name;
+  const VersionMetadata& metadata = request.metadata;
   const RunRecord& record = GetStream(name).record;
   ROSTRUM_RETURN_IF_ERROR(CheckFence(record, name, metadata.run));
   const RunDefinition& run = record.run;
   if (run.id == 0) return {};
+  if (IsDerived(request)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the put of {:?} in run {} has the sequence of an event; a rollback would "
+                     "lose this output after its input was acknowledged",
+                     name, run.id);
+  }
   if (metadata.step.value_or(kMinStep) == kMinStep) {
     return MakeError(ErrorCode::kInvalidArgument, "the put of {:?} in run {} needs a step", name,
                      run.id);
@@ -134,11 +144,15 @@ Status RunTable::CheckCommit(const std::string& name, std::optional<NameId> name
                           "its last step in", run.id);
 }
 
-void RunTable::CountCommit(VersionId id) {
+void RunTable::CountCommit(const CommitRequest& request, VersionId id) {
+  const std::string_view stream = GetStreamName(request.object.name);
+  if (IsDerived(request) && !GetStream(stream).is_derived)
+    streams_[std::string(stream)].is_derived = true;
   const VersionRow& row = catalog_.GetVersion(id);
-  const auto entry = streams_.find(GetStreamName(catalog_.GetName(row.name).name()));
+  const auto entry = streams_.find(stream);
   if (entry == streams_.end() || row.step_state == StepState::kAbsent) return;
   const RunRecord& record = entry->second.record;
+  if (record.revision == 0) return;
   catalog_.GetMutableName(row.name).details.GetMutableValue().record_revision = record.revision;
   if (record.run.id != 0 && row.step > record.newest_complete_step) {
     ++entry->second.pending_steps[row.step];

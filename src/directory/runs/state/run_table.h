@@ -12,6 +12,7 @@
 #include "directory/state/catalog.h"
 #include "directory/subscription/event_source.h"
 #include "protocol/cluster_map.h"
+#include "protocol/directory_messages.h"
 #include "protocol/run_messages.h"
 
 namespace rostrum {
@@ -29,6 +30,8 @@ struct StreamRuns {
   std::vector<Rollback> rollbacks;  // Oldest first.
   PendingSteps pending_steps;
   std::set<int64_t> incomplete_steps;  // Below the newest complete step, and with live versions.
+  Duration record_time{};              // The log time at which `record` took effect.
+  bool is_derived = false;             // A version has had the sequence of an event.
 };
 
 // The replicated state of runs on one shard: the fence, the step counts and the rollbacks.
@@ -42,7 +45,7 @@ class RunTable {
   RunTable(const Duration& time, const ClusterMap& map, Catalog& catalog)
       : time_(time), map_(map), catalog_(catalog) {}
 
-  // Has the streams that have had a run or a rollback.
+  // Has the streams that have had a run, a rollback or the sequence of an event.
   const StreamMap& streams() const { return streams_; }
   // `name` is an object name, a pattern or a stream.
   const StreamRuns& GetStream(std::string_view name) const;
@@ -52,9 +55,8 @@ class RunTable {
   void DeleteStream(const std::string& stream) { streams_.erase(stream); }
 
   // Checks a put's run and step. An error is final for the put.
-  Status CheckCommit(const std::string& name, std::optional<NameId> name_id,
-                     const VersionMetadata& metadata) const;
-  void CountCommit(VersionId id);
+  Status CheckCommit(const CommitRequest& request, std::optional<NameId> name_id) const;
+  void CountCommit(const CommitRequest& request, VersionId id);
   // Call before a rollback retires the version.
   void CountRollback(VersionId id);
 
