@@ -87,8 +87,8 @@ void EventStream::Unsubscribe() {
 Result<std::optional<Event>> EventStream::Poll(CallContext& call) {
   uint32_t failure_count = 0;
   while (!HasEnded()) {
+    Status status = events_.empty() && rollbacks_.empty() ? ReceiveEvents(call) : Status();
     if (events_.empty() && !rollbacks_.empty()) return std::optional(TakeRollbackEvent());
-    Status status = events_.empty() ? ReceiveEvents(call) : Status();
     Result<std::optional<Event>> event = TakeLoadedEvent(call);
     if (!event.ok() || *event) return event;
     if (!events_.empty()) status = ReceiveBesideStalledEvents(call);

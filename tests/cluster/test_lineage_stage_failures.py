@@ -73,6 +73,23 @@ def test_versions_await_the_workers_of_a_restarted_stage(start_space, start_stag
     cluster.wait_for_status(lambda status: RECIPE not in str(status["problems"]))
 
 
+def test_run_resumes_from_a_step_that_awaits_a_worker(start_space, start_stage):
+    cluster = start_space()
+    stage = start_stage(cluster)
+    client = cluster.connect("n0")
+    client.create_stream("output", keep_steps=1)
+    client.put("output/0", b"replicated", step=0)
+    stage.put_dependents(stage.connect_producer("n5"), 5)
+    cluster.nodes[5].kill()
+    stage.kill_workers()
+    cluster.nodes[5].wait_for_state("dead")
+
+    assert client.find_complete_step("output/*", 1) == 5
+    assert client.begin_run("output", 1) == rostrum.Run(1, 5)
+    stage.start_worker("n3")  # Its regenerations need no run.
+    stage.check_output(client.get("output/0", step=5))
+
+
 def test_version_is_lost_after_the_worker_timeout_and_returns_with_a_worker(
     start_space, start_stage
 ):

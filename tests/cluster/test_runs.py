@@ -252,6 +252,30 @@ def test_rollback_event_separates_the_versions_of_two_attempts(shared_cluster, s
         assert [event.kind for event in poll_events(later, 2)] == ["retired", "data"]
 
 
+def test_every_member_receives_the_rollback_and_keeps_its_names(shared_cluster, stream):
+    client = shared_cluster.connect()
+    members = [node.connect().subscribe(f"{stream}/*", group="g") for node in shared_cluster.nodes]
+    events = [[] for _ in members]
+
+    def has_received(count):
+        for member, received in zip(members, events, strict=True):
+            received += iter(lambda member=member: member.poll(0.05), None)
+        return sum(map(len, events)) >= count
+
+    put_step(client, stream, 1, ranks=range(12), run=client.begin_run(stream, 12).id)
+    wait_until(lambda: has_received(12))
+    put_step(client, stream, 2, ranks=range(12), run=client.begin_run(stream, 12).id)
+    wait_until(lambda: has_received(27))
+    for member, received in zip(members, events, strict=True):
+        member.close()
+        index = [event.kind for event in received].index("rollback")
+        before, after = received[:index], received[index + 1 :]
+        assert {(event.name, event.step + 1) for event in before} == {
+            (event.name, event.step) for event in after
+        }
+    assert sum(map(len, events)) == 27
+
+
 def test_failover_neither_drops_nor_repeats_a_rollback(start_cluster):
     cluster = start_cluster(5)
     client = cluster.connect("n0")

@@ -177,7 +177,7 @@ TEST_F(RunTraceTest, EachRollbackArrivesOnceWithoutAnyVersion) {
   EXPECT_THAT(TakeEvents(subscriber), ElementsAre());
 }
 
-TEST_F(RunTraceTest, ShardThatLagsBehindARollbackDelaysTheCallAndSendsNoEvent) {
+TEST_F(RunTraceTest, BeginRunReturnsAfterTheSlowestShardsRollback) {
   ASSERT_TRUE(BeginRun(4).ok());
   // Rank 1's shard needs several log entries for the rollback, and the others need one.
   for (size_t step = 1; step <= 4 * Retention::kMaxRetirementCount; ++step) {
