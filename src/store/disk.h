@@ -43,7 +43,7 @@ class Disk {
   virtual std::optional<WriteLimit> ReadWriteLimit() { return std::nullopt; }
 
   // Writes, syncs and reads back a temporary file. Fails with kBackpressure if there is no space,
-  // descriptor or memory for that, which says nothing about the disk.
+  // and with kCancelled if the process is short of descriptors or memory.
   virtual Status Probe() = 0;
   // This and Read fail with kCorruption if the file does not exist.
   virtual Status CheckFileExists(SpillFileId file) = 0;

@@ -36,7 +36,9 @@ Task<> DiskMonitor::RunProbes() {
   for (uint64_t error_count = 0;;) {
     co_await Sleep(loop_, error_count == 0 ? kProbeInterval : kRetryInterval);
     const Status status = co_await queue_.Run(probe);
+    if (status.code() == ErrorCode::kCancelled) continue;
     if (status.ok() || status.code() == ErrorCode::kBackpressure) {
+      space_shortage_ = status;
       error_count = 0;
       RecordFailure({});
       co_await CheckFiles();

@@ -15,6 +15,8 @@ class DiskMonitor {
 
   // An error while the disk hangs, or fails writes, syncs or reads. A full disk has not failed.
   const Status& failure() const { return space_.disk_failure(); }
+  // An error while the filesystem or the quota has no space for the probe.
+  const Status& space_shortage() const { return space_shortage_; }
   // Increases when the disk fails or recovers, and when another spill file is found missing or
   // unreadable. Any copy on the disk may be affected then.
   uint64_t change_count() const { return change_count_; }
@@ -31,6 +33,7 @@ class DiskMonitor {
   EventLoop& loop_;
   DiskQueue& queue_;
   DiskSpace& space_;
+  Status space_shortage_;
   uint64_t change_count_ = 0;
   Notifier changed_;
   TaskGroup tasks_;

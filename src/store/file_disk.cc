@@ -78,9 +78,9 @@ class FileDisk final : public Disk {
   Status Probe() override {
     const std::string path = directory_ / "probe";
     const auto make_error = [&](std::string_view operation) {
-      const bool is_shortage = IsResourceShortage(errno) || errno == ENOSPC || errno == EDQUOT;
-      return Status(is_shortage ? ErrorCode::kBackpressure : ErrorCode::kIoError,
-                    MakeSystemError(fmt::format("{} {}", operation, path)).message());
+      ErrorCode code = IsResourceShortage(errno) ? ErrorCode::kCancelled : ErrorCode::kIoError;
+      if (errno == ENOSPC || errno == EDQUOT) code = ErrorCode::kBackpressure;
+      return Status(code, MakeSystemError(fmt::format("{} {}", operation, path)).message());
     };
     const FileDescriptor file(
         open(path.c_str(), O_RDWR | O_CREAT | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));

@@ -260,13 +260,15 @@ class TieredStore final : public Store {
   LoadReport GetLoad() const override { return capacity_.GetLoad(); }
 
   NodeUsage GetUsage() const override {
+    std::string disk_error = space_.DescribeError();
+    if (disk_error.empty()) disk_error = monitor_.space_shortage().message();
     return {.ram_capacity_bytes = arena_->GetCapacity(),
             .ram_used_bytes = arena_->GetCapacity() - arena_->GetFreeBytes(),
             .disk_capacity_bytes = space_.capacity(),
             .disk_used_bytes = space_.used_bytes(),
             .disk_written_bytes = disk_.written_bytes(),
             .disk_read_bytes = disk_.read_bytes(),
-            .disk_error = space_.DescribeError()};
+            .disk_error = std::move(disk_error)};
   }
 
  private:

@@ -58,7 +58,10 @@ DomainList ListCoveredDomains(const ReplicaList& replicas, const ClusterMap& map
                               Durability durability, bool ReplicaPermissions::*permission) {
   DomainList domains;
   for (const Replica& replica : replicas) {
-    if (replica.durability < durability || !(GetPermissions(replica, map).*permission)) continue;
+    const bool is_durable =
+        replica.durability == Durability::kDisk && replica.condition == CopyCondition::kIntact;
+    if (durability == Durability::kDisk && !is_durable) continue;
+    if (!(GetPermissions(replica, map).*permission)) continue;
     const DomainId domain = map.FindNode(replica.node)->domain;
     if (std::ranges::count(domains, domain) == 0) domains.push_back(domain);
   }

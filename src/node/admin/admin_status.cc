@@ -74,12 +74,17 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
         fmt::format("node {:?}, which reports this status, cannot reach most other nodes",
                     view.map().GetNodeName(view.local_node())));
   }
+  // Dead nodes accumulate, and must not push the other problems out of a truncated report.
+  constexpr size_t kLeadingDeathCount = 4;
+  size_t death_count = 0;
   std::vector<std::string> deaths;
   for (const NodeStatus& node : status.nodes) {
     const std::string fault = DescribeNodeFault(node, view.settings());
     if (fault.empty()) continue;
     std::vector<std::string>& problems =
-        node.entry.state == NodeState::kDead ? deaths : status.problems;
+        node.entry.state == NodeState::kDead && ++death_count > kLeadingDeathCount
+            ? deaths
+            : status.problems;
     problems.push_back(fmt::format("node {:?} on host {:?} {}", node.entry.contact.name,
                                    node.entry.contact.host, fault));
   }
@@ -97,7 +102,6 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   AddRecipeProblems(status, view.settings());
   AssessFaultTolerance(status, view);
   AddRecoveryProblems(status);
-  // Dead nodes accumulate, and must not push the other problems out of a truncated report.
   status.problems.insert(status.problems.end(), deaths.begin(), deaths.end());
 }
 
