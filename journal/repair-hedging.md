@@ -39,3 +39,10 @@ next transfer.
 
 A hedge changes the target, so it does nothing for a version whose only source is slow. We have not repeated the run on
 separate machines, and its slow transfers were never traced, so the gain there is a prediction.
+
+## One chunk is no evidence
+
+In 1 of 100 seeds the repair took 26.7 s: a slow attempt completed a chunk just after the hedge had started, and the fast
+hedge was cancelled. Waiting only for the hedge's first chunk did not help. The comparison now waits until either attempt has
+received two chunks. The worst of 100 seeds is 16.5 s, and the median is unchanged at 8.8 s. A slow source now takes 1.14
+instead of 1.05 times its limit; the test's objects have only two chunks, so that is the most that one more chunk can cost.

@@ -50,6 +50,8 @@ Task<> RepairRace::CancelSlowerAttempt() {
     const Result<uint64_t> second_bytes = co_await FetchReceivedBytes(second);
     const Result<uint64_t> first_bytes = co_await FetchReceivedBytes(first);
     if (!first_bytes.ok() || !second_bytes.ok() || targets_.size() < 2) continue;
+    // Progress counts whole chunks, so one chunk of each does not show which is faster.
+    if (*second_bytes <= chunk_size_ && *first_bytes <= head_start_bytes + chunk_size_) continue;
     // The attempt that has received the larger fraction of what it lacked will finish first.
     const double first_fraction =
         static_cast<double>(SubtractSaturating(*first_bytes, head_start_bytes)) /
