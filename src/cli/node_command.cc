@@ -158,6 +158,10 @@ void AddNodeCommand(CLI::App& app) {
       ->type_name("HOST:PORT,...")
       ->delimiter(',')
       ->take_all();
+  command
+      .add_option("--nodes-per-host", arguments->options.nodes_per_host,
+                  "Nodes that share this one's memory limit (default: 1)")
+      ->check(CLI::PositiveNumber);
   command.add_flag("--log-to-space", arguments->log_to_space,
                    "Log to a file of bounded size in the space directory");
   command.add_flag("--wait-for-space", arguments->waits_for_space,

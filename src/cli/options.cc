@@ -31,7 +31,7 @@ void AddSharedNodeOptions(CLI::App& command, NodeOptions& options) {
   AddSizeOption(command, "--disk", options.disk_bytes,
                 "Disk tier per node (default: half of the free space)");
   command.add_option("--max-copies", options.max_copy_count,
-                     "Object copies per node (default: 2 million, or one per KiB of --ram)");
+                     "Object copies per node (default: derived from the memory limit)");
   command
       .add_option("--data-dir", options.data_directory,
                   "Directory on a local disk (default: /var/tmp/rostrum-UID)")

@@ -26,6 +26,7 @@ Json ConvertNode(const NodeStatus& node) {
           {"disk_written_bytes", usage.disk_written_bytes},
           {"disk_read_bytes", usage.disk_read_bytes},
           {"cpu_seconds", ToSeconds(usage.cpu_time)},
+          {"limits", node.usage.limits},
           {"disk_error", usage.disk_error}};
 }
 

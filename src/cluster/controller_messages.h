@@ -40,6 +40,7 @@ struct JoinRequest {
   NodeContact contact;
   ProcessId process{};
   Incarnation previous_incarnation{};
+  uint64_t directory_memory_bytes = 0;  // See NodeEntry.
 };
 
 struct StreamChangeRequest {

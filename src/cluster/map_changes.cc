@@ -83,7 +83,8 @@ Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
                  .tolerated_failures = settings.tolerated_failures,
                  .failure_domain = *domain};
   for (const NodeDescription& node : nodes)
-    ROSTRUM_RETURN_IF_ERROR(JoinNode(map, {node.contact, node.process}));
+    ROSTRUM_RETURN_IF_ERROR(
+        JoinNode(map, {node.contact, node.process, {}, node.directory_memory_bytes}));
   map.shards.resize(
       settings.shard_count.value_or(std::clamp(DivideRoundingUp(nodes.size(), kNodesPerShard),
                                                kMinDefaultShardCount, kMaxDefaultShardCount)));
@@ -113,7 +114,8 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request) {
                                 .domain = DomainId{HashText(domain_name)},
                                 .incarnation = GetSuccessor(current),
                                 .process = request.process,
-                                .join_epoch = map.epoch};
+                                .join_epoch = map.epoch,
+                                .directory_memory_bytes = request.directory_memory_bytes};
   return {};
 }
 

@@ -30,7 +30,8 @@ class MembershipImpl final : public Membership {
         view_(loop_, rpc.local_node(), options_.settings),
         leaders_(rpc, view_),
         discovery_(rpc, seeds, view_,
-                   {options_.contact, process_, !options_.stored_groups.empty()}),
+                   {options_.contact, process_, !options_.stored_groups.empty(),
+                    options_.directory_memory_bytes}),
         gossip_(rpc, view_, discovery_, options_.publish_snapshot),
         initializer_(rpc, seeds, view_, discovery_) {
     tasks_.Spawn(MaintainMembership());
@@ -144,7 +145,9 @@ Task<Status> MembershipImpl::Join() {
 
 Task<Status> MembershipImpl::TryJoin() {
   ROSTRUM_CO_RETURN_IF_ERROR(CheckFeatureLevel("the space", view_.map().feature_level));
-  JoinRequest request{options_.contact, process_};
+  JoinRequest request{.contact = options_.contact,
+                      .process = process_,
+                      .directory_memory_bytes = options_.directory_memory_bytes};
   if (const NodeEntry* entry = view_.map().FindNode(rpc_.local_node())) {
     request.previous_incarnation = entry->incarnation;
     // The controller checks this too, but is unreachable if the other process leads it.

@@ -20,6 +20,7 @@ struct MembershipOptions {
   // The controller refuses this process for good, for example because a running process has its
   // name. The process should exit with the status, which is ok after a drain.
   std::function<void(Status)> on_join_refused;
+  uint64_t directory_memory_bytes = 0;  // See NodeEntry.
 };
 
 // Keeps this node a member of its space, and its ClusterSnapshot current: it discovers other nodes,

@@ -78,7 +78,8 @@ struct ProbeRequest {
 struct NodeDescription {
   NodeContact contact;
   ProcessId process{};
-  bool is_initialized = false;  // It has a cluster map or a consensus log.
+  bool is_initialized = false;          // It has a cluster map or a consensus log.
+  uint64_t directory_memory_bytes = 0;  // See NodeEntry.
 };
 
 struct DescribeReply {

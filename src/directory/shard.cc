@@ -136,8 +136,8 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
       }
     }
     if (leader_) status->problems = ListRunProblems(*state_, leader_->context().GetLogTime());
-    status->usage = {state_->catalog().memory_bytes() + state_->lineage().memory_bytes(),
-                     snapshot_count_, is_taking_snapshot_};
+    status->usage = {state_->GetMemoryBytes(), snapshot_count_, is_taking_snapshot_,
+                     state_->memory_budget_bytes()};
   }
   co_return status;
 }

@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "directory/shard_opener.h"
+#include "directory/shard_budget.h"
 #include "directory/state/map_update.h"
 #include "directory/state/name_reclamation.h"
 
@@ -98,8 +99,8 @@ Task<> ShardLeader::ProposeMapUpdates() {
   co_await Sleep(context_.loop(), Duration::zero());  // Returns to the group, which is the caller.
   while (true) {
     while (view.map().epoch <= applied_map.epoch) co_await view.WaitForChange();
-    auto proposal = context_.Propose(
-        MakeMapUpdate(applied_map, view.map(), view.settings().shard_memory_bytes));
+    auto proposal = context_.Propose(MakeMapUpdate(
+        applied_map, view.map(), ChooseShardBudget(view, context_.shard(), context_.state())));
     const Result<EmptyReply> result = co_await proposal;
     if (!result.ok()) co_await Sleep(context_.loop(), context_.GetRetryDelay());
   }

@@ -70,6 +70,7 @@ Status LocalSpace::StartNode(uint32_t node_index) {
                                         "--data-dir=" + data_directory->string(),
                                         "--listen=127.0.0.1",
                                         "--log-to-space",
+                                        fmt::format("--nodes-per-host={}", options_.node_count),
                                         fmt::format("--ram={}", ram_bytes),
                                         fmt::format("--disk={}", disk_bytes)};
   if (options_.rack_count > 0) {

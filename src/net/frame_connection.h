@@ -30,6 +30,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   void StartServer(Dispatcher& dispatcher, CloseCallback on_close);
   // Closes the socket after one attempt to write the queue. No callback runs afterwards.
   void Close();
+  const FileDescriptor& socket() const { return socket_; }
 
   // Does nothing on a closed connection.
   void SendFrame(uint32_t type_id, uint64_t call_id, ByteView payload);

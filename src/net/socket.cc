@@ -89,6 +89,13 @@ Result<FileDescriptor> CreateSocket(const SocketAddress& address) {
   return socket;
 }
 
+tcp_info ReadTcpInfo(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 bool BindAndListen(const FileDescriptor& socket, SocketAddress address) {
   return bind(socket.get(), address.get(), address.size) == 0 &&
          listen(socket.get(), SOMAXCONN) == 0;
@@ -183,10 +190,12 @@ void SetReceiveWindowLimit(const FileDescriptor& socket, size_t byte_count) {
 }
 
 TcpPath GetTcpPath(const FileDescriptor& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = ReadTcpInfo(socket);
   return {std::chrono::microseconds(info.tcpi_min_rtt), info.tcpi_advmss};
+}
+
+Duration GetTimeSinceLastReceive(const FileDescriptor& socket) {
+  return std::chrono::milliseconds(ReadTcpInfo(socket).tcpi_last_data_recv);
 }
 
 uint64_t GetSendQueueBytes(const FileDescriptor& socket) {

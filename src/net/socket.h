@@ -65,6 +65,7 @@ void SetReceiveWindowLimit(const FileDescriptor& socket, size_t byte_count);
 TcpPath GetTcpPath(const FileDescriptor& socket);
 // Returns the bytes that `socket` has accepted and its peer has not acknowledged.
 uint64_t GetSendQueueBytes(const FileDescriptor& socket);
+Duration GetTimeSinceLastReceive(const FileDescriptor& socket);
 // Fails with kPermissionDenied unless the peer of a Unix socket runs as this process's user.
 Status CheckPeerUser(const FileDescriptor& socket);
 

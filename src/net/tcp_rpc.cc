@@ -66,13 +66,13 @@ Task<Result<NodeId>> TcpRpc::IdentifyNode(Endpoint endpoint, TimePoint deadline)
 }
 
 void TcpRpc::ServeConnection(FileDescriptor socket) {
-  // Displacing the oldest connection lets every peer make progress, where a refusal would not.
+  // Displacing another connection lets every peer make progress, where a refusal would not.
   if (!ChargeDescriptor(socket, DescriptorUse::kIncomingRpc).ok() &&
       incoming_connections_.size() >= kMinIncomingConnectionCount) {
-    incoming_connections_.front()->Close();
-    incoming_connections_.pop_front();
+    DisplaceIncomingConnection();
     std::ignore = ChargeDescriptor(socket, DescriptorUse::kIncomingRpc);
   }
+  CheckForShortage();
   SetAcknowledgementTimeout(socket, acknowledgement_timeout_);
   const auto position = incoming_connections_.insert(
       incoming_connections_.end(),
@@ -80,6 +80,24 @@ void TcpRpc::ServeConnection(FileDescriptor socket) {
   (*position)->StartServer(dispatcher(), [this, position](const Status& /*reason*/) {
     incoming_connections_.erase(position);
   });
+}
+
+// Takes the oldest, but skips a few that carry heartbeats or a stream of requests.
+void TcpRpc::DisplaceIncomingConnection() {
+  auto& connections = incoming_connections_;
+  for (size_t count = 0; count < kMinIncomingConnectionCount; ++count) {
+    if (GetTimeSinceLastReceive(connections.front()->socket()) > acknowledgement_timeout_ / 8)
+      break;
+    connections.splice(connections.end(), connections, connections.begin());
+  }
+  connections.front()->Close();
+  connections.pop_front();
+}
+
+void TcpRpc::CheckForShortage() {
+  if (!IsShortOfDescriptors()) return;
+  for (const std::unique_ptr<TcpRpc>& rpc : local_planes_)
+    rpc->loop().Post([rpc = rpc.get()] { rpc->shortage_detected_.NotifyAll(); });
 }
 
 void TcpRpc::SendEncoded(NodeId node, MessageType type, Bytes payload) {
@@ -202,6 +220,7 @@ void TcpRpc::PostReply(CallId call, Result<Bytes> reply) {
 Task<> TcpRpc::ConnectLink(LinkKey key, Link& link) {
   Result<FileDescriptor> socket = co_await connector_.ConnectToNode(
       epoll_loop_, key.first, key.second, loop().MakeDeadline(kHandshakeTimeout));
+  CheckForShortage();
   if (!socket.ok()) {
     // Posted, because the link owns this task.
     loop().Post([this, key, weak_link = link.weak_from_this(), reason = socket.status()] {
@@ -242,8 +261,13 @@ void TcpRpc::CloseLink(LinkKey key, const Status& reason) {
 }
 
 Task<> TcpRpc::CloseIdleLinks() {
-  while (!links_.empty()) {
-    co_await Sleep(loop(), kIdleCheckInterval);
+  for (bool is_short = false; !links_.empty();) {
+    if (is_short) {
+      co_await Sleep(loop(), acknowledgement_timeout_ / 8);
+      is_short = IsShortOfDescriptors();
+    } else {
+      is_short = co_await shortage_detected_.Wait(loop().MakeDeadline(kIdleCheckInterval));
+    }
     erase_if(links_, [](const auto& entry) {
       Link& link = *entry.second;
       const bool has_output = link.connection && link.connection->GetQueuedBytes() > 0;

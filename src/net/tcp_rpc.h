@@ -7,6 +7,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/notifier.h"
 #include "net/connector.h"
 #include "net/frame_connection.h"
 #include "net/rpc.h"
@@ -67,6 +68,9 @@ class TcpRpc : public Rpc {
   Task<> ConnectLink(LinkKey key, Link& link);
   void CloseLink(LinkKey key, const Status& reason);
   Task<> CloseIdleLinks();
+  // Has every plane close its idle links soon, if the process is short of descriptors.
+  void CheckForShortage();
+  void DisplaceIncomingConnection();
 
   EpollLoop& epoll_loop_;
   Connector& connector_;
@@ -78,6 +82,7 @@ class TcpRpc : public Rpc {
   boost::unordered_flat_map<CallId, PendingCall> calls_;
   boost::unordered_flat_map<LinkKey, std::shared_ptr<Link>> links_;
   std::list<std::shared_ptr<FrameConnection>> incoming_connections_;
+  Notifier shortage_detected_{loop()};
   TaskGroup idle_link_task_;
 };
 

@@ -1,5 +1,10 @@
 #include "node/node.h"
 
+#include <algorithm>
+#include <iterator>
+
+#include "base/shortage.h"
+
 namespace rostrum {
 
 Node::Node(NodeEnvironment environment)
@@ -35,7 +40,8 @@ Node::Node(NodeEnvironment environment)
                               .settings = environment_.settings,
                               .stored_groups = environment_.raft_host.ListStoredGroups(),
                               .publish_snapshot = std::bind_front(&Node::PublishSnapshot, this),
-                              .on_join_refused = environment_.on_failure})) {}
+                              .on_join_refused = environment_.on_failure,
+                              .directory_memory_bytes = environment_.directory_memory_bytes})) {}
 
 void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {
   const auto session =
@@ -50,6 +56,7 @@ NodeUsage Node::GetUsage() const {
   usage.received_bytes = bulk_counters.received_bytes + inline_counters_.received_bytes;
   if (usage.disk_error.empty()) usage.disk_error = holder_->DescribeReadErrors();
   usage.unknown_copy_count = holder_->CountUnknownCopies();
+  std::ranges::move(ListRecentShortages(), std::back_inserter(usage.limits));
   usage.cpu_time = environment_.get_cpu_time();
   return usage;
 }

@@ -13,6 +13,7 @@
 #include "base/tuning.h"
 #include "net/blocking_connect.h"
 #include "net/descriptor_budget.h"
+#include "node/code_locking.h"
 #include "node/feature_level_marker.h"
 #include "node/node.h"
 #include "node/node_log.h"
@@ -20,6 +21,8 @@
 #include "node/stop_requests.h"
 #include "node/stop_signals.h"
 #include "store/filesystem_check.h"
+#include "store/log_reserve.h"
+#include "store/memory_budget.h"
 #include "transfer/tcp_transfer.h"
 
 namespace rostrum {
@@ -79,6 +82,7 @@ class NodeProcess {
   const std::function<void(Status)> on_failure_ = [this](Status status) {
     stop_requests_.PushRequest({Cause::kFailure, std::move(status)});
   };
+  MemoryBudget memory_budget_;
   FileDescriptor directory_lock_;
   std::unique_ptr<NodeNetwork> network_;
   std::unique_ptr<SeedSource> seeds_;
@@ -112,11 +116,16 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       CreateSeedSource(network_->GetRpc(Plane::kControl).loop(), space_, options_.join_endpoints);
 
   if (!options_.allows_any_filesystem) ROSTRUM_RETURN_IF_ERROR(CheckIsOnLocalDisk(directory));
+  ROSTRUM_RETURN_IF_ERROR(Assign(
+      memory_budget_, ComputeMemoryBudget(FindMemoryLimit(), options_.ram_bytes,
+                                          options_.max_copy_count, options_.nodes_per_host)));
+  const auto log_reserve = std::make_shared<LogReserve>(directory, options_.disk_bytes);
   const StoreOptions store_options{
       .ram_bytes = options_.ram_bytes,
       .disk_bytes = options_.disk_bytes,
-      .max_copy_count = options_.max_copy_count,
+      .max_copy_count = memory_budget_.max_copy_count,
       .directory = directory / "spill",
+      .log_reserve = log_reserve,
       .on_unsupported_format = on_failure_,
       .use_huge_pages = options_.use_huge_pages,
       .use_frame_allocator = GetTuningValue("ROSTRUM_FRAME_ALLOCATOR", 0) != 0,
@@ -136,8 +145,10 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   const auto defer_spill = [this, &loop = consensus_rpc.loop()] {
     store_->DeferSpill(loop.GetTime());
   };
-  ROSTRUM_RETURN_IF_ERROR(Assign(
-      raft_storage_, raft::OpenFileStorage(consensus_rpc.loop(), directory / "raft", defer_spill)));
+  ROSTRUM_RETURN_IF_ERROR(
+      Assign(raft_storage_,
+             raft::OpenFileStorage(consensus_rpc.loop(), directory / "raft", defer_spill,
+                                   [log_reserve] { return log_reserve->ReleaseBallast(); })));
   raft::HostOptions host_options{.tolerated_failures = settings.tolerated_failures,
                                  .election_timeout = settings.GetSuspicionTimeout(),
                                  .on_failure = on_failure_};
@@ -167,7 +178,8 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
                                 .get_cpu_time = GetProcessCpuTime,
                                 .on_shutdown = on_shutdown,
                                 .on_failure = on_failure_,
-                                .use_idle_peer_placement = options_.use_idle_peer_placement});
+                                .use_idle_peer_placement = options_.use_idle_peer_placement,
+                                .directory_memory_bytes = memory_budget_.directory_bytes});
   ROSTRUM_RETURN_IF_ERROR(network_->Start(
       {.arena_descriptor = store_->GetArenaDescriptor(),
        .on_session = std::bind_front(&Node::AcceptSession, &*node_),
@@ -228,6 +240,7 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
   Result<FileDescriptor> signals = InterceptSignals();
   ROSTRUM_RETURN_IF_ERROR(signals);
   ROSTRUM_RETURN_IF_ERROR(InitializeDescriptorBudget());
+  LockCodeInMemory();
   const NodeLog log(options.name);
 
   const std::filesystem::path directory =

@@ -19,7 +19,8 @@ struct NodeOptions {
   std::string listen;  // See NetworkOptions.
   uint16_t port = 0;
   std::vector<Endpoint> join_endpoints;
-  uint32_t thread_count = 0;  // The limit on transfer threads. 0 derives it from the core count.
+  uint32_t thread_count = 0;    // The limit on transfer threads. 0 derives it from the core count.
+  uint32_t nodes_per_host = 1;  // They share the memory limit.
   bool allows_any_filesystem = false;  // For `data_directory`.
   // See StoreOptions.
   uint64_t max_copy_count = 0;

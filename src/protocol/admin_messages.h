@@ -26,6 +26,8 @@ struct NodeUsage {
   Duration cpu_time{};
   std::string disk_error;           // Empty while the disk tier is healthy.
   uint64_t unknown_copy_count = 0;  // Kept after `rostrum recover`, although no shard lists them.
+  // The limits at which the node refuses work. Each follows the node's name in a sentence.
+  std::vector<std::string> limits;
 };
 
 struct NodeStatus {

@@ -204,9 +204,10 @@ struct StreamStatus {
 
 // Describes the replica on the shard's leader.
 struct ShardUsage {
-  uint64_t memory_bytes = 0;  // The estimate that counts against SpaceSettings::shard_memory_bytes.
+  uint64_t memory_bytes = 0;    // The estimate that counts against `memory_budget_bytes`.
   uint64_t snapshot_count = 0;  // Started by this process.
   bool is_taking_snapshot = false;
+  uint64_t memory_budget_bytes = 0;
 };
 
 // Completes the list of voters that a group's leader reports. See raft::GroupStatus.

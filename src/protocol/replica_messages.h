@@ -47,6 +47,12 @@ struct StoreReplicaRequest {
   std::optional<RegenerationOptions> regeneration;
 };
 
+// Divides a version's replicas, so that a flush of all nodes writes one of each version first.
+struct FlushRole {
+  NodeId partner{};  // Another holder when the put committed, or 0.
+  bool is_first = true;
+};
+
 // The coordinator's notice that a put has ended. The holder deletes an unclaimed copy, and asks the
 // shard to decide on a claim that is not `committed_replica`.
 struct PutEndedNotice {
@@ -55,6 +61,7 @@ struct PutEndedNotice {
   ObjectId object;
   std::optional<ReplicaId> committed_replica;
   Version version = 0;
+  FlushRole flush_role;
 };
 
 struct DroppedReplica {

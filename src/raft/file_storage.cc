@@ -40,8 +40,12 @@ struct GroupFiles {
 
 class FileStorage : public Storage {
  public:
-  FileStorage(EventLoop& loop, std::filesystem::path directory, std::function<void()> on_log_write)
-      : loop_(loop), directory_(std::move(directory)), on_log_write_(std::move(on_log_write)) {}
+  FileStorage(EventLoop& loop, std::filesystem::path directory, std::function<void()> on_log_write,
+              std::function<bool()> free_space)
+      : loop_(loop),
+        directory_(std::move(directory)),
+        on_log_write_(std::move(on_log_write)),
+        free_space_(std::move(free_space)) {}
 
   Status LoadGroups() {
     // The sync can fail on a read-only disk, whose replicas the node still serves.
@@ -72,8 +76,10 @@ class FileStorage : public Storage {
   Task<Status> WriteLog(GroupId group, std::shared_ptr<const LogWrite> write) override {
     on_log_write_();
     GroupFiles& files = GetFiles(group);
-    return files.log_thread.Run(loop_, [&files, write = std::move(write)] {
+    return files.log_thread.Run(loop_, [this, &files, write = std::move(write)] {
       Status status = files.log.Write(*write);
+      while (status.code() == ErrorCode::kBackpressure && free_space_())
+        status = files.log.Write(*write);
       if (status.ok()) files.DeleteSegments(LogIndex{});  // Those that the write has made obsolete.
       return status;
     });
@@ -185,6 +191,7 @@ class FileStorage : public Storage {
   EventLoop& loop_;
   std::filesystem::path directory_;
   std::function<void()> on_log_write_;
+  std::function<bool()> free_space_;
   std::map<GroupId, StoredGroup> stored_groups_;
   TimePoint last_turn_time_;
   FileReclaimer reclaimer_;
@@ -195,8 +202,10 @@ class FileStorage : public Storage {
 
 Result<std::unique_ptr<Storage>> OpenFileStorage(EventLoop& loop,
                                                  const std::filesystem::path& directory,
-                                                 std::function<void()> on_log_write) {
-  auto storage = std::make_unique<FileStorage>(loop, directory, std::move(on_log_write));
+                                                 std::function<void()> on_log_write,
+                                                 std::function<bool()> free_space) {
+  auto storage = std::make_unique<FileStorage>(loop, directory, std::move(on_log_write),
+                                               std::move(free_space));
   ROSTRUM_RETURN_IF_ERROR(storage->LoadGroups());
   return std::unique_ptr<Storage>(std::move(storage));
 }

@@ -52,9 +52,11 @@ class Storage {
 };
 
 // Completions run on `loop`, which must outlive the storage. `on_log_write` runs there before each
-// log write.
+// log write. If the filesystem is full, the writing thread calls `free_space`, and tries again
+// if that returns true.
 Result<std::unique_ptr<Storage>> OpenFileStorage(
     EventLoop& loop, const std::filesystem::path& directory,
-    std::function<void()> on_log_write = [] {});
+    std::function<void()> on_log_write = [] {},
+    std::function<bool()> free_space = [] { return false; });
 
 }  // namespace rostrum::raft

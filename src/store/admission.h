@@ -1,6 +1,7 @@
 // Dynamic thresholds, as in the shared buffer of a switch: the more a stream holds on a node, the
 // more capacity it has to leave free there. A stage can therefore always put its output before it
-// acknowledges its input, and a full space drains (P4).
+// acknowledges its input, and a full space drains (P4, I19). The same thresholds order the purposes
+// for every resource: bytes, bytes on disk, and copies, each of which has the size 1.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +10,11 @@
 #include "store/store.h"
 
 namespace rostrum {
+
+constexpr bool IsPutPurpose(CopyPurpose purpose) {
+  return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
+         purpose == CopyPurpose::kLaggingPut;
+}
 
 // True if the copy restores protection, and may therefore use the RepairReserve.
 constexpr bool IsRepairPurpose(CopyPurpose purpose) {

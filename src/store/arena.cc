@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 #include "base/units.h"
-#include "store/cgroup_limits.h"
+#include "store/memory_budget.h"
 #include "store/oom_guard.h"
 #include "store/shared_memory.h"
 
@@ -14,16 +14,6 @@ namespace {
 constexpr uint64_t kInlineUnitBytes = 32;
 
 uint64_t GetPageSize() { return getpagesize(); }
-
-// The kernel would end the process without a message while the pages are allocated.
-Status CheckMemoryLimit(uint64_t size) {
-  constexpr uint64_t kMinOverheadBytes = 24 * kMiB;
-  const MemoryLimit limit = FindMemoryLimit();
-  if (size + kMinOverheadBytes <= limit.byte_count) return {};
-  return MakeError(
-      ErrorCode::kInvalidArgument, "--ram {} and {} of overhead exceed the memory limit of {} ({})",
-      FormatSize(size), FormatSize(kMinOverheadBytes), FormatSize(limit.byte_count), limit.source);
-}
 
 }  // namespace
 
@@ -74,7 +64,8 @@ Result<std::shared_ptr<Arena>> Arena::CreateShared(uint64_t size, bool use_huge_
     return MakeError(ErrorCode::kInvalidArgument, "--ram {} is below the minimum of {}",
                      FormatSize(size), FormatSize(kMinArenaBytes));
   }
-  ROSTRUM_RETURN_IF_ERROR(CheckMemoryLimit(size));
+  // The kernel would end the process without a message while the pages are allocated.
+  ROSTRUM_RETURN_IF_ERROR(ComputeMemoryBudget(FindMemoryLimit(), size, /*max_copy_count=*/0));
   auto arena = std::make_shared<Arena>(size, create_allocator);
   Result<FileDescriptor> file = MapSharedMemory(arena->memory_.bytes(), use_huge_pages);
   ROSTRUM_RETURN_IF_ERROR(file);

@@ -2,13 +2,12 @@
 
 #include "base/errors.h"
 #include "base/units.h"
-#include "protocol/names.h"
 #include "store/admission.h"
 
 namespace rostrum {
 
 Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, CopyPurpose purpose) {
-  if (!IsCachePurpose(purpose)) ROSTRUM_RETURN_IF_ERROR(AdmitReplica(object, purpose));
+  if (!IsCachePurpose(purpose)) ROSTRUM_RETURN_IF_ERROR(admission_.AdmitReplica(object, purpose));
   ROSTRUM_RETURN_IF_ERROR(LimitCopyCount());
   if (auto memory = AllocateMemory(object, purpose))
     return Reservation{.memory = std::move(memory)};
@@ -24,47 +23,18 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, Cop
                    may_use_disk ? "RAM or disk space" : "RAM", FormatSize(object.size));
 }
 
-Status CapacityManager::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) {
-  constexpr size_t kMaxDeliveryBacklog = 2;
-  const uint64_t size = Arena::GetFootprint(object);
-  if (purpose == CopyPurpose::kDelivery && spiller_.GetExcessBytes(Watermark::kSpill, size) > 0 &&
-      table_.GetBacklogLength(object.name) >= kMaxDeliveryBacklog) {
-    return {ErrorCode::kBackpressure, "the consumer on the node lags"};
-  }
-  if (purpose == CopyPurpose::kOverflow &&
-      (spiller_.GetExcessBytes(Watermark::kFullRate) > 0 ||
-       spiller_.GetExcessBytes(Watermark::kOverflow, size) > 0)) {
-    return {ErrorCode::kBackpressure, "the node has no spare RAM"};
-  }
-  const std::string_view stream = GetStreamName(object.name);
-  const uint64_t stream_bytes = table_.GetStreamBytes(stream);
-  const uint64_t free_capacity =
-      SubtractSaturating(GetFreeCapacity(), IsRepairPurpose(purpose) ? 0 : repair_reserve_bytes_);
-  if (size + GetRequiredReserve(purpose, size, stream_bytes) <= free_capacity) return {};
-  if (IsRepairPurpose(purpose) &&
-      size + GetRepairReserve(purpose, size, stream_bytes, table_.ListStreamBytes()) <=
-          free_capacity) {
-    return {};
-  }
-  space_.RefreshFreeSpace();
-  const std::string disk_error = space_.DescribeError();
-  return MakeError(ErrorCode::kBackpressure,
-                   "a node with {} free does not add {} to its {} of stream {:?}{}{}",
-                   FormatSize(free_capacity), FormatSize(object.size), FormatSize(stream_bytes),
-                   stream, disk_error.empty() ? "" : "; its disk failed: ", disk_error);
-}
-
 Status CapacityManager::LimitCopyCount() {
-  if (table_.GetCopyCount() < max_copy_count_) return {};
+  if (table_.GetCopyCount() < admission_.max_copy_count()) return {};
   const auto victims = table_.SampleVictims({Residency::kCache}, std::not_fn(CopyTable::IsInUse));
   for (StoredCopy* victim : victims) Evict(*victim);
   if (!victims.empty()) return {};
   return MakeError(ErrorCode::kBackpressure, "the node holds its limit of {} copies (--max-copies)",
-                   max_copy_count_);
+                   admission_.max_copy_count());
 }
 
 std::shared_ptr<ArenaBuffer> CapacityManager::AllocateMemory(const ObjectDescriptor& object,
                                                              CopyPurpose purpose) {
+  if (IsPutPurpose(purpose) && !admission_.MayPutInMemory(object)) return nullptr;
   std::shared_ptr<ArenaBuffer> memory = arena_.Allocate(object);
   const auto is_evictable = [this, purpose](const StoredCopy& copy) {
     // A prefetch must not evict an earlier one, which is needed sooner.
@@ -94,16 +64,6 @@ void CapacityManager::Evict(StoredCopy& copy) {
   table_.UpdateResidency(copy);
 }
 
-uint64_t CapacityManager::GetFreeCapacity() const {
-  // Once the disk is full, this part of the arena is all that readers have.
-  const uint64_t read_reserve = arena_.GetCapacity() / 8;
-  const uint64_t unwritten_bytes = table_.GetResidentBytes(Residency::kFilling) +
-                                   table_.GetResidentBytes(Residency::kDirty) +
-                                   table_.GetResidentBytes(Residency::kMoving);
-  return SubtractSaturating(arena_.GetCapacity() + space_.GetAvailableBytes(),
-                            read_reserve + unwritten_bytes);
-}
-
 uint64_t CapacityManager::GetAvailableMemory() const {
   return arena_.GetFreeBytes() + table_.GetResidentBytes(Residency::kClean) +
          table_.GetResidentBytes(Residency::kCache);
@@ -116,7 +76,7 @@ bool CapacityManager::MayGainMemory(const ObjectDescriptor& object) const {
 }
 
 LoadReport CapacityManager::GetLoad() const {
-  return {.available_ram_bytes = std::min(GetAvailableMemory(), GetFreeCapacity()),
+  return {.available_ram_bytes = std::min(GetAvailableMemory(), admission_.GetFreeCapacity()),
           .available_disk_bytes = space_.GetAvailableBytes(),
           .incoming_bytes = table_.incoming_bytes()};
 }

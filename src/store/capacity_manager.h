@@ -2,9 +2,7 @@
 
 #include <memory>
 
-#include "store/arena.h"
-#include "store/spiller.h"
-#include "store/store.h"
+#include "store/replica_admission.h"
 
 namespace rostrum {
 
@@ -18,23 +16,21 @@ struct Reservation {
   DiskLocation location;
 };
 
-// Admits copies, chooses their tier and evicts other copies for them. No call waits.
+// Chooses the tier of admitted copies, and evicts other copies for them. No call waits.
 class CapacityManager {
  public:
   CapacityManager(EventLoop& loop, Arena& arena, CopyTable& table, DiskSpace& space, DiskTier& disk,
-                  const Spiller& spiller, uint64_t max_copy_count)
+                  const Spiller& spiller, ReplicaAdmission& admission)
       : loop_(loop),
         arena_(arena),
         table_(table),
         space_(space),
         disk_(disk),
         spiller_(spiller),
-        max_copy_count_(max_copy_count) {}
+        admission_(admission) {}
 
-  // These fail with kBackpressure.
+  // Fails with kBackpressure.
   Result<Reservation> Reserve(const ObjectDescriptor& object, CopyPurpose purpose);
-  Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose);
-  void set_repair_reserve_bytes(uint64_t byte_count) { repair_reserve_bytes_ = byte_count; }
 
   // Evicts clean and cache copies as necessary. Returns null if that does not free enough.
   std::shared_ptr<ArenaBuffer> AllocateMemory(const ObjectDescriptor& object, CopyPurpose purpose);
@@ -42,8 +38,6 @@ class CapacityManager {
   // although GetAvailableMemory suffices.
   bool ReclaimMemoryFor(const ObjectDescriptor& object);
 
-  // The capacity of both tiers that is left for replicas.
-  uint64_t GetFreeCapacity() const;
   // Free, or reclaimable without a disk write.
   uint64_t GetAvailableMemory() const;
   // False if neither a running spill nor the release of pins can free capacity for `object`.
@@ -60,8 +54,7 @@ class CapacityManager {
   DiskSpace& space_;
   DiskTier& disk_;
   const Spiller& spiller_;
-  uint64_t repair_reserve_bytes_ = 0;
-  const uint64_t max_copy_count_;
+  ReplicaAdmission& admission_;
 };
 
 }  // namespace rostrum

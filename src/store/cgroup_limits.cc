@@ -1,5 +1,6 @@
 #include "store/cgroup_limits.h"
 
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -69,6 +70,12 @@ MemoryLimit FindMemoryLimit(const fs::path& root) {
       const uint64_t byte_count = ReadNumber(path).value_or(UINT64_MAX);
       if (byte_count < limit.byte_count) limit = {byte_count, path};
     }
+  }
+  if (rlimit address_space{}; getrlimit(RLIMIT_AS, &address_space) == 0) {
+    const uint64_t stack_bytes = std::min<uint64_t>(address_space.rlim_cur / 2, kGiB);
+    const uint64_t byte_count = address_space.rlim_cur - stack_bytes;
+    if (byte_count < limit.byte_count)
+      limit = {byte_count, "`ulimit -v`, less the threads' stacks"};
   }
   return limit;
 }

@@ -16,7 +16,8 @@ struct MemoryLimit {
   std::string source;  // A cgroup's file, or "physical memory".
 };
 
-// Returns the lowest of the host's memory and the limits of the cgroup and its ancestors.
+// Returns the lowest of the host's memory, `ulimit -v` and the limits of the cgroup and its
+// ancestors.
 MemoryLimit FindMemoryLimit(const std::filesystem::path& root = "/");
 
 // Returns how much more memory processes can take before the kernel kills one, in the cgroup, its

@@ -45,7 +45,7 @@ void CopyTable::Insert(const std::shared_ptr<StoredCopy>& copy) {
   copy->is_in_store = true;
   copy->arrival_time = copy->access_time = loop_.GetTime();
   UpdateResidency(*copy);
-  if (!copy->is_cache) return AddStreamBytes(copy->GetDescriptor());
+  if (!copy->is_cache) return AddToStream(copy->GetDescriptor());
   cache_copies_.push_back(*copy);
   if (cache_expiry_.GetTaskCount() == 0) cache_expiry_.Spawn(ExpireCacheCopies());
 }
@@ -61,7 +61,7 @@ void CopyTable::Remove(ObjectId object) {
     cache_copies_.erase(cache_copies_.iterator_to(*copy));
   } else {
     RemoveFromBacklog(*copy);
-    SubtractStreamBytes(copy->GetDescriptor());
+    SubtractFromStream(copy->GetDescriptor());
   }
   const bool was_incoming = copy->is_incoming;
   copy->is_in_store = false;
@@ -105,7 +105,7 @@ void CopyTable::FinishDiskOperation(StoredCopy& copy, const Status& status) {
 void CopyTable::PromoteToReplica(StoredCopy& copy) {
   cache_copies_.erase(cache_copies_.iterator_to(copy));
   copy.is_cache = false;
-  AddStreamBytes(copy.GetDescriptor());
+  AddToStream(copy.GetDescriptor());
   UpdateResidency(copy);
 }
 
@@ -192,16 +192,9 @@ uint64_t CopyTable::GetResidentBytes(Residency residency) const {
   return resident_sets_[ToInteger(residency)].byte_count;
 }
 
-uint64_t CopyTable::GetStreamBytes(std::string_view stream) const {
-  const auto entry = stream_bytes_.find(stream);
-  return entry == stream_bytes_.end() ? 0 : entry->second;
-}
-
-std::vector<uint64_t> CopyTable::ListStreamBytes() const {
-  std::vector<uint64_t> byte_counts;
-  byte_counts.reserve(stream_bytes_.size());
-  for (const auto& [stream, byte_count] : stream_bytes_) byte_counts.push_back(byte_count);
-  return byte_counts;
+StreamHolding CopyTable::GetStreamHolding(std::string_view stream) const {
+  const auto entry = stream_holdings_.find(stream);
+  return entry == stream_holdings_.end() ? StreamHolding() : entry->second;
 }
 
 size_t CopyTable::GetBacklogLength(std::string_view name) const {
@@ -209,17 +202,18 @@ size_t CopyTable::GetBacklogLength(std::string_view name) const {
   return entry == backlogs_.end() ? 0 : entry->second.copies.size();
 }
 
-void CopyTable::AddStreamBytes(const ObjectDescriptor& object) {
+void CopyTable::AddToStream(const ObjectDescriptor& object) {
   const std::string_view stream = GetStreamName(object.name);
-  auto entry = stream_bytes_.find(stream);
-  if (entry == stream_bytes_.end()) entry = stream_bytes_.emplace(stream, 0).first;
-  entry->second += Arena::GetFootprint(object);
+  auto entry = stream_holdings_.find(stream);
+  if (entry == stream_holdings_.end()) entry = stream_holdings_.emplace(stream, 0).first;
+  entry->second.byte_count += Arena::GetFootprint(object);
+  ++entry->second.copy_count;
 }
 
-void CopyTable::SubtractStreamBytes(const ObjectDescriptor& object) {
-  const auto entry = stream_bytes_.find(GetStreamName(object.name));
-  entry->second -= Arena::GetFootprint(object);
-  if (entry->second == 0) stream_bytes_.erase(entry);
+void CopyTable::SubtractFromStream(const ObjectDescriptor& object) {
+  const auto entry = stream_holdings_.find(GetStreamName(object.name));
+  entry->second.byte_count -= Arena::GetFootprint(object);
+  if (--entry->second.copy_count == 0) stream_holdings_.erase(entry);
 }
 
 }  // namespace rostrum

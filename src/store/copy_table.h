@@ -18,6 +18,12 @@ namespace rostrum {
 
 using CopyList = std::vector<std::shared_ptr<StoredCopy>>;
 
+// A stream's replicas on one node, in both tiers.
+struct StreamHolding {
+  uint64_t byte_count = 0;
+  uint64_t copy_count = 0;
+};
+
 // Indexes a store's copies by object, residency and name, accounts for their bytes, and removes
 // idle cache copies. Only Find is thread-safe.
 class CopyTable {
@@ -56,9 +62,9 @@ class CopyTable {
 
   size_t GetCopyCount() const { return copies_.size(); }
   uint64_t GetResidentBytes(Residency residency) const;
-  // The size of the stream's replicas in both tiers.
-  uint64_t GetStreamBytes(std::string_view stream) const;
-  std::vector<uint64_t> ListStreamBytes() const;
+  size_t replica_count() const { return copies_.size() - cache_copies_.size(); }
+  StreamHolding GetStreamHolding(std::string_view stream) const;
+  const auto& stream_holdings() const { return stream_holdings_; }
   size_t GetBacklogLength(std::string_view name) const;
   uint64_t incoming_bytes() const { return incoming_bytes_; }
 
@@ -70,8 +76,8 @@ class CopyTable {
     std::array<std::vector<StoredCopy*>, 2> copies;
   };
 
-  void AddStreamBytes(const ObjectDescriptor& object);
-  void SubtractStreamBytes(const ObjectDescriptor& object);
+  void AddToStream(const ObjectDescriptor& object);
+  void SubtractFromStream(const ObjectDescriptor& object);
   void RemoveFromBacklog(StoredCopy& copy);
   void UpdateAccessTime(StoredCopy& copy);
   Task<> ExpireCacheCopies();
@@ -81,7 +87,7 @@ class CopyTable {
   mutable std::mutex mutex_;  // Held to change `copies_`, and by other threads to read it.
   PartitionedMap<ObjectId, std::shared_ptr<StoredCopy>> copies_;
   std::array<ResidentSet, kResidencyCount> resident_sets_;
-  std::map<std::string, uint64_t, std::less<>> stream_bytes_;
+  std::map<std::string, StreamHolding, std::less<>> stream_holdings_;
   // By the hash of the name. A collision only changes the eviction order.
   std::unordered_map<uint64_t, NameBacklog> backlogs_;
   boost::intrusive::list<CopyState> cache_copies_;  // By access time.

@@ -24,6 +24,13 @@ struct SpillFileInfo {
   uint64_t size = 0;
 };
 
+// What new spill files may take from the filesystem.
+struct FreeSpace {
+  uint64_t byte_count = 0;
+  uint64_t flush_only_bytes = 0;  // The flush before a shutdown may take these too.
+  uint64_t file_count = UINT32_MAX;
+};
+
 // The spill files of one node. A directory and the simulator implement it. The file operations
 // block and are thread-safe. Their offsets, lengths and memory are aligned to kSectorBytes. They
 // fail with kUnavailable if the process is short of descriptors or memory, which says nothing about
@@ -37,8 +44,7 @@ class Disk {
   virtual void RunInBackground(std::function<void()> job) = 0;
 
   virtual Result<std::vector<SpillFileInfo>> ListFiles() = 0;
-  // The bytes that new files may take from the filesystem.
-  virtual Result<uint64_t> GetFreeBytes() = 0;
+  virtual Result<FreeSpace> GetFreeSpace() = 0;
   // Returns the limit that the operating system declares. The disk may be slower.
   virtual std::optional<WriteLimit> ReadWriteLimit() { return std::nullopt; }
 

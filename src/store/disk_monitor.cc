@@ -41,6 +41,7 @@ Task<> DiskMonitor::RunProbes() {
       space_shortage_ = status;
       error_count = 0;
       RecordFailure({});
+      space_.RefreshFreeSpace();
       co_await CheckFiles();
     } else if (++error_count >= kErrorCountForFailure) {
       RecordFailure(status);

@@ -13,10 +13,13 @@ namespace {
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr Duration kMinLogInterval = std::chrono::minutes(1);
 
-Status WriteProbeFile(Disk& disk) {
+// With a smaller file, a nearly full disk would pass, and admit replicas that it cannot take.
+Status WriteProbeFile(uint64_t failed_size, Disk& disk) {
+  constexpr uint64_t kMaxSize = 16 * kMiB;
   constexpr SpillFileId kProbeFile{.number = 0};
   const AlignedMemory sector(kSectorBytes);
-  Status status = disk.CreateFile(kProbeFile, kSectorBytes);
+  Status status =
+      disk.CreateFile(kProbeFile, std::clamp<uint64_t>(failed_size, kSectorBytes, kMaxSize));
   if (status.ok()) status = disk.Write(kProbeFile, 0, sector.bytes());
   const Status removal = disk.RemoveFile(kProbeFile);
   return status.ok() ? removal : status;
@@ -33,8 +36,8 @@ DiskSpace::DiskSpace(std::shared_ptr<LoopHandle> handle, DiskQueue& queue, uint6
       on_space_freed_(std::move(on_space_freed)) {}
 
 void DiskSpace::AddExistingFiles(std::span<const SpillFileInfo> files,
-                                 uint64_t filesystem_free_bytes) {
-  filesystem_free_bytes_ = filesystem_free_bytes;
+                                 const FreeSpace& free_space) {
+  free_space_ = free_space;
   const Future<Status> creation(loop_);
   creation.SetValue({});
   for (const SpillFileInfo& file : files) {
@@ -128,11 +131,16 @@ SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
   const Future<Status> creation(loop_);
   files_.emplace(id, File{creation, size});
   used_bytes_ += size;
-  filesystem_free_bytes_ -= size;
+  free_space_.flush_only_bytes -= SubtractSaturating(size, free_space_.byte_count);
+  free_space_.byte_count = SubtractSaturating(free_space_.byte_count, size);
+  --free_space_.file_count;
   queue_.Submit({.io_class = IoClass::kMetadata,
                  .run = [id, size](Disk& disk) { return disk.CreateFile(id, size); }},
-                [this, creation](const Status& status) {
-                  if (!status.ok()) RecordWriteError(status);
+                [this, creation, size](const Status& status) {
+                  if (!status.ok()) {
+                    probe_size_ = std::max(probe_size_, size);
+                    RecordWriteError(status);
+                  }
                   creation.SetValue(status);
                 });
   StartPunchingHoles();
@@ -177,6 +185,7 @@ Task<> DiskSpace::RemoveFile(SpillFileId id) {
     RecordWriteError(status);
     co_await Sleep(loop_, delay);
   }
+  ++free_space_.file_count;
   RecordFreedBytes(file.allocated_bytes);
 }
 
@@ -205,7 +214,7 @@ Task<> DiskSpace::PunchHoles() {
 
 void DiskSpace::RecordFreedBytes(uint64_t byte_count) {
   used_bytes_ -= byte_count;
-  filesystem_free_bytes_ += byte_count;
+  free_space_.byte_count += byte_count;
   on_space_freed_();
 }
 
@@ -251,39 +260,64 @@ void DiskSpace::RecordWriteError(const Status& error) {
 }
 
 Task<> DiskSpace::ProbeUntilWritable() {
-  const DiskJob probe{.io_class = IoClass::kMetadata, .run = WriteProbeFile};
   while (!write_error_.ok()) {
     co_await Sleep(loop_, kRetryInterval);
     RefreshFreeSpace();
+    const DiskJob probe{
+        .io_class = IoClass::kMetadata,
+        .run = std::bind_front(WriteProbeFile, std::min(probe_size_, free_space_.byte_count))};
     write_error_ = co_await queue_.Run(probe);
   }
+  probe_size_ = 0;
   on_space_freed_();
 }
 
 void DiskSpace::RefreshFreeSpace() {
-  if (capacity_ == 0 || !loop_.HasPassed(next_refresh_time_)) return;
+  if (!loop_.HasPassed(next_refresh_time_)) return;
   next_refresh_time_ = kNoDeadline;
-  const auto free_bytes = std::make_shared<Result<uint64_t>>(0);
-  queue_.Submit({.io_class = IoClass::kMetadata,
-                 .run =
-                     [free_bytes](Disk& disk) {
-                       *free_bytes = disk.GetFreeBytes();
-                       return free_bytes->status();
-                     }},
-                [this, free_bytes](const Status& status) {
+  const auto free_space = std::make_shared<Result<FreeSpace>>(FreeSpace());
+  const auto read_free_space = [free_space](Disk& disk) {
+    *free_space = disk.GetFreeSpace();
+    return free_space->status();
+  };
+  queue_.Submit({.io_class = IoClass::kMetadata, .run = read_free_space},
+                [this, free_space](const Status& status) {
                   next_refresh_time_ = loop_.MakeDeadline(kRetryInterval);
+                  free_space_refreshed_.NotifyAll();
                   if (!status.ok()) return RecordWriteError(status);
-                  filesystem_free_bytes_ = **free_bytes;
+                  free_space_ = **free_space;
                   StartPunchingHoles();
                   on_space_freed_();
                 });
 }
 
+Task<> DiskSpace::MeasureFreeSpace() {
+  if (next_refresh_time_ != kNoDeadline) next_refresh_time_ = loop_.GetTime();
+  RefreshFreeSpace();
+  co_await free_space_refreshed_.Wait();
+}
+
+uint64_t DiskSpace::EstimateInodeCapacity() const {
+  const uint64_t file_size = files_.empty() ? kMaxObjectBytes : used_bytes_ / files_.size() + 1;
+  return std::min(free_space_.file_count, UINT64_MAX / file_size) * file_size;
+}
+
+uint64_t DiskSpace::GetFlushableBytes() const {
+  return std::min(free_space_.byte_count + free_space_.flush_only_bytes, EstimateInodeCapacity());
+}
+
+std::string_view DiskSpace::DescribeLimit() const {
+  if (GetAvailableBytes() == SubtractSaturating(capacity_, used_bytes_)) return "--disk";
+  return GetAvailableBytes() == EstimateInodeCapacity() ? "the free inodes of --data-dir"
+                                                        : "the free space or quota of --data-dir";
+}
+
 uint64_t DiskSpace::GetAvailableBytes() const {
   if (!write_error_.ok()) return 0;
-  if (!is_capacity_enforced_) return filesystem_free_bytes_;
+  if (!is_capacity_enforced_) return GetFlushableBytes();
   if (!disk_failure_.ok()) return 0;
-  return std::min(SubtractSaturating(capacity_, used_bytes_), filesystem_free_bytes_);
+  return std::min({SubtractSaturating(capacity_, used_bytes_), free_space_.byte_count,
+                   EstimateInodeCapacity()});
 }
 
 uint64_t DiskSpace::GetAvailablePackBytes() const {
@@ -292,7 +326,7 @@ uint64_t DiskSpace::GetAvailablePackBytes() const {
 
 std::string DiskSpace::DescribeError() const {
   if (!disk_failure_.ok()) return disk_failure_.message();
-  if (write_error_.ok() && filesystem_free_bytes_ == 0 && used_bytes_ < capacity_) {
+  if (write_error_.ok() && free_space_.byte_count == 0 && used_bytes_ < capacity_) {
     return "the filesystem of the data directory is full";
   }
   return write_error_.message();

@@ -39,7 +39,7 @@ class DiskSpace {
             std::function<void()> on_space_freed);
 
   // Accounts for the files of an earlier process. Call it before any allocation.
-  void AddExistingFiles(std::span<const SpillFileInfo> files, uint64_t filesystem_free_bytes);
+  void AddExistingFiles(std::span<const SpillFileInfo> files, const FreeSpace& free_space);
   // Returns a block for each of the `ranges` of an existing file, and reclaims the rest of it.
   BlockList AdoptBlocks(SpillFileId id, std::span<const Extent> ranges);
 
@@ -69,8 +69,14 @@ class DiskSpace {
   const Status& disk_failure() const { return disk_failure_; }
   // Reads the filesystem's free space in the background, unless the known value is recent.
   void RefreshFreeSpace();
+  // Reads it in any case, and waits for the result.
+  Task<> MeasureFreeSpace();
 
   uint64_t GetAvailableBytes() const;
+  // GetAvailableBytes during a flush, on a working disk.
+  uint64_t GetFlushableBytes() const;
+  // Returns the limit that determines GetAvailableBytes.
+  std::string_view DescribeLimit() const;
   // The largest total length for which AllocatePackBlocks succeeds.
   uint64_t GetAvailablePackBytes() const;
   uint64_t capacity() const { return capacity_; }
@@ -90,6 +96,8 @@ class DiskSpace {
     bool has_failed_check = false;
   };
 
+  // What the free inodes can hold, in files of the average size.
+  uint64_t EstimateInodeCapacity() const;
   SpillFileId CreateFile(bool is_pack, uint64_t size);
   std::shared_ptr<DiskBlock> MakeBlock(SpillFileId id, Extent range);
   void ReleaseBlock(SpillFileId id, Extent range);
@@ -117,7 +125,9 @@ class DiskSpace {
   std::set<SpillFileId> files_with_dead_ranges_;
   uint64_t dead_bytes_ = 0;
 
-  uint64_t filesystem_free_bytes_ = 0;
+  FreeSpace free_space_;
+  Notifier free_space_refreshed_{loop_};
+  uint64_t probe_size_ = 0;  // Of the largest file that could not be created.
   TimePoint next_refresh_time_;
   Status write_error_;
   Status disk_failure_;

@@ -40,8 +40,10 @@ bool IsResourceShortage(int error) { return error == EMFILE || error == ENFILE |
 // Each operation opens its file, which costs microseconds and keeps the descriptor count bounded.
 class FileDisk final : public Disk {
  public:
-  explicit FileDisk(const std::filesystem::path& directory)
-      : directory_(directory), open_flags_(SupportsDirectIo(directory) ? O_DIRECT : 0) {}
+  FileDisk(const std::filesystem::path& directory, std::shared_ptr<LogReserve> log_reserve)
+      : directory_(directory),
+        log_reserve_(std::move(log_reserve)),
+        open_flags_(SupportsDirectIo(directory) ? O_DIRECT : 0) {}
   ~FileDisk() override { thread_pool_.DiscardQueuedJobs(); }
 
   void RunInBackground(std::function<void()> job) override { thread_pool_.Post(std::move(job)); }
@@ -59,16 +61,10 @@ class FileDisk final : public Disk {
     return files;
   }
 
-  Result<uint64_t> GetFreeBytes() override {
-    std::error_code error;
-    const std::filesystem::space_info space = std::filesystem::space(directory_, error);
-    if (error) {
-      return MakeError(ErrorCode::kIoError, "statvfs {}: {}", directory_.string(), error.message());
-    }
-    // The consensus logs share the filesystem, and must be able to record the retirements that
-    // free it.
-    const uint64_t log_reserve = std::min<uint64_t>(kGiB, space.capacity / 8);
-    return SubtractSaturating(space.available, log_reserve);
+  Result<FreeSpace> GetFreeSpace() override {
+    const Result<FilesystemSpace> space = ReadFilesystemSpace(directory_);
+    ROSTRUM_RETURN_IF_ERROR(space);
+    return log_reserve_->SubtractFrom(*space);
   }
 
   std::optional<WriteLimit> ReadWriteLimit() override {
@@ -102,6 +98,7 @@ class FileDisk final : public Disk {
   Status CheckFileExists(SpillFileId file) override { return Open(file, O_RDONLY).status(); }
 
   Status CreateFile(SpillFileId file, uint64_t size) override {
+    ROSTRUM_RETURN_IF_ERROR(log_reserve_->AllocateBallast());
     return CallOnFile("allocate", file, O_WRONLY | O_CREAT | O_EXCL, [&](int descriptor) {
       const int result = fallocate(descriptor, 0, 0, static_cast<off_t>(size));
       if (result == 0 || errno != EOPNOTSUPP) return result;
@@ -161,6 +158,7 @@ class FileDisk final : public Disk {
   }
 
   const std::filesystem::path directory_;
+  const std::shared_ptr<LogReserve> log_reserve_;
   const int open_flags_;
   const Result<std::string> disk_number_ = FindDiskNumber(directory_);
   std::atomic<uint64_t> probe_count_ = 0;
@@ -169,10 +167,11 @@ class FileDisk final : public Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> OpenFileDisk(const std::filesystem::path& directory) {
+Result<std::unique_ptr<Disk>> OpenFileDisk(const std::filesystem::path& directory,
+                                           std::shared_ptr<LogReserve> log_reserve) {
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory / ".."));
-  return std::unique_ptr<Disk>(std::make_unique<FileDisk>(directory));
+  return std::unique_ptr<Disk>(std::make_unique<FileDisk>(directory, std::move(log_reserve)));
 }
 
 }  // namespace rostrum

@@ -3,12 +3,13 @@
 #include <filesystem>
 #include <memory>
 
-#include "store/disk.h"
+#include "store/log_reserve.h"
 
 namespace rostrum {
 
 // Returns a Disk on `directory`, which it creates if necessary. It uses direct I/O where the
 // filesystem has it, and starts its threads when they are first needed.
-Result<std::unique_ptr<Disk>> OpenFileDisk(const std::filesystem::path& directory);
+Result<std::unique_ptr<Disk>> OpenFileDisk(const std::filesystem::path& directory,
+                                           std::shared_ptr<LogReserve> log_reserve);
 
 }  // namespace rostrum

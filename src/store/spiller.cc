@@ -8,12 +8,6 @@ namespace {
 
 bool IsPackable(const StoredCopy& copy) { return PackBatch::IsPackable(copy.GetDescriptor()); }
 
-bool IsWritten(const StoredCopy& copy, const DiskSpace& space) {
-  const DiskLocation location = copy.GetDiskLocation();
-  return location.block && location.block->write_number != 0 && !location.is_suspect &&
-         !space.HasFailedSync(*location.block);
-}
-
 }  // namespace
 
 Spiller::Spiller(EventLoop& loop, CopyTable& table, DiskSpace& space, DiskTier& disk,
@@ -129,10 +123,16 @@ Task<> Spiller::RunWrite(CopyList copies, Task<Status> write) {
   on_written_();
 }
 
+bool Spiller::IsWritten(const StoredCopy& copy) const {
+  const DiskLocation location = copy.GetDiskLocation();
+  return location.block && location.block->write_number != 0 && !location.is_suspect &&
+         !space_.HasFailedSync(*location.block);
+}
+
 Task<Status> Spiller::WriteCopy(std::shared_ptr<StoredCopy> copy) {
   ++waiter_count_;
   const ScopeExit remove_waiter([this] { --waiter_count_; });
-  while (!IsWritten(*copy, space_)) {
+  while (!IsWritten(*copy)) {
     if (!copy->disk_operation) RequestWrite(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(copy->disk_operation.value()));
   }

@@ -29,7 +29,9 @@ class Spiller {
   // StartSpills leaves this much disk space to WriteCopy.
   void set_reserved_disk_bytes(uint64_t byte_count) { reserved_disk_bytes_ = byte_count; }
 
-  // Writes a complete replica to disk, unless it is in a block that can be synced.
+  // True if `copy` is in a block that can be synced.
+  bool IsWritten(const StoredCopy& copy) const;
+  // Writes a complete replica to disk, unless IsWritten.
   Task<Status> WriteCopy(std::shared_ptr<StoredCopy> copy);
 
   // Returns by how much `watermark` would be exceeded with `added_bytes` more of replicas.

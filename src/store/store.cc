@@ -7,11 +7,13 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "base/units.h"
+#include "store/admission.h"
 #include "store/block_displacement.h"
 #include "store/capacity_manager.h"
 #include "store/copy_verification.h"
 #include "store/disk_monitor.h"
 #include "store/file_disk.h"
+#include "store/log_reserve.h"
 #include "store/pack_compactor.h"
 #include "store/recovery.h"
 
@@ -23,17 +25,6 @@ constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(10);
 
 std::shared_ptr<StoredCopy> AsStoredCopy(std::shared_ptr<Copy> copy) {
   return std::static_pointer_cast<StoredCopy>(std::move(copy));
-}
-
-constexpr bool IsPutPurpose(CopyPurpose purpose) {
-  return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
-         purpose == CopyPurpose::kLaggingPut;
-}
-
-// Each copy costs about 700 bytes outside the arena (I10).
-uint64_t GetMaxCopyCount(const StoreOptions& options) {
-  if (options.max_copy_count > 0) return options.max_copy_count;
-  return std::max<uint64_t>(2'000'000, options.ram_bytes / kKiB);
 }
 
 ArenaAllocatorFactory ChooseAllocator(const StoreOptions& options) {
@@ -54,7 +45,8 @@ class TieredStore final : public Store {
         disk_(handle_, queue_, space_),
         spiller_(loop, table_, space_, disk_, arena_->GetCapacity(),
                  [this] { OnCapacityChanged(); }),
-        capacity_(loop, *arena_, table_, space_, disk_, spiller_, GetMaxCopyCount(options)),
+        admission_(loop, *arena_, table_, space_, spiller_, options.max_copy_count),
+        capacity_(loop, *arena_, table_, space_, disk_, spiller_, admission_),
         capacity_changed_(loop),
         recovered_copies_(loop) {
     disk_.SetUnsupportedFormatHandler(options.on_unsupported_format);
@@ -64,8 +56,8 @@ class TieredStore final : public Store {
   // With the handle closed, releasing a block does not remove its file.
   ~TieredStore() override { handle_->Close(); }
 
-  void StartRecovery(std::vector<SpillFileInfo> files, uint64_t filesystem_free_bytes) {
-    space_.AddExistingFiles(files, filesystem_free_bytes);
+  void StartRecovery(std::vector<SpillFileInfo> files, const FreeSpace& free_space) {
+    space_.AddExistingFiles(files, free_space);
     tasks_.Spawn(
         ResolveFuture(RecoverCopies(loop_, table_, disk_, std::move(files)), recovered_copies_));
   }
@@ -106,15 +98,19 @@ class TieredStore final : public Store {
   }
 
   Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) override {
-    return capacity_.AdmitReplica(object, purpose);
+    return admission_.AdmitReplica(object, purpose);
   }
 
-  uint64_t GetFreeCapacity() const override { return capacity_.GetFreeCapacity(); }
+  uint64_t GetFreeCapacity() const override { return admission_.GetFreeCapacity(); }
 
   void SetRepairReserve(const RepairReserve& reserve) override {
-    capacity_.set_repair_reserve_bytes(reserve.capacity_bytes);
+    admission_.set_repair_reserve_bytes(reserve.capacity_bytes);
     spiller_.set_reserved_disk_bytes(reserve.disk_bytes);
     OnCapacityChanged();
+  }
+
+  void SetDurableStreamFilter(StreamFilter is_durable) override {
+    admission_.set_durable_stream_filter(std::move(is_durable));
   }
 
   std::shared_ptr<Copy> FindCopy(ObjectId object) const override { return table_.Find(object); }
@@ -173,7 +169,7 @@ class TieredStore final : public Store {
     auto& copy = static_cast<StoredCopy&>(base_copy);
     if (!copy.is_in_store) return {ErrorCode::kNotFound, "the copy was removed"};
     if (!copy.is_cache) return {};
-    ROSTRUM_RETURN_IF_ERROR(capacity_.AdmitReplica(copy.GetDescriptor(), purpose));
+    ROSTRUM_RETURN_IF_ERROR(admission_.AdmitReplica(copy.GetDescriptor(), purpose));
     table_.PromoteToReplica(copy);
     spiller_.StartSpills();
     return {};
@@ -210,6 +206,19 @@ class TieredStore final : public Store {
   }
 
   DiskMonitor& GetDiskMonitor() override { return monitor_; }
+
+  bool IsOnDisk(const Copy& copy) const override {
+    return spiller_.IsWritten(static_cast<const StoredCopy&>(copy));
+  }
+
+  bool IsSynced(const Copy& copy) const override {
+    return IsOnDisk(copy) && static_cast<const StoredCopy&>(copy).is_durable;
+  }
+
+  Task<FlushSpace> MeasureFlushSpace() override {
+    co_await space_.MeasureFreeSpace();
+    co_return admission_.GetFlushSpace();
+  }
 
   void SetDiskLimitEnforced(bool is_enforced) override { space_.SetCapacityEnforced(is_enforced); }
 
@@ -268,7 +277,8 @@ class TieredStore final : public Store {
             .disk_used_bytes = space_.used_bytes(),
             .disk_written_bytes = disk_.written_bytes(),
             .disk_read_bytes = disk_.read_bytes(),
-            .disk_error = std::move(disk_error)};
+            .disk_error = std::move(disk_error),
+            .limits = admission_.DescribeLimits()};
   }
 
  private:
@@ -357,6 +367,7 @@ class TieredStore final : public Store {
   CopyTable table_;
   DiskTier disk_;
   Spiller spiller_;
+  ReplicaAdmission admission_;
   CapacityManager capacity_;
   CopyVerifier verifier_{loop_, table_, space_, disk_, spiller_};
   PackCompactor compactor_{loop_, *this, table_, space_, verifier_};
@@ -372,17 +383,20 @@ Result<std::unique_ptr<Store>> OpenTieredStore(EventLoop& loop, const StoreOptio
                                                std::unique_ptr<Disk> disk) {
   Result<std::vector<SpillFileInfo>> files = disk->ListFiles();
   ROSTRUM_RETURN_IF_ERROR(files);
-  const Result<uint64_t> free_bytes = disk->GetFreeBytes();
-  ROSTRUM_RETURN_IF_ERROR(free_bytes);
+  const Result<FreeSpace> free_space = disk->GetFreeSpace();
+  ROSTRUM_RETURN_IF_ERROR(free_space);
   auto store = std::make_unique<TieredStore>(loop, options, std::move(arena), std::move(disk));
-  store->StartRecovery(std::move(*files), *free_bytes);
+  store->StartRecovery(std::move(*files), *free_space);
   return std::unique_ptr<Store>(std::move(store));
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Store>> Store::Open(EventLoop& loop, const StoreOptions& options) {
-  Result<std::unique_ptr<Disk>> disk = OpenFileDisk(options.directory);
+  Result<std::unique_ptr<Disk>> disk = OpenFileDisk(
+      options.directory, options.log_reserve ? options.log_reserve
+                                             : std::make_shared<LogReserve>(
+                                                   options.directory / "..", options.disk_bytes));
   ROSTRUM_RETURN_IF_ERROR(disk);
   auto arena =
       Arena::CreateShared(options.ram_bytes, options.use_huge_pages, ChooseAllocator(options));

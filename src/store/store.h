@@ -46,13 +46,20 @@ struct VerificationScope {
   TimePoint min_trusted_write_time = TimePoint::min();
 };
 
+struct FlushSpace {
+  uint64_t required_bytes = 0;  // For the replicas that are only in RAM.
+  uint64_t free_bytes = 0;
+};
+
 class DiskMonitor;
+class LogReserve;
 
 struct StoreOptions {
   uint64_t ram_bytes = 0;
   uint64_t disk_bytes = 0;
-  uint64_t max_copy_count = 0;      // 0 derives it from `ram_bytes`.
-  std::filesystem::path directory;  // For the spill files alone.
+  uint64_t max_copy_count = UINT32_MAX;     // See MemoryBudget.
+  std::filesystem::path directory;          // For the spill files alone.
+  std::shared_ptr<LogReserve> log_reserve;  // If null, the store keeps its own beside `directory`.
   // Receives the error for an intact spill file of a later release. The node must stop (I17).
   std::function<void(Status)> on_unsupported_format = [](const Status&) {};
   // With 2 MiB pages, a client's first access to the arena is as fast as later ones. Turn it off if
@@ -81,6 +88,7 @@ struct StoreOptions {
 class Store {
  public:
   using CopyFilter = std::function<bool(const Copy&)>;
+  using StreamFilter = std::function<bool(std::string_view stream)>;
 
   static Result<std::unique_ptr<Store>> Open(EventLoop& loop, const StoreOptions& options);
   // For the simulator: the arena is private memory, and `disk` replaces `options.directory`.
@@ -105,6 +113,8 @@ class Store {
   // The capacity of both tiers that is left for replicas, including the RepairReserve.
   virtual uint64_t GetFreeCapacity() const = 0;
   virtual void SetRepairReserve(const RepairReserve& reserve) = 0;
+  // The replicas of streams that pass `is_durable`, which may be null, need capacity on the disk.
+  virtual void SetDurableStreamFilter(StreamFilter is_durable) = 0;
 
   // Returns a complete or incomplete copy, or null. Thread-safe.
   virtual std::shared_ptr<Copy> FindCopy(ObjectId object) const = 0;
@@ -134,6 +144,10 @@ class Store {
   // disk space that it releases, or an error of LoadCopy.
   virtual Task<Result<uint64_t>> MoveToMemory(std::shared_ptr<Copy> copy,
                                               CopyFilter is_movable) = 0;
+  // True if SyncCopy needs no further disk space for `copy`.
+  virtual bool IsOnDisk(const Copy& copy) const = 0;
+  virtual bool IsSynced(const Copy& copy) const = 0;
+  virtual Task<FlushSpace> MeasureFlushSpace() = 0;
   // The flush before a shutdown may exceed `disk_bytes`, by at most what is in RAM.
   virtual void SetDiskLimitEnforced(bool is_enforced) = 0;
   // Checks a complete copy in both tiers, and restores a damaged tier or header from the rest.
@@ -166,7 +180,7 @@ class Store {
 
   virtual int GetArenaDescriptor() const = 0;
   virtual LoadReport GetLoad() const = 0;
-  // Sets the RAM and disk fields.
+  // Sets the RAM and disk fields, and the store's limits.
   virtual NodeUsage GetUsage() const = 0;
 };
 

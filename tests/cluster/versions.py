@@ -34,3 +34,9 @@ def wait_for_protection(cluster, dead_nodes=()):
         )
 
     return cluster.wait_for_status(is_protected, description="full protection")
+
+
+def wait_for_problem(cluster, text):
+    cluster.wait_for_status(
+        lambda status: any(text in problem for problem in status["problems"]), 20, text
+    )

@@ -20,8 +20,9 @@ class SimulatedDisk::Handle final : public Disk {
     return infos;
   }
 
-  Result<uint64_t> GetFreeBytes() override {
-    return SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes());
+  Result<FreeSpace> GetFreeSpace() override {
+    return FreeSpace{
+        SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes())};
   }
 
   std::optional<WriteLimit> ReadWriteLimit() override { return disk_.conditions.write_limit; }
@@ -29,7 +30,7 @@ class SimulatedDisk::Handle final : public Disk {
   Status Probe() override {
     const Conditions& conditions = disk_.conditions;
     if (conditions.fails_writes) return MakeIoError();
-    if (*GetFreeBytes() < kSectorBytes)
+    if (GetFreeSpace()->byte_count < kSectorBytes)
       return {ErrorCode::kBackpressure, "No space left on device"};
     return conditions.fails_syncs || conditions.fails_reads ? MakeIoError() : Status();
   }
@@ -41,7 +42,7 @@ class SimulatedDisk::Handle final : public Disk {
 
   Status CreateFile(SpillFileId file, uint64_t size) override {
     if (disk_.conditions.fails_writes) return MakeIoError();
-    if (size > *GetFreeBytes()) return {ErrorCode::kIoError, "No space left on device"};
+    if (size > GetFreeSpace()->byte_count) return {ErrorCode::kIoError, "No space left on device"};
     ROSTRUM_CHECK(disk_.files.emplace(file, File{Bytes(size), size}).second);
     return {};
   }

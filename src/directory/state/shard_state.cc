@@ -155,7 +155,7 @@ uint64_t ShardState::CountStreamVersions(std::string_view name) const {
 // stream takes the last of the budget. Within the reserve, a stream may grow until it has as large
 // a share of the live versions as the reserve has free.
 bool ShardState::HasMemoryFor(std::string_view name) const {
-  const uint64_t used_bytes = catalog_.memory_bytes() + lineage_.memory_bytes();
+  const uint64_t used_bytes = GetMemoryBytes();
   if (used_bytes >= memory_budget_bytes_) return false;
   const uint64_t free_bytes = memory_budget_bytes_ - used_bytes;
   const uint64_t reserve_bytes = memory_budget_bytes_ / 16;

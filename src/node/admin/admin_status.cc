@@ -13,6 +13,7 @@
 #include "node/admin/admin_recovery.h"
 #include "node/admin/admin_streams.h"
 #include "node/admin/fault_tolerance.h"
+#include "node/admin/limit_problems.h"
 #include "node/admin/recipe_problems.h"
 
 namespace rostrum {
@@ -102,6 +103,7 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   AddRecipeProblems(status, view.settings());
   AssessFaultTolerance(status, view);
   AddRecoveryProblems(status);
+  AddLimitProblems(status, view.settings());
   status.problems.insert(status.problems.end(), deaths.begin(), deaths.end());
 }
 

@@ -26,7 +26,7 @@ Task<Result<FlushReply>> ShutdownParticipant::HandleFlush(FlushRequest request) 
     std::erase_if(flushes_, [](const auto& entry) { return entry.second.IsReady(); });
   const auto [entry, is_new] = flushes_.try_emplace(request.shutdown_id, context_.loop);
   const Future<Status> flush = entry->second;
-  if (is_new) tasks_.Spawn(ResolveFuture(FlushReplicas(), flush));
+  if (is_new) tasks_.Spawn(ResolveFuture(callbacks_.flush_replicas(), flush));
   const Duration poll_interval = context_.view.settings().GetSuspicionTimeout() / 2;
   const bool is_complete = co_await flush.Wait(context_.loop.MakeDeadline(poll_interval));
   // The coordinator distinguishes a failed flush from a missing reply by this code.
@@ -43,7 +43,7 @@ Task<Result<EmptyReply>> ShutdownParticipant::HandleStopProcess(StopProcessReque
   Status status;
   if (!request.discard) {
     callbacks_.stop_claiming();
-    status = co_await FlushReplicas();
+    status = co_await callbacks_.flush_replicas();
   }
   tasks_.Spawn(StopProcess(request.discard));
   ROSTRUM_CO_RETURN_IF_ERROR(status);
@@ -53,19 +53,6 @@ Task<Result<EmptyReply>> ShutdownParticipant::HandleStopProcess(StopProcessReque
 Task<Result<ProcessId>> ShutdownParticipant::GetLocalProcess() {
   const ProbeRequest request;
   return context_.rpc.Call(context_.rpc.local_node(), request, kNoDeadline);
-}
-
-// The store suspends its writes for a time after a disk error, also if that was transient.
-Task<Status> ShutdownParticipant::FlushReplicas() {
-  const SpaceSettings& settings = context_.view.settings();
-  const Status first_status = co_await callbacks_.flush_replicas();
-  const TimePoint deadline = context_.loop.MakeDeadline(settings.failure_timeout);
-  for (Status status = first_status; !status.ok();) {
-    if (context_.loop.HasPassed(deadline)) co_return first_status;
-    co_await Sleep(context_.loop, settings.GetSuspicionTimeout());
-    status = co_await callbacks_.flush_replicas();
-  }
-  co_return Status();
 }
 
 Task<> ShutdownParticipant::StopProcess(bool discard) {

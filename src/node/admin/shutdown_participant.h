@@ -41,7 +41,6 @@ class ShutdownParticipant {
   Task<Result<FlushReply>> HandleFlush(FlushRequest request);
   Task<Result<EmptyReply>> HandleStopProcess(StopProcessRequest request);
   Task<Result<ProcessId>> GetLocalProcess();
-  Task<Status> FlushReplicas();
   Task<> StopProcess(bool discard);
 
   AdminContext context_;

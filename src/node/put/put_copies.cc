@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
+#include "base/hash.h"
 #include "node/replica/put_purpose.h"
 #include "store/copy_completion.h"
 
@@ -55,7 +56,7 @@ Task<> PutCopies::Start(bool may_forward) {
       local_domain_ = domain;
       progress_.entry_node = services_.view.local_node();
     } else if (copy.code() == ErrorCode::kBackpressure) {
-      RecordRefusal(copy.status());
+      RecordRefusal(services_.view.local_node(), copy.status());
     }
   }
   maintenance_.Spawn(MaintainTargets());
@@ -161,8 +162,9 @@ Task<> PutCopies::UpdateIsLagging() {
   is_lagging_ = co_await services_.admission.IsNameLagging(object_.name);
 }
 
-void PutCopies::RecordRefusal(Status refusal) {
-  last_refusal_ = std::move(refusal);
+void PutCopies::RecordRefusal(NodeId node, const Status& refusal) {
+  last_refusal_ = MakeError(refusal.code(), "on {:?}, {}", services_.view.map().GetNodeName(node),
+                            refusal.message());
   services_.capacity_shortage_end =
       services_.loop.MakeDeadline(services_.view.settings().failure_timeout);
 }
@@ -213,7 +215,7 @@ void PutCopies::RecordFailure(const PutTarget& target) {
   if (target.failure().code() == ErrorCode::kBackpressure) {
     // A consumer's node that declines a delivery can still take a standby replica.
     if (target.is_for_consumer()) return;
-    RecordRefusal(target.failure());
+    RecordRefusal(target.node(), target.failure());
   }
   failed_nodes_.push_back(target.node());
 }
@@ -390,7 +392,15 @@ Status PutCopies::DescribeFailure() const {
 PutEndedNotice PutCopies::MakeEndNotice(NodeId holder) const {
   const auto replica = std::ranges::find(committed_replicas_, holder, &ReplicaId::node);
   if (replica == committed_replicas_.end()) return {.object = object_.id};
-  return {.object = object_.id, .committed_replica = *replica, .version = committed_version_};
+  const size_t replica_count = committed_replicas_.size();
+  const size_t first_index = MixBits(object_.id.origin + object_.id.counter) % replica_count;
+  const bool is_first = committed_replicas_[first_index].node == holder;
+  const NodeId partner =
+      committed_replicas_[(first_index + (is_first ? 1 : 0)) % replica_count].node;
+  return {.object = object_.id,
+          .committed_replica = *replica,
+          .version = committed_version_,
+          .flush_role = {partner == holder ? NodeId{} : partner, is_first}};
 }
 
 }  // namespace rostrum

@@ -72,7 +72,7 @@ class PutCopies {
   bool LacksReservations() const;  // Stalled targets count, too.
 
   Task<> UpdateIsLagging();
-  void RecordRefusal(Status refusal);
+  void RecordRefusal(NodeId node, const Status& refusal);
   Task<> MaintainTargets();
   void RemoveFailedTargets();
   void RecordFailure(const PutTarget& target);

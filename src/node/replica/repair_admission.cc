@@ -131,16 +131,22 @@ Task<Status> RepairAdmission::AttemptWithDiskSpace(const ReplicateVersionRequest
     const Status status = co_await attempt();
     if (status.code() != ErrorCode::kBackpressure || !request.may_compact) co_return status;
   }
+  const std::shared_ptr<void> reservation = co_await ProvideDiskSpace(object);
+  co_return co_await attempt();
+}
+
+Task<std::shared_ptr<void>> RepairAdmission::ProvideDiskSpace(const ObjectDescriptor& object) {
   const uint64_t length = BlockLayout(object).GetLength();
-  const auto reservation = ReserveDiskSpace(length);
+  auto reservation = ReserveDiskSpace(length);
   const uint64_t missing_bytes =
       SubtractSaturating(reserved_disk_bytes_, store_.GetLoad().available_disk_bytes);
+  if (missing_bytes == 0) co_return reservation;
   const NodeUsage usage = store_.GetUsage();
-  if (missing_bytes > 0 && usage.disk_error.empty() && length <= usage.disk_capacity_bytes) {
+  if (usage.disk_error.empty() && length <= usage.disk_capacity_bytes) {
     // The store does not reclaim the last few percent of its pack files.
     co_await FreeDiskSpace(std::min(missing_bytes, length) + length / 8);
   }
-  co_return co_await attempt();
+  co_return reservation;
 }
 
 Task<Result<uint64_t>> RepairAdmission::MoveToMemory(std::shared_ptr<Copy> replica) {

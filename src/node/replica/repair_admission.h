@@ -27,6 +27,10 @@ class RepairAdmission {
   // Reserves capacity for `request` and the shard's further repairs, and runs `attempt` at least
   // once.
   Task<Status> RunRepair(const ReplicateVersionRequest& request, const Attempt& attempt);
+  // Moves other replicas to RAM if the disk has no space for `object`. Spill leaves that space free
+  // until the result is destroyed.
+  Task<std::shared_ptr<void>> ProvideDiskSpace(const ObjectDescriptor& object);
+
   void HandleReserveNotice(const ReserveForRepairNotice& notice);
 
  private:

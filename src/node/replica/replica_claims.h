@@ -16,6 +16,7 @@ struct HeldReplica {
   ReplicaClaim claim;       // Its incarnation is 0 for a copy that was recovered from disk.
   Version version = 0;      // Set once the shard is known to list the claim.
   bool is_renewed = false;  // An earlier incarnation held the copy.
+  FlushRole flush_role;
 };
 
 // The copies that this node deletes only on the decision of their shards (I3).
@@ -51,6 +52,7 @@ class ReplicaClaims {
 
   // Afterwards no claim is current, so none is made, reported to a coordinator or offered.
   void StopClaiming() { is_stopped_ = true; }
+  bool is_stopped() const { return is_stopped_; }
   // True if Claim yields a current claim.
   bool CanClaim() const { return !is_stopped_ && view_.local_incarnation() != Incarnation{}; }
   // Fails with kUnavailable unless this node can claim and is not draining.

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "base/errors.h"
-#include "base/for_each_index.h"
 #include "base/scope_exit.h"
 #include "node/replica/repair_admission.h"
+#include "node/replica/replica_flusher.h"
 #include "node/replica/replica_overflow.h"
 #include "node/replica/replica_receiver.h"
 #include "node/replica/replica_scrubber.h"
@@ -28,10 +28,15 @@ class ReplicaService final : public ReplicaHolder {
         claims_(view, store),
         offerer_(loop_, view, leaders, claims_),
         verifier_(loop_, view, leaders, store, claims_, offerer_, quarantine_),
-        receiver_(rpc, view, store, transfer, claims_, verifier_, inline_counters),
         overflow_(rpc, view, leaders, store, claims_),
         repair_admission_(loop_, view, store, claims_, overflow_),
+        receiver_(rpc, view, store, transfer, claims_, verifier_, repair_admission_,
+                  inline_counters),
+        flusher_(rpc, view, store, claims_),
         handlers_(rpc.dispatcher()) {
+    store_.SetDurableStreamFilter([this](std::string_view stream) {
+      return view_.map().GetProtection(stream).durability == Durability::kDisk;
+    });
     handlers_.Register(this, &ReplicaService::HandleDropReplicas);
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleGetRepairProgress);
@@ -45,6 +50,8 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register<VerifyCopyNotice>(
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
   }
+
+  ~ReplicaService() override { store_.SetDurableStreamFilter(nullptr); }
 
   Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability) override {
     return receiver_.ClaimCopy(std::move(copy), durability);
@@ -71,19 +78,10 @@ class ReplicaService final : public ReplicaHolder {
   void StopClaiming() override { claims_.StopClaiming(); }
 
   Task<Status> SyncAllReplicas() override {
-    constexpr size_t kMaxConcurrency = 1024;  // Small copies share their writes and syncs.
-    ++flush_count_;
-    store_.SetDiskLimitEnforced(false);
-    const ScopeExit restore_limit([this] { store_.SetDiskLimitEnforced(--flush_count_ == 0); });
-    const std::vector<ObjectId> objects = claims_.ListObjects();
     const TimePoint start_time = loop_.GetTime();
-    Status failure;
-    const IndexedOperation sync = [&](size_t index) {
-      return SyncReplica(objects[index], failure);
-    };
-    std::ignore = co_await RunForEachIndex(loop_, objects.size(), kMaxConcurrency, sync);
+    const Status status = co_await flusher_.FlushReplicas();
     co_await scrubber_.VerifyFlush(start_time);
-    co_return failure;
+    co_return status;
   }
 
  private:
@@ -93,20 +91,6 @@ class ReplicaService final : public ReplicaHolder {
     const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
     if (copy && copy->GetChecksum()) return copy->GetChunkChecksums();
     return Status(ErrorCode::kNotFound, "the node has no complete copy of the object");
-  }
-
-  // Always succeeds, so that one failure does not cost the other replicas.
-  Task<Status> SyncReplica(ObjectId object, Status& failure) {
-    if (const HeldReplica* replica = claims_.Find(object)) {
-      const Status status = co_await store_.SyncCopy(replica->copy);
-      // Nothing can be saved of an unreadable copy, and its shard does not count it.
-      replica = claims_.Find(object);
-      if (!status.ok() && replica != nullptr &&
-          replica->claim.condition != CopyCondition::kUnreadable) {
-        failure = status;
-      }
-    }
-    co_return Status();
   }
 
   Result<DropReplicasReply> HandleDropReplicas(const DropReplicasRequest& request) {
@@ -258,16 +242,16 @@ class ReplicaService final : public ReplicaHolder {
   Store& store_;
   ObjectFetcher& fetcher_;
   TransferCounters& inline_counters_;
-  size_t flush_count_ = 0;
   std::multimap<ObjectId, Future<CopyResult>> fetch_results_;  // One per running request.
   ReplicaClaims claims_;
   ReplicaOfferer offerer_;
   ReplicaQuarantine quarantine_{loop_, view_, claims_, offerer_};
   ReplicaVerifier verifier_;
   ReplicaScrubber scrubber_{loop_, store_, claims_, verifier_, quarantine_};
-  ReplicaReceiver receiver_;
   ReplicaOverflow overflow_;
   RepairAdmission repair_admission_;
+  ReplicaReceiver receiver_;
+  ReplicaFlusher flusher_;
   TaskGroup cleanups_;
   RpcHandlers handlers_;
 };

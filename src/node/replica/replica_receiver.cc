@@ -25,13 +25,14 @@ struct ReplicaReceiver::Lease {
 
 ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                                  ReplicaClaims& claims, ReplicaVerifier& verifier,
-                                 TransferCounters& inline_counters)
+                                 RepairAdmission& admission, TransferCounters& inline_counters)
     : loop_(rpc.loop()),
       view_(view),
       store_(store),
       transfer_(transfer),
       claims_(claims),
       verifier_(verifier),
+      admission_(admission),
       inline_counters_(inline_counters),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReplicaReceiver::HandleStoreReplica);
@@ -43,7 +44,10 @@ ReplicaReceiver::~ReplicaReceiver() = default;
 Task<Result<ReplicaClaim>> ReplicaReceiver::ClaimCopy(std::shared_ptr<Copy> copy,
                                                       Durability durability) {
   claims_.SetPutActive(copy->GetDescriptor().id, true);
-  return verifier_.ClaimCopy(std::move(copy), durability);
+  std::shared_ptr<void> reservation;
+  if (durability == Durability::kDisk && copy->PinMemory() && !store_.IsOnDisk(*copy))
+    reservation = co_await admission_.ProvideDiskSpace(copy->GetDescriptor());
+  co_return co_await verifier_.ClaimCopy(std::move(copy), durability);
 }
 
 void ReplicaReceiver::EndPut(const PutEndedNotice& notice) {
@@ -54,6 +58,7 @@ void ReplicaReceiver::EndPut(const PutEndedNotice& notice) {
     if (!notice.committed_replica) store_.RemoveCopy(notice.object);
     return;
   }
+  replica->flush_role = notice.flush_role;
   if (replica->claim.id == notice.committed_replica) claims_.MarkListed(*replica, notice.version);
   verifier_.ResolveClaim(*replica);
 }

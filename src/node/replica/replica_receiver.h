@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster/domain_balance.h"
+#include "node/replica/repair_admission.h"
 #include "node/replica/replica_verifier.h"
 #include "protocol/replica_messages.h"
 #include "transfer/bulk_transfer.h"
@@ -14,7 +15,7 @@ namespace rostrum {
 class ReplicaReceiver {
  public:
   ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
-                  ReplicaClaims& claims, ReplicaVerifier& verifier,
+                  ReplicaClaims& claims, ReplicaVerifier& verifier, RepairAdmission& admission,
                   TransferCounters& inline_counters);
   ~ReplicaReceiver();
 
@@ -43,6 +44,7 @@ class ReplicaReceiver {
   BulkTransfer& transfer_;
   ReplicaClaims& claims_;
   ReplicaVerifier& verifier_;
+  RepairAdmission& admission_;
   TransferCounters& inline_counters_;
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
   Notifier arrival_notifier_{loop_};

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "rostrum/status.h"
+
+namespace rostrum {
+
+struct FilesystemSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t free_file_count = 0;
+};
+
+// Returns what this process may use of the filesystem of `directory`. From Linux 5.14, that
+// includes the quotas of its user and group. It blocks.
+Result<FilesystemSpace> ReadFilesystemSpace(const std::filesystem::path& directory);
+
+}  // namespace rostrum

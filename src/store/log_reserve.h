@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <mutex>
+
+#include "store/disk.h"
+#include "store/filesystem_space.h"
+
+namespace rostrum {
+
+// The bytes and inodes that spill leaves to the consensus logs, which must record the retirements
+// that free a full disk (I19). Part of them is allocated in ballast files, because a quota, a thin
+// volume or another program can exhaust what the filesystem reports as free. Methods block, and are
+// thread-safe.
+class LogReserve {
+ public:
+  // `directory` exists. The ballast grows with `disk_bytes`, the capacity of the disk tier.
+  LogReserve(std::filesystem::path directory, uint64_t disk_bytes);
+
+  // Returns the part of `space` that spill files may take.
+  FreeSpace SubtractFrom(const FilesystemSpace& space) const;
+  // Call it before creating a spill file. Fails unless half of the ballast is allocated afterwards.
+  Status AllocateBallast();
+  // Deletes one ballast file. Returns false if there is none.
+  bool ReleaseBallast();
+
+ private:
+  std::filesystem::path GetPath(uint64_t index) const;
+
+  const std::filesystem::path directory_;
+  const uint64_t file_size_;
+  std::mutex mutex_;  // Held to change the files.
+  std::atomic<uint64_t> file_count_ = 0;
+};
+
+}  // namespace rostrum

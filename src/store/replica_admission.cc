@@ -1,0 +1,151 @@
+#include "store/replica_admission.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/units.h"
+#include "protocol/names.h"
+#include "store/admission.h"
+
+namespace rostrum {
+
+Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) {
+  constexpr size_t kMaxDeliveryBacklog = 2;
+  constexpr Duration kReportTime = std::chrono::minutes(1);
+  const uint64_t size = Arena::GetFootprint(object);
+  if (purpose == CopyPurpose::kDelivery && spiller_.GetExcessBytes(Watermark::kSpill, size) > 0 &&
+      table_.GetBacklogLength(object.name) >= kMaxDeliveryBacklog) {
+    return {ErrorCode::kBackpressure, "the consumer on the node lags"};
+  }
+  if (purpose == CopyPurpose::kOverflow &&
+      (spiller_.GetExcessBytes(Watermark::kFullRate) > 0 ||
+       spiller_.GetExcessBytes(Watermark::kOverflow, size) > 0)) {
+    return {ErrorCode::kBackpressure, "the node has no spare RAM"};
+  }
+  const std::string limit = FindExceededLimit(object, purpose);
+  if (limit.empty()) return {};
+  space_.RefreshFreeSpace();
+  if (IsPutPurpose(purpose) || IsRepairPurpose(purpose))
+    last_refusal_ = Refusal{object, purpose, loop_.MakeDeadline(kReportTime)};
+  return {ErrorCode::kBackpressure, "the node " + limit};
+}
+
+std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object,
+                                                CopyPurpose purpose) const {
+  const std::string_view stream = GetStreamName(object.name);
+  std::string limit = CheckCopyCount(stream, purpose);
+  if (limit.empty()) limit = CheckBytes(stream, Arena::GetFootprint(object), purpose);
+  if (limit.empty() && is_durable_ && is_durable_(stream))
+    limit = CheckDiskBytes(stream, BlockLayout(object).GetLength(), purpose);
+  return limit;
+}
+
+uint64_t ReplicaAdmission::GetReserve(uint64_t StreamHolding::*resource, std::string_view stream,
+                                      uint64_t size, CopyPurpose purpose) const {
+  const uint64_t held_size = table_.GetStreamHolding(stream).*resource;
+  const uint64_t reserve = GetRequiredReserve(purpose, size, held_size);
+  if (!IsRepairPurpose(purpose)) return reserve;
+  std::vector<uint64_t> held_sizes;
+  for (const auto& [name, holding] : table_.stream_holdings())
+    held_sizes.push_back(holding.*resource);
+  return std::min(reserve, GetRepairReserve(purpose, size, held_size, std::move(held_sizes)));
+}
+
+std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpose purpose) const {
+  const uint64_t reserve = GetReserve(&StreamHolding::copy_count, stream, 1, purpose);
+  if (table_.replica_count() + reserve < max_copy_count_) return "";
+  return fmt::format(
+      "refuses stream {:?}: it holds {} of {} copies and reserves {} for other streams and repair; "
+      "the limit is --max-copies, which by default follows the memory limit",
+      stream, table_.replica_count(), max_copy_count_, reserve);
+}
+
+std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
+                                         CopyPurpose purpose) const {
+  const uint64_t reserve = GetReserve(&StreamHolding::byte_count, stream, size, purpose) +
+                           (IsRepairPurpose(purpose) ? 0 : repair_reserve_bytes_);
+  if (size + reserve <= GetFreeCapacity()) return "";
+  // What the larger streams left free was on the disk. See MayPutInMemory.
+  if (IsPutPurpose(purpose) && !space_.DescribeError().empty() &&
+      table_.GetStreamHolding(stream).byte_count + size <= GetNextStageMemoryBytes()) {
+    return "";
+  }
+  return fmt::format(
+      "refuses {} for stream {:?}: it has {} free and reserves {} for other streams and repair; "
+      "the limit is --ram and {}",
+      FormatSize(size), stream, FormatSize(GetFreeCapacity()), FormatSize(reserve),
+      DescribeDiskLimit());
+}
+
+// Other replicas can move to RAM, so a durable stream competes only with durable ones.
+std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t length,
+                                             CopyPurpose purpose) const {
+  // A copy that is synced alone takes a header and whole sectors.
+  const auto estimate_length = [](const StreamHolding& holding) {
+    return holding.byte_count + holding.copy_count * 2 * kSectorBytes;
+  };
+  uint64_t other_bytes = 0;
+  for (const auto& [name, holding] : table_.stream_holdings()) {
+    if (!is_durable_(name)) other_bytes += holding.byte_count;
+  }
+  const uint64_t movable_bytes =
+      std::min(SubtractSaturating(other_bytes, GetUnwrittenBytes()), space_.used_bytes());
+  // Admitted durable replicas take their disk space only once they are complete.
+  const uint64_t pending_bytes = SubtractSaturating(GetUnwrittenBytes(), other_bytes);
+  const uint64_t free_bytes =
+      SubtractSaturating(space_.GetAvailablePackBytes() + movable_bytes, pending_bytes);
+  const uint64_t held_bytes = std::min(estimate_length(table_.GetStreamHolding(stream)),
+                                       space_.used_bytes() - movable_bytes + pending_bytes);
+  const uint64_t reserve = GetRequiredReserve(purpose, length, held_bytes);
+  if (length + reserve <= free_bytes) return "";
+  return fmt::format(
+      "refuses {} for the durable stream {:?}: its disk has {} free and reserves {} for other "
+      "streams and repair; the limit is {}",
+      FormatSize(length), stream, FormatSize(free_bytes), FormatSize(reserve), DescribeDiskLimit());
+}
+
+std::string ReplicaAdmission::DescribeDiskLimit() const {
+  const std::string error = space_.DescribeError();
+  return error.empty() ? std::string(space_.DescribeLimit()) : "that its disk failed: " + error;
+}
+
+bool ReplicaAdmission::MayPutInMemory(const ObjectDescriptor& object) const {
+  const uint64_t size = Arena::GetFootprint(object);
+  return GetUnwrittenBytes() + table_.GetResidentBytes(Residency::kWriting) + size +
+                 GetNextStageMemoryBytes() <=
+             arena_.GetCapacity() ||
+         table_.GetStreamHolding(GetStreamName(object.name)).byte_count < GetNextStageMemoryBytes();
+}
+
+uint64_t ReplicaAdmission::GetUnwrittenBytes() const {
+  return table_.GetResidentBytes(Residency::kFilling) + table_.GetResidentBytes(Residency::kDirty) +
+         table_.GetResidentBytes(Residency::kMoving);
+}
+
+uint64_t ReplicaAdmission::GetFreeCapacity() const {
+  // Once the disk is full, this part of the arena is all that readers have.
+  const uint64_t read_reserve = arena_.GetCapacity() / 8;
+  return SubtractSaturating(arena_.GetCapacity() + space_.GetAvailableBytes(),
+                            read_reserve + GetUnwrittenBytes());
+}
+
+FlushSpace ReplicaAdmission::GetFlushSpace() const {
+  return {.required_bytes = GetUnwrittenBytes(), .free_bytes = space_.GetFlushableBytes()};
+}
+
+std::vector<std::string> ReplicaAdmission::DescribeLimits() const {
+  std::vector<std::string> limits;
+  if (last_refusal_ && !loop_.HasPassed(last_refusal_->expiry_time)) {
+    std::string limit = FindExceededLimit(last_refusal_->object, last_refusal_->purpose);
+    if (!limit.empty()) limits.push_back(std::move(limit));
+  }
+  if (const FlushSpace flush = GetFlushSpace(); flush.required_bytes > flush.free_bytes) {
+    limits.push_back(
+        fmt::format("cannot flush all its replicas at a shutdown: {} are only in RAM, and its disk "
+                    "has space for {}; free space or inodes in --data-dir, or lower --ram",
+                    FormatSize(flush.required_bytes), FormatSize(flush.free_bytes)));
+  }
+  return limits;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/arena.h"
+#include "store/spiller.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+// Applies the thresholds of store/admission.h to each of a node's resources. No call waits.
+class ReplicaAdmission {
+ public:
+  ReplicaAdmission(EventLoop& loop, const Arena& arena, const CopyTable& table, DiskSpace& space,
+                   const Spiller& spiller, uint64_t max_copy_count)
+      : loop_(loop),
+        arena_(arena),
+        table_(table),
+        space_(space),
+        spiller_(spiller),
+        max_copy_count_(max_copy_count) {}
+
+  void set_repair_reserve_bytes(uint64_t byte_count) { repair_reserve_bytes_ = byte_count; }
+  void set_durable_stream_filter(Store::StreamFilter filter) { is_durable_ = std::move(filter); }
+  uint64_t max_copy_count() const { return max_copy_count_; }
+
+  // Fails with kBackpressure.
+  Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose);
+  // False if an admitted put has to go to the disk, because the remaining RAM is what the next
+  // stage would have if the disk failed or filled unexpectedly.
+  bool MayPutInMemory(const ObjectDescriptor& object) const;
+
+  // The capacity of both tiers that is left for replicas.
+  uint64_t GetFreeCapacity() const;
+  FlushSpace GetFlushSpace() const;
+  // See NodeUsage::limits.
+  std::vector<std::string> DescribeLimits() const;
+
+ private:
+  struct Refusal {
+    ObjectDescriptor object;
+    CopyPurpose purpose{};
+    TimePoint expiry_time;
+  };
+
+  // These return why the node refuses the replica, or an empty string.
+  std::string FindExceededLimit(const ObjectDescriptor& object, CopyPurpose purpose) const;
+  std::string CheckBytes(std::string_view stream, uint64_t size, CopyPurpose purpose) const;
+  std::string CheckDiskBytes(std::string_view stream, uint64_t length, CopyPurpose purpose) const;
+  std::string CheckCopyCount(std::string_view stream, CopyPurpose purpose) const;
+
+  // Returns how much of the `resource` has to remain free after `stream` has added `size` of it.
+  uint64_t GetReserve(uint64_t StreamHolding::*resource, std::string_view stream, uint64_t size,
+                      CopyPurpose purpose) const;
+  uint64_t GetUnwrittenBytes() const;
+  uint64_t GetNextStageMemoryBytes() const { return arena_.GetCapacity() / 16; }
+  std::string DescribeDiskLimit() const;
+
+  EventLoop& loop_;
+  const Arena& arena_;
+  const CopyTable& table_;
+  DiskSpace& space_;
+  const Spiller& spiller_;
+  const uint64_t max_copy_count_;
+  uint64_t repair_reserve_bytes_ = 0;
+  Store::StreamFilter is_durable_;
+  std::optional<Refusal> last_refusal_;
+};
+
+}  // namespace rostrum
