@@ -80,8 +80,13 @@ Status RunRecordedNode(const SpaceDirectory& space, NodeOptions options, bool is
       previous.ok()) {
     record.min_member_count = std::max(record.min_member_count, previous->min_member_count);
   }
-  options.report_member_count = [&record](uint32_t count) {
-    if (count > 0) record.min_member_count = count;
+  options.report_final_map = [&](const ClusterMap& map) {
+    const NodeEntry* local_entry = map.FindNode(MakeNodeId(record.name));
+    if (local_entry == nullptr) return;
+    record.min_member_count =
+        std::ranges::count_if(map.nodes, [](const auto& node) { return !node.second.was_drained; });
+    // A drain can finish after its command has timed out.
+    if (local_entry->was_drained) std::ignore = space.MarkNodeRemoved(record.name);
   };
   ROSTRUM_RETURN_IF_ERROR(WriteProcessRecord(space.path(), record));
   if (is_slurm_task) {

@@ -59,10 +59,7 @@ class NodeProcess {
       : space_(space), options_(options), stop_requests_(std::move(signals)) {}
   ~NodeProcess() {
     if (network_) network_->Stop();
-    if (node_ && options_.report_member_count) {
-      options_.report_member_count(std::ranges::count_if(
-          node_->view().map().nodes, [](const auto& node) { return !node.second.was_drained; }));
-    }
+    if (node_ && options_.report_final_map) options_.report_final_map(node_->view().map());
   }
 
   Status Start(NodeContact contact, const std::filesystem::path& directory);

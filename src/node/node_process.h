@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/cluster_map.h"
 #include "protocol/space_directory.h"
 
 namespace rostrum {
@@ -29,8 +30,8 @@ struct NodeOptions {
   bool use_local_spill_only = false;
   bool use_unpaced_spill = false;
   bool use_idle_peer_placement = false;  // See PutServices.
-  // Receives the number of nodes in the last cluster map, after the node has stopped.
-  std::function<void(uint32_t)> report_member_count;
+  // Receives the last cluster map, after the node has stopped.
+  std::function<void(const ClusterMap&)> report_final_map;
 };
 
 // Runs a node on real sockets and disks until the space is shut down, or a signal stops it.

@@ -25,6 +25,13 @@ def start_batch_space(site):
     site.put_objects()
 
 
+def reboot_host(site, crashed_host):
+    time.sleep(30)  # Slurm ignores a missing batch script in the first 10 s of a job.
+    host = site.reboot_host(crashed_host)
+    host.start_daemon("/usr/sbin/slurmd", "-D", "-b")
+    return host
+
+
 def test_slurm_space_leaves_the_allocation_usable_and_survives_a_node(site):
     run_in_job = allocate_job(site)
     assert "4 nodes in 3 racks" in run_in_job(f"rostrum up --slurm {NODE_OPTIONS}").stdout
@@ -61,12 +68,22 @@ def test_the_other_nodes_survive_a_silent_crash_and_reboot(site, repetition):
     start_batch_space(site)
     host = site.hosts[1 + repetition % 3]
     site.crash_host(host)
-    time.sleep(30)
-    host = site.reboot_host(host)
-    host.start_daemon("/usr/sbin/slurmd", "-D", "-b")
+    host = reboot_host(site, host)
     wait_until(lambda: site.login.run("squeue", "-ho", "%D").stdout == "3\n")
     time.sleep(3)  # An srun that aborts kills its tasks within this time.
     assert site.count_nodes() == [int(other is not host) for other in site.hosts]
+    site.check_objects()
+
+
+def test_the_nodes_outlive_the_batch_host_and_flush_when_its_reboot_ends_the_job(site):
+    start_batch_space(site)
+    site.crash_host(site.hosts[0])
+    wait_until(lambda: site.list_nodes()[0]["state"] == "dead")
+    site.check_objects()
+    reboot_host(site, site.hosts[0])
+    wait_until(lambda: site.count_nodes() == [0, 0, 0, 0])
+    site.login.run_script("scancel 1; scontrol update NodeName=h1 State=RESUME")
+    site.allocate_job()("rostrum up")
     site.check_objects()
 
 

@@ -11,6 +11,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/clock.h"
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/hash.h"
@@ -31,6 +32,8 @@ exec "$(PATH=$ROSTRUM_SRUN_PATH; command -v srun)" --job-name="$ROSTRUM_STEP_NAM
 
 // srun and mpirun pass SIGTERM on at once, and then wait for the dead host for 30 s or more.
 constexpr Duration kTerminationTimeout = std::chrono::seconds(1);
+// An outage of slurmctld must not use up the attempts.
+constexpr Duration kSlurmRetryDelay = std::chrono::seconds(5);
 
 struct HostSelection {
   std::vector<std::string> healthy_hosts;
@@ -56,6 +59,19 @@ HostSelection SelectHosts(const std::vector<NodeStatus>& nodes,
     if (!is_healthy && job_names.contains(host)) selection.failed_job_hosts.push_back(host);
   }
   return selection;
+}
+
+// Returns no host outside a job, or in a container without Slurm's commands.
+Result<std::vector<Host>> ListJobHosts(const CallOptions& call) {
+  const TimePoint deadline = AddTimeout(Clock::now(), call.timeout);
+  while (!GetSlurmJobId().empty()) {
+    Result<std::vector<Host>> hosts = ListSlurmHosts();
+    if (hosts.code() == ErrorCode::kIoError) break;
+    if (hosts.ok() || Clock::now() >= deadline || PollUntil(call.is_interrupted, kSlurmRetryDelay))
+      return hosts;
+    PrintError("warning: retrying after: " + hosts.status().message());
+  }
+  return std::vector<Host>();
 }
 
 bool SelectsMpiHosts(std::string_view argument) {
@@ -131,8 +147,7 @@ StageProcess::~StageProcess() {
 
 Status StageProcess::Start(std::vector<std::string> command, const std::vector<NodeStatus>& nodes,
                            const CallOptions& call) {
-  const Result<std::vector<Host>> job_hosts =
-      GetSlurmJobId().empty() ? std::vector<Host>() : ListSlurmHosts();
+  const Result<std::vector<Host>> job_hosts = ListJobHosts(call);
   ROSTRUM_RETURN_IF_ERROR(job_hosts);
   const HostSelection hosts = SelectHosts(nodes, *job_hosts);
   const fs::path hostfile_path = directory_ / "hostfile";
