@@ -47,6 +47,12 @@ interval. That is at most one extra sync per 100 ms, and none under load.
 - An imported name can already have numbers of generation 1, so the skip is relative to the name's own numbers.
 - A removed member's vote floor can exceed every surviving log, so floors of earlier generations are ignored.
 
+## Found by a test
+
+The plan first counted a group with a leader as healthy. Real processes ran `recover` 100 ms after the failure, before
+such a leader had stepped down, and the command hung in about a third of the runs. The simulator had always waited a second.
+Only the count of running voters decides now, and the simulator also recovers at once.
+
 ## Not built
 
 A log is never treated as provably complete. With enough survivors to prove that against `f` stale domains, the group recovers by itself.

@@ -15,7 +15,6 @@ MemberSummary Core::Summarize() const {
           .last = log().GetLastPosition(),
           .configuration = log().GetConfiguration(),
           .voting_position = GetVotingPosition(),
-          .is_leader = leader_.has_value(),
           .is_fenced = IsFenced()};
 }
 

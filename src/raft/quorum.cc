@@ -55,7 +55,6 @@ const MemberId* FindMember(std::span<const MemberId> members, NodeId node) {
 
 bool CanElectLeader(std::span<const MemberSummary> members, uint32_t tolerated_failures) {
   if (members.empty()) return false;
-  if (std::ranges::any_of(members, &MemberSummary::is_leader)) return true;
   const MemberSummary& candidate = *std::ranges::max_element(members, {}, &MemberSummary::last);
   if (candidate.is_fenced || candidate.configuration.voters.empty()) return false;
   VoteTally tally;

@@ -55,7 +55,8 @@ auto GetQuorumValue(const Configuration& configuration, uint32_t tolerated_failu
 // Returns null if no member of `members` is on `node`.
 const MemberId* FindMember(std::span<const MemberId> members, NodeId node);
 
-// Returns whether `members`, the running ones of a group, have or can elect a leader.
+// Returns whether `members`, the running ones of a group, can elect a leader. A present leader
+// proves nothing, because it notices the loss of its quorum only after an election timeout.
 bool CanElectLeader(std::span<const MemberSummary> members, uint32_t tolerated_failures);
 
 // The votes or pre-votes that a candidate has received in one term, at most one per node.

@@ -108,7 +108,6 @@ struct MemberSummary {
   LogPosition last;
   Configuration configuration;
   LogPosition voting_position;  // The member refuses a candidate whose log ends before it.
-  bool is_leader = false;
   bool is_fenced = false;  // `configuration` is of an earlier generation, and elects nobody.
 };
 

@@ -95,6 +95,22 @@ def test_status_states_what_the_space_survives_after_earlier_deaths(start_cluste
     assert cluster.get_status()["survivable_failures"] == 0
 
 
+def test_node_whose_log_is_unreadable_starts_without_votes(start_cluster):
+    cluster = start_cluster(5, shards=1, failure_timeout="2s")
+    node = cluster.nodes[0]
+    client = node.connect()
+    client.create_stream("data", durability="disk", tolerated_failures=0)
+    versions = put_versions(client)
+    node.kill()
+    log = next(node.data_directory.rglob("group-0/log-1"))
+    log.unlink()
+    log.symlink_to(log)  # Every open fails, also for root.
+
+    node.start()
+    wait_for_replacement(cluster, [node])
+    check_versions(client, versions)
+
+
 def flip_bit(path):
     with path.open("r+b") as file:
         file.seek(100)

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <string>
@@ -100,6 +101,8 @@ class RecoverySimulator {
   void LoseMajorities() {
     for (int count = 0; count < 24; ++count) EXPECT_TRUE(PutVersion(DrawBelow(kNameCount), 30s));
     loop_.RunFor(1s);
+    using enum SimulatedNetwork::FailureMode;
+    const bool is_silent = DrawBelow(2) == 0;
     const bool crashes_all = DrawBelow(2) == 0;
     std::set<std::string> lost_racks;
     const size_t lost_rack_count = crashes_all ? 1 + DrawBelow(2) : 2;
@@ -113,7 +116,7 @@ class RecoverySimulator {
     }
     for (SimulatedHost& host : space_.hosts()) {
       if (crashes_all || lost_racks.contains(host.contact.rack)) {
-        space_.CrashNode(host, SimulatedNetwork::FailureMode::kSilent);
+        space_.CrashNode(host, is_silent ? kSilent : kReset);
       }
     }
     for (SimulatedHost& host : space_.hosts()) {
@@ -121,7 +124,7 @@ class RecoverySimulator {
       space_.StartNode(host);
       host.process->raft_storage->SetConditions({});
     }
-    loop_.RunFor(std::chrono::seconds(DrawBelow(2) == 0 ? 1 : 60));
+    loop_.RunFor(std::array{0s, 1s, 60s}[DrawBelow(3)]);
   }
 
   Result<std::vector<LostGroup>> AttemptRecovery(Duration timeout) {

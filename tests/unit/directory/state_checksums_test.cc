@@ -33,6 +33,7 @@ class InstantGroup : public raft::Group {
   }
 
   void Bootstrap() override {}
+  void Refound(std::optional<Bytes> /*first_command*/) override {}
   void SetPlacement(raft::Placement /*placement*/) override {}
   Task<Status> AwaitReadBarrier() override { co_return Status(); }
   bool IsLeader() const override { return true; }

@@ -1,7 +1,11 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "base/file.h"
+#include "base/scope_exit.h"
 #include "raft/record_file.h"
 #include "raft/storage.h"
 #include "support/loopback_node.h"
@@ -60,6 +64,29 @@ class FileStorageTest : public testing::Test {
   LoopbackNode node_{"n0"};
   std::unique_ptr<Storage> storage_;
 };
+
+TEST_F(FileStorageTest, RepeatsAFailedWriteInOneNewSegment) {
+  const LogPosition first = WriteEntry({}, 1);
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &limit), 0);
+  {
+    const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+    const rlimit low_limit{1000, limit.rlim_max};
+    const ScopeExit restore_limit([&] {
+      setrlimit(RLIMIT_FSIZE, &limit);
+      std::signal(SIGXFSZ, handler);
+    });
+    ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &low_limit), 0);
+    const LogWrite write{{Term{1}}, first, {{Term{1}, Bytes(2000, std::byte{0x5a})}}};
+    for (int count = 0; count < 3; ++count) {
+      ASSERT_FALSE(RunTask(storage_->WriteLog(kGroup, std::make_shared<LogWrite>(write))).ok());
+    }
+  }
+  const LogPosition last = WriteEntry(WriteEntry(first, 1, 2000), 1);
+  EXPECT_TRUE(RunTask(storage_->VerifyFiles(kGroup)).ok());
+  EXPECT_EQ(*ListNumberedFiles(GetPath(""), "log-"), (std::vector<uint64_t>{1, 2}));
+  EXPECT_EQ(ReopenStorage().GetLastPosition(), last);
+}
 
 TEST_F(FileStorageTest, ReplaysAppendsAndTruncations) {
   const LogPosition first = WriteEntry({}, 1);

@@ -1,0 +1,111 @@
+// The shard state machine after `rostrum recover`.
+#include <gtest/gtest.h>
+
+#include "directory/state/shard_snapshot.h"
+#include "support/shard_state_driver.h"
+
+namespace rostrum {
+namespace {
+
+constexpr Version kSkip = GetGenerationStart<Version>(RecoveryGeneration{1});
+
+class ShardRecoveryTest : public testing::Test, public ShardStateDriver {
+ protected:
+  void Refound() {
+    generation_ = GetSuccessor(generation_);
+    ASSERT_TRUE(Apply(RefoundShardCommand{generation_}).ok());
+  }
+
+  void Open() {
+    map.epoch = GetGenerationStart<Epoch>(generation_);
+    PublishMap();
+    ASSERT_TRUE(Apply(OpenShardCommand{generation_}).ok());
+  }
+
+  void Recover() {
+    Refound();
+    Open();
+  }
+
+  RecoveryGeneration generation_{};
+};
+
+TEST_F(ShardRecoveryTest, UncommittedEntryGetsANewNumberAndIsNotTheLatest) {
+  PutVersion("s/a");
+  Refound();
+  const CommitRequest uncommitted = PutVersion("s/a");
+  Open();
+  EXPECT_TRUE(LookUp("s/a", {.version = 1}).ok());
+  EXPECT_EQ(LookUp("s/a", {.version = 2}).code(), ErrorCode::kLost);
+  EXPECT_EQ(LookUp("s/a", {.version = kSkip + 1})->object.id, uncommitted.object.id);
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kLost);
+
+  const Version listed_version = reader.Read(ListRequest{{}, "s/*", "", 1}).at(0).version;
+  PutVersion("s/a");
+  EXPECT_GT(LookUp("s/a")->version, listed_version);
+  EXPECT_EQ(LookUp("s/a", {.version = listed_version}).code(), ErrorCode::kLost);
+}
+
+TEST_F(ShardRecoveryTest, UnknownNamesAndStepsAreLostUntilTheNextPut) {
+  PutVersion("s/a", 10);
+  Recover();
+  EXPECT_EQ(LookUp("s/b").code(), ErrorCode::kLost);
+  EXPECT_TRUE(LookUp("s/a", {.step = 10}).ok());
+  EXPECT_EQ(LookUp("s/a", {.step = 30}).code(), ErrorCode::kLost);
+  PutVersion("s/a", 20);
+  EXPECT_EQ(LookUp("s/a", {.step = 30}).code(), ErrorCode::kNotFound);
+}
+
+TEST_F(ShardRecoveryTest, SkippedNumbersDoNotCountForKeepLast) {
+  DeclareStream("s", {.keep_last = 2});
+  PutVersion("s/a");
+  Recover();
+  PutVersion("s/a");
+  EXPECT_TRUE(LookUp("s/a", {.version = 1}).ok());
+  PutVersion("s/a");
+  EXPECT_EQ(LookUp("s/a", {.version = 1}).code(), ErrorCode::kRetired);
+}
+
+TEST_F(ShardRecoveryTest, NameImportedFromARecoveredSpaceSkipsToo) {
+  const RestoreNameRequest restore{.name = "s/a", .latest_version = kSkip + 5};
+  ASSERT_TRUE(Apply(restore).ok());
+  Recover();
+  PutVersion("s/a");
+  EXPECT_EQ(LookUp("s/a")->version, 2 * kSkip + 1);
+}
+
+TEST_F(ShardRecoveryTest, DeletedStreamStartsAgainWithNothingLost) {
+  PutVersion("s/a");
+  Recover();
+  DeleteStream("s");
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kNotFound);
+  PutVersion("s/a");
+  EXPECT_EQ(LookUp("s/a")->version, 1);
+}
+
+TEST_F(ShardRecoveryTest, StreamThatARecoveredControllerLacksKeepsItsVersions) {
+  DeclareStream("s", {.keep_last = 2});
+  PutVersion("s/a");
+  map.streams.clear();
+  map.epoch = GetGenerationStart<Epoch>(RecoveryGeneration{1});
+  PublishMap();
+  FinishSweep();
+  EXPECT_TRUE(LookUp("s/a").ok());
+}
+
+TEST_F(ShardRecoveryTest, SnapshotKeepsWhatIsUnknown) {
+  Recover();
+  PutVersion("s/a");
+  ShardState restored;
+  ShardSnapshotSource source(state);
+  while (const auto part = source.ReadNextPart()) {
+    ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored).ok());
+  }
+  const ShardReader restored_reader(restored);
+  EXPECT_EQ(restored_reader.Read(LookupRequest{.name = "s/a"})->version, kSkip + 1);
+  EXPECT_EQ(restored_reader.FindNextEvent("s/a", "", 0)->kind, EventKind::kLost);
+  EXPECT_EQ(restored_reader.Read(LookupRequest{.name = "s/b"}).code(), ErrorCode::kLost);
+}
+
+}  // namespace
+}  // namespace rostrum
