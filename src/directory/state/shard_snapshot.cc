@@ -34,7 +34,7 @@ struct SnapshotHeader {
 
 template <typename Row>
 uint64_t HashRow(Row row) {
-  if constexpr (requires { row.name = NameId{}; }) row.name = NameId{};
+  if constexpr (requires { NameId{row.name}; }) row.name = NameId{};
   return MixBits(ComputeChecksum(Encode(row)));
 }
 
