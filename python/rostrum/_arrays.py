@@ -61,7 +61,7 @@ def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
     array: NDArray[Any]
     if name in EXTENSION_TYPES:
         bits = tensor.view(torch.int16 if EXTENSION_TYPES[name] == 2 else torch.uint8)
-        array: np.ndarray[Any, Any] = bits.numpy().view(make_bits_dtype(name))
+        array = bits.numpy().view(make_bits_dtype(name))
     else:
         array = tensor.numpy()
     return array
