@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from rostrum.errors import InvalidArgumentError
 
-# The item sizes of the floating-point types that NumPy lacks. PyTorch and ml_dtypes use these names.
+# The item sizes of floating-point types that NumPy lacks. PyTorch and ml_dtypes use these names.
 EXTENSION_TYPES = {
     "bfloat16": 2,
     "float8_e4m3fn": 1,
@@ -58,13 +58,10 @@ def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
             raise TypeError("it is a conjugated or negated view")
         tensor = tensor.resolve_conj().resolve_neg()
     name = str(tensor.dtype).removeprefix("torch.")
-    array: NDArray[Any]
     if name in EXTENSION_TYPES:
         bits = tensor.view(torch.int16 if EXTENSION_TYPES[name] == 2 else torch.uint8)
-        array = bits.numpy().view(make_bits_dtype(name))
-    else:
-        array = tensor.numpy()
-    return array
+        return np.asarray(bits.numpy()).view(make_bits_dtype(name))
+    return np.asarray(tensor.numpy())
 
 
 def _view_memory(data: Any) -> NDArray[Any]:

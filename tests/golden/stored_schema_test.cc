@@ -79,6 +79,7 @@ FieldSet ListStoredFields() {
 
 TEST(StoredSchemaTest, KeepsEveryReleasedField) {
   const FieldSet fields = ListStoredFields();
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): the test has one thread.
   if (const char* output_path = std::getenv("ROSTRUM_SCHEMA_OUTPUT")) {
     std::ofstream output(output_path);
     for (const std::string& field : fields) output << field << '\n';
