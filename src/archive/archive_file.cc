@@ -26,6 +26,19 @@ struct Header {
   uint64_t manifest_checksum;
 };
 
+// Unlike std::filesystem::canonical, it accepts a target that does not exist yet.
+Result<std::filesystem::path> FollowSymbolicLinks(std::filesystem::path path) {
+  constexpr int kMaxLinkCount = 40;  // As in Linux.
+  for (int link_count = 0; link_count <= kMaxLinkCount; ++link_count) {
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(path, error);
+    if (error) return path;
+    path = path.parent_path() / target;
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} is in a loop of symbolic links",
+                   path.string());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ArchiveWriter>> ArchiveWriter::Create(const std::filesystem::path& path) {
@@ -34,8 +47,10 @@ Result<std::unique_ptr<ArchiveWriter>> ArchiveWriter::Create(const std::filesyst
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a regular file", path.string());
   }
   std::unique_ptr<ArchiveWriter> writer(new ArchiveWriter());
-  writer->path_ = path;
-  writer->temporary_path_ = path.string() + ".tmp-XXXXXX";
+  const Result<std::filesystem::path> target = FollowSymbolicLinks(path);
+  ROSTRUM_RETURN_IF_ERROR(target);
+  writer->path_ = *target;
+  writer->temporary_path_ = target->string() + ".tmp-XXXXXX";
   writer->end_offset_ = sizeof(Header);
   writer->file_ = FileDescriptor(mkostemp(writer->temporary_path_.data(), O_CLOEXEC));
   if (!writer->file_.IsOpen()) return MakeSystemError("create " + path.string());
@@ -46,7 +61,7 @@ ArchiveWriter::~ArchiveWriter() {
   if (file_.IsOpen()) unlink(temporary_path_.c_str());
 }
 
-Result<ArchivedVersion> ArchiveWriter::AppendObject(const Object& object) {
+Result<uint64_t> ArchiveWriter::AppendObject(const Object& object) {
   const VersionInfo& info = object.info;
   const Result<client::EncodedPayload> encoded = client::EncodePayload(object.GetPayload());
   ROSTRUM_RETURN_IF_ERROR(encoded);
@@ -63,8 +78,7 @@ Result<ArchivedVersion> ArchiveWriter::AppendObject(const Object& object) {
     return MakeError(ErrorCode::kCorruption, "version {} of {:?} failed its checksum", info.version,
                      info.name);
   }
-  return ArchivedVersion{
-      info.version, {object.kind, info.step, info.attributes}, start, info.size, info.checksum};
+  return start;
 }
 
 Status ArchiveWriter::Finish(const ArchiveManifest& manifest) {

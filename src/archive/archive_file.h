@@ -11,8 +11,12 @@
 #include "base/file_descriptor.h"
 #include "protocol/name_state_messages.h"
 #include "protocol/records.h"
+#include "protocol/run_restore_messages.h"
 
 namespace rostrum {
+
+// Names one file of a checkpoint. Random.
+enum class PackId : uint64_t {};
 
 struct ArchivedVersion {
   Version version = 0;
@@ -20,6 +24,8 @@ struct ArchivedVersion {
   uint64_t offset = 0;  // Of the stored bytes in the file.
   uint64_t size = 0;
   uint64_t checksum = 0;
+  ObjectId object;  // In the space that it came from.
+  PackId pack{};    // Only in a checkpoint.
 };
 
 struct ArchivedName {
@@ -31,16 +37,19 @@ struct ArchiveManifest {
   std::string stream_name;
   StreamEntry stream;
   std::vector<ArchivedName> names;
+  bool is_declared = true;
+  RunHistory runs;
 };
 
 // Writes to a temporary file, which the destructor deletes unless Finish has renamed it.
 class ArchiveWriter {
  public:
+  // Writes to the target of `path` if that is a symbolic link.
   static Result<std::unique_ptr<ArchiveWriter>> Create(const std::filesystem::path& path);
   ~ArchiveWriter();
 
-  // Thread-safe.
-  Result<ArchivedVersion> AppendObject(const Object& object);
+  // Returns the offset of the object's stored bytes. Thread-safe.
+  Result<uint64_t> AppendObject(const Object& object);
   // Makes the archive durable, and replaces any previous file at its path.
   Status Finish(const ArchiveManifest& manifest);
 

@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "rostrum/status.h"
+
 namespace rostrum {
 
 // Calls `function` for each index below `index_count` on up to `max_thread_count` new threads, and
@@ -20,6 +22,19 @@ inline void RunInParallel(size_t index_count, size_t max_thread_count,
       for (size_t index = next_index++; index < index_count; index = next_index++) function(index);
     });
   }
+}
+
+// Like RunInParallel, but starts no further call after one has failed. Returns the first error.
+inline Status RunUntilFirstError(size_t index_count, size_t max_thread_count,
+                                 const std::function<Status(size_t)>& function) {
+  std::atomic<bool> has_failed = false;
+  Status error;
+  RunInParallel(index_count, max_thread_count, [&](size_t index) {
+    if (has_failed) return;
+    Status status = function(index);
+    if (!status.ok() && !has_failed.exchange(true)) error = std::move(status);
+  });
+  return error;
 }
 
 }  // namespace rostrum

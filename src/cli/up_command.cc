@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <memory>
 
+#include "cli/checkpoint_command.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/status_report.h"
@@ -35,6 +36,7 @@ struct UpArguments {
   std::string hostfile;
   std::string ssh_command = "ssh -oBatchMode=yes -oConnectTimeout=20";
   bool list_hosts = false;
+  std::optional<std::string> checkpoint_directory;
   NodeOptions node;
 
   CLI::App* settings_group = nullptr;
@@ -130,6 +132,13 @@ Result<SpaceStatus> StartNodes(const UpArguments& arguments, const SpaceDirector
 
 Result<SpaceStatus> ResumeSpace(const UpArguments& arguments, const SpaceDirectory& space) {
   ROSTRUM_RETURN_IF_ERROR(space.CheckIsPrivate());
+  ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space));
+  if (arguments.checkpoint_directory) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "space {:?} exists, but --restore needs a new one; omit the option to resume "
+                     "it, or delete it with `rostrum down --discard`",
+                     space.path().string());
+  }
   ROSTRUM_RETURN_IF_ERROR(CheckSettingsAreUnchanged(arguments, space));
   const auto saved_values = ReadJsonFile<OptionValues>(space.path() / kSavedOptionsFile);
   if (saved_values.code() != ErrorCode::kNotFound) {
@@ -148,9 +157,22 @@ Result<SpaceStatus> StartNewSpace(const UpArguments& arguments, const fs::path& 
   }
   const Result<SpaceDirectory> space = SpaceDirectory::Create(path, settings);
   ROSTRUM_RETURN_IF_ERROR(space);
+  if (arguments.checkpoint_directory) ROSTRUM_RETURN_IF_ERROR(MarkRestoreStarted(*space));
   Result<SpaceStatus> status = StartNodes(arguments, *space);
   // The next attempt may have other settings. The logs stay.
   if (!status.ok() && !space->IsInitialized()) std::ignore = DeleteSpace(*space);
+  return status;
+}
+
+Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::path& path) {
+  const fs::path directory = arguments.checkpoint_directory.value();
+  const Result<CheckpointManifest> manifest = OpenCheckpoint(directory);
+  ROSTRUM_RETURN_IF_ERROR(manifest);
+  Result<SpaceStatus> status = StartNewSpace(arguments, path);
+  ROSTRUM_RETURN_IF_ERROR(status);
+  const Result<SpaceDirectory> space = SpaceDirectory::Open(path);
+  ROSTRUM_RETURN_IF_ERROR(space);
+  ROSTRUM_RETURN_IF_ERROR(RestoreSpace(*space, directory, *manifest, arguments.timeout));
   return status;
 }
 
@@ -178,8 +200,9 @@ Status RunUp(const UpArguments& arguments) {
   ROSTRUM_RETURN_IF_ERROR(lock);
   const Result<SpaceDirectory> space = SpaceDirectory::Open(*path);
   if (space.code() != ErrorCode::kNotFound) ROSTRUM_RETURN_IF_ERROR(space);
+  const auto start_space = arguments.checkpoint_directory ? StartRestoredSpace : StartNewSpace;
   const Result<SpaceStatus> status =
-      space.ok() ? ResumeSpace(arguments, *space) : StartNewSpace(arguments, *path);
+      space.ok() ? ResumeSpace(arguments, *space) : start_space(arguments, *path);
   ROSTRUM_RETURN_IF_ERROR(status);
   PrintReadiness(*status);
 
@@ -217,6 +240,10 @@ void AddUpCommand(CLI::App& app) {
       .add_option("--min-nodes", arguments->min_node_count,
                   "Succeed without the nodes that fail, if this many run (default: all)")
       ->check(CLI::Range(1U, kMaxLaunchedNodes));
+  command
+      .add_option("--restore", arguments->checkpoint_directory,
+                  "Fill the new space from a checkpoint")
+      ->type_name("DIRECTORY");
   command.add_flag("--list-hosts", arguments->list_hosts,
                    "Only print the hosts that would be used");
   arguments->placement_group = command.add_option_group("Placement");

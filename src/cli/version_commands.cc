@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/version_listing.h"
 #include "cli/version_report.h"
 #include "console/text.h"
 #include "protocol/records.h"
@@ -15,13 +16,23 @@ namespace {
 void AddListCommand(CLI::App& app) {
   struct Arguments {
     std::string pattern = "*";
+    bool lists_versions = false;
+    std::string state;
     bool json = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *app.add_subcommand("ls", "List the latest version of each matching name");
   command.add_option("PATTERN", arguments->pattern, "A name or 'stream/prefix*' (default: all)");
+  CLI::Option* versions =
+      command.add_flag("--versions", arguments->lists_versions, "List every retained version");
+  command.add_option("--state", arguments->state, "List only the versions in this state")
+      ->transform(CLI::IsMember({"live", "lost"}, CLI::ignore_case))
+      ->needs(versions);
   command.add_flag("--json", arguments->json, "Print one JSON object per line");
   SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
+    if (arguments->lists_versions) {
+      return PrintVersions(client, arguments->pattern, arguments->state, arguments->json, call);
+    }
     Result<NameIterator> names = client.List(arguments->pattern);
     ROSTRUM_RETURN_IF_ERROR(names);
     while (true) {
@@ -172,18 +183,25 @@ void AddRetireCommand(CLI::App& app) {
     std::string name;
     std::optional<Version> version;
     std::optional<int64_t> step;
+    bool retires_lost_versions = false;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command = *app.add_subcommand("retire", "Retire one version, or all after a step");
-  command.add_option("NAME", arguments->name, "Object name, or a pattern with --after-step")
+  CLI::App& command =
+      *app.add_subcommand("retire", "Retire one version, all after a step, or all lost ones");
+  command
+      .add_option("NAME", arguments->name, "Object name, or a pattern with --after-step or --lost")
       ->required();
   CLI::Option* version = command.add_option("VERSION,--version", arguments->version, "Version");
   command.add_option("--after-step", arguments->step, "Retire every version with a higher step")
       ->excludes(version);
+  command.add_flag("--lost", arguments->retires_lost_versions, "Retire every lost version")
+      ->excludes(version)
+      ->excludes("--after-step");
   SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
     if (arguments->version) return client.Retire(arguments->name, *arguments->version, call);
     if (arguments->step) return client.RetireAfterStep(arguments->name, *arguments->step, call);
-    return {ErrorCode::kInvalidArgument, "pass VERSION or --after-step"};
+    if (arguments->retires_lost_versions) return RetireLostVersions(client, arguments->name, call);
+    return {ErrorCode::kInvalidArgument, "pass VERSION, --after-step or --lost"};
   });
 }
 

@@ -10,19 +10,16 @@ namespace rostrum {
 namespace client {
 
 Result<StreamSnapshot> NameStateAccess::ListNameStates(Client& client, std::string_view pattern,
-                                                       const CallOptions& call,
-                                                       bool skips_lost_shards) {
+                                                       const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidatePattern(pattern));
   CallContext context(call);
   StreamSnapshot snapshot;
   ListNameStatesRequest request{.pattern = std::string(pattern)};
   for (uint32_t shard_count = 1; ToInteger(request.shard) < shard_count;) {
     Result<NameStatePage> page =
-        client.impl_->Call(session::ListNameStatesRequest{request, skips_lost_shards}, context);
+        client.impl_->Call(session::ListNameStatesRequest{request}, context);
     ROSTRUM_RETURN_IF_ERROR(page);
-    if (page->is_shard_lost) {
-      ++snapshot.lost_shard_count;
-    } else if (snapshot.epoch == Epoch{} || page->epoch < snapshot.epoch) {
+    if (!page->is_shard_lost && (snapshot.epoch == Epoch{} || page->epoch < snapshot.epoch)) {
       snapshot.epoch = page->epoch;
       snapshot.stream = page->stream;
     }

@@ -12,15 +12,14 @@ struct StreamSnapshot {
   // The oldest view among the shards. If it shows a closed stream, `names` has all its versions.
   Epoch epoch{};
   StreamEntry stream;
-  std::vector<NameState> names;   // Each name is read atomically, at its own time.
-  uint32_t lost_shard_count = 0;  // `names` omits theirs.
+  std::vector<NameState> names;  // Each name is read atomically, at its own time.
 };
 
 // Directory access for the library's and the command line's own use.
 struct NameStateAccess {
+  static Client::Impl& GetImpl(Client& client) { return *client.impl_; }
   static Result<StreamSnapshot> ListNameStates(Client& client, std::string_view pattern,
-                                               const CallOptions& call,
-                                               bool skips_lost_shards = false);
+                                               const CallOptions& call);
   static Status RestoreName(Client& client, const RestoreNameRequest& request,
                             const CallOptions& call);
   static Status AckRange(Client& client, const std::string& name, const std::string& group,

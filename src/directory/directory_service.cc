@@ -40,6 +40,12 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);
     AddRoute(&Shard::ProposeRequest<ReportBadReplicaRequest>);
     AddRoute(&Shard::ProposeRequest<PinInputRequest>);
+    AddRoute(&Shard::ReadState<ListVersionsRequest>);
+    AddRoute(&Shard::ProposeRequest<RestoreRunsRequest>);
+    AddRoute(&Shard::ServeCutRequest<BeginCutRequest>);
+    AddRoute(&Shard::ServeCutRequest<ConfirmCutRequest>);
+    AddRoute(&Shard::ServeCutRequest<ReadCutRequest>);
+    AddRoute(&Shard::ServeCutRequest<RenewCutRequest>);
     AddRoute(&Shard::ResolvePins);
     AddRoute(&Shard::ServeRecipeRequest<AssessRecipeRequest>);
     AddRoute(&Shard::ServeRecipeRequest<ReportDependentsRequest>);

@@ -84,6 +84,11 @@ Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
     // The state is at least as new as at the read barrier, so it needs no second one.
     record = ShardReader(*state_).Read(request);
   }
+  if (record.code() == ErrorCode::kRetired && request.pinned_input && leader_) {
+    if (auto pinned = leader_->cuts().FindPinnedRecord(request.name, *request.pinned_input)) {
+      record = *std::move(pinned);
+    }
+  }
   if (record.ok() && record->relies_on_lineage && leader_) {
     leader_->regenerator().PrioritizeObject(record->object.id);
   }
@@ -94,7 +99,7 @@ Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
 Task<Result<EmptyReply>> Shard::AckVersions(AckRequest request) {
   const Version last_version = request.last_version;
   for (; request.first_version <= last_version; request.first_version = request.last_version + 1) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(GetRequiredEpoch(request)));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitWritableState(GetRequiredEpoch(request)));
     request.last_version =
         FindStepEnd(state_->catalog(), request.name, {request.first_version, last_version});
     auto proposal = leader_->context().Propose(request);
@@ -172,6 +177,16 @@ Task<Status> Shard::AwaitAppliedEpoch(Epoch epoch) {
   }
   if (!leader_) co_return MakeNotLeaderError(id_);
   co_return Status();
+}
+
+Task<Status> Shard::AwaitWritableState(Epoch epoch) {
+  return leader_ && leader_->cuts().IsHolding() ? AwaitHoldEnd(epoch) : AwaitAppliedEpoch(epoch);
+}
+
+Task<Status> Shard::AwaitHoldEnd(Epoch epoch) {
+  const auto hold = leader_->RunDuringTerm(leader_->cuts().AwaitHoldEnd());
+  co_await hold.Wait();
+  co_return co_await AwaitAppliedEpoch(epoch);
 }
 
 Task<> Shard::AwaitNextVersion(const std::string& name, TimePoint deadline) {

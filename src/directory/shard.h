@@ -27,7 +27,7 @@ class Shard : public raft::StateMachine {
   // Appends `request` to the log, and returns the state's reply.
   template <typename Request>
   Task<Result<typename Request::Reply>> ProposeRequest(Request request) {
-    const Status status = co_await AwaitAppliedEpoch(GetRequiredEpoch(request));
+    const Status status = co_await AwaitWritableState(GetRequiredEpoch(request));
     ROSTRUM_CO_RETURN_IF_ERROR(status);
     auto proposal = leader_->context().Propose(std::move(request));
     co_return co_await proposal;
@@ -54,11 +54,18 @@ class Shard : public raft::StateMachine {
 
   template <typename Request>
   Task<Result<typename Request::Reply>> ServeRunRequest(Request request) {
-    const Status status = co_await AwaitAppliedEpoch(GetRequiredEpoch(request));
+    const Status status = co_await AwaitWritableState(GetRequiredEpoch(request));
     ROSTRUM_CO_RETURN_IF_ERROR(status);
     const auto reply = leader_->RunDuringTerm(leader_->runs().Serve(std::move(request)));
     co_await reply.Wait();
     co_return std::move(reply.GetValue());
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Reply>> ServeCutRequest(Request request) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(GetRequiredEpoch(request)));
+    const auto reply = leader_->RunDuringTerm(leader_->cuts().Serve(request));
+    co_return co_await AwaitValue(reply);
   }
 
   void OfferSample(const SampleNotice& notice) {
@@ -96,6 +103,9 @@ class Shard : public raft::StateMachine {
 
   // On success, this node leads the shard until the caller's next suspension.
   Task<Status> AwaitAppliedEpoch(Epoch epoch);
+  // Also waits while a cut holds the shard's changes.
+  Task<Status> AwaitWritableState(Epoch epoch);
+  Task<Status> AwaitHoldEnd(Epoch epoch);
   void ScheduleHealthRefresh();
   Task<> RefreshHealth();
   // Also returns at `deadline`, and when the leadership ends.

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
-#include "directory/shard_opener.h"
 #include "directory/shard_budget.h"
+#include "directory/shard_opener.h"
 #include "directory/state/map_update.h"
 #include "directory/state/name_reclamation.h"
 
@@ -68,7 +68,7 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
   runs_.OnCommandApplied(command);
   for (const std::string& name : effects.returned_names) subscriptions_->OnVersionReturned(name);
   pin_resolver_.OnStateChanged();
-  drop_sender_.EnqueueDrops(effects.drops);
+  cuts_.OnCommandApplied(command);
   HandleDegradedVersions(effects.degraded_versions);
   if (GetNextTickTime(context_.state()) < next_tick_time_) deadline_changed_.NotifyAll();
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/scope_exit.h"
+#include "directory/cut/cut_table.h"
 #include "directory/drop_sender.h"
 #include "directory/lineage/leader/pin_resolver.h"
 #include "directory/lineage/leader/recipe_monitor.h"
@@ -29,6 +30,7 @@ class ShardLeader {
   RecipeRegistry& recipes() { return recipes_; }
   const ChecksumMonitor& checksums() const { return checksums_; }
   Regenerator& regenerator() { return regenerator_; }
+  CutTable& cuts() { return cuts_; }
   QuotaLedger& quotas() { return quotas_; }
   RunService& runs() { return runs_; }
 
@@ -61,6 +63,7 @@ class ShardLeader {
   ShardReader reader_;
   std::unique_ptr<ShardSubscriptions> subscriptions_;
   DropSender drop_sender_{context_};
+  CutTable cuts_{context_, drop_sender_};
   RepairScheduler repair_scheduler_{context_, *subscriptions_};
   LossDetector loss_detector_{context_};
   LeaderClient leaders_{context_.rpc(), context_.view()};

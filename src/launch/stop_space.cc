@@ -152,6 +152,7 @@ Status DeleteSpace(const SpaceDirectory& space) {
   }
   ROSTRUM_RETURN_IF_ERROR(RemoveProcessRecords(space.path()));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kSavedOptionsFile));
+  ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kUnfinishedRestoreFile));
   return space.Remove();
 }
 

@@ -65,7 +65,6 @@ struct ListNameStatesRequest {
   using Reply = NameStatePage;
 
   rostrum::ListNameStatesRequest shard_request;
-  bool skips_lost_shard = false;
   Duration timeout{};
 };
 

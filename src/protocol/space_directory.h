@@ -18,6 +18,7 @@ inline constexpr std::string_view kLogDirectory = "logs";
 inline constexpr std::string_view kProcessRecordDirectory = "processes";
 // Holds the options of the last successful `up`, which are the defaults of the next one.
 inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
+inline constexpr std::string_view kUnfinishedRestoreFile = "restoring";
 
 // Returns `path`, or $ROSTRUM_SPACE if `path` is empty, as an absolute path.
 Result<std::filesystem::path> ResolveSpacePath(std::string_view path);

@@ -19,6 +19,9 @@ struct NameHistory {
   boost::container::flat_map<Version, uint64_t> origins;  // As NameDetails::imported_origins.
   EventSequenceSet event_sequences;
   std::map<Version, StoredSequence> version_sequences;
+  VersionSet rolled_back_versions;
+  Revision record_revision = 0;
+  VersionSet skipped_versions;  // By a recovery.
 };
 
 boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog, NameId name) {
@@ -44,6 +47,9 @@ NameState DescribeName(const Catalog& catalog, NameId name) {
                       .steps = row.steps,
                       .origins = ListOrigins(catalog, name),
                       .event_sequences = row.details->event_sequences.GetValue()};
+  history.rolled_back_versions = row.details->rolled_back_versions;
+  history.skipped_versions = row.details->recovery->skipped_versions;
+  history.record_revision = row.details->record_revision;
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
     state.live_versions.InsertRange({version.version, version.version});
@@ -100,6 +106,14 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   row.sequences = history->sequences;
   row.steps = history->steps;
   if (!history->origins.empty()) catalog.ImportOrigins(name, history->origins);
+  if (!history->skipped_versions.ListRanges().empty()) {
+    row.details.GetMutableValue().recovery.GetMutableValue().skipped_versions =
+        history->skipped_versions;
+  }
+  if (history->record_revision != 0 || !history->rolled_back_versions.ListRanges().empty()) {
+    row.details.GetMutableValue().rolled_back_versions = history->rolled_back_versions;
+    row.details.GetMutableValue().record_revision = history->record_revision;
+  }
   if (!history->event_sequences.entries.empty()) {
     catalog.UpdateEventSequences(name,
                                  [&](EventSequenceSet& set) { set = history->event_sequences; });

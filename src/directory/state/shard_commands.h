@@ -13,6 +13,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
+#include "protocol/run_restore_messages.h"
 
 namespace rostrum {
 
@@ -137,14 +138,13 @@ struct OpenShardCommand {
   RecoveryGeneration generation{};
 };
 
-using ShardCommand =
-    std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
-                 OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
-                 ConfirmDropsCommand, MarkLostCommand, TickCommand, PinInputRequest,
-                 ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
-                 FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest,
-                 RecordAssignmentCommand, DecideRunRecordCommand, ApplyRunRecordCommand,
-                 CheckRetentionCommand, ChecksumCommand, RefoundShardCommand, OpenShardCommand>;
+using ShardCommand = std::variant<
+    CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest, OfferReplicasRequest,
+    ReportBadReplicaRequest, UpdateMapCommand, ConfirmDropsCommand, MarkLostCommand, TickCommand,
+    PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
+    FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
+    DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
+    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

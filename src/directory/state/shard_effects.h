@@ -7,10 +7,22 @@
 
 namespace rostrum {
 
+// What a reader of a version's replicas needs after its row has gone.
+struct RemovedVersion {
+  ObjectId object;
+  Version version = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  Duration commit_time{};
+  PayloadKind kind = PayloadKind::kBytes;
+  uint8_t chunk_size_log2 = 0;
+};
+
 // The results of one log entry that the shard's leader must act on.
 struct ShardEffects {
   bool has_new_version = false;
   std::vector<DroppedReplica> drops;
+  std::vector<RemovedVersion> removed_versions;
   std::vector<VersionId> degraded_versions;  // Not kProtected. They may have retired since.
   std::vector<ObjectId> retired_inputs;      // Pins keep their replicas.
   std::vector<std::string> returned_names;   // See ReturnedVersions.
@@ -18,6 +30,7 @@ struct ShardEffects {
   void Clear() {
     has_new_version = false;
     drops.clear();
+    removed_versions.clear();
     returned_names.clear();
     retired_inputs.clear();
     degraded_versions.clear();

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "directory/state/name_state.h"
 #include "directory/state/released_versions.h"
+#include "directory/state/version_scan.h"
 
 namespace rostrum {
 
@@ -102,6 +103,20 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
     return records.size() < request.limit;
   });
   return records;
+}
+
+VersionPage<VersionRecord> ShardReader::Read(const ListVersionsRequest& request) const {
+  VersionPage<VersionRecord> page{.next_cursor = request.cursor};
+  const auto add_version = [&](VersionId id) {
+    const bool is_lost = catalog_.GetVersion(id).is_lost;
+    if (!is_lost && request.omits_live_versions) return;
+    (is_lost ? page.lost_versions : page.live_versions).push_back(MakeRecord(id));
+  };
+  size_t budget = kScanStepSize;
+  if (ScanVersions(catalog_, request.pattern, *page.next_cursor, budget, add_version)) {
+    page.next_cursor.reset();
+  }
+  return page;
 }
 
 NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {

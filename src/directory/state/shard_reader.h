@@ -5,6 +5,7 @@
 #include "directory/state/shard_state.h"
 #include "directory/subscription/event_source.h"
 #include "protocol/admission_messages.h"
+#include "protocol/version_list_messages.h"
 
 namespace rostrum {
 
@@ -15,6 +16,7 @@ class ShardReader : public EventSource {
 
   Result<VersionRecord> Read(const LookupRequest& request) const;
   std::vector<VersionRecord> Read(const ListRequest& request) const;
+  VersionPage<VersionRecord> Read(const ListVersionsRequest& request) const;
   NameStatePage Read(const ListNameStatesRequest& request) const;
   ShardClock Read(const ReadClockRequest& /*request*/) const {
     return {state_.map().epoch, state_.time()};

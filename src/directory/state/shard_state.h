@@ -69,6 +69,7 @@ class ShardState {
   Result<Duration> Apply(const ChecksumCommand& /*command*/) { return time_; }
   Result<EmptyReply> Apply(const DecideRunRecordCommand& command) { return runs_.Apply(command); }
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command) { return runs_.Apply(command); }
+  Result<EmptyReply> Apply(const RestoreRunsRequest& request) { return runs_.Apply(request); }
   Result<EmptyReply> Apply(const CheckRetentionCommand& command);
   template <typename LineageCommand>
   Result<typename LineageCommand::Reply> Apply(const LineageCommand& command) {

@@ -6,6 +6,7 @@
 
 #include "net/node_network.h"
 #include "node/admin/admin_service.h"
+#include "node/session/archive_handlers.h"
 #include "node/session/arrival_handlers.h"
 #include "node/session/get_handlers.h"
 #include "node/session/metadata_handlers.h"
@@ -35,6 +36,7 @@ class ClientSession {
           metadata(context),
           runs(context),
           workers(context),
+          archives(context),
           subscriptions(context) {}
 
     PutHandlers puts;
@@ -43,6 +45,7 @@ class ClientSession {
     MetadataHandlers metadata;
     RunHandlers runs;
     WorkerHandlers workers;
+    ArchiveHandlers archives;
     SubscriptionHandlers subscriptions;
   };
 

@@ -92,8 +92,7 @@ Task<Result<NameStatePage>> MetadataHandlers::ListNameStates(
   }
   Result<NameStatePage> page =
       co_await leaders_.Call(list.shard, list, loop_.MakeDeadline(request.timeout));
-  const bool is_needed =
-      !request.skips_lost_shard && view_.map().CanMatch(list.pattern, list.shard);
+  const bool is_needed = view_.map().CanMatch(list.pattern, list.shard);
   if (page.code() == ErrorCode::kLost && !is_needed) page = NameStatePage{.is_shard_lost = true};
   if (page.ok()) page->shard_count = shard_count;
   co_return page;

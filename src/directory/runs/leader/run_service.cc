@@ -17,10 +17,12 @@ void RunService::OnCommandApplied(const ShardCommand& command) {
     if (commit->metadata.run != 0) participant_.ScheduleReport(GetStreamName(commit->object.name));
   } else if (const auto* applied = std::get_if<ApplyRunRecordCommand>(&command)) {
     floor_sweeper_.OnRecordApplied(applied->stream);
+  } else if (const auto* restore = std::get_if<RestoreRunsRequest>(&command)) {
+    floor_sweeper_.OnRecordApplied(restore->stream);
+    if (IsHomeShard(restore->stream)) coordinator_.ScheduleUpdate(restore->stream);
   } else if (const auto* update = std::get_if<UpdateMapCommand>(&command)) {
     for (const auto& [stream, entry] : update->streams) {
-      const bool is_home = context_.state().runs().GetStream(stream).decided_record.revision != 0;
-      if (is_home) coordinator_.ScheduleUpdate(stream);
+      if (IsHomeShard(stream)) coordinator_.ScheduleUpdate(stream);
     }
   }
 }

@@ -32,6 +32,10 @@ class RunService {
   void OnCommandApplied(const ShardCommand& command);
 
  private:
+  bool IsHomeShard(const std::string& stream) const {
+    return context_.state().runs().GetStream(stream).decided_record.revision != 0;
+  }
+
   const LeaderContext& context_;
   StepSearch search_;
   RunCoordinator coordinator_;

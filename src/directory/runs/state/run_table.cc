@@ -93,6 +93,25 @@ Result<EmptyReply> RunTable::Apply(const ApplyRunRecordCommand& command) {
   return EmptyReply{};
 }
 
+Result<EmptyReply> RunTable::Apply(const RestoreRunsRequest& request) {
+  ROSTRUM_RETURN_IF_ERROR(CheckNotDeleted(request.stream, request.call_epoch));
+  StreamRuns& runs = streams_[request.stream];
+  for (const RunDefinition& run : request.started_runs) {
+    if (runs.runs.empty() || run.id > runs.runs.back().definition.id)
+      runs.runs.push_back({run, time_});
+  }
+  const std::optional<RunHistory>& history = request.history;
+  runs.is_derived |= history && history->is_derived;
+  if (!history || history->record.revision <= runs.record.revision) return EmptyReply{};
+  runs.record = history->record;
+  runs.record_time = time_;
+  if (map_.GetShard(request.stream) == request.shard) runs.decided_record = history->record;
+  runs.rollbacks = history->rollbacks;
+  runs.pending_steps = history->pending_steps;
+  runs.incomplete_steps = history->incomplete_steps;
+  return EmptyReply{};
+}
+
 bool RunTable::HasLiveVersion(const std::string& stream, int64_t step) const {
   if (catalog_.steps().GetSteps(stream).contains(step)) return true;
   const std::optional<NameId> name = catalog_.FindName(stream);

@@ -13,7 +13,7 @@
 #include "directory/subscription/event_source.h"
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
-#include "protocol/run_messages.h"
+#include "protocol/run_restore_messages.h"
 
 namespace rostrum {
 
@@ -52,6 +52,7 @@ class RunTable {
 
   Result<EmptyReply> Apply(const DecideRunRecordCommand& command);
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command);
+  Result<EmptyReply> Apply(const RestoreRunsRequest& request);
   void DeleteStream(const std::string& stream) { streams_.erase(stream); }
 
   // Checks a put's run and step. An error is final for the put.

@@ -1,0 +1,153 @@
+#include "archive/checkpoint.h"
+
+#include <functional>
+#include <map>
+#include <string_view>
+
+#include "archive/space_cut.h"
+#include "archive/stream_restore.h"
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// A pack with a smaller live fraction is not kept, so that a directory cannot grow without bound.
+constexpr uint64_t kMinLiveFractionDivisor = 16;
+
+void VisitVersions(const CheckpointManifest& manifest,
+                   const std::function<void(const ArchivedVersion&)>& visit) {
+  for (const ArchiveManifest& stream : manifest.streams) {
+    for (const ArchivedName& name : stream.names) {
+      for (const ArchivedVersion& version : name.versions) visit(version);
+    }
+  }
+}
+
+StoredObjects ListReusableObjects(const CheckpointDirectory& directory,
+                                  const CheckpointManifest& manifest) {
+  std::map<PackId, uint64_t> live_bytes;
+  VisitVersions(manifest, [&](const auto& version) { live_bytes[version.pack] += version.size; });
+  std::set<PackId> reusable_packs;
+  for (const auto& [pack, size] : manifest.pack_sizes) {
+    if (live_bytes[pack] + kMiB >= size / kMinLiveFractionDivisor &&
+        directory.CheckPack(pack, size).ok()) {
+      reusable_packs.insert(pack);
+    }
+  }
+  StoredObjects objects;
+  VisitVersions(manifest, [&](const ArchivedVersion& version) {
+    if (reusable_packs.contains(version.pack)) objects.emplace(version.object, version);
+  });
+  return objects;
+}
+
+class CheckpointWriter : public CutSink {
+ public:
+  CheckpointWriter(const CheckpointDirectory& directory, const CheckpointManifest& previous,
+                   const std::string& space_id, const ArchiveOptions& options)
+      : directory_(directory), previous_(previous), space_id_(space_id), options_(options) {}
+
+  // Returns the manifest, once its packs are durable.
+  Result<CheckpointManifest> WritePacks(Client& client, const std::set<std::string>& streams,
+                                        ArchiveProgress& progress) {
+    Result<CutContents> contents = CopyCut(
+        client, streams, options_, ListReusableObjects(directory_, previous_), *this, progress);
+    ROSTRUM_RETURN_IF_ERROR(contents);
+    ROSTRUM_RETURN_IF_ERROR(packs_.FinishPacks());
+    CheckpointManifest manifest{.space_id = space_id_,
+                                .omitted_streams = contents->omitted_streams};
+    for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
+    VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
+    for (auto& [pack, size] : manifest.pack_sizes) {
+      const Result<uint64_t> file_size = directory_.GetPackSize(pack);
+      ROSTRUM_RETURN_IF_ERROR(file_size);
+      size = *file_size;
+    }
+    return manifest;
+  }
+
+  // A job that omitted `--restore` must not replace the campaign's only checkpoint.
+  Status CheckContents(const CutContents& contents) override {
+    if (previous_.space_id == space_id_) return {};
+    std::map<std::string_view, Version> latest_versions;
+    for (const auto& [stream_name, stream] : contents.streams) {
+      for (const ArchivedName& name : stream.names) {
+        latest_versions[name.state.name] = name.state.latest_version;
+      }
+    }
+    for (const ArchiveManifest& stream : previous_.streams) {
+      if (contents.deleted_streams.contains(stream.stream_name)) continue;
+      for (const ArchivedName& name : stream.names) {
+        if (latest_versions[name.state.name] >= name.state.latest_version) continue;
+        return MakeError(ErrorCode::kAlreadyExists,
+                         "{:?} holds a checkpoint of another space, with version {} of {:?}, which "
+                         "this space lacks; start with `rostrum up --restore`, or choose another "
+                         "directory",
+                         options_.path.string(), name.state.latest_version, name.state.name);
+      }
+    }
+    return {};
+  }
+
+  Status WriteObject(const Object& object, ArchivedVersion& version) override {
+    return packs_.AppendObject(object, version);
+  }
+
+ private:
+  const CheckpointDirectory& directory_;
+  const CheckpointManifest& previous_;
+  const std::string& space_id_;
+  const ArchiveOptions& options_;
+  PackWriter packs_{directory_};
+};
+
+}  // namespace
+
+Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& space_id,
+                                          const std::set<std::string>& streams,
+                                          const ArchiveOptions& options) {
+  const CheckpointDirectory directory(options.path);
+  const Result<FileDescriptor> lock = directory.LockForWriting();
+  ROSTRUM_RETURN_IF_ERROR(lock);
+  Result<CheckpointManifest> previous = directory.ReadManifest();
+  if (previous.code() == ErrorCode::kNotFound) previous = CheckpointManifest();
+  ROSTRUM_RETURN_IF_ERROR(previous);
+  directory.RemoveUnusedFiles(*previous);
+
+  CheckpointSummary summary;
+  const Result<CheckpointManifest> manifest =
+      CheckpointWriter(directory, *previous, space_id, options)
+          .WritePacks(client, streams, summary.progress);
+  if (!manifest.ok()) {
+    directory.RemoveUnusedFiles(*previous);
+    return manifest.status();
+  }
+  // After a failure, either manifest may be in effect, so the packs of both stay.
+  ROSTRUM_RETURN_IF_ERROR(directory.WriteManifest(*manifest));
+  directory.RemoveUnusedFiles(*manifest);
+  summary.stream_count = manifest->streams.size();
+  summary.omitted_streams = manifest->omitted_streams;
+  return summary;
+}
+
+Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path) {
+  const CheckpointDirectory directory(path);
+  Result<CheckpointManifest> manifest = directory.ReadManifest();
+  ROSTRUM_RETURN_IF_ERROR(manifest);
+  for (const auto& [pack, size] : manifest->pack_sizes) {
+    ROSTRUM_RETURN_IF_ERROR(directory.CheckPack(pack, size));
+  }
+  return manifest;
+}
+
+Result<CheckpointSummary> RestoreCheckpoint(Client& client, const CheckpointManifest& manifest,
+                                            const ArchiveOptions& options) {
+  const CheckpointDirectory directory(options.path);
+  PackReader packs(directory);
+  const Result<ArchiveProgress> progress = RestoreStreams(
+      client, manifest.streams, std::bind_front(&PackReader::ReadPayload, &packs), options);
+  ROSTRUM_RETURN_IF_ERROR(progress);
+  return CheckpointSummary{*progress, manifest.streams.size(), manifest.omitted_streams};
+}
+
+}  // namespace rostrum

@@ -1,0 +1,30 @@
+// Saves all streams of a running space to a directory, and restores them in a new space.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "archive/archive_options.h"
+#include "archive/checkpoint_directory.h"
+
+namespace rostrum {
+
+struct CheckpointSummary {
+  ArchiveProgress progress;
+  size_t stream_count = 0;
+  std::set<std::string> omitted_streams;
+};
+
+// Saves `streams`, or all streams if that is empty, to the directory `options.path`. After any
+// failure or crash, the directory has either its previous checkpoint or the new one.
+Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& space_id,
+                                          const std::set<std::string>& streams,
+                                          const ArchiveOptions& options);
+
+// Reads the manifest, and checks that every file that it names has the right size.
+Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path);
+
+Result<CheckpointSummary> RestoreCheckpoint(Client& client, const CheckpointManifest& manifest,
+                                            const ArchiveOptions& options);
+
+}  // namespace rostrum

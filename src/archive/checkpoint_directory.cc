@@ -1,0 +1,165 @@
+#include "archive/checkpoint_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <limits>
+
+#include "base/checksum.h"
+#include "base/errors.h"
+#include "base/file.h"
+#include "client/put/put_sequencer.h"
+#include "protocol/codec.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+constexpr const char* kManifestName = "rostrum-manifest";
+constexpr const char* kPackPrefix = "rostrum-pack-";
+constexpr const char* kLockName = "rostrum-lock";
+constexpr std::array<char, 4> kMagic = {'R', 'S', 'T', 'C'};
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint64_t kPackBytes = 64 * kMiB;
+constexpr size_t kMaxWrittenPackCount = 31;
+constexpr size_t kMaxReadPackCount = 256;
+
+struct ManifestHeader {
+  std::array<char, 4> magic;
+  uint32_t format_version;
+  uint64_t checksum;
+};
+
+}  // namespace
+
+std::filesystem::path CheckpointDirectory::GetPackPath(PackId pack) const {
+  return path_ / fmt::format("{}{:016x}", kPackPrefix, ToInteger(pack));
+}
+
+Result<uint64_t> CheckpointDirectory::GetPackSize(PackId pack) const {
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(GetPackPath(pack), error);
+  if (!error) return size;
+  return MakeError(
+      error == std::errc::no_such_file_or_directory ? ErrorCode::kCorruption : ErrorCode::kIoError,
+      "checkpoint file {:?}: {}", GetPackPath(pack).string(), error.message());
+}
+
+Status CheckpointDirectory::CheckPack(PackId pack, uint64_t expected_size) const {
+  const Result<uint64_t> size = GetPackSize(pack);
+  if (!size.ok() || *size == expected_size) return size.status();
+  return MakeError(ErrorCode::kCorruption, "checkpoint file {:?} has {} bytes; expected {}",
+                   GetPackPath(pack).string(), *size, expected_size);
+}
+
+Result<CheckpointManifest> CheckpointDirectory::ReadManifest() const {
+  const std::string path = path_ / kManifestName;
+  const Result<Bytes> contents = ReadFile(path, std::numeric_limits<uint64_t>::max());
+  if (contents.code() == ErrorCode::kNotFound) {
+    return MakeError(ErrorCode::kNotFound, "{:?} holds no checkpoint: it has no file {:?}",
+                     path_.string(), std::string_view(kManifestName));
+  }
+  ROSTRUM_RETURN_IF_ERROR(contents);
+  ManifestHeader header{};
+  if (contents->size() >= sizeof(header)) std::memcpy(&header, contents->data(), sizeof(header));
+  const ByteView encoded = ByteView(*contents).subspan(std::min(contents->size(), sizeof(header)));
+  if (header.magic == kMagic && header.format_version != kFormatVersion) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} has format version {}; this build reads {}",
+                     path, header.format_version, kFormatVersion);
+  }
+  if (header.magic != kMagic || header.checksum != ComputeChecksum(encoded)) {
+    return MakeError(ErrorCode::kCorruption, "checkpoint file {:?} fails its checksum", path);
+  }
+  return Decode<CheckpointManifest>(encoded);
+}
+
+Result<FileDescriptor> CheckpointDirectory::LockForWriting() const {
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_));
+  Result<FileDescriptor> file = OpenFile(path_ / kLockName, O_RDWR | O_CREAT);
+  ROSTRUM_RETURN_IF_ERROR(file);
+  // Lustre returns ENOSYS if it is mounted without locks.
+  if (flock(file->get(), LOCK_EX | LOCK_NB) == 0 || errno == ENOSYS) return file;
+  if (errno != EWOULDBLOCK) return MakeSystemError("lock " + (path_ / kLockName).string());
+  return MakeError(ErrorCode::kUnavailable, "another checkpoint is being written to {:?}",
+                   path_.string());
+}
+
+Status CheckpointDirectory::WriteManifest(const CheckpointManifest& manifest) const {
+  Bytes contents = Encode(manifest);
+  const ManifestHeader header{kMagic, kFormatVersion, ComputeChecksum(contents)};
+  const ByteView header_bytes = std::as_bytes(std::span(&header, 1));
+  contents.insert(contents.begin(), header_bytes.begin(), header_bytes.end());
+  return WriteFileAtomically(path_ / kManifestName, contents);
+}
+
+void CheckpointDirectory::RemoveUnusedFiles(const CheckpointManifest& manifest) const {
+  std::set<std::string> used_names = {kManifestName};
+  for (const auto& [pack, size] : manifest.pack_sizes) {
+    used_names.insert(GetPackPath(pack).filename());
+  }
+  std::error_code error;  // A file that stays only takes space, until the next checkpoint.
+  for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    const bool is_temporary_manifest = name.starts_with(fmt::format("{}.tmp-", kManifestName));
+    if ((is_temporary_manifest || name.starts_with(kPackPrefix)) && !used_names.contains(name)) {
+      unlink(entry->path().c_str());
+    }
+  }
+}
+
+Status PackWriter::AppendObject(const Object& object, ArchivedVersion& version) {
+  const size_t slot =
+      std::hash<std::string_view>()(GetStreamName(object.info.name)) % kMaxWrittenPackCount;
+  std::unique_lock lock(mutex_);
+  if (!open_packs_.contains(slot)) {
+    const PackId id{client::GenerateRandomId()};
+    auto writer = ArchiveWriter::Create(directory_.GetPackPath(id));
+    ROSTRUM_RETURN_IF_ERROR(writer);
+    open_packs_[slot] = std::make_shared<Pack>(Pack{id, std::move(*writer)});
+  }
+  const std::shared_ptr<Pack> pack = open_packs_.at(slot);
+  ++pack->running_append_count;
+  pack->byte_count += object.info.size;
+  if (pack->byte_count >= kPackBytes) open_packs_.erase(slot);
+  lock.unlock();
+
+  const Result<uint64_t> offset = pack->writer->AppendObject(object);
+  ROSTRUM_RETURN_IF_ERROR(offset);
+  version.pack = pack->id;
+  version.offset = *offset;
+
+  lock.lock();
+  const bool is_last = --pack->running_append_count == 0 && pack->byte_count >= kPackBytes;
+  lock.unlock();
+  return is_last ? pack->writer->Finish({}) : Status();
+}
+
+Status PackWriter::FinishPacks() {
+  for (const auto& [slot, pack] : std::exchange(open_packs_, {})) {
+    ROSTRUM_RETURN_IF_ERROR(pack->writer->Finish({}));
+  }
+  return {};
+}
+
+Result<Payload> PackReader::ReadPayload(const ArchivedVersion& version, Bytes& buffer) {
+  const Result<std::shared_ptr<ArchiveReader>> pack = OpenPack(version.pack);
+  Result<Payload> payload = pack.ok() ? (*pack)->ReadPayload(version, buffer) : pack.status();
+  if (payload.ok()) return payload;
+  return MakeError(payload.code(), "checkpoint file {:?}: {}",
+                   directory_.GetPackPath(version.pack).string(), payload.status().message());
+}
+
+Result<std::shared_ptr<ArchiveReader>> PackReader::OpenPack(PackId pack) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = open_packs_.find(pack); entry != open_packs_.end()) return entry->second;
+  if (open_packs_.size() == kMaxReadPackCount) open_packs_.erase(open_packs_.begin());
+  Result<ArchiveReader> reader = ArchiveReader::Open(directory_.GetPackPath(pack));
+  ROSTRUM_RETURN_IF_ERROR(reader);
+  return open_packs_[pack] = std::make_shared<ArchiveReader>(*std::move(reader));
+}
+
+}  // namespace rostrum

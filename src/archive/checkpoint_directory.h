@@ -1,0 +1,86 @@
+// The files of a checkpoint: a manifest, and packs of objects. See docs/formats/checkpoint.md.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "archive/archive_file.h"
+
+namespace rostrum {
+
+struct CheckpointManifest {
+  std::string space_id;
+  std::vector<ArchiveManifest> streams;
+  std::set<std::string> omitted_streams;
+  std::map<PackId, uint64_t> pack_sizes;  // Of the files that the versions name.
+};
+
+class CheckpointDirectory {
+ public:
+  explicit CheckpointDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  std::filesystem::path GetPackPath(PackId pack) const;
+  Result<uint64_t> GetPackSize(PackId pack) const;
+  // Returns kCorruption, with the file's name, unless the pack exists with `expected_size`.
+  Status CheckPack(PackId pack, uint64_t expected_size) const;
+
+  // Returns kNotFound if the directory has no checkpoint.
+  Result<CheckpointManifest> ReadManifest() const;
+
+  // Creates the directory, and excludes other writers until the descriptor is closed.
+  Result<FileDescriptor> LockForWriting() const;
+  // Commits a checkpoint, whose packs must be durable.
+  Status WriteManifest(const CheckpointManifest& manifest) const;
+  // Removes the packs that `manifest` does not name, and the temporary files of failed writers.
+  void RemoveUnusedFiles(const CheckpointManifest& manifest) const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+// Appends objects to new packs. Thread-safe.
+class PackWriter {
+ public:
+  explicit PackWriter(const CheckpointDirectory& directory) : directory_(directory) {}
+
+  // Sets the location in `version`.
+  Status AppendObject(const Object& object, ArchivedVersion& version);
+  // Makes all packs durable. No append may be running.
+  Status FinishPacks();
+
+ private:
+  struct Pack {
+    PackId id{};
+    std::unique_ptr<ArchiveWriter> writer;
+    uint64_t byte_count = 0;
+    size_t running_append_count = 0;
+  };
+
+  const CheckpointDirectory& directory_;
+  std::mutex mutex_;
+  // By a hash of the stream, because the objects of one stream tend to retire together.
+  std::map<size_t, std::shared_ptr<Pack>> open_packs_;
+};
+
+// Reads objects from packs. Thread-safe.
+class PackReader {
+ public:
+  explicit PackReader(const CheckpointDirectory& directory) : directory_(directory) {}
+
+  // Reads and verifies a version. The payload points into `buffer`. An error names the file.
+  Result<Payload> ReadPayload(const ArchivedVersion& version, Bytes& buffer);
+
+ private:
+  Result<std::shared_ptr<ArchiveReader>> OpenPack(PackId pack);
+
+  const CheckpointDirectory& directory_;
+  std::mutex mutex_;
+  std::map<PackId, std::shared_ptr<ArchiveReader>> open_packs_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,19 @@
+// Converts between a stream's runs on each shard and its RunHistory.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "archive/archive_file.h"
+#include "directory/runs/state/run_table.h"
+
+namespace rostrum {
+
+// Returns no value while a new run or a rollback has reached only some of `shards`.
+std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards);
+
+// Returns the pending steps of each shard of `map`. A rollback subtracts the live versions on their
+// own shards, so only the counts of retired versions can go to the home shard.
+std::vector<PendingSteps> DividePendingSteps(const ArchiveManifest& stream, const ClusterMap& map);
+
+}  // namespace rostrum

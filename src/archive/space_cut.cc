@@ -1,0 +1,277 @@
+#include "archive/space_cut.h"
+
+#include <algorithm>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "archive/cut_lease.h"
+#include "archive/run_history.h"
+#include "base/errors.h"
+#include "base/parallel.h"
+#include "client/client_impl.h"
+#include "client/get/object_loader.h"
+#include "client/name_states.h"
+#include "directory/state/shard_reader.h"
+#include "directory/state/shard_snapshot.h"
+#include "protocol/admin_messages.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+// A change of leader ends a shard's pins. Each attempt keeps the objects of the earlier ones.
+constexpr int kMaxAttemptCount = 8;
+constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(50);
+
+Result<uint64_t> ChoosePinLimit(Client::Impl& client, const ArchiveOptions& options) {
+  if (options.max_pinned_bytes) return *options.max_pinned_bytes;
+  const Result<SpaceStatus> status = client.Call(session::StatusRequest(), options.call);
+  ROSTRUM_RETURN_IF_ERROR(status);
+  uint64_t free_bytes = 0;
+  for (const NodeStatus& node : status->nodes) {
+    free_bytes += node.usage.ram_capacity_bytes + node.usage.disk_capacity_bytes;
+  }
+  for (const auto& [name, stream] : status->streams) {
+    free_bytes =
+        SubtractSaturating(free_bytes, stream.live.byte_count * (status->tolerated_failures + 1));
+  }
+  return free_bytes / 4;
+}
+
+// One attempt of CopyCut. Its methods fail with kRetired if another cut may succeed.
+class CutCopier {
+ public:
+  CutCopier(Client& client, const std::set<std::string>& selected_streams,
+            const ArchiveOptions& options, CutLease& lease)
+      : client_(client::NameStateAccess::GetImpl(client)),
+        selected_streams_(selected_streams),
+        options_(options),
+        lease_(lease) {}
+
+  Result<CutContents> CopyContents(StoredObjects& stored_objects, CutSink& sink,
+                                   ArchiveProgress& progress) {
+    for (const ShardCut& shard : lease_.shards()) {
+      const auto state = std::make_unique<ShardState>();
+      ROSTRUM_RETURN_IF_ERROR(ReadShardState(shard, *state));
+      ROSTRUM_RETURN_IF_ERROR(AddStreams(*state));
+      ROSTRUM_RETURN_IF_ERROR(AddNames(*state, shard.log_time));
+    }
+    ROSTRUM_RETURN_IF_ERROR(FinishStreams());
+    ROSTRUM_RETURN_IF_ERROR(sink.CheckContents(contents_));
+    progress.lost_count = lost_count_;
+    ROSTRUM_RETURN_IF_ERROR(CopyObjects(stored_objects, sink, progress));
+    return std::move(contents_);
+  }
+
+ private:
+  struct PendingVersion {
+    Duration age{};
+    ArchiveManifest* stream = nullptr;
+    size_t name_index = 0;
+    size_t version_index = 0;
+
+    ArchivedName& GetName() const { return stream->names[name_index]; }
+    ArchivedVersion& GetVersion() const { return GetName().versions[version_index]; }
+  };
+
+  Status ReadShardState(const ShardCut& shard, ShardState& state) {
+    for (session::ReadCutRequest request{{shard.shard, shard.id}};;) {
+      const Result<std::vector<Bytes>> parts = client_.Call(request, options_.call);
+      if (parts.code() == ErrorCode::kNotFound)
+        return {ErrorCode::kRetired, parts.status().message()};
+      ROSTRUM_RETURN_IF_ERROR(parts);
+      if (parts->empty()) break;
+      for (const Bytes& part : *parts) {
+        ROSTRUM_RETURN_IF_ERROR(ShardRestorer::RestorePart(part, state));
+      }
+      request.shard_request.first_index += parts->size();
+    }
+    while (state.IsSweeping()) state.ApplyEntry({state.time(), TickCommand()});
+    return {};
+  }
+
+  // Returns null for a stream that is not selected.
+  ArchiveManifest* OpenStream(const std::string& name) {
+    if (selected_streams_.empty() || selected_streams_.contains(name)) {
+      return &contents_.streams
+                  .try_emplace(name, ArchiveManifest{.stream_name = name, .is_declared = false})
+                  .first->second;
+    }
+    contents_.omitted_streams.insert(name);
+    return nullptr;
+  }
+
+  Status AddStreams(const ShardState& state) {
+    if (stream_table_.value_or(state.map().streams) != state.map().streams) {
+      return {ErrorCode::kRetired, "a stream was being changed at the time of the cut"};
+    }
+    stream_table_ = state.map().streams;
+    for (const auto& [name, entry] : state.map().streams) {
+      if (entry.deletion_epoch != Epoch{}) contents_.deleted_streams.insert(name);
+      if (entry.state == StreamState::kDeleted) continue;
+      if (ArchiveManifest* stream = OpenStream(name)) {
+        stream->stream = entry;
+        stream->is_declared = true;
+      }
+    }
+    for (const auto& [name, runs] : state.runs().streams()) {
+      if (OpenStream(name) != nullptr) shard_runs_[name].push_back(runs);
+    }
+    return {};
+  }
+
+  Status FinishStreams() {
+    for (auto& [name, shards] : shard_runs_) {
+      shards.resize(lease_.shards().size());
+      std::optional<RunHistory> history = MergeRuns(shards);
+      if (!history) {
+        return MakeError(ErrorCode::kRetired,
+                         "stream {:?} was being rolled back at the time of the cut", name);
+      }
+      contents_.streams.at(name).runs = *std::move(history);
+    }
+    for (const std::string& name : selected_streams_) {
+      if (contents_.streams.contains(name)) continue;
+      return MakeError(ErrorCode::kNotFound, "stream {:?} has neither names nor settings", name);
+    }
+    return {};
+  }
+
+  Status AddNames(const ShardState& state, Duration cut_time) {
+    for (ListNameStatesRequest request{.pattern = "*"};;) {
+      NameStatePage page = ShardReader(state).Read(request);
+      if (page.has_more) request.start_after = page.names.back().name;
+      for (NameState& name : page.names) {
+        ArchiveManifest* stream = OpenStream(std::string(GetStreamName(name.name)));
+        if (stream == nullptr) continue;
+        stream->names.push_back({std::move(name)});
+        ROSTRUM_RETURN_IF_ERROR(AddVersionsOfLastName(*stream, state, cut_time));
+      }
+      if (!page.has_more) return {};
+    }
+  }
+
+  Status AddVersionsOfLastName(ArchiveManifest& stream, const ShardState& state,
+                               Duration cut_time) {
+    ArchivedName& name = stream.names.back();
+    const Catalog& catalog = state.catalog();
+    const std::optional<NameId> name_id = catalog.FindName(name.state.name);
+    if (!name_id) return {};
+    for (const VersionId id : catalog.GetVersions(*name_id)) {
+      const VersionRow& row = catalog.GetVersion(id);
+      if (row.is_lost) {
+        ROSTRUM_RETURN_IF_ERROR(SkipLostVersion(name.state.name, row.version));
+        continue;
+      }
+      pending_versions_.push_back(
+          {cut_time - row.commit_time, &stream, stream.names.size() - 1, name.versions.size()});
+      const LookupRequest lookup{.name = name.state.name, .selector = {row.version}};
+      const Result<VersionRecord> record = ShardReader(state).Read(lookup);
+      ROSTRUM_RETURN_IF_ERROR(record);
+      name.versions.push_back({.version = row.version,
+                               .metadata = record->metadata,
+                               .size = row.size,
+                               .checksum = row.checksum,
+                               .object = row.object});
+    }
+    return {};
+  }
+
+  Status SkipLostVersion(const std::string& name, Version version) {
+    ++lost_count_;
+    if (options_.skip_lost) return {};
+    return MakeError(ErrorCode::kLost,
+                     "version {} of {:?} is lost; `rostrum ls --versions --state lost` lists such "
+                     "versions, and `rostrum retire PATTERN --lost` gives them up",
+                     version, name);
+  }
+
+  // The oldest versions retire first, so they are copied first.
+  Status CopyObjects(StoredObjects& stored_objects, CutSink& sink, ArchiveProgress& progress) {
+    progress.total_byte_count = progress.byte_count;
+    progress.reused_count = std::erase_if(pending_versions_, [&](const PendingVersion& pending) {
+      ArchivedVersion& version = pending.GetVersion();
+      const auto stored = stored_objects.find(version.object);
+      if (stored == stored_objects.end() || stored->second.checksum != version.checksum) {
+        progress.total_byte_count += version.size;
+        return false;
+      }
+      version.pack = stored->second.pack;
+      version.offset = stored->second.offset;
+      return true;
+    });
+    std::ranges::sort(pending_versions_, std::greater(), &PendingVersion::age);
+
+    std::mutex mutex;
+    std::vector<bool> is_copied(pending_versions_.size());
+    size_t first_uncopied_index = 0;
+    return RunUntilFirstError(is_copied.size(), options_.thread_count, [&](size_t index) -> Status {
+      ArchivedVersion& version = pending_versions_[index].GetVersion();
+      const Result<Object> object =
+          ReadObject(pending_versions_[index].GetName().state.name, version);
+      ROSTRUM_RETURN_IF_ERROR(object);
+      ROSTRUM_RETURN_IF_ERROR(sink.WriteObject(*object, version));
+      const std::lock_guard lock(mutex);
+      stored_objects[version.object] = version;
+      is_copied[index] = true;
+      while (first_uncopied_index + 1 < is_copied.size() && is_copied[first_uncopied_index]) {
+        ++first_uncopied_index;
+      }
+      lease_.set_max_age(pending_versions_[first_uncopied_index].age);
+      return CountVersion(version.size, options_, progress);
+    });
+  }
+
+  Result<Object> ReadObject(const std::string& name, const ArchivedVersion& version) {
+    client::CallContext call(options_.call);
+    Result<Object> object = client::GetObject(
+        *client_.GetSession(), name, {.selector = {version.version}}, call, version.object);
+    // With `skip_lost`, the next cut omits the version.
+    if (object.code() == ErrorCode::kRetired ||
+        (object.code() == ErrorCode::kLost && options_.skip_lost)) {
+      return MakeError(ErrorCode::kRetired, "version {} of {:?} was deleted before it was copied",
+                       version.version, name);
+    }
+    if (!object.ok() || object->info.checksum == version.checksum) return object;
+    return MakeError(ErrorCode::kCorruption, "version {} of {:?} has another checksum than the cut",
+                     version.version, name);
+  }
+
+  Client::Impl& client_;
+  const std::set<std::string>& selected_streams_;
+  const ArchiveOptions& options_;
+  CutLease& lease_;
+  std::optional<decltype(ClusterMap::streams)> stream_table_;
+  std::map<std::string, std::vector<StreamRuns>> shard_runs_;
+  CutContents contents_;
+  std::vector<PendingVersion> pending_versions_;
+  uint64_t lost_count_ = 0;
+};
+
+}  // namespace
+
+Result<CutContents> CopyCut(Client& client, const std::set<std::string>& streams,
+                            const ArchiveOptions& options, StoredObjects stored_objects,
+                            CutSink& sink, ArchiveProgress& progress) {
+  for (const std::string& name : streams) ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(name));
+  Client::Impl& impl = client::NameStateAccess::GetImpl(client);
+  const Result<uint64_t> max_pinned_bytes = ChoosePinLimit(impl, options);
+  ROSTRUM_RETURN_IF_ERROR(max_pinned_bytes);
+  for (int attempt_number = 1;; ++attempt_number) {
+    Result<session::SpaceCut> cut =
+        impl.Call(session::TakeCutRequest{options.skip_lost}, options.call);
+    ROSTRUM_RETURN_IF_ERROR(cut);
+    progress.lost_shard_count = cut->lost_shard_count;
+    CutLease lease(client, options, std::move(cut->shards), *max_pinned_bytes);
+    Result<CutContents> contents =
+        CutCopier(client, streams, options, lease).CopyContents(stored_objects, sink, progress);
+    if (contents.code() != ErrorCode::kRetired) return contents;
+    ROSTRUM_RETURN_IF_ERROR(lease.CheckLimit());
+    if (attempt_number == kMaxAttemptCount) return contents;
+    std::this_thread::sleep_for(kFirstRetryDelay * (1 << (attempt_number - 1)));
+  }
+}
+
+}  // namespace rostrum

@@ -1,0 +1,40 @@
+// Copies streams as they were at one instant, while the stages run.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "archive/archive_file.h"
+#include "archive/archive_options.h"
+
+namespace rostrum {
+
+struct CutContents {
+  std::map<std::string, ArchiveManifest> streams;
+  std::set<std::string> omitted_streams;  // They exist, and were not selected.
+  std::set<std::string> deleted_streams;  // They may have been created again.
+};
+
+// The destination of a cut.
+class CutSink {
+ public:
+  virtual ~CutSink() = default;
+
+  // Precedes the objects. An error cancels the copy.
+  virtual Status CheckContents(const CutContents& /*contents*/) { return {}; }
+  // Stores `object`, and sets the location in `version`. Thread-safe.
+  virtual Status WriteObject(const Object& object, ArchivedVersion& version) = 0;
+};
+
+// The objects that a sink has, with their locations.
+using StoredObjects = std::map<ObjectId, ArchivedVersion>;
+
+// Takes a cut of `streams`, or of all streams if that is empty, and writes the objects that
+// `stored_objects` lacks. It never omits a version of the cut, except with `options.skip_lost`.
+Result<CutContents> CopyCut(Client& client, const std::set<std::string>& streams,
+                            const ArchiveOptions& options, StoredObjects stored_objects,
+                            CutSink& sink, ArchiveProgress& progress);
+
+}  // namespace rostrum

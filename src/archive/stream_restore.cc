@@ -1,0 +1,300 @@
+#include "archive/stream_restore.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "archive/run_history.h"
+#include "base/errors.h"
+#include "base/parallel.h"
+#include "client/client_impl.h"
+#include "client/name_states.h"
+#include "protocol/names.h"
+
+namespace rostrum {
+namespace {
+
+using client::NameStateAccess;
+
+constexpr size_t kMaxPendingPutsPerName = 64;
+
+// The versions that one run put to one name.
+struct NamePart {
+  const ArchivedName* name = nullptr;
+  size_t begin_index = 0;
+  size_t end_index = 0;
+
+  std::span<const ArchivedVersion> GetVersions() const {
+    return std::span(name->versions).subspan(begin_index, end_index - begin_index);
+  }
+  bool HasLargeObject() const {
+    return std::ranges::any_of(GetVersions(),
+                               [](const auto& version) { return version.size > kMaxInlineBytes; });
+  }
+};
+
+// A version's run follows from the time of its commit, so the versions are restored run by run.
+struct RunPhase {
+  std::vector<const ArchiveManifest*> streams;
+  std::vector<NamePart> parts;
+};
+
+std::map<RunId, RunPhase> PlanPhases(std::span<const ArchiveManifest> streams) {
+  std::map<RunId, RunPhase> phases;
+  for (const ArchiveManifest& stream : streams) {
+    for (const ArchivedName& name : stream.names) {
+      if (name.versions.empty()) phases[0].parts.push_back({&name});
+      for (size_t index = 0; index < name.versions.size(); ++index) {
+        RunPhase& phase = phases[name.versions[index].metadata.run];
+        if (phase.streams.empty() || phase.streams.back() != &stream)
+          phase.streams.push_back(&stream);
+        if (phase.parts.empty() || phase.parts.back().name != &name) {
+          phase.parts.push_back({&name, index});
+        }
+        phase.parts.back().end_index = index + 1;
+      }
+    }
+  }
+  return phases;
+}
+
+StreamUpdate MakeForcedUpdate(const StreamOptions& options) {
+  StreamUpdate update;
+  update.until_consumed = options.until_consumed;
+  update.keep_last.emplace(options.keep_last);
+  update.keep_steps.emplace(options.keep_steps);
+  update.min_age.emplace(options.min_age);
+  update.tolerated_failures.emplace(options.tolerated_failures);
+  update.durability = options.durability;
+  update.max_bytes.emplace(options.max_bytes);
+  update.force = true;
+  return update;
+}
+
+// Retention would judge a partial stream, and the retained versions may exceed a lowered quota.
+StreamOptions GetOptionsDuringRestore(const StreamOptions& options) {
+  return {.tolerated_failures = options.tolerated_failures, .durability = options.durability};
+}
+
+class StreamRestorer {
+ public:
+  StreamRestorer(Client& client, const PayloadReader& read_payload, const ArchiveOptions& options)
+      : client_(client), read_payload_(read_payload), options_(options) {}
+
+  const ArchiveProgress& progress() const { return progress_; }
+
+  Status CheckStreamsAreEmpty(std::span<const ArchiveManifest> streams) {
+    const auto clocks =
+        NameStateAccess::GetImpl(client_).Call(session::ReadClocksRequest(), options_.call);
+    ROSTRUM_RETURN_IF_ERROR(clocks);
+    map_.shards.resize(clocks->size());
+    map_.epoch = std::ranges::min(*clocks, {}, &ShardClock::applied_epoch).applied_epoch;
+    return RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty);
+  }
+
+  Status DeclareStreams(std::span<const ArchiveManifest> streams) {
+    return RunForEachStream(streams, &StreamRestorer::DeclareStream);
+  }
+
+  Status RestoreContents(std::span<const ArchiveManifest> streams) {
+    std::map<RunId, RunPhase> phases = PlanPhases(streams);
+    for (const auto& [run, phase] : phases) {
+      for (const NamePart& part : phase.parts) {
+        for (const auto& version : part.GetVersions()) progress_.total_byte_count += version.size;
+      }
+    }
+    for (auto& [run, phase] : phases) {
+      for (const ArchiveManifest* stream : phase.streams) {
+        ROSTRUM_RETURN_IF_ERROR(StartRuns(*stream, run));
+      }
+      const auto small_parts = std::ranges::partition(phase.parts, &NamePart::HasLargeObject);
+      ROSTRUM_RETURN_IF_ERROR(
+          RestoreParts({phase.parts.begin(), small_parts.begin()}, options_.thread_count));
+      ROSTRUM_RETURN_IF_ERROR(RestoreParts(small_parts, options_.GetSmallObjectThreadCount()));
+    }
+    return RunForEachStream(streams, &StreamRestorer::FinishStream);
+  }
+
+ private:
+  Status RunForEachStream(std::span<const ArchiveManifest> streams,
+                          Status (StreamRestorer::*method)(const ArchiveManifest&)) {
+    return RunUntilFirstError(streams.size(), options_.thread_count,
+                              [&](size_t index) { return (this->*method)(streams[index]); });
+  }
+
+  Status CheckStreamIsEmpty(const ArchiveManifest& stream) {
+    ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream.stream_name));
+    size_t name_count = 0;
+    for (const std::string& pattern : MakeStreamPatterns(stream.stream_name)) {
+      const auto snapshot = NameStateAccess::ListNameStates(client_, pattern, options_.call);
+      ROSTRUM_RETURN_IF_ERROR(snapshot);
+      name_count += snapshot->names.size();
+    }
+    const Result<RunStatus> run = client_.GetRun(stream.stream_name, options_.call);
+    ROSTRUM_RETURN_IF_ERROR(run);
+    if (name_count == 0 && run->id == 0) return {};
+    return MakeError(
+        ErrorCode::kAlreadyExists,
+        "stream {:?} already has {} names and {} runs; `rostrum stream delete` removes "
+        "them",
+        stream.stream_name, name_count, run->id);
+  }
+
+  Status DeclareStream(const ArchiveManifest& stream) {
+    if (!stream.is_declared) return {};
+    const StreamEntry& entry = stream.stream;
+    Status status = client_.CreateStream(
+        stream.stream_name, entry.initial_options.value_or(entry.options), options_.call);
+    if (status.code() == ErrorCode::kAlreadyExists) {
+      status = client_.CreateStream(stream.stream_name, entry.options, options_.call);
+    }
+    ROSTRUM_RETURN_IF_ERROR(status);
+    return client_.UpdateStream(stream.stream_name,
+                                MakeForcedUpdate(GetOptionsDuringRestore(entry.options)),
+                                options_.call);
+  }
+
+  Status FinishStream(const ArchiveManifest& stream) {
+    ROSTRUM_RETURN_IF_ERROR(RestoreRunHistory(stream));
+    if (!stream.is_declared) return {};
+    ROSTRUM_RETURN_IF_ERROR(client_.UpdateStream(
+        stream.stream_name, MakeForcedUpdate(stream.stream.options), options_.call));
+    if (stream.stream.state != StreamState::kClosed) return {};
+    return client_.CloseStream(stream.stream_name, options_.call);
+  }
+
+  Status SendRuns(const RestoreRunsRequest& request) {
+    return NameStateAccess::GetImpl(client_)
+        .Call(session::RestoreRunsRequest{request}, options_.call)
+        .status();
+  }
+
+  Status StartRuns(const ArchiveManifest& stream, RunId last_run) {
+    RestoreRunsRequest request{.stream = stream.stream_name, .call_epoch = map_.epoch};
+    for (const RunDefinition& run : stream.runs.runs) {
+      if (run.id <= last_run) request.started_runs.push_back(run);
+    }
+    for (; !request.started_runs.empty() && ToInteger(request.shard) < map_.shards.size();
+         request.shard = GetSuccessor(request.shard)) {
+      ROSTRUM_RETURN_IF_ERROR(SendRuns(request));
+    }
+    return {};
+  }
+
+  Status RestoreRunHistory(const ArchiveManifest& stream) {
+    if (stream.runs.record.revision == 0 && !stream.runs.is_derived) return {};
+    const std::vector<PendingSteps> pending_steps = DividePendingSteps(stream, map_);
+    RestoreRunsRequest request{{}, stream.stream_name, map_.epoch, stream.runs.runs, stream.runs};
+    request.history.value().record.rollback.log_times.resize(
+        map_.shards.size());  // Retires nothing.
+    // The home shard is the last, because it then starts to send the record to the others.
+    const size_t home_index = ToInteger(map_.GetShard(stream.stream_name));
+    for (size_t offset = 1; offset <= map_.shards.size(); ++offset) {
+      request.shard = static_cast<GroupId>((home_index + offset) % map_.shards.size());
+      request.history.value().pending_steps = pending_steps[ToInteger(request.shard)];
+      ROSTRUM_RETURN_IF_ERROR(SendRuns(request));
+    }
+    return {};
+  }
+
+  Status RestoreParts(std::span<const NamePart> parts, size_t thread_count) {
+    return RunUntilFirstError(parts.size(), thread_count,
+                              [&](size_t index) { return RestorePart(parts[index]); });
+  }
+
+  using PendingPuts = std::deque<std::pair<PutFuture, const ArchivedVersion*>>;
+
+  Status RestorePart(const NamePart& part) {
+    const ArchivedName& name = *part.name;
+    RestoreNameRequest restore{.name = name.state.name, .call_epoch = map_.epoch};
+    if (part.begin_index > 0)
+      restore.expected_version = name.versions[part.begin_index - 1].version;
+    Bytes buffer;
+    PendingPuts puts;
+    for (const ArchivedVersion& version : part.GetVersions()) {
+      restore.latest_version = version.version - 1;
+      const bool follows_gap = restore.latest_version != restore.expected_version;
+      ROSTRUM_RETURN_IF_ERROR(AwaitPuts(puts, follows_gap ? 0 : kMaxPendingPutsPerName));
+      if (follows_gap) {
+        ROSTRUM_RETURN_IF_ERROR(NameStateAccess::RestoreName(client_, restore, options_.call));
+      }
+      ROSTRUM_RETURN_IF_ERROR(StartPut(restore.name, version, buffer, puts));
+      restore.expected_version = version.version;
+    }
+    ROSTRUM_RETURN_IF_ERROR(AwaitPuts(puts, 0));
+    if (part.end_index < name.versions.size()) return {};
+
+    restore.latest_version = name.state.latest_version;
+    restore.history = name.state.history;
+    ROSTRUM_RETURN_IF_ERROR(NameStateAccess::RestoreName(client_, restore, options_.call));
+    ROSTRUM_RETURN_IF_ERROR(AckVersions(restore.name, name.state.acknowledgements));
+    return AckVersions(restore.name,
+                       name.state.skipped_versions);  // They are lost, and now retired.
+  }
+
+  Status AckVersions(const std::string& name, const std::map<std::string, VersionSet>& groups) {
+    for (const auto& [group, versions] : groups) {
+      for (const VersionRange range : versions.ListRanges()) {
+        ROSTRUM_RETURN_IF_ERROR(
+            NameStateAccess::AckRange(client_, name, group, range, map_.epoch, options_.call));
+      }
+    }
+    return {};
+  }
+
+  Status StartPut(const std::string& name, const ArchivedVersion& version, Bytes& buffer,
+                  PendingPuts& puts) {
+    const Result<Payload> payload = read_payload_(version, buffer);
+    ROSTRUM_RETURN_IF_ERROR(payload);
+    const PutOptions put_options{
+        .step = version.metadata.step, .attributes = version.metadata.attributes, .run = 0};
+    Result<PutFuture> put = client_.PutAsync(name, *payload, put_options, options_.call);
+    ROSTRUM_RETURN_IF_ERROR(put);
+    puts.emplace_back(*std::move(put), &version);
+    // A queue of large puts would outlast their timeouts.
+    return version.size > kMaxInlineBytes ? AwaitPuts(puts, 0) : Status();
+  }
+
+  Status AwaitPuts(PendingPuts& puts, size_t max_pending_count) {
+    for (; puts.size() > max_pending_count; puts.pop_front()) {
+      const auto& [put, version] = puts.front();
+      const Result<VersionInfo> info = put.Wait({kNoTimeout, options_.call.is_interrupted});
+      ROSTRUM_RETURN_IF_ERROR(info);
+      if (info->version != version->version) {
+        return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import",
+                         info->name);
+      }
+      const std::lock_guard lock(progress_mutex_);
+      ROSTRUM_RETURN_IF_ERROR(CountVersion(version->size, options_, progress_));
+    }
+    return {};
+  }
+
+  Client& client_;
+  const PayloadReader& read_payload_;
+  const ArchiveOptions& options_;
+  ClusterMap map_;  // Has only the epoch at the start, and the number of shards.
+  ArchiveProgress progress_;
+  std::mutex progress_mutex_;
+};
+
+}  // namespace
+
+Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveManifest> streams,
+                                       const PayloadReader& read_payload,
+                                       const ArchiveOptions& options) {
+  StreamRestorer restorer(client, read_payload, options);
+  ROSTRUM_RETURN_IF_ERROR(restorer.CheckStreamsAreEmpty(streams));
+  ROSTRUM_RETURN_IF_ERROR(restorer.DeclareStreams(streams));
+  const Status status = restorer.RestoreContents(streams);
+  if (status.ok()) return restorer.progress();
+  if (streams.size() != 1) return status;
+  return MakeError(status.code(),
+                   "{}\nStream {:?} is incomplete; delete it before the next attempt.",
+                   status.message(), streams.front().stream_name);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "archive/archive_file.h"
+#include "archive/archive_options.h"
+
+namespace rostrum {
+
+// Returns the verified payload of a version, which may point into the buffer. Must be thread-safe.
+using PayloadReader = std::function<Result<Payload>(const ArchivedVersion&, Bytes& buffer)>;
+
+// Recreates `streams` with their settings, runs, versions, sequences and acknowledgements. Fails
+// with kAlreadyExists if one of them has a name, a run or other settings.
+Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveManifest> streams,
+                                       const PayloadReader& read_payload,
+                                       const ArchiveOptions& options);
+
+}  // namespace rostrum

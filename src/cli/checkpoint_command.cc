@@ -1,0 +1,119 @@
+#include "cli/checkpoint_command.h"
+
+#include <fmt/ranges.h>
+
+#include <cstdio>
+#include <memory>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "base/file.h"
+#include "base/units.h"
+#include "cli/archive_console.h"
+#include "cli/options.h"
+#include "console/interrupt.h"
+#include "launch/process.h"
+#include "launch/stop_space.h"
+
+namespace rostrum {
+namespace {
+
+struct CheckpointArguments {
+  ConnectionArguments connection;
+  ArchiveOptions options;
+  std::vector<std::string> streams;
+  Duration interval{};
+};
+
+void PrintSummary(const std::string& text, const CheckpointSummary& summary) {
+  fmt::print("{}\n", text);
+  if (!summary.omitted_streams.empty()) {
+    fmt::print("The checkpoint omits these streams, and all outputs in them: {}\n",
+               std::vector(summary.omitted_streams.begin(), summary.omitted_streams.end()));
+  }
+  std::fflush(stdout);
+}
+
+Status WriteAndReport(Client& client, const SpaceDirectory& space,
+                      const CheckpointArguments& arguments) {
+  ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space));
+  const Result<CheckpointSummary> summary =
+      WriteCheckpoint(client, space.GetId(), {arguments.streams.begin(), arguments.streams.end()},
+                      AttachToConsole(arguments.options, arguments.connection.call.timeout));
+  ROSTRUM_RETURN_IF_ERROR(summary);
+  const ArchiveProgress& progress = summary->progress;
+  PrintSummary(
+      fmt::format("Saved {} streams: wrote {} versions ({}), and kept {}.", summary->stream_count,
+                  progress.version_count, FormatSize(progress.byte_count), progress.reused_count),
+      *summary);
+  return {};
+}
+
+Status RunCheckpoints(const CheckpointArguments& arguments) {
+  Result<Client> client = Client::Connect(arguments.connection.connect, arguments.connection.call);
+  ROSTRUM_RETURN_IF_ERROR(client);
+  const Result<SpaceDirectory> space = OpenSpace(arguments.connection.connect.space);
+  ROSTRUM_RETURN_IF_ERROR(space);
+  while (true) {
+    const TimePoint next_time = AddTimeout(Clock::now(), arguments.interval);
+    const Status status = WriteAndReport(*client, *space, arguments);
+    if (arguments.interval == Duration::zero() || IsInterrupted() ||
+        status.code() == ErrorCode::kInvalidArgument ||
+        status.code() == ErrorCode::kAlreadyExists) {
+      return status;
+    }
+    // A campaign must not go without checkpoints because one has failed.
+    if (!status.ok()) fmt::print(stderr, "The checkpoint failed: {}\n", status.message());
+    if (PollUntil(IsInterrupted, next_time - Clock::now())) return status;
+  }
+}
+
+}  // namespace
+
+void AddCheckpointCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<CheckpointArguments>();
+  CLI::App& command =
+      *app.add_subcommand("checkpoint", "Save all streams to a directory while the stages run");
+  command.add_option("DIRECTORY", arguments->options.path, "Holds the latest checkpoint")
+      ->required();
+  AddDurationOption(command, "--every", arguments->interval, "Repeat at this interval");
+  command.add_option("--stream", arguments->streams, "Save only these streams")->type_name("NAME");
+  AddThreadsOption(command, arguments->options);
+  AddPinLimitOption(command, arguments->options);
+  AddConnectionOptions(command, arguments->connection);
+  SetAction(command, [arguments] { return RunCheckpoints(*arguments); });
+}
+
+Status MarkRestoreStarted(const SpaceDirectory& space) {
+  return WriteFileAtomically(space.path() / kUnfinishedRestoreFile, {});
+}
+
+Status CheckRestoreIsFinished(const SpaceDirectory& space) {
+  const Status status = ReadFile(space.path() / kUnfinishedRestoreFile, 0).status();
+  if (status.code() == ErrorCode::kNotFound) return {};
+  ROSTRUM_RETURN_IF_ERROR(status);
+  return MakeError(ErrorCode::kUnavailable,
+                   "the restore of space {:?} has not finished; if it failed, run `rostrum down "
+                   "--discard`, and then `rostrum up --restore` again",
+                   space.path().string());
+}
+
+Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& checkpoint_path,
+                    const CheckpointManifest& manifest, Duration request_timeout) {
+  Result<Client> client = Client::Connect({.space = space.path()}, {request_timeout});
+  ROSTRUM_RETURN_IF_ERROR(client);
+  const Result<CheckpointSummary> summary =
+      RestoreCheckpoint(*client, manifest, AttachToConsole({checkpoint_path}, request_timeout));
+  if (!summary.ok()) {
+    return MakeError(summary.code(), "{}\nRun `rostrum down --discard` before the next restore.",
+                     summary.status().message());
+  }
+  ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kUnfinishedRestoreFile));
+  PrintSummary(
+      fmt::format("Restored {} streams with {} versions ({}).", summary->stream_count,
+                  summary->progress.version_count, FormatSize(summary->progress.byte_count)),
+      *summary);
+  return SyncDirectory(space.path());
+}
+
+}  // namespace rostrum

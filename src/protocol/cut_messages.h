@@ -1,0 +1,104 @@
+// Requests that take and read a cut: the states that all directory shards had at one instant. See
+// docs/checkpoints.md. All are idempotent.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "protocol/message.h"
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+// A leader forgets a cut that no request has named for this long.
+inline constexpr Duration kCutLifetime = std::chrono::seconds(15);
+inline constexpr Duration kMaxCutHoldTime = std::chrono::seconds(1);
+
+// One shard's part of a cut. It is soft state, so requests fail with kNotFound under a new leader.
+struct ShardCut {
+  GroupId shard{};
+  uint64_t id = 0;
+  Duration log_time{};
+};
+
+// Has the leader hold all requests that change names or versions, for at most `hold_time`. Once the
+// earlier ones have applied, it captures the state, and pins the versions in it.
+struct BeginCutRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "BeginCut"};
+  using Reply = ShardCut;
+
+  GroupId shard{};
+  uint64_t attempt = 0;  // Random.
+  Duration hold_time{};
+};
+
+// A linearizable read that ends the hold. Returns whether the state is still that of the cut.
+struct ConfirmCutRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ConfirmCut"};
+  using Reply = bool;
+
+  GroupId shard{};
+  uint64_t cut_id = 0;
+};
+
+// Returns parts of the state's snapshot from `first_index`, and none after the last. The index must
+// repeat the previous request or continue its reply.
+struct ReadCutRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReadCut"};
+  using Reply = std::vector<Bytes>;
+
+  GroupId shard{};
+  uint64_t cut_id = 0;
+  uint64_t first_index = 0;
+};
+
+// Unpins the versions that were older than `max_age` at the cut. A negative age ends the cut.
+// Returns the size of the replicas that only the cut still keeps.
+struct RenewCutRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RenewCut"};
+  using Reply = uint64_t;
+
+  GroupId shard{};
+  uint64_t cut_id = 0;
+  Duration max_age{};
+};
+
+namespace session {
+
+struct SpaceCut {
+  std::vector<ShardCut> shards;  // Not empty.
+  uint32_t lost_shard_count = 0;
+};
+
+// Repeats the attempt until every shard confirms it.
+struct TakeCutRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.TakeCut"};
+  using Reply = SpaceCut;
+
+  bool skips_lost_shards = false;
+  Duration timeout{};
+};
+
+struct ReadCutRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ReadCut"};
+  using Reply = std::vector<Bytes>;
+
+  rostrum::ReadCutRequest shard_request;
+  Duration timeout{};
+};
+
+// Returns the sum over the shards that answer.
+struct RenewCutRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.RenewCut"};
+  using Reply = uint64_t;
+
+  std::vector<ShardCut> shards;
+  Duration max_age{};
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

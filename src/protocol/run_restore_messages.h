@@ -1,0 +1,49 @@
+// Restores the runs of a stream from an archive or a checkpoint.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/run_messages.h"
+
+namespace rostrum {
+
+// The runs of a stream, independent of its division into shards. Archives and logs store it, so
+// only append to it.
+struct RunHistory {
+  RunRecord record;
+  std::vector<RunDefinition> runs;  // Oldest first, like the rollbacks.
+  std::vector<Rollback> rollbacks;
+  PendingSteps pending_steps;
+  std::set<int64_t> incomplete_steps;
+  bool is_derived = false;
+};
+
+// Idempotent. Fails with kUnavailable if the stream was deleted after `call_epoch`.
+struct RestoreRunsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RestoreRuns"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string stream;
+  Epoch call_epoch{};
+  // Later commits belong to the last of these, although they name no run.
+  std::vector<RunDefinition> started_runs;
+  // Takes effect, apart from its `runs`. Its pending steps are this shard's share.
+  std::optional<RunHistory> history;
+};
+
+namespace session {
+
+struct RestoreRunsRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.RestoreRuns"};
+  using Reply = EmptyReply;
+
+  rostrum::RestoreRunsRequest shard_request;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

@@ -1,0 +1,42 @@
+// Lists every retained version of the matching names.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/records.h"
+#include "protocol/stream_messages.h"
+
+namespace rostrum {
+
+template <typename Description>
+struct VersionPage {
+  std::vector<Description> live_versions;
+  std::vector<Description> lost_versions;
+  std::optional<ScanCursor> next_cursor;  // Empty on the last page.
+};
+
+// A linearizable read of one step of a shard's scan.
+struct ListVersionsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ListVersions"};
+  using Reply = VersionPage<VersionRecord>;
+
+  GroupId shard{};
+  std::string pattern;
+  bool omits_live_versions = false;
+  ScanCursor cursor;
+};
+
+namespace session {
+
+struct ListVersionsRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ListVersions"};
+  using Reply = VersionPage<VersionInfo>;
+
+  rostrum::ListVersionsRequest shard_request;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

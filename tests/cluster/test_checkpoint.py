@@ -1,0 +1,304 @@
+"""`rostrum checkpoint` and `rostrum up --restore`."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import os
+import re
+import signal
+import subprocess
+import threading
+
+import pytest
+
+import rostrum
+from harness import EXECUTABLE, run_program, spawn_process, wait_until
+from test_archive import list_events
+from test_up_down import LocalSpace
+
+SIZE = 1_000_000
+
+
+@pytest.fixture
+def target(disk_directory):
+    """A space that has not been started."""
+    space = LocalSpace(disk_directory)
+    yield space
+    for pid in space.find_processes():
+        os.kill(pid, signal.SIGKILL)
+
+
+@pytest.fixture
+def directory(disk_directory):
+    return disk_directory / "checkpoint"
+
+
+@contextlib.contextmanager
+def restore_space(target, directory):
+    target.start("--restore", directory, "--shards", 3)
+    with rostrum.connect(target.path) as client:
+        yield client
+    target.run("down", "--discard")
+
+
+@contextlib.contextmanager
+def run_repeatedly(*functions):
+    """Call each function with 1, 2, 3, ... on a thread of its own."""
+    is_stopped = threading.Event()
+
+    def repeat(function):
+        for number in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.count(1)):
+            function(number)
+
+    with concurrent.futures.ThreadPoolExecutor(len(functions)) as executor:
+        futures = [executor.submit(repeat, function) for function in functions]
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        for future in futures:
+            future.result()
+
+
+def start_checkpoint(cluster, directory, *options):
+    command = [EXECUTABLE, "checkpoint", directory, f"--space={cluster.space}", *options]
+    return spawn_process(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+@contextlib.contextmanager
+def start_paused_checkpoint(cluster, directory, *options):
+    """Yield a process that has taken its cut, and is stopped while it writes its first pack."""
+    with start_checkpoint(cluster, directory, "--threads=1", *options) as process:
+        try:
+            while not any(directory.glob("rostrum-pack-*.tmp-*")):
+                assert process.poll() is None, process.stderr.read()
+            process.send_signal(signal.SIGSTOP)
+            yield process
+        finally:
+            process.kill()
+
+
+def put_small_objects(client, stream, count=3000):
+    payloads = {f"{stream}/{index}": os.urandom(2000) for index in range(count)}
+    for put in [client.put_async(name, data) for name, data in payloads.items()]:
+        put.result()
+    return payloads
+
+
+def read_latest(client, pattern):
+    return {info.name: bytes(client.get(info.name).data) for info in client.list(pattern)}
+
+
+def test_streams_move_with_their_settings_sequences_and_positions(start_cluster, target, directory):
+    cluster = start_cluster(3, shards=5)
+    client = cluster.connect()
+    client.create_stream("frame", until_consumed=["rdf", "msd"])
+    client.update_stream("frame", min_age=3600)
+    client.create_stream("empty", keep_last=3)
+    for step in range(6):
+        client.put("frame/0", os.urandom(step * SIZE // 2), step=step, attrs={"step": step})
+    client.ack("frame/0", 3, "rdf")
+    client.close_stream("frame")
+    with client.subscribe("frame/*", group="msd") as subscription:
+        client.put("undeclared/0", b"x", sequence=subscription.poll(30).sequence)
+
+    assert "Saved 3 streams: wrote 7 versions" in cluster.run_cli("checkpoint", directory).stdout
+    with restore_space(target, directory) as restored:
+        for group in ("rdf", "msd"):
+            assert list_events(restored, "frame", group) == list_events(client, "frame", group)
+        for stream in ("frame", "empty"):
+            assert restored.get_stream(stream) == client.get_stream(stream)
+        restored.create_stream("frame", until_consumed=["rdf", "msd"])
+        with restored.subscribe("frame/*", group="msd") as subscription:
+            sequence = subscription.poll(30).sequence
+        with pytest.raises(rostrum.AlreadyExistsError):
+            restored.put("undeclared/0", b"x", sequence=sequence)
+        with pytest.raises(rostrum.InvalidArgumentError, match="sequence"):
+            restored.begin_run("undeclared", name_count=1)
+
+
+def test_runs_and_their_incomplete_steps_continue(start_cluster, target, directory):
+    def put_step(writer, run, step, ranks=range(8)):
+        for rank in ranks:
+            writer.put(f"field/{rank}", b"x", step=step, run=run)
+
+    cluster = start_cluster(3, shards=5)
+    client = cluster.connect()
+    client.create_stream("field", keep_steps=3)
+    client.begin_run("field", name_count=8)
+    put_step(client, 1, 10)
+    put_step(client, 1, 20, range(3))
+    client.begin_run("field", name_count=8)
+    put_step(client, 2, 20)
+    put_step(client, 2, 25, [0])
+    put_step(client, 2, 30)
+    put_step(client, 2, 40, range(5))
+    cluster.run_cli("checkpoint", directory)
+
+    with restore_space(target, directory) as restored:
+        assert restored.get_run("field") == client.get_run("field")
+        assert [restored.get("field/0", step=step).run for step in (10, 20, 40)] == [1, 2, 2]
+        with pytest.raises(rostrum.FencedError):
+            put_step(restored, 1, 50)
+        with pytest.raises(rostrum.AlreadyExistsError):
+            put_step(restored, 2, 40, [4])
+        with restored.subscribe("field/0", complete_steps=True) as subscription:
+            kinds = [subscription.poll(30).kind for _ in range(5)]
+            assert kinds == ["data", "retired", "data", "incomplete", "data"]
+            assert subscription.poll(0.5) is None
+            put_step(restored, 2, 40, range(5, 8))
+            assert subscription.poll(30).object.step == 40
+        wait_until(lambda: target.run("stat", "field/0", "--step=10", check=False).returncode == 4)
+        run = restored.begin_run("field", name_count=4)
+        assert (run.id, run.step) == (3, 40)
+
+
+def test_checkpoint_of_running_stages_is_one_instant(start_cluster, target, directory):
+    cluster = start_cluster(3, shards=7)
+    client = cluster.connect()
+    client.create_stream("field", keep_steps=1)
+    client.create_stream("task", until_consumed=["analysis"])
+    client.create_stream("result", keep_last=1)
+    client.begin_run("field", name_count=8)
+
+    def put_step(step):
+        for rank in range(8):
+            client.put(f"field/{rank}", step.to_bytes(8) * 10_000, step=step, run=1)
+
+    def process_task(version):
+        client.put("task/0", b"x")
+        client.put("result/0", b"x")
+        client.ack("task/0", version, "analysis")
+
+    directories = [directory / str(index) for index in range(4)]
+    with run_repeatedly(put_step, process_task):
+        for name in ("field/7", "result/0"):
+            client.get(name, wait=True)
+        for path in directories:
+            cluster.run_cli("checkpoint", path)
+    for path in directories:
+        with restore_space(target, path) as restored:
+            steps = [restored.stat(f"field/{rank}").step for rank in range(8)]
+            assert steps == sorted(steps, reverse=True) and steps[0] - steps[7] <= 1
+            assert restored.begin_run("field", name_count=8).step == steps[7]
+            assert restored.get("field/0", step=steps[7]).data == steps[7].to_bytes(8) * 10_000
+            result_count = restored.stat("result/0").version
+            unacknowledged_count = len(list(restored.list("task/0")))
+            task_count = restored.put("task/0", b"x").version - 1
+            assert task_count - unacknowledged_count <= result_count <= task_count
+
+
+def test_later_checkpoints_write_only_new_objects_and_delete_old_ones(
+    start_cluster, target, directory
+):
+    cluster = start_cluster()
+    client = cluster.connect()
+    client.create_stream("model", keep_last=1)
+    client.put("label/0", os.urandom(5 * SIZE))
+    client.put("model/0", os.urandom(5 * SIZE))
+    with start_checkpoint(cluster, directory, "--every=0.2s") as process:
+        assert "wrote 2 versions" in process.stdout.readline()
+        client.put("model/0", os.urandom(SIZE))
+        assert any(re.search("wrote 1 versions.* kept 1", line) for line in process.stdout)
+        process.terminate()
+    assert sum(path.stat().st_size for path in directory.iterdir()) < 7 * SIZE
+    with restore_space(target, directory) as restored:
+        assert read_latest(restored, "*") == read_latest(client, "*")
+        target.run("checkpoint", directory)
+
+
+@pytest.mark.parametrize("does_leader_change", [False, True])
+def test_versions_that_retire_during_a_checkpoint_are_not_skipped(
+    start_cluster, target, directory, does_leader_change
+):
+    cluster = start_cluster(4, shards=1)
+    leader = cluster.get_node(cluster.get_status()["shards"][0]["leader"])
+    node = next(node for node in cluster.nodes if node is not leader)
+    client = node.connect()
+    payloads = put_small_objects(client, "old")
+    with start_paused_checkpoint(cluster, directory, f"--node={node.name}") as process:
+        client.delete_stream("old")
+        new_payloads = put_small_objects(client, "new", 10)
+        if does_leader_change:
+            leader.kill()
+            client.put("new/0", new_payloads["new/0"])
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(120) == 0, process.stderr.read()
+    with restore_space(target, directory) as restored:
+        assert read_latest(restored, "*") == (new_payloads if does_leader_change else payloads)
+
+
+@pytest.mark.parametrize("failure", ["killed", "pin limit", "full target"])
+def test_failed_checkpoint_leaves_the_previous_one_and_no_pin(
+    start_cluster, target, directory, failure
+):
+    cluster = start_cluster()
+    client = cluster.connect()
+    payloads = put_small_objects(client, "saved", 10)
+    cluster.run_cli("checkpoint", directory)
+    put_small_objects(client, "unsaved")
+    client.put("unsaved/large", os.urandom(30 * SIZE))
+    if failure == "full target":
+        script = 'trap "" XFSZ; ulimit -f 2000; exec "$@"'
+        command = [EXECUTABLE, "checkpoint", directory, f"--space={cluster.space}"]
+        assert run_program("bash", "-c", script, "-", *command, check=False).returncode == 12
+        client.delete_stream("unsaved")
+    else:
+        with start_paused_checkpoint(cluster, directory, "--max-pinned=1MB") as process:
+            assert cluster.run_cli("checkpoint", directory, check=False).returncode == 7
+            client.delete_stream("unsaved")
+            if failure == "pin limit":
+                process.send_signal(signal.SIGCONT)
+                assert process.wait(120) == 6 and "--max-pinned" in process.stderr.read()
+    cluster.wait_for_status(
+        lambda status: all(
+            node["ram_used_bytes"] + node["disk_used_bytes"] < 30 * SIZE for node in status["nodes"]
+        )
+    )
+    with restore_space(target, directory) as restored:
+        assert read_latest(restored, "*") == payloads
+    cluster.run_cli("checkpoint", directory)
+    assert len(list(directory.glob("rostrum-pack-*"))) == 1
+
+
+@pytest.mark.parametrize("damage", ["manifest", "missing pack", "short pack", "pack contents"])
+def test_damaged_checkpoint_is_refused_by_name(shared_cluster, stream, target, directory, damage):
+    shared_cluster.connect().put(stream, os.urandom(SIZE))
+    shared_cluster.run_cli("checkpoint", directory, "--stream", stream)
+    (path,) = directory.glob("rostrum-manifest" if damage == "manifest" else "rostrum-pack-*")
+    contents = bytearray(path.read_bytes())
+    contents[50] ^= 1
+    path.write_bytes(contents[:40] if damage == "short pack" else contents)
+    if damage == "missing pack":
+        path.unlink()
+    result = target.start("--restore", directory, check=False)
+    assert result.returncode == 13 and path.name in result.stderr
+    assert "Ready" not in result.stdout
+    if damage == "pack contents":
+        for command in (["up"], ["checkpoint", directory]):
+            assert "has not finished" in target.run(*command, check=False).stderr
+        target.run("down", "--discard")
+    assert target.find_processes() == []
+    target.start()
+
+
+def test_partial_checkpoint_names_the_omitted_streams(start_cluster, target, directory):
+    cluster = start_cluster()
+    for name in ("field/0", "spectrum/0"):
+        cluster.connect().put(name, b"x")
+    assert cluster.run_cli("checkpoint", directory, "--stream=typo", check=False).returncode == 3
+    assert '["spectrum"]' in cluster.run_cli("checkpoint", directory, "--stream=field").stdout
+    assert '["spectrum"]' in target.start("--restore", directory).stdout
+    assert target.run("ls").stdout == "field/0 version 1, 1 B\n"
+    assert target.start("--restore", directory, check=False).returncode == 9
+
+
+def test_space_that_was_not_restored_does_not_replace_the_checkpoint(
+    shared_cluster, stream, target, directory
+):
+    shared_cluster.connect().put(stream, b"x")
+    shared_cluster.run_cli("checkpoint", directory)
+    files = {path: path.read_bytes() for path in directory.iterdir()}
+    target.start()
+    assert target.run("checkpoint", directory, "--every=1s", check=False).returncode == 9
+    assert {path: path.read_bytes() for path in directory.iterdir()} == files
