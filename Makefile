@@ -52,7 +52,7 @@ test-unit: deps build
 # The tests always import the Python package of the release build.
 test-cluster: deps build build/sshd
 	$(if $(filter release,$(PRESET)),,$(MAKE) build PRESET=release TARGET=_native)
-	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) $(TESTS)
+	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) --dist worksteal $(TESTS)
 
 FUZZ_SECONDS ?= 5
 fuzz: build-deps

@@ -30,7 +30,7 @@ class OutcomeUnknownError(Error):
 
 
 class AlreadyExistsError(Error):
-    """The `sequence` or a run's step has already committed, or the stream exists with other settings."""
+    """The `sequence` or a run's step has committed, or the stream exists with other settings."""
 
 
 class StaleSequenceError(Error):

@@ -259,7 +259,7 @@ def test_every_member_receives_the_rollback_and_keeps_its_names(shared_cluster, 
 
     def has_received(count):
         for member, received in zip(members, events, strict=True):
-            received += iter(lambda member=member: member.poll(0.05), None)
+            received.extend(iter(lambda member=member: member.poll(0.05), None))
         return sum(map(len, events)) >= count
 
     put_step(client, stream, 1, ranks=range(12), run=client.begin_run(stream, 12).id)
