@@ -86,15 +86,24 @@ def make_tmpfs_prefix():
     return make_prefix
 
 
+def build_preload_library(name, tmp_path_factory):
+    if PRESET != "release":
+        pytest.skip("a sanitizer's runtime must be the first library of a process")
+    path = tmp_path_factory.mktemp("library") / f"{name}.so"
+    source = Path(__file__).parent / f"cluster/programs/{name}.c"
+    run_program("gcc", "-shared", "-fPIC", "-o", path, source, "-ldl")
+    return path
+
+
 @pytest.fixture(scope="session")
 def fault_library(tmp_path_factory):
     """The path of an LD_PRELOAD library that injects disk faults."""
-    if PRESET != "release":
-        pytest.skip("a sanitizer's runtime must be the first library of a process")
-    path = tmp_path_factory.mktemp("library") / "spill_fault_library.so"
-    source = Path(__file__).parent / "cluster/programs/spill_fault_library.c"
-    run_program("gcc", "-shared", "-fPIC", "-o", path, source, "-ldl")
-    return path
+    return build_preload_library("spill_fault_library", tmp_path_factory)
+
+
+@pytest.fixture(scope="session")
+def quota_library(tmp_path_factory):
+    return build_preload_library("quota_library", tmp_path_factory)
 
 
 @pytest.fixture(scope="module")

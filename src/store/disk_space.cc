@@ -13,13 +13,10 @@ namespace {
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr Duration kMinLogInterval = std::chrono::minutes(1);
 
-// With a smaller file, a nearly full disk would pass, and admit replicas that it cannot take.
-Status WriteProbeFile(uint64_t failed_size, Disk& disk) {
-  constexpr uint64_t kMaxSize = 16 * kMiB;
+Status WriteProbeFile(Disk& disk) {
   constexpr SpillFileId kProbeFile{.number = 0};
   const AlignedMemory sector(kSectorBytes);
-  Status status =
-      disk.CreateFile(kProbeFile, std::clamp<uint64_t>(failed_size, kSectorBytes, kMaxSize));
+  Status status = disk.CreateFile(kProbeFile, kSectorBytes);
   if (status.ok()) status = disk.Write(kProbeFile, 0, sector.bytes());
   const Status removal = disk.RemoveFile(kProbeFile);
   return status.ok() ? removal : status;
@@ -137,8 +134,9 @@ SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
   queue_.Submit({.io_class = IoClass::kMetadata,
                  .run = [id, size](Disk& disk) { return disk.CreateFile(id, size); }},
                 [this, creation, size](const Status& status) {
-                  if (!status.ok()) {
-                    probe_size_ = std::max(probe_size_, size);
+                  if (status.code() == ErrorCode::kBackpressure) {
+                    RecordFullFilesystem(size);
+                  } else if (!status.ok()) {
                     RecordWriteError(status);
                   }
                   creation.SetValue(status);
@@ -247,6 +245,12 @@ void DiskSpace::SetDiskFailure(const Status& failure) {
   on_space_freed_();
 }
 
+void DiskSpace::RecordFullFilesystem(uint64_t refused_size) {
+  discovered_capacity_ = std::min(discovered_capacity_, used_bytes_ - refused_size);
+  discovery_expiry_time_ = loop_.MakeDeadline(3 * kRetryInterval);
+  ClosePack();
+}
+
 void DiskSpace::RecordWriteError(const Status& error) {
   if (!write_error_.ok()) return;
   write_error_ = error;
@@ -260,15 +264,12 @@ void DiskSpace::RecordWriteError(const Status& error) {
 }
 
 Task<> DiskSpace::ProbeUntilWritable() {
+  const DiskJob probe{.io_class = IoClass::kMetadata, .run = WriteProbeFile};
   while (!write_error_.ok()) {
     co_await Sleep(loop_, kRetryInterval);
     RefreshFreeSpace();
-    const DiskJob probe{
-        .io_class = IoClass::kMetadata,
-        .run = std::bind_front(WriteProbeFile, std::min(probe_size_, free_space_.byte_count))};
     write_error_ = co_await queue_.Run(probe);
   }
-  probe_size_ = 0;
   on_space_freed_();
 }
 
@@ -286,6 +287,7 @@ void DiskSpace::RefreshFreeSpace() {
                   free_space_refreshed_.NotifyAll();
                   if (!status.ok()) return RecordWriteError(status);
                   free_space_ = **free_space;
+                  if (loop_.HasPassed(discovery_expiry_time_)) discovered_capacity_ = UINT64_MAX;
                   StartPunchingHoles();
                   on_space_freed_();
                 });
@@ -303,7 +305,8 @@ uint64_t DiskSpace::EstimateInodeCapacity() const {
 }
 
 uint64_t DiskSpace::GetFlushableBytes() const {
-  return std::min(free_space_.byte_count + free_space_.flush_only_bytes, EstimateInodeCapacity());
+  return std::min({free_space_.byte_count + free_space_.flush_only_bytes, EstimateInodeCapacity(),
+                   SubtractSaturating(discovered_capacity_, used_bytes_)});
 }
 
 std::string_view DiskSpace::DescribeLimit() const {
@@ -316,8 +319,8 @@ uint64_t DiskSpace::GetAvailableBytes() const {
   if (!write_error_.ok()) return 0;
   if (!is_capacity_enforced_) return GetFlushableBytes();
   if (!disk_failure_.ok()) return 0;
-  return std::min({SubtractSaturating(capacity_, used_bytes_), free_space_.byte_count,
-                   EstimateInodeCapacity()});
+  return std::min(
+      {SubtractSaturating(capacity_, used_bytes_), free_space_.byte_count, GetFlushableBytes()});
 }
 
 uint64_t DiskSpace::GetAvailablePackBytes() const {
@@ -326,7 +329,8 @@ uint64_t DiskSpace::GetAvailablePackBytes() const {
 
 std::string DiskSpace::DescribeError() const {
   if (!disk_failure_.ok()) return disk_failure_.message();
-  if (write_error_.ok() && free_space_.byte_count == 0 && used_bytes_ < capacity_) {
+  const bool is_full = free_space_.byte_count == 0 || discovered_capacity_ != UINT64_MAX;
+  if (write_error_.ok() && is_full && used_bytes_ < capacity_) {
     return "the filesystem of the data directory is full";
   }
   return write_error_.message();

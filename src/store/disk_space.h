@@ -98,6 +98,7 @@ class DiskSpace {
 
   // What the free inodes can hold, in files of the average size.
   uint64_t EstimateInodeCapacity() const;
+  void RecordFullFilesystem(uint64_t refused_size);
   SpillFileId CreateFile(bool is_pack, uint64_t size);
   std::shared_ptr<DiskBlock> MakeBlock(SpillFileId id, Extent range);
   void ReleaseBlock(SpillFileId id, Extent range);
@@ -127,7 +128,9 @@ class DiskSpace {
 
   FreeSpace free_space_;
   Notifier free_space_refreshed_{loop_};
-  uint64_t probe_size_ = 0;  // Of the largest file that could not be created.
+  // What the files had when the filesystem, which may hide a quota, last refused another.
+  uint64_t discovered_capacity_ = UINT64_MAX;
+  TimePoint discovery_expiry_time_;
   TimePoint next_refresh_time_;
   Status write_error_;
   Status disk_failure_;

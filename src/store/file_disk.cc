@@ -75,7 +75,7 @@ class FileDisk final : public Disk {
     const std::string path = directory_ / "probe";
     const auto make_error = [&](std::string_view operation) {
       ErrorCode code = IsResourceShortage(errno) ? ErrorCode::kCancelled : ErrorCode::kIoError;
-      if (errno == ENOSPC || errno == EDQUOT) code = ErrorCode::kBackpressure;
+      if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
       return Status(code, MakeSystemError(fmt::format("{} {}", operation, path)).message());
     };
     const FileDescriptor file(
@@ -145,6 +145,7 @@ class FileDisk final : public Disk {
         open(path.c_str(), flags | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));
     if (descriptor.IsOpen()) return descriptor;
     ErrorCode code = IsResourceShortage(errno) ? ErrorCode::kUnavailable : ErrorCode::kIoError;
+    if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
     if (errno == ENOENT && flags == O_RDONLY) code = ErrorCode::kCorruption;
     return Status(code, MakeSystemError("open " + path).message());
   }
@@ -154,7 +155,10 @@ class FileDisk final : public Disk {
     const Result<FileDescriptor> descriptor = Open(file, flags);
     ROSTRUM_RETURN_IF_ERROR(descriptor);
     if (TEMP_FAILURE_RETRY(system_call(descriptor->get())) == 0) return {};
-    return MakeSystemError(fmt::format("{} {}", operation, GetPath(file)));
+    const ErrorCode code = IsSpaceShortage(errno) && (flags & O_CREAT) != 0
+                               ? ErrorCode::kBackpressure
+                               : ErrorCode::kIoError;
+    return {code, MakeSystemError(fmt::format("{} {}", operation, GetPath(file))).message()};
   }
 
   const std::filesystem::path directory_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <cstdint>
 #include <filesystem>
 
@@ -12,6 +13,8 @@ struct FilesystemSpace {
   uint64_t free_bytes = 0;
   uint64_t free_file_count = 0;
 };
+
+inline bool IsSpaceShortage(int error) { return error == ENOSPC || error == EDQUOT; }
 
 // Returns what this process may use of the filesystem of `directory`. From Linux 5.14, that
 // includes the quotas of its user and group. It blocks.

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/clock.h"
 #include "store/disk.h"
 #include "store/filesystem_space.h"
 
@@ -21,7 +22,8 @@ class LogReserve {
 
   // Returns the part of `space` that spill files may take.
   FreeSpace SubtractFrom(const FilesystemSpace& space) const;
-  // Call it before creating a spill file. Fails unless half of the ballast is allocated afterwards.
+  // Call it before creating a spill file. Fails unless a quarter of the ballast is allocated
+  // afterwards.
   Status AllocateBallast();
   // Deletes one ballast file. Returns false if there is none.
   bool ReleaseBallast();
@@ -31,7 +33,8 @@ class LogReserve {
 
   const std::filesystem::path directory_;
   const uint64_t file_size_;
-  std::mutex mutex_;  // Held to change the files.
+  std::mutex mutex_;  // Held to change the files, and for `refill_time_`.
+  TimePoint refill_time_;
   std::atomic<uint64_t> file_count_ = 0;
 };
 

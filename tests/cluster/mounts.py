@@ -1,9 +1,7 @@
 """Small filesystems and cgroups, for tests that exhaust a resource. They need root."""
 
 import contextlib
-import ctypes
 import os
-import struct
 import uuid
 from pathlib import Path
 
@@ -20,14 +18,7 @@ def mount_ext4(directory, size, *mkfs_options):
     directory.mkdir(parents=True)
     image = directory.with_suffix(".image")
     run_program("mkfs.ext4", "-q", "-b", "4096", "-m", "0", *mkfs_options, image, size)
-    result = run_program(
-        "mount",
-        "-o",
-        "loop,usrquota" if "quota" in mkfs_options else "loop",
-        image,
-        directory,
-        check=False,
-    )
+    result = run_program("mount", "-o", "loop", image, directory, check=False)
     if result.returncode != 0:
         pytest.skip(f"needs a loop mount: {result.stderr}")
     try:
@@ -44,14 +35,6 @@ def freeze_filesystem(mount_point):
         yield
     finally:
         run_program("fsfreeze", "--unfreeze", mount_point)
-
-
-def set_user_quota(mount_point, max_bytes):
-    """Limit root's files on a filesystem that was made with the options -O quota."""
-    device = run_program("findmnt", "-no", "SOURCE", mount_point).stdout.strip()
-    # See quotactl(2): QCMD(Q_SETQUOTA, USRQUOTA), and a dqblk with only QIF_BLIMITS valid.
-    limits = struct.pack("Q56xI4x", max_bytes // 1024, 1)
-    assert ctypes.CDLL(None).quotactl(ctypes.c_uint(0x80000800), device.encode(), 0, limits) == 0
 
 
 def exhaust_inodes(directory):

@@ -1,11 +1,9 @@
 """Whichever resource a stream exhausts, `status` names it and the next stage drains it (I19)."""
 
-import contextlib
-
 import pytest
 
 import rostrum
-from mounts import exhaust_inodes, mount_ext4, set_user_quota, start_on_ext4
+from mounts import exhaust_inodes, start_on_ext4
 from payloads import KIB, MIB, check_payload, put_payload, put_until_backpressure
 from versions import wait_for_problem
 
@@ -69,18 +67,23 @@ def test_spill_leaves_inodes_for_the_logs_and_the_next_stage(create_cluster):
         run_next_stage(client, infos, "disk")
 
 
-def test_spill_leaves_part_of_a_quota_for_the_logs_and_the_next_stage(create_cluster):
+@pytest.mark.parametrize("is_reported", [True, False])
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_space_at_its_disk_quota_drains(create_cluster, quota_library, is_reported, durability):
     cluster = create_cluster(3, ram="16MiB", shards=1)
-    with contextlib.ExitStack() as mounts:
-        for node in cluster.nodes:
-            mounts.enter_context(mount_ext4(node.data_directory, "256M", "-O", "quota"))
-            set_user_quota(node.data_directory, 64 * MIB)
-            node.command_prefix = ["setpriv", "--bounding-set=-sys_resource"]
-        client, infos = fill_space(cluster.start(), MIB)
+    for node in cluster.nodes:
+        node.command_prefix = [
+            "env",
+            f"LD_PRELOAD={quota_library}",
+            f"REPORT_QUOTA={is_reported:d}",
+        ]
+    with start_on_ext4(cluster, "96M"):
+        client, infos = fill_space(cluster, 300 * KIB)
         problems = cluster.get_status()["problems"]
         grow_log_by_a_segment(client)
-        run_next_stage(client, infos)
-        assert any("quota of --data-dir" in problem for problem in problems)
+        run_next_stage(client, infos, durability)
+        cause = "quota of --data-dir" if is_reported else "is full"
+        assert any(cause in problem for problem in problems)
 
 
 def test_logs_use_their_ballast_after_another_program_takes_every_inode(create_cluster):

@@ -42,7 +42,8 @@ class SimulatedDisk::Handle final : public Disk {
 
   Status CreateFile(SpillFileId file, uint64_t size) override {
     if (disk_.conditions.fails_writes) return MakeIoError();
-    if (size > GetFreeSpace()->byte_count) return {ErrorCode::kIoError, "No space left on device"};
+    if (size > GetFreeSpace()->byte_count)
+      return {ErrorCode::kBackpressure, "No space left on device"};
     ROSTRUM_CHECK(disk_.files.emplace(file, File{Bytes(size), size}).second);
     return {};
   }

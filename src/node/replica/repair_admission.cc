@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "store/disk_monitor.h"
 #include "store/pack_batch.h"
 #include "store/spill_format.h"
 
@@ -142,7 +143,7 @@ Task<std::shared_ptr<void>> RepairAdmission::ProvideDiskSpace(const ObjectDescri
       SubtractSaturating(reserved_disk_bytes_, store_.GetLoad().available_disk_bytes);
   if (missing_bytes == 0) co_return reservation;
   const NodeUsage usage = store_.GetUsage();
-  if (usage.disk_error.empty() && length <= usage.disk_capacity_bytes) {
+  if (store_.GetDiskMonitor().failure().ok() && length <= usage.disk_capacity_bytes) {
     // The store does not reclaim the last few percent of its pack files.
     co_await FreeDiskSpace(std::min(missing_bytes, length) + length / 8);
   }
