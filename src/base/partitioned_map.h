@@ -14,12 +14,18 @@ namespace rostrum {
 template <typename Key, typename Value>
 class PartitionedMap {
  public:
+  static constexpr size_t kPartitionCount = 256;
+
   size_t size() const { return size_; }
 
   void VisitEntries(auto visit) const {
     for (const auto& partition : partitions_) {
       for (const auto& [key, value] : partition) visit(key, value);
     }
+  }
+
+  void AppendKeys(size_t partition_index, std::vector<Key>& keys) const {
+    for (const auto& [key, value] : partitions_[partition_index]) keys.push_back(key);
   }
 
   // These return null if `key` is absent.
@@ -36,7 +42,6 @@ class PartitionedMap {
   void EraseKey(const Key& key) { size_ -= partitions_[GetPartitionIndex(key)].erase(key); }
 
  private:
-  static constexpr size_t kPartitionCount = 256;
   using Partitions = std::vector<boost::unordered_flat_map<Key, Value>>;
 
   static size_t GetPartitionIndex(const Key& key) {

@@ -164,7 +164,7 @@ Task<> RepairAdmission::FreeDiskSpace(uint64_t byte_count) {
   const TimePoint start_time = loop_.GetTime();
   uint64_t freed_bytes = 0;
   for (int failure_count = 0; freed_bytes < byte_count && failure_count < kMaxFailureCount;) {
-    const std::shared_ptr<Copy> copy = TakeCandidate(start_time);
+    const std::shared_ptr<Copy> copy = co_await TakeCandidate(start_time);
     if (!copy) break;
     const Result<uint64_t> block_bytes = co_await MoveToMemory(copy);
     if (block_bytes.ok()) {
@@ -197,7 +197,7 @@ Task<Status> RepairAdmission::AttemptWithCompaction(const ReplicateVersionReques
   uint64_t moved_bytes = 0;
   for (int failure_count = 0; status.code() == ErrorCode::kBackpressure &&
                               failure_count < kMaxFailureCount && moved_bytes < 2 * size;) {
-    std::shared_ptr<Copy> copy = ChooseSmallerReplica(size);
+    std::shared_ptr<Copy> copy = co_await ChooseSmallerReplica(size);
     if (!copy) break;
     const Status move_status = co_await MoveToAnotherNode(copy);
     if (!move_status.ok()) {
@@ -231,13 +231,13 @@ Task<Status> RepairAdmission::MoveToAnotherNode(std::shared_ptr<Copy> replica) {
 }
 
 // Returns a random one, weighted by size: large ones need few moves, but only smaller ones may fit.
-std::shared_ptr<Copy> RepairAdmission::ChooseSmallerReplica(uint64_t size) {
+Task<std::shared_ptr<Copy>> RepairAdmission::ChooseSmallerReplica(uint64_t size) {
   constexpr int kSampleSize = 16;
   const TimePoint start_time = loop_.GetTime();
   std::shared_ptr<Copy> chosen_copy;
   uint64_t sampled_bytes = 0;
   for (int sample_count = 0; sample_count < kSampleSize;) {
-    std::shared_ptr<Copy> copy = TakeCandidate(start_time);
+    std::shared_ptr<Copy> copy = co_await TakeCandidate(start_time);
     if (!copy) break;
     const uint64_t copy_size = copy->GetDescriptor().size;
     if (copy_size == 0 || copy_size >= size) continue;
@@ -245,22 +245,22 @@ std::shared_ptr<Copy> RepairAdmission::ChooseSmallerReplica(uint64_t size) {
     sampled_bytes += copy_size;
     if (loop_.GenerateRandom() % sampled_bytes < copy_size) chosen_copy = std::move(copy);
   }
-  return chosen_copy;
+  co_return chosen_copy;
 }
 
-std::shared_ptr<Copy> RepairAdmission::TakeCandidate(TimePoint scan_start_time) {
+Task<std::shared_ptr<Copy>> RepairAdmission::TakeCandidate(TimePoint scan_start_time) {
   // Limits the passes over a node's replicas to a few percent of the loop's time.
   constexpr Duration kPassIntervalPerReplica = std::chrono::microseconds(5);
   while (true) {
     if (candidates_.empty() && next_pass_time_ <= scan_start_time) {
-      candidates_ = claims_.ListObjects();
+      candidates_ = co_await claims_.ListObjects(loop_);
       next_pass_time_ = loop_.MakeDeadline((std::ssize(candidates_) + 1) * kPassIntervalPerReplica);
     }
-    if (candidates_.empty()) return nullptr;
+    if (candidates_.empty()) co_return nullptr;
     const HeldReplica* replica = claims_.Find(candidates_.back());
     candidates_.pop_back();
     if (replica != nullptr && claims_.IsCurrent(*replica) && replica->version != 0) {
-      return replica->copy;
+      co_return replica->copy;
     }
   }
 }

@@ -58,11 +58,11 @@ class RepairAdmission {
   Task<Status> AttemptWithCompaction(const ReplicateVersionRequest& request,
                                      const Attempt& attempt);
   Task<Status> MoveToAnotherNode(std::shared_ptr<Copy> replica);
-  std::shared_ptr<Copy> ChooseSmallerReplica(uint64_t size);
+  Task<std::shared_ptr<Copy>> ChooseSmallerReplica(uint64_t size);
 
   // Returns the next listed replica of the current pass over them, or null. A scan that began at
   // `scan_start_time` starts at most one new pass.
-  std::shared_ptr<Copy> TakeCandidate(TimePoint scan_start_time);
+  Task<std::shared_ptr<Copy>> TakeCandidate(TimePoint scan_start_time);
 
   EventLoop& loop_;
   ClusterView& view_;

@@ -9,12 +9,17 @@ HeldReplica* ReplicaClaims::Find(ObjectId object, ReplicaId id) {
   return replica != nullptr && replica->claim.id == id ? replica : nullptr;
 }
 
-std::vector<ObjectId> ReplicaClaims::ListObjects() const {
+Task<std::vector<ObjectId>> ReplicaClaims::ListObjects(EventLoop& loop) const {
+  constexpr size_t kStepSize = 16384;
   std::vector<ObjectId> objects;
   objects.reserve(replicas_.size());
-  replicas_.VisitEntries(
-      [&](ObjectId object, const HeldReplica& /*replica*/) { objects.push_back(object); });
-  return objects;
+  for (size_t index = 0, step_start = 0; index < decltype(replicas_)::kPartitionCount; ++index) {
+    replicas_.AppendKeys(index, objects);
+    if (objects.size() - step_start < kStepSize) continue;
+    step_start = objects.size();
+    co_await Sleep(loop, Duration::zero());
+  }
+  co_return objects;
 }
 
 bool ReplicaClaims::IsCurrent(const HeldReplica& replica) const {

@@ -28,7 +28,8 @@ class ReplicaClaims {
   // Claim.
   HeldReplica* Find(ObjectId object);
   HeldReplica* Find(ObjectId object, ReplicaId id);
-  std::vector<ObjectId> ListObjects() const;
+  // Suspends between large partitions (I13), so it may miss a new replica or list a deleted one.
+  Task<std::vector<ObjectId>> ListObjects(EventLoop& loop) const;
 
   // True if the claim is of this node's present incarnation. Any other does not count (I8).
   bool IsCurrent(const HeldReplica& replica) const;

@@ -94,7 +94,7 @@ Task<bool> ReplicaFlusher::IsShortOfSpace() {
 }
 
 Task<std::vector<ReplicaFlusher::Entry>> ReplicaFlusher::ListEntries() {
-  const std::vector<ObjectId> objects = claims_.ListObjects();
+  const std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
   std::vector<Entry> entries;
   entries.reserve(objects.size());
   for (const ObjectId object : objects) {

@@ -26,7 +26,8 @@ Task<> ReplicaScrubber::VerifyFlush(TimePoint flush_start_time) {
   const VerificationScope scope{.includes_data = false,
                                 .min_header_check_time = flush_start_time,
                                 .min_trusted_write_time = flush_start_time};
-  auto verification = VerifyCopies(claims_.ListObjects(), scope);
+  std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
+  auto verification = VerifyCopies(std::move(objects), scope);
   co_await verification;
   next_flush_check_time_ = loop_.MakeDeadline(kMinInterval);
 }
@@ -55,7 +56,8 @@ Task<> ReplicaScrubber::WatchDisk() {
     co_await monitor.WaitForChange(loop_.MakeDeadline(kPollInterval));
     if (count_events() == handled_count && !loop_.HasPassed(next_pass_time)) continue;
     handled_count = count_events();
-    auto verification = VerifyCopies(claims_.ListObjects(), MakeHeaderScope());
+    std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
+    auto verification = VerifyCopies(std::move(objects), MakeHeaderScope());
     co_await verification;
     next_pass_time =
         monitor.failure().ok() ? kNoDeadline : loop_.MakeDeadline(kFailedDiskPassInterval);
@@ -83,7 +85,7 @@ Task<> ReplicaScrubber::ScrubReplicas() {
   };
   while (true) {
     co_await Sleep(loop_, kPassInterval);
-    const std::vector<ObjectId> objects = claims_.ListObjects();
+    const std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
     const VerificationScope scope{.min_header_check_time = loop_.GetTime()};
     uint64_t verified_bytes = 0;
     for (const ObjectId object : objects) {

@@ -155,13 +155,23 @@ void ReplicaVerifier::AdoptCopies(const std::vector<std::shared_ptr<Copy>>& copi
 }
 
 Task<> ReplicaVerifier::WatchIncarnation() {
-  for (Incarnation incarnation{};; incarnation = view_.local_incarnation()) {
+  constexpr size_t kStepSize = 4096;
+  for (Incarnation incarnation{};;) {
     while (view_.local_incarnation() == incarnation) co_await view_.WaitForChange();
+    incarnation = view_.local_incarnation();
     stale_objects_.clear();
-    for (const ObjectId object : claims_.ListObjects()) {
-      const HeldReplica& replica = *claims_.Find(object);
-      if (!claims_.IsCurrent(replica)) ResolveClaim(replica);
+    std::vector<ObjectId> stale_objects;
+    const std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
+    for (size_t index = 0; index < objects.size(); ++index) {
+      const HeldReplica* replica = claims_.Find(objects[index]);
+      if (replica != nullptr && !claims_.IsCurrent(*replica))
+        stale_objects.push_back(objects[index]);
+      if ((index + 1) % kStepSize == 0) co_await Sleep(loop_, Duration::zero());
     }
+    if (!claims_.CanClaim() || stale_objects.empty()) continue;
+    // All at once, because the renewal orders what it takes.
+    stale_objects_.insert(stale_objects_.end(), stale_objects.begin(), stale_objects.end());
+    if (renewal_.GetTaskCount() == 0) renewal_.Spawn(RenewStaleClaims());
   }
 }
 
