@@ -32,7 +32,7 @@ A refounding is instead the unanimous election that founds a new group, with a l
 voters' commit indexes. Without them a founder that knew less than a voter would renumber an entry that the voter had
 already applied. Only the controller starts alone, since there is no map to place it with.
 
-A member keeps its old log only if it voted for the founder. I tried deciding that from the first append instead,
+A member keeps its old log only if it voted for the founder. I considered deciding that from the first append instead,
 but a returning voter whose snapshot is ahead of the leader's refuses every snapshot, and never reaches a comparison.
 
 ## The commit index
@@ -50,7 +50,7 @@ interval. That is at most one extra sync per 100 ms, and none under load.
 ## Found by a test
 
 The plan first counted a group with a leader as healthy. Real processes ran `recover` 100 ms after the failure, before
-such a leader had stepped down, and the command hung in about a third of the runs. The simulator had always waited a second.
+such a leader had stepped down, and the command hung in some runs. The simulator had always waited a second.
 Only the count of running voters decides now, and the simulator also recovers at once.
 
 ## Not built

@@ -4,12 +4,17 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <chrono>
 #include <ctime>
+#include <future>
+#include <memory>
+#include <thread>
 
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/host.h"
 #include "base/log.h"
+#include "base/start_thread.h"
 #include "base/tuning.h"
 #include "net/blocking_connect.h"
 #include "net/descriptor_budget.h"
@@ -224,6 +229,23 @@ Task<> NodeProcess::StopConsensus() {
   stop_requests_.PushRequest({Cause::kStepFinished});
 }
 
+// The destructor joins the disk threads, which a hung disk never releases.
+void DestroyWithTimeout(std::unique_ptr<NodeProcess> process) {
+  constexpr Duration kTimeout = std::chrono::seconds(10);
+  const auto destruction = std::make_shared<std::packaged_task<void()>>(
+      [process = std::move(process)]() mutable { process.reset(); });
+  const std::future<void> completion = destruction->get_future();
+  Result<std::thread> thread = StartThread([destruction] { (*destruction)(); });
+  if (!thread.ok()) {
+    (*destruction)();
+  } else if (completion.wait_for(kTimeout) == std::future_status::ready) {
+    thread->join();
+  } else {
+    Log(LogLevel::kError, "exiting although a disk operation has not finished");
+    thread->detach();
+  }
+}
+
 }  // namespace
 
 Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
@@ -242,10 +264,10 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
 
   const std::filesystem::path directory =
       space.GetNodeDirectory(options.data_directory, options.name);
-  std::optional<NodeProcess> process(std::in_place, space, options, std::move(*signals));
+  auto process = std::make_unique<NodeProcess>(space, options, std::move(*signals));
   ROSTRUM_RETURN_IF_ERROR(process->Start(contact, directory));
   const StopRequest request = process->RunUntilStopped();
-  process.reset();
+  DestroyWithTimeout(std::move(process));
 
   if (request.cause == Cause::kDiscard) {
     ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(directory));

@@ -13,6 +13,15 @@ def limit_file_size(node, size):
     resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
 
+def preload_fault_library(cluster, library, faulty_path):
+    """Return, for each node, the file that selects the fault of paths containing `faulty_path`."""
+    fault_files = {node: cluster.directory / f"{node.name}.fault" for node in cluster.nodes}
+    for node, path in fault_files.items():
+        variables = [f"SPILL_FAULT_FILE={path}", f"SPILL_FAULT_PATH={faulty_path}"]
+        node.command_prefix = ["env", f"LD_PRELOAD={library}", *variables]
+    return fault_files
+
+
 def has_voter_problem(status, node):
     return any(f'"{node.name}"' in line and "cannot vote" in line for line in status["problems"])
 
@@ -66,10 +75,7 @@ def test_idle_leader_and_follower_with_a_faulty_disk_are_replaced(
     create_cluster, fault_library, fault
 ):
     cluster = create_cluster(7, shards=1)
-    fault_files = {node: cluster.directory / f"{node.name}.fault" for node in cluster.nodes}
-    for node, path in fault_files.items():
-        variables = [f"SPILL_FAULT_FILE={path}", f"SPILL_FAULT_PATH={node.data_directory}/"]
-        node.command_prefix = ["env", f"LD_PRELOAD={fault_library}", *variables]
+    fault_files = preload_fault_library(cluster, fault_library, f"{cluster.directory}/data/")
     shard = cluster.start().get_status()["shards"][0]
     follower, *healthy_names = (name for name in shard["voters"] if name != shard["leader"])
     faulty_nodes = [cluster.get_node(shard["leader"]), cluster.get_node(follower)]
@@ -81,6 +87,22 @@ def test_idle_leader_and_follower_with_a_faulty_disk_are_replaced(
     wait_for_replacement(cluster, faulty_nodes)
     cluster.get_node(healthy_names[1]).kill()
     check_versions(client, versions + put_versions(client))
+
+
+def test_down_stops_a_node_whose_log_write_hangs(create_cluster, fault_library):
+    cluster = create_cluster(3)
+    fault_files = preload_fault_library(cluster, fault_library, "/raft/group-")
+    client = cluster.start().connect()
+    fault_files[cluster.nodes[0]].write_text("hang")
+    versions = put_versions(client)
+    cluster.run_cli("down", timeout=60)
+    assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
+
+    fault_files[cluster.nodes[0]].unlink()
+    for node in cluster.nodes:
+        node.start(wait=False)
+    cluster.wait_until_ready()
+    check_versions(client, versions)
 
 
 def test_status_states_what_the_space_survives_after_earlier_deaths(start_cluster):
