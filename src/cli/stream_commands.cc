@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/version_report.h"
+#include "cluster/stream_changes.h"
 #include "console/text.h"
 
 namespace rostrum {
@@ -80,18 +81,6 @@ void AddPolicyOptions(CLI::App& command, StreamUpdate& update) {
   AddParsedOption(command, "--max-bytes", update.max_bytes, AllowNone(ParseSize),
                   "Quota on the total size of the live versions")
       ->type_name("SIZE|none");
-}
-
-StreamOptions ApplyToDefaults(const StreamUpdate& update) {
-  StreamOptions options;
-  if (update.until_consumed) options.until_consumed = *update.until_consumed;
-  if (update.keep_last) options.keep_last = *update.keep_last;
-  if (update.keep_steps) options.keep_steps = *update.keep_steps;
-  if (update.min_age) options.min_age = *update.min_age;
-  if (update.tolerated_failures) options.tolerated_failures = *update.tolerated_failures;
-  if (update.durability) options.durability = *update.durability;
-  if (update.max_bytes) options.max_bytes = *update.max_bytes;
-  return options;
 }
 
 Json ConvertToJson(const std::string& stream, const StreamInfo& info) {
@@ -166,7 +155,7 @@ void AddStreamCommands(CLI::App& app) {
   CLI::App& create = add_command("create", "Declare a stream's retention and protection");
   AddPolicyOptions(create, arguments->update);
   SetClientAction(create, [arguments](Client& client, const CallOptions& call) {
-    return client.CreateStream(arguments->stream, ApplyToDefaults(arguments->update), call);
+    return client.CreateStream(arguments->stream, MergeUpdate({}, arguments->update), call);
   });
   CLI::App& show = add_command("show", "Print a stream's settings");
   show.add_flag("--json", arguments->json, "Print the settings as JSON");

@@ -105,8 +105,7 @@ void DeleteStream(ClusterMap& map, const std::string& stream) {
 
 }  // namespace
 
-Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
-                                  const StreamUpdate& update) {
+StreamOptions MergeUpdate(StreamOptions options, const StreamUpdate& update) {
   if (update.until_consumed) options.until_consumed = *update.until_consumed;
   if (update.keep_last) options.keep_last = *update.keep_last;
   if (update.min_age) options.min_age = *update.min_age;
@@ -117,7 +116,12 @@ Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
   std::vector<std::string>& groups = options.until_consumed;
   groups.insert(groups.end(), update.add_groups.begin(), update.add_groups.end());
   for (const std::string& group : update.remove_groups) std::erase(groups, group);
-  return NormalizeOptions(map, std::move(options));
+  return options;
+}
+
+Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
+                                  const StreamUpdate& update) {
+  return NormalizeOptions(map, MergeUpdate(std::move(options), update));
 }
 
 Status ChangeStream(ClusterMap& map, const std::string& stream,

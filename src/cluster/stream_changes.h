@@ -12,7 +12,8 @@ namespace rostrum {
 inline constexpr size_t kMaxStreamCount = 4096;
 inline constexpr size_t kMaxConsumerGroupCount = 64;
 
-// Returns the validated result of applying `update` to `options`.
+StreamOptions MergeUpdate(StreamOptions options, const StreamUpdate& update);
+// Returns the validated result of MergeUpdate.
 Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
                                   const StreamUpdate& update);
 
