@@ -35,6 +35,18 @@ def test_retired_names_do_not_fill_a_shard(start_cluster, tmp_path):
     check_name(names[2000])
 
 
+def test_put_waits_until_a_full_shard_has_room(start_cluster):
+    client = start_cluster(3, shards=1, shard_memory="100kB").connect()
+    with pytest.raises(rostrum.BackpressureError, match="memory budget"):
+        for index in range(1000):
+            client.put(f"frame/{index}", b"x", timeout=2)
+    future = client.put_async("frame/waiting", b"x")
+    with pytest.raises(rostrum.BackpressureError):
+        client.put("frame/refused", b"x", timeout=2)
+    client.create_stream("frame", min_age=0.001)
+    assert future.result().version == 1
+
+
 def test_subscription_that_has_seen_more_names_than_fit_in_a_message_fails_over(start_cluster):
     cluster = start_cluster(4, shards=1, ram="256MB")
     producer = cluster.connect("n0")

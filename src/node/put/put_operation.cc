@@ -16,6 +16,7 @@ using std::chrono::milliseconds;
 constexpr uint64_t kMaxOptimisticBytes = 32 * kMiB;
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(200);
+constexpr Duration kMinCommitRetryTimeout = milliseconds(1000);
 
 // See CommitRequest.
 bool IsFinalRefusal(ErrorCode code) {
@@ -128,6 +129,10 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
                         .predecessor_timestamp = header_.predecessor_timestamp,
                         .sequence_source = header_.sequence_source};
   std::optional<ReplicaId> pinning_claim;
+  // A commit that the deadline cuts short would turn backpressure into an unknown outcome.
+  const TimePoint last_retry_time =
+      deadline - std::min(services_.loop.GetTimeUntil(deadline) / 2, kMinCommitRetryTimeout);
+  Duration delay = kMinRetryDelay;
   while (true) {
     Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(claims);
@@ -154,6 +159,13 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     Result<CommitReply> reply =
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
     is_refused_ = IsFinalRefusal(reply.code());
+    // A full shard gains room as versions retire and their names are reclaimed (P4).
+    if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object) {
+      const bool can_retry = services_.loop.MakeDeadline(delay) < last_retry_time;
+      co_await Sleep(services_.loop, can_retry ? delay : services_.loop.GetTimeUntil(deadline));
+      delay = std::min(2 * delay, kMaxRetryDelay);
+      if (can_retry) continue;
+    }
     if (!reply.ok() || reply->outcome != CommitOutcome::kUnprotected) co_return reply;
     if (pinning_claim && std::ranges::count(reply->replicas, *pinning_claim) == 0) {
       co_return Status(ErrorCode::kUnavailable, "the release of a pin has fenced the first copy");
