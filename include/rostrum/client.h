@@ -120,6 +120,9 @@ struct Backlog {
   // version of the stream's successor.
   uint64_t epoch = 0;
   uint64_t deletion_epoch = 0;  // The versions of a backlog with a lower `epoch` are unreachable.
+  // The live versions whose step is not complete yet, and those whose step never will be.
+  std::vector<Range> pending_ranges;
+  std::vector<Range> incomplete_ranges;
 };
 
 // The pending acknowledgement of Client::PutAsync. Destroying it does not cancel the put.

@@ -154,14 +154,21 @@ void AckInEpoch(ClientHandle& client, nb::handle name, nb::handle version, nb::h
              ToNumber<uint64_t>("epoch", epoch));
 }
 
+nb::list ExportRanges(const std::vector<Backlog::Range>& ranges) {
+  const nb::handle range_type(reinterpret_cast<PyObject*>(&PyRange_Type));
+  nb::list result;
+  for (const auto& [name, first, last] : ranges)
+    result.append(nb::make_tuple(name, range_type(first, last + 1)));
+  return result;
+}
+
 nb::tuple ListUnacknowledged(ClientHandle& client, nb::handle pattern, nb::handle group,
                              nb::handle timeout) {
   const Backlog backlog = CallMethod(client, &Client::ListUnacknowledged, timeout,
                                      ToText("pattern", pattern), ToText("group", group));
-  nb::list ranges;
-  for (const Backlog::Range& range : backlog.ranges)
-    ranges.append(nb::make_tuple(range.name, range.version, range.last_version));
-  return nb::make_tuple(ranges, backlog.is_stream_closed, backlog.epoch, backlog.deletion_epoch);
+  return nb::make_tuple(ExportRanges(backlog.ranges), backlog.is_stream_closed, backlog.epoch,
+                        backlog.deletion_epoch, ExportRanges(backlog.pending_ranges),
+                        ExportRanges(backlog.incomplete_ranges));
 }
 
 void Retire(ClientHandle& client, nb::handle name, nb::handle version, nb::handle timeout) {

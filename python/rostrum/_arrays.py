@@ -70,7 +70,8 @@ def _view_memory(data: Any) -> NDArray[Any]:
     except TypeError:
         if not hasattr(data, "__dlpack__"):
             raise
-    return np.asarray(np.from_dlpack(data))
+    array: NDArray[Any] = np.from_dlpack(data)
+    return array
 
 
 def _convert_subclass(array: NDArray[Any]) -> NDArray[Any]:

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import collections
 import inspect
+import sys
 import threading
+import traceback
 import types
 import weakref
-from collections.abc import Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from typing import Any
 
 
@@ -22,6 +24,17 @@ def _refer_weakly(batch: Any) -> weakref.ref[Any] | None:
         return None
 
 
+def _is_generator(frame: types.FrameType) -> bool:
+    return bool(frame.f_code.co_flags & inspect.CO_GENERATOR)
+
+
+def _is_creating_iterator(receiver: types.FrameType) -> bool:
+    return any(
+        frame.f_code.co_name == "__iter__" and not _is_generator(frame)
+        for frame, _ in traceback.walk_stack(receiver)
+    )
+
+
 class BatchCounter:
     """Counts the batches of one iteration. Every commit is assumed to follow a training step."""
 
@@ -34,15 +47,16 @@ class BatchCounter:
         self._thread_ids: set[int] = set()
         self._last_batches: collections.deque[weakref.ref[Any] | None] = collections.deque(maxlen=2)
         self._count_at_last_commit = 0
-        self._max_prefetch_count = 0
+        self.max_prefetch_count = 0
 
-    def record_batch(self, batch: Any, receiver: types.CodeType) -> None:
+    def record_batch(self, batch: Any, receiver: types.FrameType) -> None:
         self.yielded_count += 1
         self._last_batches.append(_refer_weakly(batch))
         self._thread_ids.add(threading.get_ident())
-        if receiver.co_flags & inspect.CO_GENERATOR or receiver.co_name == "__next__":
+        self.is_wrapped |= _is_generator(receiver) or receiver.f_code.co_name == "__next__"
+        if self.yielded_count == self.max_prefetch_count + 1 and _is_creating_iterator(receiver):
             self.is_wrapped = True
-            self._max_prefetch_count = max(self._max_prefetch_count, 1)
+            self.max_prefetch_count += 1
 
     def is_plain_loop(self) -> bool:
         """Whether the caller's own loop takes the batches, and holds only the newest."""
@@ -56,16 +70,69 @@ class BatchCounter:
         follows_whole_iteration = self.has_ended and self._count_at_last_commit == 0
         self._count_at_last_commit = self.yielded_count
         # An iterator fills its queue before the first step, so some commit has seen all of it.
-        self._max_prefetch_count = max(self._max_prefetch_count, new_count - 1)
+        self.max_prefetch_count = max(self.max_prefetch_count, new_count - 1)
         if self._uses_other_thread():
             count = self.trained_count + 1
         elif self.is_plain_loop() or follows_whole_iteration:
             count = self.yielded_count
         else:
             count = max(
-                self.yielded_count - self._max_prefetch_count, self.trained_count + self.has_ended
+                self.yielded_count - self.max_prefetch_count, self.trained_count + self.has_ended
             )
         self.trained_count = min(count, self.yielded_count)
 
     def _uses_other_thread(self) -> bool:
         return bool(self._thread_ids - {threading.get_ident()})
+
+
+class BatchIterator:
+    """The result of load_batches. A framework iterates over it again in each epoch."""
+
+    def __init__(
+        self,
+        begin_iteration: Callable[[], BatchCounter],
+        generate_batches: Callable[[], Generator[Any, None, None]],
+    ) -> None:
+        self._begin_iteration = begin_iteration
+        self._generate_batches = generate_batches
+        self._epoch = _Epoch(begin_iteration, generate_batches())
+
+    def __iter__(self) -> Iterator[Any]:
+        if self._epoch.counter is not None and self._epoch.counter.is_wrapped:
+            self.close()
+            self._epoch = _Epoch(self._begin_iteration, self._generate_batches())
+        return self._epoch
+
+    def __next__(self) -> Any:
+        return self._epoch.take_batch()
+
+    def close(self) -> None:
+        self._epoch.batches.close()
+
+
+class _Epoch:
+    """Records who takes each batch of one iteration."""
+
+    def __init__(
+        self, begin_iteration: Callable[[], BatchCounter], batches: Generator[Any, None, None]
+    ) -> None:
+        self._begin_iteration = begin_iteration
+        self.batches = batches
+        self.counter: BatchCounter | None = None
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        return self.take_batch()
+
+    def take_batch(self) -> Any:
+        """Implement __next__ for the caller's caller."""
+        self.counter = self.counter or self._begin_iteration()
+        try:
+            batch = next(self.batches)
+        except StopIteration:
+            self.counter.has_ended = True
+            raise
+        self.counter.record_batch(batch, sys._getframe(2))
+        return batch

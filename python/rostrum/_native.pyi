@@ -23,8 +23,9 @@ Payload: TypeAlias = Buffer | Array | list[Array]
 Event: TypeAlias = tuple[
     int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None, int
 ]
-# ([(name, version, last_version)], is_stream_closed, epoch, deletion_epoch)
-_Backlog: TypeAlias = tuple[list[tuple[str, int, int]], bool, int, int]
+_Ranges: TypeAlias = list[tuple[str, range]]
+# The fields of a Backlog.
+_Backlog: TypeAlias = tuple[_Ranges, bool, int, int, _Ranges, _Ranges]
 
 version: str
 

@@ -4,18 +4,21 @@ from __future__ import annotations
 
 import bisect
 import collections
+import concurrent.futures
+import contextlib
 import dataclasses
 import functools
 import heapq
 import itertools
 import random
 import time
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import torch.distributed
 
 from rostrum.client import Client
-from rostrum.errors import Error
+from rostrum.errors import Error, InvalidArgumentError, NotFoundError
 from rostrum.objects import Backlog
 
 _POLL_INTERVAL = 0.1
@@ -30,6 +33,7 @@ class SampleKey(NamedTuple):
     name: str
     version: int
     epoch: int | None = None
+    is_borrowed: bool = False  # It fills a batch, and its assigned rank acknowledges it.
 
 
 @dataclasses.dataclass
@@ -51,13 +55,45 @@ def is_in_backlog(key: SampleKey, backlog: Backlog) -> bool:
     return name == key.name and key.version in versions
 
 
+def _has_ended(backlog: Backlog, deadline: float | None) -> bool:
+    return backlog.stream_closed or (deadline is not None and time.monotonic() >= deadline)
+
+
+def _subtract_ranges(
+    ranges: list[tuple[str, range]], removed_ranges: list[tuple[str, range]]
+) -> list[tuple[str, range]]:
+    remaining = collections.defaultdict(list)
+    for name, versions in ranges:
+        remaining[name].append(versions)
+    for name, removed in removed_ranges:
+        remaining[name] = [
+            part
+            for versions in remaining[name]
+            for part in (
+                range(versions.start, min(versions.stop, removed.start)),
+                range(max(versions.start, removed.stop), versions.stop),
+            )
+            if part
+        ]
+    return [(name, versions) for name, parts in remaining.items() for versions in parts]
+
+
 class RoundPlanner:
-    """Only rank 0 queries the directory."""
+    """Rank 0 plans each round, and broadcasts it."""
 
     def __init__(
-        self, client: Client, pattern: str, group: str, process_group: Any, seed: int
+        self,
+        client: Client,
+        pattern: str,
+        group: str,
+        process_group: Any,
+        seed: int,
+        complete_steps: bool,
     ) -> None:
-        self._list_backlog = functools.partial(client.list_unacknowledged, pattern, group)
+        self.list_backlog = functools.partial(client.list_unacknowledged, pattern, group)
+        self.get_run = functools.partial(client.get_run, pattern.partition("/")[0])
+        self._acknowledge = functools.partial(client.ack, group=group)
+        self._complete_steps = complete_steps
         self._process_group = process_group
         self._random = random.Random(seed)
         self._epoch = 0
@@ -88,11 +124,54 @@ class RoundPlanner:
                 return dataclasses.replace(message[0], keys=message[0].keys[rank::rank_count])
             time.sleep(_POLL_INTERVAL)
 
+    def acknowledge_samples(self, keys: Iterable[SampleKey]) -> None:
+        def acknowledge_sample(key: SampleKey) -> None:
+            with contextlib.suppress(NotFoundError):  # The stream was deleted.
+                self._acknowledge(key.name, key.version, epoch=key.epoch)
+
+        # Concurrent acknowledgements share their log syncs.
+        with concurrent.futures.ThreadPoolExecutor(16) as pool:
+            list(pool.map(acknowledge_sample, (key for key in keys if not key.is_borrowed)))
+
+    def borrow_keys(self, count: int, idle_timeout: float | None) -> list[SampleKey]:
+        """Wait for up to `count` live samples, without the other ranks. Return none at the end."""
+        deadline = None if idle_timeout is None else time.monotonic() + idle_timeout
+        while True:
+            backlog = self._list_trainable_versions()
+            if backlog.ranges:
+                return [
+                    SampleKey(name, self._random.choice(versions), backlog.epoch, is_borrowed=True)
+                    for name, versions in self._random.choices(backlog.ranges, k=count)
+                ]
+            if _has_ended(backlog, deadline):
+                return []
+            time.sleep(_POLL_INTERVAL)
+
+    def _list_trainable_versions(self) -> Backlog:
+        backlog = self.list_backlog()
+        if not self._complete_steps:
+            return backlog
+        if backlog.pending_ranges and self.get_run().id == 0:
+            raise InvalidArgumentError("complete_steps needs a stream with a run; call begin_run")
+        self.acknowledge_samples(
+            key
+            for name, versions in backlog.incomplete_ranges
+            for version in versions
+            if is_in_backlog(key := SampleKey(name, version, backlog.epoch), backlog)
+        )
+        # A pending version also holds back the later ones of its name, as in a subscription.
+        held_ranges = [
+            (name, range(versions.start, 2**64)) for name, versions in backlog.pending_ranges
+        ]
+        backlog.ranges = _subtract_ranges(backlog.ranges, held_ranges + backlog.incomplete_ranges)
+        backlog.stream_closed &= not held_ranges
+        return backlog
+
     def _poll_round(
         self, samples_per_step: int, shuffle: bool, deadline: float | None
     ) -> Round | Error | None:
         try:
-            backlog = self._list_backlog()
+            backlog = self._list_trainable_versions()
         except Error as error:
             return error
         if backlog.deletion_epoch > self._epoch:
@@ -105,7 +184,7 @@ class RoundPlanner:
             self._random.shuffle(self._unassigned_keys)
         count = min(len(self._unassigned_keys) // samples_per_step * samples_per_step, max_count)
         keys, self._unassigned_keys = self._unassigned_keys[:count], self._unassigned_keys[count:]
-        if keys or backlog.stream_closed or (deadline is not None and time.monotonic() >= deadline):
+        if keys or _has_ended(backlog, deadline):
             return Round(keys, backlog.stream_closed, backlog.deletion_epoch)
         return None
 

@@ -331,15 +331,7 @@ class Client:
         self, pattern: str, group: str, timeout: float | None = DEFAULT_TIMEOUT
     ) -> Backlog:
         """Return what remains for `group` to pull, lost versions included."""
-        ranges, is_closed, epoch, deletion_epoch = self._native.list_unacknowledged(
-            pattern, group, timeout
-        )
-        return Backlog(
-            [(name, range(first, last + 1)) for name, first, last in ranges],
-            is_closed,
-            epoch,
-            deletion_epoch,
-        )
+        return Backlog(*self._native.list_unacknowledged(pattern, group, timeout))
 
     def retire(self, name: str, version: int, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Retire one version, whatever the stream's retention. Idempotent."""

@@ -46,7 +46,7 @@ class PermissionDeniedError(Error):
 
 
 class CancelledError(Error):
-    """The client was closed before or during the call."""
+    """The client was closed, or its space was deleted."""
 
 
 class FencedError(Error):

@@ -97,12 +97,18 @@ class Backlog:
 
     A deleted stream's version numbers are reused. With this `epoch`, `get` and `ack` cannot reach
     the stream's successor. A backlog whose `epoch` is below `deletion_epoch` is obsolete.
+    `pending_ranges` has the live versions whose step is not complete yet, and `incomplete_ranges`
+    those whose step never will be.
     """
 
     ranges: list[tuple[str, range]]
     stream_closed: bool
     epoch: int = dataclasses.field(default=0, compare=False)
     deletion_epoch: int = dataclasses.field(default=0, compare=False)
+    pending_ranges: list[tuple[str, range]] = dataclasses.field(default_factory=list, compare=False)
+    incomplete_ranges: list[tuple[str, range]] = dataclasses.field(
+        default_factory=list, compare=False
+    )
 
 
 @dataclasses.dataclass(slots=True, frozen=True)

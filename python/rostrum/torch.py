@@ -3,11 +3,8 @@
 from __future__ import annotations
 
 import collections
-import concurrent.futures
-import contextlib
 import functools
 import random
-import sys
 import warnings
 from collections.abc import Callable, Generator, Iterator
 from typing import Any
@@ -16,8 +13,8 @@ import numpy as np
 import torch.utils.data
 
 from rostrum._arrays import find_extension_name
-from rostrum._batch_counter import BatchCounter
-from rostrum._round_planner import RoundPlanner, SampleKey
+from rostrum._batch_counter import BatchCounter, BatchIterator
+from rostrum._round_planner import Round, RoundPlanner, SampleKey, is_in_backlog
 from rostrum._training_state import convert_to_tensor, get_state, put_state
 from rostrum.client import Client
 from rostrum.errors import InvalidArgumentError, LostError, NotFoundError, RetiredError
@@ -37,6 +34,8 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
 
     After each batch of new samples come `replay_count` batches that are drawn at random from the
     rank's last `window` samples. A lost version raises LostError, unless `skip_lost` is set.
+    Rolled-back samples are dropped. With `complete_steps`, a sample waits until its step is
+    complete, and is acknowledged unread if that never happens.
     """
 
     def __init__(
@@ -47,16 +46,15 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         transform: Callable[[Object], Any] | None = None,
         *,
         shuffle: bool = False,
+        complete_steps: bool = False,
         window: int = 0,
         replay_count: int = 1,
         skip_lost: bool = False,
         seed: int = 0,
         process_group: Any = None,
     ) -> None:
-        self._client = client
-        self._group = group
         self._reader = _SampleReader(client, transform, skip_lost)
-        self._planner = RoundPlanner(client, pattern, group, process_group, seed)
+        self._planner = RoundPlanner(client, pattern, group, process_group, seed, complete_steps)
         self._shuffle = shuffle
         self._replay_count = replay_count if window else 0
         self._random = random.Random(seed)
@@ -66,6 +64,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         self._yielded_batches: collections.deque[list[SampleKey]] = collections.deque()
         self._trained_keys: set[SampleKey] = set()
         self._counter = BatchCounter()
+        self._rollback_count = 0
 
     def __getitem__(self, key: tuple[str, int]) -> Any:
         return self._reader[SampleKey(*key)]
@@ -101,14 +100,18 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
             **{"persistent_workers": bool(loader_options.get("num_workers")), **loader_options},
         )
         should_shuffle = self._shuffle if shuffle is None else shuffle
+        wait_for_round = functools.partial(
+            self._planner.wait_for_round, batch_size, should_shuffle, idle_timeout
+        )
+        borrow_keys = functools.partial(self._planner.borrow_keys, batch_size, idle_timeout)
 
         def generate_batches() -> Generator[Any, None, None]:
             batch = None
-            while self._planned_batches or self._plan_round(
-                batch_size, should_shuffle, idle_timeout
-            ):
+            while self._planned_batches or self._plan_round(wait_for_round(), batch_size):
                 round_batches[:] = self._planned_batches
                 for loaded_batch in loader:
+                    if self._handle_rollback(borrow_keys):
+                        break  # Discards what the loader has prefetched.
                     keys = self._planned_batches.popleft()
                     if loaded_batch is None and self._planner.count_ranks() == 1:
                         self._trained_keys.update(keys)
@@ -122,7 +125,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                     self._yielded_batches.append(keys)
                     yield batch
 
-        return _BatchIterator(self, generate_batches)
+        return BatchIterator(self._begin_iteration, generate_batches)
 
     def commit(self, batch_count: int | None = None) -> None:
         """Acknowledge the samples that this rank has trained on.
@@ -150,27 +153,38 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         while len(self._yielded_batches) > untrained_count:
             self._trained_keys.update(self._yielded_batches.popleft())
         keys = self._trained_keys.difference(self._window, *self._planned_batches)
-        # Concurrent acknowledgements share their log syncs.
-        with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            list(pool.map(self._acknowledge_sample, keys))
+        self._planner.acknowledge_samples(keys)
         self._trained_keys -= keys
 
-    def _acknowledge_sample(self, key: SampleKey) -> None:
-        with contextlib.suppress(NotFoundError):  # The stream was deleted.
-            self._client.ack(key.name, key.version, self._group, epoch=key.epoch)
+    def _handle_rollback(self, borrow_keys: Callable[[], list[SampleKey]]) -> bool:
+        """After a rollback, remove its samples from the window and the plan, and return True."""
+        rollback_count = self._planner.get_run().rollback_count
+        if rollback_count == self._rollback_count:
+            return False
+        is_live = functools.partial(is_in_backlog, backlog=self._planner.list_backlog())
+        self._window = collections.deque(filter(is_live, self._window), self._window.maxlen)
+        batches = [list(filter(is_live, keys)) for keys in self._planned_batches]
+        # The other ranks take every step of the round.
+        can_borrow = self._planner.count_ranks() > 1
+        for keys in batches:
+            if can_borrow and not keys:
+                keys.extend(borrow_keys())
+                can_borrow = bool(keys)
+        self._planned_batches = collections.deque(batches)
+        self._rollback_count = rollback_count
+        return True
 
     def _begin_iteration(self) -> BatchCounter:
         if self._counter.is_plain_loop():
             self._trained_keys.update(*self._yielded_batches)
-        elif len(self._yielded_batches) == 1:
+        elif len(self._yielded_batches) == self._counter.max_prefetch_count == 1:
             # A framework drops its prefetched batch at the end of an epoch.
             self._planned_batches.appendleft(self._yielded_batches[0])
         self._yielded_batches.clear()
         self._counter = BatchCounter()
         return self._counter
 
-    def _plan_round(self, batch_size: int, shuffle: bool, idle_timeout: float | None) -> bool:
-        plan = self._planner.wait_for_round(batch_size, shuffle, idle_timeout)
+    def _plan_round(self, plan: Round, batch_size: int) -> bool:
         while self._window and (self._window[0].epoch or 0) < plan.deletion_epoch:
             self._window.popleft()
         for start in range(0, len(plan.keys), batch_size):
@@ -181,55 +195,6 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         if not plan.keys and plan.is_stream_closed:
             self._window.clear()
         return bool(plan.keys)
-
-
-class _BatchIterator:
-    """The result of load_batches. A framework iterates over it again in each epoch."""
-
-    def __init__(
-        self, dataset: StreamDataset, generate_batches: Callable[[], Generator[Any, None, None]]
-    ) -> None:
-        self._dataset = dataset
-        self._generate_batches = generate_batches
-        self._epoch = _Epoch(dataset, generate_batches())
-
-    def __iter__(self) -> Iterator[Any]:
-        if self._epoch.counter is not None and self._epoch.counter.is_wrapped:
-            self.close()
-            self._epoch = _Epoch(self._dataset, self._generate_batches())
-        return self._epoch
-
-    def __next__(self) -> Any:
-        return self._epoch.take_batch()
-
-    def close(self) -> None:
-        self._epoch.batches.close()
-
-
-class _Epoch:
-    """Records who takes each batch of one iteration."""
-
-    def __init__(self, dataset: StreamDataset, batches: Generator[Any, None, None]) -> None:
-        self._dataset = dataset
-        self.batches = batches
-        self.counter: BatchCounter | None = None
-
-    def __iter__(self) -> Iterator[Any]:
-        return self
-
-    def __next__(self) -> Any:
-        return self.take_batch()
-
-    def take_batch(self) -> Any:
-        """Implement __next__ for the caller's caller."""
-        self.counter = self.counter or self._dataset._begin_iteration()
-        try:
-            batch = next(self.batches)
-        except StopIteration:
-            self.counter.has_ended = True
-            raise
-        self.counter.record_batch(batch, sys._getframe(2).f_code)
-        return batch
 
 
 class _SampleReader:

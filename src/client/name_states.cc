@@ -7,6 +7,18 @@
 #include "protocol/names.h"
 
 namespace rostrum {
+namespace {
+
+std::vector<Backlog::Range> ListRanges(const std::map<std::string, VersionSet>& versions_by_name) {
+  std::vector<Backlog::Range> ranges;
+  for (const auto& [name, versions] : versions_by_name) {
+    for (const auto [first, last] : versions.ListRanges()) ranges.push_back({name, first, last});
+  }
+  return ranges;
+}
+
+}  // namespace
+
 namespace client {
 
 Result<StreamSnapshot> NameStateAccess::ListNameStates(Client& client, std::string_view pattern,
@@ -26,6 +38,8 @@ Result<StreamSnapshot> NameStateAccess::ListNameStates(Client& client, std::stri
     shard_count = page->shard_count;
     request.start_after = page->has_more ? page->names.back().name : "";
     if (!page->has_more) request.shard = GetSuccessor(request.shard);
+    snapshot.pending_versions.merge(page->pending_versions);
+    snapshot.incomplete_versions.merge(page->incomplete_versions);
     std::ranges::move(page->names, std::back_inserter(snapshot.names));
   }
   if (snapshot.epoch == Epoch{}) {
@@ -79,6 +93,8 @@ Result<Backlog> Client::ListUnacknowledged(std::string_view pattern, std::string
       }
     }
   }
+  backlog.pending_ranges = ListRanges(snapshot->pending_versions);
+  backlog.incomplete_ranges = ListRanges(snapshot->incomplete_versions);
   return backlog;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -13,6 +15,9 @@ struct StreamSnapshot {
   Epoch epoch{};
   StreamEntry stream;
   std::vector<NameState> names;  // Each name is read atomically, at its own time.
+  // See NameStatePage.
+  std::map<std::string, VersionSet> pending_versions;
+  std::map<std::string, VersionSet> incomplete_versions;
 };
 
 // Directory access for the library's and the command line's own use.

@@ -32,6 +32,9 @@ struct NameStatePage {
   std::vector<NameState> names;
   bool has_more = false;
   bool is_shard_lost = false;  // The request did not need it. Only `shard_count` is set.
+  // By name: the live versions whose step is not complete yet, and those whose step never will be.
+  std::map<std::string, VersionSet> pending_versions;
+  std::map<std::string, VersionSet> incomplete_versions;
 };
 
 // A linearizable read of one shard's next matching names after `start_after`.

@@ -219,12 +219,15 @@ def test_held_views_do_not_delay_every_get(start_cluster):
     for index in range(40):
         client.put(f"field/{index}", np.full(1_000_000, index, "u1"))
     views = [client.get(f"field/{index}", copy=False).data for index in range(39)]
-    durations = []
-    for _ in range(20):
+
+    def measure_get(index):
         start_time = time.monotonic()
-        assert client.get("field/39").data[-1] == 39
-        durations.append(time.monotonic() - start_time)
-    assert min(durations) < 0.25  # The time for which a read waits for RAM.
+        assert client.get(f"field/{index}").data[-1] == index
+        return time.monotonic() - start_time
+
+    for index in range(40):
+        # A read that waits for RAM takes at least this long in every attempt.
+        assert any(measure_get(index) < 0.25 for _ in range(20))
     assert [view[0] for view in views] == list(range(39))
 
 

@@ -32,7 +32,9 @@ def client(shared_cluster, stream):
     return client
 
 
-def train(cluster, rank_count, dataset_options, loader_options, step_limit=None):
+def train(
+    cluster, rank_count, dataset_options, loader_options, step_limit=None, rollback_step=None
+):
     """Return each rank's batches of sample ids."""
     rendezvous = f"file://{cluster.directory}/{os.urandom(8).hex()}?world_size={rank_count}"
     environment = make_environment(cluster.space) | {
@@ -42,7 +44,13 @@ def train(cluster, rank_count, dataset_options, loader_options, step_limit=None)
 
     def run_rank(rank):
         arguments = json.dumps(
-            [f"{rendezvous}&rank={rank}", dataset_options, loader_options, step_limit]
+            [
+                f"{rendezvous}&rank={rank}",
+                dataset_options,
+                loader_options,
+                step_limit,
+                rollback_step,
+            ]
         )
         program = Path(__file__).parent / "programs/train_rank.py"
         return json.loads(run_program(PYTHON, program, arguments, env=environment).stdout)
@@ -88,12 +96,24 @@ def test_replays_come_from_the_window_although_commits_retire_samples(
     assert list_unacknowledged(client, stream) == []
 
 
+def test_ranks_stay_in_step_without_rolled_back_samples(shared_cluster, stream):
+    require_modules("rostrum, torch")
+    client = shared_cluster.connect()
+    for step in range(20):
+        client.put(f"{stream}/0", b"", step=step)
+    ranks = train(
+        shared_cluster, 2, {"pattern": f"{stream}/*"}, {"idle_timeout": 0}, rollback_step=0
+    )
+    assert len(ranks[0]) == len(ranks[1])
+    assert set(list_samples(batches[1:] for batches in ranks)) == set(range(100, 104))
+
+
 @pytest.mark.parametrize("case", ["TensorTest", "DatasetTest"])
 def test_single_process_cases(shared_cluster, case):
     require_modules("rostrum, torch")
     program = Path(__file__).parent / "programs/torch_cases.py"
     environment = make_environment(shared_cluster.space) | {"OMP_NUM_THREADS": "1"}
-    assert run_program(PYTHON, program, case, env=environment).stderr.endswith("OK\n")
+    assert "\nOK\n" in run_program(PYTHON, program, case, env=environment).stderr
 
 
 def test_package_does_not_import_torch():

@@ -120,7 +120,21 @@ VersionPage<VersionRecord> ShardReader::Read(const ListVersionsRequest& request)
 }
 
 NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
-  return ListNameStates(catalog_, state_.map(), request);
+  NameStatePage page = ListNameStates(catalog_, state_.map(), request);
+  for (const NameState& name : page.names) {
+    const std::optional<NameId> name_id = catalog_.FindName(name.name);
+    if (!name_id) continue;
+    for (const VersionId id : catalog_.GetVersions(*name_id)) {
+      const VersionRow& row = catalog_.GetVersion(id);
+      if (row.step_state == StepState::kAbsent) continue;
+      const StepCompleteness completeness = GetCompleteness(name.name, row.step);
+      if (completeness == StepCompleteness::kComplete) continue;
+      auto& versions = completeness == StepCompleteness::kIncomplete ? page.incomplete_versions
+                                                                     : page.pending_versions;
+      versions[name.name].InsertRange({row.version, row.version});
+    }
+  }
+  return page;
 }
 
 ReleasedVersionCount ShardReader::Read(const CountReleasedVersionsRequest& request) const {

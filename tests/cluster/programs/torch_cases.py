@@ -136,7 +136,7 @@ def prefetch_in_thread(batches):
         for batch in itertools.chain(batches, [None]):
             buffer.put(batch)
 
-    threading.Thread(target=fill_buffer).start()
+    threading.Thread(target=fill_buffer, daemon=True).start()
     while (batch := buffer.get()) is not None:
         yield batch
 
@@ -192,9 +192,20 @@ class DatasetTest(ClientTestCase):
             self.train_and_commit(dataset, batch)
         assert len(self.trained_steps) == 20
 
-    def test_batch_that_an_epoch_drops_returns(self):
+    def test_commit_before_the_first_step_omits_the_prefetched_batch(self):
         dataset = self.create_dataset()
-        batches = Prefetcher(dataset.load_batches(4, idle_timeout=0))
+        iter(Prefetcher(dataset.load_batches(4)))
+        self.train_and_commit(dataset, torch.empty(0))
+
+    def test_batch_that_an_epoch_drops_returns(self):
+        self.check_epochs(prefetch_depth=1)
+
+    def test_epochs_without_prefetching_repeat_no_batch(self):
+        self.check_epochs(prefetch_depth=0)
+
+    def check_epochs(self, prefetch_depth):
+        dataset = self.create_dataset()
+        batches = Prefetcher(dataset.load_batches(4, idle_timeout=0), prefetch_depth)
         for _ in range(3):
             for batch in itertools.islice(batches, 2):
                 self.train_and_commit(dataset, batch)
@@ -229,6 +240,29 @@ class DatasetTest(ClientTestCase):
         dataset.commit()
         assert self.list_unacknowledged() == list(range(100, 108))
         assert torch.cat(list(batches)).tolist() == list(range(100, 108))
+
+    def test_rollback_removes_prefetched_and_replayed_samples(self):
+        dataset = self.create_dataset(window=8)
+        batches = dataset.load_batches(2, idle_timeout=0, num_workers=1, prefetch_factor=8)
+        list(itertools.islice(batches, 9))
+        self.client.retire_after_step(f"{self.name}/*", 5)
+        self.put_steps(range(100, 108))
+        assert set(torch.cat(list(batches)).tolist()) - set(range(6)) == set(range(100, 108))
+
+    def test_complete_steps_omits_abandoned_steps(self):
+        self.client.delete_stream(self.name)
+        self.put_steps([])
+        run = self.client.begin_run(self.name, name_count=2)
+        for rank, step in [(0, 1), (1, 1), (0, 2), (0, 3), (1, 3), (1, 4)]:
+            self.client.put(f"{self.name}/{rank}", b"", step=step, run=run.id)
+        dataset = self.create_dataset(complete_steps=True)
+        assert sorted(map(int, itertools.islice(dataset.load_batches(), 4))) == [1, 1, 3, 3]
+        assert list(dataset.load_batches(idle_timeout=0)) == []
+        dataset.commit()
+        assert self.list_unacknowledged() == [4]
+        self.client.close_stream(self.name)
+        assert list(dataset.load_batches()) == []
+        assert self.list_unacknowledged() == []
 
     def test_shuffle_yields_each_sample_once_in_the_order_of_its_seed(self):
         orders = [
