@@ -22,10 +22,8 @@ constexpr Duration kStalledPollTimeout = std::chrono::milliseconds(10);
 constexpr Duration kLocateTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxBufferedEventCount = 16384;
 constexpr ptrdiff_t kMaxLoadCount = 16;
-
-bool IsRemote(const ReceivedObject& object) {
-  return std::holds_alternative<session::RemoteLocation>(object.message.location);
-}
+// A download that stalls on the polling thread starts again in the background.
+constexpr uint64_t kMaxRestartedBytes = 64 * kMiB;
 
 CallContext ExtendForRecovery(const CallContext& call) {
   return call.WithDeadline(std::max(call.deadline(), Clock::now() + kMinRecoveryTimeout));
@@ -191,10 +189,8 @@ Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& 
   Event& event = buffered.event;
   if (event.kind != EventKind::kData) return true;
   Result<Object> object = Status();
-  if (buffered.location && !IsRemote(*buffered.location)) {
-    CallContext load_call = call.WithDeadline(kNoDeadline);
-    object = LoadObject(*session_, *buffered.location, {.copy = copy_}, ++buffered.attempt_count,
-                        load_call);
+  if (std::optional<Result<Object>> result = LoadUnlessStalled(buffered, call)) {
+    object = std::move(*result);
   } else {
     if (!buffered.load && !StartLoad(buffered)) return false;
     Result<bool> has_ended = buffered.load->WaitWhileProgressing(call);
@@ -217,6 +213,36 @@ Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& 
     return object.status();
   }
   return true;
+}
+
+std::optional<Result<Object>> EventStream::LoadUnlessStalled(BufferedEvent& buffered,
+                                                             CallContext& call) {
+  if (!buffered.location) return std::nullopt;
+  const session::ObjectReply& reply = buffered.location->message;
+  const auto* remote = std::get_if<session::RemoteLocation>(&reply.location);
+  // Connecting cannot be interrupted.
+  if (remote != nullptr &&
+      (reply.object.size > kMaxRestartedBytes || remote->nodes.empty() ||
+       !session_->bulk_client.IsConnected(remote->nodes.front(), reply.object.size))) {
+    return std::nullopt;
+  }
+  TransferProgress progress;
+  uint64_t copied_bytes = 0;
+  bool is_cancelled = false;
+  bool is_stalled = false;
+  const auto should_stop = [&] {
+    is_cancelled |= !call.CheckInterruption().ok();
+    const uint64_t previous_bytes = std::exchange(copied_bytes, progress.copied_bytes);
+    is_stalled |= remote != nullptr && copied_bytes == previous_bytes;
+    return is_cancelled || is_stalled;
+  };
+  // The timeout bounds the wait for an event. If it also ended a download that makes progress,
+  // short polls would never deliver a large object.
+  CallContext load_call({kNoTimeout, should_stop, &progress});
+  Result<Object> object = LoadObject(*session_, *buffered.location, {.copy = copy_},
+                                     ++buffered.attempt_count, load_call);
+  if (object.code() == ErrorCode::kCancelled && is_stalled && !is_cancelled) return std::nullopt;
+  return object;
 }
 
 bool EventStream::StartLoad(BufferedEvent& buffered) {

@@ -39,7 +39,7 @@ class EventStream {
   struct BufferedEvent {
     Event event;
     std::optional<ReceivedObject> location;  // Empty after a failed attempt to load the object.
-    std::unique_ptr<BackgroundLoad> load;    // Takes over a location that needs the network.
+    std::unique_ptr<BackgroundLoad> load;    // Takes over a location that may stall.
     uint32_t attempt_count = 0;
     TimePoint retry_time;
   };
@@ -54,6 +54,8 @@ class EventStream {
   // These return false if the event has to wait.
   Result<bool> LoadEventObject(BufferedEvent& buffered, CallContext& call);
   bool StartLoad(BufferedEvent& buffered);
+  // Loads on this thread, which is faster. Returns nothing if a BackgroundLoad has to take over.
+  std::optional<Result<Object>> LoadUnlessStalled(BufferedEvent& buffered, CallContext& call);
 
   const std::shared_ptr<Session> session_;
   const bool copy_;

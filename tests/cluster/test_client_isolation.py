@@ -232,13 +232,18 @@ def test_held_views_do_not_delay_every_get(start_cluster):
 
 
 @pytest.mark.timeout(50)
-def test_unreachable_version_delays_no_other_name_of_a_tcp_subscription(start_cluster):
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_unreachable_version_delays_no_other_name_of_a_tcp_subscription(
+    start_cluster, is_connected
+):
     cluster = start_cluster(1, tolerated_failures=0, shards=1, failure_timeout="600s")
     holder = cluster.add_node()
     client = cluster.connect("n0", shared_memory=False)
     subscription = client.subscribe("field/*")
     info = holder.connect().put("field/stalled", bytes(1_000_000))
     assert cluster.get_holders(info) == [holder]
+    if is_connected:
+        client.get("field/stalled")
     client.put("field/stalled", b"")
     holder.freeze()
     assert subscription.poll(1) is None

@@ -138,6 +138,12 @@ void BulkClient::ReleaseConnection(const NodeContact& node,
   if (idle_connections_.size() > kMaxIdleConnectionCount) idle_connections_.pop_back();
 }
 
+bool BulkClient::IsConnected(const NodeContact& node, uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count(idle_connections_, node, &IdleConnection::node) >=
+         WorkerPool::ChooseThreadCount(size);
+}
+
 void BulkClient::CloseIdleConnections() {
   const std::lock_guard lock(mutex_);
   idle_connections_.clear();

@@ -49,6 +49,8 @@ class BulkClient {
                   const ObjectMemory& destination, std::span<uint64_t> checksums,
                   CallContext& call);
 
+  // True if the idle connections to `node` suffice for a transfer of `size` bytes.
+  bool IsConnected(const NodeContact& node, uint64_t size);
   void CloseIdleConnections();
 
  private:

@@ -1,0 +1,21 @@
+# Array components and copied handles in Fortran
+
+**Problem.** `arrays%add("y", particles%y)` stored `particles%x`.
+
+| Dummy argument | What gfortran 12 passes |
+| --- | --- |
+| `pointer, intent(in)` | The address of `x`, with the right stride. So does gfortran 16. |
+| `target`, also with `asynchronous` | A temporary with the right values, which ends with the call |
+| `class(*), target` | The address of `x`, with a wrong stride |
+
+No form gives a lasting reference, and a temporary cannot be told from a real contiguous array. Copying
+in `add` would silently freeze the data of programs that add once and put at every step. The pointer's
+descriptor does reveal the case, by a span that differs from the item size. So `add` leads to a refusal,
+and `add_copy` stores by value.
+
+**Handles.** Assignment copied a raw pointer, and the allocator reused its address. Finalizers and
+reference counts miss array constructors and `allocate(source=)`, so handles are ids that are never
+reused. The defined assignment is scalar, because an elemental one disables reallocation on assignment.
+
+**`-fno-automatic`.** `recursive` restores automatic variables. But gfortran 12 then crashed on a local
+`character(:)` variable, and returned an empty `character(:)` result, so the module has neither.
