@@ -57,5 +57,7 @@ parent never releases the existing pins: that wastes memory, but never reuses it
 
 A fork test hung under g++ 12's AddressSanitizer. Both stacks that I read showed the child waiting for a
 lock of the sanitizer's own allocator, which another thread had held at the fork. Waiting until the
-parent's other threads slept did not help: three of four runs of 70 repetitions still hung. The release
-build passed 1,200 repetitions, so the three fork tests are skipped under that sanitizer only.
+parent's other threads slept did not help: three of four runs of 70 repetitions still hung. The fork's own
+`ForkNotice` wakes the fake node's thread, which explains that. The tests now pause that thread across the fork instead
+of being skipped. With the sanitizer's allocator preloaded on a loaded machine, 4 of 102 runs hung
+without the pause, and none of 90 with it.

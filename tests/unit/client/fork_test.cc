@@ -1,22 +1,41 @@
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
+#include <filesystem>
+#include <fstream>
 
 #include "unit/client/client_fixture.h"
 
 namespace rostrum {
 namespace {
 
+bool HasClientThread() {
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"),
+                             [](const auto& thread) {
+                               std::string name;
+                               std::ifstream(thread.path() / "comm") >> name;
+                               return name.starts_with("rostrum-");
+                             });
+}
+
 // A forked process that runs `body` when Run is called.
 class ChildProcess {
  public:
-  explicit ChildProcess(const std::function<bool()>& body) {
+  ChildProcess(FakeNode& node, const std::function<bool()>& body) {
     std::array<int, 2> pipe_ends{};
     EXPECT_EQ(pipe(pipe_ends.data()), 0);
     const FileDescriptor read_end(pipe_ends[0]);
     write_end_ = FileDescriptor(pipe_ends[1]);
+    // g++ 12's AddressSanitizer does not lock its allocator around a fork, so no other thread may
+    // run.
+    EXPECT_TRUE(WaitUntil([] { return !HasClientThread(); }));
+    node.Pause();
     process_id_ = fork();
-    if (process_id_ != 0) return;
+    if (process_id_ != 0) {
+      node.Resume();
+      return;
+    }
     write_end_ = {};
     char byte = 0;
     _exit(read(read_end.get(), &byte, 1) == 0 && body() ? 0 : 1);
@@ -34,18 +53,12 @@ class ChildProcess {
   pid_t process_id_ = 0;
 };
 
-class ForkTest : public ClientFixture {
-#ifdef __SANITIZE_ADDRESS__
-  void SetUp() override {
-    GTEST_SKIP() << "AddressSanitizer's allocator can deadlock after a multi-threaded fork";
-  }
-#endif
-};
+using ForkTest = ClientFixture;
 
 TEST_F(ForkTest, AChildKeepsThePinsOfInheritedViews) {
   ASSERT_TRUE(client_.Put("name", large_data_).ok());
   Object view = *client_.Get("name", {.copy = false});
-  ChildProcess child([&] { return std::ranges::equal(view.bytes, large_data_); });
+  ChildProcess child(*node_, [&] { return std::ranges::equal(view.bytes, large_data_); });
   view = {};
   ASSERT_TRUE(client_.Put("name", small_data_).ok());  // Follows the parent's release.
   EXPECT_EQ(node_->GetPinCount(), 1);
@@ -60,7 +73,7 @@ TEST_F(ForkTest, AChildHasItsOwnSessionAndLeavesTheParentIntact) {
   ASSERT_TRUE(client_.Put("name", large_data_).ok());
   Subscription subscription = *client_.Subscribe({"name"}, {.copy = false});
   std::optional<Event> event = *subscription.Poll();
-  ChildProcess child([&] {
+  ChildProcess child(*node_, [&] {
     event.reset();
     const bool has_succeeded =
         client_.Put("name", small_data_).ok() && subscription.Poll()->value().version == 2;
@@ -80,7 +93,7 @@ TEST_F(ForkTest, AChildCannotChangeTheParentsAllocatedObject) {
   Writer writer =
       *client_.Allocate("name", {.dtype = "|u1", .item_size = 1, .shape = {kLargeSize}});
   std::ranges::copy(large_data_, writer.GetData().begin());
-  ChildProcess child([&] {
+  ChildProcess child(*node_, [&] {
     std::ranges::fill(writer.GetData(), std::byte{0});
     return writer.Commit().code() == ErrorCode::kInvalidArgument;
   });
