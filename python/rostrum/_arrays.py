@@ -64,14 +64,13 @@ def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
     return np.asarray(tensor.numpy())
 
 
-def _view_memory(data: Any) -> NDArray[Any]:
+def _view_memory(data: Any) -> Any:
     try:
-        return np.asarray(memoryview(data))
+        return memoryview(data)
     except TypeError:
         if not hasattr(data, "__dlpack__"):
             raise
-    array: NDArray[Any] = np.from_dlpack(data)
-    return array
+    return np.from_dlpack(data)
 
 
 def _convert_subclass(array: NDArray[Any]) -> NDArray[Any]:
@@ -99,7 +98,7 @@ def convert_to_array(data: Any, parameter: str, is_output: bool = False) -> NDAr
             hasattr(data, "__array__") or isinstance(data, int | float | complex)
         ):
             return _convert_subclass(np.asanyarray(data))
-        return _view_memory(data)
+        return np.asarray(_view_memory(data))
     except (BufferError, RuntimeError, TypeError, ValueError) as error:
         raise InvalidArgumentError(
             f"{parameter} has type {type(data).__name__}, which is not usable as bytes or as a "
