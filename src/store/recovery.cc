@@ -3,12 +3,25 @@
 #include <algorithm>
 
 namespace rostrum {
+namespace {
+
+// The other block is deleted. A crash may have interrupted the newer one's write, but the older one
+// may have been replaced because it is corrupt.
+Task<bool> PrefersOlderBlock(DiskTier& disk, std::shared_ptr<StoredCopy> newer,
+                             std::shared_ptr<StoredCopy> older) {
+  const Status newer_status = co_await disk.ConfirmCopy(std::move(newer));
+  if (newer_status.ok()) co_return false;
+  const Status older_status = co_await disk.ConfirmCopy(std::move(older));
+  co_return older_status.code() != ErrorCode::kCorruption;
+}
+
+}  // namespace
 
 Task<std::vector<std::shared_ptr<Copy>>> RecoverCopies(EventLoop& loop, CopyTable& table,
                                                        DiskTier& disk,
                                                        std::vector<SpillFileInfo> files) {
   constexpr size_t kConcurrentFileCount = 8;
-  // The newest block of an object wins, unless a crash has interrupted its write.
+  // The scan finds the newest block of an object first.
   std::ranges::sort(files, {}, &SpillFileInfo::id);
   std::vector<std::shared_ptr<Copy>> recovered_copies;
   while (!files.empty()) {
@@ -24,8 +37,8 @@ Task<std::vector<std::shared_ptr<Copy>>> RecoverCopies(EventLoop& loop, CopyTabl
         const std::shared_ptr<StoredCopy> existing = table.Find(object);
         if (existing && !existing->is_cache && existing->GetChecksum()) {
           if (!existing->is_recovered || !existing->IsOnDisk()) continue;
-          const Status status = co_await disk.ConfirmCopy(existing);
-          if (status.ok() || table.Find(object) != existing) continue;
+          const bool prefers_older = co_await PrefersOlderBlock(disk, existing, copies.back());
+          if (!prefers_older || table.Find(object) != existing) continue;
         }
         table.Remove(object);
         copies.back()->is_standby = true;

@@ -86,6 +86,8 @@ uint64_t Spiller::GetSpillableBytes(bool is_pack) const {
 std::vector<StoredCopy*> Spiller::SampleVictims() {
   if (GetSpillableBytes(/*is_pack=*/true) < kSectorBytes) return {};
   return table_.SampleVictims({Residency::kDirty}, [this](const StoredCopy& copy) {
+    // Spill does not sync, so it must not replace the suspect block of a durable copy.
+    if (copy.is_durable) return false;
     return BlockLayout(copy.GetDescriptor()).GetLength() <= GetSpillableBytes(IsPackable(copy));
   });
 }

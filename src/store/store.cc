@@ -184,6 +184,9 @@ class TieredStore final : public Store {
   Task<Status> SyncCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
     copy->is_sync_requested = true;
+    // A suspect block may be intact, so it stays until its replacement is synced (I18).
+    if (copy->GetDiskLocation().is_suspect)
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.RestoreBlock(copy));
     ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));
     const DiskLocation location = copy->GetDiskLocation();
     ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.SyncBlock(*location.block));

@@ -17,6 +17,17 @@ class DiskFaultTest : public StoreFixture {
     loop_.RunFor(seconds(2));
   }
 
+  // Returns an object that is in RAM, and in a synced file that a brief outage has made suspect.
+  ObjectDescriptor PutObjectInSuspectFile() {
+    const ObjectDescriptor object = *PutObject(kMiB, "durable/0");
+    EXPECT_TRUE(SyncObject(object).ok());
+    disk_.conditions = {.fails_reads = true, .fails_writes = true};
+    EXPECT_TRUE(VerifyObject(object).ok());
+    disk_.conditions = {};
+    loop_.RunFor(seconds(2));
+    return object;
+  }
+
   size_t RestartAndRecover() {
     RestartStore();
     return loop_.RunTask(store_->TakeRecoveredCopies()).size();
@@ -96,6 +107,51 @@ TEST_F(DiskFaultTest, ReadErrorKeepsTheFileOfACopyThatIsAlsoInMemory) {
   disk_.conditions = {};
   EXPECT_EQ(RestartAndRecover(), 1);
   ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, FailedSyncOfARewriteKeepsTheSuspectFile) {
+  const ObjectDescriptor object = PutObjectInSuspectFile();
+  const SpillFileId synced_file = disk_.files.begin()->first;
+  FailSyncOnce(object);
+  EXPECT_TRUE(disk_.files.contains(synced_file));
+
+  store_.reset();
+  disk_.LosePower(loop_);
+  ASSERT_EQ(RestartAndRecover(), 1);
+  ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, SpillDoesNotReplaceASuspectSyncedFileWithAnUnsyncedOne) {
+  options_.use_lru_eviction = true;
+  RestartStore();
+  const ObjectDescriptor object = PutObjectInSuspectFile();
+  const SpillFileId synced_file = disk_.files.begin()->first;
+  PutObjects(kMiB, 16);
+  loop_.RunFor(seconds(5));
+  EXPECT_TRUE(disk_.files.contains(synced_file));
+
+  EXPECT_TRUE(VerifyObject(object).ok());
+  EXPECT_FALSE(store_->DependsOnFailingDisk(*FindCopy(object)));
+}
+
+TEST_F(DiskFaultTest, RecoveryKeepsTheIntactOfTwoFilesAlthoughItCannotBeSynced) {
+  for (const bool is_newer_file_intact : {true, false}) {
+    const ObjectDescriptor object = *PutObject(kMiB);
+    ASSERT_TRUE(SyncObject(object).ok());
+    auto older_file = *disk_.files.rbegin();
+    GetNewestFile()[kMiB / 2] ^= std::byte{1};
+    ASSERT_TRUE(VerifyObject(object).ok());
+    store_.reset();
+    (is_newer_file_intact ? older_file.second.contents : GetNewestFile())[kMiB / 2] ^= std::byte{1};
+    disk_.files[older_file.first] = older_file.second;
+
+    disk_.conditions.fails_syncs = true;
+    RestartAndRecover();
+    disk_.conditions = {};
+    ExpectIntact({object});
+    RemoveObjects({object});
+    loop_.RunFor(seconds(2));
+  }
 }
 
 TEST_F(DiskFaultTest, VerificationRewritesACopyWhoseHeaderIsDamaged) {
