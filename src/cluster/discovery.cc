@@ -79,7 +79,9 @@ Task<> Discovery::ResolveConflict(NodeId node, NodeEntry entry) {
     if (is_running) unmapped_endpoints_.erase(unmapped);
     if (is_running || entry.state == NodeState::kDead) break;
     co_await Sleep(rpc_.loop(), view_.settings().failure_timeout / 4);
-    entry = view_.map().nodes.at(node);
+    const NodeEntry* current_entry = view_.map().FindNode(node);
+    if (current_entry == nullptr) break;  // A recovery has lost its join.
+    entry = *current_entry;
   }
   conflicting_nodes_.erase(node);
 }

@@ -91,8 +91,9 @@ Task<> MembershipImpl::MaintainMembership() {
         ToInteger(view_.local_incarnation()), ToInteger(view_.map().epoch));
     if (is_first_join) tasks_.Spawn(MarkInitialized());
     co_await AwaitIncarnationEnd();
-    const NodeEntry& entry = view_.map().nodes.at(rpc_.local_node());
-    if (entry.was_drained && entry.process == process_) {
+    // The map of a recovered controller can lack the nodes that joined last.
+    const NodeEntry* entry = view_.map().FindNode(rpc_.local_node());
+    if (entry != nullptr && entry->was_drained && entry->process == process_) {
       // The coordinator of the drain stops the process sooner, unless that node fails.
       co_await Sleep(loop_, options_.settings.failure_timeout);
       options_.on_join_refused(Status());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/errors.h"
 #include "directory/shard_budget.h"
 #include "directory/shard_opener.h"
 #include "directory/state/map_update.h"
@@ -99,11 +100,23 @@ Task<> ShardLeader::ProposeMapUpdates() {
   co_await Sleep(context_.loop(), Duration::zero());  // Returns to the group, which is the caller.
   while (true) {
     while (view.map().epoch <= applied_map.epoch) co_await view.WaitForChange();
-    auto proposal = context_.Propose(MakeMapUpdate(
-        applied_map, view.map(), ChooseShardBudget(view, context_.shard(), context_.state())));
-    const Result<EmptyReply> result = co_await proposal;
-    if (!result.ok()) co_await Sleep(context_.loop(), context_.GetRetryDelay());
+    const Status status = co_await ProposeMapUpdate();
+    if (!status.ok()) co_await Sleep(context_.loop(), context_.GetRetryDelay());
   }
+}
+
+Task<Status> ShardLeader::ProposeMapUpdate() {
+  const ClusterView& view = context_.view();
+  const ShardState& state = context_.state();
+  UpdateMapCommand update =
+      MakeMapUpdate(state.map(), view.map(), ChooseShardBudget(view, context_.shard(), state));
+  // A recovered shard may have lost inputs or their pins, and then tells no output of that (I18).
+  // The update comes last, so a new leader repeats an interrupted conversion.
+  if (GetRecoveryGeneration(update.epoch) > GetRecoveryGeneration(update.base_epoch))
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await recipe_monitor_.ConvertAllOutputs());
+  auto proposal = context_.Propose(std::move(update));
+  const Result<EmptyReply> result = co_await proposal;
+  co_return result.status();
 }
 
 Task<> ShardLeader::ProposeTicks() {

@@ -57,6 +57,7 @@ class ShardLeader {
   void HandleDegradedVersions(const std::vector<VersionId>& ids);
   Task<> ScanDegradedVersions();
   Task<> ProposeMapUpdates();
+  Task<Status> ProposeMapUpdate();
   Task<> ProposeTicks();
 
   LeaderContext context_;

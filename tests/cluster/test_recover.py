@@ -6,6 +6,7 @@ import os
 import pytest
 
 import rostrum
+from lineage_stage import LineageStage
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
 OPTIONS = {"failure_timeout": "2s"}
@@ -107,6 +108,42 @@ def test_copies_that_the_surviving_log_lacks_stay_until_they_are_discarded(start
     cluster.run_cli("recover", "--discard-unknown")
     cluster.wait_for_status(lambda status: "--discard-unknown" not in str(status["problems"]))
     check_versions(client, versions)
+
+
+def test_paused_node_rejoins_a_recovered_map_that_lacks_it(start_cluster):
+    cluster = start_cluster(3, shards=1, **OPTIONS)
+    survivor, *others = cluster.nodes
+    survivor.terminate()
+    late_node = cluster.add_node()
+    late_node.wait_for_state("up")
+    late_node.freeze()
+    for node in others:
+        node.kill()
+    start_nodes([survivor])
+    result = cluster.run_cli("recover", "--accept-loss", "--node", survivor.name)
+    assert "Recovered: the controller" in result.stdout
+    late_node.resume()
+    cluster.wait_until(lambda: late_node.read_log().count("joined the space") == 2)
+
+
+def test_outputs_stop_relying_on_pins_that_a_recovery_may_have_lost(start_cluster):
+    cluster = start_cluster(15, shards=2, ram="16MB", **OPTIONS)
+    shard_voters = list_voters(cluster.get_status())[1]
+    survivors = [node for node in cluster.nodes if node.name not in shard_voters]
+    stage = LineageStage(cluster)
+    try:
+        for node in survivors[1:3]:
+            stage.start_worker(node.name)
+        producer = stage.connect_producer(survivors[0].name)
+        infos = [i for suffix in "0123" for i in stage.put_dependents(producer, 8, suffix=suffix)]
+        put_versions(producer, "padding")
+        kill_shard_majority(cluster)
+        assert "Recovered" in cluster.run_cli("recover", "--accept-loss").stdout
+        cluster.wait_until(
+            lambda: all(len(producer.stat(i.name, i.version).replicas) == 2 for i in infos), 30
+        )
+    finally:
+        stage.kill_workers()
 
 
 def test_calls_that_do_not_need_a_lost_shard_work(start_cluster, disk_directory):

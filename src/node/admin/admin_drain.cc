@@ -55,7 +55,8 @@ Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest r
     }
     co_await context.view.WaitForChange(deadline);
   }
-  if (!context.view.map().nodes.at(node).was_drained) {
+  entry = context.view.map().FindNode(node);
+  if (entry == nullptr || !entry->was_drained) {
     co_return MakeError(
         ErrorCode::kUnavailable,
         "node {:?} died or restarted before it was drained; repair replaces its replicas",

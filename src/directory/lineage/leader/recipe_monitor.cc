@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
+#include "base/errors.h"
 #include "directory/lineage/leader/worker_table.h"
 
 namespace rostrum {
@@ -14,6 +16,14 @@ RecipeMonitor::RecipeMonitor(const LeaderContext& context, LeaderClient& leaders
 
 void RecipeMonitor::WatchRecipe(const std::string& recipe) {
   if (watched_recipes_.insert(recipe).second) tasks_.Spawn(PollRecipe(recipe));
+}
+
+Task<Status> RecipeMonitor::ConvertAllOutputs() {
+  const RecipeStatus no_workers;
+  const std::set<std::string> recipes = watched_recipes_;
+  for (const std::string& recipe : recipes)
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await ConvertOutputs(recipe, no_workers, /*is_urgent=*/true));
+  co_return Status();
 }
 
 Task<> RecipeMonitor::PollRecipe(std::string recipe) {
@@ -30,7 +40,7 @@ Task<> RecipeMonitor::PollRecipe(std::string recipe) {
         request.shard, request, loop.MakeDeadline(context_.GetFailureTimeout()));
     const RecipeStatus status = reply.ok() ? *reply : RecipeStatus();
     if (status.is_discovering_workers) continue;
-    co_await ConvertOutputs(recipe, status, /*is_urgent=*/true);
+    std::ignore = co_await ConvertOutputs(recipe, status, /*is_urgent=*/true);
 
     // While a worker remains, the free capacity goes to the versions without a replica first (I19).
     if (SelectOutputs(recipe, status, /*is_urgent=*/false).objects.empty()) {
@@ -43,7 +53,7 @@ Task<> RecipeMonitor::PollRecipe(std::string recipe) {
           loop.MakeDeadline(has_suspect ? context_.GetFailureTimeout() : Duration());
     }
     if (status.has_regenerations || !loop.HasPassed(detection_end_time)) continue;
-    co_await ConvertOutputs(recipe, status, /*is_urgent=*/false);
+    std::ignore = co_await ConvertOutputs(recipe, status, /*is_urgent=*/false);
   }
   watched_recipes_.erase(recipe);
 }
@@ -94,14 +104,13 @@ ConvertOutputsCommand RecipeMonitor::SelectOutputs(const std::string& recipe,
   return command;
 }
 
-Task<> RecipeMonitor::ConvertOutputs(const std::string& recipe, const RecipeStatus& status,
-                                     bool is_urgent) {
+Task<Status> RecipeMonitor::ConvertOutputs(const std::string& recipe, const RecipeStatus& status,
+                                           bool is_urgent) {
   while (true) {
     ConvertOutputsCommand command = SelectOutputs(recipe, status, is_urgent);
-    if (command.objects.empty()) co_return;
+    if (command.objects.empty()) co_return Status();
     auto proposal = context_.Propose(std::move(command));
-    const Result<EmptyReply> result = co_await proposal;
-    if (!result.ok()) co_return;
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await proposal);
   }
 }
 

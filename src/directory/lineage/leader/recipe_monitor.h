@@ -18,6 +18,8 @@ class RecipeMonitor {
 
   // Watches `recipe` for as long as outputs rely on it.
   void WatchRecipe(const std::string& recipe);
+  // Succeeds once every output that relied on lineage needs all its replicas.
+  Task<Status> ConvertAllOutputs();
 
  private:
   Task<> PollRecipe(std::string recipe);
@@ -27,7 +29,8 @@ class RecipeMonitor {
   // that have none.
   ConvertOutputsCommand SelectOutputs(const std::string& recipe, const RecipeStatus& status,
                                       bool is_urgent) const;
-  Task<> ConvertOutputs(const std::string& recipe, const RecipeStatus& status, bool is_urgent);
+  Task<Status> ConvertOutputs(const std::string& recipe, const RecipeStatus& status,
+                              bool is_urgent);
 
   const LeaderContext& context_;
   LeaderClient& leaders_;
