@@ -3,6 +3,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/status_report.h"
 #include "cli/status_source.h"
@@ -35,6 +36,12 @@ void ShowFlushProgress(const std::stop_token& stop, const std::string& space_pat
 Status RunDown(const std::string& space_path, const StopOptions& options) {
   const Result<SpaceDirectory> space = OpenSpace(space_path);
   if (space.code() == ErrorCode::kNotFound && fs::is_directory(*ResolveSpacePath(space_path))) {
+    // Nodes keep running while their space directory is unmounted or lacks a file.
+    if (!options.discard) {
+      return MakeError(ErrorCode::kNotFound,
+                       "no node was stopped: {:?} lacks the settings.toml or the token of a space",
+                       ResolveSpacePath(space_path)->string());
+    }
     fmt::print("The directory holds no space.\n");  // A repeated `down --discard` succeeds.
     return {};
   }

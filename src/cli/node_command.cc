@@ -143,7 +143,13 @@ Status StopDaemon(const std::string& name, const SpaceDirectory& space) {
   record->SendSignal(SIGTERM);
   record->SendSignal(SIGCONT);
   PollUntil([&] { return !record->IsRunningLocally(); }, kNoTimeout);
-  return {};
+  if (space.HasShutdownRecord(name)) return {};
+  const Result<ProcessRecord> last_record = ReadProcessRecord(space.path(), name);
+  const bool has_error = last_record.ok() && !last_record->error.empty();
+  return MakeError(
+      ErrorCode::kUnavailable, "the replicas of node {:?} are not confirmed as saved: {}", name,
+      has_error ? last_record->error
+                : "it has crashed, or runs on another host or in another PID namespace");
 }
 
 }  // namespace

@@ -192,7 +192,9 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
     on_failure_(Status());
   });
   Log(LogLevel::kInfo, "listening on {}:{}", contact.endpoint.address, contact.endpoint.port);
-  return space_.WriteContact(contact);
+  // The node may have joined and accepted replicas during the write, so it flushes after an error.
+  if (const Status status = space_.WriteContact(contact); !status.ok()) on_failure_(status);
+  return {};
 }
 
 StopRequest NodeProcess::RunUntilStopped() {
@@ -202,7 +204,7 @@ StopRequest NodeProcess::RunUntilStopped() {
   StopRequest flush = RunShutdownStep(Plane::kData, data_tasks_, &NodeProcess::SyncReplicas);
   if (flush.cause == Cause::kDiscard) return flush;
   // Another process may have this node's name, and with it the right to the shutdown record.
-  if (request.cause == Cause::kFailure) return request;
+  if (request.cause == Cause::kFailure) return request.status.ok() ? flush : request;
   if (!flush.status.ok()) return flush;
   request = RunShutdownStep(Plane::kConsensus, consensus_tasks_, &NodeProcess::StopConsensus);
   if (request.cause == Cause::kDiscard) return request;

@@ -141,6 +141,16 @@ Result<SpaceToken> ReadToken(const fs::path& path) {
                    path.string(), 2 * token.size());
 }
 
+// A node can outlive its space, and the directory may hold the next one by then.
+Status CheckIsNotReplaced(const SpaceDirectory& space) {
+  const Result<SpaceToken> token = ReadToken(space.path() / kTokenFile);
+  if (token.code() == ErrorCode::kNotFound) return {};
+  ROSTRUM_RETURN_IF_ERROR(token);
+  if (*token == space.token()) return {};
+  return MakeError(ErrorCode::kAlreadyExists, "{:?} now holds another space",
+                   space.path().string());
+}
+
 }  // namespace
 
 Result<fs::path> ResolveSpacePath(std::string_view path) {
@@ -180,10 +190,13 @@ Result<SpaceDirectory> SpaceDirectory::Create(const fs::path& path, const SpaceS
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path));
   ROSTRUM_RETURN_IF_ERROR(CheckFilesArePrivate(path));
   // The settings file is the commit point, so the token of an interrupted Create is reused.
-  Status status =
-      CreateFileExclusively(path / kTokenFile, GenerateRandomHex(sizeof(SpaceToken)) + "\n");
-  if (!status.ok() && status.code() != ErrorCode::kAlreadyExists) return status;
-  status = CreateFileExclusively(path / kSettingsFile, FormatSettings(settings));
+  // A space that has lost its token gets no new one, which would end its running nodes.
+  if (!CanOpenFile(path / kSettingsFile)) {
+    const Status status =
+        CreateFileExclusively(path / kTokenFile, GenerateRandomHex(sizeof(SpaceToken)) + "\n");
+    if (!status.ok() && status.code() != ErrorCode::kAlreadyExists) return status;
+  }
+  const Status status = CreateFileExclusively(path / kSettingsFile, FormatSettings(settings));
   if (status.code() == ErrorCode::kAlreadyExists) {
     return MakeError(status.code(), "{:?} already holds a space", path.string());
   }
@@ -268,12 +281,14 @@ Status SpaceDirectory::Remove() const {
   for (const std::string_view name :
        {kHostsDirectory, kContactsDirectory, kShutdownDirectory, kRemovedDirectory,
         kRecoveriesDirectory, kStoppedFile, kSettingsFile, kTokenFile, kInitializedFile}) {
+    ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
     ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(path_ / name));
   }
   return {};
 }
 
 Status SpaceDirectory::WriteShutdownRecord(std::string_view node_name, ByteView record) const {
+  ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kShutdownDirectory));
   return WriteFileAtomically(path_ / kShutdownDirectory / EscapeLabel(node_name), record);
 }

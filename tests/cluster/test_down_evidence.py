@@ -113,3 +113,23 @@ def test_a_repeated_down_succeeds_without_a_node_whose_versions_others_saved(sta
     cluster.nodes[0].kill()
     for _ in range(2):
         assert "Stopped." in cluster.run_cli("down").stdout
+
+
+@pytest.mark.parametrize("file_name", ["settings.toml", "token"])
+def test_down_fails_if_a_running_space_has_lost_a_file(start_cluster, file_name):
+    cluster = start_cluster(3)
+    (cluster.space / file_name).unlink()
+    result = cluster.run_cli("down", check=False)
+    assert (result.returncode, result.stdout) == (3, "")
+    assert "no node was stopped" in result.stderr
+
+
+def test_stopping_one_node_fails_unless_it_has_flushed(create_cluster, fault_library):
+    cluster = create_cluster(3, failure_timeout="2s")
+    node, fault_file = cluster.nodes[0], cluster.directory / "fault"
+    node.command_prefix = ["env", f"LD_PRELOAD={fault_library}", f"SPILL_FAULT_FILE={fault_file}"]
+    put_versions(cluster.start().connect("n0"))
+    fault_file.write_text("full")
+    result = cluster.run_cli("node", "--stop", "--name", "n0", check=False)
+    assert node.wait_for_exit() != 0
+    check_is_unconfirmed(result, 'node "n0"')

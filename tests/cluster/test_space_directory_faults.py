@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import signal
 import time
 
 from mounts import exhaust_inodes, freeze_filesystem, mount_ext4
@@ -82,3 +83,56 @@ def test_nodes_keep_running_while_the_space_directory_is_unmounted(create_cluste
     time.sleep(6)  # A removal is confirmed within four failure timeouts.
     assert all(node.is_running() for node in cluster.nodes)
     check_versions(client, versions)
+
+
+def test_node_of_a_deleted_space_directory_reports_a_failed_flush(create_cluster, fault_library):
+    cluster = create_cluster(3, failure_timeout="2s")
+    node, fault_file = cluster.nodes[0], cluster.directory / "fault"
+    node.command_prefix = ["env", f"LD_PRELOAD={fault_library}", f"SPILL_FAULT_FILE={fault_file}"]
+    put_versions(cluster.start().connect("n0"))
+    fault_file.write_text("full")
+    shutil.rmtree(cluster.space)
+    assert [node.wait_for_exit(30) == 0 for node in cluster.nodes] == [False, True, True]
+
+
+def test_node_that_cannot_write_its_contact_flushes_before_it_exits(start_cluster):
+    cluster = start_cluster(3)
+    (cluster.space / "contacts/n3").mkdir()
+    node = cluster.add_node(start=False)
+    node.start(wait=False)
+    assert node.wait_for_exit() != 0
+    assert "syncing replicas to disk" in node.read_log()
+
+
+def test_create_does_not_give_a_running_space_a_new_token(start_cluster):
+    """The nodes would take that for a new space, and all exit."""
+    cluster = start_cluster(3)
+    (cluster.space / "token").unlink()
+    assert "already holds a space" in cluster.run_cli("create", check=False).stderr
+    assert not (cluster.space / "token").exists()
+
+
+def test_slow_node_of_a_discarded_space_does_not_delete_the_next_one(create_cluster, fault_library):
+    cluster = create_cluster(3, failure_timeout="2s")
+    node, fault_file = cluster.nodes[0], cluster.directory / "fault"
+    node.command_prefix = ["env", f"LD_PRELOAD={fault_library}", f"SPILL_FAULT_FILE={fault_file}"]
+    cluster.start()
+    (cluster.space / "processes/n0").unlink()  # As on another host, `down` cannot signal it.
+    fault_file.write_text("hang")
+    time.sleep(4)  # The next disk probe delays the node's exit.
+    cluster.run_cli("down", "--discard")
+    cluster.run_cli("create")
+    expected_names = sorted(os.listdir(cluster.space))
+    fault_file.unlink()
+    for node in cluster.nodes:
+        node.wait_for_exit()
+    assert sorted(os.listdir(cluster.space)) == expected_names
+
+
+def test_node_of_a_replaced_space_records_no_flush_in_the_next_one(start_cluster):
+    cluster = start_cluster(3, failure_timeout="20s")
+    shutil.rmtree(cluster.space)
+    cluster.run_cli("create")
+    os.kill(cluster.nodes[0].pid, signal.SIGTERM)
+    cluster.nodes[0].wait_for_exit()
+    assert not (cluster.space / "shutdown-records").exists()
