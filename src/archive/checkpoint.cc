@@ -1,5 +1,6 @@
 #include "archive/checkpoint.h"
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <string_view>
@@ -7,6 +8,7 @@
 #include "archive/space_cut.h"
 #include "archive/stream_restore.h"
 #include "base/errors.h"
+#include "directory/state/shard_state.h"
 
 namespace rostrum {
 namespace {
@@ -55,7 +57,8 @@ class CheckpointWriter : public CutSink {
     ROSTRUM_RETURN_IF_ERROR(contents);
     ROSTRUM_RETURN_IF_ERROR(packs_.FinishPacks());
     CheckpointManifest manifest{.space_id = space_id_,
-                                .omitted_streams = contents->omitted_streams};
+                                .omitted_streams = contents->omitted_streams,
+                                .generation = generation_};
     for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
     VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
     for (auto& [pack, size] : manifest.pack_sizes) {
@@ -64,6 +67,32 @@ class CheckpointWriter : public CutSink {
       size = *file_size;
     }
     return manifest;
+  }
+
+  // The previous checkpoint may have the only copies of versions that a recovered log lacks.
+  Status CheckShard(GroupId shard, const ShardState& state) override {
+    const RecoveryGeneration generation = state.recovery().header().generation;
+    generation_ = std::max(generation_, generation);
+    if (generation <=
+        (previous_.space_id == space_id_ ? previous_.generation : RecoveryGeneration{}))
+      return {};
+    for (const ArchiveManifest& stream : previous_.streams) {
+      for (const ArchivedName& archived_name : stream.names) {
+        const std::string& name = archived_name.state.name;
+        if (archived_name.versions.empty() || state.map().GetShard(name) != shard) continue;
+        const Version version = archived_name.versions.back().version;
+        const std::optional<NameId> id = state.catalog().ReadName(name);
+        const NameRow* row = id ? &state.catalog().GetName(*id) : nullptr;
+        if (state.recovery().CheckIsKnown(name, row, {version}).ok()) continue;
+        return MakeError(
+            ErrorCode::kAlreadyExists,
+            "{:?} holds version {} of {:?}, which this space lacks since `rostrum "
+            "recover`; start with `rostrum up --restore`, choose another directory, or "
+            "delete the stream",
+            options_.path.string(), version, name);
+      }
+    }
+    return {};
   }
 
   // A job that omitted `--restore` must not replace the campaign's only checkpoint.
@@ -99,6 +128,7 @@ class CheckpointWriter : public CutSink {
   const std::string& space_id_;
   const ArchiveOptions& options_;
   PackWriter packs_{directory_};
+  RecoveryGeneration generation_{};
 };
 
 }  // namespace
@@ -106,25 +136,19 @@ class CheckpointWriter : public CutSink {
 Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& space_id,
                                           const std::set<std::string>& streams,
                                           const ArchiveOptions& options) {
-  const CheckpointDirectory directory(options.path);
-  const Result<FileDescriptor> lock = directory.LockForWriting();
-  ROSTRUM_RETURN_IF_ERROR(lock);
-  Result<CheckpointManifest> previous = directory.ReadManifest();
-  if (previous.code() == ErrorCode::kNotFound) previous = CheckpointManifest();
+  CheckpointDirectory directory(options.path);
+  const Result<CheckpointManifest> previous = directory.BeginWrite();
   ROSTRUM_RETURN_IF_ERROR(previous);
-  directory.RemoveUnusedFiles(*previous);
 
   CheckpointSummary summary;
   const Result<CheckpointManifest> manifest =
       CheckpointWriter(directory, *previous, space_id, options)
           .WritePacks(client, streams, summary.progress);
   if (!manifest.ok()) {
-    directory.RemoveUnusedFiles(*previous);
+    directory.AbortWrite();
     return manifest.status();
   }
-  // After a failure, either manifest may be in effect, so the packs of both stay.
-  ROSTRUM_RETURN_IF_ERROR(directory.WriteManifest(*manifest));
-  directory.RemoveUnusedFiles(*manifest);
+  ROSTRUM_RETURN_IF_ERROR(directory.CommitWrite(*manifest));
   summary.stream_count = manifest->streams.size();
   summary.omitted_streams = manifest->omitted_streams;
   return summary;

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 #include <limits>
+#include <tuple>
 
 #include "base/checksum.h"
 #include "base/errors.h"
@@ -19,6 +20,7 @@ namespace rostrum {
 namespace {
 
 constexpr const char* kManifestName = "rostrum-manifest";
+constexpr const char* kPendingManifestPrefix = "rostrum-manifest.tmp-";
 constexpr const char* kPackPrefix = "rostrum-pack-";
 constexpr const char* kLockName = "rostrum-lock";
 constexpr std::array<char, 4> kMagic = {'R', 'S', 'T', 'C'};
@@ -32,6 +34,11 @@ struct ManifestHeader {
   uint32_t format_version;
   uint64_t checksum;
 };
+
+Status MakeConcurrentWriterError(const std::filesystem::path& directory) {
+  return MakeError(ErrorCode::kUnavailable, "another checkpoint is being written to {:?}",
+                   directory.string());
+}
 
 }  // namespace
 
@@ -76,39 +83,76 @@ Result<CheckpointManifest> CheckpointDirectory::ReadManifest() const {
   return Decode<CheckpointManifest>(encoded);
 }
 
-Result<FileDescriptor> CheckpointDirectory::LockForWriting() const {
+Result<CheckpointManifest> CheckpointDirectory::BeginWrite() {
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_));
-  Result<FileDescriptor> file = OpenFile(path_ / kLockName, O_RDWR | O_CREAT);
-  ROSTRUM_RETURN_IF_ERROR(file);
-  // Lustre returns ENOSYS if it is mounted without locks.
-  if (flock(file->get(), LOCK_EX | LOCK_NB) == 0 || errno == ENOSYS) return file;
-  if (errno != EWOULDBLOCK) return MakeSystemError("lock " + (path_ / kLockName).string());
-  return MakeError(ErrorCode::kUnavailable, "another checkpoint is being written to {:?}",
-                   path_.string());
+  ROSTRUM_RETURN_IF_ERROR(AcquireLock());
+  pending_manifest_path_ =
+      path_ / fmt::format("{}{:016x}", kPendingManifestPrefix, client::GenerateRandomId());
+  ROSTRUM_RETURN_IF_ERROR(OpenFile(pending_manifest_path_, O_WRONLY | O_CREAT | O_EXCL));
+  return RemoveUnusedFiles();
 }
 
-Status CheckpointDirectory::WriteManifest(const CheckpointManifest& manifest) const {
+Status CheckpointDirectory::CommitWrite(const CheckpointManifest& manifest) const {
   Bytes contents = Encode(manifest);
   const ManifestHeader header{kMagic, kFormatVersion, ComputeChecksum(contents)};
   const ByteView header_bytes = std::as_bytes(std::span(&header, 1));
   contents.insert(contents.begin(), header_bytes.begin(), header_bytes.end());
-  return WriteFileAtomically(path_ / kManifestName, contents);
+  const Result<FileDescriptor> file = OpenFile(pending_manifest_path_, O_WRONLY);
+  if (file.code() == ErrorCode::kNotFound) return MakeConcurrentWriterError(path_);
+  ROSTRUM_RETURN_IF_ERROR(file);
+  ROSTRUM_RETURN_IF_ERROR(WriteAt(*file, 0, contents));
+  const std::string path = path_ / kManifestName;
+  if (fsync(file->get()) != 0 || rename(pending_manifest_path_.c_str(), path.c_str()) != 0) {
+    return MakeSystemError("replace " + path);
+  }
+  // After a failure, either manifest may be in effect, so the packs of both stay.
+  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(path_));
+  std::ignore = RemoveUnusedFiles();  // A file that stays only takes space, until the next write.
+  return {};
 }
 
-void CheckpointDirectory::RemoveUnusedFiles(const CheckpointManifest& manifest) const {
-  std::set<std::string> used_names = {kManifestName};
-  for (const auto& [pack, size] : manifest.pack_sizes) {
-    used_names.insert(GetPackPath(pack).filename());
-  }
-  std::error_code error;  // A file that stays only takes space, until the next checkpoint.
+void CheckpointDirectory::AbortWrite() const {
+  // A fenced writer leaves the cleanup to its successor, which it would otherwise fence in turn.
+  if (unlink(pending_manifest_path_.c_str()) == 0) std::ignore = RemoveUnusedFiles();
+}
+
+Status CheckpointDirectory::AcquireLock() {
+  Result<FileDescriptor> file = OpenFile(path_ / kLockName, O_RDWR | O_CREAT);
+  ROSTRUM_RETURN_IF_ERROR(file);
+  lock_ = *std::move(file);
+  // Lustre returns ENOSYS if it is mounted without locks.
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) == 0 || errno == ENOSYS) return {};
+  if (errno != EWOULDBLOCK) return MakeSystemError("lock " + (path_ / kLockName).string());
+  return MakeConcurrentWriterError(path_);
+}
+
+Result<std::set<std::filesystem::path>> CheckpointDirectory::ListFiles(
+    std::string_view prefix) const {
+  std::set<std::filesystem::path> paths;
+  std::error_code error;
   for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
        entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    const bool is_temporary_manifest = name.starts_with(fmt::format("{}.tmp-", kManifestName));
-    if ((is_temporary_manifest || name.starts_with(kPackPrefix)) && !used_names.contains(name)) {
-      unlink(entry->path().c_str());
-    }
+    if (entry->path().filename().native().starts_with(prefix)) paths.insert(entry->path());
   }
+  if (!error) return paths;
+  return MakeError(ErrorCode::kIoError, "list {:?}: {}", path_.string(), error.message());
+}
+
+// The writer of a listed pack either commits before the manifest is read, or is fenced.
+Result<CheckpointManifest> CheckpointDirectory::RemoveUnusedFiles() const {
+  auto pack_paths = ListFiles(kPackPrefix);
+  ROSTRUM_RETURN_IF_ERROR(pack_paths);
+  const auto pending_paths = ListFiles(kPendingManifestPrefix);
+  ROSTRUM_RETURN_IF_ERROR(pending_paths);
+  for (const std::filesystem::path& path : *pending_paths) {
+    if (path != pending_manifest_path_) ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(path));
+  }
+  Result<CheckpointManifest> manifest = ReadManifest();
+  if (manifest.code() == ErrorCode::kNotFound) manifest = CheckpointManifest();
+  ROSTRUM_RETURN_IF_ERROR(manifest);
+  for (const auto& [pack, size] : manifest->pack_sizes) pack_paths->erase(GetPackPath(pack));
+  for (const std::filesystem::path& path : *pack_paths) unlink(path.c_str());
+  return manifest;
 }
 
 Status PackWriter::AppendObject(const Object& object, ArchivedVersion& version) {

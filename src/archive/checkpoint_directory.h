@@ -7,9 +7,11 @@
 #include <mutex>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "archive/archive_file.h"
+#include "protocol/recovery_generation.h"
 
 namespace rostrum {
 
@@ -18,6 +20,7 @@ struct CheckpointManifest {
   std::vector<ArchiveManifest> streams;
   std::set<std::string> omitted_streams;
   std::map<PackId, uint64_t> pack_sizes;  // Of the files that the versions name.
+  RecoveryGeneration generation{};        // The highest of the shards.
 };
 
 class CheckpointDirectory {
@@ -32,15 +35,24 @@ class CheckpointDirectory {
   // Returns kNotFound if the directory has no checkpoint.
   Result<CheckpointManifest> ReadManifest() const;
 
-  // Creates the directory, and excludes other writers until the descriptor is closed.
-  Result<FileDescriptor> LockForWriting() const;
+  // Creates the directory and locks it until this object is destroyed. Returns the previous
+  // manifest, or an empty one. Where locks do not work, an earlier writer fails instead.
+  Result<CheckpointManifest> BeginWrite();
   // Commits a checkpoint, whose packs must be durable.
-  Status WriteManifest(const CheckpointManifest& manifest) const;
-  // Removes the packs that `manifest` does not name, and the temporary files of failed writers.
-  void RemoveUnusedFiles(const CheckpointManifest& manifest) const;
+  Status CommitWrite(const CheckpointManifest& manifest) const;
+  // Removes the packs of a write that has failed.
+  void AbortWrite() const;
 
  private:
+  Status AcquireLock();
+  Result<std::set<std::filesystem::path>> ListFiles(std::string_view prefix) const;
+  // Fences all other writers, removes the packs that the manifest does not name, and returns it.
+  Result<CheckpointManifest> RemoveUnusedFiles() const;
+
   std::filesystem::path path_;
+  FileDescriptor lock_;
+  // Exists from BeginWrite until the commit renames it, so its deletion fences this writer.
+  std::filesystem::path pending_manifest_path_;
 };
 
 // Appends objects to new packs. Thread-safe.

@@ -55,6 +55,7 @@ class CutCopier {
     for (const ShardCut& shard : lease_.shards()) {
       const auto state = std::make_unique<ShardState>();
       ROSTRUM_RETURN_IF_ERROR(ReadShardState(shard, *state));
+      ROSTRUM_RETURN_IF_ERROR(sink.CheckShard(shard.shard, *state));
       ROSTRUM_RETURN_IF_ERROR(AddStreams(*state));
       ROSTRUM_RETURN_IF_ERROR(AddNames(*state, shard.log_time));
     }

@@ -11,6 +11,8 @@
 
 namespace rostrum {
 
+class ShardState;
+
 struct CutContents {
   std::map<std::string, ArchiveManifest> streams;
   std::set<std::string> omitted_streams;  // They exist, and were not selected.
@@ -22,7 +24,8 @@ class CutSink {
  public:
   virtual ~CutSink() = default;
 
-  // Precedes the objects. An error cancels the copy.
+  // These precede the objects. An error cancels the copy.
+  virtual Status CheckShard(GroupId /*shard*/, const ShardState& /*state*/) { return {}; }
   virtual Status CheckContents(const CutContents& /*contents*/) { return {}; }
   // Stores `object`, and sets the location in `version`. Thread-safe.
   virtual Status WriteObject(const Object& object, ArchivedVersion& version) = 0;

@@ -302,3 +302,43 @@ def test_space_that_was_not_restored_does_not_replace_the_checkpoint(
     target.start()
     assert target.run("checkpoint", directory, "--every=1s", check=False).returncode == 9
     assert {path: path.read_bytes() for path in directory.iterdir()} == files
+
+
+def test_writers_that_no_lock_excludes_leave_a_complete_checkpoint(
+    start_cluster, target, directory
+):
+    cluster = start_cluster(3)
+    payloads = put_small_objects(cluster.connect(), "data")
+    with start_paused_checkpoint(cluster, directory) as process:
+        (directory / "rostrum-lock").unlink()  # As on a filesystem without shared locks.
+        cluster.run_cli("checkpoint", directory)
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(120) != 0
+    with restore_space(target, directory) as restored:
+        assert read_latest(restored, "*") == payloads
+
+
+def test_recovered_space_keeps_a_checkpoint_with_versions_that_it_lost(
+    start_cluster, target, directory
+):
+    cluster = start_cluster(3, shards=1, failure_timeout="2s")
+    survivor, *others = cluster.nodes
+    payloads = put_small_objects(survivor.connect(), "known", 4)
+    older_directory = directory.with_name("older")
+    cluster.run_cli("checkpoint", older_directory)
+    survivor.terminate()
+    payloads |= put_small_objects(others[0].connect(), "unknown", 4)
+    cluster.run_cli("checkpoint", directory)
+    for node in others:
+        node.kill()
+    survivor.start(wait=False)
+    survivor.wait_for_port()
+    cluster.run_cli("recover", "--accept-loss")
+
+    result = cluster.run_cli("checkpoint", directory, check=False)
+    with restore_space(target, directory) as restored:
+        assert read_latest(restored, "*") == payloads
+    assert result.returncode == 9 and "rostrum recover" in result.stderr
+    cluster.run_cli("checkpoint", older_directory)
+    survivor.connect().delete_stream("unknown")
+    cluster.run_cli("checkpoint", directory)
