@@ -1,3 +1,4 @@
+#include <csignal>
 #include <cstdio>
 #include <exception>
 
@@ -60,6 +61,8 @@ extern "C" [[gnu::visibility("default")]] const char* const malloc_conf = "dirty
 
 int main(int argc, char** argv) {
   rostrum::ReserveStandardDescriptors();
+  // SIG_IGN is inherited, and makes the kernel discard the exit codes of child processes.
+  std::signal(SIGCHLD, SIG_DFL);
   try {
     return rostrum::RunCommandLine(argc, argv);
   } catch (const std::exception& error) {

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import EXECUTABLE, make_environment, spawn_process, wait_until
+from harness import EXECUTABLE, make_environment, run_program, spawn_process, wait_until
 
 PUT_NEXT_STEP = "echo | rostrum put field/0 - --node n0 --step $((ROSTRUM_START_STEP + 1))"
 # The child of the shell records its pid, and runs until the file `finish` exists.
@@ -118,3 +118,9 @@ def test_a_signal_ends_the_command_without_a_restart(stage):
     supervisor.terminate()
     assert supervisor.wait(60) == 130
     wait_until(lambda: not is_running())
+
+
+def test_a_failure_is_noticed_although_the_parent_ignores_sigchld(stage):
+    options = [f"--space={stage.cluster.space}", "--stream=field", "--name-count=1", "--attempts=1"]
+    command = [EXECUTABLE, "run", *options, "--", "false"]
+    assert run_program("env", "--ignore-signal=CHLD", *command, check=False).returncode == 1

@@ -120,9 +120,8 @@ void PutCopies::DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas) {
       target.MarkFailed(Status(ErrorCode::kUnavailable, "the shard refused the replica"));
     }
   }
-  if (services_.view.map().FindNode(services_.view.local_node())->state == NodeState::kDraining) {
-    local_domain_.reset();
-  }
+  const NodeEntry* local_entry = services_.view.map().FindNode(services_.view.local_node());
+  if (local_entry == nullptr || local_entry->state == NodeState::kDraining) local_domain_.reset();
   progress_.target_changed.NotifyAll();  // The stream's protection may have changed.
 }
 
