@@ -86,6 +86,12 @@ void InvariantChecker::CheckNodes() {
   }
 }
 
+void InvariantChecker::VisitVersions(const VersionVisitor& visit) const {
+  for (const auto& [id, group] : groups_) {
+    ForEachVersion(group.state, std::bind_front(visit, std::cref(group.state)));
+  }
+}
+
 void InvariantChecker::CheckPins(const ShardState& state, const VersionRow& row) {
   const OutputRow* output = state.lineage().FindRegenerableOutput(row.object);
   for (size_t index = 0; output != nullptr && index < output->lineage.inputs.size(); ++index) {

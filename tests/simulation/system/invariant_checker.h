@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
@@ -23,6 +24,11 @@ class InvariantChecker {
   // every node to be a member.
   std::string DescribeUnprotectedVersion();
   std::string DescribePendingRepair();
+
+  using VersionVisitor =
+      std::function<void(const ShardState&, const std::string& name, const VersionRow&)>;
+  // Visits the live versions of the reference states.
+  void VisitVersions(const VersionVisitor& visit) const;
 
  private:
   struct Group {

@@ -254,8 +254,9 @@ Task<> SimulatedClient::ServeRecipe(SimulatedHost& host) {
     if (!instruction.ok() || !instruction->job) continue;
     const Status status = co_await RunJob(*instruction->job);
     request.report.last_assignment = instruction->assignment;
-    request.report.result = {status.ok() ? JobOutcome::kReproduced : JobOutcome::kAborted,
-                             status.message()};
+    const JobOutcome failure =
+        status.code() == ErrorCode::kBackpressure ? JobOutcome::kNoCapacity : JobOutcome::kAborted;
+    request.report.result = {status.ok() ? JobOutcome::kReproduced : failure, status.message()};
   }
 }
 
