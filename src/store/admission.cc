@@ -4,6 +4,21 @@
 #include <numeric>
 
 namespace rostrum {
+namespace {
+
+// Returns what a repair leaves to a smaller stream that has `other_bytes` on the node.
+uint64_t GetMinRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
+                             uint64_t other_bytes) {
+  using enum CopyPurpose;
+  if (purpose == kRestoration)
+    return GetRequiredReserve(purpose, size, SubtractSaturating(other_bytes, size));
+  const uint64_t output_reserve = GetRequiredReserve(kPut, size, other_bytes) + size;
+  if (purpose == kAwaitedRegeneration) return output_reserve;
+  return std::max(output_reserve, GetRequiredReserve(kAwaitedRegeneration, size, stream_bytes)) +
+         size;
+}
+
+}  // namespace
 
 uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes) {
   // A single stream stops at 8/9 of the capacity. On a node that holds few objects the remainder,
@@ -17,6 +32,8 @@ uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_
   switch (purpose) {
     case CopyPurpose::kAwaitedRegeneration:
       return next_stage_reserve;
+    case CopyPurpose::kRestoration:
+      return next_stage_reserve / 2;
     case CopyPurpose::kRegeneration:
       return std::min(next_stage_reserve + std::max(size, min_reserve / 8), repair_reserve);
     case CopyPurpose::kConversion:
@@ -39,7 +56,7 @@ uint64_t GetRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_by
   for (const uint64_t other_bytes : all_stream_bytes) {
     if (other_bytes >= stream_bytes) continue;
     reserve = std::max(SubtractSaturating(reserve, other_bytes),
-                       GetRequiredReserve(purpose, size, SubtractSaturating(other_bytes, size)));
+                       GetMinRepairReserve(purpose, size, stream_bytes, other_bytes));
   }
   return reserve;
 }

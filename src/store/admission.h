@@ -19,7 +19,8 @@ constexpr bool IsPutPurpose(CopyPurpose purpose) {
 // True if the copy restores protection, and may therefore use the RepairReserve.
 constexpr bool IsRepairPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kLaggingRepair ||
-         purpose == CopyPurpose::kRegeneration || purpose == CopyPurpose::kAwaitedRegeneration;
+         purpose == CopyPurpose::kRestoration || purpose == CopyPurpose::kRegeneration ||
+         purpose == CopyPurpose::kAwaitedRegeneration;
 }
 
 // Returns the capacity that must remain free after a replica of `size` bytes is admitted for a
@@ -27,8 +28,8 @@ constexpr bool IsRepairPurpose(CopyPurpose purpose) {
 uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes);
 
 // GetRequiredReserve for a repair, less what the puts of the node's smaller streams could have
-// taken from it. Repair can thus restore a full node in any order, but leaves what those puts would
-// leave.
+// taken from it. kRestoration can thus restore a full node in any order. On the other nodes, repair
+// leaves enough for those streams to put again (I19).
 uint64_t GetRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
                           std::vector<uint64_t> all_stream_bytes);
 

@@ -9,6 +9,10 @@
 namespace rostrum {
 namespace {
 
+Status MakeTierChangeError() {
+  return {ErrorCode::kCancelled, "the copy changed tiers during its verification"};
+}
+
 // One chunk takes about 50 us, after which the loop runs its other callbacks.
 Task<Status> VerifyMemory(EventLoop& loop, const StoredCopy& copy, const ArenaBuffer& memory) {
   for (uint32_t index = 0; index < copy.GetDescriptor().GetChunkCount(); ++index) {
@@ -48,6 +52,7 @@ Task<CopyVerifier::BlockCheck> CopyVerifier::CheckBlock(std::shared_ptr<StoredCo
   if (block->write_number != 0 && block->header_check_time < scope.min_header_check_time) {
     check.header = co_await disk_.VerifyHeader(block);
   }
+  if (copy->GetDiskLocation().block != block) co_return BlockCheck{.data = MakeTierChangeError()};
   check.data = check.header;
   if (scope.includes_data || check.header.code() == ErrorCode::kCorruption) {
     check.data = co_await disk_.ReadCopy(copy, nullptr);
@@ -64,6 +69,7 @@ Task<Status> CopyVerifier::VerifyTiers(std::shared_ptr<StoredCopy> copy, Verific
   BlockCheck block;
   if (location.block) block = co_await CheckBlock(copy, scope);
   const Status& disk_status = block.data.ok() ? block.header : block.data;
+  if (disk_status.code() == ErrorCode::kCancelled) co_return disk_status;
   Status memory_status;
   if (memory && (scope.includes_data || disk_status.code() == ErrorCode::kCorruption)) {
     memory_status = co_await VerifyMemory(loop_, *copy, *memory);
@@ -81,7 +87,7 @@ Task<Status> CopyVerifier::VerifyTiers(std::shared_ptr<StoredCopy> copy, Verific
   if (!is_suspect && !copy->GetDiskLocation().is_suspect && memory_status.ok())
     co_return block.data;
   if (copy->disk_operation || copy->GetDiskLocation() != location || copy->PinMemory() != memory) {
-    co_return Status(ErrorCode::kCancelled, "the copy changed tiers during its verification");
+    co_return MakeTierChangeError();
   }
 
   const Status status = is_memory_intact ? Status() : block.data;

@@ -27,6 +27,7 @@ enum class CopyPurpose : uint8_t {
   kRegeneration,         // The recomputed copy of a version that has no replica.
   kAwaitedRegeneration,  // kRegeneration of a version that a reader waits for.
   kConversion,           // A further replica of a version that its lineage still protects.
+  kRestoration,          // kRepair on a node that has just joined, and may replace a full one.
   kOverflow,             // A replica that another node has no RAM for.
   kRead,                 // Cache for a waiting reader.
   kPrefetch,             // Cache for a reader that has not asked yet.

@@ -16,9 +16,10 @@ RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, Store& stor
   join_watcher_.Spawn(ReserveAfterJoining());
 }
 
-CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) {
+CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) const {
   if (request.is_overflow) return CopyPurpose::kOverflow;
   if (request.yields_to_puts) return CopyPurpose::kConversion;
+  if (is_restoring_ && request.time_until_overdue) return CopyPurpose::kRestoration;
   // A name without versions counts as lagging.
   return request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
 }
@@ -86,11 +87,21 @@ Task<> RepairAdmission::ReserveAfterJoining() {
     while (view_.local_incarnation() == incarnation) co_await view_.WaitForChange();
     incarnation = view_.local_incarnation();
     if (!view_.IsReady() || view_.map().phase != SpacePhase::kRunning) continue;
+    is_restoring_ = true;
     const uint64_t free_bytes = store_.GetFreeCapacity();
     joining_bytes_ = free_bytes - free_bytes / kPutShareDivisor;
     UpdateReserve();
-    co_await Sleep(loop_, view_.settings().failure_timeout / 2);
+    const Duration failure_timeout = view_.settings().failure_timeout;
+    // This node may replace one whose repair starts only when it has been declared dead.
+    const TimePoint deadline = loop_.MakeDeadline(2 * failure_timeout);
+    for (TimePoint end_time = loop_.MakeDeadline(failure_timeout / 2);
+         !loop_.HasPassed(end_time);) {
+      const bool had_suspect = !view_.snapshot().suspects.empty();
+      co_await view_.WaitForChange(end_time);
+      if (had_suspect) end_time = std::min(deadline, loop_.MakeDeadline(failure_timeout / 2));
+    }
     joining_bytes_ = 0;
+    is_restoring_ = !reservations_.empty();
     UpdateReserve();
   }
 }
@@ -110,6 +121,7 @@ Task<> RepairAdmission::ExpireReservations() {
     UpdateReserve();
   }
   candidates_ = std::vector<ObjectId>();
+  is_restoring_ = joining_bytes_ > 0;
 }
 
 std::shared_ptr<void> RepairAdmission::ReserveDiskSpace(uint64_t byte_count) {

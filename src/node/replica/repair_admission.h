@@ -22,7 +22,7 @@ class RepairAdmission {
   RepairAdmission(EventLoop& loop, ClusterView& view, Store& store, ReplicaClaims& claims,
                   ReplicaOverflow& overflow);
 
-  static CopyPurpose GetPurpose(const ReplicateVersionRequest& request);
+  CopyPurpose GetPurpose(const ReplicateVersionRequest& request) const;
 
   // Reserves capacity for `request` and the shard's further repairs, and runs `attempt` at least
   // once.
@@ -70,6 +70,7 @@ class RepairAdmission {
   ReplicaClaims& claims_;
   ReplicaOverflow& overflow_;
   std::map<GroupId, ShardReservation> reservations_;
+  bool is_restoring_ = false;  // From joining a running space until the repairs stop arriving.
   uint64_t joining_bytes_ = 0;
   uint64_t inline_bytes_ = 0;  // Of the active repairs.
   uint64_t reserved_disk_bytes_ = 0;

@@ -1,5 +1,6 @@
 #include "node/replica/replica_holder.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/errors.h"
@@ -79,9 +80,15 @@ class ReplicaService final : public ReplicaHolder {
 
   Task<Status> SyncAllReplicas() override {
     const TimePoint start_time = loop_.GetTime();
-    const Status status = co_await flusher_.FlushReplicas();
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await flusher_.FlushReplicas());
     co_await scrubber_.VerifyFlush(start_time);
-    co_return status;
+    if (const Status failure = store_.GetDiskMonitor().failure(); !failure.ok()) {
+      const bool has_readable_replica = co_await HasReadableReplica();
+      co_return has_readable_replica ? failure : Status();
+    }
+    // Unlike the verification, a flush may exceed the disk limit to rewrite a damaged block.
+    if (quarantine_.MayHaveReadableReplica()) co_return co_await flusher_.FlushReplicas();
+    co_return Status();
   }
 
  private:
@@ -91,6 +98,14 @@ class ReplicaService final : public ReplicaHolder {
     const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
     if (copy && copy->GetChecksum()) return copy->GetChunkChecksums();
     return Status(ErrorCode::kNotFound, "the node has no complete copy of the object");
+  }
+
+  Task<bool> HasReadableReplica() {
+    const std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
+    co_return std::ranges::any_of(objects, [this](ObjectId object) {
+      const HeldReplica* replica = claims_.Find(object);
+      return replica != nullptr && replica->claim.condition != CopyCondition::kUnreadable;
+    });
   }
 
   Result<DropReplicasReply> HandleDropReplicas(const DropReplicasRequest& request) {
@@ -110,6 +125,10 @@ class ReplicaService final : public ReplicaHolder {
     while (!claims_.CanClaim() && !loop_.HasPassed(deadline))
       co_await view_.WaitForChange(deadline);
     if (!claims_.CanClaim()) co_return claims_.CheckAcceptsReplicas();
+    // With a failed disk, a node takes only a missing replica that may stay in RAM.
+    if (!request.time_until_overdue || request.durability == Durability::kDisk) {
+      ROSTRUM_CO_RETURN_IF_ERROR(store_.GetDiskMonitor().failure());
+    }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
     const RepairAdmission::Attempt attempt = [&] { return CopyAndOfferVersion(request); };
     auto replication =
@@ -125,12 +144,12 @@ class ReplicaService final : public ReplicaHolder {
       co_await VerifyCopy(object);  // The scrub does not cover cache copies.
     }
     // The reference keeps the file until the shard has decided on the replacement.
-    const CopyResult quarantined_copy = DetachQuarantinedCopy(request);
+    const CopyResult quarantined_copy = DetachQuarantinedCopy(object);
     ROSTRUM_CO_RETURN_IF_ERROR(quarantined_copy);
     const CopyResult copy = co_await FetchUnlessCancelled(request);
     if (copy.code() == ErrorCode::kCancelled) cleanups_.Spawn(RemoveUnclaimedCopy(object));
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
-    ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, RepairAdmission::GetPurpose(request)));
+    ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, repair_admission_.GetPurpose(request)));
 
     const Result<ReplicaClaim> claim = co_await verifier_.ClaimCopy(*copy, request.durability);
     const HeldReplica* replica = claims_.Find(object);
@@ -146,8 +165,7 @@ class ReplicaService final : public ReplicaHolder {
 
   // The store has one copy of an object, so an unreadable one has to leave it while this node
   // fetches the replacement. Its claim keeps it. Returns null if the node has no such copy.
-  CopyResult DetachQuarantinedCopy(const ReplicateVersionRequest& request) {
-    const ObjectId object = request.record.object.id;
+  CopyResult DetachQuarantinedCopy(ObjectId object) {
     const HeldReplica* replica = claims_.Find(object);
     if (replica == nullptr || replica->claim.condition == CopyCondition::kIntact) {
       return std::shared_ptr<Copy>();
@@ -155,8 +173,6 @@ class ReplicaService final : public ReplicaHolder {
     if (replica->claim.condition != CopyCondition::kUnreadable || replica->version == 0) {
       return Status(ErrorCode::kUnavailable, "the node's copy is on a failing disk");
     }
-    if (request.durability == Durability::kDisk)
-      ROSTRUM_RETURN_IF_ERROR(store_.GetDiskMonitor().failure());
     if (store_.FindCopy(object) == replica->copy) store_.RemoveCopy(object);
     return replica->copy;
   }
@@ -180,7 +196,7 @@ class ReplicaService final : public ReplicaHolder {
     const auto entry = fetch_results_.emplace(request.record.object.id, Future<CopyResult>(loop_));
     const ScopeExit remove_entry([&] { fetch_results_.erase(entry); });
     TaskGroup fetch;
-    fetch.Spawn(ResolveFuture(fetcher_.Fetch(request.record, RepairAdmission::GetPurpose(request),
+    fetch.Spawn(ResolveFuture(fetcher_.Fetch(request.record, repair_admission_.GetPurpose(request),
                                              loop_.GetTime(), overdue_time),
                               entry->second));
     co_return co_await AwaitValue(entry->second);

@@ -99,7 +99,7 @@ std::string ReplicaQuarantine::DescribeErrors() const {
                        last_error_);
   }
   if (readable_entry_count_ == 0) return "";
-  return fmt::format("{} replicas could not be rewritten after a disk fault",
+  return fmt::format("{} replicas await a rewrite or a replacement after a disk fault",
                      readable_entry_count_);
 }
 

@@ -26,6 +26,7 @@ class ReplicaQuarantine {
   // True if the copy is corrupt, or has been unreadable for so long that readers should not wait.
   bool IsPresumedLost(ObjectId object) const;
 
+  bool MayHaveReadableReplica() const { return readable_entry_count_ > 0; }
   // How often a verified copy has become unreadable.
   uint64_t error_count() const { return error_count_; }
   // Describes recent read errors, and the damaged replicas that their shards still count. Returns

@@ -47,7 +47,7 @@ Task<Status> ReplicaScrubber::VerifyCopy(ObjectId object, VerificationScope scop
 
 // What has damaged one file has probably damaged others.
 Task<> ReplicaScrubber::WatchDisk() {
-  // A write that was running when the disk failed can finish after the first pass.
+  // Puts continue to place replicas in the RAM of a node whose disk has failed.
   constexpr Duration kFailedDiskPassInterval = std::chrono::seconds(20);
   DiskMonitor& monitor = store_.GetDiskMonitor();
   const auto count_events = [&] { return monitor.change_count() + quarantine_.error_count(); };

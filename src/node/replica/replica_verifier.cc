@@ -52,8 +52,8 @@ Task<Status> ReplicaVerifier::AssessCopy(ObjectId object, VerificationScope scop
   if (!copy || !copy->GetChecksum())
     co_return Status(ErrorCode::kNotFound, "the node has no complete copy");
   const Status status = co_await store_.VerifyCopy(copy, scope);
-  const bool is_inconclusive =
-      status.code() == ErrorCode::kUnavailable && store_.GetDiskMonitor().failure().ok();
+  const bool has_disk_failed = !store_.GetDiskMonitor().failure().ok();
+  const bool is_inconclusive = status.code() == ErrorCode::kUnavailable && !has_disk_failed;
   if (is_inconclusive || store_.FindCopy(object) != copy) co_return status;
 
   HeldReplica* replica = claims_.Find(object);
@@ -62,8 +62,9 @@ Task<Status> ReplicaVerifier::AssessCopy(ObjectId object, VerificationScope scop
     DeleteBadCopy(copy->GetDescriptor(), status);
   } else if (replica != nullptr && replica->copy == copy) {
     using enum CopyCondition;
+    // A node whose disk has failed cannot flush the replicas in its RAM either.
     const CopyCondition readable_condition =
-        store_.DependsOnFailingDisk(*copy) ? kOnFailingDisk : kIntact;
+        has_disk_failed || store_.DependsOnFailingDisk(*copy) ? kOnFailingDisk : kIntact;
     quarantine_.RecordCondition(*replica, status.ok() ? readable_condition : kUnreadable, status);
   }
   co_return status;
@@ -110,6 +111,9 @@ Task<Result<ReplicaClaim>> ReplicaVerifier::ClaimCopy(std::shared_ptr<Copy> copy
     co_return Status(ErrorCode::kUnavailable, "the claim or the node's incarnation has ended");
   }
   replica->claim.durability = std::max(replica->claim.durability, durability);
+  if (replica->claim.condition != CopyCondition::kIntact) {
+    co_return Status(ErrorCode::kUnavailable, "the node's copy is on a failing disk");
+  }
   co_return replica->claim;
 }
 

@@ -5,13 +5,14 @@ namespace {
 
 using std::chrono::seconds;
 
-// The first node's disk has failed, and its RAM holds one replica more than Watermark::kOverflow.
+// The first node's filesystem is full, and its RAM holds one replica more than
+// Watermark::kOverflow.
 class ReplicaOverflowTest : public ReplicaFixture {
  protected:
   static constexpr Version kVersionCount = 6;
 
   ReplicaOverflowTest() {
-    GetDisk(kFirst).conditions.fails_writes = true;
+    GetDisk(kFirst).conditions.filesystem_bytes = 0;
     for (Version version = 1; version <= kVersionCount; ++version) {
       CommitVersion(kFirst, MakeTestObject(version, kMiB));
       records_[version].replicas.push_back({.node = kSecond});
@@ -33,7 +34,7 @@ TEST_F(ReplicaOverflowTest, MovesToAnUncoveredDomainAndKeepsItsCopyUntilTheDrop)
 }
 
 TEST_F(ReplicaOverflowTest, BacksOffWhileTheOnlyTargetIsAsFull) {
-  GetDisk(kThird).conditions.fails_writes = true;
+  GetDisk(kThird).conditions.filesystem_bytes = 0;
   const ObjectDescriptor filler = MakeTestObject(kVersionCount + 1, 5 * kMiB);
   const ReplicaId filler_replica = CommitVersion(kThird, filler).replicas[0];
   loop_.RunFor(seconds(60));

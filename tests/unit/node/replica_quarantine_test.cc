@@ -42,17 +42,28 @@ TEST_F(ReplicaQuarantineTest, CopyOutlastsReadErrorsOrAHangAndGetsANewClaim) {
   }
 }
 
-TEST_F(ReplicaQuarantineTest, ReadOnlyDiskAffectsOnlyTheReplicasThatDependOnIt) {
+TEST_F(ReplicaQuarantineTest, NodeWithAReadOnlyDiskReportsEveryReplicaAndTakesOnlyMissingOnes) {
   CommitVersion(kFirst, object_);
-  CommitVersion(kFirst, MakeTestObject(2, 100), Durability::kDisk);
-  const ObjectId in_memory = CommitVersion(kFirst, MakeTestObject(3, 100)).object.id;
+  CommitVersion(kFirst, MakeTestObject(2, 100));
   GetDisk(kFirst).conditions.fails_writes = true;
   loop_.RunFor(seconds(10));
   ASSERT_EQ(offers_.size(), 2);
   for (const ReplicaOffer& offer : offers_) {
-    EXPECT_NE(offer.object, in_memory);
     EXPECT_EQ(offer.claim.condition, CopyCondition::kOnFailingDisk);
   }
+
+  ReplicateVersionRequest request{.record = CommitVersion(kSecond, MakeTestObject(3, 100))};
+  EXPECT_EQ(Call(kFirst, request).code(), ErrorCode::kIoError);
+  request.time_until_overdue = seconds(1);
+  EXPECT_TRUE(Call(kFirst, request).ok());
+}
+
+TEST_F(ReplicaQuarantineTest, FlushToADiskThatFailsReadsIsNotConfirmed) {
+  CommitVersion(kFirst, MakeTestObject(2, 100));
+  GetDisk(kFirst).conditions.fails_reads = true;
+  loop_.RunFor(seconds(10));
+  EXPECT_EQ(loop_.RunTask(GetProcess(kFirst).holder->SyncAllReplicas()).code(),
+            ErrorCode::kIoError);
 }
 
 TEST_F(ReplicaQuarantineTest, CorruptCopyIsKeptUntilItsOwnNodeHasFetchedAReplacement) {
