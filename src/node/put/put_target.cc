@@ -85,12 +85,15 @@ Status PutTarget::RecordProgress(uint64_t received_bytes) {
   const uint64_t size = request_.object.size;
   const bool awaits_client =
       put_.local_copy ? put_.local_copy->GetReadyBytes() < size : !put_.is_written;
+  // The other targets stall with the first copy, which must not extend its timeout.
+  const Duration max_stall_time =
+      node_ == put_.entry_node ? services_.view.settings().failure_timeout : put_.max_stall_time;
   if (awaits_client || received_bytes > state_.received_bytes) {
     const bool is_syncing = request_.durability == Durability::kDisk && received_bytes == size;
     const std::chrono::seconds sync_time(is_syncing ? size / kMinSyncBytesPerSecond : 0);
     progress_deadline_ = services_.loop.MakeDeadline(GetProgressTimeout() + sync_time);
   } else if (received_bytes < size &&
-             services_.loop.HasPassed(progress_deadline_ + put_.max_stall_time)) {
+             services_.loop.HasPassed(progress_deadline_ + max_stall_time)) {
     put_.max_stall_time *= 2;  // A put must also finish on a link that is slower than this.
     return {ErrorCode::kUnavailable, "the copy has received nothing for seconds"};
   }
