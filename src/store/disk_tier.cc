@@ -329,6 +329,7 @@ Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
       }
       location.block->objects.push_back(entry.object.id);
       location.offset += entry.object.size;
+      if (copies.size() % kRecoveryStepSize == 0) co_await Sleep(loop_, Duration::zero());
     }
   }
   co_return copies;

@@ -12,6 +12,8 @@
 
 namespace rostrum {
 
+inline constexpr size_t kRecoveryStepSize = 1024;  // Copies per step of the loop (I13).
+
 // Moves the bytes of copies between RAM and the spill files. Every read is verified (I6).
 class DiskTier {
  public:

@@ -45,6 +45,8 @@ Task<std::vector<std::shared_ptr<Copy>>> RecoverCopies(EventLoop& loop, CopyTabl
         copies.back()->is_recovered = true;
         table.Insert(copies.back());
         recovered_copies.push_back(copies.back());
+        if (recovered_copies.size() % kRecoveryStepSize == 0)
+          co_await Sleep(loop, Duration::zero());
       }
     }
   }

@@ -11,6 +11,11 @@
 #include "store/disk_monitor.h"
 
 namespace rostrum {
+namespace {
+
+constexpr size_t kStepSize = 4096;  // Copies per step of the loop (I13).
+
+}  // namespace
 
 ReplicaVerifier::ReplicaVerifier(EventLoop& loop, ClusterView& view, LeaderClient& leaders,
                                  Store& store, ReplicaClaims& claims, ReplicaOfferer& offerer,
@@ -140,26 +145,27 @@ Task<> ReplicaVerifier::RecoverCopies() {
   constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
   constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
   const TimePoint start_time = loop_.GetTime();
-  AdoptCopies(co_await store_.TakeRecoveredCopies());
+  co_await AdoptCopies(store_.TakeRecoveredCopies());
   has_recovered_ = true;
   recovery_finished_.NotifyAll();
   while (true) {
     const Duration delay =
         std::clamp((loop_.GetTime() - start_time) / 8, kMinRetryDelay, kMaxRetryDelay);
     co_await store_.GetDiskMonitor().WaitForChange(loop_.MakeDeadline(delay));
-    AdoptCopies(co_await store_.RecoverUnreadableFiles());
+    co_await AdoptCopies(store_.RecoverUnreadableFiles());
   }
 }
 
-void ReplicaVerifier::AdoptCopies(const std::vector<std::shared_ptr<Copy>>& copies) {
-  for (const std::shared_ptr<Copy>& copy : copies) {
+Task<> ReplicaVerifier::AdoptCopies(Task<std::vector<std::shared_ptr<Copy>>> recovery) {
+  const std::vector<std::shared_ptr<Copy>> copies = co_await recovery;
+  for (size_t count = 0; const std::shared_ptr<Copy>& copy : copies) {
+    if (++count % kStepSize == 0) co_await Sleep(loop_, Duration::zero());
     if (store_.FindCopy(copy->GetDescriptor().id) == copy) ResolveClaim(claims_.Add(copy));
   }
   if (!copies.empty()) Log(LogLevel::kInfo, "found {} copies on disk", copies.size());
 }
 
 Task<> ReplicaVerifier::WatchIncarnation() {
-  constexpr size_t kStepSize = 4096;
   for (Incarnation incarnation{};;) {
     while (view_.local_incarnation() == incarnation) co_await view_.WaitForChange();
     incarnation = view_.local_incarnation();
@@ -192,7 +198,6 @@ Task<> ReplicaVerifier::RenewStaleClaims() {
 // A get reads an unverified copy, but a step is complete only once its copies are verified. So the
 // newest version of every name, from which a restarted job continues, comes before any older one.
 Task<std::vector<ObjectId>> ReplicaVerifier::TakeStaleObjects() {
-  constexpr size_t kStepSize = 4096;
   std::vector<ObjectId> objects = std::exchange(stale_objects_, {});
   // A coordinator numbers its objects in order. Unlike a sort, a heap divides into short steps.
   std::priority_queue<ObjectId> heap;

@@ -38,7 +38,7 @@ class ReplicaVerifier {
   void DeleteBadCopy(const ObjectDescriptor& object, const Status& error);
   Task<> ReportBadReplica(ReportBadReplicaRequest request);
   Task<> RecoverCopies();
-  void AdoptCopies(const std::vector<std::shared_ptr<Copy>>& copies);
+  Task<> AdoptCopies(Task<std::vector<std::shared_ptr<Copy>>> recovery);
   Task<> WatchIncarnation();
   Task<> RenewStaleClaims();
   Task<std::vector<ObjectId>> TakeStaleObjects();
