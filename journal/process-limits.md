@@ -50,7 +50,9 @@ When the application exceeds the limit, the arena made the node the largest proc
 ## The log
 
 spdlog's asynchronous logger drops its oldest messages when the writer blocks. Its rotating sink had to go, since it writes to a null
-file after a failed reopen. Without an inode, the file is now truncated instead.
+file after a failed reopen. Without an inode, the file is now truncated instead. With the directory frozen for 60 s and a
+leader killed, the slowest hand-off fell from 59.8 s to 0.18 s. An idle node now has 12 threads instead of 5, and locking its code
+in memory adds shared pages to its resident set.
 
 `LoopStep` reads the coarse clock twice per callback, and `getrusage` once per tick. Wall time alone would report every descheduled
 thread on a busy host, so a step counts only if it used the CPU or slept voluntarily.

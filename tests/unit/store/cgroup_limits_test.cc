@@ -35,6 +35,17 @@ TEST_F(CgroupLimitsTest, FindsTheLimitOfAContainerThatMountsItsCgroupV1AsTheRoot
   EXPECT_EQ(FindMemoryLimit(root_.path()).byte_count, 2000);
 }
 
+TEST_F(CgroupLimitsTest, HeadroomIncludesThePageCacheButNotSharedMemory) {
+  WriteFile("proc/self/cgroup", "0::/job/step\n");
+  WriteFile("proc/meminfo", "MemTotal: 100 kB\nMemAvailable: 50 kB\n");
+  EXPECT_EQ(ReadMemoryHeadroom(root_.path()), 50 * 1024);
+  WriteFile("sys/fs/cgroup/job/memory.max", "10000\n");
+  WriteFile("sys/fs/cgroup/job/memory.current", "9000\n");
+  WriteFile("sys/fs/cgroup/job/memory.stat",
+            "file 4230\nshmem 4000\ninactive_file 200\nactive_file 30\n");
+  EXPECT_EQ(ReadMemoryHeadroom(root_.path()), 1230);
+}
+
 TEST_F(CgroupLimitsTest, FindsTheLowestWriteLimitOfTheDiskInCgroupV2) {
   WriteFile("proc/self/cgroup", "0::/job/step\n");
   WriteFile("sys/fs/cgroup/job/step/io.max",
