@@ -71,7 +71,9 @@ def test_nodes_that_cannot_start_threads_spill_vote_and_flush(create_cluster):
         wait_for_protection(cluster, [voter])
         for info in infos:
             check_payload(client, info)
-        for node in cluster.nodes:
+        for node, cgroup in zip(cluster.nodes, cgroups, strict=True):
+            if PRESET == "asan":  # LeakSanitizer starts a thread at exit.
+                (cgroup / "pids.max").write_text("max")
             if node is not voter:
                 node.terminate()
 
