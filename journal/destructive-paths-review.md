@@ -21,7 +21,7 @@ Paths are relative to `src/`. The numbers refer to the findings below.
 | Surplus replicas, fences and loss | `directory/state/{replica_policy,replica_tracker,claim_ledger}.cc`, `directory/{drop_sender,repair/loss_detector,cut/cut_table}.cc` | |
 | Retention, stream deletion and name reclamation | `directory/state/{shard_state,retention,stream_sweeper,name_reclamation}.cc`, `cluster/stream_changes.cc`, `node/admin/admin_streams.cc` | 15, 21 |
 | Rollbacks and `keep_steps` | `directory/runs/` | 22 |
-| Regeneration and the release of pins | `directory/lineage/state/lineage_machine.cc`, `directory/lineage/leader/{pin_resolver,regenerator,recipe_monitor}.cc` | 6, 17 |
+| Regeneration and the release of pins | `directory/lineage/state/lineage_machine.cc`, `directory/lineage/leader/{pin_resolver,regenerator,recipe_monitor}.cc` | 6, 17, 23 |
 | Truncation and erasure of logs and snapshots | `raft/{core,core_founding,log_file,snapshot_file,snapshot_manager,file_storage,file_reclaimer}.cc` | |
 | `recover` | `node/admin/admin_recovery.cc`, `cluster/recovery_changes.cc`, `directory/shard_opener.cc` | 6, 8, 15, 22 |
 | `down --discard` and a failed `up` | `launch/stop_space.cc`, `protocol/space_directory.cc`, `node/node_process.cc`, `cli/up_command.cc` | 1 |
@@ -64,6 +64,8 @@ Paths are relative to `src/`. The numbers refer to the findings below.
 | 12 | `down` while the directory lacks its settings or token, or is unmounted. | Exit 0, with all nodes running. | Exit 3. |
 | 13 | `node --stop` with a flush that fails. | Exit 0. | It requires the shutdown record. |
 | 14 | The space directory is removed, and the flush fails. | The node exited with 0. | It returns the flush's error. |
+| 20 | The header check after a flush finds damage, and the rewrite fails. | The node still recorded its flush. | It flushes again, and reports that result. The same fix was made independently. |
+| 23 | A regenerated version is lost again; its original holder returns with a failing but readable disk. | The offer was refused, which deletes the last copy. | The version takes it back. |
 
 For 2, rereading the manifest before each cleanup is not enough: a writer can still commit between another's
 read and its deletions. For 6, a stored recovery time would have converted only the older outputs, but needs
@@ -77,10 +79,9 @@ These follow from reading, and were not reproduced.
 | --- | --- | --- |
 | 15 | Every node crashes; the controller is recovered from a log that lacks an update which extended retention. | Healthy shards apply the old settings, and retire versions before the operator can check them. The recovery would have to merge the shards' settings. |
 | 16 | A bit flips in a checkpoint's pack. | Later checkpoints reuse it after checking only its size, and succeed. Only the restore fails. |
-| 17 | A regenerated version is lost again; its original holder returns with a failing disk. | `RestoreOriginalObject` accepts only an intact claim, so the offer is refused and the copy deleted. |
+| 17 | A regenerated version is lost again; its original holder returns, and cannot read its copy at that moment. | `RestoreOriginalObject` accepts only a readable copy, so the offer is refused and the copy deleted. |
 | 18 | At a start, both blocks of one object give read errors, and the older one is corrupt. | The scan keeps the older one. |
 | 19 | `mmap` fails in `AlignedMemory`, as under a strict overcommit limit. | The node aborts, as it does for any failed allocation. |
-| 20 | The header check after a SIGTERM's flush finds damage, and the rewrite fails. | The node still records its flush. |
 | 21 | A shard is away while a stream is deleted, 1,024 others are deleted, and the first is created again. | The shard keeps the old names. |
 | 22 | A shard is recovered from a log that is two rollbacks behind, and a holder of a rolled-back version returns. | The shard applies only the last rollback, so that version is readable again. |
 

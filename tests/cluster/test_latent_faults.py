@@ -129,6 +129,20 @@ def test_down_rewrites_damaged_spill_headers(start_cluster, size):
         check_payload(client, info)
 
 
+def test_flush_fails_if_a_damaged_spill_header_cannot_be_rewritten(faulty_cluster):
+    cluster, fault_file = faulty_cluster
+    node, *others = cluster.nodes
+    put_on_disk(node, count=1)
+    for other in others:
+        other.kill()  # Repair would replace the replica.
+    fault_file.write_text("full")
+    with list_spill_files(node)[0].open("r+b") as file:
+        file.write(bytes(32))
+    result = cluster.run_cli("node", "--stop", "--name", node.name, check=False)
+    assert node.wait_for_exit() != 0
+    assert "not confirmed as saved" in result.stderr
+
+
 def test_holders_that_boot_late_make_no_disk_copy_surplus(start_cluster):
     cluster = start_cluster(10, shards=1, failure_timeout="2s")
     first_holder = cluster.nodes[0]

@@ -130,7 +130,10 @@ bool LineageMachine::MustDeferOffer(const ReplicaOffer& offer, const ClusterMap&
 void LineageMachine::RestoreOriginalObject(const ReplicaOffer& offer) {
   const std::optional<VersionId> id = FindRegeneratedVersion(offer);
   if (!id || replicas_.GetHealth(*id) < Health::kUnavailable) return;
-  const ReplicaList replicas = replicas_.FilterClaims({offer.claim});
+  // A copy on a failing disk is still readable. The decision on the offer records its condition.
+  ReplicaClaim claim = offer.claim;
+  if (claim.condition == CopyCondition::kOnFailingDisk) claim.condition = CopyCondition::kIntact;
+  const ReplicaList replicas = replicas_.FilterClaims({claim});
   if (replicas.empty()) return;
   ObjectDescriptor object = catalog_.MakeRecord(*id).object;
   object.id = offer.object;
