@@ -72,8 +72,8 @@ of an empty stream took 12 to 22 ms.
 
 ## What failed
 
-- The first test of a lost step asked right after it froze the holder. It failed once, because the holder was not yet suspect and
-  "step 1" was the right answer. It now waits for the holder's death.
+- The first test of a lost step asked right after it froze the holder. It failed once, because the holder was not yet suspect. The first
+  remedy made the test wait for the death; [the search now probes the holders](run-corrections.md) instead.
 - The random fault test reported `find_complete_step`'s new `LostError` as an unjustified loss. The checker knew only the loss of
   a shard for that call; it now also accepts a step that is complete with a version that can be lost.
 - The random simulation passed 1,000 seeds at once, which proved little. Seven mutations of the rules were then each detected. Only the random test

@@ -16,7 +16,8 @@ using Duration = std::chrono::nanoseconds;
 // The directory numbers a name's versions 1, 2, 3, ... at commit.
 using Version = uint64_t;
 
-// A stream's runs are numbered 1, 2, 3, ... Versions that were put without a run form run 0.
+// A stream's runs are numbered 1, 2, 3, ..., and the numbers continue after its deletion. Versions
+// that were put without a run form run 0.
 using RunId = uint64_t;
 
 // One attempt of the stage that writes a stream.
@@ -31,6 +32,7 @@ struct RunStatus {
   std::optional<int64_t> step;  // As in Run.
   uint64_t name_count = 0;
   uint64_t rollback_count = 0;  // Of all runs. Their versions have retired.
+  RunId next_id = 1;            // Of the run that would replace this one.
 };
 
 enum class Durability : uint8_t {

@@ -15,7 +15,9 @@ std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards) {
     }
   }
 
-  RunHistory history{.record = newest.record, .rollbacks = newest.rollbacks};
+  RunHistory history{.record = newest.record,
+                     .rollbacks = newest.rollbacks,
+                     .complete_steps = newest.complete_steps};
   for (const StreamRuns::StartedRun& run : newest.runs) history.runs.push_back(run.definition);
   // Log times mean nothing in another space.
   history.record.rollback.log_times.clear();

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -75,7 +76,7 @@ struct ReportStepsRequest {
   std::string stream;
 };
 
-// The home shard sends the following two to every shard.
+// The home shard sends the following three to every shard.
 
 // For each step of the current run above its newest complete step, the number of names that have
 // committed it. Loss and retention never lower a count.
@@ -88,7 +89,8 @@ struct SyncRunRecordReply {
   PendingSteps pending_steps;             // The lowest kMaxStepCount above `start_after_step`.
   std::optional<RunRecord> newer_record;  // Set if the shard has a higher revision.
   bool has_versions = false;
-  bool is_derived = false;  // A version has had the sequence of an event.
+  bool is_derived = false;     // A version has had the sequence of an event.
+  RunId last_deleted_run = 0;  // The highest id that ended with a deletion of the stream.
 };
 
 // Returns once the shard has applied `record` or a newer one, and finished its rollback.
@@ -112,6 +114,7 @@ struct StepCount {
   uint64_t lost_count = 0;
   uint64_t unassessed_count = 0;
   uint64_t run_name_count = 0;  // The name_count of the step's run; 0 if the stream has had none.
+  std::set<NodeId> holders;  // Has one for each readable version, if the request `lists_holders`.
 
   uint64_t GetTotal() const {
     return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;
@@ -133,6 +136,18 @@ struct CountStepsRequest {
   uint32_t assessed_step_count = 0;  // Below this many steps, versions may be left unassessed.
   Epoch epoch{};                     // The shard first applies this map.
   std::vector<NodeId> suspects;      // Sorted. Their replicas do not make a version readable.
+  bool lists_holders = false;
+};
+
+// A linearizable read of the number of names that have put each of `steps`, whether or not the
+// version has retired.
+struct CountPublishersRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "CountPublishers"};
+  using Reply = std::map<int64_t, uint64_t>;
+
+  GroupId shard{};
+  std::string stream;
+  std::vector<int64_t> steps;
 };
 
 namespace session {

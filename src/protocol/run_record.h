@@ -58,6 +58,9 @@ struct RunRecord {
   std::vector<int64_t> completed_steps;
   bool is_final = false;  // The stream is closed, and no further step completes.
   RetentionFloor floor;
+  // While the first run is being decided, each revision lists further incomplete steps of run 0. A
+  // revision that has neither these nor a run revokes the earlier ones.
+  std::vector<int64_t> incomplete_steps;
 };
 
 // For each stream, the revision of the last rollback that a subscription has delivered or skipped.

@@ -19,6 +19,7 @@ struct RunHistory {
   PendingSteps pending_steps;
   std::set<int64_t> incomplete_steps;
   bool is_derived = false;
+  std::vector<int64_t> complete_steps;
 };
 
 // Idempotent. Fails with kUnavailable if the stream was deleted after `call_epoch`.

@@ -100,6 +100,22 @@ def test_the_standby_takes_over_and_a_superseded_supervisor_becomes_the_standby(
     assert stage.cluster.connect().stat("field/0").step == 3
 
 
+def test_a_deletion_ends_the_stage_and_the_next_one_continues_its_run_ids(stage):
+    supervisor = stage.start_supervisor()
+    is_running = stage.wait_for_run(1)
+    stage.cluster.connect().delete_stream("field")
+    assert supervisor.wait(60) == 14
+    wait_until(lambda: not is_running())
+    stage.processes.remove(supervisor)
+
+    stage.start_supervisor()
+    is_running = stage.wait_for_run(2)
+    stage.start_supervisor()
+    time.sleep(6)  # Longer than the standby waits for a heartbeat.
+    assert is_running()
+    assert stage.finish() == 2
+
+
 def test_a_superseded_supervisor_leaves_a_run_that_a_program_began(stage):
     supervisor = stage.start_supervisor()
     is_running = stage.wait_for_run(1)

@@ -47,8 +47,30 @@ def test_run_resumes_from_the_newest_complete_step(shared_cluster, stream):
     assert client.begin_run(stream, name_count=2) == rostrum.Run(4, 15)
     assert [client.get(f"{stream}/0", step=step).run for step in (10, 15)] == [1, 3]
     assert client.get_run(stream) == rostrum.RunStatus(4, 15, name_count=2, rollback_count=3)
+
+
+def test_job_of_a_deleted_stream_stays_fenced(shared_cluster, stream):
+    client = shared_cluster.connect()
+    put_step(client, stream, 1, run=client.begin_run(stream, 2).id)
+    for _ in range(2):
+        client.delete_stream(stream)
+        client.create_stream(stream)
+    assert client.begin_run(stream, 2) == rostrum.Run(2, None)
+    with pytest.raises(rostrum.FencedError):
+        put_step(client, stream, 2, run=1)
+    assert client.begin_run(f"{stream}_other", 2).id == 1
+
+
+def test_import_revives_no_run_of_the_deleted_stream(shared_cluster, stream, tmp_path):
+    client = shared_cluster.connect()
+    put_step(client, stream, 1, run=client.begin_run(stream, 2).id)
+    shared_cluster.run_cli("export", stream, tmp_path / "archive")
+    client.begin_run(stream, 2)
     client.delete_stream(stream)
-    assert client.begin_run(stream, name_count=2) == rostrum.Run(1, None)
+    shared_cluster.run_cli("import", tmp_path / "archive")
+    with pytest.raises(rostrum.FencedError):
+        put_step(client, stream, 2, run=1)
+    assert client.begin_run(stream, 2) == rostrum.Run(3, 1)
 
 
 def test_put_needs_the_current_run_and_a_higher_step(shared_cluster, stream):
@@ -151,14 +173,16 @@ def test_begin_run_refuses_a_first_start_after_complete_steps_retired(shared_clu
     assert client.begin_run(stream, 2) == rostrum.Run(2, None)
 
 
-def test_unreachable_holders_are_reported_as_a_loss_not_as_no_step(start_cluster):
+@pytest.mark.parametrize("is_declared_dead", [False, True])
+def test_unreachable_holders_are_reported_as_a_loss_not_as_no_step(start_cluster, is_declared_dead):
     cluster = start_cluster(5, failure_timeout="2s")
     client = cluster.connect("n0")
     client.create_stream("field", tolerated_failures=0)
     client.put("field/0", b"", step=1)
     (holder,) = cluster.get_holders(cluster.connect("n4").put("field/1", b"", step=1))
     holder.freeze()
-    holder.wait_for_state("dead")
+    if is_declared_dead:
+        holder.wait_for_state("dead")
     with pytest.raises(rostrum.LostError, match="step 1"):
         client.find_complete_step("field/*", 2)
     with pytest.raises(rostrum.LostError, match="step 1"):
@@ -325,6 +349,37 @@ def test_complete_steps_delivers_no_abandoned_or_incomplete_step(shared_cluster,
         assert consume_events(3) == [("data", 3), ("data", 3), ("incomplete", 4)]
         assert list(subscription) == []
     assert list(client.list(f"{stream}/*")) == []
+
+
+def list_complete_step_events(client, stream, count):
+    with client.subscribe(f"{stream}/*", complete_steps=True) as subscription:
+        events = poll_events(subscription, count)
+    return sorted((event.step, event.kind) for event in events if event.kind != "retired")
+
+
+def test_first_run_judges_each_earlier_step(shared_cluster, stream):
+    client = shared_cluster.connect()
+    put_step(client, stream, 1)
+    client.retire(f"{stream}/1", 1)  # Step 1 was complete nevertheless.
+    steps = range(2, 1100)  # More than one page.
+    for put in [client.put_async(f"{stream}/0", b"", step=step) for step in steps]:
+        put.result()
+    put_step(client, stream, 2000)
+    assert client.begin_run(stream, 2).step == 2000
+    expected = [(1, "data"), *[(step, "incomplete") for step in steps], *[(2000, "data")] * 2]
+    assert list_complete_step_events(client, stream, len(expected) + 1) == expected
+
+
+def test_late_put_of_a_surplus_name_is_complete_only_if_its_step_is(shared_cluster, stream):
+    client = shared_cluster.connect()
+    client.begin_run(stream, 2)
+    for step in (2, 4):
+        put_step(client, stream, step, run=1)
+        assert list_complete_step_events(client, stream, step)[-1] == (step, "data")
+    for step in (1, 2, 3):
+        put_step(client, stream, step, ranks=[2], run=1)
+    expected = [(1, "incomplete"), *[(2, "data")] * 3, (3, "incomplete"), *[(4, "data")] * 2]
+    assert list_complete_step_events(client, stream, 7) == expected
 
 
 def test_complete_steps_reports_a_stream_without_a_run(shared_cluster, stream):

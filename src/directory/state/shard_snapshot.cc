@@ -30,6 +30,7 @@ struct SnapshotHeader {
   std::optional<ClientHorizons::Table> client_horizons;
   ReclaimedNames::Header reclaimed_names;
   RecoveryTable::Header recovery;
+  RunTable::RunIdMap last_deleted_runs;
 };
 
 template <typename Row>
@@ -54,13 +55,13 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* checksum)
     : part_(Encode(std::tuple(
           SnapshotPartKind::kHeader, kFormatVersion,
-          SnapshotHeader{state.time_, state.map_, state.memory_budget_bytes_,
-                         state.phase_change_time_, state.puts_.header(), state.claims_.fences(),
-                         state.sweeper_.cursors(), state.lineage_.recipes(),
-                         state.catalog_.ListDeletions(), state.retention_.age_check_time(),
-                         state.runs_.streams(), state.catalog_.origins(),
-                         state.puts_.client_horizons().table(),
-                         state.catalog_.reclaimed_names().header(), state.recovery_.header()}))),
+          SnapshotHeader{
+              state.time_, state.map_, state.memory_budget_bytes_, state.phase_change_time_,
+              state.puts_.header(), state.claims_.fences(), state.sweeper_.cursors(),
+              state.lineage_.recipes(), state.catalog_.ListDeletions(),
+              state.retention_.age_check_time(), state.runs_.streams(), state.catalog_.origins(),
+              state.puts_.client_horizons().table(), state.catalog_.reclaimed_names().header(),
+              state.recovery_.header(), state.runs_.last_deleted_runs()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -175,7 +176,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.lineage_.recipes() = std::move(header.recipes);
   state.catalog_.RestoreDeletions(header.deletions);
   state.retention_.RestoreAgeCheckTime(header.age_check_time);
-  state.runs_.RestoreStreams(std::move(header.runs));
+  state.runs_.RestoreStreams(std::move(header.runs), std::move(header.last_deleted_runs));
   state.catalog_.RestoreOrigins(header.origins);
   state.catalog_.reclaimed_names().RestoreHeader(std::move(header.reclaimed_names));
   return decoder.Finish();

@@ -139,7 +139,7 @@ Status ShardState::CheckAdmission(const CommitRequest& request) const {
                      catalog_.names().GetRowCount() + catalog_.reclaimed_names().rows().size(),
                      catalog_.versions().GetRowCount(), memory_budget_bytes_);
   }
-  return {};
+  return runs_.CheckPendingStepLimit(request, memory_budget_bytes_);
 }
 
 // All undeclared streams count as one, since every name without '/' is a stream of its own.

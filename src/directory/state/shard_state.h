@@ -39,7 +39,9 @@ class ShardState {
   const LineageTable& lineage() const { return lineage_; }
   const StreamCounters& counters() const { return counters_; }
   const ReplicaTracker& replicas() const { return replicas_; }
-  uint64_t GetMemoryBytes() const { return catalog_.memory_bytes() + lineage_.memory_bytes(); }
+  uint64_t GetMemoryBytes() const {
+    return catalog_.memory_bytes() + lineage_.memory_bytes() + runs_.memory_bytes();
+  }
   const RunTable& runs() const { return runs_; }
   const Retention& retention() const { return retention_; }
   const RecoveryTable& recovery() const { return recovery_; }

@@ -45,10 +45,8 @@ class RunSupervisor {
     return call_.is_interrupted() ? Status(ErrorCode::kCancelled, "interrupted") : Status();
   }
 
-  Result<RunId> ReadCurrentRun(Duration timeout) {
-    const auto status = client_.GetRun(options_.stream, {timeout, call_.is_interrupted});
-    ROSTRUM_RETURN_IF_ERROR(status);
-    return status->id;
+  Result<RunStatus> ReadCurrentRun(Duration timeout) {
+    return client_.GetRun(options_.stream, {timeout, call_.is_interrupted});
   }
 
   Result<RunObservation> Observe() {
@@ -61,7 +59,7 @@ class RunSupervisor {
     TimePoint deadline = AddTimeout(Clock::now(), call_.timeout);
     for (;; std::this_thread::sleep_for(GetHeartbeatInterval(settings_))) {
       ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
-      const Result<RunId> run = ReadCurrentRun(settings_.failure_timeout / 2);
+      const Result<RunStatus> run = ReadCurrentRun(settings_.failure_timeout / 2);
       const Result<RunObservation> observation = run.ok() ? Observe() : run.status();
       if (!observation.ok()) {
         if (Clock::now() >= deadline) return observation.status();
@@ -69,7 +67,12 @@ class RunSupervisor {
         continue;
       }
       deadline = AddTimeout(Clock::now(), call_.timeout);
-      const bool is_new_run = std::exchange(run_, *run) != *run;
+      if (run->id == 0 && run_ != 0) {
+        return MakeError(ErrorCode::kFenced, "stream {:?} was deleted during run {}",
+                         options_.stream, run_);
+      }
+      const bool is_new_run = std::exchange(run_, run->id) != run->id;
+      next_run_ = run->next_id;
       const Standby::Action action = standby.Observe(run_, *observation, Clock::now());
       if (action == Standby::Action::kBeginRun) return std::optional<int>();
       if (action == Standby::Action::kExit) return observation->heartbeat->exit_code;
@@ -80,10 +83,11 @@ class RunSupervisor {
   // Fails with kFenced once another process has begun a run.
   Result<int> ExecuteRuns() {
     while (true) {
-      heartbeats_.SetHeartbeat(RunHeartbeat{run_ + 1});
+      heartbeats_.SetHeartbeat(RunHeartbeat{next_run_});
       const Result<Run> run = client_.BeginRun(options_.stream, options_.name_count, run_, call_);
       ROSTRUM_RETURN_IF_ERROR(run);
       run_ = run->id;
+      next_run_ = run_ + 1;
       ++attempt_count_;
       const Result<RunOutcome> outcome = ExecuteRun(*run);
       ROSTRUM_RETURN_IF_ERROR(outcome);
@@ -132,9 +136,9 @@ class RunSupervisor {
 
   // These two checks succeed while the space does not answer: that is no reason to end the stage.
   Status CheckRunIsCurrent(Duration timeout) {
-    const Result<RunId> run = ReadCurrentRun(timeout);
-    if (!run.ok() || *run == run_) return {};
-    Report(fmt::format("is superseded by run {}", *run));
+    const Result<RunStatus> run = ReadCurrentRun(timeout);
+    if (!run.ok() || run->id == run_) return {};
+    if (run->id != 0) Report(fmt::format("is superseded by run {}", run->id));
     return {ErrorCode::kFenced, "the run is superseded"};
   }
 
@@ -170,6 +174,7 @@ class RunSupervisor {
   AdminSession admin_ = MakeSupervisionSession(space_);
   HeartbeatSender heartbeats_{space_, options_.stream};
   RunId run_ = 0;  // The newest that this process knows.
+  RunId next_run_ = 1;
   uint32_t attempt_count_ = 0;
 };
 

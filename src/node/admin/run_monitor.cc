@@ -52,7 +52,7 @@ Result<RunObservation> RunMonitor::HandleObserve(const ForwardedRequest& forward
 void RunMonitor::RecordHeartbeat(const std::string& stream, const RunHeartbeat& heartbeat) {
   const TimePoint now = context_.loop.GetTime();
   ReceivedHeartbeat& latest = heartbeats_[stream];
-  // A superseded process must not hide a live one. Run ids restart if the stream is deleted.
+  // A superseded process must not hide a live one.
   const bool is_active =
       !latest.heartbeat.exit_code && now - latest.time < context_.view.settings().failure_timeout;
   if (heartbeat.run >= latest.heartbeat.run || !is_active) latest = {heartbeat, now};

@@ -18,6 +18,13 @@ class ShardRunsTest : public testing::Test, protected ShardStateDriver {
     request.metadata = {.step = step, .run = run};
     return Apply(request).code();
   }
+  void RestoreSnapshot(ShardState& restored) {
+    ShardSnapshotSource source(state);
+    while (const std::optional<Bytes> part = source.ReadNextPart()) {
+      ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored).ok());
+    }
+    EXPECT_EQ(restored.GetMemoryBytes(), state.GetMemoryBytes());
+  }
 
   const RunDefinition first_run_{.id = 1, .revision = 1, .name_count = 2};
 };
@@ -57,15 +64,66 @@ TEST_F(ShardRunsTest, SnapshotKeepsRunsCountsAndLastSteps) {
   PutInRun("s/b", 1, 1);
   RetireVersion("s/a", 1);
   ShardState restored;
-  ShardSnapshotSource source(state);
-  while (const std::optional<Bytes> part = source.ReadNextPart()) {
-    ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored).ok());
-  }
+  RestoreSnapshot(restored);
   EXPECT_THAT(restored.runs().GetStream("s").pending_steps, ElementsAre(Pair(1, 2)));
   EXPECT_EQ(restored.catalog().steps().GetSteps("s").at(1).size(), 1);
   EXPECT_EQ(ShardReader(restored).Read(LookupRequest{.name = "s/b"})->metadata.run, 1);
   EXPECT_EQ(PutInRun("s/a", 1, 1), ErrorCode::kAlreadyExists);
   EXPECT_EQ(restored.ApplyEntry(log.back()), replies.back());
+}
+
+TEST_F(ShardRunsTest, SnapshotKeepsTheLastRunOfADeletedStream) {
+  ApplyRecord({.revision = 1, .run = first_run_});
+  DeleteStream("s");
+  ShardState restored;
+  RestoreSnapshot(restored);
+  EXPECT_EQ(restored.runs().GetLastDeletedRun("s"), 1);
+}
+
+TEST_F(ShardRunsTest, StepsThatNeverCompleteTakeABoundedShareOfTheBudget) {
+  memory_budget_bytes = kMiB;
+  DeclareStream("s", {.keep_last = 1});
+  ApplyRecord({.revision = 1, .run = first_run_});
+  const uint64_t initial_bytes = state.GetMemoryBytes();
+  for (int64_t step = 1; step <= 1025; ++step) ASSERT_EQ(PutInRun("s/a", step, 1), ErrorCode::kOk);
+  EXPECT_GE(state.GetMemoryBytes(), initial_bytes + kMiB / 16);
+  EXPECT_EQ(PutInRun("s/a", 1026, 1), ErrorCode::kBackpressure);
+  EXPECT_EQ(PutInRun("other/a", 1, 0), ErrorCode::kOk);
+
+  EXPECT_EQ(PutInRun("s/b", 1025, 1), ErrorCode::kOk);
+  ApplyRecord(
+      {.revision = 2, .run = first_run_, .newest_complete_step = 1025, .completed_steps = {1025}});
+  EXPECT_LT(state.GetMemoryBytes(), initial_bytes + 4 * kKiB);
+  EXPECT_EQ(PutInRun("s/a", 1026, 1), ErrorCode::kOk);
+}
+
+TEST_F(ShardRunsTest, OneRetainedIncompleteStepDoesNotKeepTheRetiredOnes) {
+  DeclareStream("s", {.keep_last = 1});
+  ApplyRecord(
+      {.revision = 1, .run = first_run_, .newest_complete_step = 100, .completed_steps = {100}});
+  PutInRun("s/a", 1, 1);
+  for (int64_t step = 2; step < 100; ++step) PutInRun("s/b", step, 1);
+  EXPECT_LE(state.runs().GetStream("s").incomplete_steps.size(), 6);
+  EXPECT_EQ(state.runs().GetCompleteness("s", 1), StepCompleteness::kIncomplete);
+  EXPECT_EQ(state.runs().GetCompleteness("s", 99), StepCompleteness::kIncomplete);
+}
+
+TEST_F(ShardRunsTest, PutThatIsTooLateToJudgeIsRefused) {
+  RunRecord record{.revision = 1, .run = first_run_, .newest_complete_step = 1025};
+  for (int64_t step = 1; step <= 1025; ++step) record.completed_steps.push_back(step);
+  ApplyRecord(record);
+  EXPECT_EQ(PutInRun("s/c", 1, 1), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(PutInRun("s/c", 2, 1), ErrorCode::kOk);
+  EXPECT_EQ(state.runs().GetCompleteness("s", 2), StepCompleteness::kComplete);
+}
+
+TEST_F(ShardRunsTest, RepeatedFenceRevokesTheIncompleteStepsOfAnInterruptedFirstRun) {
+  PutVersion("s/a", 1);
+  PutVersion("s/a", 2);
+  ApplyRecord({.revision = 1, .is_fenced = true, .incomplete_steps = {2, 1}});
+  ApplyRecord({.revision = 2, .is_fenced = true});
+  ApplyRecord({.revision = 3, .is_fenced = true, .incomplete_steps = {1}});
+  EXPECT_THAT(state.runs().GetStream("s").incomplete_steps, ElementsAre(1));
 }
 
 TEST_F(ShardRunsTest, LargeStepIsAssessedInSlicesAndLowerStepsAreOnlyCounted) {

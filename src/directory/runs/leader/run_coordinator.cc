@@ -67,6 +67,14 @@ bool Includes(const Rollback& earlier, const Rollback& rollback) {
 
 }  // namespace
 
+// The job of a deleted stream may still be running, so its id is never used again.
+RunId RunCoordinator::Transaction::GetNextRunId() const {
+  RunId last_id = record.run.id;
+  for (const SyncRunRecordReply& reply : replies)
+    last_id = std::max(last_id, reply.last_deleted_run);
+  return last_id + 1;
+}
+
 RunCoordinator::RunCoordinator(const LeaderContext& context, LeaderClient& leaders,
                                StepSearch& search)
     : context_(context),
@@ -150,7 +158,8 @@ Task<Result<RunState>> RunCoordinator::GetRun(GetRunRequest request) {
 Task<Result<RunState>> RunCoordinator::DescribeRun(Transaction& transaction,
                                                    GetRunRequest /*request*/) {
   const RunDefinition& run = transaction.record.run;
-  co_return RunState{{run.id, run.resume_step, run.name_count, transaction.record.rollback_count},
+  co_return RunState{{run.id, run.resume_step, run.name_count, transaction.record.rollback_count,
+                      transaction.GetNextRunId()},
                      transaction.epoch};
 }
 
@@ -188,8 +197,13 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
     co_return refusal;
   }
 
+  if (current.run.id == 0) {
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        co_await CommitIncompleteSteps(transaction, request.name_count, found->step));
+  }
   const Revision revision = current.revision + 1;
-  record.run = {current.run.id + 1, revision, request.token, request.name_count, found->step};
+  record.run = {transaction.GetNextRunId(), revision, request.token, request.name_count,
+                found->step};
   if (current.run.id != 0 || has_versions) {
     ++record.rollback_count;
     record.rollback = {revision, MakeStreamPatterns(request.stream), found->step};
@@ -212,13 +226,29 @@ Task<Status> RunCoordinator::FenceRun(Transaction& transaction) {
   while (true) {
     Result<std::vector<int64_t>> steps = co_await CollectCompleteSteps(transaction);
     ROSTRUM_CO_RETURN_IF_ERROR(steps);
-    if (transaction.record.is_fenced && steps->empty()) co_return Status();
+    if (transaction.record.is_fenced && transaction.record.incomplete_steps.empty() &&
+        steps->empty())
+      co_return Status();
     RunRecord record = transaction.record;
     record.is_fenced = true;
     record.floor = {};
+    record.incomplete_steps.clear();  // An interrupted call may have had another name_count.
     AddCompleteSteps(std::move(*steps), record);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   }
+}
+
+Task<Status> RunCoordinator::CommitIncompleteSteps(Transaction& transaction, uint64_t name_count,
+                                                   std::optional<int64_t> resume_step) {
+  for (std::optional<int64_t> max_step = resume_step; max_step;) {
+    auto steps = co_await search_.FindIncompleteSteps(transaction.stream, name_count, max_step);
+    ROSTRUM_CO_RETURN_IF_ERROR(steps);
+    if (steps->empty()) continue;
+    RunRecord record = transaction.record;
+    record.incomplete_steps = std::move(*steps);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
+  }
+  co_return Status();
 }
 
 Task<Result<EmptyReply>> RunCoordinator::RollBack(RollBackRequest request) {

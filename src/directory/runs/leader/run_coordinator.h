@@ -31,6 +31,8 @@ class RunCoordinator {
     StreamEntry settings;  // At `epoch`.
     RunRecord record;      // Every shard has applied it.
     std::vector<SyncRunRecordReply> replies;
+
+    RunId GetNextRunId() const;
   };
 
   // Calls `operation(transaction, request)` once the stream's earlier transactions have ended.
@@ -47,6 +49,9 @@ class RunCoordinator {
   Task<Result<RunState>> DescribeRun(Transaction& transaction, GetRunRequest request);
   Task<Result<std::optional<Run>>> DecideRun(Transaction& transaction, BeginRunRequest request);
   Task<Status> FenceRun(Transaction& transaction);
+  // Tells every shard which steps of run 0, up to `resume_step`, are incomplete.
+  Task<Status> CommitIncompleteSteps(Transaction& transaction, uint64_t name_count,
+                                     std::optional<int64_t> resume_step);
   Task<Result<EmptyReply>> DecideRollback(Transaction& transaction, RollBackRequest request);
 
   // Returns the lowest pending steps that have reached the run's name_count.

@@ -11,6 +11,24 @@ namespace {
 
 constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
 
+// Returns the `start_after` of the next slice, which is empty after the last one.
+std::string CountPublishersInSlice(const ShardState& state, const std::string& pattern,
+                                   const std::string& start_after,
+                                   const std::vector<int64_t>& steps,
+                                   CountPublishersRequest::Reply& counts) {
+  std::string last_name;
+  size_t visit_count = 0;
+  state.catalog().VisitNames(pattern, start_after, [&](NameId name) {
+    for (const int64_t step : steps) {
+      if (state.runs().HasPublished(name, step)) ++counts[step];
+    }
+    visit_count += 1 + steps.size();
+    if (visit_count >= StepCounter::kSliceSize) last_name = state.catalog().GetName(name).name();
+    return last_name.empty();
+  });
+  return last_name;
+}
+
 }  // namespace
 
 RunParticipant::RunParticipant(const LeaderContext& context, LeaderClient& leaders)
@@ -40,7 +58,8 @@ Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest
   SyncRunRecordReply reply{
       .log_time = context_.state().time(),
       .has_versions = context_.state().catalog().CountVersions(request.stream) > 0,
-      .is_derived = runs.is_derived};
+      .is_derived = runs.is_derived,
+      .last_deleted_run = table.GetLastDeletedRun(request.stream)};
   if (runs.record.revision > request.record.revision) reply.newer_record = runs.record;
   for (auto entry = runs.pending_steps.upper_bound(request.start_after_step);
        entry != runs.pending_steps.end() &&
@@ -72,6 +91,21 @@ Task<Result<StepCounts>> RunParticipant::CountSteps(CountStepsRequest request) {
   StepCounter counter(context_.state(), std::move(request));
   while (counter.CountNextSlice()) co_await Sleep(context_.loop(), Duration::zero());
   co_return counter.counts();
+}
+
+Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
+    CountPublishersRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
+  CountPublishersRequest::Reply counts;
+  const std::vector<std::string> patterns = MakeStreamPatterns(request.stream);
+  for (const std::string& pattern : patterns) {
+    std::string cursor;
+    do {
+      cursor = CountPublishersInSlice(context_.state(), pattern, cursor, request.steps, counts);
+      co_await Sleep(context_.loop(), Duration::zero());
+    } while (!cursor.empty());
+  }
+  co_return counts;
 }
 
 void RunParticipant::ScheduleReport(std::string_view stream) {

@@ -19,6 +19,7 @@ class RunParticipant {
 
   Task<Result<SyncRunRecordReply>> SyncRecord(SyncRunRecordRequest request);
   Task<Result<StepCounts>> CountSteps(CountStepsRequest request);
+  Task<Result<CountPublishersRequest::Reply>> CountPublishers(CountPublishersRequest request);
   void ScheduleReport(std::string_view stream);
 
  private:

@@ -27,6 +27,9 @@ class RunService {
   }
   auto Serve(SyncRunRecordRequest request) { return participant_.SyncRecord(std::move(request)); }
   auto Serve(CountStepsRequest request) { return participant_.CountSteps(std::move(request)); }
+  auto Serve(CountPublishersRequest request) {
+    return participant_.CountPublishers(std::move(request));
+  }
   Task<Result<EmptyReply>> Serve(ReportStepsRequest request);
 
   void OnCommandApplied(const ShardCommand& command);

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "cluster/broadcaster.h"
+#include "cluster/membership_messages.h"
 
 namespace rostrum {
 namespace {
@@ -20,6 +22,7 @@ void AddCount(const StepCount& count, StepCount& total) {
   total.lost_count += count.lost_count;
   total.unassessed_count += count.unassessed_count;
   total.run_name_count = std::max(total.run_name_count, count.run_name_count);
+  total.holders.insert(count.holders.begin(), count.holders.end());
 }
 
 }  // namespace
@@ -73,12 +76,36 @@ Task<Result<StepSearch::Floor>> StepSearch::FindFloor(std::string stream,
   co_return Floor{outcome->step, outcome->skipped_step.has_value()};
 }
 
+Task<Result<std::vector<int64_t>>> StepSearch::FindIncompleteSteps(
+    std::string stream, uint64_t name_count, std::optional<int64_t>& max_step) {
+  const CountStepsRequest live_request{
+      .patterns = MakeStreamPatterns(stream), .max_step = max_step.value(), .limit = kMaxPageSize};
+  const Result<StepCounts> live_counts = co_await CountSteps(live_request, max_step);
+  ROSTRUM_CO_RETURN_IF_ERROR(live_counts);
+  CountPublishersRequest request{.stream = stream};
+  for (const auto& [step, count] : *live_counts) {
+    if (count.GetTotal() < name_count) request.steps.push_back(step);
+  }
+  if (request.steps.empty()) co_return request.steps;
+
+  // The other versions of such a step may have been consumed.
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  const auto replies = co_await leaders_.CallAllShards(request, deadline);
+  CountPublishersRequest::Reply totals;
+  for (const auto& reply : replies) {
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    for (const auto& [step, count] : *reply) totals[step] += count;
+  }
+  std::erase_if(request.steps, [&](int64_t step) { return totals[step] >= name_count; });
+  co_return request.steps;
+}
+
 Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& query) {
-  Result<Outcome> outcome = co_await SearchSteps(query);
+  Result<Outcome> outcome = co_await SearchVerifiedSteps(query);
   // A candidate usually retires because a higher step has completed, which the search had passed.
   for (int count = 1; count < kMaxSearchCount && outcome.ok() && outcome->has_raced_retention;
        ++count) {
-    outcome = co_await SearchSteps(query);
+    outcome = co_await SearchVerifiedSteps(query);
   }
   ROSTRUM_CO_RETURN_IF_ERROR(outcome);
   if (!outcome->is_decided) {
@@ -91,8 +118,41 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
   co_return ResumeStep{outcome->step, outcome->skipped_step};
 }
 
+Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
+  while (true) {
+    Result<Outcome> outcome = co_await SearchSteps(query);
+    if (!outcome.ok() || !outcome->is_decided || outcome->holders.empty()) co_return outcome;
+    std::set<NodeId> nodes = co_await FindUnresponsiveNodes(outcome->holders);
+    if (nodes.empty()) co_return outcome;
+    query.unresponsive_nodes.merge(nodes);
+  }
+}
+
+Task<std::set<NodeId>> StepSearch::FindUnresponsiveNodes(const std::set<NodeId>& nodes) {
+  std::vector<BroadcastTarget> targets;
+  targets.reserve(nodes.size());
+  for (const NodeId node : nodes)
+    targets.push_back({.node = node, .payload = Encode(ProbeRequest{})});
+  const BroadcastOptions options{.timeout = context_.GetFailureTimeout() / 4,
+                                 .skips_suspects = true};
+  const auto replies =
+      co_await Broadcast<ProbeRequest>(context_.rpc(), std::move(targets), options);
+  std::set<NodeId> unresponsive_nodes;
+  for (size_t index = 0; const NodeId node : nodes) {
+    const Result<ProcessId>& process = replies[index++];
+    const NodeEntry* entry = context_.view().map().FindNode(node);
+    // A restarted process does not have the replicas of its predecessor's RAM.
+    if (!process.ok() || entry == nullptr || entry->process != *process)
+      unresponsive_nodes.insert(node);
+  }
+  co_return unresponsive_nodes;
+}
+
 Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
-  CountStepsRequest request{.patterns = query.patterns, .limit = kMinPageSize};
+  CountStepsRequest request{.patterns = query.patterns,
+                            .limit = kMinPageSize,
+                            .lists_holders = !query.requires_readable_step};
+  request.suspects.assign(query.unresponsive_nodes.begin(), query.unresponsive_nodes.end());
   Outcome outcome;
   uint64_t remaining_count = query.step_count;
   std::optional<int64_t> candidate;  // It had enough versions, which were not assessed.
@@ -120,6 +180,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
         outcome.skipped_step = outcome.skipped_step.value_or(step);
       } else if (--remaining_count == 0) {
         outcome.step = step;
+        outcome.holders = total.holders;
         outcome.is_decided = total.readable_count + total.regenerable_count >= name_count;
         co_return outcome;
       }
@@ -129,11 +190,13 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
   co_return outcome;
 }
 
-Task<Result<StepCounts>> StepSearch::CountSteps(CountStepsRequest& request,
+Task<Result<StepCounts>> StepSearch::CountSteps(CountStepsRequest request,
                                                 std::optional<int64_t>& next_max_step) {
   const ClusterSnapshot& snapshot = context_.view().snapshot();
   request.epoch = std::max(snapshot.map->epoch, context_.state().map().epoch);
-  request.suspects.assign(snapshot.suspects.begin(), snapshot.suspects.end());
+  request.suspects.insert(request.suspects.end(), snapshot.suspects.begin(),
+                          snapshot.suspects.end());
+  std::ranges::sort(request.suspects);
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
   const auto pages = co_await leaders_.CallAllShards(request, deadline);
 

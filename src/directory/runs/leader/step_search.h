@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -38,6 +39,11 @@ class StepSearch {
   // Returns the `keep_steps`th readable step from `newest_complete_step` downwards.
   Task<Result<Floor>> FindFloor(std::string stream, int64_t newest_complete_step,
                                 uint64_t keep_steps);
+  // Examines one page of the live steps from `max_step` downwards, and returns those that fewer
+  // than `name_count` names have put. Sets `max_step` to the start of the next page, if there is
+  // one.
+  Task<Result<std::vector<int64_t>>> FindIncompleteSteps(std::string stream, uint64_t name_count,
+                                                         std::optional<int64_t>& max_step);
 
  private:
   struct Query {
@@ -47,6 +53,7 @@ class StepSearch {
     int64_t max_step = kMaxStep;
     uint64_t step_count = 1;              // The search ends at this many usable steps.
     bool requires_readable_step = false;  // If false, a step that may become readable is usable.
+    std::set<NodeId> unresponsive_nodes;  // They count as suspects.
   };
 
   struct Outcome {
@@ -54,6 +61,7 @@ class StepSearch {
     bool is_decided = true;
     std::optional<int64_t> skipped_step;  // The newest that has enough versions, but is unusable.
     bool has_raced_retention = false;     // A candidate retired between two requests.
+    std::set<NodeId> holders;             // The nodes that make `step` readable.
   };
 
   using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.
@@ -61,10 +69,13 @@ class StepSearch {
 
   Task<> RunSharedSearches(SearchKey key);
   Task<Result<ResumeStep>> FindUsableStep(const Query& query);
+  // Returns a step only if its holders answer now. A failed node is not suspect at once.
+  Task<Result<Outcome>> SearchVerifiedSteps(Query query);
+  Task<std::set<NodeId>> FindUnresponsiveNodes(const std::set<NodeId>& nodes);
   Task<Result<Outcome>> SearchSteps(const Query& query);
   // Sums the replies, and omits the steps that some shard has not reached. Sets `next_max_step` if
   // there may be lower steps.
-  Task<Result<StepCounts>> CountSteps(CountStepsRequest& request,
+  Task<Result<StepCounts>> CountSteps(CountStepsRequest request,
                                       std::optional<int64_t>& next_max_step);
 
   const LeaderContext& context_;

@@ -18,8 +18,8 @@ std::vector<std::string> ListRunProblems(const ShardState& state, Duration now) 
     const RunDefinition& run = runs.record.run;
     if (runs.record.is_fenced && now - runs.record_time > kMaxExpectedFenceTime) {
       problems.push_back(
-          fmt::format("stream {:?} refuses puts: begin_run has ended run {}, but has failed or "
-                      "still waits for a readable step; repeat it",
+          fmt::format("stream {:?} refuses puts: run {} has ended, and no begin_run has "
+                      "succeeded since; one may be waiting for a readable step",
                       stream, run.id));
     } else if (runs.pending_steps.size() > kMaxExpectedPendingStepCount && !runs.record.is_final) {
       problems.push_back(

@@ -2,12 +2,31 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "base/errors.h"
 #include "protocol/names.h"
 
 namespace rostrum {
 namespace {
+
+constexpr uint64_t kTreeNodeBytes = 64;
+constexpr uint64_t kPendingStepBudgetDivisor = 16;
+
+uint64_t EstimateEntryMemory(std::string_view stream) {
+  return kTreeNodeBytes + sizeof(std::string) + stream.size();
+}
+
+uint64_t EstimateMemory(const RunTable::StreamMap::value_type& entry) {
+  const auto& [stream, runs] = entry;
+  const uint64_t rollback_bytes = sizeof(Rollback) + 2 * EstimateEntryMemory(stream) +
+                                  runs.record.rollback.log_times.size() * sizeof(Duration);
+  return EstimateEntryMemory(stream) + sizeof(StreamRuns) +
+         runs.runs.size() * sizeof(StreamRuns::StartedRun) +
+         runs.rollbacks.size() * rollback_bytes +
+         (runs.pending_steps.size() + runs.incomplete_steps.size()) * kTreeNodeBytes +
+         runs.complete_steps.size() * sizeof(int64_t);
+}
 
 bool IsDerived(const CommitRequest& request) { return request.sequence_source.id != 0; }
 
@@ -46,7 +65,50 @@ void AppendRollback(const std::string& stream, const Rollback& rollback,
   rollbacks.erase(rollbacks.begin());
 }
 
+// Successive records repeat `steps` until further ones complete.
+void AppendCompleteSteps(const std::vector<int64_t>& steps, std::vector<int64_t>& history) {
+  const int64_t last_step = history.empty() ? kMinStep : history.back();
+  history.insert(history.end(), std::ranges::upper_bound(steps, last_step), steps.end());
+  if (history.size() > RunTable::kMaxCompleteStepCount)
+    history.erase(history.begin(), history.end() - RunTable::kMaxCompleteStepCount);
+}
+
 }  // namespace
+
+template <typename Function>
+void RunTable::UpdateStream(std::string_view stream, Function update) {
+  auto entry = streams_.find(stream);
+  if (entry == streams_.end()) {
+    entry = streams_.emplace(stream, StreamRuns()).first;
+  } else {
+    memory_bytes_ -= EstimateMemory(*entry);
+  }
+  update(entry->second);
+  memory_bytes_ += EstimateMemory(*entry);
+}
+
+void RunTable::DeleteStream(const std::string& stream) {
+  const auto entry = streams_.find(stream);
+  if (entry == streams_.end()) return;
+  const RunId run = entry->second.record.run.id;
+  if (run > GetLastDeletedRun(stream) && last_deleted_runs_.insert_or_assign(stream, run).second)
+    memory_bytes_ += EstimateEntryMemory(stream);
+  memory_bytes_ -= EstimateMemory(*entry);
+  streams_.erase(entry);
+}
+
+void RunTable::RestoreStreams(StreamMap streams, RunIdMap last_deleted_runs) {
+  streams_ = std::move(streams);
+  last_deleted_runs_ = std::move(last_deleted_runs);
+  memory_bytes_ = 0;
+  for (const auto& entry : streams_) memory_bytes_ += EstimateMemory(entry);
+  for (const auto& [stream, run] : last_deleted_runs_) memory_bytes_ += EstimateEntryMemory(stream);
+}
+
+RunId RunTable::GetLastDeletedRun(std::string_view stream) const {
+  const auto entry = last_deleted_runs_.find(stream);
+  return entry == last_deleted_runs_.end() ? 0 : entry->second;
+}
 
 const StreamRuns& RunTable::GetStream(std::string_view name) const {
   static const StreamRuns kNoRuns;
@@ -67,7 +129,7 @@ Result<EmptyReply> RunTable::Apply(const DecideRunRecordCommand& command) {
                      "the run record of stream {:?} has changed from revision {} to {}",
                      command.stream, command.previous_revision, revision);
   }
-  streams_[command.stream].decided_record = command.record;
+  UpdateStream(command.stream, [&](StreamRuns& runs) { runs.decided_record = command.record; });
   return EmptyReply{};
 }
 
@@ -76,47 +138,69 @@ Result<EmptyReply> RunTable::Apply(const ApplyRunRecordCommand& command) {
   const RunRecord& record = command.record;
   // A delayed record would undo a fence, or restore a floor above the resume step.
   if (record.revision <= GetStream(command.stream).record.revision) return EmptyReply{};
+  UpdateStream(command.stream,
+               [&](StreamRuns& runs) { AdoptRecord(command.stream, record, runs); });
+  return EmptyReply{};
+}
 
-  StreamRuns& runs = streams_[command.stream];
+void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
+                           StreamRuns& runs) const {
   if (record.rollback.revision > runs.record.revision) {
-    AppendRollback(command.stream, record.rollback, runs.rollbacks);
+    AppendRollback(stream, record.rollback, runs.rollbacks);
   }
   if (record.run.revision > runs.record.revision) {
     runs.runs.push_back({record.run, time_});
     runs.pending_steps.clear();
+    runs.complete_steps.clear();
     std::set<int64_t>& steps = runs.incomplete_steps;
     steps.erase(steps.lower_bound(record.run.resume_step.value_or(kMinStep)), steps.end());
   }
+  if (record.run.id == 0 && record.incomplete_steps.empty()) runs.incomplete_steps.clear();
+  for (const int64_t step : record.incomplete_steps) {
+    if (HasLiveVersion(stream, step)) runs.incomplete_steps.insert(step);
+  }
+  AppendCompleteSteps(record.completed_steps, runs.complete_steps);
   runs.record = record;
   runs.record_time = time_;
-  DecidePendingSteps(command.stream, runs);
-  return EmptyReply{};
+  DecidePendingSteps(stream, runs);
 }
 
 Result<EmptyReply> RunTable::Apply(const RestoreRunsRequest& request) {
   ROSTRUM_RETURN_IF_ERROR(CheckNotDeleted(request.stream, request.call_epoch));
-  StreamRuns& runs = streams_[request.stream];
+  UpdateStream(request.stream, [&](StreamRuns& runs) { RestoreRuns(request, runs); });
+  return EmptyReply{};
+}
+
+void RunTable::RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) const {
   for (const RunDefinition& run : request.started_runs) {
     if (runs.runs.empty() || run.id > runs.runs.back().definition.id)
       runs.runs.push_back({run, time_});
   }
   const std::optional<RunHistory>& history = request.history;
   runs.is_derived |= history && history->is_derived;
-  if (!history || history->record.revision <= runs.record.revision) return EmptyReply{};
+  if (!history || history->record.revision <= runs.record.revision) return;
   runs.record = history->record;
+  // The job that had this id before the deletion may still be running.
+  if (runs.record.run.id != 0 && runs.record.run.id <= GetLastDeletedRun(request.stream)) {
+    runs.record.is_fenced = true;
+    runs.record.floor = {};
+  }
   runs.record_time = time_;
-  if (map_.GetShard(request.stream) == request.shard) runs.decided_record = history->record;
+  if (map_.GetShard(request.stream) == request.shard) runs.decided_record = runs.record;
   runs.rollbacks = history->rollbacks;
   runs.pending_steps = history->pending_steps;
   runs.incomplete_steps = history->incomplete_steps;
-  return EmptyReply{};
+  runs.complete_steps = history->complete_steps;
 }
 
 bool RunTable::HasLiveVersion(const std::string& stream, int64_t step) const {
   if (catalog_.steps().GetSteps(stream).contains(step)) return true;
   const std::optional<NameId> name = catalog_.FindName(stream);
-  if (!name) return false;
-  const std::span<const VersionId> ids = catalog_.GetVersionsByStep(*name, step);
+  return name && HasLiveVersion(*name, step);
+}
+
+bool RunTable::HasLiveVersion(NameId name, int64_t step) const {
+  const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, step);
   return !ids.empty() && catalog_.GetVersion(ids.back()).step == step;
 }
 
@@ -130,9 +214,14 @@ void RunTable::DecidePendingSteps(const std::string& stream, StreamRuns& runs) c
       incomplete.insert(incomplete.end(), step);
     }
   }
-  while (!incomplete.empty() && !HasLiveVersion(stream, *incomplete.begin())) {
-    incomplete.erase(incomplete.begin());
-  }
+  PruneIncompleteSteps(stream, incomplete);
+}
+
+// Steps mostly retire in order. The full pass runs only when it erases at least half of them.
+void RunTable::PruneIncompleteSteps(const std::string& stream, std::set<int64_t>& steps) const {
+  const auto has_retired = [&](int64_t step) { return !HasLiveVersion(stream, step); };
+  while (!steps.empty() && has_retired(*steps.begin())) steps.erase(steps.begin());
+  if (steps.size() > 2 * catalog_.CountVersions(stream)) std::erase_if(steps, has_retired);
 }
 
 Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId> name_id) const {
@@ -156,6 +245,13 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
     ROSTRUM_RETURN_IF_ERROR(
         CheckStepExceeds(name, *metadata.step, *run.resume_step, "the resume step of", run.id));
   }
+  const std::vector<int64_t>& complete_steps = GetStream(name).complete_steps;
+  if (complete_steps.size() == kMaxCompleteStepCount && metadata.step < complete_steps.front()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "step {} of name {:?} is below the last {} complete steps of run {}; "
+                     "name_count={} omits some of its names",
+                     *metadata.step, name, kMaxCompleteStepCount, run.id, run.name_count);
+  }
   if (!name_id) return {};
   const NameRow& row = catalog_.GetName(*name_id);
   if (row.details->record_revision < run.revision || row.steps.GetRunCount() == 0) return {};
@@ -163,27 +259,48 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
                           "its last step in", run.id);
 }
 
+// A put below the highest pending step is exempt, because it may complete a step.
+Status RunTable::CheckPendingStepLimit(const CommitRequest& request,
+                                       uint64_t memory_budget_bytes) const {
+  const StreamRuns& runs = GetStream(request.object.name);
+  const PendingSteps& pending = runs.pending_steps;
+  if (pending.size() * kTreeNodeBytes <= memory_budget_bytes / kPendingStepBudgetDivisor ||
+      request.metadata.step <= pending.rbegin()->first) {
+    return {};
+  }
+  return MakeError(ErrorCode::kBackpressure,
+                   "run {} of stream {:?} has {} incomplete steps, which fill their share of a "
+                   "directory shard's memory budget; check that name_count={} names put each step",
+                   runs.record.run.id, GetStreamName(request.object.name), pending.size(),
+                   runs.record.run.name_count);
+}
+
 void RunTable::CountCommit(const CommitRequest& request, VersionId id) {
   const std::string_view stream = GetStreamName(request.object.name);
   if (IsDerived(request) && !GetStream(stream).is_derived)
-    streams_[std::string(stream)].is_derived = true;
+    UpdateStream(stream, [](StreamRuns& runs) { runs.is_derived = true; });
   const VersionRow& row = catalog_.GetVersion(id);
-  const auto entry = streams_.find(stream);
-  if (entry == streams_.end() || row.step_state == StepState::kAbsent) return;
-  const RunRecord& record = entry->second.record;
-  if (record.revision == 0) return;
+  const RunRecord& record = GetStream(stream).record;
+  if (record.revision == 0 || row.step_state == StepState::kAbsent) return;
   catalog_.GetMutableName(row.name).details.GetMutableValue().record_revision = record.revision;
-  if (record.run.id != 0 && row.step > record.newest_complete_step) {
-    ++entry->second.pending_steps[row.step];
-  }
+  if (record.run.id == 0) return;
+  UpdateStream(stream, [&](StreamRuns& runs) {
+    if (row.step > record.newest_complete_step) {
+      ++runs.pending_steps[row.step];
+    } else if (!std::ranges::binary_search(runs.complete_steps, row.step)) {
+      runs.incomplete_steps.insert(row.step);
+      PruneIncompleteSteps(std::string(stream), runs.incomplete_steps);
+    }
+  });
 }
 
 void RunTable::CountRollback(VersionId id) {
-  const auto entry = streams_.find(GetStreamName(catalog_.GetNameOf(id).name()));
-  if (entry == streams_.end()) return;
-  PendingSteps& pending = entry->second.pending_steps;
-  const auto count = pending.find(catalog_.GetVersion(id).step);
-  if (count != pending.end() && --count->second == 0) pending.erase(count);
+  const std::string_view stream = GetStreamName(catalog_.GetNameOf(id).name());
+  const int64_t step = catalog_.GetVersion(id).step;
+  if (!GetStream(stream).pending_steps.contains(step)) return;
+  UpdateStream(stream, [&](StreamRuns& runs) {
+    if (--runs.pending_steps[step] == 0) runs.pending_steps.erase(step);
+  });
 }
 
 RunDefinition RunTable::GetRunOf(VersionId id) const {
@@ -212,6 +329,11 @@ bool RunTable::IsAwaitingRepeat(const NameRow& name, int64_t step) const {
              return MatchesPattern(pattern, name.name());
            });
   });
+}
+
+bool RunTable::HasPublished(NameId name, int64_t step) const {
+  const NameRow& row = catalog_.GetName(name);
+  return HasLiveVersion(name, step) || (row.steps.Contains(step) && !IsAwaitingRepeat(row, step));
 }
 
 StepCompleteness RunTable::GetCompleteness(std::string_view name, int64_t step) const {

@@ -32,6 +32,9 @@ struct StreamRuns {
   std::set<int64_t> incomplete_steps;  // Below the newest complete step, and with live versions.
   Duration record_time{};              // The log time at which `record` took effect.
   bool is_derived = false;             // A version has had the sequence of an event.
+  // The current run's newest complete steps, in order. They judge the late put of a name beyond
+  // `name_count`.
+  std::vector<int64_t> complete_steps;
 };
 
 // The replicated state of runs on one shard: the fence, the step counts and the rollbacks.
@@ -39,8 +42,11 @@ class RunTable {
  public:
   // Beyond this, the oldest two rollbacks of a stream reach a subscription as one event.
   static constexpr size_t kMaxRollbackCount = 1024;
+  // A put that lags by more complete steps than this is refused.
+  static constexpr size_t kMaxCompleteStepCount = 1024;
 
   using StreamMap = std::map<std::string, StreamRuns, std::less<>>;
+  using RunIdMap = std::map<std::string, RunId, std::less<>>;
 
   RunTable(const Duration& time, const ClusterMap& map, Catalog& catalog)
       : time_(time), map_(map), catalog_(catalog) {}
@@ -49,14 +55,22 @@ class RunTable {
   const StreamMap& streams() const { return streams_; }
   // `name` is an object name, a pattern or a stream.
   const StreamRuns& GetStream(std::string_view name) const;
+  // By stream, the highest id of a run that ended with a deletion.
+  const RunIdMap& last_deleted_runs() const { return last_deleted_runs_; }
+  RunId GetLastDeletedRun(std::string_view stream) const;
+  // An estimate that is equal on all replicas.
+  uint64_t memory_bytes() const { return memory_bytes_; }
 
   Result<EmptyReply> Apply(const DecideRunRecordCommand& command);
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command);
   Result<EmptyReply> Apply(const RestoreRunsRequest& request);
-  void DeleteStream(const std::string& stream) { streams_.erase(stream); }
+  void DeleteStream(const std::string& stream);
 
   // Checks a put's run and step. An error is final for the put.
   Status CheckCommit(const CommitRequest& request, std::optional<NameId> name_id) const;
+  // Fails with kBackpressure if the put would take the counts of its stream's pending steps beyond
+  // their share of the shard's budget.
+  Status CheckPendingStepLimit(const CommitRequest& request, uint64_t memory_budget_bytes) const;
   void CountCommit(const CommitRequest& request, VersionId id);
   // Call before a rollback retires the version.
   void CountRollback(VersionId id);
@@ -67,19 +81,30 @@ class RunTable {
   bool IsBelowFloor(VersionId id, uint64_t keep_steps) const;
   // True if `step` was rolled back, and the name has not reached it again.
   bool IsAwaitingRepeat(const NameRow& name, int64_t step) const;
+  // True if the name has put `step`, unless that was rolled back.
+  bool HasPublished(NameId name, int64_t step) const;
   StepCompleteness GetCompleteness(std::string_view name, int64_t step) const;
 
-  void RestoreStreams(StreamMap streams) { streams_ = std::move(streams); }
+  void RestoreStreams(StreamMap streams, RunIdMap last_deleted_runs);
 
  private:
+  // Every change of a stream goes through this, which keeps `memory_bytes_` up to date.
+  template <typename Function>
+  void UpdateStream(std::string_view stream, Function update);
   Status CheckNotDeleted(const std::string& stream, Epoch call_epoch) const;
   bool HasLiveVersion(const std::string& stream, int64_t step) const;
+  bool HasLiveVersion(NameId name, int64_t step) const;
+  void AdoptRecord(const std::string& stream, const RunRecord& record, StreamRuns& runs) const;
+  void RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) const;
   void DecidePendingSteps(const std::string& stream, StreamRuns& runs) const;
+  void PruneIncompleteSteps(const std::string& stream, std::set<int64_t>& steps) const;
 
   const Duration& time_;
   const ClusterMap& map_;
   Catalog& catalog_;
   StreamMap streams_;
+  RunIdMap last_deleted_runs_;
+  uint64_t memory_bytes_ = 0;
 };
 
 }  // namespace rostrum

@@ -84,8 +84,10 @@ void StepCounter::AssessVersion(VersionId id, StepCount& count) {
   const VersionRow& row = catalog_.GetVersion(id);
   if (row.is_lost) {
     ++count.lost_count;
-  } else if (std::ranges::any_of(row.replicas, is_readable)) {
+  } else if (const auto* replica = std::ranges::find_if(row.replicas, is_readable);
+             replica != row.replicas.end()) {
     ++count.readable_count;
+    if (request_.lists_holders) count.holders.insert(replica->node);
   } else if (const OutputRow* output = state_.lineage().FindRegenerableOutput(row.object);
              output != nullptr && output->failure.empty()) {
     ++count.regenerable_count;

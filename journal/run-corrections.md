@@ -1,0 +1,13 @@
+# Wrong answers at the edges of runs
+
+A review of [the first implementation](runs.md) left five faults. Only the chosen options were built.
+
+| Fault | Chosen | Rejected |
+| --- | --- | --- |
+| Ids restarted after `delete_stream`, so an old job's puts were accepted. | Every shard keeps the deleted stream's last id, which thus survives the recovery of the home shard. An import that would revive an id is fenced. | An id from the deletion's epoch: the map forgets old deletions, so new streams would not start at 1 either. |
+| Incomplete steps of run 0 were delivered as complete. | The first `begin_run` judges them under its fence, 1,024 per revision. | One list in the decision has no bound. Counting only live versions would withhold the rest of a half-consumed step, so the shards also read the names' step histories. Reclaimed names are not read, because there can be 100 million; that errs toward `incomplete`. |
+| The late put of a name beyond `name_count` counted as complete. | Each shard keeps the run's last 1,024 complete steps, and refuses an older put. | Refusing every late put would fail a stage with one extra name at random. Reporting an older put as incomplete would change the verdict on the step's other versions. |
+| The counts of steps that never complete had no bound. | They count toward the shard's budget, and a stream's take at most a sixteenth. | With the charge alone, one wrong `name_count` would stop every stream. |
+| A search right after a holder's failure returned its step, because suspicion takes 0.4 s. | The search probes one holder of each version of its result, and repeats without those that do not answer. | Waiting in the test hid it, but a supervisor calls `begin_run` at exactly that time. The floor is not probed: it is raised at every step, and the holder could fail a moment later anyway. |
+
+`rostrum run` also took a deletion for a takeover, and would have started the stage again 4 s later. It now exits.
