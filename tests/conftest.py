@@ -63,11 +63,12 @@ def shape_network():
 
 
 @pytest.fixture
-def site(disk_directory):
-    """A VirtualSite with four compute hosts. It skips the test without root."""
+def site(request, disk_directory):
+    """A VirtualSite with four compute hosts, or the parameter's count. It needs root, or skips."""
     if not can_create_hosts():
         pytest.skip("needs root, to create namespaces")
-    with enter_empty_network(), contextlib.closing(VirtualSite(disk_directory, 4)) as site:
+    host_count = getattr(request, "param", 4)
+    with enter_empty_network(), contextlib.closing(VirtualSite(disk_directory, host_count)) as site:
         yield site
         for path in [*disk_directory.glob("*.out"), *disk_directory.rglob("*.log")]:
             print(f"== {path}\n{path.read_text()[-2000:]}")  # pytest shows this after a failure.

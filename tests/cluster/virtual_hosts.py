@@ -5,6 +5,7 @@ They share the file system, and are connected only to one another. This needs ro
 
 import json
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -19,7 +20,7 @@ SUBNETS = {"eth0": "198.18.0", "ib0": "198.18.1"}
 NODE_OPTIONS = "--ram 16MB --disk 64MB --data-dir data"
 # The virtual hosts share a few cores, /tmp and /dev/shm. Each has its own /run.
 MPI_VARIABLES = (
-    "OMPI_MCA_mpi_yield_when_idle=1 TMPDIR=/run "
+    "OMPI_MCA_mpi_yield_when_idle=1 TMPDIR=/run OMPI_MCA_orte_tmpdir_base=/run "
     "OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_include=ib0"
 )
 
@@ -69,13 +70,17 @@ class VirtualHost:
                 spawn_process(command, env=self._environment, stdout=log, stderr=log)
             )
 
+    def list_pids(self, pattern):
+        return self.run("pgrep", "--full", pattern, check=False).stdout.split()
+
     def list_node_pids(self):
-        return self.run("pgrep", "--full", "^[^ ]*rostrum node ", check=False).stdout.split()
+        return self.list_pids("^[^ ]*rostrum node ")
 
     def power_off(self):
         """End every process of the host."""
         self._process.kill()
         for process in [self._process, *self._daemons]:
+            process.send_signal(signal.SIGCONT)  # nsenter stops when its child does.
             process.wait()
 
 
@@ -109,6 +114,10 @@ class VirtualSite:
         for interface in SUBNETS:
             self.login.run("ip", "link", "delete", f"{interface}-{host.name}")
         host.power_off()
+
+    def set_link_state(self, host, state):
+        for interface in SUBNETS:
+            self.login.run("ip", "link", "set", f"{interface}-{host.name}", state)
 
     def reboot_host(self, crashed_host):
         """Return a host with the same name, addresses and disk."""
@@ -160,19 +169,23 @@ class VirtualSite:
         key = self.directory / "key"
         run_program("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key)
         (self.directory / "known_hosts").write_text("* " + key.with_suffix(".pub").read_text())
+        command = f"ssh -Fnone -i{key} -oIdentitiesOnly=yes -oBatchMode=yes"
+        command += f" -oUserKnownHostsFile={self.directory}/known_hosts"
+        for host in self.hosts:
+            self.start_sshd(host)
+        return command
+
+    def start_sshd(self, host):
+        """Start sshd with the key of start_ssh."""
+        key = self.directory / "key"
         settings = [
             f"-oAuthorizedKeysFile={key}.pub",
             "-oStrictModes=no",
             "-oPasswordAuthentication=no",
         ]
-        command = f"ssh -Fnone -i{key} -oIdentitiesOnly=yes -oBatchMode=yes"
-        command += f" -oUserKnownHostsFile={self.directory}/known_hosts"
-        for host in self.hosts:
-            host.run("mount", "--bind", "passwd", "/etc/passwd")
-            host.start_daemon(SSHD, "-De", "-f/dev/null", f"-h{key}", *settings)
-        for host in self.hosts:
-            wait_until(lambda host=host: ":22 " in host.run("ss", "-ltn").stdout)
-        return command
+        host.run("mount", "--bind", "passwd", "/etc/passwd")
+        host.start_daemon(SSHD, "-De", "-f/dev/null", f"-h{key}", *settings)
+        wait_until(lambda: ":22 " in host.run("ss", "-ltn").stdout)
 
     def start_slurm(self, rack_count, switch_suffixes=("",)):
         """Start Slurm with 32 CPUs per host, and host i under the switch rack(i % rack_count).
