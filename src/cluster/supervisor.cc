@@ -93,6 +93,7 @@ void DeclareDeath(ClusterMap& map, const NodeEntry& entry) {
   Log(LogLevel::kWarning, "declaring node {:?} dead at epoch {}", entry.contact.name,
       ToInteger(map.epoch));
   map.nodes.at(node).state = NodeState::kDead;
+  map.nodes.at(node).death_epoch = map.epoch;
 }
 
 }  // namespace

@@ -40,6 +40,7 @@ struct NodeEntry {
   std::string voter_fault;  // The node's report of why it cannot vote. Empty while its disk works.
   bool was_abandoned = false;  // It is dead because `rostrum recover` did not find it running.
   uint64_t directory_memory_bytes = 0;  // For all the shards that it votes in. 0 is no limit.
+  Epoch death_epoch{};                  // 0 unless it was declared dead for its silence.
 
   bool operator==(const NodeEntry&) const = default;
 };

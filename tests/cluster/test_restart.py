@@ -252,3 +252,16 @@ def test_the_complete_step_after_a_crash_of_every_node_is_readable(start_cluster
     start_space(cluster)
     assert client.find_complete_step("data/*", 1) == 1
     assert client.get("data/0", step=1).data == b"on disk"
+
+
+def test_a_holder_that_dies_after_a_resume_is_not_awaited_as_a_late_one(start_cluster):
+    cluster = start_cluster(4, failure_timeout="2s")
+    holder, reader = cluster.nodes[0], cluster.connect("n1")
+    reader.create_stream("data", tolerated_failures=0)
+    info = holder.connect().put("data/0", os.urandom(200_000))
+    stop_space(cluster)
+    start_space(cluster)
+    wait_for_protection(cluster)
+    holder.kill()
+    with pytest.raises(rostrum.LostError):
+        reader.get(info.name, timeout=25)

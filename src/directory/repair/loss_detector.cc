@@ -10,6 +10,12 @@ namespace {
 
 constexpr size_t kMaxObjectsPerCheck = 4096;
 
+// A node that died after the cold start ended had already returned, so it is not merely late.
+bool IsAwaitedByColdStart(const ClusterMap& map, NodeId node) {
+  const NodeEntry* entry = map.FindNode(node);
+  return entry == nullptr || (!entry->was_abandoned && entry->death_epoch <= map.phase_epoch);
+}
+
 }  // namespace
 
 void LossDetector::WatchVersion(VersionId id) {
@@ -102,9 +108,8 @@ Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<O
     next_probe_times_[node] = loop.MakeDeadline(timeout);
   }
   // A node that has rejoined will either answer or be declared dead again.
-  const NodeEntry* entry = context_.view().map().FindNode(node);
   const bool may_be_starting =
-      context_.IsColdStart() && (entry == nullptr || !entry->was_abandoned);
+      context_.IsColdStart() && IsAwaitedByColdStart(context_.view().map(), node);
   if (context_.state().map().IsDead(node) && !may_be_starting) objects.clear();
   co_return objects;
 }
