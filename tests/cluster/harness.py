@@ -111,6 +111,7 @@ class Node:
         self.rack = rack
         self.data_directory = cluster.directory / "data" / name
         self.log_path = cluster.directory / f"{name}.log"
+        self.fault_file = cluster.directory / f"{name}.fault"
         self.options = {
             "space": cluster.space,
             "name": name,
@@ -136,6 +137,11 @@ class Node:
 
     def connect(self, **options):
         return self.cluster.connect(self.name, **options)
+
+    def preload_fault_library(self, library, faulty_path="/spill/"):
+        """Let `fault_file` select the fault of the files whose path contains `faulty_path`."""
+        variables = [f"SPILL_FAULT_FILE={self.fault_file}", f"SPILL_FAULT_PATH={faulty_path}"]
+        self.command_prefix += ["env", f"LD_PRELOAD={library}", *variables]
 
     def start(self, wait=True):
         assert not self.is_running(), f"{self.name} is already running"

@@ -16,10 +16,8 @@ LARGER_THAN_RAM = 17 * MIB
 def faulty_cluster(create_cluster, fault_library):
     """Five nodes, and the file that selects the fault of n0's spill directory."""
     cluster = create_cluster(5, **OPTIONS)
-    fault_file = cluster.directory / "fault"
-    variables = [f"LD_PRELOAD={fault_library}", f"SPILL_FAULT_FILE={fault_file}"]
-    cluster.nodes[0].command_prefix = ["env", *variables]
-    return cluster.start(), fault_file
+    cluster.nodes[0].preload_fault_library(fault_library)
+    return cluster.start(), cluster.nodes[0].fault_file
 
 
 def put_on_disk(node, count=3):

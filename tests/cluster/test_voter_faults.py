@@ -15,11 +15,9 @@ def limit_file_size(node, size):
 
 def preload_fault_library(cluster, library, faulty_path):
     """Return, for each node, the file that selects the fault of paths containing `faulty_path`."""
-    fault_files = {node: cluster.directory / f"{node.name}.fault" for node in cluster.nodes}
-    for node, path in fault_files.items():
-        variables = [f"SPILL_FAULT_FILE={path}", f"SPILL_FAULT_PATH={faulty_path}"]
-        node.command_prefix = ["env", f"LD_PRELOAD={library}", *variables]
-    return fault_files
+    for node in cluster.nodes:
+        node.preload_fault_library(library, faulty_path)
+    return {node: node.fault_file for node in cluster.nodes}
 
 
 def has_voter_problem(status, node):

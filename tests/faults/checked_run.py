@@ -10,6 +10,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pull_workload
@@ -31,6 +32,8 @@ _ERASED_TIERS = {
     "kill": "memory",
     "wipe": "disk",
     "roll_back": "disk",
+    "disk_error": "nothing",
+    "damage": "disk",
 }
 
 
@@ -143,12 +146,47 @@ class CheckedRun:
         """Drain `node` and wipe its disk, or else stop the space. Neither counts as a failure."""
         command = ["drain", node.name] if node else ["down"]
         nodes = [node] if node else self.cluster.nodes
-        details = {"domains": [], "stopped_domains": list_domains(nodes)}
-        self.client.history.record_note("fault", kind=command[0], details=details)
+        self.record_stop(command[0], nodes)
         self.cluster.run_cli(*command)
-        for stopped_node in nodes:
-            assert stopped_node.wait_for_exit() == 0
-            self.faults[stopped_node] = "wipe" if node else "terminate"
+        self.wait_for_clean_exits(nodes, "wipe" if node else "terminate")
+
+    def record_stop(self, kind, nodes):
+        """Record an interruption that excuses no loss."""
+        details = {"domains": [], "stopped_domains": list_domains(nodes)}
+        self.client.history.record_note("fault", kind=kind, details=details)
+
+    def wait_for_clean_exits(self, nodes, kind):
+        """`end_faults` then restarts `nodes` as after a fault of this `kind`."""
+        for node in nodes:
+            assert node.wait_for_exit() == 0
+            self.faults[node] = kind
+
+    def pause_nodes(self, nodes, duration):
+        """A pause that is far below the failure timeout does not count as a failure."""
+        self.record_stop("pause", nodes)
+        for node in nodes:
+            node.freeze()
+        time.sleep(duration)
+        for node in nodes:
+            node.resume()
+
+    @contextlib.contextmanager
+    def fail_disk(self, node, fault):
+        """`node` must have preloaded the fault library."""
+        self._record_fault("disk_error", [node], fault=fault)
+        node.fault_file.write_text(fault)
+        yield
+        node.fault_file.unlink()
+
+    def damage_files(self, node, generator):
+        """Overwrite, truncate or delete a third of the spill files and consensus files."""
+        self._record_fault("damage", [node])
+        paths = [*node.data_directory.rglob("spill/*"), *node.data_directory.rglob("group-*/*")]
+        for path in generator.sample(paths, len(paths) // 3):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                file.seek(generator.randint(0, path.stat().st_size) >> generator.choice([0, 6]))
+                file.write(generator.randbytes(16))
+                generator.choice([file.flush, file.flush, file.truncate, path.unlink])()
 
     def end_faults(self):
         """Resume or restart the failed nodes, without waiting for them."""
@@ -170,18 +208,24 @@ class CheckedRun:
 
     def wait_for_repair(self, allow_loss=False):
         """Wait until failed nodes are dead, the rest up, and every replica and voter restored."""
-        statuses = [None]
-        observer = next(node for node in self.cluster.nodes if node not in self.faults)
-
-        def is_repaired():
-            statuses[0] = self.cluster.get_status(observer.name, check=False)
-            return statuses[0] and self._is_repaired(statuses[0], allow_loss)
-
-        try:
-            self._wait_until(is_repaired, "the repair")
-        except AssertionError as error:
-            raise AssertionError(f"{error}; the last status: {statuses[0]}") from None
+        self._wait_for_status(lambda status: self._is_repaired(status, allow_loss), "the repair")
         self.client.history.record_note("repair" if self.faults else "recovery")
+
+    def wait_until_survivable(self, failed_node):
+        """Wait until `status` shows the fault of `failed_node`, and survives further failures."""
+
+        def is_survivable(status):
+            [entry] = (entry for entry in status["nodes"] if entry["name"] == failed_node.name)
+            if failed_node.fault_file.exists():
+                is_known = any(f'node "{entry["name"]}"' in text for text in status["problems"])
+            elif failed_node in self.faults:
+                is_known = entry["state"] != "up"
+            else:
+                is_known = entry["pid"] == failed_node.pid
+            return is_known and status["survivable_failures"] == status["tolerated_failures"]
+
+        self._wait_for_status(is_survivable, "survivable_failures to be restored")
+        self.client.history.record_note("repair")
 
     def finish_and_check(self, allow_unavailable=False):
         """Stop the load, read every version, and check the history. Return its records.
@@ -213,8 +257,8 @@ class CheckedRun:
             shutil.copytree(self.cluster.directory, destination, ignore=ignore)
             print(f"The history and the logs are in {destination}")
 
-    def _record_fault(self, kind, nodes):
-        details = {
+    def _record_fault(self, kind, nodes, **details):
+        details |= {
             "nodes": [node.name for node in nodes],
             "domains": list_domains(nodes),
             "erases": _ERASED_TIERS[kind],
@@ -250,6 +294,19 @@ class CheckedRun:
                 for name, stream in status["streams"].items()
             )
         )
+
+    def _wait_for_status(self, predicate, description):
+        statuses = [None]
+        observer = next(node for node in self.cluster.nodes if node not in self.faults)
+
+        def has_status():
+            statuses[0] = self.cluster.get_status(observer.name, check=False)
+            return statuses[0] and predicate(statuses[0])
+
+        try:
+            self._wait_until(has_status, description)
+        except AssertionError as error:
+            raise AssertionError(f"{error}; the last status: {statuses[0]}") from None
 
     def _wait_until(self, condition, description):
         def check_workers_and_condition():

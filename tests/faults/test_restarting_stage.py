@@ -7,6 +7,9 @@ import itertools
 import random
 import threading
 
+import pytest
+
+import fault_rounds
 from recording_client import check_result
 
 
@@ -29,9 +32,9 @@ def consume_events(client, subscription):
             pass
 
 
-def test_no_step_mixes_runs_while_leaders_fail(start_cluster, start_run):
-    cluster = start_cluster(6, rack_count=3, ram="128MB", shards=2)
-    checked_run = start_run(cluster)
+def check_restarting_stage(checked_run, inject_faults):
+    """`inject_faults` takes a function that waits for three more runs."""
+    cluster = checked_run.cluster
     driver, stopped = checked_run.connect(cluster.nodes[0]), threading.Event()
     check_result(driver.create_stream("field", keep_steps=3))
     runs, futures = [], []
@@ -63,11 +66,7 @@ def test_no_step_mixes_runs_while_leaders_fail(start_cluster, start_run):
             futures.append(pool.submit(consume_events, client, subscription))
         launcher = pool.submit(restart_stage)
         try:
-            for index, kind in enumerate(["kill", "freeze"]):
-                wait_for_runs()
-                checked_run.inject_fault(kind, [checked_run.find_leader(index)])
-                wait_for_runs()
-                checked_run.recover_space()
+            inject_faults(wait_for_runs)
         finally:
             stopped.set()
             concurrent.futures.wait([launcher, *futures[len(cluster.nodes) :]])
@@ -77,3 +76,32 @@ def test_no_step_mixes_runs_while_leaders_fail(start_cluster, start_run):
     records = checked_run.finish_and_check()
     outcomes = collections.Counter(record.kind or record.result for record in records)
     assert runs[-1]["step"] and all(outcomes[key] for key in ("fenced", "rollback", "data"))
+
+
+def test_no_step_mixes_runs_while_leaders_fail(start_cluster, start_run):
+    checked_run = start_run(start_cluster(6, rack_count=3, ram="128MB", shards=2))
+
+    def fail_leaders(wait_for_runs):
+        for index, kind in enumerate(["kill", "freeze"]):
+            wait_for_runs()
+            checked_run.inject_fault(kind, [checked_run.find_leader(index)])
+            wait_for_runs()
+            checked_run.recover_space()
+
+    check_restarting_stage(checked_run, fail_leaders)
+
+
+@pytest.mark.timeout(600 + 2 * fault_rounds.DURATION)
+def test_no_step_mixes_runs_through_random_faults(start_cluster, start_run):
+    checked_run = start_run(start_cluster(**fault_rounds.CLUSTER_OPTIONS))
+    rounds = [
+        fault_rounds.run_pause_round,
+        fault_rounds.run_signal_round,
+        fault_rounds.run_tolerated_round,
+    ]
+
+    def inject_faults(wait_for_runs):
+        fault_rounds.run_random_rounds(rounds, checked_run)
+        wait_for_runs()
+
+    check_restarting_stage(checked_run, inject_faults)
