@@ -28,6 +28,18 @@ A new run or a rollback that has reached only some shards makes it take a new cu
 **The restore replays puts.** A version's run follows from its commit time, so versions are put run by run, and the record is installed last.
 Retention and the quota are off meanwhile: `keep_last` counted rolled-back gaps as newer versions, and a lowered `max_bytes` made an archive impossible to import.
 
+## Measurements
+
+Four local nodes, built with -O1, at a load average near 80; three runs each. The restore includes the start of the space.
+
+| | Checkpoint | `up --restore` |
+| --- | --- | --- |
+| 50,000 names with one version of 100 bytes | 6.7 to 10.2 s | 10.6 to 13.2 s |
+| 100 names with 500 such versions | 6.0 to 8.2 s | 3.9 to 5.6 s |
+| 30 objects of 32 MB | 0.55 to 0.75 s | 1.0 to 1.7 s |
+
+Beside a running stage, while nodes were restarted and frozen one after another, 40 of 40 checkpoints succeeded, and each restored a complete step.
+
 ## Not built
 
 Holders do not write their own objects, and the reads have foreground priority. One host's link bounds both directions.

@@ -40,6 +40,16 @@ A regeneration has a new object id, so the returning holder deleted its flushed 
 detection does, would block reads for two minutes whenever a host stays away. Instead the shard probes a holder that has rejoined, and regenerates
 to disk if it has not. The simulator then found the same deletion after one node's clean stop and a later power failure, which is why a version can take its original object back.
 
+## Measurements
+
+| | Release 0.1 | Now, built with -O1 |
+| --- | --- | --- |
+| From the holder's crash until 6,000 versions of one name are regenerated; one shard, two workers, both builds at once | 66, 89 and 64 s | 49, 50 and 46 s |
+| The same with 16 shards, alternately | 36 and 34 s | 39 and 37 s |
+| Disk writes of six idle nodes with 100,000 pins, one run | 52 MB/s | 0.08 MB/s |
+
+With 16 shards the old stall did not occur, and the new code is 8% slower, probably because the second replica now has a commit of its own.
+
 ## Mistakes
 
 - The commit's validation refused pins without a lineage, so at first no regeneration committed.
