@@ -53,5 +53,7 @@ With 16 shards the old stall did not occur, and the new code is 8% slower, proba
 ## Mistakes
 
 - The commit's validation refused pins without a lineage, so at first no regeneration committed.
-- An awaited version is polled from two queues. One poll took the worker's success and the other started the job again; the test
-  with 100 readers counted two executions once in two runs. The cause was found by reading. Polls of one attempt now share the success.
+- The test with 100 readers counted extra executions in about one run of ten. The first guess was that an awaited version is polled
+  from two queues, and that one poll restarts the job whose success the other took. That race exists, and polls of one attempt now share
+  the success, but the test still failed. Timestamps showed the cause: the frozen holder had led the recipe's shard, and its successor repeated
+  the checks whose results had not committed. A new leader now accepts the result in a worker's first report.

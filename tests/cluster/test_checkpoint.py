@@ -22,10 +22,8 @@ SIZE = 1_000_000
 @pytest.fixture
 def target(disk_directory):
     """A space that has not been started."""
-    space = LocalSpace(disk_directory)
-    yield space
-    for pid in space.find_processes():
-        os.kill(pid, signal.SIGKILL)
+    with contextlib.closing(LocalSpace(disk_directory)) as space:
+        yield space
 
 
 @pytest.fixture

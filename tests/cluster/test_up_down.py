@@ -43,6 +43,10 @@ class LocalSpace:
     def find_processes(self):
         return find_processes(f"--space={self.path}")
 
+    def close(self):
+        for pid in self.find_processes():
+            os.kill(pid, signal.SIGKILL)
+
     def put_object(self):
         with rostrum.connect(self.path, node="n0") as client:
             return client.put("a", DATA)
@@ -56,8 +60,7 @@ class LocalSpace:
 def space(disk_directory):
     space = LocalSpace(disk_directory)
     yield space
-    for pid in space.find_processes():
-        os.kill(pid, signal.SIGKILL)
+    space.close()
 
 
 def test_up_resumes_with_the_previous_options_and_data(space):

@@ -75,6 +75,14 @@ TEST_F(RecipeRegistryTest, NewLeaderDoesNotRepeatARegenerationThatEndedDuringThe
   EXPECT_FALSE(SendReport(idle_worker_).job);
 }
 
+TEST_F(RecipeRegistryTest, NewLeaderCountsACheckThatEndedDuringTheElection) {
+  ASSERT_TRUE(SendReport(idle_worker_).assignment.is_sample);
+  KillNode(1);
+  idle_worker_.result = {JobOutcome::kReproduced};
+  SendReport(idle_worker_);
+  EXPECT_EQ(GetShardStatus().recipes.at("recipe").worker_domain_count, 1);
+}
+
 TEST_F(RecipeRegistryTest, OneOutputCanBeRegeneratedTwice) {
   EXPECT_EQ(PollRegeneration(), JobOutcome::kPending);
   EXPECT_TRUE(SendReport(executor_).job);

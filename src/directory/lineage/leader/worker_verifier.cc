@@ -121,11 +121,15 @@ std::optional<RecordTrustCommand> WorkerVerifier::AssessReport(const WorkerRepor
       .recipe = workers_.recipe(), .trust = trust, .worker = report.worker, .stream = stream};
   if (report.result.outcome == JobOutcome::kMismatch) {
     command.trust = RecipeTrust::kMismatched;
-  } else if (const WorkerEntry* worker = workers_.FindLiveWorker(report.worker);
-             report.result.outcome == JobOutcome::kReproduced && worker != nullptr &&
-             worker->assignment && worker->assignment->id == report.last_assignment.id) {
-    command.trust = RecipeTrust::kVerified;
-    command.run_time = context_.loop().GetTime() - worker->assignment->start_time;
+  } else if (report.result.outcome == JobOutcome::kReproduced) {
+    const WorkerEntry* worker = workers_.FindLiveWorker(report.worker);
+    const bool is_own_assignment = worker != nullptr && worker->assignment &&
+                                   worker->assignment->id == report.last_assignment.id;
+    // The previous leader may have failed before it recorded the result.
+    const bool is_inherited_result = worker == nullptr && workers_.IsDiscovering();
+    if (is_own_assignment || is_inherited_result) command.trust = RecipeTrust::kVerified;
+    if (is_own_assignment)
+      command.run_time = context_.loop().GetTime() - worker->assignment->start_time;
   }
   if (command.trust == trust || workers_.GetRecipeRow().HasMismatched(stream)) return std::nullopt;
   command.expired_workers = workers_.ListExpiredWorkers();
