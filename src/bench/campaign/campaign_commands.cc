@@ -82,7 +82,11 @@ void AddCampaignOptions(CLI::App& command, CampaignOptions& options) {
                  "Burst at which the stall starts");
   AddDurationOption(command, "--stall-duration", config.stall_duration, "Length of the stall");
   AddChoiceOption(command, "--fault", config.fault, {kFaultNames.begin(), kFaultNames.end()},
-                  "Failure to inject mid-transfer");
+                  "Failure to inject");
+  AddChoiceOption(command, "--fault-phase", config.fault_phase, {"transfer", "delivery"},
+                  "Inject it mid-transfer, or between a commit and its delivery");
+  AddChoiceOption(command, "--fault-leader", config.fault_leader, {"shard", "controller"},
+                  "What the failed node leads");
   command.add_option("--fault-period", config.fault_period,
                      "Burst that the fault hits (default: the middle one)");
   AddDurationOption(command, "--resume-delay", config.resume_delay,

@@ -39,6 +39,8 @@ struct CampaignConfig {
 
   std::string fault = "none";
   uint32_t fault_period = 0;
+  std::string fault_phase = "transfer";
+  std::string fault_leader = "shard";
   Duration resume_delay = std::chrono::seconds(1);
 
   Status Validate() const;
@@ -70,6 +72,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CampaignConfig, benchmark, run_i
                                                 reduced_size, model_size, period, periods,
                                                 warmup_periods, size_spread, busy_ranks,
                                                 busy_factor, copy, durability, stall, stall_period,
-                                                stall_duration, fault, fault_period, resume_delay)
+                                                stall_duration, fault, fault_period, fault_phase,
+                                                fault_leader, resume_delay)
 
 }  // namespace rostrum

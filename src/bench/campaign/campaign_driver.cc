@@ -44,7 +44,11 @@ class CampaignDriver {
   std::string ChooseNode(const std::string& role, uint32_t index) const;
   Status CoordinateRun();
   Status RunFault();
-  const NodeContact& ChooseVictim(const RunSummary& summary) const;
+  Status WaitForTransfers(const RunSummary& summary, WallTime due_time);
+  Status WaitForCommit(const RunSummary& summary, const std::string& consumer_node,
+                       WallTime due_time);
+  const NodeContact& ChooseVictim(const RunSummary& summary,
+                                  const std::string& controller_leader) const;
   Status DeleteStreams();
 
   // These fail if a rank fails, the user interrupts, or the run makes no progress.
@@ -172,8 +176,19 @@ Status CampaignDriver::RunFault() {
   ROSTRUM_RETURN_IF_ERROR(WaitUntilTime(due_time - config_.period / 4));
   ROSTRUM_RETURN_IF_ERROR(reader_.ReadNewRecords());
   const RunSummary summary = SummarizeRun(reader_.records());
-  FaultInjector injector(config_.fault, nodes_, ChooseVictim(summary));
+  const Result<SpaceStatus> status = space_.FetchStatus();
+  ROSTRUM_RETURN_IF_ERROR(status);
+  const NodeContact& victim = ChooseVictim(summary, status->controller.leader);
+  FaultInjector injector(config_.fault, nodes_, victim);
+  ROSTRUM_RETURN_IF_ERROR(config_.fault_phase == "delivery"
+                              ? WaitForCommit(summary, victim.name, due_time)
+                              : WaitForTransfers(summary, due_time));
+  ROSTRUM_RETURN_IF_ERROR(injector.InjectFault(*space_.local_space(), ranks_, *sampler_, history_));
+  ROSTRUM_RETURN_IF_ERROR(WaitUntilTime(GetWallTime() + config_.resume_delay));
+  return injector.ResumeRanks(ranks_);
+}
 
+Status CampaignDriver::WaitForTransfers(const RunSummary& summary, WallTime due_time) {
   // Halfway through the fastest put so far, the transfers of the burst are all in progress.
   Duration put_time = config_.period;
   for (const auto& [key, step] : summary.steps) {
@@ -181,14 +196,38 @@ Status CampaignDriver::RunFault() {
       put_time = std::min(put_time, step.blocking_time);
     }
   }
-  ROSTRUM_RETURN_IF_ERROR(WaitUntilTime(due_time + put_time / 2));
-  ROSTRUM_RETURN_IF_ERROR(injector.InjectFault(*space_.local_space(), ranks_, *sampler_, history_));
-  ROSTRUM_RETURN_IF_ERROR(WaitUntilTime(GetWallTime() + config_.resume_delay));
-  return injector.ResumeRanks(ranks_);
+  return WaitUntilTime(due_time + put_time / 2);
+}
+
+// Waits for the next version of the name that `consumer_node` received last.
+Status CampaignDriver::WaitForCommit(const RunSummary& summary, const std::string& consumer_node,
+                                     WallTime due_time) {
+  std::pair<WallTime, std::string> last_delivery;
+  for (const auto& [key, step] : summary.steps) {
+    if (step.delivery_time && GetStreamName(key.first) == config_.GetStream("snapshot") &&
+        summary.process_nodes.at(step.consumer) == consumer_node) {
+      last_delivery = std::max(last_delivery, {*step.delivery_time, key.first});
+    }
+  }
+  const std::string& name = last_delivery.second;
+  if (name.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--fault-phase delivery needs a consumer on node {:?}", consumer_node);
+  }
+  ROSTRUM_RETURN_IF_ERROR(WaitUntilTime(due_time));
+  const uint32_t rank = std::stoul(name.substr(name.find('/') + 1));
+  const int64_t step = (config_.fault_period - 1) * config_.GetStepsPerPeriod(rank) + 1;
+  while (true) {
+    const Result<VersionInfo> next = client_.Stat(name, {.step = step}, call_);
+    if (next.code() == ErrorCode::kRetired) return {};
+    if (next.code() != ErrorCode::kNotFound) return next.status();
+    ROSTRUM_RETURN_IF_ERROR(CheckHealth());
+  }
 }
 
 // The worst case is a node that consumes snapshots, leads a shard and also produces snapshots.
-const NodeContact& CampaignDriver::ChooseVictim(const RunSummary& summary) const {
+const NodeContact& CampaignDriver::ChooseVictim(const RunSummary& summary,
+                                                const std::string& controller_leader) const {
   std::map<std::string, WallTime> last_consumed_times;
   std::set<std::string> producer_nodes;
   for (const auto& [key, step] : summary.steps) {
@@ -200,7 +239,8 @@ const NodeContact& CampaignDriver::ChooseVictim(const RunSummary& summary) const
   const WallTime previous_burst = start_time_ + config_.GetPeriodOffset(config_.fault_period - 1);
   const std::vector<std::string> leaders = sampler_->GetLatestSample().shard_leaders;
   return *std::ranges::max_element(nodes_, {}, [&](const NodeContact& node) {
-    return std::tuple(last_consumed_times[node.name] >= previous_burst,
+    return std::tuple(config_.fault_leader == "controller" && node.name == controller_leader,
+                      last_consumed_times[node.name] >= previous_burst,
                       std::ranges::count(leaders, node.name) > 0,
                       producer_nodes.contains(node.name));
   });

@@ -148,7 +148,9 @@ Status CampaignRank::RunAnalysis() {
   ROSTRUM_RETURN_IF_ERROR(subscription);
   ROSTRUM_RETURN_IF_ERROR(WaitForStart());
 
+  // After a fault, a burst also has the names of the failed member.
   const size_t max_pending_count =
+      (config_.HasFault() ? 2 : 1) *
       DivideRoundingUp(config_.simulation_ranks, config_.analysis_ranks);
   boost::asio::thread_pool worker(1);
   std::deque<std::future<Status>> pending;
