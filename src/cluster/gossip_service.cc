@@ -43,6 +43,7 @@ GossipService::GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery,
       suspicion_timeout_(view.settings().GetSuspicionTimeout()),
       state_(view.settings()),
       detector_(suspicion_timeout_),
+      prober_(rpc, view, detector_, std::bind_front(&GossipService::ReportUnansweredProbes, this)),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &GossipService::HandleHeartbeat);
   handlers_.Register(this, &GossipService::HandleGossip);
@@ -69,6 +70,7 @@ Task<> GossipService::RunHeartbeats() {
     const TimePoint wake_time =
         std::min({send_time, detector_.GetNextCheckTime(), next_publish_time_});
     co_await Sleep(loop_, loop_.GetTimeUntil(wake_time));
+    prober_.RecordDelay(loop_.GetTime() - wake_time);
     CheckLinks(wake_time);
     if (loop_.HasPassed(next_publish_time_)) PublishSnapshot();
     if (!loop_.HasPassed(send_time)) continue;
@@ -110,6 +112,13 @@ void GossipService::CheckLinks(TimePoint scheduled_time) {
   }
   MergeRecords(reports, rpc_.local_node());
   if (probe_task_.GetTaskCount() == 0 && MayBeIsolated()) probe_task_.Spawn(ProbeForIsolation());
+}
+
+void GossipService::ReportUnansweredProbes(NodeId node) {
+  SuspicionRecord record =
+      state_.MakeReport(node, map().nodes.at(node).incarnation, /*observer=*/{});
+  record.level = SuspicionLevel::kUnanswered;
+  MergeRecords({.suspicions = {record}}, rpc_.local_node());
 }
 
 bool GossipService::MayBeIsolated() const {

@@ -8,6 +8,7 @@
 #include "cluster/discovery.h"
 #include "cluster/failure_detector.h"
 #include "cluster/map_history.h"
+#include "cluster/peer_prober.h"
 
 namespace rostrum {
 
@@ -33,6 +34,7 @@ class GossipService {
   Task<> RunHeartbeats();
   void SendHeartbeat(NodeId node, bool is_receiving, bool is_reply);
   void CheckLinks(TimePoint scheduled_time);
+  void ReportUnansweredProbes(NodeId node);
   bool MayBeIsolated() const;
   Task<> ProbeForIsolation();
 
@@ -61,6 +63,7 @@ class GossipService {
   MapHistory history_;
   GossipState state_;
   FailureDetector detector_;
+  PeerProber prober_;
   bool is_isolated_ = false;
   TimePoint next_publish_time_ = kNoDeadline;
   std::set<std::pair<NodeId, Epoch>> pending_fetches_;

@@ -93,12 +93,13 @@ TimePoint GossipState::FillSnapshot(ClusterSnapshot& snapshot, TimePoint now) co
     if (suspicion.record.level == SuspicionLevel::kRefuted) continue;
     // A single report may be the fault of one link or of the observer, so the node first gets time
     // to refute it.
-    const bool is_confirmed = suspicion.record.level == SuspicionLevel::kConfirmed;
+    const bool is_confirmed = suspicion.record.level >= SuspicionLevel::kUnanswered;
     const TimePoint suspect_time =
         suspicion.report_time + (is_confirmed ? Duration() : suspicion_timeout);
-    // One suspicion timeout of silence precedes the report, and the controller's probe takes one.
+    // The controller's probe takes one suspicion timeout, and another precedes a neighbor's report.
+    const int timeout_count = suspicion.record.level == SuspicionLevel::kUnanswered ? 1 : 2;
     const TimePoint expiry_time =
-        suspicion.report_time + settings_.failure_timeout - 2 * suspicion_timeout;
+        suspicion.report_time + settings_.failure_timeout - timeout_count * suspicion_timeout;
     if (now >= suspect_time) snapshot.suspects.insert(node);
     if (now >= expiry_time) {
       snapshot.expired_suspects.insert(node);

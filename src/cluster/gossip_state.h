@@ -12,9 +12,10 @@
 namespace rostrum {
 
 enum class SuspicionLevel : uint8_t {
-  kRefuted,    // The node has answered the reports of the previous round.
-  kReported,   // One observer reports that the node is silent.
-  kConfirmed,  // At least two do.
+  kRefuted,     // The node has answered the reports of the previous round.
+  kReported,    // One observer reports that the node is silent.
+  kUnanswered,  // It has not answered the probes of a waiting node and of a witness.
+  kConfirmed,   // At least two observers report it.
 };
 
 struct SuspicionRecord {

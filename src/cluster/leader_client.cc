@@ -41,10 +41,11 @@ std::string DescribeSilentQuorum(const ClusterView& view, GroupId group) {
 // may be a long poll and a suspect may still answer. The first answer of a leader ends the call.
 class LeaderCall {
  public:
-  LeaderCall(Rpc& rpc, ClusterView& view, GroupId group, MessageType type, Bytes payload,
-             LeaderCallOptions options)
+  LeaderCall(Rpc& rpc, ClusterView& view, PeerWatcher& watcher, GroupId group, MessageType type,
+             Bytes payload, LeaderCallOptions options)
       : rpc_(rpc),
         view_(view),
+        watcher_(watcher),
         group_(group),
         type_(type),
         payload_(std::move(payload)),
@@ -86,6 +87,7 @@ class LeaderCall {
 
   Rpc& rpc_;
   ClusterView& view_;
+  PeerWatcher& watcher_;
   GroupId group_;
   MessageType type_;
   Bytes payload_;
@@ -160,6 +162,8 @@ TimePoint LeaderCall::SendIfDue(Target& target) {
 }
 
 Task<> LeaderCall::RunAttempt(NodeId node) {
+  TaskGroup watch;
+  if (options_.wait_time == Duration::zero()) watch.Spawn(watcher_.WatchPeer(node));
   ++unanswered_count_;
   Result<Bytes> reply = co_await rpc_.CallEncoded(node, type_, payload_, kNoDeadline);
   if (!RecordReply(std::move(reply))) {
@@ -215,12 +219,13 @@ Task<> LeaderCall::WatchView() {
 
 }  // namespace
 
-LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view) : rpc_(rpc), view_(view) {}
+LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view)
+    : rpc_(rpc), view_(view), watcher_(rpc, view.settings()) {}
 
 Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, Bytes payload,
                                               LeaderCallOptions options, TimePoint deadline,
                                               bool* had_unknown_outcome) {
-  LeaderCall call(rpc_, view_, group, type, std::move(payload), options);
+  LeaderCall call(rpc_, view_, watcher_, group, type, std::move(payload), options);
   while (!call.result() && !rpc_.loop().HasPassed(deadline)) {
     const TimePoint wake_time = std::min(call.SendNextAttempt(), deadline);
     co_await call.WaitForChange(wake_time);

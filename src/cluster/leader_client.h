@@ -6,6 +6,7 @@
 
 #include "base/future.h"
 #include "cluster/cluster_view.h"
+#include "cluster/peer_watcher.h"
 #include "net/rpc.h"
 
 namespace rostrum {
@@ -23,6 +24,8 @@ struct LeaderCallOptions {
 class LeaderClient {
  public:
   LeaderClient(Rpc& rpc, ClusterView& view);
+
+  PeerWatcher& watcher() { return watcher_; }
 
   // Returns the leader's reply. Without one by `deadline`, fails with kOutcomeUnknown if an attempt
   // may have taken effect, and with kUnavailable otherwise. Fails with kLost while a majority of
@@ -79,6 +82,7 @@ class LeaderClient {
 
   Rpc& rpc_;
   ClusterView& view_;
+  PeerWatcher watcher_;
 };
 
 }  // namespace rostrum

@@ -49,7 +49,8 @@ std::string DescribeNodeFault(const NodeStatus& node, const SpaceSettings& setti
   if (node.entry.state == NodeState::kDead)
     return "is dead: it sent no heartbeat for " + FormatDuration(settings.failure_timeout);
   if (node.is_suspect)
-    return "is suspect: it sent no heartbeat for " + FormatDuration(settings.GetSuspicionTimeout());
+    return "is suspect: it answered no probe, or sent no heartbeat for " +
+           FormatDuration(settings.GetSuspicionTimeout());
   if (!node.usage.disk_error.empty())
     return fmt::format("has a disk error: {:?}", node.usage.disk_error);
   return node.is_ready ? "" : "has not answered as a member: it is starting or overloaded";

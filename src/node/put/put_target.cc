@@ -21,6 +21,7 @@ PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
       request_(std::move(request)),
       progress_deadline_(services.loop.MakeDeadline(GetProgressTimeout())) {
   polling_.Spawn(PollUntilClaimed());
+  polling_.Spawn(services.leaders.watcher().WatchPeer(node));
 }
 
 bool PutTarget::IsActive() const {

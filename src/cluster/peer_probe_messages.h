@@ -1,0 +1,33 @@
+// The messages of PeerProber.
+#pragma once
+
+#include "base/ids.h"
+#include "protocol/message.h"
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+// From another plane of the same node, which waits for `peer`.
+struct WatchPeerNotice {
+  static constexpr MessageType kType{Plane::kControl, "WatchPeer"};
+
+  NodeId peer{};
+  Duration duration{};
+};
+
+// Returns the delay before the sender's next probe.
+struct PeerProbeRequest {
+  static constexpr MessageType kType{Plane::kControl, "PeerProbe"};
+  using Reply = Duration;
+};
+
+// Returns true if `peer` does not answer the receiver within `timeout`.
+struct ConfirmSilenceRequest {
+  static constexpr MessageType kType{Plane::kControl, "ConfirmSilence"};
+  using Reply = bool;
+
+  NodeId peer{};
+  Duration timeout{};
+};
+
+}  // namespace rostrum

@@ -1,0 +1,118 @@
+#include "cluster/peer_prober.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <utility>
+
+namespace rostrum {
+namespace {
+
+// The timeout is this multiple of the longest recent delay.
+constexpr int kDelayFactor = 6;
+constexpr double kDelayHalfLifeSeconds = 20;
+// A stall of the witness's own loop uses up only one slice of the timeout.
+constexpr int kTimeoutSliceCount = 4;
+// One witness may have failed with the peer.
+constexpr size_t kWitnessCount = 2;
+
+}  // namespace
+
+PeerProber::PeerProber(Rpc& rpc, const ClusterView& view, const FailureDetector& detector,
+                       SilenceHandler on_silence)
+    : rpc_(rpc),
+      loop_(rpc.loop()),
+      view_(view),
+      detector_(detector),
+      on_silence_(std::move(on_silence)),
+      suspicion_timeout_(view.settings().GetSuspicionTimeout()),
+      handlers_(rpc.dispatcher()) {
+  handlers_.Register(this, &PeerProber::HandleWatchPeer);
+  handlers_.Register(this, &PeerProber::HandlePeerProbe);
+  handlers_.Register(this, &PeerProber::HandleConfirmSilence);
+}
+
+void PeerProber::RecordDelay(Duration delay) {
+  if (kDelayFactor * delay <= GetTimeout()) return;
+  peak_timeout_ = std::min(kDelayFactor * delay, suspicion_timeout_);
+  peak_time_ = loop_.GetTime();
+}
+
+Duration PeerProber::GetTimeout() const {
+  const double decay = std::exp2(ToSeconds(peak_time_ - loop_.GetTime()) / kDelayHalfLifeSeconds);
+  return std::max(suspicion_timeout_ / 10,
+                  std::chrono::duration_cast<Duration>(peak_timeout_ * decay));
+}
+
+void PeerProber::HandleWatchPeer(const WatchPeerNotice& notice) {
+  const bool is_new =
+      watch_end_times_.insert_or_assign(notice.peer, loop_.MakeDeadline(notice.duration)).second;
+  if (is_new) tasks_.Spawn(ProbeWhileWatched(notice.peer));
+}
+
+Task<> PeerProber::ProbeWhileWatched(NodeId peer) {
+  while (!loop_.HasPassed(watch_end_times_.at(peer)) && view_.IsResponsive(peer)) {
+    TaskGroup confirmation;
+    confirmation.Spawn(AskWitnesses(peer));
+    const std::optional<Duration> delay = co_await SendProbe(peer);
+    // A refused connection ends the probe at once, so the witnesses still need their time.
+    if (delay) confirmation.CancelAll();
+    co_await Sleep(loop_, delay.value_or(suspicion_timeout_));
+  }
+  watch_end_times_.erase(peer);
+}
+
+Task<std::optional<Duration>> PeerProber::SendProbe(NodeId peer) {
+  const PeerProbeRequest request;
+  const TimePoint start_time = loop_.GetTime();
+  const Result<Duration> delay = co_await rpc_.Call(peer, request, start_time + suspicion_timeout_);
+  if (!delay.ok()) co_return std::nullopt;
+  RecordDelay(loop_.GetTime() - start_time);
+  co_return *delay;
+}
+
+// Any one watcher's report reaches every node, so many watchers take turns. That bounds the load on
+// a leader for which thousands of nodes wait.
+Result<Duration> PeerProber::HandlePeerProbe(PeerProbeRequest /*request*/) {
+  const TimePoint now = loop_.GetTime();
+  last_slot_time_ = std::clamp(last_slot_time_ + probe_interval_ / 4, now + probe_interval_,
+                               now + suspicion_timeout_);
+  return last_slot_time_ - now;
+}
+
+// The first answer decides, and a witness that reaches the peer answers first.
+Task<> PeerProber::AskWitnesses(NodeId peer) {
+  const Incarnation incarnation = view_.map().nodes.at(peer).incarnation;
+  co_await Sleep(loop_, GetTimeout() / 8);
+  const Future<bool> verdict(loop_);
+  TaskGroup requests;
+  for (const auto& [neighbor, link] : detector_.links()) {
+    if (neighbor != peer && !link.has_failed && requests.GetTaskCount() < kWitnessCount) {
+      requests.Spawn(AskWitness(peer, neighbor, verdict));
+    }
+  }
+  const bool is_silent = co_await AwaitValue(verdict);
+  if (is_silent && view_.map().IsLive(peer, incarnation)) on_silence_(peer);
+}
+
+Task<> PeerProber::AskWitness(NodeId peer, NodeId witness, Future<bool> verdict) {
+  const ConfirmSilenceRequest request{peer, GetTimeout()};
+  const Result<bool> is_silent = co_await rpc_.Call(witness, request, kNoDeadline);
+  if (is_silent.ok()) verdict.SetValue(*is_silent);
+}
+
+Task<Result<bool>> PeerProber::HandleConfirmSilence(ConfirmSilenceRequest request) {
+  const Duration timeout = std::max(request.timeout, GetTimeout());
+  const Future<std::optional<Duration>> reply(loop_);
+  // The probe outlives the request, so that a late reply lengthens the timeout.
+  tasks_.Spawn(ResolveFuture(SendProbe(request.peer), reply));
+  for (int slice_index = 0; slice_index < kTimeoutSliceCount; ++slice_index) {
+    const TimePoint slice_end_time = loop_.MakeDeadline(timeout / kTimeoutSliceCount);
+    const bool has_ended = co_await reply.Wait(slice_end_time);
+    if (has_ended && reply.GetValue()) co_return false;
+    co_await Sleep(loop_, loop_.GetTimeUntil(slice_end_time));
+  }
+  co_return true;
+}
+
+}  // namespace rostrum
