@@ -130,16 +130,17 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   }
 
   Task<> FollowPlacement() {
-    for (Epoch epoch{};; epoch = view_.map().epoch) {
-      while (view_.map().epoch == epoch) co_await view_.WaitForChange();
-      SetPlacement(view_.snapshot().map);
+    while (true) {
+      co_await view_.WaitForChange();
+      if (view_.map().epoch == Epoch{}) continue;
+      SetPlacement(view_.snapshot());
     }
   }
 
-  void SetPlacement(const std::shared_ptr<const ClusterMap>& map) {
-    if (map->controller.generation < generation_) return;
-    generation_ = map->controller.generation;
-    group_->SetPlacement(MakeRaftPlacement(map, kControllerGroup));
+  void SetPlacement(const ClusterSnapshot& snapshot) {
+    if (snapshot.map->controller.generation < generation_) return;
+    generation_ = snapshot.map->controller.generation;
+    group_->SetPlacement(MakeRaftPlacement(snapshot, kControllerGroup));
   }
 
   ChangeTask CommitChange(MapWriter::Change change) {
@@ -151,7 +152,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   Result<EmptyReply> HandleBootstrap(BootstrapRequest request) {
     if (view_.map().epoch != Epoch{} || request.map.controller.voters.empty()) return EmptyReply{};
     initial_map_ = std::move(request.map);
-    SetPlacement(std::make_shared<ClusterMap>(initial_map_));
+    SetPlacement({.map = std::make_shared<ClusterMap>(initial_map_)});
     if (initial_map_.controller.voters.front() == rpc_.local_node()) group_->Bootstrap();
     return EmptyReply{};
   }
@@ -165,7 +166,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     if (request.generation <= generation_) return EmptyReply{};
     initial_map_ = request.map;
     RefoundController(request.map, request.generation, rpc_.local_node());
-    SetPlacement(std::make_shared<ClusterMap>(std::move(request.map)));
+    SetPlacement({.map = std::make_shared<ClusterMap>(std::move(request.map))});
     group_->Refound(std::nullopt);
     return EmptyReply{};
   }

@@ -2,13 +2,13 @@
 
 #include <memory>
 
-#include "protocol/cluster_map.h"
+#include "cluster/cluster_view.h"
 #include "raft/group.h"
 
 namespace rostrum {
 
-inline raft::Placement MakeRaftPlacement(const std::shared_ptr<const ClusterMap>& map,
-                                         GroupId group) {
+inline raft::Placement MakeRaftPlacement(const ClusterSnapshot& snapshot, GroupId group) {
+  const std::shared_ptr<const ClusterMap>& map = snapshot.map;
   const auto get_domain = [map](NodeId node) {
     const NodeEntry* entry = map->FindNode(node);
     return entry == nullptr ? DomainId{} : entry->domain;
@@ -16,7 +16,8 @@ inline raft::Placement MakeRaftPlacement(const std::shared_ptr<const ClusterMap>
   return {.voters = map->GetPlacement(group).voters,
           .get_domain = get_domain,
           .is_dead = [map](NodeId node) { return map->IsDead(node); },
-          .generation = map->GetPlacement(group).generation};
+          .generation = map->GetPlacement(group).generation,
+          .suspects = {snapshot.suspects.begin(), snapshot.suspects.end()}};
 }
 
 }  // namespace rostrum

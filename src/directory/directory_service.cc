@@ -93,9 +93,10 @@ class DirectoryServiceImpl : public DirectoryService {
   }
 
   Task<> FollowClusterMap() {
-    std::pair<Epoch, Incarnation> handled_state;
+    std::tuple<Epoch, Incarnation, decltype(ClusterSnapshot::suspects)> handled_state;
     while (true) {
-      const std::pair current_state(view_.map().epoch, view_.local_incarnation());
+      const std::tuple current_state(view_.map().epoch, view_.local_incarnation(),
+                                     view_.snapshot().suspects);
       if (shards_.empty() || current_state != handled_state) UpdateShards();
       handled_state = current_state;
       co_await view_.WaitForChange();
@@ -115,7 +116,7 @@ class DirectoryServiceImpl : public DirectoryService {
       if (!is_placed_here && !shards_.contains(id)) continue;
 
       raft::Group& group = OpenShard(id).group();
-      group.SetPlacement(MakeRaftPlacement(view_.snapshot().map, id));
+      group.SetPlacement(MakeRaftPlacement(view_.snapshot(), id));
       if (!map.is_ready && voters.front() == view_.local_node()) group.Bootstrap();
       if (map.shards[index].founding_state == FoundingState::kFounding &&
           voters.front() == view_.local_node()) {

@@ -29,6 +29,11 @@ CoreState MakeState(const HostOptions& options, MemberId self, StoredGroup store
 Core::Core(const HostOptions& options, MemberId self, StoredGroup stored, TimePoint now)
     : state_(MakeState(options, self, std::move(stored))), random_state_(self.nonce), now_(now) {}
 
+void Core::HandleSuspicion(TimePoint now) {
+  now_ = now;
+  if (!leader_ && SuspectsLeader()) deadline_ = std::min(deadline_, now + GetCandidacyDelay());
+}
+
 void Core::SetCanLead(bool can_lead, TimePoint now) {
   now_ = now;
   if (std::exchange(can_lead_, can_lead) == can_lead || leader_) return;
@@ -163,8 +168,8 @@ void Core::HandlePreVoteRequest(const Message& message, const VoteRequest& reque
   if (leader_) leader_->NotifyIfRemoved(message.sender.node);
   // Followers receive the last heartbeat at different times, hence the margin of one interval.
   const Duration contact_timeout = state_.options.election_timeout - GetHeartbeatInterval();
-  const bool has_leader =
-      leader_ || (leader_node_ && now_ - leader_contact_time_ < contact_timeout);
+  const bool has_leader = leader_ || (leader_node_ && !SuspectsLeader() &&
+                                      now_ - leader_contact_time_ < contact_timeout);
   const LogPosition position = GetVotingPosition();
   const bool is_granted = !has_leader && message.term >= term() && request.last >= position;
   state_.outbox.push_back({self(), message.sender, is_granted ? message.term : term(),
@@ -407,6 +412,10 @@ LogPosition Core::GetVotingPosition() const {
     return log().GetLastPosition();
   }
   return std::max(log().GetLastPosition(), state_.hard_state.vote_floor);
+}
+
+bool Core::SuspectsLeader() const {
+  return leader_node_ && std::ranges::count(state_.placement.suspects, *leader_node_) > 0;
 }
 
 Duration Core::GetHeartbeatInterval() const {

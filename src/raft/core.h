@@ -43,6 +43,8 @@ class Core {
   void Bootstrap(TimePoint now);
   void Refound(std::optional<Bytes> first_command, TimePoint now);
   void SetPlacement(Placement placement);
+  // Advances the election if the placement suspects the leader.
+  void HandleSuspicion(TimePoint now);
   // Only a member that can lead stands for election or is promoted. It is false initially.
   void SetCanLead(bool can_lead, TimePoint now);
   void StepDown(TimePoint now);
@@ -102,6 +104,7 @@ class Core {
 
   // A candidate's log must reach this position.
   LogPosition GetVotingPosition() const;
+  bool SuspectsLeader() const;
   bool IsHardStateDurable() const { return !is_hard_state_dirty_ && !is_writing_hard_state_; }
   Duration GetHeartbeatInterval() const;
   Duration GetCandidacyDelay();

@@ -93,6 +93,8 @@ struct Placement {
   std::function<DomainId(NodeId)> get_domain;
   std::function<bool(NodeId)> is_dead;
   RecoveryGeneration generation{};  // The member leaves every earlier one for good.
+  // The followers of one of these start an election without waiting for the election timeout.
+  std::vector<NodeId> suspects;
 
   bool Contains(NodeId node) const { return std::ranges::find(voters, node) != voters.end(); }
 };

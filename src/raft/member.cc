@@ -78,6 +78,7 @@ void Member::Refound(std::optional<Bytes> first_command) {
 
 void Member::SetPlacement(Placement placement) {
   core_.SetPlacement(std::move(placement));
+  core_.HandleSuspicion(context_.GetTime());
   context_.NotifyChange();
 }
 
