@@ -99,7 +99,8 @@ void SubscriberGroup::ClaimName(Subscriber& subscriber, std::string_view name, B
 }
 
 void SubscriberGroup::ExtendClaimPeriod(Duration period) {
-  if (!loop_.HasPassed(claim_deadline_)) claim_deadline_ = loop_.MakeDeadline(period);
+  if (loop_.HasPassed(claim_deadline_)) return;
+  claim_deadline_ = std::max(claim_deadline_, loop_.MakeDeadline(period));
 }
 
 void SubscriberGroup::RemoveMember(Subscriber& subscriber) {

@@ -31,7 +31,16 @@ Duration SubscriberTable::GetClaimPeriod() const {
   return view_.settings().GetSuspicionTimeout() / 5;
 }
 
-void SubscriberTable::StartClaimPeriod() { claim_deadline_ = loop_.MakeDeadline(GetClaimPeriod()); }
+void SubscriberTable::StartClaimPeriod() { claim_start_time_ = loop_.GetTime(); }
+
+// The names of a suspect member wait for the period's end. It then ends once the registrations have
+// paused for twice as long as they have taken so far.
+TimePoint SubscriberTable::ComputeClaimDeadline() const {
+  const TimePoint deadline = claim_start_time_ + GetClaimPeriod();
+  if (view_.snapshot().suspects.empty()) return deadline;
+  const Duration pause = std::max(2 * (loop_.GetTime() - claim_start_time_), GetClaimPeriod() / 5);
+  return std::min(deadline, loop_.MakeDeadline(pause));
+}
 
 bool SubscriberTable::IsDeletedFor(const SubscriptionSpec& spec, std::string_view pattern) const {
   return source_.GetAppliedMap().GetStream(pattern).deletion_epoch > spec.start_epoch;
@@ -170,7 +179,9 @@ SubscriberGroup* SubscriberTable::FindGroup(const Subscriber& subscriber) {
 void SubscriberTable::JoinGroup(Subscriber& subscriber) {
   const std::string& name = subscriber.spec().group;
   if (name.empty() || FindGroup(subscriber) != nullptr) return;
-  const auto entry = groups_.try_emplace(name, loop_, source_, shard_, name, claim_deadline_).first;
+  const TimePoint claim_deadline = ComputeClaimDeadline();
+  const auto entry = groups_.try_emplace(name, loop_, source_, shard_, name, claim_deadline).first;
+  entry->second.ExtendClaimPeriod(loop_.GetTimeUntil(claim_deadline));
   entry->second.AddMember(subscriber);
   subscriber.NotifyChange();
 }

@@ -43,6 +43,7 @@ class SubscriberTable : public ShardSubscriptions {
   bool IsClosed(std::string_view pattern) const;
   Duration GetClaimPeriod() const;
   void StartClaimPeriod();
+  TimePoint ComputeClaimDeadline() const;
   Result<SubscriberToken> ContinueRegistration(const RegisterSubscriberRequest& page);
 
   // Returns null unless `subscriber` is currently a member of its group.
@@ -57,7 +58,7 @@ class SubscriberTable : public ShardSubscriptions {
   ClusterView& view_;
   const EventSource& source_;
   GroupId shard_;
-  TimePoint claim_deadline_;
+  TimePoint claim_start_time_;
   SubscriberMap subscribers_;
   PatternIndex ungrouped_patterns_;
   std::map<std::string, SubscriberGroup, std::less<>> groups_;
