@@ -60,6 +60,7 @@ Task<> PutCopies::Start(bool may_forward) {
     }
   }
   maintenance_.Spawn(MaintainTargets());
+  maintenance_.Spawn(FollowView());
   if (!object_.IsInline() && !services_.use_idle_peer_placement) {
     maintenance_.Spawn(FollowConsumers());
   }
@@ -187,6 +188,13 @@ Task<> PutCopies::MaintainTargets() {
       wake_time = std::min(wake_time, target.GetNextCheckTime());
     }
     co_await progress_.target_changed.Wait(wake_time);
+  }
+}
+
+Task<> PutCopies::FollowView() {
+  while (true) {
+    co_await services_.view.WaitForChange();
+    progress_.target_changed.NotifyAll();
   }
 }
 
@@ -318,8 +326,11 @@ Task<> PutCopies::FollowConsumers() {
                     target.state().received_bytes < GetMaxRestartBytes();
            });
   };
-  while (true) {
-    co_await Sleep(services_.loop, interval);
+  // The shard moves the name within milliseconds of a suspicion or an election.
+  for (Duration delay = interval;;) {
+    const bool has_view_changed =
+        co_await services_.view.WaitForChange(services_.loop.MakeDeadline(delay));
+    delay = has_view_changed ? interval / 64 : std::min(delay * 5 / 4, interval);
     if (!should_restart_transfer()) continue;
     consumer_nodes_ = co_await services_.hints.RefreshConsumers(object_, 4 * interval);
     if (should_restart_transfer() && AddConsumerTarget()) progress_.target_changed.NotifyAll();

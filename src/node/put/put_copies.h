@@ -74,6 +74,7 @@ class PutCopies {
   Task<> UpdateIsLagging();
   void RecordRefusal(NodeId node, const Status& refusal);
   Task<> MaintainTargets();
+  Task<> FollowView();
   void RemoveFailedTargets();
   void RecordFailure(const PutTarget& target);
   void RemoveRedundantTargets();

@@ -26,15 +26,12 @@ PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
 
 bool PutTarget::IsActive() const {
   if (!failure_.ok()) return false;
-  if (state_.claim || !services_.loop.HasPassed(stall_time_)) return true;
-  return !services_.loop.HasPassed(grace_deadline_) && services_.view.IsResponsive(node_);
+  return state_.claim ||
+         (!services_.loop.HasPassed(stall_time_) && services_.view.IsResponsive(node_));
 }
 
 TimePoint PutTarget::GetNextCheckTime() const {
-  if (state_.claim) return kNoDeadline;
-  if (!services_.loop.HasPassed(stall_time_)) return stall_time_;
-  const TimePoint check_time = services_.loop.MakeDeadline(services_.hedge.GetTimeout() / 2);
-  return IsActive() ? std::min(check_time, grace_deadline_) : check_time;
+  return state_.claim || services_.loop.HasPassed(stall_time_) ? kNoDeadline : stall_time_;
 }
 
 void PutTarget::MarkFailed(Status failure) {
@@ -71,15 +68,14 @@ Task<> PutTarget::PollUntilClaimed() {
 }
 
 void PutTarget::SetStallTime(TimePoint reply_due_time) {
-  stall_time_ = std::min(reply_due_time + services_.hedge.GetTimeout(), progress_deadline_);
   // A late reply usually means that the node was descheduled, or that the request queued behind
   // chunks. A hedge would then repeat a transfer, or make the consumer fetch the object after the
   // commit. See journal/replica-placement.md.
   const bool is_costly_to_hedge = (has_reservation() && !request_.object.IsInline()) ||
                                   (is_for_consumer() && request_.object.size >= kMinGraceBytes);
-  if (!is_costly_to_hedge) return;
-  grace_deadline_ = std::min(reply_due_time + services_.view.settings().GetSuspicionTimeout(),
-                             progress_deadline_);
+  const Duration timeout = is_costly_to_hedge ? services_.view.settings().GetSuspicionTimeout()
+                                              : services_.hedge.GetTimeout();
+  stall_time_ = std::min(reply_due_time + timeout, progress_deadline_);
 }
 
 Status PutTarget::RecordProgress(uint64_t received_bytes) {

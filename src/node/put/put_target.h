@@ -35,11 +35,11 @@ class PutTarget {
   bool is_submitted() const { return is_submitted_; }
   void set_is_submitted(bool is_submitted) { is_submitted_ = is_submitted; }
 
-  // An active target has neither failed nor stalled. A reserved or claimed one is also active.
+  // An active target is not failed, stalled or suspect. A reserved or claimed one is also active.
   bool IsActive() const;
   bool IsReserved() const { return has_reservation() && IsActive(); }
   bool IsClaimed() const { return state_.claim && IsActive(); }
-  // Returns when IsActive, or the suspicion of a stalled target's node, should be checked again.
+  // Returns when the target stalls, unless it replies before.
   TimePoint GetNextCheckTime() const;
 
   void MarkFailed(Status failure);
@@ -62,8 +62,7 @@ class PutTarget {
   StoreReplicaReply state_;
   bool is_submitted_ = false;
   TimePoint progress_deadline_;
-  TimePoint stall_time_;      // Without a reply or progress by then, the target is hedged.
-  TimePoint grace_deadline_;  // Until then, it is hedged only if its node is also suspect.
+  TimePoint stall_time_;  // Without a reply or progress by then, the target is hedged.
   Status failure_;
   TaskGroup polling_;
 };
