@@ -43,6 +43,7 @@ ObjectFetcher::ObjectFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTran
       transfer_(transfer),
       inline_counters_(inline_counters),
       hedge_(view.settings()),
+      watcher_(rpc, view.settings()),
       tracker_(rpc, 2 * view.settings().failure_timeout),
       relay_(view.settings().use_striped_relay
                  ? CreateStripedRelay(rpc, transfer, view.settings())
@@ -157,9 +158,21 @@ Task<Result<ReaderList>> ObjectFetcher::RegisterReader(const ObjectDescriptor& o
     if (!view_.IsResponsive(node)) continue;
     const RegisterReaderRequest request{object.id, view_.local_node(), sample_size};
     const TimePoint deadline = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 2);
-    co_return co_await rpc_.Call(node, request, deadline);
+    const Future<Result<ReaderList>> reply(loop_);
+    TaskGroup tasks;
+    tasks.Spawn(ResolveFuture(rpc_.Call(node, request, deadline), reply));
+    tasks.Spawn(ResolveFuture(FailAtSuspicion(node), reply));
+    co_await reply.Wait();
+    if (reply.GetValue().ok() || view_.IsResponsive(node)) co_return std::move(reply.GetValue());
   }
   co_return Status(ErrorCode::kUnavailable, "no voter of the object's shard is responsive");
+}
+
+Task<Result<ReaderList>> ObjectFetcher::FailAtSuspicion(NodeId tracker) {
+  TaskGroup watch;
+  watch.Spawn(watcher_.WatchPeer(tracker));
+  while (view_.IsResponsive(tracker)) co_await view_.WaitForChange();
+  co_return Status(ErrorCode::kUnavailable, "the tracker is suspect");
 }
 
 Task<Result<Bytes>> ObjectFetcher::ReadRemoteInline(const VersionRecord& record) {

@@ -6,6 +6,7 @@
 
 #include "base/future.h"
 #include "cluster/cluster_view.h"
+#include "cluster/peer_watcher.h"
 #include "net/rpc.h"
 #include "node/put/hedge_timeout.h"
 #include "store/store.h"
@@ -58,6 +59,7 @@ class ObjectFetcher {
                            CopyPurpose purpose, TimePoint overdue_time);
   Task<Status> FetchInBackground(std::shared_ptr<Copy> copy, std::vector<NodeId> holders,
                                  TimePoint overdue_time);
+  Task<Result<ReaderList>> FailAtSuspicion(NodeId tracker);
   Task<Result<ReaderList>> RegisterReader(const ObjectDescriptor& object, uint32_t sample_size);
   Task<> ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read);
 
@@ -68,6 +70,7 @@ class ObjectFetcher {
   BulkTransfer& transfer_;
   TransferCounters& inline_counters_;
   HedgeTimeout hedge_;
+  PeerWatcher watcher_;
   ReaderTracker tracker_;
   std::unique_ptr<Relay> relay_;
   std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
