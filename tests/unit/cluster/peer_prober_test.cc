@@ -1,0 +1,82 @@
+// Times in these tests are simulated, with the default failure_timeout of 4 s.
+#include <gmock/gmock.h>
+
+#include "support/seeds.h"
+#include "unit/cluster/test_space.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+// A space in which a node that is no voter of a name's shard looks that name up.
+class LookupSpace : public TestSpace {
+ public:
+  explicit LookupSpace(uint64_t seed) : TestSpace(seed, 20, 5) {}
+
+  NodeId leader() const { return leader_; }
+  NodeId caller() const { return caller_; }
+
+  Future<Result<session::StatRequest::Reply>> StartLookup() {
+    Future<Result<session::StatRequest::Reply>> reply(loop());
+    const session::StatRequest request{.name = "a", .timeout = 10s};
+    tasks_.Spawn(ResolveFuture(session_.Call(request, request.timeout), reply));
+    return reply;
+  }
+
+ private:
+  const ClusterView& view_ = GetView(MakeNodeId("n0"));
+  const GroupId shard_ = view_.map().GetShard("a");
+  const NodeId leader_ = view_.FindLeader(shard_).value();
+  const NodeId caller_ = ListNodes(view_.map().GetPlacement(shard_).voters).front();
+  SimulatedSession session_{loop(), space().GetHost(caller_)};
+  TaskGroup tasks_;
+};
+
+TEST(PeerProberTest, AWaitingCallReplacesASilentLeaderButDoesNotHastenItsDeath) {
+  ForEachSeed(10, [](uint64_t seed) {
+    LookupSpace test(seed);
+    test.network().PauseNode(test.leader());
+    const auto reply = test.StartLookup();
+    test.loop().RunFor(120ms);
+    ASSERT_TRUE(reply.IsReady());
+    EXPECT_EQ(reply.GetValue().code(), ErrorCode::kNotFound);
+
+    const auto is_dead = [&](const ClusterView& view) { return view.map().IsDead(test.leader()); };
+    EXPECT_FALSE(test.RunUntilAll({test.caller()}, is_dead, 3700ms));
+    EXPECT_TRUE(test.RunUntilAll({test.caller()}, is_dead, 500ms));
+  });
+}
+
+TEST(PeerProberTest, AWitnessClearsAPeerBehindOneBrokenPath) {
+  ForEachSeed(5, [](uint64_t seed) {
+    LookupSpace test(seed);
+    test.network().PartitionNodes({test.caller()}, {test.leader()});
+    test.StartLookup();
+    EXPECT_THAT(test.RecordSuspects(test.caller(), 3s), IsEmpty());
+  });
+}
+
+TEST(PeerProberTest, ALateReplyLengthensTheTimeoutUntilItDecays) {
+  LookupSpace test(1);
+  const auto pause_leader = [&] {
+    const NodeId leader = test.GetView(test.caller())
+                              .FindLeader(test.GetView(test.caller()).map().GetShard("a"))
+                              .value();
+    test.network().PauseNode(leader);
+    test.StartLookup();
+    std::set<NodeId> suspects = test.RecordSuspects(test.caller(), 100ms);
+    test.network().ResumeNode(leader);
+    test.loop().RunFor(2s);
+    return suspects;
+  };
+  EXPECT_THAT(pause_leader(), ElementsAre(test.leader()));
+  EXPECT_THAT(pause_leader(), IsEmpty());
+  test.loop().RunFor(70s);
+  EXPECT_EQ(pause_leader().size(), 1);
+}
+
+}  // namespace
+}  // namespace rostrum
