@@ -14,7 +14,9 @@ using ::testing::IsEmpty;
 // A space in which a node that is no voter of a name's shard looks that name up.
 class LookupSpace : public TestSpace {
  public:
-  explicit LookupSpace(uint64_t seed) : TestSpace(seed, 20, 5) {}
+  explicit LookupSpace(uint64_t seed) : TestSpace(seed, 20, 5) {
+    EXPECT_TRUE(loop().RunTask(session_.SendHello()).ok());
+  }
 
   NodeId leader() const { return leader_; }
   NodeId caller() const { return caller_; }

@@ -200,8 +200,10 @@ class PausedConsumerTest : public LargePutTest {
     LargePutTest::SetUp();
     for (const SimulatedHost& host : space_.hosts()) host.process->transfer->SetLinkRate(kGiB);
     JoinGroup(1);
-    space_.network().PauseNode(space_.hosts()[1].id);
+    PauseConsumer();
   }
+
+  void PauseConsumer() { space_.network().PauseNode(space_.hosts()[1].id); }
 
   Task<> ResumeConsumer(Duration delay) {
     co_await Sleep(loop_, delay);
@@ -209,18 +211,23 @@ class PausedConsumerTest : public LargePutTest {
   }
 };
 
-TEST_F(PausedConsumerTest, ShortPauseCausesNoHedge) {
+TEST_F(PausedConsumerTest, ShortPauseCausesNoHedgeAmongNodesThatStall) {
+  loop_.RunTask(ResumeConsumer(0ms));
+  space_.network().PauseNode(space_.hosts()[0].id);
+  loop_.RunFor(250ms);
+  space_.network().ResumeNode(space_.hosts()[0].id);
+  PauseConsumer();
   TaskGroup tasks;
   tasks.Spawn(ResumeConsumer(250ms));
   WriteObject(kCostlyBytes);
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
 }
 
-TEST_F(PausedConsumerTest, LongPauseDelaysThePutByTheSuspicionTimeout) {
+TEST_F(PausedConsumerTest, LongPauseDelaysThePutByTheProbeTimeout) {
   const TimePoint start_time = loop_.GetTime();
   WriteObject(kCostlyBytes);
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", testing::Ne("n1")));
-  EXPECT_LT(loop_.GetTime() - start_time, SpaceSettings().GetSuspicionTimeout() + 200ms);
+  EXPECT_LT(loop_.GetTime() - start_time, 200ms);
 }
 
 class ThreeReplicaPutTest : public LargePutTest {
