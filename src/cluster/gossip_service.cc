@@ -276,6 +276,11 @@ void GossipService::PublishSnapshot() {
   next_publish_time_ = state_.FillSnapshot(snapshot, loop_.GetTime());
   if (snapshot == view_.snapshot()) return;
   if (snapshot.suspects != view_.snapshot().suspects) LogSuspects(snapshot);
+  const auto is_cleared = [&](NodeId node) {
+    return !snapshot.suspects.contains(node) &&
+           map().IsLive(node, view_.map().nodes.at(node).incarnation);
+  };
+  if (std::ranges::any_of(view_.snapshot().suspects, is_cleared)) prober_.RecordFalseSuspicion();
   publish_snapshot_(snapshot);
   view_.Update(std::move(snapshot));
 }

@@ -25,6 +25,8 @@ class PeerProber {
 
   // Lengthens the timeout for a while if a live node, this one included, was late by `delay`.
   void RecordDelay(Duration delay);
+  // Triples it. Every node sees a refutation, so false suspicions stay rare in the whole space.
+  void RecordFalseSuspicion() { RecordDelay(GetTimeout() / 2); }
 
  private:
   Duration GetTimeout() const;

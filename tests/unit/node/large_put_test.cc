@@ -212,7 +212,7 @@ class PausedConsumerTest : public LargePutTest {
 };
 
 TEST_F(PausedConsumerTest, ShortPauseCausesNoHedgeAmongNodesThatStall) {
-  loop_.RunTask(ResumeConsumer(0ms));
+  space_.network().ResumeNode(space_.hosts()[1].id);
   space_.network().PauseNode(space_.hosts()[0].id);
   loop_.RunFor(250ms);
   space_.network().ResumeNode(space_.hosts()[0].id);
