@@ -64,6 +64,7 @@ Paths are relative to `src/`. The numbers refer to the findings below.
 | 12 | `down` while the directory lacks its settings or token, or is unmounted. | Exit 0, with all nodes running. | Exit 3. |
 | 13 | `node --stop` with a flush that fails. | Exit 0. | It requires the shutdown record. |
 | 14 | The space directory is removed, and the flush fails. | The node exited with 0. | It returns the flush's error. |
+| 16 | A bit flips in a checkpoint's pack. | Later checkpoints reused it after checking only its size, and succeeded. Only the restore failed. | A checkpoint verifies what it reuses. |
 | 20 | The header check after a flush finds damage, and the rewrite fails. | The node still recorded its flush. | It flushes again, and reports that result. The same fix was made independently. |
 | 23 | A regenerated version is lost again; its original holder returns with a failing but readable disk. | The offer was refused, which deletes the last copy. | The version takes it back. |
 
@@ -78,7 +79,6 @@ These follow from reading, and were not reproduced.
 | | Sequence | Result |
 | --- | --- | --- |
 | 15 | Every node crashes; the controller is recovered from a log that lacks an update which extended retention. | Healthy shards apply the old settings, and retire versions before the operator can check them. The recovery would have to merge the shards' settings. |
-| 16 | A bit flips in a checkpoint's pack. | Later checkpoints reuse it after checking only its size, and succeed. Only the restore fails. |
 | 17 | A regenerated version is lost again; its original holder returns, and cannot read its copy at that moment. | `RestoreOriginalObject` accepts only a readable copy, so the offer is refused and the copy deleted. |
 | 18 | At a start, both blocks of one object give read errors, and the older one is corrupt. | The scan keeps the older one. |
 | 19 | `mmap` fails in `AlignedMemory`, as under a strict overcommit limit. | The node aborts, as it does for any failed allocation. |

@@ -36,14 +36,18 @@ struct ArchiveOptions {
   uint32_t GetSmallObjectThreadCount() const { return std::min(16 * thread_count, 256U); }
 };
 
+inline Status CheckNotInterrupted(const ArchiveOptions& options) {
+  const bool is_interrupted = options.call.is_interrupted && options.call.is_interrupted();
+  return is_interrupted ? Status(ErrorCode::kCancelled, "interrupted") : Status();
+}
+
 // Adds a copied version to `progress`, and reports it. Returns kCancelled if the copy should stop.
 inline Status CountVersion(uint64_t size, const ArchiveOptions& options,
                            ArchiveProgress& progress) {
   ++progress.version_count;
   progress.byte_count += size;
   if (options.on_progress) options.on_progress(progress);
-  const bool is_interrupted = options.call.is_interrupted && options.call.is_interrupted();
-  return is_interrupted ? Status(ErrorCode::kCancelled, "interrupted") : Status();
+  return CheckNotInterrupted(options);
 }
 
 }  // namespace rostrum

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <mutex>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "archive/space_cut.h"
 #include "archive/stream_restore.h"
 #include "base/errors.h"
+#include "base/parallel.h"
 #include "directory/state/shard_state.h"
 
 namespace rostrum {
@@ -52,21 +56,14 @@ class CheckpointWriter : public CutSink {
   // Returns the manifest, once its packs are durable.
   Result<CheckpointManifest> WritePacks(Client& client, const std::set<std::string>& streams,
                                         ArchiveProgress& progress) {
-    Result<CutContents> contents = CopyCut(
-        client, streams, options_, ListReusableObjects(directory_, previous_), *this, progress);
-    ROSTRUM_RETURN_IF_ERROR(contents);
-    ROSTRUM_RETURN_IF_ERROR(packs_.FinishPacks());
-    CheckpointManifest manifest{.space_id = space_id_,
-                                .omitted_streams = contents->omitted_streams,
-                                .generation = generation_};
-    for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
-    VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
-    for (auto& [pack, size] : manifest.pack_sizes) {
-      const Result<uint64_t> file_size = directory_.GetPackSize(pack);
-      ROSTRUM_RETURN_IF_ERROR(file_size);
-      size = *file_size;
-    }
-    return manifest;
+    Result<CheckpointManifest> manifest =
+        CopyObjects(client, streams, ListReusableObjects(directory_, previous_), progress);
+    ROSTRUM_RETURN_IF_ERROR(manifest);
+    const Result<std::set<PackId>> damaged_packs = FindDamagedPacks(*manifest);
+    ROSTRUM_RETURN_IF_ERROR(damaged_packs);
+    if (damaged_packs->empty()) return manifest;
+    for (const PackId pack : *damaged_packs) manifest->pack_sizes.erase(pack);
+    return CopyObjects(client, streams, ListReusableObjects(directory_, *manifest), progress);
   }
 
   // The previous checkpoint may have the only copies of versions that a recovered log lacks.
@@ -123,6 +120,52 @@ class CheckpointWriter : public CutSink {
   }
 
  private:
+  Result<CheckpointManifest> CopyObjects(Client& client, const std::set<std::string>& streams,
+                                         StoredObjects stored_objects, ArchiveProgress& progress) {
+    Result<CutContents> contents =
+        CopyCut(client, streams, options_, std::move(stored_objects), *this, progress);
+    ROSTRUM_RETURN_IF_ERROR(contents);
+    ROSTRUM_RETURN_IF_ERROR(packs_.FinishPacks());
+    CheckpointManifest manifest{.space_id = space_id_,
+                                .omitted_streams = contents->omitted_streams,
+                                .generation = generation_};
+    for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
+    VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
+    for (auto& [pack, size] : manifest.pack_sizes) {
+      const Result<uint64_t> file_size = directory_.GetPackSize(pack);
+      ROSTRUM_RETURN_IF_ERROR(file_size);
+      size = *file_size;
+    }
+    return manifest;
+  }
+
+  // Reads the objects that `manifest` reuses, while the space can still replace a damaged one.
+  Result<std::set<PackId>> FindDamagedPacks(const CheckpointManifest& manifest) const {
+    std::vector<const ArchivedVersion*> versions;
+    VisitVersions(manifest, [&](const ArchivedVersion& version) {
+      if (previous_.pack_sizes.contains(version.pack)) versions.push_back(&version);
+    });
+    std::ranges::sort(versions, {}, [](const ArchivedVersion* version) {
+      return std::pair(version->pack, version->offset);
+    });
+    PackReader reader(directory_);
+    std::mutex mutex;
+    std::set<PackId> damaged_packs;
+    const auto verify_version = [&](size_t index) {
+      Bytes buffer;
+      const Result<Payload> payload = reader.ReadPayload(*versions[index], buffer);
+      const std::lock_guard lock(mutex);
+      if (!payload.ok() && damaged_packs.insert(versions[index]->pack).second &&
+          options_.on_warning) {
+        options_.on_warning(payload.status().message() + "; its objects are written again");
+      }
+      return CheckNotInterrupted(options_);
+    };
+    ROSTRUM_RETURN_IF_ERROR(
+        RunUntilFirstError(versions.size(), options_.thread_count, verify_version));
+    return damaged_packs;
+  }
+
   const CheckpointDirectory& directory_;
   const CheckpointManifest& previous_;
   const std::string& space_id_;

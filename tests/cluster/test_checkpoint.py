@@ -15,6 +15,7 @@ import rostrum
 from harness import EXECUTABLE, run_program, spawn_process, wait_until
 from test_archive import list_events
 from test_up_down import LocalSpace
+from test_voter_faults import flip_bit
 
 SIZE = 1_000_000
 
@@ -278,6 +279,16 @@ def test_damaged_checkpoint_is_refused_by_name(shared_cluster, stream, target, d
         target.run("down", "--discard")
     assert target.find_processes() == []
     target.start()
+
+
+def test_next_checkpoint_replaces_a_corrupt_pack(shared_cluster, stream, target, directory):
+    payloads = put_small_objects(shared_cluster.connect(), stream, count=10)
+    shared_cluster.run_cli("checkpoint", directory, "--stream", stream)
+    (path,) = directory.glob("rostrum-pack-*")
+    flip_bit(path)
+    assert path.name in shared_cluster.run_cli("checkpoint", directory, "--stream", stream).stderr
+    with restore_space(target, directory) as restored:
+        assert read_latest(restored, f"{stream}/*") == payloads
 
 
 def test_partial_checkpoint_names_the_omitted_streams(start_cluster, target, directory):
