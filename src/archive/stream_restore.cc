@@ -249,9 +249,8 @@ class StreamRestorer {
                   PendingPuts& puts) {
     const Result<Payload> payload = read_payload_(version, buffer);
     ROSTRUM_RETURN_IF_ERROR(payload);
-    const PutOptions put_options{
-        .step = version.metadata.step, .attributes = version.metadata.attributes, .run = 0};
-    Result<PutFuture> put = client_.PutAsync(name, *payload, put_options, options_.call);
+    Result<PutFuture> put =
+        NameStateAccess::RestoreVersion(client_, name, *payload, version.metadata, options_.call);
     ROSTRUM_RETURN_IF_ERROR(put);
     puts.emplace_back(*std::move(put), &version);
     // A queue of large puts would outlast their timeouts.

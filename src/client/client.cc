@@ -2,6 +2,7 @@
 #include "rostrum/client.h"
 
 #include "client/client_impl.h"
+#include "client/name_states.h"
 #include "client/get/object_loader.h"
 #include "client/pattern_check.h"
 #include "protocol/names.h"
@@ -119,6 +120,17 @@ Result<PutFuture> Client::PutAsync(std::string_view name, const Payload& payload
   auto put = CreatePut(*impl_, name, payload, options);
   ROSTRUM_RETURN_IF_ERROR(put);
   return impl_->GetAsyncPuts().Submit(std::move(*put), context);
+}
+
+Result<PutFuture> client::NameStateAccess::RestoreVersion(Client& client, std::string_view name,
+                                                          const Payload& payload,
+                                                          const VersionMetadata& metadata,
+                                                          const CallOptions& call) {
+  CallContext context(call);
+  auto put = CreatePut(*client.impl_, name, payload, {.step = metadata.step, .run = 0});
+  ROSTRUM_RETURN_IF_ERROR(put);
+  (*put)->SetStoredAttributes(metadata.attributes);
+  return client.impl_->GetAsyncPuts().Submit(std::move(*put), context);
 }
 
 Result<Object> Client::Get(std::string_view name, const GetOptions& options,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/name_state_messages.h"
+#include "protocol/records.h"
 #include "rostrum/client.h"
 
 namespace rostrum::client {
@@ -27,6 +28,10 @@ struct NameStateAccess {
                                                const CallOptions& call);
   static Status RestoreName(Client& client, const RestoreNameRequest& request,
                             const CallOptions& call);
+  // Like Client::PutAsync, for a version from an archive or a checkpoint.
+  static Result<PutFuture> RestoreVersion(Client& client, std::string_view name,
+                                          const Payload& payload, const VersionMetadata& metadata,
+                                          const CallOptions& call);
   static Status AckRange(Client& client, const std::string& name, const std::string& group,
                          VersionRange range, Epoch call_epoch, const CallOptions& call);
 };

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "protocol/names.h"
 
 namespace rostrum {
 namespace {
@@ -35,13 +36,17 @@ std::string ConvertBareTokens(std::string_view text, Function convert) {
   return result;
 }
 
+std::string ReplaceNonFiniteNumbers(std::string_view text) {
+  return ConvertBareTokens(text, [](std::string_view token) {
+    return token == "NaN" || token == "Infinity" || token == "-Infinity" ? "0" : token;
+  });
+}
+
 }  // namespace
 
 Status ValidateAttributeText(std::string_view parameter, std::string_view text) {
   using Event = nlohmann::json::parse_event_t;
-  const std::string standard_text = ConvertBareTokens(text, [](std::string_view token) {
-    return token == "NaN" || token == "Infinity" || token == "-Infinity" ? "0" : token;
-  });
+  const std::string standard_text = ReplaceNonFiniteNumbers(text);
   Status status;
   std::vector<std::set<std::string>> keys_by_depth;
   const auto check_element = [&](int depth, Event event, const nlohmann::json& value) {
@@ -66,6 +71,13 @@ Status ValidateAttributeText(std::string_view parameter, std::string_view text) 
   if (is_object && !text.starts_with("\xEF") && text.find('\0') == std::string_view::npos)
     return {};
   return MakeError(ErrorCode::kInvalidArgument, "{} {:?} is not a JSON object", parameter, text);
+}
+
+Status ValidateStoredAttributes(std::string_view text) {
+  const bool is_valid = !text.empty() && text.size() <= kMaxAttributeBytes &&
+                        nlohmann::json::accept(ReplaceNonFiniteNumbers(text)) &&
+                        text[text.find_first_not_of(" \t\r\n")] == '{';
+  return is_valid ? Status() : ValidateAttributes(text);
 }
 
 std::string QuoteNumbers(std::string_view text, std::string_view prefix) {

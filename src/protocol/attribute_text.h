@@ -11,6 +11,9 @@ namespace rostrum {
 // Fails unless `text` is an object that every client reads back unchanged.
 Status ValidateAttributeText(std::string_view parameter, std::string_view text);
 
+// Also accepts what release 0.1 has stored: repeated keys, any depth, and bytes after a NUL.
+Status ValidateStoredAttributes(std::string_view text);
+
 // Returns standard JSON in which each number of the valid `text` is a string of `prefix` and its
 // spelling, so that no parser rounds or refuses it.
 std::string QuoteNumbers(std::string_view text, std::string_view prefix);

@@ -27,6 +27,8 @@ class PutOperation {
   // For an allocation: reserves the first copy before EnterOrder. Returns null if it is inline.
   Result<const PutReservation*> Reserve(CallContext& call);
   void SetSource(ObjectMemory source) { source_ = std::move(source); }
+  // For an import, whose attributes need not satisfy the rules for new ones.
+  void SetStoredAttributes(std::string text) { header_.metadata.attributes = std::move(text); }
   // Makes the put restore the version of `object` instead of publishing a new one.
   void SetRegeneratedObject(ObjectId object, const RegenerationOptions& options) {
     header_.regenerated_object = object;

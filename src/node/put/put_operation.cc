@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "node/get/version_info.h"
 #include "node/put/put_lineage.h"
+#include "protocol/attribute_text.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -31,7 +32,7 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
   ObjectDescriptor object{
       .name = header_.name, .size = header_.size, .chunk_size = ChooseChunkSize(header_.size)};
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(object));
-  ROSTRUM_CO_RETURN_IF_ERROR(ValidateAttributes(header_.metadata.attributes));
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateStoredAttributes(header_.metadata.attributes));
   // A version that is regenerated already counts as live.
   if (services_.view.map().GetStream(object.name).options.max_bytes &&
       !header_.regenerated_object) {
