@@ -10,6 +10,13 @@
 namespace rostrum {
 namespace {
 
+// g++ 12's AddressSanitizer does not lock its allocator around a fork, so no other thread may run.
+#ifdef __SANITIZE_ADDRESS__
+constexpr bool kForkNeedsIdleThreads = true;
+#else
+constexpr bool kForkNeedsIdleThreads = false;
+#endif
+
 bool HasClientThread() {
   return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"),
                              [](const auto& thread) {
@@ -27,13 +34,13 @@ class ChildProcess {
     EXPECT_EQ(pipe(pipe_ends.data()), 0);
     const FileDescriptor read_end(pipe_ends[0]);
     write_end_ = FileDescriptor(pipe_ends[1]);
-    // g++ 12's AddressSanitizer does not lock its allocator around a fork, so no other thread may
-    // run.
-    EXPECT_TRUE(WaitUntil([] { return !HasClientThread(); }));
-    node.Pause();
+    if (kForkNeedsIdleThreads) {
+      EXPECT_TRUE(WaitUntil([] { return !HasClientThread(); }));
+      node.Pause();
+    }
     process_id_ = fork();
     if (process_id_ != 0) {
-      node.Resume();
+      if (kForkNeedsIdleThreads) node.Resume();
       return;
     }
     write_end_ = {};
