@@ -138,6 +138,8 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
   ForgetPositions(reply.message.finished_positions, request_.positions);
   finished_positions_.merge(reply.message.finished_positions);
   has_received_all_ = reply.message.has_ended;
+  request_.start_epoch = reply.message.start_epoch;
+  request_.deleted_streams = std::move(reply.message.deleted_streams);
   rollbacks_.assign(reply.message.rollbacks.begin(), reply.message.rollbacks.end());
   for (session::EventReply& event : reply.message.events) {
     request_.positions[event.name] = event.last_version;

@@ -293,7 +293,7 @@ struct SubscribeReply {
 };
 
 // Opens a subscription, or resumes it after failover. To resume, a client passes kEarliest, its
-// current positions and the `start_epoch` of the first reply.
+// current positions, and the `start_epoch` and `deleted_streams` of the latest reply.
 struct SubscribeRequest {
   static constexpr MessageType kType{Plane::kSession, "session.Subscribe"};
   using Reply = SubscribeReply;
@@ -309,6 +309,7 @@ struct SubscribeRequest {
   RollbackPositions rollback_positions;  // To resume.
   bool complete_steps = false;
   bool has_more_positions = false;  // The resumption continues with AddPositionsRequest.
+  std::vector<std::string> deleted_streams;
 };
 
 // The next page of a resumed subscription's positions. Events flow after the last page.
@@ -336,6 +337,10 @@ struct PollReply {
   bool has_ended = false;                // No event follows these.
   std::vector<RollbackEvent> rollbacks;  // If there are any, there is no other event.
   SubscriptionPositions finished_positions;  // See EventBatch.
+  // Up to this epoch, only `deleted_streams` were deleted. It advances because the map forgets old
+  // deletions.
+  Epoch start_epoch{};
+  std::vector<std::string> deleted_streams;
 };
 
 // A subscription has at most one outstanding poll.

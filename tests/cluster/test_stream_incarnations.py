@@ -13,6 +13,12 @@ def recreate_stream(client, stream):
     client.put(stream, b"data")
 
 
+def evict_deletions(client):
+    """Delete more streams than the cluster map has entries for."""
+    with concurrent.futures.ThreadPoolExecutor(64) as pool:
+        list(pool.map(client.delete_stream, [f"other{index}" for index in range(1100)]))
+
+
 def test_backlog_epoch_binds_gets_and_acknowledgements(shared_cluster, stream):
     client = shared_cluster.connect()
     recreate_stream(client, stream)
@@ -37,8 +43,7 @@ def test_old_event_acknowledges_nothing_after_its_deletion_is_forgotten(start_cl
             old_events.append(subscription.poll())
         client.delete_stream(stream)
     bystander = client.subscribe("bystander", group="group")
-    with concurrent.futures.ThreadPoolExecutor(64) as pool:
-        list(pool.map(client.delete_stream, [f"other{index}" for index in range(1100)]))
+    evict_deletions(client)
     client.create_stream("declared", until_consumed=["group"])
     for event in old_events:
         client.put(event.name, b"new")
@@ -49,3 +54,26 @@ def test_old_event_acknowledges_nothing_after_its_deletion_is_forgotten(start_cl
     client.put("bystander", b"")
     bystander.poll().ack()
     assert client.list_unacknowledged("bystander", "group").ranges == []
+
+
+def test_failover_after_a_forgotten_deletion_skips_no_version(start_cluster):
+    cluster = start_cluster(4)
+    producer, consumer = cluster.connect("n0"), cluster.connect("n3")
+    active = consumer.subscribe(["deleted", "bystander"])
+    idle = consumer.subscribe("deleted")
+    producer.put("deleted", b"old")
+    assert active.poll().version == idle.poll().version == 1
+    producer.delete_stream("deleted")
+    evict_deletions(producer)
+    for name in ("deleted", "deleted", "bystander"):
+        producer.put(name, b"new")
+    assert active.poll().name == "bystander"
+
+    cluster.nodes[3].kill()
+    with pytest.raises(rostrum.InvalidArgumentError, match="subscribe again"):
+        idle.poll(60)
+    producer.put("bystander", b"new")
+    event = active.poll(60)
+    assert (event.name, event.version) == ("bystander", 2)
+    producer.close_stream("bystander")
+    assert list(active) == []

@@ -125,6 +125,14 @@ Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRe
   }
   std::erase_if(spec.patterns,
                 [&](std::string_view pattern) { return IsDeletedFor(spec, pattern); });
+  for (const std::string& pattern : spec.patterns) {
+    // The positions of a deleted stream would skip the first versions of its successor (P3).
+    if (!source_.GetAppliedMap().MayBeDeletedAfter(pattern, spec.start_epoch)) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the subscription to {:?} was last polled too long ago to check that its "
+                     "stream has not been deleted; subscribe again",
+                     pattern);
+  }
   Subscriber& subscriber = subscribers_.try_emplace(spec.id, loop_, source_, request).first->second;
   if (spec.group.empty()) {
     for (const std::string& pattern : spec.patterns) {

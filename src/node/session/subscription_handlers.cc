@@ -73,7 +73,9 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
   ROSTRUM_CO_RETURN_IF_ERROR(result);
   session::PollReply reply{.has_ended = result->has_ended,
                            .rollbacks = std::move(result->rollbacks),
-                           .finished_positions = std::move(result->finished_positions)};
+                           .finished_positions = std::move(result->finished_positions),
+                           .start_epoch = result->start_epoch,
+                           .deleted_streams = std::move(result->deleted_streams)};
   for (auto& [event, object] : result->events) {
     reply.events.push_back({event.kind, std::move(event.name), event.version, event.last_version});
     reply.events.back().step = event.step;

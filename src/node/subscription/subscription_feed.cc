@@ -53,6 +53,9 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   spec_.rollback_positions = reply->rollback_positions;
 
   for (const GroupId shard : ListShards()) channels_.try_emplace(shard, context_, shard);
+  deleted_streams_.insert(request.deleted_streams.begin(), request.deleted_streams.end());
+  RemoveDeletedPatterns();
+  tasks_.Spawn(WatchDeletions());
   AddPositions(reply->positions, /*is_last_page=*/!request.has_more_positions);
   // A resumed subscription does not wait, so one shard's election delays only that shard's names.
   if (is_new) {
@@ -128,6 +131,35 @@ Task<Status> SubscriptionFeed::WaitForRegistration(TimePoint deadline) {
   co_return GetStatus();
 }
 
+void SubscriptionFeed::RemoveDeletedPatterns() {
+  std::erase_if(spec_.patterns, [&](std::string_view pattern) {
+    return deleted_streams_.contains(GetStreamName(pattern));
+  });
+}
+
+void SubscriptionFeed::AdvanceStartEpoch() {
+  const ClusterMap& map = context_.view.map();
+  if (map.epoch <= spec_.start_epoch) return;
+  for (const std::string& pattern : spec_.patterns) {
+    if (map.GetStream(pattern).deletion_epoch > spec_.start_epoch) {
+      deleted_streams_.emplace(GetStreamName(pattern));
+    }
+  }
+  RemoveDeletedPatterns();
+  const auto may_be_deleted = [&](std::string_view pattern) {
+    return map.MayBeDeletedAfter(pattern, spec_.start_epoch);
+  };
+  if (std::ranges::none_of(spec_.patterns, may_be_deleted)) spec_.start_epoch = map.epoch;
+}
+
+// A shard refuses a registration whose start_epoch precedes a deletion that the map has forgotten.
+Task<> SubscriptionFeed::WatchDeletions() {
+  while (true) {
+    AdvanceStartEpoch();
+    co_await context_.view.WaitForChange();
+  }
+}
+
 // Any queued event may have been rolled back, so all are fetched again. A shard sends none until it
 // has applied the rollbacks in the spec.
 void SubscriptionFeed::AcceptRollbacks() {
@@ -178,6 +210,8 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
       ROSTRUM_CO_RETURN_IF_ERROR(channel.status());
   }
   result.has_ended = has_ended_;
+  result.start_epoch = spec_.start_epoch;
+  result.deleted_streams.assign(deleted_streams_.begin(), deleted_streams_.end());
   for (auto& [shard, channel] : channels_) {
     result.finished_positions.merge(channel.TakeFinishedPositions());
   }

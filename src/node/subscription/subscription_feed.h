@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "node/subscription/subscription_channel.h"
@@ -17,6 +19,8 @@ class SubscriptionFeed {
     bool has_ended = false;
     std::vector<RollbackEvent> rollbacks;  // If there are any, there is no other event.
     session::SubscriptionPositions finished_positions;
+    Epoch start_epoch{};  // See session::PollReply.
+    std::vector<std::string> deleted_streams;
   };
 
   SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access);
@@ -35,6 +39,9 @@ class SubscriptionFeed {
   std::vector<GroupId> ListShards() const;
   Task<Result<session::SubscribeReply>> ResolveStart(StartPosition start, TimePoint deadline);
   Task<Status> WaitForRegistration(TimePoint deadline);
+  void RemoveDeletedPatterns();
+  void AdvanceStartEpoch();
+  Task<> WatchDeletions();
   void OnChannelUpdate();
   void AcceptRollbacks();
 
@@ -45,6 +52,7 @@ class SubscriptionFeed {
 
   EventLoop& loop_;
   SubscriptionSpec spec_;
+  std::set<std::string, std::less<>> deleted_streams_;  // `spec_` has no pattern of these.
   bool has_started_ = false;
   bool is_closed_ = false;
   bool has_ended_ = false;
@@ -55,6 +63,7 @@ class SubscriptionFeed {
   SubscriptionQueue queue_;
   ChannelContext context_;
   std::map<GroupId, SubscriptionChannel> channels_;
+  TaskGroup tasks_;
 };
 
 }  // namespace rostrum

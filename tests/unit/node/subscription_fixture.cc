@@ -201,6 +201,8 @@ Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
   const auto result = co_await consumer.feed->Poll(loop_.MakeDeadline(1s));
   EXPECT_TRUE(result.ok()) << result.status().message();
   client::ForgetPositions(result->finished_positions, consumer.request.positions);
+  consumer.request.start_epoch = result->start_epoch;
+  consumer.request.deleted_streams = result->deleted_streams;
   std::vector<ReceivedEvent> events;
   for (const auto& [event, object] : result->events) {
     EXPECT_EQ(object.has_value(), event.kind == EventKind::kData);

@@ -170,7 +170,8 @@ Task<Result<std::optional<Run>>> RunCoordinator::BeginRun(BeginRunRequest reques
 Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transaction,
                                                            BeginRunRequest request) {
   const RunRecord& current = transaction.record;
-  if (transaction.settings.deletion_epoch > request.call_epoch) co_return std::optional<Run>();
+  if (context_.state().map().MayBeDeletedAfter(request.stream, request.call_epoch))
+    co_return std::optional<Run>();
   if (current.run.id != request.previous_run) {
     for (const auto& [run, start_time] : context_.state().runs().GetStream(request.stream).runs) {
       if (run.token != request.token) continue;
@@ -274,6 +275,12 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
       context_.state().runs().GetStream(transaction.stream).rollbacks,
       [&](const Rollback& earlier) { return Includes(earlier, record.rollback); });
   if (is_repeat || transaction.settings.deletion_epoch > call_epoch) co_return EmptyReply{};
+  if (context_.state().map().MayBeDeletedAfter(transaction.stream, call_epoch)) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the rollback of {:?} began too long ago to check that its stream has not "
+                        "been deleted",
+                        request.pattern);
+  }
 
   ++record.rollback_count;
   record.floor = {};

@@ -117,7 +117,7 @@ const StreamRuns& RunTable::GetStream(std::string_view name) const {
 }
 
 Status RunTable::CheckNotDeleted(const std::string& stream, Epoch call_epoch) const {
-  if (map_.GetStream(stream).deletion_epoch <= call_epoch) return {};
+  if (!map_.MayBeDeletedAfter(stream, call_epoch)) return {};
   return MakeError(ErrorCode::kUnavailable, "stream {:?} is being deleted", stream);
 }
 
