@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import collections
+import dis
+import functools
 import inspect
 import sys
 import threading
@@ -35,6 +37,40 @@ def _is_creating_iterator(receiver: types.FrameType) -> bool:
     )
 
 
+@functools.lru_cache(maxsize=64)
+def _is_for_statement(code: types.CodeType, offset: int) -> bool:
+    """Whether the instruction at `offset` advances a loop that is not a comprehension."""
+    first, *following = (item for item in dis.get_instructions(code) if item.offset >= offset)
+    if first.opname != "FOR_ITER":
+        return False
+    body = [
+        item.opname
+        for item in following
+        if item.offset < first.argval
+        and not item.opname.startswith(("JUMP", "POP_", "END_FOR", "EXTENDED_ARG"))
+    ]
+    return body[-1] not in ("LIST_APPEND", "SET_ADD", "MAP_ADD")
+
+
+class _TrainingLoop:
+    """Detects that for statements take all batches, in a function that also calls commit."""
+
+    def __init__(self, frame: types.FrameType) -> None:
+        self._code: types.CodeType | None = frame.f_code
+        # A function that returns before any commit may have only buffered the batches.
+        self._unconfirmed_frame: types.FrameType | None = frame
+
+    def record_receiver(self, frame: types.FrameType) -> None:
+        if frame.f_code is not self._code or not _is_for_statement(frame.f_code, frame.f_lasti):
+            self._code = self._unconfirmed_frame = None
+
+    def is_caller(self) -> bool:
+        stack = traceback.walk_stack(sys._getframe())
+        if any(frame is self._unconfirmed_frame for frame, _ in stack):
+            self._unconfirmed_frame = None
+        return self._code is not None and self._unconfirmed_frame is None
+
+
 class BatchCounter:
     """Counts the batches of one iteration. Every commit is assumed to follow a training step."""
 
@@ -44,6 +80,7 @@ class BatchCounter:
         self.has_ended = False
         # Whether another iterator, such as a framework's fetcher, has taken a batch.
         self.is_wrapped = False
+        self._loop: _TrainingLoop | None = None
         self._thread_ids: set[int] = set()
         self._last_batches: collections.deque[weakref.ref[Any] | None] = collections.deque(maxlen=2)
         self._count_at_last_commit = 0
@@ -52,6 +89,8 @@ class BatchCounter:
     def record_batch(self, batch: Any, receiver: types.FrameType) -> None:
         self.yielded_count += 1
         self._last_batches.append(_refer_weakly(batch))
+        self._loop = self._loop or _TrainingLoop(receiver)
+        self._loop.record_receiver(receiver)
         self._thread_ids.add(threading.get_ident())
         self.is_wrapped |= _is_generator(receiver) or receiver.f_code.co_name == "__next__"
         if self.yielded_count == self.max_prefetch_count + 1 and _is_creating_iterator(receiver):
@@ -60,6 +99,8 @@ class BatchCounter:
 
     def is_plain_loop(self) -> bool:
         """Whether the caller's own loop takes the batches, and holds only the newest."""
+        if self._loop is not None and not self._loop.is_caller():
+            return False
         previous = self._last_batches[0] if len(self._last_batches) == 2 else None
         holds_previous = previous is not None and previous() is not None
         return not (self.is_wrapped or holds_previous or self._uses_other_thread())
@@ -67,19 +108,17 @@ class BatchCounter:
     def record_commit(self) -> None:
         """Raise `trained_count` to the number of batches that must have been trained by now."""
         new_count = self.yielded_count - self._count_at_last_commit
-        follows_whole_iteration = self.has_ended and self._count_at_last_commit == 0
         self._count_at_last_commit = self.yielded_count
-        # An iterator fills its queue before the first step, so some commit has seen all of it.
         self.max_prefetch_count = max(self.max_prefetch_count, new_count - 1)
-        if self._uses_other_thread():
-            count = self.trained_count + 1
-        elif self.is_plain_loop() or follows_whole_iteration:
-            count = self.yielded_count
-        else:
-            count = max(
-                self.yielded_count - self.max_prefetch_count, self.trained_count + self.has_ended
-            )
-        self.trained_count = min(count, self.yielded_count)
+        if self.is_plain_loop():
+            self.trained_count = self.yielded_count
+            return
+        # A queue can have any depth, so a commit proves only one step. One that is known to be
+        # full shows that this commit has followed none.
+        is_queue_full = not (self.has_ended or self._uses_other_thread())
+        queued_count = self.max_prefetch_count if is_queue_full else 0
+        if self.trained_count + queued_count < self.yielded_count:
+            self.trained_count += 1
 
     def _uses_other_thread(self) -> bool:
         return bool(self._thread_ids - {threading.get_ident()})

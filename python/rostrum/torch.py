@@ -131,8 +131,8 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         """Acknowledge the samples that this rank has trained on.
 
         Call it on every rank after a step, once the model is saved. `batch_count` is the number of
-        batches of the current iteration that are trained. The default is exact in a plain loop. If
-        another iterator or thread takes the batches, it omits those that may be prefetched.
+        batches of the current iteration that are trained. By default, those are all that the
+        caller's for statement has received. If anything else takes them, it is at most one more.
         Samples in the window are acknowledged after they leave it, or the closed stream has ended.
         """
         counter = self._counter

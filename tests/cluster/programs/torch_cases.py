@@ -129,6 +129,19 @@ class Prefetcher:
         return self._queue.popleft()
 
 
+def prefetch_with_growing_queue(batches):
+    clones, buffer = map(torch.clone, batches), collections.deque()
+    while buffer.extend(itertools.islice(clones, 2)) or buffer:
+        yield buffer.popleft()
+
+
+def clone_all_batches(batches):
+    clones = {}
+    for index, batch in enumerate(batches):
+        clones[index] = batch.clone()
+    return clones.values()
+
+
 def prefetch_in_thread(batches):
     buffer = queue.Queue()
 
@@ -185,6 +198,36 @@ class DatasetTest(ClientTestCase):
 
     def test_commit_omits_the_batches_of_a_thread(self):
         self.check_prefetcher(prefetch_in_thread)
+
+    def test_commit_omits_a_queue_that_grows(self):
+        self.check_prefetcher(prefetch_with_growing_queue)
+
+    def test_commit_omits_an_iteration_that_a_list_buffers(self):
+        self.check_prefetcher(list)
+
+    def test_commit_omits_an_iteration_that_a_function_buffers(self):
+        self.check_prefetcher(clone_all_batches)
+
+    def test_commit_omits_an_iteration_that_a_comprehension_buffers(self):
+        dataset = self.create_dataset()
+        for clone in [batch.clone() for batch in dataset.load_batches(4, idle_timeout=0)]:
+            self.train_and_commit(dataset, clone)
+
+    def test_commit_omits_a_copied_lookahead(self):
+        dataset = self.create_dataset()
+        batches = dataset.load_batches(4, idle_timeout=0)
+        next_batch = next(batches).clone()
+        for _ in range(5):
+            batch, next_batch = next_batch, next(batches).clone()
+            self.train_and_commit(dataset, batch)
+
+    def test_plain_loop_commits_after_several_iterations(self):
+        dataset = self.create_dataset()
+        for _ in range(2):
+            for batch in itertools.islice(dataset.load_batches(4), 3):
+                self.trained_steps += batch.tolist()
+        dataset.commit()
+        assert self.list_unacknowledged() == []
 
     def test_commit_omits_the_lookahead_of_a_loop(self):
         dataset = self.create_dataset()
@@ -257,8 +300,8 @@ class DatasetTest(ClientTestCase):
             self.client.put(f"{self.name}/{rank}", b"", step=step, run=run.id)
         dataset = self.create_dataset(complete_steps=True)
         assert sorted(map(int, itertools.islice(dataset.load_batches(), 4))) == [1, 1, 3, 3]
+        dataset.commit(batch_count=4)
         assert list(dataset.load_batches(idle_timeout=0)) == []
-        dataset.commit()
         assert self.list_unacknowledged() == [4]
         self.client.close_stream(self.name)
         assert list(dataset.load_batches()) == []
@@ -276,14 +319,13 @@ class DatasetTest(ClientTestCase):
 
     def test_window_outlasts_an_idle_stream(self):
         dataset = self.create_dataset(window=8, replay_count=4)
-        list(dataset.load_batches(4, idle_timeout=0))
-        dataset.commit()
+        dataset.commit(len(list(dataset.load_batches(4, idle_timeout=0))))
         assert self.list_unacknowledged() == list(range(16, 24))
         self.put_steps(range(24, 28))
         self.client.close_stream(self.name)
-        steps = set(torch.cat(list(dataset.load_batches(4))).tolist())
-        assert set(range(24, 28)) < steps <= set(range(20, 28))
-        dataset.commit()
+        batches = list(dataset.load_batches(4))
+        assert set(range(24, 28)) < set(torch.cat(batches).tolist()) <= set(range(20, 28))
+        dataset.commit(len(batches))
         assert self.list_unacknowledged() == []
 
 
