@@ -40,6 +40,15 @@ def check_complete_step(
         count = sum(_can_be_readable(history, found_step, call) for history in histories)
         if count < name_count:
             yield Violation(Rule.INCOMPLETE_STEP, call, explanation=f"It had {count} names.")
+    if steps := _list_readable_steps(call, histories, loss_checker):
+        yield Violation(Rule.STALE_STEP, call, explanation=f"Step {max(steps)} was complete.")
+
+
+def _list_readable_steps(
+    call: Record, histories: list[NameHistory], loss_checker: LossChecker
+) -> list[int]:
+    """Return the steps above the result of `call` that were complete and readable throughout it."""
+    found_step = call.details.get("step")
     name_counts = Counter(
         step
         for history in histories
@@ -47,16 +56,17 @@ def check_complete_step(
         if (found_step is None or step > found_step)
         and _must_be_readable(history, step, call, loss_checker)
     )
-    if steps := [step for step, count in name_counts.items() if count >= name_count]:
-        yield Violation(Rule.STALE_STEP, call, explanation=f"Step {max(steps)} was complete.")
+    return [step for step, count in name_counts.items() if count >= call.details["name_count"]]
 
 
 def can_have_lost_step(
     call: Record, histories: dict[str, NameHistory], loss_checker: LossChecker
 ) -> bool:
-    """Return whether the search can have found a step that is complete only with a lost version."""
+    """Return whether the search can have found complete steps, each with a lost version."""
     is_run = call.operation == "begin_run"  # It judges a step by the name_count of its run.
     names = sorted(histories) if is_run else match_names(sorted(histories), call.name)
+    if not is_run and _list_readable_steps(call, [histories[name] for name in names], loss_checker):
+        return False  # RunChecker has this rule for begin_run.
     name_counts: Counter[int] = Counter()
     lost_steps = set()
     for history in map(histories.__getitem__, names):

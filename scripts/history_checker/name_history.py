@@ -9,7 +9,7 @@ import bisect
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from history_checker.records import NEVER, Record, group_records
 from history_checker.stream_policy import PolicyTimeline, StreamPolicy
@@ -92,16 +92,19 @@ class NameHistory:
     def find_retirement_proof(self, version: int, time_ns: int) -> Record | None:
         """Return a record that shows `version` to have retired before `time_ns`."""
         proofs = [self._retirement_proofs[version]] if version in self._retirement_proofs else []
+        proofs += self._find_rollback_proofs(version)
+        end_ns = time_ns - self.tolerance_ns
+        return next((proof for proof in proofs if proof.return_ns < end_ns), None)
+
+    def _find_rollback_proofs(self, version: int) -> Iterator[Record]:
         if description := self.first_by_version.get(version):
-            proofs += (
+            yield from (
                 call
                 for call in self._rollbacks
                 if call.result == "ok"
                 and description.step > call.step
                 and version <= self.timeline.find_highest_before(call.call_ns)[0]
             )
-        end_ns = time_ns - self.tolerance_ns
-        return next((proof for proof in proofs if proof.return_ns < end_ns), None)
 
     def _compute_earliest_rollback(self, version: int) -> int:
         description = self.first_by_version.get(version)
@@ -165,12 +168,22 @@ class NameHistory:
             if version >= lowest and self.get_earliest_commit(version) <= call.return_ns
         )
 
+    def can_be_unlisted(self, version: int, time_ns: int) -> bool:
+        """Return whether a listing can omit the name at `time_ns`, if `version` is its latest."""
+        for candidate in range(version, 0, -1):
+            if self._find_retirement_without_rollback(candidate) <= time_ns:
+                return True
+            if self.get_earliest_rollback(candidate) > time_ns:
+                return False
+        return True
+
     def _compute_earliest_retirement(self, version: int) -> int:
+        rollback_ns = max(self.get_earliest_commit(version), self.get_earliest_rollback(version))
+        return min(rollback_ns, self._find_retirement_without_rollback(version))
+
+    def _find_retirement_without_rollback(self, version: int) -> int:
         commit_ns = self.get_earliest_commit(version)
-        times = [
-            self._earliest_retire_calls.get(version, NEVER),
-            self.get_earliest_rollback(version),
-        ]
+        times = [self._earliest_retire_calls.get(version, NEVER)]
         for period in self.policies.find_periods(commit_ns, NEVER):
             expiry_ns = min(self._find_earliest_expiry(version, item) for item in period.policies)
             if expiry_ns <= period.end_ns:
@@ -185,12 +198,33 @@ class NameHistory:
             for group in policy.until_consumed
         ]
         if policy.keep_last is not None:
-            conditions.append(self.get_earliest_commit(version + policy.keep_last))
+            conditions.append(self._find_keep_last_expiry(version, policy.keep_last))
         if policy.keep_steps is not None:  # RunChecker detects a resume step that has retired.
             conditions.append(self.get_earliest_commit(version))
         if policy.min_age_ns is not None:
             conditions.append(self.get_earliest_commit(version) + policy.min_age_ns)
         return max(conditions, default=NEVER)
+
+    def _find_keep_last_expiry(self, version: int, keep_last: int) -> int:
+        """Return when `keep_last` newer versions that are not rolled back can first have existed.
+
+        A version that had retired before its rollback still counts, and a change of the policy can
+        have retired any.
+        """
+        commit_ns = self.get_earliest_commit(version)
+        if not self._rollbacks or len(self.policies.find_policies(commit_ns, NEVER)) > 1:
+            return self.get_earliest_commit(version + keep_last)
+        rollback_times: list[int] = []  # The latest possible, of the versions that still count.
+        for newer in self.get_possible_versions()[version:]:
+            commit_ns = self.get_earliest_commit(newer)
+            rollback_times = [time for time in rollback_times if time >= commit_ns]
+            may_be_retired = newer in self._earliest_retire_calls
+            proofs = () if may_be_retired else self._find_rollback_proofs(newer)
+            times = (proof.return_ns + self.tolerance_ns for proof in proofs)
+            rollback_times.append(min(times, default=NEVER))
+            if len(rollback_times) >= keep_last:
+                return commit_ns
+        return NEVER
 
     def _index_retirement_proofs(self) -> dict[int, Record]:
         proofs: dict[int, Record] = {}

@@ -42,7 +42,10 @@ def _check_selection(
             if read.version < step_version:
                 yield Violation(Rule.WRONG_VERSION, read, history.first_by_version[step_version])
     elif read.result == "omitted":
-        if committed_version and not _can_select_retired_version(history, read):
+        if committed_version and not any(
+            history.can_be_unlisted(latest, read.return_ns)
+            for latest in history.find_selectable_versions(read)
+        ):
             yield Violation(Rule.WRONG_LISTING, read, proof)
     elif read.result == "not_found" and step is None:
         if lowest_version <= committed_version:

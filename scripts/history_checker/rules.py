@@ -32,7 +32,7 @@ class Rule(enum.Enum):
     STALE_STEP = "find_complete_step missed a higher step that was complete throughout the call"
     RUN_ORDER = "Two calls got the same run, or a later call got an earlier run"
     WRONG_FENCE = "A put of a replaced run committed, or one of the current run was fenced"
-    WRONG_RESUME_STEP = "begin_run returned an incomplete step, or rolled back a readable one"
+    WRONG_RESUME_STEP = "begin_run returned an incomplete step, or missed a readable one"
     ROLLBACK_ORDER = "A rollback event is missing, repeated or on the wrong side of a version"
     ABANDONED_STEP = "complete_steps delivered an incomplete step, or withheld a complete one"
     UNCOMMITTED_VISIBLE = "A version is visible whose put failed or had not been called"

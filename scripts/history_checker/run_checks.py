@@ -65,6 +65,9 @@ class RunChecker:
                 ):
                     yield Violation(Rule.RUN_ORDER, call, other)
             yield from self._check_resume_step(call)
+        for call in self._calls["begin_run"]:
+            if call.result in ("lost", "retired"):
+                yield from self._check_refusal(call)
         for put in self._calls["put"]:
             yield from self._check_fence(put)
 
@@ -121,6 +124,14 @@ class RunChecker:
         for run, step in steps:
             puts = self._list_completing_puts(run, step) if step > resume_step else []
             if puts and not any(self._can_be_unreadable(put, call) for put in puts):
+                yield Violation(Rule.WRONG_RESUME_STEP, call, puts[0])
+
+    def _check_refusal(self, call: Record) -> Iterator[Violation]:
+        for run, step in self._puts:
+            puts = self._list_completing_puts(run, step)
+            if puts and all(
+                self._precedes(put, call) and not self._can_be_unreadable(put, call) for put in puts
+            ):
                 yield Violation(Rule.WRONG_RESUME_STEP, call, puts[0])
 
     def _can_be_unreadable(self, put: Record, call: Record) -> bool:

@@ -96,3 +96,30 @@ def test_rolled_back_version_counts_neither_for_keep_last_nor_in_a_listing():
     assert not history.check()
     rollback.step = 2
     assert history.check() == {Rule.STALE_LATEST, Rule.LATE_RETIREMENT}
+
+
+@pytest.mark.parametrize(("step", "rules"), [(1, {Rule.WRONG_LISTING}), (0, set())])
+def test_listing_omits_a_name_only_if_all_its_versions_are_rolled_back(step, rules):
+    history = History(2)
+    history.add("retire_after_step", name="s/*", step=step)
+    history.add("list", name="s/*", details={"entries": []})
+    assert history.check() == rules
+
+
+def test_keep_last_that_counts_a_rolled_back_version_retires_early():
+    history = History(2, keep_last=2)
+    rollback = history.add("retire_after_step", name="s/*", step=1)
+    history.put(3)
+    history.fail_get("retired", version=1)
+    assert history.check() == {Rule.EARLY_RETIREMENT}
+    rollback.result = "unavailable"
+    assert not history.check()
+
+
+@pytest.mark.parametrize("has_complete_step", [False, True])
+def test_begin_run_fails_only_without_a_readable_step(has_complete_step):
+    history = create_first_run()
+    if not has_complete_step:
+        history.add("retire", version=1)
+    history.add("begin_run", name="s", result="retired", details={"name_count": 2})
+    assert history.check() == ({Rule.WRONG_RESUME_STEP} if has_complete_step else set())

@@ -154,3 +154,15 @@ def test_loss_of_the_complete_steps_depends_on_the_protection_of_the_stream(name
     assert history.check() == rules
     fault.details["domains"] = []
     assert history.check() == {Rule.UNJUSTIFIED_LOSS}
+
+
+def test_loss_is_no_answer_once_a_later_step_is_readable():
+    history = create_two_names(tolerated_failures=0)
+    history.fail_domains("r0")
+    history.add("recovery", name="")
+    find_complete_step(history, None).result = "lost"
+    assert not history.check()
+    history.put(4)
+    history.put(3, name="s/b", step=4)
+    find_complete_step(history, None).result = "lost"
+    assert history.check() == {Rule.UNJUSTIFIED_LOSS}
