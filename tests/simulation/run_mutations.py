@@ -39,6 +39,11 @@ class Failure:
     message: str
 
 
+def load_mutations() -> dict[str, Mutation]:
+    definitions = tomllib.loads(Path(__file__).with_name("mutations.toml").read_text())
+    return {name: Mutation(name, **fields) for name, fields in definitions.items()}
+
+
 def copy_source(destination: Path) -> None:
     command = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
     for name in subprocess.check_output(command, cwd=REPOSITORY, text=True).splitlines():
@@ -72,14 +77,14 @@ def find_failure(source: Path, mutation: Mutation, seeds: str, job_count: int) -
 
 
 def main() -> int:
-    definitions = tomllib.loads(Path(__file__).with_name("mutations.toml").read_text())
+    mutations = load_mutations()
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--only", nargs="+", choices=definitions, metavar="NAME")
+    parser.add_argument("--only", nargs="+", choices=mutations, metavar="NAME")
     parser.add_argument("--seeds", type=int, default=100_000, help="the most seeds per mutation")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel compilations")
     arguments = parser.parse_args()
 
-    names = arguments.only or list(definitions)
+    names = arguments.only or list(mutations)
     failures: dict[Mutation, Failure] = {}
     with tempfile.TemporaryDirectory(prefix="rostrum-mutations-") as directory:
         source = Path(directory)
@@ -91,7 +96,7 @@ def main() -> int:
             stdout=subprocess.DEVNULL,
         )
         for name in names:
-            mutation = Mutation(name, **definitions[name])
+            mutation = mutations[name]
             path = source / mutation.file
             original_text = path.read_text()
             path.write_text(mutation.mutate_text(original_text))
