@@ -2,8 +2,8 @@
 #include "rostrum/client.h"
 
 #include "client/client_impl.h"
-#include "client/name_states.h"
 #include "client/get/object_loader.h"
+#include "client/name_states.h"
 #include "client/pattern_check.h"
 #include "protocol/names.h"
 #include "protocol/stream_messages.h"

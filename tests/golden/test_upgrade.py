@@ -118,6 +118,20 @@ def test_an_archive_imports_whole(stopped_cluster, start_cluster):
     check_contents(stopped_cluster.directory, target.connect(), prefix="field/")
 
 
+def test_an_archive_keeps_attributes_that_a_put_now_refuses(start_cluster):
+    """Release 0.1 exported these, after `rostrum put NAME /dev/null --attrs TEXT`."""
+    texts = {
+        "attrs/repeated": '{"a":1,"a":2}',
+        "attrs/deep": '{"a":' + "[" * 300 + "]" * 300 + "}",
+    }
+    cluster = start_cluster(3)
+    cluster.run_cli("import", Path(__file__).with_name("0.1-attributes.archive"))
+    cluster.run_cli("export", "attrs", cluster.directory / "archive")
+    for name, text in texts.items():
+        assert cluster.connect().get(name).attrs == json.loads(text)
+        assert text.encode() in (cluster.directory / "archive").read_bytes()
+
+
 def test_a_node_refuses_a_later_feature_level(stopped_cluster):
     node = stopped_cluster.nodes[0]
     (next(node.data_directory.iterdir()) / "feature-level-1000").touch()
