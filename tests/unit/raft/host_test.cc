@@ -17,9 +17,9 @@ std::vector<NodeId> MakeNodes(uint64_t first, uint64_t last) {
 }
 
 // Five voters, 1 to 5, have committed some values. Node 1 leads.
-class HostTest : public testing::Test {
+class HostFixture : public testing::Test {
  protected:
-  explicit HostTest(uint64_t domain_count = 5)
+  explicit HostFixture(uint64_t domain_count)
       : cluster_(1,
                  {.on_failure = [this](const Status&) { ++failure_count_; },
                   .min_compaction_bytes = 8192},
@@ -75,26 +75,38 @@ class HostTest : public testing::Test {
   std::vector<uint64_t> values_;
 };
 
-TEST_F(HostTest, FollowerRefusesProposalsAndReads) {
+class HostTest : public HostFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  HostTest() : HostFixture(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(DomainCounts, HostTest, testing::Values(3, 5));
+
+class FiveDomainTest : public HostFixture {
+ protected:
+  FiveDomainTest() : HostFixture(/*domain_count=*/5) {}
+};
+
+TEST_P(HostTest, FollowerRefusesProposalsAndReads) {
   EXPECT_EQ(loop_.RunTask(GetGroup(2).Propose(Encode(1U))).code(), ErrorCode::kNotLeader);
   EXPECT_EQ(loop_.RunTask(GetGroup(2).AwaitReadBarrier()).code(), ErrorCode::kNotLeader);
   EXPECT_TRUE(loop_.RunTask(GetGroup(1).AwaitReadBarrier()).ok());
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, IsolatedLeaderConfirmsNoRead) {
+TEST_P(HostTest, IsolatedLeaderConfirmsNoRead) {
   cluster_.network().IsolateNode(NodeId{1});
   EXPECT_EQ(loop_.RunTask(GetGroup(1).AwaitReadBarrier()).code(), ErrorCode::kNotLeader);
 }
 
-TEST_F(HostTest, IsolatedLeaderReportsAnUnknownOutcome) {
+TEST_P(HostTest, IsolatedLeaderReportsAnUnknownOutcome) {
   cluster_.network().IsolateNode(NodeId{1});
   EXPECT_EQ(loop_.RunTask(GetGroup(1).Propose(Encode(1U))).code(), ErrorCode::kOutcomeUnknown);
   cluster_.network().HealPartitions();
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, ConcurrentProposalsShareMessagesAndKeepTheirOrder) {
+TEST_P(HostTest, ConcurrentProposalsShareMessagesAndKeepTheirOrder) {
   loop_.RunFor(milliseconds(5));
   std::vector<Task<Result<Bytes>>> proposals;
   for (uint64_t value = 0; value < 1000; ++value) {
@@ -106,7 +118,7 @@ TEST_F(HostTest, ConcurrentProposalsShareMessagesAndKeepTheirOrder) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, LaggingFollowerReceivesASnapshot) {
+TEST_P(HostTest, LaggingFollowerReceivesASnapshot) {
   cluster_.network().IsolateNode(NodeId{5});
   loop_.RunFor(seconds(1));
   CommitValues(300);
@@ -137,12 +149,14 @@ class LearnerTest : public HostTest {
   }
 };
 
-TEST_F(LearnerTest, ReplaysItsBacklogInTheBackground) {
+INSTANTIATE_TEST_SUITE_P(DomainCounts, LearnerTest, testing::Values(3, 5));
+
+TEST_P(LearnerTest, ReplaysItsBacklogInTheBackground) {
   ExpectValuesOnEveryVoter();
   EXPECT_GE(cluster_.GetProcess(kLearner).state_machine.replayed_command_count(), 10);
 }
 
-TEST_F(LearnerTest, BecomesAVoterWhileCommitsContinue) {
+TEST_P(LearnerTest, BecomesAVoterWhileCommitsContinue) {
   for (int count = 0; !cluster_.HasConverged(); ++count) {
     ASSERT_LT(count, 10'000);
     CommitValues(1);
@@ -151,7 +165,7 @@ TEST_F(LearnerTest, BecomesAVoterWhileCommitsContinue) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, PausesAndPartitionsOfFollowersCauseNoElection) {
+TEST_P(HostTest, PausesAndPartitionsOfFollowersCauseNoElection) {
   const Term term = GetGroup(1).GetStatus().term;
   cluster_.network().IsolateNode(NodeId{5});
   loop_.RunFor(seconds(3));
@@ -166,7 +180,7 @@ TEST_F(HostTest, PausesAndPartitionsOfFollowersCauseNoElection) {
   EXPECT_EQ(GetGroup(1).GetStatus().term, term);
 }
 
-TEST_F(HostTest, ReplacedMembersEraseTheirLogs) {
+TEST_P(HostTest, ReplacedMembersEraseTheirLogs) {
   CommitValues(100);
   StartNodes(6, 10);
   cluster_.SetPlacement(MakeNodes(6, 10));
@@ -181,7 +195,7 @@ TEST_F(HostTest, ReplacedMembersEraseTheirLogs) {
   }
 }
 
-TEST_F(HostTest, ReplacedMembersCannotReviveTheirConfiguration) {
+TEST_P(HostTest, ReplacedMembersCannotReviveTheirConfiguration) {
   CrashNodes(4, 5);
   StartNodes(6, 10);
   cluster_.SetPlacement(MakeNodes(6, 10));
@@ -193,7 +207,7 @@ TEST_F(HostTest, ReplacedMembersCannotReviveTheirConfiguration) {
   EXPECT_FALSE(WaitForLeader(seconds(10)));
 }
 
-TEST_F(HostTest, RecoveryNeedsFourOfFiveDisks) {
+TEST_F(FiveDomainTest, RecoveryNeedsFourOfFiveDisks) {
   CrashNodes(1, 5);
   StartNodes(1, 3);
   EXPECT_FALSE(WaitForLeader(seconds(10)));
@@ -203,7 +217,7 @@ TEST_F(HostTest, RecoveryNeedsFourOfFiveDisks) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, RolledBackDiskHidesNoCommittedEntry) {
+TEST_F(FiveDomainTest, RolledBackDiskHidesNoCommittedEntry) {
   const SimulatedRaftDisk old_disk = cluster_.GetDisk(NodeId{3});
   CrashNodes(4, 5);
   CommitValues(5);
@@ -217,7 +231,7 @@ TEST_F(HostTest, RolledBackDiskHidesNoCommittedEntry) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, RunningMajorityOutvotesTwoRolledBackDisks) {
+TEST_P(HostTest, RunningMajorityOutvotesTwoRolledBackDisks) {
   const SimulatedRaftDisk old_disk = cluster_.GetDisk(NodeId{1});
   cluster_.network().PartitionNodes(MakeNodes(1, 1), MakeNodes(3, 4));
   CommitValues(5);
@@ -228,7 +242,7 @@ TEST_F(HostTest, RunningMajorityOutvotesTwoRolledBackDisks) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, RecoveryCountsOnlyTheToleratedNumberOfEmptyDisks) {
+TEST_F(FiveDomainTest, RecoveryCountsOnlyTheToleratedNumberOfEmptyDisks) {
   CrashNodes(1, 5);
   cluster_.GetDisk(NodeId{1}) = cluster_.GetDisk(NodeId{2}) = {};
   StartNodes(1, 4);
@@ -237,7 +251,7 @@ TEST_F(HostTest, RecoveryCountsOnlyTheToleratedNumberOfEmptyDisks) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, RepeatedBootstrapCreatesNoSecondGroup) {
+TEST_P(HostTest, RepeatedBootstrapCreatesNoSecondGroup) {
   CrashNodes(1, 5);
   cluster_.GetDisk(NodeId{1}) = {};
   StartNodes(1, 1);
@@ -247,7 +261,7 @@ TEST_F(HostTest, RepeatedBootstrapCreatesNoSecondGroup) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, MajorityResumesAfterACleanStop) {
+TEST_P(HostTest, MajorityResumesAfterACleanStop) {
   for (const NodeId node : MakeNodes(1, 5)) cluster_.StopNode(node);
   StartNodes(3, 5);
   ASSERT_TRUE(WaitForLeader(milliseconds(200)));
@@ -255,7 +269,7 @@ TEST_F(HostTest, MajorityResumesAfterACleanStop) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, ShutdownRecordDoesNotCoverARolledBackDisk) {
+TEST_P(HostTest, ShutdownRecordDoesNotCoverARolledBackDisk) {
   const SimulatedRaftDisk old_disk = cluster_.GetDisk(NodeId{3});
   CommitValues(5);
   for (const NodeId node : MakeNodes(1, 5)) cluster_.StopNode(node);
@@ -264,7 +278,7 @@ TEST_F(HostTest, ShutdownRecordDoesNotCoverARolledBackDisk) {
   EXPECT_FALSE(WaitForLeader(seconds(10)));
 }
 
-TEST_F(HostTest, SingleVoterRecoversFromItsOwnDisk) {
+TEST_P(HostTest, SingleVoterRecoversFromItsOwnDisk) {
   cluster_.SetPlacement({NodeId{2}});
   ExpectValuesOnEveryVoter();
   CrashNodes(1, 5);
@@ -272,7 +286,7 @@ TEST_F(HostTest, SingleVoterRecoversFromItsOwnDisk) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, MemberWithACorruptSnapshotRejoins) {
+TEST_P(HostTest, MemberWithACorruptSnapshotRejoins) {
   CommitValues(200);
   CrashNodes(2, 2);
   cluster_.GetDisk(NodeId{2}).groups[RaftCluster::kGroup].is_snapshot_corrupt = true;
@@ -280,7 +294,7 @@ TEST_F(HostTest, MemberWithACorruptSnapshotRejoins) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, MemberAcknowledgesNothingUntilAFailedWriteSucceeds) {
+TEST_P(HostTest, MemberAcknowledgesNothingUntilAFailedWriteSucceeds) {
   SetWriteError(1, 3, ErrorCode::kIoError);
   auto proposal = GetGroup(1).Propose(Encode(values_.emplace_back(1)));
   const TimePoint deadline = loop_.MakeDeadline(seconds(10));
@@ -292,7 +306,7 @@ TEST_F(HostTest, MemberAcknowledgesNothingUntilAFailedWriteSucceeds) {
   EXPECT_EQ(failure_count_, 0);
 }
 
-TEST_F(HostTest, HungDiskIsReportedByItsHostAndByTheLeader) {
+TEST_P(HostTest, HungDiskIsReportedByItsHostAndByTheLeader) {
   cluster_.GetProcess(NodeId{3}).storage.SetConditions({.is_hung = true});
   CommitValues(1);
   loop_.RunFor(seconds(11));
@@ -304,7 +318,7 @@ TEST_F(HostTest, HungDiskIsReportedByItsHostAndByTheLeader) {
   EXPECT_THAT(GetLeader().GetStatus().stalled_nodes, testing::IsEmpty());
 }
 
-TEST_F(HostTest, LeaderRewritesACorruptSnapshotAndKeepsItsLog) {
+TEST_P(HostTest, LeaderRewritesACorruptSnapshotAndKeepsItsLog) {
   cluster_.network().IsolateNode(NodeId{5});
   loop_.RunFor(seconds(1));
   CommitValues(300);
@@ -317,7 +331,7 @@ TEST_F(HostTest, LeaderRewritesACorruptSnapshotAndKeepsItsLog) {
   EXPECT_EQ(GetGroup(1).GetStatus().term, term);
 }
 
-TEST_F(HostTest, ScrubRepairsEveryDiskBeforeAColdStart) {
+TEST_P(HostTest, ScrubRepairsEveryDiskBeforeAColdStart) {
   CommitValues(200);
   loop_.RunFor(seconds(1));
   for (const NodeId node : MakeNodes(1, 5)) {
@@ -330,7 +344,7 @@ TEST_F(HostTest, ScrubRepairsEveryDiskBeforeAColdStart) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, ReadErrorsDuringAColdStartEraseNoLog) {
+TEST_P(HostTest, ReadErrorsDuringAColdStartEraseNoLog) {
   CommitValues(200);
   CrashNodes(1, 5);
   StartNodes(1, 5);
@@ -342,7 +356,7 @@ TEST_F(HostTest, ReadErrorsDuringAColdStartEraseNoLog) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, RefoundingInsertsItsCommandBeforeTheUncommittedEntries) {
+TEST_P(HostTest, RefoundingInsertsItsCommandBeforeTheUncommittedEntries) {
   constexpr uint64_t kMarker = 7;
   constexpr uint64_t kUncommittedValue = 8;
   loop_.RunFor(seconds(1));
@@ -355,7 +369,7 @@ TEST_F(HostTest, RefoundingInsertsItsCommandBeforeTheUncommittedEntries) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, ReturningMajorityAdoptsTheRefoundedLog) {
+TEST_P(HostTest, ReturningMajorityAdoptsTheRefoundedLog) {
   loop_.RunFor(seconds(1));
   const std::vector<uint64_t> surviving_values = values_;
   CrashNodes(4, 5);
@@ -371,7 +385,7 @@ TEST_F(HostTest, ReturningMajorityAdoptsTheRefoundedLog) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_F(HostTest, RefoundingNeedsTheMostUpToDateLogOfItsVoters) {
+TEST_P(HostTest, RefoundingNeedsTheMostUpToDateLogOfItsVoters) {
   CrashNodes(4, 4);
   CommitValues(1);
   loop_.RunFor(seconds(1));
@@ -384,10 +398,19 @@ TEST_F(HostTest, RefoundingNeedsTheMostUpToDateLogOfItsVoters) {
 }
 
 // The domains are {1, 4}, {2, 5} and {3}.
-class ThreeDomainTest : public HostTest {
+class ThreeDomainTest : public HostFixture {
  protected:
-  ThreeDomainTest() : HostTest(/*domain_count=*/3) {}
+  ThreeDomainTest() : HostFixture(/*domain_count=*/3) {}
 };
+
+TEST_F(ThreeDomainTest, RecoveryNeedsEveryVoterButToleratesOneEmptyDomain) {
+  CrashNodes(1, 5);
+  cluster_.GetDisk(NodeId{1}) = cluster_.GetDisk(NodeId{4}) = {};
+  StartNodes(1, 4);
+  EXPECT_FALSE(WaitForLeader(seconds(10)));
+  StartNodes(5, 5);
+  ExpectValuesOnEveryVoter();
+}
 
 TEST_F(ThreeDomainTest, RolledBackDomainHidesNoCommittedEntry) {
   const SimulatedRaftDisk old_disk = cluster_.GetDisk(NodeId{1});
@@ -402,9 +425,9 @@ TEST_F(ThreeDomainTest, RolledBackDomainHidesNoCommittedEntry) {
 }
 
 // The domains are {1, 3, 5} and {2, 4}.
-class TwoDomainTest : public HostTest {
+class TwoDomainTest : public HostFixture {
  protected:
-  TwoDomainTest() : HostTest(/*domain_count=*/2) {}
+  TwoDomainTest() : HostFixture(/*domain_count=*/2) {}
 };
 
 TEST_F(TwoDomainTest, MajorityWithinOneDomainCommitsNothing) {
@@ -416,7 +439,7 @@ TEST_F(TwoDomainTest, MajorityWithinOneDomainCommitsNothing) {
   EXPECT_EQ(loop_.RunTask(GetGroup(1).Propose(Encode(1U))).code(), ErrorCode::kOutcomeUnknown);
 }
 
-TEST_F(HostTest, CommitWaitsWhileTheDisksAreFull) {
+TEST_P(HostTest, CommitWaitsWhileTheDisksAreFull) {
   SetWriteError(1, 5, ErrorCode::kBackpressure);
   auto proposal = GetGroup(1).Propose(Encode(values_.emplace_back(1)));
   const TimePoint deadline = loop_.MakeDeadline(seconds(5));
