@@ -20,6 +20,14 @@ bool HasReplicaInMemory(const SimulatedHost& host, const VersionRow& row) {
          copy->GetChecksum() == row.checksum && copy->PinMemory();
 }
 
+std::set<NodeId> ListMemoryHolders(SimulatedSpace& space, const VersionRow& row) {
+  std::set<NodeId> holders;
+  for (const SimulatedHost& host : space.hosts()) {
+    if (HasReplicaInMemory(host, row)) holders.insert(host.id);
+  }
+  return holders;
+}
+
 // A running process knows where the bytes are, even if their header is damaged.
 bool HasReplicaInKnownBlock(const SimulatedHost& host, const VersionRow& row) {
   const std::shared_ptr<Copy> copy = host.process->store->FindCopy(row.object);
@@ -84,7 +92,8 @@ bool DiskOracle::IsLateEffectOfFault(const ShardState& state, const VersionRow& 
   // A holder can evict a copy from RAM before it has noticed the damage of its block.
   return std::ranges::any_of(row.replicas, [&](const Replica& replica) {
     const SimulatedHost& host = space_.GetHost(replica.node);
-    return host.process && host.process->store->FindCopy(row.object);
+    return memory_holders_[row.checksum].contains(host.id) && host.process &&
+           host.process->store->FindCopy(row.object);
   });
 }
 
@@ -93,6 +102,7 @@ void DiskOracle::CheckLastCopies() {
       [&](const ShardState& state, const std::string& name, const VersionRow& row) {
         if (HasIntactCopy(row)) {
           versions_with_copy_.insert(row.checksum);
+          memory_holders_[row.checksum] = ListMemoryHolders(space_, row);
         } else if (versions_with_copy_.contains(row.checksum)) {
           EXPECT_TRUE(IsLateEffectOfFault(state, row))
               << "I18: the last intact copy of version " << row.version << " of " << name

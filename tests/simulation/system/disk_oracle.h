@@ -57,6 +57,7 @@ class DiskOracle {
   std::map<NodeId, Inspection> inspections_;
   ChecksumSet versions_with_copy_;
   ChecksumSet destroyed_versions_;
+  std::map<uint64_t, std::set<NodeId>> memory_holders_;  // At the previous check, by checksum.
 };
 
 }  // namespace rostrum::simulation
