@@ -273,8 +273,11 @@ class CheckedRun:
     def _is_repaired(self, status, allow_loss):
         failed_names = {node.name for node in self.faults}
         voter_count = len(self._initial_status["controller"]["voters"])
+        # The status omits a drained node until it has joined again.
+        listed_names = {entry["name"] for entry in status["nodes"]}
         return (
-            all(
+            all(node.name in listed_names | failed_names for node in self.cluster.nodes)
+            and all(
                 entry["state"] == "dead"
                 if entry["name"] in failed_names
                 else (entry["state"], entry["pid"])
