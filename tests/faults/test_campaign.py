@@ -117,7 +117,10 @@ def test_campaign_ends_as_without_faults(site):
     campaign.wait_for_progress()
     fail_random_hosts(campaign, generator, HOST_FAILURE_COUNT // 2)
 
-    assert sum(len(host.list_pids("analyze.py$")) for host in campaign.hosts) == 2
+    wait_until(
+        lambda: sum(len(host.list_pids("analyze.py$")) for host in campaign.hosts) == 2,
+        description="both members of the analysis, which only a reboot restarts",
+    )
     results = campaign.finish()
     check_results(results)
     assert results["field"][0]["runs"][0] <= first_run, "a run has started from the beginning"
