@@ -100,6 +100,19 @@ def test_the_standby_takes_over_and_a_superseded_supervisor_becomes_the_standby(
     assert stage.cluster.connect().stat("field/0").step == 3
 
 
+def test_a_paused_supervisor_takes_over_from_a_successor_that_has_died(stage):
+    first = stage.start_supervisor()
+    stage.wait_for_run(1)
+    second = stage.start_supervisor()
+    first.send_signal(signal.SIGSTOP)
+    stage.wait_for_run(2)
+    second.kill()
+    time.sleep(5)  # Longer than the standby waits for a heartbeat.
+    first.send_signal(signal.SIGCONT)
+    stage.wait_for_run(3)
+    assert stage.finish() == 3
+
+
 def test_a_deletion_ends_the_stage_and_the_next_one_continues_its_run_ids(stage):
     supervisor = stage.start_supervisor()
     is_running = stage.wait_for_run(1)

@@ -12,11 +12,12 @@ Standby::Action Standby::Observe(RunId current_run, const RunObservation& observ
   const bool has_finished = has_heartbeat && heartbeat->exit_code;
   if (std::exchange(is_starting_, false)) {
     if (current_run == 0 || has_finished) return Action::kBeginRun;
-    initial_run_ = current_run;
+    replaceable_run_ = current_run;
   }
   if (has_finished) return Action::kExit;
+  if (has_heartbeat) replaceable_run_ = current_run;
   if (heartbeat) unsupervised_run_ = has_heartbeat ? 0 : current_run;
-  if (current_run == unsupervised_run_ && current_run != initial_run_) return Action::kWait;
+  if (current_run == unsupervised_run_ && current_run != replaceable_run_) return Action::kWait;
 
   // A new leader has no heartbeat at first.
   if (std::exchange(had_heartbeat_, has_heartbeat) != has_heartbeat || !timer_start_time_)

@@ -25,7 +25,7 @@ class Standby {
  private:
   const Duration silence_timeout_;
   bool is_starting_;
-  RunId initial_run_ = 0;
+  RunId replaceable_run_ = 0;   // It preceded this process, or has had a heartbeat.
   RunId unsupervised_run_ = 0;  // A program began it with begin_run, and sends no heartbeats.
   bool had_heartbeat_ = false;
   std::optional<TimePoint> timer_start_time_;

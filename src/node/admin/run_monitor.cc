@@ -5,6 +5,7 @@
 #include "cluster/broadcaster.h"
 #include "node/put/local_writers.h"
 #include "protocol/names.h"
+#include "protocol/recovery_generation.h"
 
 namespace rostrum {
 namespace {
@@ -16,6 +17,21 @@ constexpr size_t kMaxStreamCount = 4096;
 RunMonitor::RunMonitor(const AdminContext& context)
     : context_(context), handlers_(context.rpc.dispatcher()) {
   handlers_.Register(this, &RunMonitor::HandleObserve);
+  tasks_.Spawn(ForgetStaleHeartbeats());
+}
+
+// To a standby, a heartbeat of an earlier term would mean that the current run has no supervisor.
+// After a recovery, run ids may repeat.
+Task<> RunMonitor::ForgetStaleHeartbeats() {
+  ClusterView& view = context_.view;
+  while (true) {
+    const RecoveryGeneration generation = GetRecoveryGeneration(view.map().epoch);
+    co_await view.WaitForChange();
+    if (view.FindLeader(kControllerGroup) != view.local_node() ||
+        GetRecoveryGeneration(view.map().epoch) != generation) {
+      heartbeats_.clear();
+    }
+  }
 }
 
 void RunMonitor::RegisterSession(RpcHandlers& handlers) {
@@ -52,10 +68,8 @@ Result<RunObservation> RunMonitor::HandleObserve(const ForwardedRequest& forward
 void RunMonitor::RecordHeartbeat(const std::string& stream, const RunHeartbeat& heartbeat) {
   const TimePoint now = context_.loop.GetTime();
   ReceivedHeartbeat& latest = heartbeats_[stream];
-  // A superseded process must not hide a live one.
-  const bool is_active =
-      !latest.heartbeat.exit_code && now - latest.time < context_.view.settings().failure_timeout;
-  if (heartbeat.run >= latest.heartbeat.run || !is_active) latest = {heartbeat, now};
+  // A superseded process must not hide its successor, whether that is alive or has failed.
+  if (heartbeat.run >= latest.heartbeat.run) latest = {heartbeat, now};
   if (heartbeats_.size() > kMaxStreamCount) {
     heartbeats_.erase(std::ranges::min_element(
         heartbeats_, {}, [](const auto& entry) { return entry.second.time; }));

@@ -31,11 +31,13 @@ class RunMonitor {
   Task<Result<RunObservation>> ForwardToLeader(session::ObserveRunRequest request);
   Result<RunObservation> HandleObserve(const ForwardedRequest& forwarded);
   void RecordHeartbeat(const std::string& stream, const RunHeartbeat& heartbeat);
+  Task<> ForgetStaleHeartbeats();
   Task<Result<uint64_t>> CountLiveWriters(session::CountLiveWritersRequest request);
 
   AdminContext context_;
   std::map<std::string, ReceivedHeartbeat> heartbeats_;  // By stream.
   RpcHandlers handlers_;
+  TaskGroup tasks_;
 };
 
 }  // namespace rostrum

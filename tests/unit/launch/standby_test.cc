@@ -25,6 +25,13 @@ TEST(StandbyTest, GivesTheSupervisorTimeToReachANewLeader) {
   EXPECT_EQ(standby.Observe(1, {}, kStart + 64s), kBeginRun);
 }
 
+TEST(StandbyTest, TakesOverAlthoughANewLeaderKnowsOnlyAnEarlierRun) {
+  Standby standby(4s, /*was_superseded=*/true);
+  EXPECT_EQ(standby.Observe(2, {RunHeartbeat{2}, 0s}, kStart), kWait);
+  EXPECT_EQ(standby.Observe(2, {RunHeartbeat{1}, 0s}, kStart + 1s), kWait);
+  EXPECT_EQ(standby.Observe(2, {RunHeartbeat{1}, 4s}, kStart + 5s), kBeginRun);
+}
+
 TEST(StandbyTest, ExitsOnlyForAStageThatFinishesWhileItWaits) {
   const RunObservation finished{RunHeartbeat{.run = 1, .exit_code = 0}};
   EXPECT_EQ(Standby(4s, /*was_superseded=*/false).Observe(1, finished, kStart), kBeginRun);
