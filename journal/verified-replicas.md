@@ -27,6 +27,7 @@ known faults. These were new.
 | Damaged headers in a full space | They could not be rewritten, and `status` was clean. | It reports them. |
 | A full filesystem on an idle voter | `status` was clean until the next write. | The probe reports it. |
 | A rack dies in a full space | Repair took the next stage's reserve, and the consumer could not put. | Repair on a surviving node leaves it. |
+| The same, with 6 kB lineage outputs | Three outputs of the consumer used up the margin of the regeneration that it awaited. | That regeneration may take half of the next stage's reserve. |
 
 The oracle has two exemptions, in which the fault destroys the copy and no node decides anything: a holder evicts a copy
 from RAM before it has noticed the damage of its block, and the move of a lineage output commits within 2 s of a

@@ -14,8 +14,7 @@ uint64_t GetMinRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream
     return GetRequiredReserve(purpose, size, SubtractSaturating(other_bytes, size));
   const uint64_t output_reserve = GetRequiredReserve(kPut, size, other_bytes) + size;
   if (purpose == kAwaitedRegeneration) return output_reserve;
-  return std::max(output_reserve, GetRequiredReserve(kAwaitedRegeneration, size, stream_bytes)) +
-         size;
+  return std::max(output_reserve + size, GetRequiredReserve(kRegeneration, size, stream_bytes));
 }
 
 }  // namespace
@@ -31,7 +30,8 @@ uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_
   const uint64_t next_stage_reserve = min_reserve / 2;
   switch (purpose) {
     case CopyPurpose::kAwaitedRegeneration:
-      return next_stage_reserve;
+      // The next stage's earlier outputs may have taken part of its reserve.
+      return std::max(stream_bytes / 64, std::min(size, stream_bytes / 8));
     case CopyPurpose::kRestoration:
       return next_stage_reserve / 2;
     case CopyPurpose::kRegeneration:
