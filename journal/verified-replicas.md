@@ -36,6 +36,20 @@ failure. The rule for what may be lost still applies to both.
 With a limit of 48 copies per node, 5 of 462 seeds still deadlocked after the last change: the reserve was two copies
 and the consumer keeps four outputs. The test's limit is now 128.
 
+About 4,000 distinct seeds ran, on a loaded machine. One failed: the oracle took the remains of a rightly dropped copy
+in a shared pack block for a copy. On a later build the same seed found the last row above. After both changes, 462
+seeds passed.
+
+| Mutation | A seed that detects it |
+| --- | --- |
+| A log error ends the node | 2 |
+| An unreadable copy is deleted | 116 |
+| Holders from before a cold start count | 47 |
+| Conversions come before regeneration | 97 |
+| No copies are reserved for the next stage | 1 |
+
+Giving regeneration the priority of a put, with conversions still last, was not detected in at most 300 seeds.
+
 ## Replacing a node of a full space
 
 With the producer stopped, 200 seeds and 12 runs on real processes repaired everything. With a producer that keeps

@@ -54,7 +54,7 @@ bool CanVote(const SimulatedHost& host, GroupId group) {
 
 }  // namespace
 
-const DiskOracle::ChecksumSet& DiskOracle::InspectDisk(const SimulatedHost& host) {
+const DiskOracle::CopyMap& DiskOracle::InspectDisk(const SimulatedHost& host) {
   const SimulatedDisk& disk = host.object_disk;
   const std::tuple disk_state(disk.write_count, disk.files.size(), disk.GetAllocatedBytes());
   Inspection& inspection = inspections_[host.id];
@@ -67,17 +67,32 @@ const DiskOracle::ChecksumSet& DiskOracle::InspectDisk(const SimulatedHost& host
   const std::unique_ptr<Store> store = *Store::Open(loop, host.store_options, image.Open(loop));
   for (const std::shared_ptr<Copy>& copy : loop.RunTask(store->TakeRecoveredCopies())) {
     const Result<Bytes> contents = loop.RunTask(ReadAllChunks(loop, copy));
-    if (contents.ok()) inspection.copies.insert(ComputeChecksum(*contents));
+    if (contents.ok())
+      inspection.copies.emplace(ComputeChecksum(*contents), copy->GetDescriptor().id);
   }
   return inspection.copies;
 }
 
+bool DiskOracle::HasDeletedCopy(const SimulatedHost& host, ObjectId object) const {
+  if (!host.process || host.process->store->FindCopy(object)) return false;
+  const auto entry = holding_processes_.find({host.id, object});
+  return entry != holding_processes_.end() && entry->second == host.start_count;
+}
+
 bool DiskOracle::HasIntactCopy(const VersionRow& row) {
+  for (const Replica& replica : row.replicas) {
+    const SimulatedHost& host = space_.GetHost(replica.node);
+    if (host.process && host.process->store->FindCopy(row.object)) {
+      holding_processes_[{host.id, row.object}] = host.start_count;
+    }
+  }
   const auto is_in_memory = [&](const SimulatedHost& host) {
     return HasReplicaInMemory(host, row);
   };
   const auto is_on_disk = [&](const SimulatedHost& host) {
-    return InspectDisk(host).contains(row.checksum);
+    const auto [first, last] = InspectDisk(host).equal_range(row.checksum);
+    return std::any_of(first, last,
+                       [&](const auto& copy) { return !HasDeletedCopy(host, copy.second); });
   };
   return std::ranges::any_of(space_.hosts(), is_in_memory) ||
          std::ranges::any_of(space_.hosts(), is_on_disk);

@@ -36,13 +36,17 @@ class DiskOracle {
  private:
   using ChecksumSet = std::set<uint64_t>;
 
+  using CopyMap = std::multimap<uint64_t, ObjectId>;  // By checksum.
+
   struct Inspection {
     std::tuple<uint64_t, size_t, uint64_t> disk_state;
-    ChecksumSet copies;
+    CopyMap copies;
   };
 
   // Returns the copies that a new process would find intact, if the disk worked.
-  const ChecksumSet& InspectDisk(const SimulatedHost& host);
+  const CopyMap& InspectDisk(const SimulatedHost& host);
+  // The bytes of a deleted copy can stay in a pack block that it shares.
+  bool HasDeletedCopy(const SimulatedHost& host, ObjectId object) const;
   bool HasIntactCopy(const VersionRow& row);
   bool IsLateEffectOfFault(const ShardState& state, const VersionRow& row);
   void RecordDestruction(const ShardState& state, const std::string& name, const VersionRow& row);
@@ -58,6 +62,8 @@ class DiskOracle {
   ChecksumSet versions_with_copy_;
   ChecksumSet destroyed_versions_;
   std::map<uint64_t, std::set<NodeId>> memory_holders_;  // At the previous check, by checksum.
+  // The start count of the last process of the node that was seen to hold the object.
+  std::map<std::pair<NodeId, ObjectId>, uint32_t> holding_processes_;
 };
 
 }  // namespace rostrum::simulation
