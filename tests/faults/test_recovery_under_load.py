@@ -58,12 +58,12 @@ def test_no_version_number_is_reused_and_no_latest_version_is_stale(start_cluste
 
         # The survivors miss these puts, in the shards of which the victims are a majority.
         run.inject_fault("freeze", survivors)
-        step = time.monotonic_ns()
-        names = [f"idle/{index}" for index in range(16)]
-        for put in [
-            clients[0].put_async(name, generate_data(name, step), step=step, timeout=2)
-            for name in names
-        ]:
+        step, puts = time.monotonic_ns(), []
+        with contextlib.suppress(rostrum.UnavailableError):  # The node can detect its isolation.
+            for name in (f"idle/{index}" for index in range(16)):
+                data = generate_data(name, step)
+                puts.append(clients[0].put_async(name, data, step=step, timeout=2))
+        for put in puts:
             with contextlib.suppress(rostrum.Error):
                 idle_infos.append(put.result())
         for node in victims:
@@ -72,6 +72,8 @@ def test_no_version_number_is_reused_and_no_latest_version_is_stale(start_cluste
             run.inject_fault("kill", survivors)
         run.end_faults()
         run.inject_fault("kill", victims)
+        for node in survivors:
+            node.wait_for_port()
 
         cluster.wait_until(
             lambda: "--accept-loss" in cluster.run_cli("recover", check=False).stderr
