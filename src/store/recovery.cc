@@ -6,13 +6,17 @@ namespace rostrum {
 namespace {
 
 // The other block is deleted. A crash may have interrupted the newer one's write, but the older one
-// may have been replaced because it is corrupt.
+// may have been replaced because it is corrupt or unreadable.
 Task<bool> PrefersOlderBlock(DiskTier& disk, std::shared_ptr<StoredCopy> newer,
                              std::shared_ptr<StoredCopy> older) {
-  const Status newer_status = co_await disk.ConfirmCopy(std::move(newer));
-  if (newer_status.ok()) co_return false;
-  const Status older_status = co_await disk.ConfirmCopy(std::move(older));
-  co_return older_status.code() != ErrorCode::kCorruption;
+  const Status confirmation = co_await disk.ConfirmCopy(newer);
+  if (confirmation.ok()) co_return false;
+  const Status older_status = co_await disk.ReadCopy(std::move(older), nullptr);
+  if (older_status.ok() || older_status.code() == ErrorCode::kCorruption)
+    co_return older_status.ok();
+  // Only the newer block's sync may have failed.
+  const Status newer_status = co_await disk.ReadCopy(std::move(newer), nullptr);
+  co_return !newer_status.ok();
 }
 
 }  // namespace

@@ -59,6 +59,9 @@ class SimulatedDisk::Handle final : public Disk {
   Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) override {
     if (disk_.conditions.fails_reads) return MakeIoError();
     ROSTRUM_RETURN_IF_ERROR(CheckFileExists(file));
+    const std::optional<uint64_t> unreadable_offset = disk_.files.at(file).unreadable_offset;
+    if (unreadable_offset >= offset && unreadable_offset < offset + buffer.size())
+      return MakeIoError();
     const Result<MutableByteView> sectors = FindSectors(file, {offset, buffer.size()});
     if (sectors.ok()) std::copy(sectors->begin(), sectors->end(), buffer.begin());
     return sectors.status();

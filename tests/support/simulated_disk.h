@@ -33,6 +33,7 @@ class SimulatedDisk {
     uint64_t allocated_bytes = 0;
     std::vector<uint64_t> unsynced_sector_offsets;
     bool is_name_synced = false;
+    std::optional<uint64_t> unreadable_offset;  // A read that includes this byte fails.
   };
   using FileMap = std::map<SpillFileId, File>;
 

@@ -154,6 +154,23 @@ TEST_F(DiskFaultTest, RecoveryKeepsTheIntactOfTwoFilesAlthoughItCannotBeSynced) 
   }
 }
 
+TEST_F(DiskFaultTest, RecoveryKeepsTheReadableOfTwoFilesAlthoughItCannotBeSynced) {
+  const ObjectDescriptor object = *PutObject(kMiB);
+  ASSERT_TRUE(SyncObject(object).ok());
+  auto older_file = *disk_.files.begin();
+  GetNewestFile()[kMiB / 2] ^= std::byte{1};
+  ASSERT_TRUE(VerifyObject(object).ok());
+  store_.reset();
+  older_file.second.unreadable_offset = kMiB / 2;
+  disk_.files[older_file.first] = older_file.second;
+  ASSERT_EQ(disk_.files.size(), 2);
+
+  disk_.conditions.fails_syncs = true;
+  RestartAndRecover();
+  disk_.conditions = {};
+  ExpectIntact({object});
+}
+
 TEST_F(DiskFaultTest, VerificationRewritesACopyWhoseHeaderIsDamaged) {
   const ObjectDescriptor object = *PutObject(9 * kMiB);
   GetNewestFile()[30] ^= std::byte{1};
