@@ -137,7 +137,7 @@ Status RunTop(const TopArguments& arguments) {
     }
     std::fflush(stdout);
   }
-  return {};
+  return IsInterrupted() ? Status() : status.status();
 }
 
 }  // namespace

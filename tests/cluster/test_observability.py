@@ -2,6 +2,7 @@
 
 import http.client
 import re
+import signal
 import socket
 import subprocess
 
@@ -22,6 +23,18 @@ def test_status_names_the_failed_node_and_the_lagging_group(start_cluster):
     assert "3 up, 1 dead (n3)" in output
     assert re.search(r"PROBLEMS\n.*n3", output)
     assert re.search(r"training +reduced +3 +3 MB", output)
+
+
+def test_top_fails_if_its_last_frame_has_no_status(start_cluster):
+    cluster = start_cluster(3)
+    command = [EXECUTABLE, "top", "--space", cluster.space, "--interval=2s", "--count=2"]
+    with spawn_process(command, stdout=subprocess.PIPE, text=True) as top:
+        assert top.stdout.readline()
+        top.send_signal(signal.SIGSTOP)
+        for node in cluster.nodes:
+            node.kill()
+        top.send_signal(signal.SIGCONT)
+        assert top.wait() != 0
 
 
 def test_top_shows_traffic_and_outlives_its_node(start_cluster):
