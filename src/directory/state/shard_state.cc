@@ -13,6 +13,22 @@
 #include "protocol/names.h"
 
 namespace rostrum {
+namespace {
+
+// True if `stream`, which has `entry` at `epoch`, was deleted after `applied_map`.
+bool WasStreamDeleted(const ClusterMap& applied_map, Epoch epoch, const std::string& stream,
+                      const std::optional<StreamEntry>& entry) {
+  if (entry && entry->deletion_epoch > applied_map.epoch) return true;
+  // The map keeps only the newest deleted streams, so a lagging shard may see just that the entry
+  // was removed, or added again. A recovered controller may instead have lost the creation.
+  const bool was_removed = !entry || entry->forgotten_deletion_epoch > applied_map.epoch;
+  return was_removed && applied_map.streams.contains(stream) &&
+         applied_map.GetStream(stream).state != StreamState::kDeleted &&
+         GetRecoveryGeneration(epoch) == GetRecoveryGeneration(applied_map.epoch);
+}
+
+}  // namespace
+
 Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
   effects_.Clear();
   rules_ = entry.rules;
@@ -356,12 +372,7 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   for (const auto& [stream, entry] : command.streams) {
     // Its sweep gives the stream counters of its own.
     const bool is_new = rules_ >= ShardRules::kRelease2 && !map_.streams.contains(stream);
-    // The map keeps only the newest deleted streams, so a lagging shard may see just the removal.
-    // A recovered controller may instead have lost the stream's creation.
-    const bool follows_recovery =
-        GetRecoveryGeneration(command.epoch) > GetRecoveryGeneration(map_.epoch);
-    if (entry ? entry->deletion_epoch > map_.epoch
-              : map_.GetStream(stream).state != StreamState::kDeleted && !follows_recovery) {
+    if (WasStreamDeleted(map_, command.epoch, stream, entry)) {
       runs_.DeleteStream(stream);
       if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareHorizons();
     } else if (is_new || entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {

@@ -263,6 +263,20 @@ TEST_F(ShardVersionsTest, ClosedStreamRefusesPutsAndDeletedStreamStartsAgain) {
   EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
 }
 
+TEST_F(ShardVersionsTest, StreamThatIsCreatedAgainAfterAForgottenDeletionStartsEmpty) {
+  for (const std::string stream : {"s", "kept"}) {
+    DeclareStream(stream, {});
+    PutVersion(stream + "/a");
+  }
+  PutVersion("undeclared/a");
+  map.epoch = map.forgotten_deletion_epoch = GetSuccessor(map.epoch);
+  map.streams["s"] = map.streams["undeclared"] = {.forgotten_deletion_epoch = map.epoch};
+  PublishMap();
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kNotFound);
+  EXPECT_TRUE(LookUp("kept/a").ok());
+  EXPECT_TRUE(LookUp("undeclared/a").ok());
+}
+
 TEST_F(ShardVersionsTest, EventsCoverEveryUnacknowledgedVersion) {
   MarkLostCommand mark_lost;
   for (int index = 0; index < 6; ++index) mark_lost.objects.push_back(PutVersion("s/a").object.id);
