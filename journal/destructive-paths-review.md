@@ -4,8 +4,8 @@ Most known losses began where the code deletes a copy, ends a node or reports su
 written none of the code found those places by `grep` and read each against P1 to P5, I3, I12 and I16 to I18.
 It asked of each: what if the evidence for this step is stale, and what if the step before it failed?
 
-The review is by reading. Every fixed defect has a test that was seen to fail before its fix. Nobody else
-has read the fixes.
+The review is by reading. Every fixed defect has a test that was seen to fail before its fix. A second
+model then read more: see [the second review](#the-second-review).
 
 ## The places
 
@@ -44,8 +44,6 @@ Paths are relative to `src/`. The numbers refer to the findings below.
 | Commands on objects, versions and streams; `status`, `metrics` | `cli/{main,file_commands,version_commands,version_listing,stream_commands,status_commands,metrics_command}.cc` | |
 | A client's exit with pending puts | `client/put/put_ledger.cc` | |
 
-`rostrum bench` and `rostrum top` were not read.
-
 ## Fixed
 
 | | Sequence | Result | Fix |
@@ -72,18 +70,42 @@ For 2, rereading the manifest before each cleanup is not enough: a writer can st
 read and its deletions. For 6, a stored recovery time would have converted only the older outputs, but needs
 a new snapshot field; the order of two proposals needs none.
 
+## The second review
+
+It read `RemoveUnusedFiles`, `PrefersOlderBlock`, the fixes for 6, 7, 16 and 23, the changes to `src/` from
+22acf69 to 2dcd835, `node/replica/replica_flusher.cc`, `top`, and the deletions and shared exit paths of `bench`.
+It did not read the other fixes above, and nobody has read its own. Each test failed before its fix.
+
+| | Sequence | Result | Fix |
+| --- | --- | --- | --- |
+| 15 | Every node crashes; the controller is recovered from a log that lacks an update which extended retention. | The shards applied the old settings, and retired retained versions. | The founder takes the newest stream table in any running node's shard logs. |
+| 21 | A shard is away while a stream is deleted, 1,024 others are deleted, and the first is created again. | The shard kept the old names. | The entry's `forgotten_deletion_epoch` shows that it was added again. A stream that the shard knew as undeclared still keeps its names. |
+| 24 | `recover`; `list`. | It omitted reclaimed names, although their latest version reads as lost. | A recovered shard scans them too, 512 per request. |
+| 25 | A block gives read errors, and is rewritten; at the next start both exist, and a sync fails. | The fix for 5 kept the unreadable block, and deleted the intact one. | An unreadable block never replaces a readable one. |
+| 26 | The space stops answering during `top --count`. | Exit 0. | It returns the last frame's error. |
+
+For 15, the first attempt read the shards' applied maps, and its test still failed: a restarted voter applies
+nothing until it has a leader, and a lost shard never has one. Reading the log needs no leader, and uncommitted
+entries count, because the controller had committed every map in them. That scan is one step of the loop.
+
+The fix for 16 read the packs through the page cache, which hides corruption on the disk from the host that
+wrote them. A checkpoint now evicts their pages first. No test covers that.
+
+For 24, a `list` on a recovered shard takes time in proportion to the matching reclaimed names, also those put
+after the recovery, until their stream is deleted. None of these costs was measured.
+
 ## Open
 
 These follow from reading, and were not reproduced.
 
 | | Sequence | Result |
 | --- | --- | --- |
-| 15 | Every node crashes; the controller is recovered from a log that lacks an update which extended retention. | Healthy shards apply the old settings, and retire versions before the operator can check them. The recovery would have to merge the shards' settings. |
-| 17 | A regenerated version is lost again; its original holder returns, and cannot read its copy at that moment. | `RestoreOriginalObject` accepts only a readable copy, so the offer is refused and the copy deleted. |
+| 17 | A regenerated version is lost again; its original holder returns, and cannot read its copy at that moment. | `RestoreOriginalObject` accepts only a readable copy, so the offer is refused and the copy deleted. Accepting it would unlist the regenerated replicas, whose holders may return, and deferring it would block the holder's other offers. |
 | 18 | At a start, both blocks of one object give read errors, and the older one is corrupt. | The scan keeps the older one. |
 | 19 | `mmap` fails in `AlignedMemory`, as under a strict overcommit limit. | The node aborts, as it does for any failed allocation. |
-| 21 | A shard is away while a stream is deleted, 1,024 others are deleted, and the first is created again. | The shard keeps the old names. |
 | 22 | A shard is recovered from a log that is two rollbacks behind, and a holder of a rolled-back version returns. | The shard applies only the last rollback, so that version is readable again. |
+| 27 | The last flush finds its disk full; the partner's synced copy has a flipped bit that no scrub has found. | The partner confirms it without reading it, so the intact replica is deleted. |
+| 28 | The founder of a recovered controller crashes between its election and its first commit. | It has the newer map and stream table only in memory, so it continues from its log, as in 15. |
 
 ## Suspicions that were wrong
 
@@ -91,3 +113,5 @@ These follow from reading, and were not reproduced.
 - Eviction in the last flush deletes a claimed copy without its shard. It requires a synced copy on a holder that never evicts.
 - A repair that replaces a quarantined copy might free its file too early. The claim holds it until the new copy is complete.
 - `node-remove` might end a node that was only cut off. It clears the process id, so the node rejoins.
+- `bench campaign` might delete a user's `--shared-dir` or streams. It deletes only a random subdirectory, and streams named `bench-RUN-*`.
+- A checkpoint's cleanup might delete the packs of a writer that starts meanwhile. It lists the packs before the pending manifests.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -24,13 +25,30 @@ struct InspectNodeRequest {
   using Reply = NodeInspection;
 };
 
+// The streams of the cluster map at `epoch`.
+struct StreamTable {
+  Epoch epoch{};
+  decltype(ClusterMap::streams) streams;
+  Epoch forgotten_deletion_epoch{};
+};
+
+// Returns the newest table in the recipient's shard logs, if it is after `known_epoch`. Fails
+// with kUnavailable while a snapshot is being restored.
+struct FetchStreamTableRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "recovery.FetchStreamTable"};
+  using Reply = std::optional<StreamTable>;
+
+  Epoch known_epoch{};
+};
+
 // Makes the recipient the only voter of the controller in `generation`.
 struct RefoundControllerRequest {
   static constexpr MessageType kType{Plane::kConsensus, "recovery.RefoundController"};
   using Reply = EmptyReply;
 
   RecoveryGeneration generation{};
-  ClusterMap map;  // The newest that a running node has. It counts if the log's is older.
+  ClusterMap map;            // The newest that a running node has. It counts if the log's is older.
+  StreamTable stream_table;  // The newest that a shard has. It counts if both maps are older.
 };
 
 // The remaining requests go to the controller's leader.

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "cluster/raft_placement.h"
+#include "cluster/recovery_messages.h"
 #include "directory/request_validation.h"
 #include "directory/shard.h"
 
@@ -66,6 +68,7 @@ class DirectoryServiceImpl : public DirectoryService {
     handlers_.Register<ReleaseQuotaNotice>([this](const ReleaseQuotaNotice& notice) {
       if (shards_.contains(notice.shard)) shards_.at(notice.shard)->ReleaseQuota(notice);
     });
+    handlers_.Register(this, &DirectoryServiceImpl::HandleFetchStreamTable);
     tasks_.Spawn(FollowClusterMap());
   }
 
@@ -90,6 +93,18 @@ class DirectoryServiceImpl : public DirectoryService {
     const std::shared_ptr<Shard> shard = entry->second;  // Keeps the shard open.
     auto handler = ((*shard).*method)(std::forward<Parameter>(request));
     co_return co_await handler;
+  }
+
+  Result<std::optional<StreamTable>> HandleFetchStreamTable(FetchStreamTableRequest request) {
+    std::optional<StreamTable> newest;
+    for (const auto& [id, shard] : shards_) {
+      const Result<ClusterMap> map = shard->ReadLoggedMap(host_);
+      ROSTRUM_RETURN_IF_ERROR(map);
+      if (map->epoch > (newest ? newest->epoch : request.known_epoch)) {
+        newest = StreamTable{map->epoch, map->streams, map->forgotten_deletion_epoch};
+      }
+    }
+    return newest;
   }
 
   Task<> FollowClusterMap() {

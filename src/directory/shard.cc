@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "directory/runs/state/run_problems.h"
+#include "directory/state/map_update.h"
 #include "directory/state/shard_snapshot.h"
 
 namespace rostrum {
@@ -215,6 +216,16 @@ Task<> Shard::RefreshHealth() {
     if (leader_) leader_->OnCommandApplied(TickCommand{});  // It has the effects of a sweep step.
   }
   map_applied_.NotifyAll();
+}
+
+Result<ClusterMap> Shard::ReadLoggedMap(const raft::Host& host) const {
+  ClusterMap map = state_->map();
+  ROSTRUM_RETURN_IF_ERROR(host.VisitUnappliedCommands(id_, [&](ByteView command) {
+    const ShardLogEntry entry = DecodeEntry(command);
+    const auto* update = std::get_if<UpdateMapCommand>(&entry.command);
+    if (update != nullptr && update->base_epoch == map.epoch) ApplyMapUpdate(*update, map);
+  }));
+  return map;
 }
 
 Bytes Shard::Apply(ByteView command) {

@@ -23,6 +23,9 @@ class Shard : public raft::StateMachine {
         SubscriptionService& subscription_service, LeaderAnnouncer announce_leader);
 
   raft::Group& group() { return *group_; }
+  // Returns the newest map in this member's log. It needs no leader: the controller has committed
+  // every map that an entry contains.
+  Result<ClusterMap> ReadLoggedMap(const raft::Host& host) const;
 
   // Appends `request` to the log, and returns the state's reply.
   template <typename Request>

@@ -96,6 +96,13 @@ class RpcHost : public Host {
     return summaries;
   }
 
+  Status VisitUnappliedCommands(GroupId group,
+                                const std::function<void(ByteView)>& visit) const override {
+    const auto member = members_.find(group);
+    if (member == members_.end() || !member->second.failure().ok()) return {};
+    return member->second.VisitUnappliedCommands(visit);
+  }
+
   Task<Bytes> Stop() override {
     is_stopped_ = true;
     for (auto& [group, member] : members_) member.Stop();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -32,6 +33,10 @@ class Host {
 
   // Omits the members that have stopped.
   virtual std::map<GroupId, MemberSummary> SummarizeMembers() const = 0;
+  // Visits the commands that follow the state of the group's StateMachine, committed or not. Fails
+  // with kUnavailable while that state is being restored.
+  virtual Status VisitUnappliedCommands(GroupId group,
+                                        const std::function<void(ByteView)>& visit) const = 0;
 
   // Stops every member, syncs its log, and returns the next process's HostOptions::shutdown_record.
   // A member whose disk matches that record keeps its id, so a plain majority resumes the group.

@@ -123,6 +123,16 @@ GroupStatus Member::GetStatus() const {
   return status;
 }
 
+Status Member::VisitUnappliedCommands(const std::function<void(ByteView)>& visit) const {
+  if (!CanApply()) return {ErrorCode::kUnavailable, "a voter is still restoring its snapshot"};
+  for (LogIndex index = context_.applied_index + 1; index <= core_.log().GetLastIndex();
+       index = index + 1) {
+    if (const auto* command = std::get_if<Bytes>(&core_.log().GetEntry(index).payload))
+      visit(*command);
+  }
+  return {};
+}
+
 void Member::Receive(Message message) {
   if (is_stopped_) return;
   core_.Receive(std::move(message), context_.GetTime());

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "base/future.h"
@@ -31,6 +32,7 @@ class Member {
   Task<Status> AwaitReadBarrier();
   bool IsLeader() const { return serving_term_.has_value(); }
   GroupStatus GetStatus() const;
+  Status VisitUnappliedCommands(const std::function<void(ByteView)>& visit) const;
 
   void Receive(Message message);
   Task<Result<EmptyReply>> ReceiveSnapshotPart(SnapshotPartRequest request);

@@ -7,6 +7,7 @@ import pytest
 
 import rostrum
 from lineage_stage import LineageStage
+from test_unique_names import put_names
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
 OPTIONS = {"failure_timeout": "2s"}
@@ -108,6 +109,58 @@ def test_copies_that_the_surviving_log_lacks_stay_until_they_are_discarded(start
     cluster.run_cli("recover", "--discard-unknown")
     cluster.wait_for_status(lambda status: "--discard-unknown" not in str(status["problems"]))
     check_versions(client, versions)
+
+
+@pytest.mark.parametrize("loses_shard", [False, True])
+def test_stream_changes_survive_a_controller_log_that_lacks_them(start_cluster, loses_shard):
+    cluster = start_cluster(10, shards=1, ram="16MB", **OPTIONS)
+    controller_voters, shard_voters = list_voters(cluster.get_status())
+    names = sorted(controller_voters, key=lambda name: name not in shard_voters)
+    stale_voter, *lost_voters = map(cluster.get_node, names)
+    others = [node for node in cluster.nodes if node.name not in controller_voters]
+    client = others[0].connect()
+    for stream in ("data", "padding"):
+        client.create_stream(stream, durability="disk", keep_last=1)
+    stale_voter.kill()
+    client.update_stream("data", keep_last=3)
+    client.create_stream("late", keep_last=2)
+    payloads = [os.urandom(1000) for _ in range(3)]
+    versions = [(client.put("data/0", payload), payload) for payload in payloads]
+    put_versions(client, "padding")
+    for node in lost_voters + others:
+        node.kill()
+
+    if loses_shard:
+        lost_voters += [node for node in others if node.name in shard_voters][1:]
+    start_nodes([node for node in cluster.nodes if node not in lost_voters])
+    output = cluster.run_cli("recover", "--accept-loss").stdout
+    assert "Recovered: the controller" in output
+    assert ("Recovered: directory shard" in output) == loses_shard
+    start_nodes(lost_voters)
+    wait_for_protection(cluster)
+    client = others[0].connect()
+    check_versions(client, versions)
+    with pytest.raises(rostrum.AlreadyExistsError, match="keep_last=2"):
+        client.create_stream("late")
+
+
+def test_list_includes_reclaimed_names_whose_latest_version_is_unknown(start_cluster):
+    cluster = start_cluster(3, shards=1, shard_memory="1MB", **OPTIONS)
+    client = cluster.connect("n0")
+    client.create_stream("frame", min_age=0.001, tolerated_failures=0)
+    names = [f"frame/{prefix}{index:03}" for prefix in "ac" for index in range(500)]
+    put_names(client, names)
+    cluster.wait_until(lambda: not list(client.list("frame/*")))
+    for node in cluster.nodes[1:]:
+        node.kill()
+    cluster.run_cli("recover", "--accept-loss")
+    assert [info.name for info in client.list("frame/*")] == names
+
+    # These are known to have retired, and fill several scan steps.
+    put_names(client, [f"frame/b{index}" for index in range(9000)])
+    cluster.wait_until(lambda: not list(client.list("frame/b*")))
+    assert [info.name for info in client.list("frame/*")] == names
+    assert [info.name for info in client.list("*")] == names
 
 
 def test_paused_node_rejoins_a_recovered_map_that_lacks_it(start_cluster):

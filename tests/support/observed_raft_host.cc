@@ -64,6 +64,10 @@ class ObservedHost : public raft::Host {
   std::map<GroupId, raft::MemberSummary> SummarizeMembers() const override {
     return host_->SummarizeMembers();
   }
+  Status VisitUnappliedCommands(GroupId group,
+                                const std::function<void(ByteView)>& visit) const override {
+    return host_->VisitUnappliedCommands(group, visit);
+  }
   Task<Bytes> Stop() override { return host_->Stop(); }
 
  private:

@@ -91,9 +91,10 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
                    row.name(), is_history_complete ? "" : ", or retired too long ago to check");
 }
 
+// A page that ends early, at the scan limit, ends with a cursor: a record with version 0.
 std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
   std::vector<VersionRecord> records;
-  catalog_.VisitNames(request.pattern, request.start_after, [&](NameId name) {
+  const auto add_name = [&](NameId name) {
     const NameRow& row = catalog_.GetName(name);
     if (const auto version = state_.recovery().FindUnknownLatest(row.name(), &row)) {
       records.push_back({.object = {.name = std::string(row.name())}, .version = *version});
@@ -101,6 +102,20 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
       records.push_back(MakeRecord(*id));
     }
     return records.size() < request.limit;
+  };
+  if (!state_.recovery().FindUnknownLatest(request.pattern, nullptr)) {
+    catalog_.VisitNames(request.pattern, request.start_after, add_name);
+    return records;
+  }
+  // The lost entries may also have put versions of reclaimed names.
+  size_t visit_count = 0;
+  catalog_.VisitAllNames(request.pattern, request.start_after, [&](std::string_view name) {
+    // The pattern "*" also visits the rows of a deleted stream, whose names may exist again.
+    if (!records.empty() && records.back().object.name == name) return true;
+    if (const auto id = catalog_.ReadName(name); id && !add_name(*id)) return false;
+    if (++visit_count < kScanStepSize) return true;
+    records.push_back({.object = {.name = std::string(name)}, .version = 0});
+    return false;
   });
   return records;
 }

@@ -1,6 +1,8 @@
 #include "node/admin/admin_recovery.h"
 
 #include <functional>
+#include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -67,10 +69,31 @@ class Recovery {
                        "no running node has a log of the controller or a cluster map; start one of "
                        "the controller's voters with its data directory");
     }
-    const RefoundControllerRequest request{generation_, newest->map.value_or(ClusterMap())};
+    const Result<StreamTable> stream_table = co_await FetchNewestStreamTable(inspection);
+    ROSTRUM_CO_RETURN_IF_ERROR(stream_table);
+    const RefoundControllerRequest request{generation_, newest->map.value_or(ClusterMap()),
+                                           *stream_table};
     ROSTRUM_CO_RETURN_IF_ERROR(
         co_await context_.rpc.Call(MakeNodeId(controller.founder), request, deadline_));
     co_return co_await AwaitEpoch(GetGenerationStart<Epoch>(generation_));
+  }
+
+  // The shards may have applied stream changes that the controller's log lacks. Reverting one that
+  // extended retention would retire retained versions (P4).
+  Task<Result<StreamTable>> FetchNewestStreamTable(const SpaceInspection& inspection) {
+    StreamTable newest;
+    const std::set<NodeId> nodes = inspection.ListNodes();
+    for (const NodeId node : nodes) {
+      const FetchStreamTableRequest request{newest.epoch};
+      auto reply = co_await context_.rpc.Call(node, request, deadline_);
+      while (reply.code() == ErrorCode::kUnavailable && !context_.loop.HasPassed(deadline_)) {
+        co_await Sleep(context_.loop, context_.view.settings().GetSuspicionTimeout());
+        reply = co_await context_.rpc.Call(node, request, deadline_);
+      }
+      ROSTRUM_CO_RETURN_IF_ERROR(reply);
+      if (const std::optional<StreamTable>& table = *reply) newest = *table;
+    }
+    co_return newest;
   }
 
   Task<Status> AwaitEpoch(Epoch epoch) {

@@ -1,7 +1,9 @@
 #include "node/session/metadata_handlers.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
+#include <ranges>
 
 #include "base/errors.h"
 #include "node/get/version_info.h"
@@ -12,6 +14,12 @@ namespace {
 
 // With the largest names and attributes, a page stays within one frame.
 constexpr uint32_t kListPageSize = 512;
+
+bool IsListCursor(const VersionRecord& record) { return record.version == 0; }
+
+bool IsLastPage(const std::vector<VersionRecord>& page, uint32_t limit) {
+  return page.empty() || (page.size() < limit && !IsListCursor(page.back()));
+}
 
 }  // namespace
 
@@ -44,23 +52,26 @@ Task<Result<std::vector<VersionInfo>>> MetadataHandlers::ListNames(session::List
   ListRequest list{.pattern = std::move(request.pattern),
                    .start_after = std::move(request.start_after),
                    .limit = shard_limit};
-  const auto pages =
-      co_await leaders_.CallMatchingShards(list, loop_.MakeDeadline(request.timeout));
-
-  std::vector<VersionInfo> infos;
-  std::optional<std::string_view> last_complete_name;  // Every shard has listed up to here.
-  for (const Result<std::vector<VersionRecord>>& page : pages) {
-    ROSTRUM_CO_RETURN_IF_ERROR(page);
-    for (const VersionRecord& record : *page) infos.push_back(MakeVersionInfo(view_.map(), record));
-    if (page->size() < shard_limit) continue;
-    const std::string_view last_name = page->back().object.name;
-    last_complete_name = std::min(last_complete_name.value_or(last_name), last_name);
-  }
-  if (last_complete_name) {
+  const TimePoint deadline = loop_.MakeDeadline(request.timeout);
+  while (true) {
+    const auto pages = co_await leaders_.CallMatchingShards(list, deadline);
+    std::vector<VersionInfo> infos;
+    std::optional<std::string_view> last_complete_name;  // Every shard has listed up to here.
+    for (const Result<std::vector<VersionRecord>>& page : pages) {
+      ROSTRUM_CO_RETURN_IF_ERROR(page);
+      for (const VersionRecord& record : *page | std::views::filter(std::not_fn(IsListCursor))) {
+        infos.push_back(MakeVersionInfo(view_.map(), record));
+      }
+      if (IsLastPage(*page, shard_limit)) continue;
+      const std::string_view last_name = page->back().object.name;
+      last_complete_name = std::min(last_complete_name.value_or(last_name), last_name);
+    }
+    std::ranges::sort(infos, {}, &VersionInfo::name);
+    if (!last_complete_name) co_return infos;
     std::erase_if(infos, [&](const VersionInfo& info) { return info.name > *last_complete_name; });
+    if (!infos.empty()) co_return infos;  // An empty reply would end the client's listing.
+    list.start_after = *last_complete_name;
   }
-  std::ranges::sort(infos, {}, &VersionInfo::name);
-  co_return infos;
 }
 
 Task<Result<std::vector<ShardClock>>> MetadataHandlers::ReadClocks(
