@@ -148,6 +148,7 @@ class CheckpointWriter : public CutSink {
     std::ranges::sort(versions, {}, [](const ArchivedVersion* version) {
       return std::pair(version->pack, version->offset);
     });
+    for (const auto& [pack, size] : previous_.pack_sizes) directory_.EvictPackFromPageCache(pack);
     PackReader reader(directory_);
     std::mutex mutex;
     std::set<PackId> damaged_packs;

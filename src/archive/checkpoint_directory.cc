@@ -62,6 +62,11 @@ Status CheckpointDirectory::CheckPack(PackId pack, uint64_t expected_size) const
                    GetPackPath(pack).string(), *size, expected_size);
 }
 
+void CheckpointDirectory::EvictPackFromPageCache(PackId pack) const {
+  const Result<FileDescriptor> file = OpenFile(GetPackPath(pack), O_RDONLY);
+  if (file.ok()) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 Result<CheckpointManifest> CheckpointDirectory::ReadManifest() const {
   const std::string path = path_ / kManifestName;
   const Result<Bytes> contents = ReadFile(path, std::numeric_limits<uint64_t>::max());

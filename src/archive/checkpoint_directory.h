@@ -31,6 +31,8 @@ class CheckpointDirectory {
   Result<uint64_t> GetPackSize(PackId pack) const;
   // Returns kCorruption, with the file's name, unless the pack exists with `expected_size`.
   Status CheckPack(PackId pack, uint64_t expected_size) const;
+  // Best effort. Cached pages would hide corruption on the disk from the next read.
+  void EvictPackFromPageCache(PackId pack) const;
 
   // Returns kNotFound if the directory has no checkpoint.
   Result<CheckpointManifest> ReadManifest() const;
