@@ -108,7 +108,7 @@ struct MemberSummary {
   LogPosition last;
   Configuration configuration;
   LogPosition voting_position;  // The member refuses a candidate whose log ends before it.
-  bool is_fenced = false;  // `configuration` is of an earlier generation, and elects nobody.
+  bool is_fenced = false;       // `configuration` is of an earlier generation, and elects nobody.
 };
 
 // The durable state of one member.
