@@ -44,3 +44,10 @@ fallback to four after a timeout, because it can give two puts one version numbe
 A second hole was the placement on two remaining racks, 3 + 2, where one rack alone was a majority. I first planned
 four voters, 2 + 2, but that cannot be placed when a rack has one node left, and survives fewer node failures.
 Instead every quorum must span more than `f` domains.
+
+## Draining beside a failed disk
+
+`FaultPairTest` seeds 8318, 8690 and 10562 drained the only node of one rack of four, after the disk of another
+rack's only node had failed. The check for `2f + 1` remaining domains counted that rack, so the votes moved to two
+racks, and the next failure stopped a shard. The check now counts only nodes that can vote. It counts every node if
+the drained one cannot vote itself, because that drain removes no working vote.

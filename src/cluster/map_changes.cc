@@ -60,17 +60,20 @@ Result<FailureDomain> ChooseFailureDomain(const SpaceSettings& settings,
       host_count, rack_count);
 }
 
+// A node with a `voter_fault` cannot take over votes, so its domain counts only if `drained` has no
+// working vote to transfer.
 Status CheckDrain(const ClusterMap& map, const NodeEntry& drained) {
   std::set<DomainId> domains;
   for (const auto& [node, entry] : map.nodes) {
-    if (entry.state == NodeState::kUp && &entry != &drained) domains.insert(entry.domain);
+    if (entry.state != NodeState::kUp || &entry == &drained) continue;
+    if (entry.voter_fault.empty() || !drained.voter_fault.empty()) domains.insert(entry.domain);
   }
   const size_t required_count = 2 * map.tolerated_failures + 1;
   if (domains.size() >= required_count) return {};
-  return MakeError(
-      ErrorCode::kInvalidArgument,
-      "draining node {:?} would leave {} failure domains; tolerated_failures {} needs {}",
-      drained.contact.name, domains.size(), map.tolerated_failures, required_count);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "draining node {:?} would leave {} failure domains with a working disk; "
+                   "tolerated_failures {} needs {}",
+                   drained.contact.name, domains.size(), map.tolerated_failures, required_count);
 }
 
 }  // namespace

@@ -61,6 +61,21 @@ TEST(SetNodeStateTest, ADrainLeavesEnoughDomains) {
               HasSubstr("would leave 2 failure domains"));
 }
 
+TEST(SetNodeStateTest, ADrainDoesNotCountADomainThatCannotVote) {
+  ClusterMap map = CreateTestMap(6, 4);
+  map.nodes.at(MakeNodeId("n2")).voter_fault = "Input/output error";
+  EXPECT_THAT(SetNodeState(map, {MakeNodeId("n3"), Incarnation{1}}).message(),
+              HasSubstr("would leave 2 failure domains"));
+  EXPECT_TRUE(SetNodeState(map, {kFirstNode, Incarnation{1}}).ok());
+}
+
+TEST(SetNodeStateTest, ANodeThatCannotVoteDrainsDespiteAnotherVoterFault) {
+  ClusterMap map = CreateTestMap(6, 4);
+  for (const char* name : {"n2", "n3"})
+    map.nodes.at(MakeNodeId(name)).voter_fault = "Input/output error";
+  EXPECT_TRUE(SetNodeState(map, {MakeNodeId("n3"), Incarnation{1}}).ok());
+}
+
 TEST(ChangeStreamTest, CreationIsIdempotentForEquivalentOptions) {
   ClusterMap map = CreateTestMap(3, 3);
   ASSERT_TRUE(ChangeStream(map, "s", StreamOptions{{"b", "a"}}).ok());
