@@ -15,6 +15,11 @@ bool ContainsReplica(const ReplicaList& replicas, const Replica& replica) {
   return std::ranges::count(replicas, replica.GetId(), &Replica::GetId) > 0;
 }
 
+bool IsReadable(const Replica& replica, const ClusterMap& map) {
+  return map.IsLive(replica.node, replica.incarnation) &&
+         replica.condition != CopyCondition::kUnreadable;
+}
+
 // Deliberately independent of the directory's own assessment.
 bool IsProtected(const ShardState& state, const std::string& name, const VersionRow& row) {
   const ClusterMap& map = state.map();
@@ -23,9 +28,7 @@ bool IsProtected(const ShardState& state, const std::string& name, const Version
   if (output != nullptr && output->state == OutputState::kDependent) protection.replica_count = 1;
   std::set<DomainId> domains;
   for (const Replica& replica : row.replicas) {
-    if (map.IsLive(replica.node, replica.incarnation) &&
-        replica.condition != CopyCondition::kUnreadable &&
-        replica.durability >= protection.durability) {
+    if (IsReadable(replica, map) && replica.durability >= protection.durability) {
       domains.insert(map.FindNode(replica.node)->domain);
     }
   }
@@ -71,6 +74,7 @@ void InvariantChecker::ObserveCommand(const AppliedCommand& applied) {
       << "a shard's state differs from the replay of its log";
   const bool reports_bad_replica = std::holds_alternative<ReportBadReplicaRequest>(entry.command);
   ForEachVersion(group.state, [&](const std::string& name, const VersionRow& row) {
+    CheckRestoredOriginal(group, row);
     CheckReplicaChange(group, name, row, reports_bad_replica);
   });
 }
@@ -141,13 +145,29 @@ std::string InvariantChecker::DescribeUnprotectedVersion() {
   return description;
 }
 
+// A regenerated version takes its original object back only if it gains its only readable replica.
+void InvariantChecker::CheckRestoredOriginal(Group& group, const VersionRow& row) {
+  const ObjectId original = group.state.lineage().GetOriginalId(row.object);
+  const auto entry = group.current_objects.try_emplace(original, row.object).first;
+  const ObjectId previous = std::exchange(entry->second, row.object);
+  if (row.object != original || previous == original) return;
+  const auto is_readable = [&](const Replica& replica) {
+    return IsReadable(replica, group.state.map());
+  };
+  ASSERT_TRUE(std::ranges::none_of(group.replicas.at(previous), is_readable))
+      << "I11: an original object replaced a regenerated one that has a readable replica";
+  ASSERT_TRUE(std::ranges::any_of(row.replicas, is_readable))
+      << "I11: an original object was restored without a readable replica";
+  group.replicas[original] = {};  // The regeneration unlisted them, not this command.
+}
+
 void InvariantChecker::CheckReplicaChange(Group& group, const std::string& name,
                                           const VersionRow& row, bool reports_bad_replica) {
   const auto [entry, is_commit] = group.replicas.try_emplace(row.object);
-  if (std::ranges::equal(entry->second, row.replicas, {}, &Replica::GetId, &Replica::GetId) &&
+  const ReplicaList previous = std::exchange(entry->second, row.replicas);
+  if (std::ranges::equal(previous, row.replicas, {}, &Replica::GetId, &Replica::GetId) &&
       !is_commit)
     return;
-  const ReplicaList previous = std::exchange(entry->second, row.replicas);
   const ClusterMap& map = group.state.map();
   for (const Replica& replica : row.replicas) {
     RecordIncarnation(space_.GetHost(replica.node));

@@ -34,7 +34,8 @@ class InvariantChecker {
   struct Group {
     std::map<raft::LogIndex, uint64_t> digests;  // Of each command and its result.
     ShardState state;
-    std::map<ObjectId, ReplicaList> replicas;  // Before the latest command.
+    std::map<ObjectId, ReplicaList> replicas;      // Before the latest command.
+    std::map<ObjectId, ObjectId> current_objects;  // By original object.
   };
 
   template <typename Function>
@@ -42,6 +43,7 @@ class InvariantChecker {
 
   void CheckReplicaChange(Group& group, const std::string& name, const VersionRow& row,
                           bool reports_bad_replica);
+  static void CheckRestoredOriginal(Group& group, const VersionRow& row);
   void CheckCopies(const VersionRow& row);
   void CheckPins(const ShardState& state, const VersionRow& row);
   void RecordIncarnation(const SimulatedHost& host);
