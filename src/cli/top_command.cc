@@ -116,7 +116,7 @@ Status RunTop(const TopArguments& arguments) {
   StatusSource source(arguments.connection);
   Result<SpaceStatus> status = source.FetchStatus();
   ROSTRUM_RETURN_IF_ERROR(status);
-  Sample previous{*std::move(status)};
+  Sample previous{std::move(*status)};
   InstallInterruptHandler();
   for (uint64_t index = 0; index != arguments.frame_count; ++index) {
     if (PollUntil(IsInterrupted, arguments.interval)) break;
@@ -126,7 +126,7 @@ Status RunTop(const TopArguments& arguments) {
     status = source.FetchStatus();
     std::string frame = EscapeText(status.status().message()) + "\n";
     if (status.ok()) {
-      Sample current{*std::move(status)};
+      Sample current{std::move(*status)};
       frame = FormatFrame(previous, current, height);
       previous = std::move(current);
     }
