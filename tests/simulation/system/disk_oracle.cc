@@ -91,8 +91,14 @@ bool DiskOracle::HasIntactCopy(const VersionRow& row) {
   };
   const auto is_on_disk = [&](const SimulatedHost& host) {
     const auto [first, last] = InspectDisk(host).equal_range(row.checksum);
-    return std::any_of(first, last,
-                       [&](const auto& copy) { return !HasDeletedCopy(host, copy.second); });
+    // While its node fetches a replacement, a quarantined copy is outside the store, but not
+    // deleted.
+    const bool is_quarantined = std::ranges::any_of(row.replicas, [&](const Replica& replica) {
+      return replica.node == host.id && replica.condition == CopyCondition::kUnreadable;
+    });
+    return std::any_of(first, last, [&](const auto& copy) {
+      return is_quarantined || !HasDeletedCopy(host, copy.second);
+    });
   };
   return std::ranges::any_of(space_.hosts(), is_in_memory) ||
          std::ranges::any_of(space_.hosts(), is_on_disk);
