@@ -8,7 +8,10 @@ Client::Impl::Impl(client::ConnectorOptions options)
     : options_(std::move(options)), fork_guard_(mutex_, {.in_child = [this] {
                                                   client::AbandonInherited(state_);
                                                   is_inherited_ = true;
-                                                }}) {}
+                                                }}) {
+  // The ledger has its own ForkGuard, so GetState must not create it with `mutex_` held.
+  client::PutLedger::GetInstance();
+}
 
 Client::Impl::~Impl() {
   if (client::IsExitingDuringCall()) client::AbandonInherited(state_);
