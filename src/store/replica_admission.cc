@@ -8,6 +8,25 @@
 #include "store/admission.h"
 
 namespace rostrum {
+namespace {
+
+// The next stage holds keep_last + 1 outputs before its first one retires, and the inputs that it
+// acknowledges meanwhile may free copies only on other nodes. That number does not shrink with
+// --max-copies as `reserve` does (I19).
+uint64_t ClampCopyReserve(uint64_t reserve, CopyPurpose purpose, uint64_t stream_copy_count) {
+  using enum CopyPurpose;
+  constexpr uint64_t kNextStageCopyCount = 16;
+  if (purpose == kConversion) return reserve;
+  if (purpose == kRepair || purpose == kLaggingRepair || purpose == kRegeneration) {
+    const uint64_t repair_reserve = GetRequiredReserve(kRepair, /*size=*/1, stream_copy_count);
+    reserve = std::max(reserve, std::min(kNextStageCopyCount, repair_reserve));
+  }
+  // One free copy fits any object, so a small stream need not leave several of its own size.
+  const uint64_t put_reserve = GetRequiredReserve(kPut, /*size=*/0, stream_copy_count);
+  return std::min(reserve, std::max<uint64_t>(put_reserve, 1));
+}
+
+}  // namespace
 
 Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) {
   constexpr size_t kMaxDeliveryBacklog = 2;
@@ -52,7 +71,9 @@ uint64_t ReplicaAdmission::GetReserve(uint64_t StreamHolding::*resource, std::st
 }
 
 std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpose purpose) const {
-  const uint64_t reserve = GetReserve(&StreamHolding::copy_count, stream, 1, purpose);
+  const uint64_t reserve =
+      ClampCopyReserve(GetReserve(&StreamHolding::copy_count, stream, 1, purpose), purpose,
+                       table_.GetStreamHolding(stream).copy_count);
   if (table_.replica_count() + reserve < max_copy_count_) return "";
   return fmt::format(
       "refuses stream {:?}: it holds {} of {} copies and reserves {} for other streams and repair; "

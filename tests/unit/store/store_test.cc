@@ -112,6 +112,19 @@ TEST_F(StoreTest, FullNodeAdmitsWhatLetsItDrain) {
   EXPECT_TRUE(PutObject(kMiB / 2, "input/2", CopyPurpose::kRead).ok());
 }
 
+TEST_F(StoreTest, RepairAtTheCopyLimitLeavesCopiesForSeveralRetainedOutputs) {
+  using enum CopyPurpose;
+  options_.max_copy_count = 128;
+  RestartStore();
+  for (const CopyPurpose purpose : {kRepair, kLaggingRepair, kRegeneration}) {
+    while (PutObject(100, "input/0", purpose).ok()) {
+    }
+  }
+  EXPECT_TRUE(PutObject(100, "input/0", kAwaitedRegeneration).ok());
+  EXPECT_GE(PutObjects(100, SIZE_MAX, "output/0").size(), 8);
+  EXPECT_TRUE(PutObject(100, "model").ok());
+}
+
 TEST_F(StoreTest, DeclinesDeliveriesToALaggingConsumerOnceTheyWouldSpill) {
   for (int i = 0; i < 4; ++i) EXPECT_TRUE(PutObject(kMiB, "a/0", CopyPurpose::kDelivery).ok());
   EXPECT_EQ(PutObject(kMiB, "a/0", CopyPurpose::kDelivery).code(), ErrorCode::kBackpressure);
