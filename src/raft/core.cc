@@ -15,6 +15,9 @@ constexpr uint32_t kSlotsPerElectionTimeout = 16;
 // The interval between attempts doubles from one heartbeat interval up to this power of 2.
 constexpr uint32_t kMaxBackoffExponent = 3;
 constexpr uint32_t kMinRecoveryAttemptCount = 3;
+// After a failed transfer, a member declines the next for this many election timeouts, 2 s by
+// default. That doubles with each failure, up to `kMaxBackoffExponent` times.
+constexpr uint32_t kTransferBackoffTimeouts = 5;
 // Bounds the messages that wait for a sync. Raft tolerates the loss of the others.
 constexpr size_t kMaxHeldMessageCount = 256;
 
@@ -264,7 +267,13 @@ void Core::HandleMessage(MemberId sender, const AppendRejection& rejection) {
 }
 
 void Core::HandleMessage(MemberId /*sender*/, const TimeoutNow& /*request*/) {
-  if (can_lead_ && HasLog()) StartElection(ElectionKind::kOrdinary);
+  if (!can_lead_ || !HasLog()) return;
+  // This election has no pre-vote, so it deposes the leader even if this member reaches no quorum.
+  // Without a backoff, each new leader would repeat the transfer before it served a request.
+  const uint32_t exponent = std::min(transfer_attempt_count_++, kMaxBackoffExponent);
+  next_transfer_time_ =
+      now_ + state_.options.election_timeout * (kTransferBackoffTimeouts << exponent);
+  StartElection(ElectionKind::kOrdinary);
 }
 
 void Core::HandleMessage(MemberId /*sender*/, const RemovalNotice& notice) {
@@ -294,7 +303,8 @@ void Core::AppendEntries(AppendRequest& request) {
 void Core::SendAppendReply() {
   if (!leader_node_) return;
   acknowledged_index_ = std::min(matched_index_, log().durable_index());
-  state_.Send({*leader_node_}, AppendReply{acknowledged_index_, read_round_, can_lead_});
+  const bool can_lead = can_lead_ && (transfer_attempt_count_ == 0 || now_ >= next_transfer_time_);
+  state_.Send({*leader_node_}, AppendReply{acknowledged_index_, read_round_, can_lead});
 }
 
 void Core::EnterTerm(Term term) {
@@ -401,6 +411,7 @@ void Core::BecomeLeader(Entry::Payload first_payload) {
   pre_votes_.reset();
   founding_configuration_.reset();
   attempt_count_ = 0;
+  transfer_attempt_count_ = 0;
   leader_node_ = self().node;
   deadline_ = now_ + GetHeartbeatInterval();
   leader_.emplace(state_, std::move(first_payload));

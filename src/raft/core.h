@@ -140,6 +140,9 @@ class Core {
   LogIndex voters_commit_index_{};  // The highest that a vote for the refounding has reported.
   ElectionKind election_kind_ = ElectionKind::kOrdinary;
   uint32_t attempt_count_ = 0;
+  // The transfers to this member since it last won an election.
+  uint32_t transfer_attempt_count_ = 0;
+  TimePoint next_transfer_time_;
   bool has_postponed_attempt_ = false;
 
   std::optional<Leader> leader_;

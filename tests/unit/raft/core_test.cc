@@ -132,6 +132,20 @@ TEST_F(CoreTest, VotesOncePerTermDuringALeadershipTransfer) {
   EXPECT_EQ(core_.hard_state().vote, kSelf);
 }
 
+TEST_F(CoreTest, DeclinesLeadershipWithABackoffAfterAFailedTransfer) {
+  uint64_t term = 2;
+  for (const int timeout_count : {5, 10, 20, 40, 40}) {
+    Receive(kSecond, term, TimeoutNow{});
+    term += 2;  // This member loses its election, and the previous leader wins the next.
+    for (int elapsed_count = 1; elapsed_count <= timeout_count; ++elapsed_count) {
+      now_ += HostOptions().election_timeout;
+      Receive(kSecond, term, AppendRequest{MakePosition(2, 2)});
+      SyncLog();
+      EXPECT_EQ(TakeMessage<AppendReply>().value().can_lead, elapsed_count == timeout_count);
+    }
+  }
+}
+
 TEST_F(CoreTest, SendsAVoteOnlyAfterItsSync) {
   Receive(kThird, 3, VoteRequest{.last = MakePosition(2, 3)});
   EXPECT_EQ(core_.BeginWrite().value().hard_state.vote, kThird);
