@@ -91,6 +91,19 @@ def test_full_space_is_repaired_once_its_capacity_is_back(start_cluster, until_c
     cluster.wait_for_status(lambda status: status["versions"]["under_protected"] == 0, timeout=30)
 
 
+def test_full_space_is_repaired_after_it_resumes_with_an_empty_disk(start_cluster):
+    cluster = start_cluster(3, 3, ram="16MB", disk="20MB")
+    client = cluster.connect("n0")
+    for stream in ("a", "b", "c"):
+        put_until_backpressure(client, stream + "/0", 200_000)
+    cluster.run_cli("down")
+    for node, disk in zip(cluster.nodes, ["kept", "empty", "kept"], strict=True):
+        assert node.wait_for_exit() == 0
+        node.restart(disk, wait=False)
+    cluster.wait_until_ready()
+    cluster.wait_for_status(lambda status: status["survivable_failures"] == 1, timeout=30)
+
+
 def test_repair_that_cannot_finish_leaves_capacity_for_the_next_stage(start_cluster):
     cluster = start_cluster(4, failure_timeout="2s", **SMALL_NODE)
     client = cluster.connect("n0")

@@ -19,7 +19,11 @@ RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, Store& stor
 CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) const {
   if (request.is_overflow) return CopyPurpose::kOverflow;
   if (request.yields_to_puts) return CopyPurpose::kConversion;
-  if (is_restoring_ && request.time_until_overdue) return CopyPurpose::kRestoration;
+  // Every node joins at a cold start, so only the shards know which of them lack their replicas.
+  const bool is_former_holder = std::ranges::any_of(
+      reservations_, [](const auto& entry) { return entry.second.formerly_held_bytes > 0; });
+  if ((is_restoring_ || is_former_holder) && request.time_until_overdue)
+    return CopyPurpose::kRestoration;
   // A name without versions counts as lagging.
   return request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
 }
