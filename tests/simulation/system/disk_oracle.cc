@@ -84,6 +84,8 @@ bool DiskOracle::HasIntactCopy(const VersionRow& row) {
     const SimulatedHost& host = space_.GetHost(replica.node);
     if (host.process && host.process->store->FindCopy(row.object)) {
       holding_processes_[{host.id, row.object}] = host.start_count;
+      const std::shared_ptr<Copy> copy = host.process->store->FindCopy(row.object);
+      if (copy->GetChecksum()) held_copies_[{host.id, row.object}] = copy;
     }
   }
   const auto is_in_memory = [&](const SimulatedHost& host) {
@@ -94,7 +96,8 @@ bool DiskOracle::HasIntactCopy(const VersionRow& row) {
     // While its node fetches a replacement, a quarantined copy is outside the store, but not
     // deleted.
     const bool is_quarantined = std::ranges::any_of(row.replicas, [&](const Replica& replica) {
-      return replica.node == host.id && replica.condition == CopyCondition::kUnreadable;
+      return replica.node == host.id && replica.condition == CopyCondition::kUnreadable &&
+             !held_copies_[{host.id, row.object}].expired();
     });
     return std::any_of(first, last, [&](const auto& copy) {
       return is_quarantined || !HasDeletedCopy(host, copy.second);

@@ -64,6 +64,8 @@ class DiskOracle {
   std::map<uint64_t, std::set<NodeId>> memory_holders_;  // At the previous check, by checksum.
   // The start count of the last process of the node that was seen to hold the object.
   std::map<std::pair<NodeId, ObjectId>, uint32_t> holding_processes_;
+  // The claim of a quarantined copy keeps it alive outside the store.
+  std::map<std::pair<NodeId, ObjectId>, std::weak_ptr<Copy>> held_copies_;
 };
 
 }  // namespace rostrum::simulation
