@@ -237,3 +237,47 @@ The six random-fault cases alone saturate 16 cores, and other runs shared the ma
 | 393ab8d | `tests/faults` under ASan with UBSan | Passed |
 | 393ab8d | `tests/faults` under TSan | No sanitizer report, but **one of 52 failed**: a client process died of `SIGHUP`. Rostrum never sends that signal, and its source is unknown. Four repetitions passed. |
 | 393ab8d | All six random-fault cases, 30 minutes each | Four passed. Two were stopped for lack of time after their faults had ended, and have no verdict. |
+
+## The fourth check
+
+A model that had written none of the code listed the promises of release 0.2 from the manual. Those of the earlier
+checks kept their rules. The new ones had only scripted faults on real processes, mostly without load.
+
+| New promise | Check under load |
+| --- | --- |
+| Once `survivable_failures` is restored, another domain may fail. | A node of another rack is erased at the first such status, while the first node is dead, rejoining, or still has its failed disk. |
+| A disk error ends no node and deletes no copy. | Reads fail, writes fail, the disk is full, or it hangs, for spill and consensus files alike. A third of the files are overwritten, truncated or deleted before a crash. |
+| Signals to every node stop the space cleanly, however often they repeat. | Six signals, every 50 ms. In half of the rounds, one node crashes during its flush. |
+| A wrong suspicion costs only time. | Up to half of the nodes pause for 50 to 300 ms. Like the signals, that excuses no loss. |
+| No step mixes runs, and each rollback event arrives once and in order. | The rules for runs, through random faults. |
+| An event's sequence commits once. A checkpoint is one instant, and a failed one leaves the previous one. | Every input of a pipeline has exactly one output, also after each checkpoint is restored and its backlog is finished. |
+| After `recover`, no number repeats and no latest version is stale. | Two racks commit while the others are frozen, and then die. |
+| Repair waits only while the nodes are too small. | The same faults in a full space. |
+| A stopped space of 0.1 opens whole. | Only `tests/golden`. |
+
+### What it found
+
+No history had a wrong answer or an unjustified loss. These three are fixed, and each has a test that failed first.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| **A full space that resumed with one empty disk stayed under-protected.** | A crash during the flush, in a full space | A node that lacks replicas which it held has the repair priority of one that has just joined. Giving that to every node of a cold start passed the test too, but would let survivors take the next stage's reserve. |
+| **After a bit flip in a pack, checkpoints succeeded that could not be restored.** | The manual's caveat, and [a review](destructive-paths-review.md) | A checkpoint reads what it reuses. It does so after the copy, so that it holds no pins and skips what has retired. The cost of those reads was not measured. |
+| A holder that died within two minutes of a resume kept reads of its unreplicated versions waiting for that long. | Two calls that exceeded 30 s | The map records the epoch of a death, and a cold start awaits only the nodes that were dead at its end. |
+
+Four failures were mistakes of the new tests: a `retired` event after another member's acknowledgement, two racks that
+held no majority, `recover` before the survivors had started, and `put_async` on a node that knew of its isolation. The third
+shows a hazard: `recover --accept-loss` considers only the nodes that have already started, and does not wait for others.
+
+### Caveats that remain
+
+Each permits a wrong result or a loss within the tolerated failures.
+
+| Caveat | Why it stays |
+| --- | --- |
+| If every version that was put without a run has retired, `begin_run` reports a first start. | Nothing retires, but the stage repeats its work without an error. The stream looks like one that was deliberately rolled back to its start. |
+| A commit in flight during a change of leader can exceed `max_bytes`. Faster suspicion makes such changes more frequent. | An exact quota needs [a log entry per put](admission.md#quotas). |
+| A recipe that differs only rarely can pass its samples, and its output is then lost with one node. | No sample can prove determinism. The put must ask for lineage. |
+| Beyond 1,024 gaps in a group's acknowledgements of a name, the oldest get no `retired` event. Beyond 128 runs of retired steps, the oldest read as not found. | Memory must not grow with retired versions. No live version is affected. |
+| The first `create_stream` retires existing versions without `force`. | Producers may put before the stream is declared. |
+| A node that resumes with an empty disk has no reserve against puts until the shards send theirs, about 0.2 s later. | It cannot yet tell that it lacks anything. No run showed an effect. |
