@@ -304,7 +304,8 @@ Status PutOperation::MakeFinalError(const Status& error) const {
   // These two codes do not state that the put has not committed.
   const bool is_accurate =
       error.code() == ErrorCode::kCancelled || error.code() == ErrorCode::kOutcomeUnknown;
-  if (is_accurate || !may_have_committed_) return error;
+  if (is_accurate) return error;
+  if (!may_have_committed_) return ticket_ ? ticket_->ShareBackpressure(error) : error;
   return MakeError(ErrorCode::kOutcomeUnknown, "the put of {:?} may have committed: {}",
                    header_.name, error.message());
 }

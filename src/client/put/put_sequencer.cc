@@ -39,6 +39,19 @@ void PutSequencer::Ticket::Release() {
   sequencer_.entry_changed_.notify_all();
 }
 
+Status PutSequencer::Ticket::ShareBackpressure(Status error) {
+  const std::lock_guard lock(sequencer_.mutex_);
+  if (error.code() == ErrorCode::kUnavailable && !entry_->backpressure.ok()) {
+    error = entry_->backpressure;
+  }
+  if (error.code() == ErrorCode::kBackpressure && released_entry_.empty()) {
+    for (auto later = std::next(entry_); later != queue_->second.end(); ++later) {
+      later->backpressure = error;
+    }
+  }
+  return error;
+}
+
 bool PutSequencer::Ticket::IsUnblocked(const Connection* connection) const {
   if (entry_->timestamp != 0) return entry_ == queue_->second.begin();
   return std::all_of(queue_->second.begin(), entry_,

@@ -27,6 +27,7 @@ class PutSequencer {
     uint64_t timestamp = 0;                  // Of the latest attempt. 0 before the first.
     bool needs_timestamp = true;             // Before the first attempt, and after an expiry.
     const Connection* connection = nullptr;  // Set once the running attempt's request is sent.
+    Status backpressure;  // The refusal of an earlier put that this one has waited for.
   };
   using Queues = std::map<std::string, std::list<Entry>>;
 
@@ -57,6 +58,9 @@ class PutSequencer {
     // Has the next attempt use a new timestamp, of at least `min_timestamp`. Requires that no
     // attempt may have committed (I2).
     void DiscardTimestamp(uint64_t min_timestamp);
+    // Passes a final kBackpressure on to the name's later puts. For one of those, returns it
+    // instead of kUnavailable, because it caused their timeouts (P4).
+    Status ShareBackpressure(Status error);
 
    private:
     bool IsUnblocked(const Connection* connection) const;
