@@ -61,3 +61,12 @@ node now keeps its capacity while any node is suspect, and repair may fill it al
 
 Concurrent drains stalled because the node that coordinated one was itself drained first. The draining node now finishes
 its own drain, and the command only waits.
+
+## 32,000 seeds
+
+With the fixes above, 2 of about 32,000 seeds of the fault pairs fail, and the run was stopped there. None lost or deleted data. In seeds
+15445 and 24877 of the commit "Link the fuzzers' new dependency, and record the cost of this release", a full space
+does not drain: the consumer's `durability="disk"` output is refused with "the disk tier has no space". This violates I19, and is not fixed.
+
+One real `recover --accept-loss` did not return within 300 s, although its shard had a new leader. It was not reproduced in 274 runs after
+"Judge a lost group by its running voters, not by its leader", and its cause is unknown.
