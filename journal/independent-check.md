@@ -281,3 +281,15 @@ Each permits a wrong result or a loss within the tolerated failures.
 | Beyond 1,024 gaps in a group's acknowledgements of a name, the oldest get no `retired` event. Beyond 128 runs of retired steps, the oldest read as not found. | Memory must not grow with retired versions. No live version is affected. |
 | The first `create_stream` retires existing versions without `force`. | Producers may put before the stream is declared. |
 | A node that resumes with an empty disk has no reserve against puts until the shards send theirs, about 0.2 s later. | It cannot yet tell that it lacks anything. No run showed an effect. |
+
+### Runs
+
+All used an -O1 build without sanitizers, on 32 shared cores at load averages up to 300. Commits are named by their subjects. The
+full space with signals, pauses and damaged files combines the rounds of `fault_rounds.py`, but is not a case of the suite.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| "Create the put ledger outside the client's mutex" | All tolerated faults but partitions, with two tolerated failures, for 3 minutes | Passed |
+| "Record the fourth independent check" | All eight random-fault cases, that full space, runs and `recover` for 4.5 minutes each, and the pipeline for 3: 1,399 faults, 1.6 million records. Three had the default `failure_timeout`, and the others 2 s. | Passed |
+| The same | The 56 scripted tests of `tests/faults` and `tests/golden`, without `test_campaign.py` | Passed |
+| "Record the remaining failures of the fault pairs", after one more fix in the client | Nine of those twelve for 1 minute each: 491 faults, 328,000 records | Passed |
