@@ -94,6 +94,7 @@ Status RunRecordedNode(const SpaceDirectory& space, NodeOptions options, bool is
     std::fflush(stdout);
   }
   Status status = RunNode(space, options);
+  LockUntilExit(space.path());
   record.pid = 0;
   record.error = status.message();
   if (IsRunningLocally(space.path(), options.name))

@@ -1,6 +1,10 @@
 #include "launch/process_record.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <csignal>
 #include <fstream>
 #include <iterator>
@@ -83,6 +87,17 @@ std::vector<ProcessRecord> ListProcessRecords(const fs::path& space_path) {
 
 Status RemoveProcessRecords(const fs::path& space_path) {
   return RemoveRecursively(space_path / kProcessRecordDirectory);
+}
+
+void LockUntilExit(const fs::path& space_path) {
+  // The descriptor is never closed.
+  const int directory = open((space_path / kProcessRecordDirectory).c_str(), O_RDONLY | O_CLOEXEC);
+  if (directory >= 0) flock(directory, LOCK_SH | LOCK_NB);
+}
+
+bool IsAnyProcessExiting(const fs::path& space_path) {
+  const Result<FileDescriptor> directory = OpenFile(space_path / kProcessRecordDirectory, O_RDONLY);
+  return directory.ok() && flock(directory->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 }  // namespace rostrum

@@ -39,4 +39,10 @@ bool IsRunningLocally(const std::filesystem::path& space_path, const std::string
 std::vector<ProcessRecord> ListProcessRecords(const std::filesystem::path& space_path);
 Status RemoveProcessRecords(const std::filesystem::path& space_path);
 
+// A process records its exit while it still runs. From this call on, it holds a shared lock that
+// only its end releases.
+void LockUntilExit(const std::filesystem::path& space_path);
+// True while a process holds that lock, on any host whose locks the filesystem shares.
+bool IsAnyProcessExiting(const std::filesystem::path& space_path);
+
 }  // namespace rostrum

@@ -111,6 +111,7 @@ class SpaceStopper {
                                            : record.ok() && record->pid != 0;
     };
     WaitForExits(report->stopped_names, is_running, kResponseTimeout);
+    PollUntil([this] { return !IsAnyProcessExiting(space_.path()); }, kResponseTimeout);
     return report;
   }
 

@@ -50,11 +50,7 @@ def test_slurm_space_leaves_the_allocation_usable_and_survives_a_node(site):
     run_in_job("rostrum put a hosts; rostrum up")
     assert site.count_nodes() == [1, 1, 1, 1]
     run_in_job("rostrum down")
-    # A node on another host records its exit just before the process ends.
-    assert (
-        run_in_job("cat $ROSTRUM_SPACE/processes/h?").stdout.replace(" ", "").count('"pid":0') == 4
-    )
-    wait_until(lambda: site.count_nodes() == [0, 0, 0, 0], timeout=10)
+    assert site.count_nodes() == [0, 0, 0, 0]
     run_in_job("rostrum up; rostrum get a -o - | cmp hosts; rostrum down --discard")
 
 
