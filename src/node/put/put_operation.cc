@@ -161,11 +161,11 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
     is_refused_ = IsFinalRefusal(reply.code());
     // A full shard gains room as versions retire and their names are reclaimed (P4).
-    if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object) {
-      const bool can_retry = services_.loop.MakeDeadline(delay) < last_retry_time;
-      co_await Sleep(services_.loop, can_retry ? delay : services_.loop.GetTimeUntil(deadline));
+    if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object &&
+        services_.loop.MakeDeadline(delay) < last_retry_time) {
+      co_await Sleep(services_.loop, delay);
       delay = std::min(2 * delay, kMaxRetryDelay);
-      if (can_retry) continue;
+      continue;
     }
     if (!reply.ok() || reply->outcome != CommitOutcome::kUnprotected) co_return reply;
     if (pinning_claim && std::ranges::count(reply->replicas, *pinning_claim) == 0) {
