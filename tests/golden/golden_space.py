@@ -19,6 +19,7 @@ NODE_COUNT = 3
 GROUPS = ["fast", "slow"]
 # A group takes a snapshot after 4 MiB of log entries.
 SNAPSHOT_PATTERNS = ["group-0/snapshot", "group-1/snapshot", "group-65535/snapshot"]
+OUTPUT_NAMES = ["space", "data", "expected.json", "field.archive", "run.archive", "checkpoint"]
 
 
 def make_bytes(seed, size):
@@ -93,6 +94,33 @@ def put_objects(client, suffix):
     }
 
 
+def put_runs(client, stream):
+    """Leave `stream` in its second run, after a rollback, with an incomplete last step."""
+    client.create_stream(stream, until_consumed=["analysis"], keep_steps=2)
+    names = [f"{stream}/0", f"{stream}/1"]
+    for steps in ([10, 20, 30], [30, 40, 50]):
+        run = client.begin_run(stream, name_count=len(names))
+        for step in steps:
+            for name in names[:1] if step == steps[-1] else names:
+                client.put(name, make_bytes(step + run.id, 2000), step=step, run=run.id)
+    client.ack(names[0], 4, "analysis")
+    return {names[0]: 6, names[1]: 4}
+
+
+def put_event_outputs(client, suffix):
+    """Put one output for each of the first events of a name, with the event's sequence."""
+    with client.subscribe([f"label/{suffix}"]) as subscription:
+        for _ in range(3):
+            event = subscription.poll()
+            client.put(f"reduced/{suffix}", event.object.data[:10], sequence=event.sequence)
+    return {f"reduced/{suffix}": 3}
+
+
+def put_streams(client, suffix):
+    version_counts = put_objects(client, suffix) | put_runs(client, f"run-{suffix}")
+    return version_counts | put_event_outputs(client, suffix)
+
+
 def write_until_snapshots_exist(cluster, client):
     def count_snapshots():
         return sum(len(list(cluster.directory.rglob(pattern))) for pattern in SNAPSHOT_PATTERNS)
@@ -113,9 +141,9 @@ def write_space(cluster):
     client.create_stream("model", keep_last=2, durability="disk", max_bytes=10**8)
     for node in cluster.nodes:
         node.connect().register_recipe("reverse", reverse_bytes)
-    version_counts = put_objects(client, "in-snapshot")
+    version_counts = put_streams(client, "in-snapshot")
     write_until_snapshots_exist(cluster, client)
-    version_counts |= put_objects(client, "in-log")
+    version_counts |= put_streams(client, "in-log")
     client.close_stream("label")
     expected = {
         "names": describe_names(client, version_counts),
@@ -123,6 +151,8 @@ def write_space(cluster):
     }
     (cluster.directory / "expected.json").write_text(json.dumps(expected))
     cluster.run_cli("export", "field", cluster.directory / "field.archive")
+    cluster.run_cli("export", "run-in-log", cluster.directory / "run.archive")
+    cluster.run_cli("checkpoint", cluster.directory / "checkpoint")
     cluster.run_cli("down")
     assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
 
@@ -135,7 +165,7 @@ def main(output_path):
         finally:
             cluster.close()
         with tarfile.open(output_path, "x:xz", preset=9) as archive:
-            for name in ("space", "data", "expected.json", "field.archive"):
+            for name in OUTPUT_NAMES:
                 archive.add(Path(directory, name), name)
 
 

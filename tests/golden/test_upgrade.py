@@ -12,9 +12,14 @@ import pytest
 
 import rostrum
 from golden_space import NODE_COUNT, describe_backlogs, describe_names
+from harness import run_cli
 from versions import wait_for_protection
 
 GOLDEN_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
+# Release 0.1 has no runs, event sequences or checkpoints.
+for_releases_with_runs = pytest.mark.parametrize(
+    "stopped_cluster", GOLDEN_PATHS[1:], ids=lambda path: path.name, indirect=True
+)
 
 
 @pytest.fixture(params=GOLDEN_PATHS, ids=lambda path: path.name)
@@ -49,6 +54,27 @@ def check_contents(golden_directory, client, prefix=""):
     for name in ("field/in-snapshot", "field/in-log"):
         with pytest.raises(rostrum.AlreadyExistsError):
             client.put(name, b"repeated", sequence=9)
+
+
+def check_run(client, stream):
+    with pytest.raises(rostrum.FencedError):
+        client.put(f"{stream}/1", b"", step=50, run=1)
+    with pytest.raises(rostrum.AlreadyExistsError):
+        client.put(f"{stream}/0", b"", step=50, run=2)
+    run = client.begin_run(stream, name_count=2)
+    assert (run.id, run.step) == (3, 40)
+    with pytest.raises(rostrum.RetiredError):
+        client.get(f"{stream}/0", version=6)
+
+
+def check_runs_and_event_sequences(client):
+    for suffix in ("in-snapshot", "in-log"):
+        check_run(client, f"run-{suffix}")
+        with client.subscribe([f"label/{suffix}"]) as subscription:
+            sequences = [subscription.poll().sequence for _ in range(4)]
+        with pytest.raises(rostrum.AlreadyExistsError):
+            client.put(f"reduced/{suffix}", b"", sequence=sequences[2])
+        assert client.put(f"reduced/{suffix}", b"", sequence=sequences[3]).version == 4
 
 
 def read_files(directory):
@@ -96,9 +122,10 @@ def test_crashes_during_the_upgrade_lose_nothing(stopped_cluster, seed):
 
     def list_files():
         patterns = ["*/*/feature-level-*", "*/*/raft/*/log-*"]
-        return {path for pattern in patterns for path in cluster.directory.glob(f"data/{pattern}")}
+        paths = [path for pattern in patterns for path in cluster.directory.glob(f"data/{pattern}")]
+        return {(path, path.stat().st_mtime_ns) for path in paths}
 
-    # The first new files are the feature level markers, and the next ones new log segments.
+    # The first files to be written are the feature level markers, and the next ones log segments.
     old_files = list_files()
     for new_file_count in (1, NODE_COUNT + 1, 2 * NODE_COUNT + 1):
         start_nodes(cluster)
@@ -116,6 +143,33 @@ def test_an_archive_imports_whole(stopped_cluster, start_cluster):
     target = start_cluster(3)
     target.run_cli("import", stopped_cluster.directory / "field.archive")
     check_contents(stopped_cluster.directory, target.connect(), prefix="field/")
+
+
+@for_releases_with_runs
+def test_a_space_keeps_its_runs_and_event_sequences(stopped_cluster):
+    start_nodes(stopped_cluster)
+    stopped_cluster.wait_until_ready()
+    check_runs_and_event_sequences(stopped_cluster.connect())
+
+
+@for_releases_with_runs
+def test_an_archive_keeps_its_runs(stopped_cluster, start_cluster):
+    target = start_cluster(3)
+    target.run_cli("import", stopped_cluster.directory / "run.archive")
+    check_run(target.connect(), "run-in-log")
+
+
+@for_releases_with_runs
+def test_a_checkpoint_restores_whole(stopped_cluster, disk_directory):
+    space = disk_directory / "space"
+    options = [f"--space={space}", f"--data-dir={disk_directory / 'data'}", "--ram=64MB"]
+    try:
+        run_cli("up", "--nodes=3", *options, "--restore", stopped_cluster.directory / "checkpoint")
+        with rostrum.connect(space) as client:
+            check_contents(stopped_cluster.directory, client)
+            check_runs_and_event_sequences(client)
+    finally:
+        run_cli("down", "--discard", f"--space={space}")
 
 
 def test_an_archive_keeps_attributes_that_a_put_now_refuses(start_cluster):
