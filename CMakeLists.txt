@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(rostrum VERSION 0.2.0 LANGUAGES C CXX)
+project(rostrum VERSION 0.3.0 LANGUAGES C CXX)
 
 option(ROSTRUM_BUILD_TESTS "Build the C++ tests" ON)
 option(ROSTRUM_WARNINGS_AS_ERRORS "Fail the build on compiler warnings" OFF)
