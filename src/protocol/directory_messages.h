@@ -65,6 +65,8 @@ struct CommitRequest {
   // fails with kUnavailable until the shard has committed or refused that put.
   std::optional<uint64_t> predecessor_timestamp;
   SequenceSource sequence_source;  // Of `sequence`.
+  // The stream's `max_bytes` when the coordinator charged the put. Empty without a charge.
+  std::optional<uint64_t> charged_max_bytes;
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.

@@ -62,6 +62,7 @@ struct MarkLostCommand {
   using Reply = EmptyReply;
 
   std::vector<ObjectId> objects;
+  Epoch probe_epoch{};  // Of the shard's map before the holders were probed.
 };
 
 // Runs one step of the StreamSweeper. On an idle shard it also carries the time for min_age and for
