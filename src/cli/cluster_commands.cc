@@ -7,6 +7,7 @@
 #include "cli/status_report.h"
 #include "client/admin_client.h"
 #include "launch/startup_monitor.h"
+#include "protocol/names.h"
 
 namespace rostrum {
 namespace {
@@ -63,6 +64,7 @@ void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string
   command.add_option("NODE", arguments->node_name, "Node name")->required();
   AddConnectionOptions(command, arguments->connection);
   SetAction(command, [arguments]() -> Status {
+    ROSTRUM_RETURN_IF_ERROR(ValidateLabel("node name", arguments->node_name));
     const TimePoint deadline = AddTimeout(Clock::now(), arguments->connection.call.timeout);
     // The node that serves the request may itself be drained meanwhile.
     for (ConnectOptions options = arguments->connection.connect;; options.node = {}) {
