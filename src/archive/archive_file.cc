@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/file_access.h"
 #include "client/memory/object_encoding.h"
 #include "protocol/codec.h"
 
@@ -25,19 +26,6 @@ struct Header {
   uint64_t manifest_size;
   uint64_t manifest_checksum;
 };
-
-// Unlike std::filesystem::canonical, it accepts a target that does not exist yet.
-Result<std::filesystem::path> FollowSymbolicLinks(std::filesystem::path path) {
-  constexpr int kMaxLinkCount = 40;  // As in Linux.
-  for (int link_count = 0; link_count <= kMaxLinkCount; ++link_count) {
-    std::error_code error;
-    const std::filesystem::path target = std::filesystem::read_symlink(path, error);
-    if (error) return path;
-    path = path.parent_path() / target;
-  }
-  return MakeError(ErrorCode::kInvalidArgument, "{:?} is in a loop of symbolic links",
-                   path.string());
-}
 
 }  // namespace
 

@@ -45,11 +45,25 @@ Status WriteAt(const FileDescriptor& file, uint64_t offset, ByteView data) {
   return {};
 }
 
+Result<Bytes> ReadToEnd(const FileDescriptor& file, const std::string& path, uint64_t max_size) {
+  LoopStep::CheckMayBlock("ReadToEnd");
+  Bytes contents;
+  Bytes block(kMiB);
+  while (const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), block.data(), block.size()))) {
+    if (count < 0) return MakeSystemError("read " + path);
+    contents.insert(contents.end(), block.begin(), block.begin() + count);
+    if (contents.size() > max_size)
+      return MakeError(ErrorCode::kCorruption, "{} exceeds the limit of {} bytes", path, max_size);
+  }
+  return contents;
+}
+
 Result<Bytes> ReadFile(const std::filesystem::path& path, uint64_t max_size) {
   const Result<FileDescriptor> file = OpenFile(path, O_RDONLY);
   ROSTRUM_RETURN_IF_ERROR(file);
   struct stat attributes {};
   if (fstat(file->get(), &attributes) != 0) return MakeSystemError("fstat " + path.string());
+  if (!S_ISREG(attributes.st_mode)) return ReadToEnd(*file, path.string(), max_size);
   if (static_cast<uint64_t>(attributes.st_size) > max_size) {
     return MakeError(ErrorCode::kCorruption, "{} has {} bytes; the limit is {}", path.string(),
                      attributes.st_size, max_size);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
@@ -17,7 +18,8 @@ Result<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags);
 Status ReadAt(const FileDescriptor& file, uint64_t offset, MutableByteView buffer);
 Status WriteAt(const FileDescriptor& file, uint64_t offset, ByteView data);
 
-// Returns kCorruption if the file is larger than `max_size`.
+// These return kCorruption beyond `max_size` bytes. The file can be a pipe.
+Result<Bytes> ReadToEnd(const FileDescriptor& file, const std::string& path, uint64_t max_size);
 Result<Bytes> ReadFile(const std::filesystem::path& path, uint64_t max_size);
 
 // After a crash, `path` has either its previous contents or all of `data`.

@@ -6,11 +6,13 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <limits>
 #include <random>
 
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/file_access.h"
 #include "cli/npy_header.h"
 #include "console/progress_bar.h"
 #include "console/text.h"
@@ -21,16 +23,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kBlockBytes = 8 * kMiB;
-
-Result<FileContents> ReadToEnd(const FileDescriptor& file, const std::string& path) {
-  const auto contents = std::make_shared<Bytes>();
-  Bytes block(kMiB);
-  while (const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), block.data(), block.size()))) {
-    if (count < 0) return MakeSystemError("read " + path);
-    contents->insert(contents->end(), block.begin(), block.begin() + count);
-  }
-  return FileContents{*contents, contents};
-}
 
 // A header, which may be empty, and the data.
 using FileParts = std::array<ByteView, 2>;
@@ -53,22 +45,26 @@ Status WriteParts(int descriptor, const FileParts& parts, const std::string& pat
 
 Status WriteFile(const FileParts& parts, const std::string& path) {
   if (path == "-") return WriteParts(STDOUT_FILENO, parts, "standard output");
+  const Result<fs::path> target = FollowSymbolicLinks(path, /*stops_at_descriptor=*/true);
+  ROSTRUM_RETURN_IF_ERROR(target);
   std::error_code error;
-  if (const fs::file_status type = fs::symlink_status(path, error);
-      fs::exists(type) && !fs::is_regular_file(type)) {
-    const Result<FileDescriptor> file = OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC);
-    return file.ok() ? WriteParts(file->get(), parts, path) : file.status();
+  const fs::file_status type = fs::symlink_status(*target, error);
+  if (fs::exists(type) && !fs::is_regular_file(type)) {
+    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC));
+    return file.IsOpen() ? WriteParts(file.get(), parts, path) : MakeSystemError("open " + path);
   }
-  // Unlike the files of a space, this one has the permissions that the user's umask gives.
-  const std::string temporary_path = fmt::format("{}.tmp-{:08x}", path, std::random_device()());
-  FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
+  // Unlike the files of a space, a new file has the permissions that the user's umask gives.
+  const fs::path temporary_path =
+      target->parent_path() / fmt::format(".rostrum.tmp-{:08x}", std::random_device()());
+  FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                           fs::exists(type) ? S_IRUSR | S_IWUSR : DEFFILEMODE));
   if (!file.IsOpen()) return MakeSystemError("create " + path);
   // Advisory: one allocation is cheaper than a reservation for each page.
   fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, std::ssize(parts[0]) + std::ssize(parts[1]));
   Status status = WriteParts(file.get(), parts, path);
+  if (status.ok() && fs::exists(*target, error)) status = CopyPermissions(*target, file);
   if (status.ok() &&
-      (close(file.Release()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0)) {
+      (close(file.Release()) != 0 || rename(temporary_path.c_str(), target->c_str()) != 0)) {
     status = MakeSystemError("write " + path);
   }
   if (!status.ok()) unlink(temporary_path.c_str());
@@ -83,25 +79,33 @@ Status WriteArrayFile(const ArrayView& array, const std::string& path) {
       path);
 }
 
+Status MakeChangedError(const std::string& path) {
+  return MakeError(ErrorCode::kIoError, "{:?} changed while it was read; nothing was put", path);
+}
+
+Status CheckIsUnmodified(const FileDescriptor& file, const struct stat& initial,
+                         const std::string& path) {
+  struct stat current {};
+  if (fstat(file.get(), &current) != 0) return MakeSystemError("fstat " + path);
+  if (current.st_size == initial.st_size && current.st_mtim.tv_sec == initial.st_mtim.tv_sec &&
+      current.st_mtim.tv_nsec == initial.st_mtim.tv_nsec) {
+    return {};
+  }
+  return MakeChangedError(path);
+}
+
 struct MappedFile {
   ~MappedFile() { munmap(const_cast<std::byte*>(bytes.data()), bytes.size()); }
 
   // The modification time misses a write that is under way, and one through a mapping.
-  Status VerifyUnchanged(uint64_t checksum) const {
-    const bool has_same_bytes = ComputeChecksum(bytes) == checksum;
-    struct stat current {};
-    if (fstat(file.get(), &current) != 0) return MakeSystemError("fstat " + path);
-    if (has_same_bytes && current.st_size == std::ssize(bytes) &&
-        current.st_mtim.tv_sec == modification_time.tv_sec &&
-        current.st_mtim.tv_nsec == modification_time.tv_nsec) {
-      return {};
-    }
-    return MakeError(ErrorCode::kIoError, "{:?} changed while it was read; nothing was put", path);
+  Status VerifyUnchanged(ByteView contents, uint64_t checksum) const {
+    if (ComputeChecksum(contents) != checksum) return MakeChangedError(path);
+    return CheckIsUnmodified(file, attributes, path);
   }
 
   std::string path;
   FileDescriptor file;
-  timespec modification_time{};
+  struct stat attributes {};
   ByteView bytes;
 };
 
@@ -116,17 +120,25 @@ Result<FileContents> LoadFile(const std::string& path) {
   struct stat attributes {};
   if (fstat(file->get(), &attributes) != 0) return MakeSystemError("fstat " + path);
   const auto size = static_cast<size_t>(attributes.st_size);
-  if (!S_ISREG(attributes.st_mode) || lseek(file->get(), 0, SEEK_CUR) != 0)
-    return ReadToEnd(*file, path);
-
-  void* const address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file->get(), 0);
-  if (address == MAP_FAILED) return ReadToEnd(*file, path);  // It is empty, or in /proc or /sys.
+  const bool is_regular = S_ISREG(attributes.st_mode);
+  const off_t offset = lseek(file->get(), 0, SEEK_CUR);
+  void* const address = is_regular && offset >= 0 && offset < attributes.st_size
+                            ? mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file->get(), 0)
+                            : MAP_FAILED;
+  if (address == MAP_FAILED) {  // It is a pipe, is empty, or is in /proc or /sys.
+    Result<Bytes> bytes = ReadToEnd(*file, path, std::numeric_limits<uint64_t>::max());
+    ROSTRUM_RETURN_IF_ERROR(bytes);
+    if (is_regular) ROSTRUM_RETURN_IF_ERROR(CheckIsUnmodified(*file, attributes, path));
+    const auto contents = std::make_shared<Bytes>(*std::move(bytes));
+    return FileContents{*contents, contents};
+  }
   madvise(address, size, MADV_SEQUENTIAL);
   lseek(file->get(), 0, SEEK_END);  // The next reader of standard input continues here.
   const std::shared_ptr<MappedFile> mapping(new MappedFile{
-      path, std::move(*file), attributes.st_mtim, {static_cast<const std::byte*>(address), size}});
-  return FileContents{mapping->bytes, mapping,
-                      std::bind_front(&MappedFile::VerifyUnchanged, mapping)};
+      path, std::move(*file), attributes, {static_cast<const std::byte*>(address), size}});
+  const ByteView contents = mapping->bytes.subspan(offset);
+  return FileContents{contents, mapping,
+                      std::bind_front(&MappedFile::VerifyUnchanged, mapping, contents)};
 }
 
 Status WriteObjectFile(const Object& object, const std::string& path) {
