@@ -57,13 +57,16 @@ void AddPutCommand(CLI::App& app) {
   command.add_option("--step", arguments->options.step, "The application's label of the version");
   command.add_option("--run", arguments->options.run, "Run id (default: from $ROSTRUM_RUN)");
   command.add_option("--attrs", arguments->options.attributes, "Attributes")->type_name("JSON");
-  command.add_option("--sequence", arguments->options.sequence,
-                     "Commit at most once per name and sequence");
+  command
+      .add_option("--sequence", arguments->options.sequence,
+                  "Commit at most once per name and sequence")
+      ->transform(MakeUnsignedDecimalValidator());
   CLI::Option* recipe = command.add_option("--recipe", arguments->lineage.recipe,
                                            "The recipe that computed the file");
   command.add_option("--input", arguments->inputs, "An input of the recipe; repeat it for each")
       ->type_name("NAME VERSION")
       ->allow_extra_args(false)
+      ->transform(MakeUnsignedDecimalValidator().application_index(1))
       ->needs(recipe);
   command.add_option("--parameters", arguments->lineage.parameters, "Parameters of the recipe")
       ->type_name("JSON")

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <exception>
@@ -33,7 +34,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   RequireDecimalIntegers(app);
   AddShapedNetworkCommand(app);
   try {
-    app.parse(argument_count, arguments);
+    ParseLiteralArguments(app,
+                          {arguments + std::min(argument_count, 1), arguments + argument_count});
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::Success& request) {

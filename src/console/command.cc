@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
 
@@ -23,6 +24,19 @@ std::string NormalizeInteger(std::string& text) {
   }
   text = std::to_string(value);
   return "";
+}
+
+// No argument of a program can contain this character.
+constexpr char kBracketGuard = '\0';
+
+void RemoveBracketGuards(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    option->transform([](std::string text) {
+      std::erase(text, kBracketGuard);
+      return text;
+    });
+  }
+  for (CLI::App* command : app.get_subcommands({})) RemoveBracketGuards(*command);
 }
 
 }  // namespace
@@ -48,13 +62,24 @@ std::vector<std::string> FormatOptionValues(const OptionValues& values) {
   return arguments;
 }
 
+CLI::Validator MakeUnsignedDecimalValidator() { return {NormalizeInteger<uint64_t>, ""}; }
+
+void ParseLiteralArguments(CLI::App& app, std::vector<std::string> arguments) {
+  for (std::string& argument : arguments) {
+    if (argument.ends_with(']')) argument += kBracketGuard;
+  }
+  RemoveBracketGuards(app);
+  std::ranges::reverse(arguments);  // CLI11 takes them from the back.
+  app.parse(arguments);
+}
+
 void RequireDecimalIntegers(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
     const std::string type = option->get_type_name() + ":";  // Validators follow a colon.
     if (type.starts_with("INT:")) {
       option->transform(CLI::Validator(NormalizeInteger<int64_t>, ""));
     } else if (type.starts_with("UINT:")) {
-      option->transform(CLI::Validator(NormalizeInteger<uint64_t>, ""));
+      option->transform(MakeUnsignedDecimalValidator());
     }
   }
   for (CLI::App* command : app.get_subcommands({})) RequireDecimalIntegers(*command);

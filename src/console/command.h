@@ -44,6 +44,12 @@ std::vector<std::string> FormatOptionValues(const OptionValues& values);
 // Makes the integer options of `app` and its subcommands decimal. CLI11 would read a zero-padded
 // step such as 000100 as octal, and -1 as the highest unsigned value.
 void RequireDecimalIntegers(CLI::App& app);
+// Does the same as a transform, for an option whose type name is not UINT.
+CLI::Validator MakeUnsignedDecimalValidator();
+
+// Parses the arguments that follow the program's name. CLI11 alone would expand "[a,b]" to the two
+// values "a" and "b" in each option that takes several.
+void ParseLiteralArguments(CLI::App& app, std::vector<std::string> arguments);
 
 // Adds an option whose text `parse` converts to a Result.
 template <typename Value, typename Parser>

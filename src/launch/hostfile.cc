@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <iterator>
 #include <map>
 #include <sstream>
@@ -93,7 +94,9 @@ class HostList {
 
 Result<std::vector<Host>> ParseHostfile(std::string_view text) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  std::istringstream lines{std::string(text)};
+  std::string normalized_text = boost::replace_all_copy(std::string(text), "\r\n", "\n");
+  std::ranges::replace(normalized_text, '\r', '\n');
+  std::istringstream lines(normalized_text);
   HostList list;
   std::string slot_count;
   size_t line_number = 1;
