@@ -21,7 +21,8 @@ Status RunStage(const RunArguments& arguments) {
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(arguments.stage.stream));
   const Result<SpaceDirectory> space = OpenSpace(arguments.connection.connect.space);
   ROSTRUM_RETURN_IF_ERROR(space);
-  InstallInterruptHandler();
+  // Only this process can end the descendants of the command.
+  InstallInterruptHandler(/*ignores_repeats=*/true);
   // A scheduler's warning is meant for the stage. Unlike SIG_IGN, a handler is not inherited.
   for (const int signal_number : {SIGUSR1, SIGUSR2}) std::signal(signal_number, [](int) {});
   Result<Client> client = Client::Connect(arguments.connection.connect, arguments.connection.call);

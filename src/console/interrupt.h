@@ -3,8 +3,9 @@
 
 namespace rostrum {
 
-// After this call, the first such signal sets a flag, and a repeated one ends the process.
-void InstallInterruptHandler();
+// After this call, the first such signal sets a flag. A repeated one ends the process, unless it
+// `ignores_repeats`.
+void InstallInterruptHandler(bool ignores_repeats = false);
 
 // Returns the flag. Suitable as CallOptions::is_interrupted.
 bool IsInterrupted();

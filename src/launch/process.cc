@@ -89,10 +89,8 @@ std::vector<int> ListOpenDescriptors() {
 // Linux has no system call that signals a session.
 void KillSession(pid_t session) {
   killpg(session, SIGKILL);
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
-    const pid_t pid = std::strtol(entry.path().filename().c_str(), nullptr, 10);
-    if (pid > 0 && getsid(pid) == session) kill(pid, SIGKILL);
+  for (const pid_t pid : ListProcessIds()) {
+    if (getsid(pid) == session) kill(pid, SIGKILL);
   }
 }
 
@@ -252,6 +250,16 @@ Result<std::string> RunProgram(const ProcessOptions& options, const CallOptions&
   ROSTRUM_RETURN_IF_ERROR(process);
   ROSTRUM_RETURN_IF_ERROR(process->WaitForSuccess(call));
   return process->ReadOutput();
+}
+
+std::vector<pid_t> ListProcessIds() {
+  std::vector<pid_t> pids;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    const pid_t pid = std::strtol(entry.path().filename().c_str(), nullptr, 10);
+    if (pid > 0) pids.push_back(pid);
+  }
+  return pids;
 }
 
 std::string GetEnvironmentValue(const char* name) {

@@ -90,6 +90,8 @@ class CapturedProcess {
 // Runs a program and returns its standard output. If it fails, the error has its standard error.
 Result<std::string> RunProgram(const ProcessOptions& options, const CallOptions& call = {});
 
+std::vector<pid_t> ListProcessIds();
+
 // Returns an empty string if the variable is not set.
 std::string GetEnvironmentValue(const char* name);
 

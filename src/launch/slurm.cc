@@ -1,6 +1,7 @@
 #include "launch/slurm.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -19,6 +20,8 @@ namespace {
 constexpr std::array kIgnoredVariables = {"SLURM_CPUS_PER_GPU",
                                           "SLURM_CPUS_PER_TASK",
                                           "SLURM_DISTRIBUTION",
+                                          "SLURM_EXACT",
+                                          "SLURM_EXCLUSIVE",
                                           "SLURM_GPUS",
                                           "SLURM_GPUS_PER_TASK",
                                           "SLURM_GPUS_PER_SOCKET",
@@ -40,6 +43,12 @@ constexpr std::array kIgnoredVariables = {"SLURM_CPUS_PER_GPU",
 ProcessOptions MakeSlurmCommand(std::vector<std::string> arguments) {
   ProcessOptions options{.arguments = std::move(arguments)};
   for (const char* name : kIgnoredVariables) options.environment[name] = std::nullopt;
+  // These filter the jobs and steps that squeue and scancel select, or change their output.
+  for (char** pointer = environ; *pointer != nullptr; ++pointer) {
+    const std::string entry = *pointer;
+    if (entry.starts_with("SQUEUE_") || entry.starts_with("SCANCEL_"))
+      options.environment[entry.substr(0, entry.find('='))] = std::nullopt;
+  }
   return options;
 }
 

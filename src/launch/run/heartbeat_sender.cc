@@ -26,14 +26,12 @@ HeartbeatSender::HeartbeatSender(const SpaceDirectory& space, std::string stream
                                    return interval;
                                  })) {}
 
-void HeartbeatSender::SetHeartbeat(std::optional<RunHeartbeat> heartbeat) {
+bool HeartbeatSender::SetHeartbeat(std::optional<RunHeartbeat> heartbeat) {
   const std::lock_guard lock(mutex_);
   request_.heartbeat = heartbeat;
-  SendHeartbeat();
+  return SendHeartbeat();
 }
 
-void HeartbeatSender::SendHeartbeat() {
-  if (request_.heartbeat) std::ignore = admin_.Call(request_);
-}
+bool HeartbeatSender::SendHeartbeat() { return request_.heartbeat && admin_.Call(request_).ok(); }
 
 }  // namespace rostrum

@@ -25,11 +25,11 @@ class HeartbeatSender {
  public:
   HeartbeatSender(const SpaceDirectory& space, std::string stream);
 
-  // Sends `heartbeat` once before it returns. No value ends the heartbeats.
-  void SetHeartbeat(std::optional<RunHeartbeat> heartbeat);
+  // Sends `heartbeat` once, and returns whether it was stored. No value ends the heartbeats.
+  bool SetHeartbeat(std::optional<RunHeartbeat> heartbeat);
 
  private:
-  void SendHeartbeat();
+  bool SendHeartbeat();
 
   std::mutex mutex_;
   AdminSession admin_;

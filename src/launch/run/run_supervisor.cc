@@ -3,11 +3,12 @@
 #include <fmt/format.h>
 
 #include <optional>
-#include <set>
 #include <thread>
 
 #include "console/command.h"
 #include "console/text.h"
+#include "launch/run/death_filter.h"
+#include "launch/run/exit_record.h"
 #include "launch/run/heartbeat_sender.h"
 #include "launch/run/stage_process.h"
 #include "launch/run/standby.h"
@@ -74,7 +75,7 @@ class RunSupervisor {
       const bool is_new_run = std::exchange(run_, run->id) != run->id;
       next_run_ = run->next_id;
       const Standby::Action action = standby.Observe(run_, *observation, Clock::now());
-      if (action == Standby::Action::kBeginRun) return std::optional<int>();
+      if (action == Standby::Action::kBeginRun) return exit_record_.ReadExitCode(run_);
       if (action == Standby::Action::kExit) return observation->heartbeat->exit_code;
       if (is_new_run) Report("is owned by another process; this one is the standby");
     }
@@ -97,19 +98,27 @@ class RunSupervisor {
         ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
         if (attempt_count_ < options_.attempt_limit) continue;
       }
-      heartbeats_.SetHeartbeat(RunHeartbeat{run_, outcome->exit_code});
-      std::this_thread::sleep_for(kFinalHeartbeatCount * GetHeartbeatInterval(settings_));
+      PublishExitCode(outcome->exit_code);
       return outcome->exit_code;
     }
+  }
+
+  // A standby that missed the code would run the stage again. One with its own copy of the space
+  // directory sees only the heartbeats.
+  void PublishExitCode(int exit_code) {
+    const Result<std::vector<std::string>> contact_names = space_.ListNodeNames();
+    const bool is_shared = contact_names.ok() && contact_names->size() > 1;
+    const bool is_recorded = exit_record_.WriteExitCode(run_, exit_code).ok() && is_shared;
+    const RunHeartbeat heartbeat{run_, exit_code};
+    PollUntil([&] { return heartbeats_.SetHeartbeat(heartbeat) || call_.is_interrupted(); },
+              is_recorded ? settings_.failure_timeout : call_.timeout);
+    std::this_thread::sleep_for(kFinalHeartbeatCount * GetHeartbeatInterval(settings_));
   }
 
   Result<RunOutcome> ExecuteRun(const Run& run) {
     const Result<SpaceStatus> status = FetchStatus();
     ROSTRUM_RETURN_IF_ERROR(status);
-    std::set<std::string> live_names;
-    for (const NodeStatus& node : status->nodes) {
-      if (node.is_ready) live_names.insert(node.entry.contact.name);
-    }
+    DeathFilter deaths(status->nodes);
     Report(run.step ? fmt::format("resumes from step {}", *run.step) : "starts");
     StageProcess process(space_, options_.stream, run);
     ROSTRUM_RETURN_IF_ERROR(process.Start(options_.command, status->nodes, call_));
@@ -118,7 +127,7 @@ class RunSupervisor {
         return RunOutcome{*exit_code, fmt::format("the command exited with code {}", *exit_code)};
       ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
       ROSTRUM_RETURN_IF_ERROR(CheckRunIsCurrent(settings_.failure_timeout / 4));
-      if (const Status health = CheckWriters(live_names); !health.ok())
+      if (const Status health = CheckWriters(deaths); !health.ok())
         return RunOutcome{GetExitCode(health.code()), health.message()};
     }
   }
@@ -142,13 +151,17 @@ class RunSupervisor {
     return {ErrorCode::kFenced, "the run is superseded"};
   }
 
-  // Removes the nodes that have died from `live_names`, unless a writer was on one of their hosts.
-  // A name that has not been put yet can be on any host.
-  Status CheckWriters(std::set<std::string>& live_names) {
+  // Fails if a writer was on the host of a node that has died. A name that has not been put yet can
+  // be on any host.
+  Status CheckWriters(DeathFilter& deaths) {
+    if (deaths.HasSilentNodes()) {
+      const auto status = admin_.Call(session::StatusRequest{settings_.GetSuspicionTimeout()});
+      if (status.ok()) deaths.ObserveStatus(status->nodes);
+    }
     const Result<RunObservation> observation = Observe();
     if (!observation.ok()) return {};
-    std::vector<std::string> dead_names = observation->dead_node_names;
-    std::erase_if(dead_names, [&](const std::string& name) { return !live_names.contains(name); });
+    const std::vector<std::string> dead_names =
+        deaths.SelectNewDeaths(observation->dead_node_names);
     if (dead_names.empty()) return {};
     const Result<uint64_t> writer_count = admin_.Call(
         session::CountLiveWritersRequest{options_.stream, run_, settings_.failure_timeout / 2});
@@ -158,7 +171,7 @@ class RunSupervisor {
                        "{} died, and the other hosts write only {} of the {} names",
                        SummarizeList(dead_names), *writer_count, options_.name_count);
     }
-    for (const std::string& name : dead_names) live_names.erase(name);
+    deaths.IgnoreDeaths(dead_names);
     return {};
   }
 
@@ -173,6 +186,7 @@ class RunSupervisor {
   const CallOptions& call_;
   AdminSession admin_ = MakeSupervisionSession(space_);
   HeartbeatSender heartbeats_{space_, options_.stream};
+  const ExitRecord exit_record_{space_, options_.stream};
   RunId run_ = 0;  // The newest that this process knows.
   RunId next_run_ = 1;
   uint32_t attempt_count_ = 0;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <csignal>
 #include <cstdlib>
 #include <map>
@@ -14,8 +15,11 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/file_access.h"
 #include "base/hash.h"
 #include "console/text.h"
+#include "launch/run/mpirun_arguments.h"
+#include "launch/run/orphans.h"
 #include "launch/slurm.h"
 
 namespace rostrum {
@@ -74,17 +78,20 @@ Result<std::vector<Host>> ListJobHosts(const CallOptions& call) {
   return std::vector<Host>();
 }
 
-bool SelectsMpiHosts(std::string_view argument) {
-  return argument.starts_with('-') &&
-         (argument == "-H" || argument == "-f" || argument.find("-host") != std::string::npos ||
-          argument.find("-machinefile") != std::string::npos);
-}
-
 // Slurm takes minutes to notice a failed host. Until then it would start tasks there, and the
 // step of the previous run keeps its cores.
 Status AdaptToSlurm(ProcessOptions& options, const std::vector<Host>& job_hosts,
                     const HostSelection& hosts, const fs::path& run_directory) {
   auto& environment = options.environment;
+  // After `sbatch --export`, srun passes only the listed variables to the ranks.
+  if (std::string list = GetEnvironmentValue("SLURM_EXPORT_ENV");
+      !list.empty() && !boost::iequals(list, "ALL")) {
+    if (boost::iequals(list, "NONE") || boost::iequals(list, "NIL")) list.clear();
+    for (const auto& [name, value] : environment) {
+      if (value) list += (list.empty() ? "" : ",") + name;
+    }
+    environment["SLURM_EXPORT_ENV"] = list;
+  }
   environment["SLURM_OVERLAP"] = "1";
   if (!job_hosts.front().job_component) {
     for (const char* name : {"SLURM_JOB_NUM_NODES", "SLURM_NNODES"})
@@ -108,7 +115,7 @@ Status AdaptToSlurm(ProcessOptions& options, const std::vector<Host>& job_hosts,
     arguments.front() = wrapper_path;
     arguments.insert(arguments.begin(), "/bin/sh");  // The filesystem may be mounted with noexec.
   } else if ((program == "mpirun" || program == "mpiexec") && hosts.has_failures &&
-             std::ranges::none_of(arguments, SelectsMpiHosts)) {
+             !SelectsMpiHosts(arguments)) {
     arguments.insert(arguments.begin() + 1, {"-hostfile", *environment["ROSTRUM_HOSTFILE"]});
   }
   return {};
@@ -126,12 +133,15 @@ Status CancelEarlierSteps(const std::string& step_prefix, RunId run, const CallO
 
 }  // namespace
 
+std::string MakeStagePrefix(const SpaceDirectory& space, const std::string& stream) {
+  return fmt::format("run-{:08x}-", static_cast<uint32_t>(HashText(space.GetId() + stream)));
+}
+
 StageProcess::StageProcess(const SpaceDirectory& space, std::string stream, const Run& run)
     : space_path_(space.path()),
       stream_(std::move(stream)),
       run_(run),
-      slurm_step_prefix_(
-          fmt::format("run-{:08x}-", static_cast<uint32_t>(HashText(space.GetId() + stream_)))),
+      slurm_step_prefix_(MakeStagePrefix(space, stream_)),
       directory_(space.path() / kLogDirectory / (slurm_step_prefix_ + std::to_string(run.id))) {}
 
 StageProcess::~StageProcess() {
@@ -142,7 +152,13 @@ StageProcess::~StageProcess() {
     std::this_thread::sleep_for(kTerminationTimeout);
     process_->Kill();
   }
+  if (process_) KillOrphans();
   std::ignore = RemoveRecursively(directory_);
+}
+
+std::optional<int> StageProcess::WaitForExit(Duration timeout) {
+  ReapOrphans(process_->pid());
+  return process_->WaitForExit(timeout);
 }
 
 Status StageProcess::Start(std::vector<std::string> command, const std::vector<NodeStatus>& nodes,
@@ -151,7 +167,10 @@ Status StageProcess::Start(std::vector<std::string> command, const std::vector<N
   ROSTRUM_RETURN_IF_ERROR(job_hosts);
   const HostSelection hosts = SelectHosts(nodes, *job_hosts);
   const fs::path hostfile_path = directory_ / "hostfile";
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory_));
+  for (const fs::path& directory : {directory_.parent_path(), directory_}) {
+    ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+    ROSTRUM_RETURN_IF_ERROR(CheckIsOwned(directory));
+  }
   ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(
       hostfile_path, AsBytes(fmt::format("{}\n", fmt::join(hosts.healthy_hosts, "\n")))));
 
@@ -170,6 +189,7 @@ Status StageProcess::Start(std::vector<std::string> command, const std::vector<N
       PrintError("warning: the steps of earlier runs may continue: " + status.message());
     ROSTRUM_RETURN_IF_ERROR(AdaptToSlurm(options, *job_hosts, hosts, directory_));
   }
+  AdoptOrphans();
   Result<Process> process = Process::Spawn(options);
   ROSTRUM_RETURN_IF_ERROR(process);
   process_.emplace(*std::move(process)).KillSessionOnExit();

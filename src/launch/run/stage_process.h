@@ -11,6 +11,9 @@
 
 namespace rostrum {
 
+// Starts the names of a stage's files in the log directory, and of its Slurm steps.
+std::string MakeStagePrefix(const SpaceDirectory& space, const std::string& stream);
+
 // The command of one run. The destructor ends it and its descendants.
 class StageProcess {
  public:
@@ -22,7 +25,7 @@ class StageProcess {
   // Tells `command` its run, and the hosts of those `nodes` that are ready.
   Status Start(std::vector<std::string> command, const std::vector<NodeStatus>& nodes,
                const CallOptions& call);
-  std::optional<int> WaitForExit(Duration timeout) { return process_->WaitForExit(timeout); }
+  std::optional<int> WaitForExit(Duration timeout);
 
  private:
   const std::filesystem::path space_path_;

@@ -1,0 +1,31 @@
+"""`rostrum run` ends the stage also if it is signalled twice."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness import wait_until
+from launch_helpers import is_process_running, start_supervisor
+
+SCRIPT = "sh -c 'echo $$ > pid.tmp; mv pid.tmp pid; exec sleep 100'; true"
+
+
+def check_signals_end_the_stage(cluster, signal_number, signal_count):
+    with start_supervisor(cluster, "bash", "-c", SCRIPT) as supervisor:
+        wait_until((cluster.directory / "pid").exists)
+        rank_pid = int((cluster.directory / "pid").read_text())
+        for _ in range(signal_count):
+            supervisor.send_signal(signal_number)
+            time.sleep(0.005)
+        exit_code = supervisor.wait(30)
+    time.sleep(3)
+    if is_running := is_process_running(rank_pid):
+        os.kill(rank_pid, signal.SIGKILL)
+    assert not is_running, f"the rank still runs after `rostrum run` exited with {exit_code}"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_two_signals_end_the_stage(start_cluster, signal_number):
+    check_signals_end_the_stage(start_cluster(3), signal_number, signal_count=2)
