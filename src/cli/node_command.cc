@@ -16,6 +16,7 @@
 #include "launch/resolve_endpoint.h"
 #include "launch/slurm.h"
 #include "launch/startup_monitor.h"
+#include "node/node_directory.h"
 #include "node/node_log.h"
 
 namespace rostrum {
@@ -97,7 +98,9 @@ Status RunRecordedNode(const SpaceDirectory& space, NodeOptions options, bool is
   LockUntilExit(space.path());
   record.pid = 0;
   record.error = status.message();
-  if (IsRunningLocally(space.path(), options.name))
+  // By now, the name or the space directory can belong to another process.
+  const Result<ProcessRecord> current = ReadProcessRecord(space.path(), options.name);
+  if (current.ok() && current->pid == getpid() && current->start_stamp == record.start_stamp)
     std::ignore = WriteProcessRecord(space.path(), record);
   return status;
 }
@@ -111,6 +114,10 @@ Status RunInForeground(const CLI::App& command, const NodeArguments& arguments,
     if (arguments.is_slurm_task) return {};  // It was too slow to answer `rostrum up`.
     return MakeError(ErrorCode::kAlreadyExists, "node {:?} is already running on this host", name);
   }
+  Result<FileDescriptor> lock = LockNodeDirectory(space, options->data_directory, name);
+  ROSTRUM_RETURN_IF_ERROR(lock);
+  std::ignore =
+      lock->Release();  // A hung disk operation can outlast RunNode, so only the exit unlocks.
   if (arguments.log_to_space)
     ROSTRUM_RETURN_IF_ERROR(OpenNodeLogFile(GetLogPath(space.path(), name)));
   return RunRecordedNode(space, *options, arguments.is_slurm_task);

@@ -5,6 +5,8 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <memory>
+#include <set>
+#include <thread>
 
 #include "cli/checkpoint_command.h"
 #include "cli/commands.h"
@@ -13,6 +15,7 @@
 #include "console/interrupt.h"
 #include "console/text.h"
 #include "launch/local_space.h"
+#include "launch/process_record.h"
 #include "launch/remote_space.h"
 #include "launch/slurm.h"
 #include "launch/stop_space.h"
@@ -24,6 +27,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxHostfileBytes = 64 * kMiB;
+// How long a node that has just been spawned may take to record its start, or its failure.
+constexpr Duration kProcessRecordDelay = std::chrono::seconds(2);
 
 struct UpArguments {
   std::string space;
@@ -130,6 +135,34 @@ Result<SpaceStatus> StartNodes(const UpArguments& arguments, const SpaceDirector
   return StartRemoteSpace(space, options, call);
 }
 
+// Returns the name and the start stamp of each node process that has recorded no exit.
+std::set<std::pair<std::string, std::string>> ListNodeProcesses(const SpaceDirectory& space) {
+  std::set<std::pair<std::string, std::string>> processes;
+  for (const ProcessRecord& record : ListProcessRecords(space.path())) {
+    if (record.pid != 0) processes.emplace(record.name, record.start_stamp);
+  }
+  return processes;
+}
+
+// The nodes of a command that fails or is killed keep running and take replicas, so the next `up`
+// must start them too. Options that start no node are not kept.
+Result<SpaceStatus> SaveOptionsAndStartNodes(const UpArguments& arguments,
+                                             const SpaceDirectory& space) {
+  const fs::path path = space.path() / kSavedOptionsFile;
+  const auto previous_values = ReadJsonFile<OptionValues>(path);
+  OptionValues values = GetPortableValues(*arguments.placement_group);
+  values.merge(GetPortableValues(*arguments.node_group));
+  if (previous_values.ok() && *previous_values == values) return StartNodes(arguments, space);
+  const auto previous_processes = ListNodeProcesses(space);
+  ROSTRUM_RETURN_IF_ERROR(WriteJsonFile(path, values));
+  Result<SpaceStatus> status = StartNodes(arguments, space);
+  if (status.ok() || !previous_values.ok()) return status;
+  std::this_thread::sleep_for(kProcessRecordDelay);
+  if (std::ranges::includes(previous_processes, ListNodeProcesses(space)))
+    std::ignore = WriteJsonFile(path, *previous_values);
+  return status;
+}
+
 Result<SpaceStatus> ResumeSpace(const UpArguments& arguments, const SpaceDirectory& space) {
   ROSTRUM_RETURN_IF_ERROR(space.CheckIsPrivate());
   ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space));
@@ -146,7 +179,7 @@ Result<SpaceStatus> ResumeSpace(const UpArguments& arguments, const SpaceDirecto
     ApplyDefaultValues(*arguments.placement_group, *saved_values);
     ApplyDefaultValues(*arguments.node_group, *saved_values);
   }
-  return StartNodes(arguments, space);
+  return SaveOptionsAndStartNodes(arguments, space);
 }
 
 Result<SpaceStatus> StartNewSpace(const UpArguments& arguments, const fs::path& path) {
@@ -158,7 +191,7 @@ Result<SpaceStatus> StartNewSpace(const UpArguments& arguments, const fs::path& 
   const Result<SpaceDirectory> space = SpaceDirectory::Create(path, settings);
   ROSTRUM_RETURN_IF_ERROR(space);
   if (arguments.checkpoint_directory) ROSTRUM_RETURN_IF_ERROR(MarkRestoreStarted(*space));
-  Result<SpaceStatus> status = StartNodes(arguments, *space);
+  Result<SpaceStatus> status = SaveOptionsAndStartNodes(arguments, *space);
   // The next attempt may have other settings. The logs stay.
   if (!status.ok() && !space->IsInitialized()) std::ignore = DeleteSpace(*space);
   return status;
@@ -205,10 +238,7 @@ Status RunUp(const UpArguments& arguments) {
       space.ok() ? ResumeSpace(arguments, *space) : start_space(arguments, *path);
   ROSTRUM_RETURN_IF_ERROR(status);
   PrintReadiness(*status);
-
-  OptionValues values = GetPortableValues(*arguments.placement_group);
-  values.merge(GetPortableValues(*arguments.node_group));
-  return WriteJsonFile(*path / kSavedOptionsFile, values);
+  return {};
 }
 
 void AddPlacementOptions(CLI::App& group, UpArguments& arguments) {
@@ -226,6 +256,10 @@ void AddPlacementOptions(CLI::App& group, UpArguments& arguments) {
   group.add_option("--ssh", arguments.ssh_command, "Remote shell for --hostfile")
       ->type_name("COMMAND")
       ->capture_default_str();
+  group
+      .add_option("--min-nodes", arguments.min_node_count,
+                  "Succeed without the nodes that fail, if this many run (default: all)")
+      ->check(CLI::Range(1U, kMaxLaunchedNodes));
 }
 
 }  // namespace
@@ -236,10 +270,6 @@ void AddUpCommand(CLI::App& app) {
       *app.add_subcommand("up", "Start or resume a space, and wait until it is ready");
   AddSpaceOption(command, arguments->space);
   AddDurationOption(command, "--timeout", arguments->timeout, "Time limit");
-  command
-      .add_option("--min-nodes", arguments->min_node_count,
-                  "Succeed without the nodes that fail, if this many run (default: all)")
-      ->check(CLI::Range(1U, kMaxLaunchedNodes));
   command
       .add_option("--restore", arguments->checkpoint_directory,
                   "Fill the new space from a checkpoint")

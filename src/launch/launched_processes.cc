@@ -28,7 +28,7 @@ std::string ReadLastLines(const std::filesystem::path& path, uint64_t min_offset
 }  // namespace
 
 std::filesystem::path GetLogPath(const std::filesystem::path& space_path, std::string_view name) {
-  return space_path / kLogDirectory / fmt::format("{}.log", name);
+  return space_path / kLogDirectory / fmt::format("{}.log", EscapeLabel(name));
 }
 
 Status LaunchedProcesses::Spawn(const std::string& name, std::vector<std::string> arguments) {

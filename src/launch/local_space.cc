@@ -34,19 +34,27 @@ LocalSpace::~LocalSpace() {
 }
 
 Result<SpaceStatus> LocalSpace::Start(const CallOptions& call) {
-  std::vector<uint32_t> indexes;
+  std::map<std::string, uint32_t> indexes;
   for (uint32_t index = 0; index < options_.node_count; ++index) {
-    if (!space_.IsNodeRemoved(MakeNodeName(index))) indexes.push_back(index);
+    if (!space_.IsNodeRemoved(MakeNodeName(index))) indexes[MakeNodeName(index)] = index;
   }
-  StartupMonitor monitor(space_, indexes.size(), options_.min_node_count, call);
-  for (const uint32_t index : indexes) {
-    const std::string name = MakeNodeName(index);
-    if (IsRunningLocally(space_.path(), name)) continue;
+  std::set<std::string> names;
+  for (const auto& [name, index] : indexes) names.insert(name);
+  StartupMonitor monitor(space_, std::move(names), options_.min_node_count, call);
+  for (const auto& [name, index] : indexes) {
+    if (IsRunningLocally(space_.path(), name)) {
+      monitor.AddRunningNode(name);
+      continue;
+    }
     monitor.AddNode(name);
     if (const Status status = StartNode(index); !status.ok()) monitor.RecordFailure(name, status);
   }
-  return monitor.WaitUntilReady(std::bind_front(&LaunchedProcesses::CheckRunning, &processes_),
-                                [this] { processes_.KillAll(); });
+  const auto check_exit = [&](const std::string& name) {
+    if (FindProcess(name) != nullptr) return processes_.CheckRunning(name);
+    // The node was running, but possibly only to finish its flush.
+    return IsRunningLocally(space_.path(), name) ? Status() : StartNode(indexes.at(name));
+  };
+  return monitor.WaitUntilReady(check_exit, [this] { processes_.KillAll(); });
 }
 
 Status LocalSpace::StartNode(uint32_t node_index) {

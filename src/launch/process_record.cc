@@ -8,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 #include <iterator>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -44,6 +45,17 @@ std::string ReadStartStamp(pid_t pid) {
   return boot_id + "/" + fields[kStartTime];
 }
 
+std::map<fs::path, ProcessRecord> ReadRecordFiles(const fs::path& directory) {
+  std::map<fs::path, ProcessRecord> records;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    Result<ProcessRecord> record = ReadJsonFile<ProcessRecord>(entry->path());
+    if (record.ok() && !record->start_stamp.empty()) records[entry->path()] = *std::move(record);
+  }
+  return records;
+}
+
 }  // namespace
 
 bool ProcessRecord::IsRunningLocally() const {
@@ -74,19 +86,20 @@ bool IsRunningLocally(const fs::path& space_path, const std::string& name) {
 
 std::vector<ProcessRecord> ListProcessRecords(const fs::path& space_path) {
   std::vector<ProcessRecord> records;
-  std::error_code error;
-  for (fs::directory_iterator entry(space_path / kProcessRecordDirectory, error);
-       entry != fs::directory_iterator(); entry.increment(error)) {
-    Result<ProcessRecord> record = ReadJsonFile<ProcessRecord>(entry->path());
+  for (auto& [path, record] : ReadRecordFiles(space_path / kProcessRecordDirectory)) {
     // Release 0.1 also recorded its srun, without a node directory.
-    if (record.ok() && !record->node_directory.empty()) records.push_back(*std::move(record));
+    if (!record.node_directory.empty()) records.push_back(std::move(record));
   }
   std::ranges::sort(records, {}, &ProcessRecord::name);
   return records;
 }
 
 Status RemoveProcessRecords(const fs::path& space_path) {
-  return RemoveRecursively(space_path / kProcessRecordDirectory);
+  const fs::path directory = space_path / kProcessRecordDirectory;
+  for (const auto& [path, record] : ReadRecordFiles(directory))
+    ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(path));
+  rmdir(directory.c_str());  // It stays if it has files of the user.
+  return {};
 }
 
 void LockUntilExit(const fs::path& space_path) {

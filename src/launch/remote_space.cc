@@ -65,7 +65,10 @@ class RemoteLaunch {
       if (!statuses[index].ok()) monitor.RecordFailure(hosts[index].name, statuses[index]);
     }
     return monitor.WaitUntilReady(std::bind_front(&RemoteLaunch::CheckExit, this), [&] {
-      std::erase_if(hosts, [this](const Host& host) { return !ReadNewRecord(host.name); });
+      std::erase_if(hosts, [this](const Host& host) {
+        const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), host.name);
+        return !record.ok() || !IsNew(*record);
+      });
       RunOnHosts(hosts, "--stop", {});
     });
   }
@@ -96,19 +99,21 @@ class RemoteLaunch {
     return statuses;
   }
 
-  // Returns no value for a node that has not started, or was running before this launch.
-  std::optional<ProcessRecord> ReadNewRecord(const std::string& name) const {
-    const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), name);
-    if (!record.ok()) return std::nullopt;
-    const auto previous = previous_records_.find(name);
-    if (previous != previous_records_.end() && previous->second.start_stamp == record->start_stamp)
-      return std::nullopt;
-    return *record;
+  // False for the record of a process that started before this launch.
+  bool IsNew(const ProcessRecord& record) const {
+    const auto previous = previous_records_.find(record.name);
+    return previous == previous_records_.end() ||
+           previous->second.start_stamp != record.start_stamp;
   }
 
   Status CheckExit(const std::string& name) const {
-    const std::optional<ProcessRecord> record = ReadNewRecord(name);
-    if (!record || record->pid != 0) return {};
+    const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), name);
+    if (!record.ok() || record->pid != 0) return {};
+    if (!IsNew(*record)) {
+      if (previous_records_.at(name).pid == 0) return {};
+      return {ErrorCode::kUnavailable,
+              "its previous process was still flushing, and has now exited"};
+    }
     return {ErrorCode::kUnavailable, record->error.empty() ? "it was stopped" : record->error};
   }
 
@@ -123,7 +128,8 @@ Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSp
                                      const CallOptions& call) {
   std::vector<Host> hosts = options.hosts;
   std::erase_if(hosts, [&](const Host& host) { return space.IsNodeRemoved(host.name); });
-  const uint32_t node_count = hosts.size();
+  std::set<std::string> names;
+  for (const Host& host : hosts) names.insert(host.name);
   const Result<std::vector<std::string>> previous_names = space.ListNodeNames();
   ROSTRUM_RETURN_IF_ERROR(previous_names);
   if (!previous_names->empty()) {
@@ -132,7 +138,7 @@ Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSp
       ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, *previous_names, hosts));
     std::erase_if(hosts, [&](const Host& host) { return running_names.contains(host.name); });
   }
-  StartupMonitor monitor(space, node_count, options.min_node_count, call);
+  StartupMonitor monitor(space, std::move(names), options.min_node_count, call);
   return RemoteLaunch(space, options).StartNodes(std::move(hosts), monitor);
 }
 

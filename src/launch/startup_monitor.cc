@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "client/admin_client.h"
 #include "console/text.h"
+#include "launch/process.h"
 
 namespace rostrum {
 namespace {
@@ -30,15 +32,15 @@ Result<SpaceStatus> InitializeSpace(const std::filesystem::path& space_path,
                                              .timeout = GetRemainingTime(Clock::now(), deadline)});
 }
 
-StartupMonitor::StartupMonitor(const SpaceDirectory& space, uint32_t node_count,
+StartupMonitor::StartupMonitor(const SpaceDirectory& space, std::set<std::string> node_names,
                                uint32_t min_node_count, const CallOptions& call)
     : space_(space),
-      node_count_(node_count),
-      min_node_count_(min_node_count == 0 ? node_count : min_node_count),
+      node_names_(std::move(node_names)),
+      min_node_count_(min_node_count == 0 ? node_count_ : min_node_count),
       is_interrupted_(call.is_interrupted),
       deadline_(AddTimeout(Clock::now(), call.timeout)),
-      launch_deadline_(min_node_count_ < node_count ? AddTimeout(Clock::now(), call.timeout / 2)
-                                                    : deadline_) {}
+      launch_deadline_(min_node_count_ < node_count_ ? AddTimeout(Clock::now(), call.timeout / 2)
+                                                     : deadline_) {}
 
 void StartupMonitor::AddNode(const std::string& name) {
   previous_socket_names_[name] = ReadSocketName(space_, name);
@@ -87,13 +89,27 @@ Result<SpaceStatus> StartupMonitor::WaitForEnoughNodes(const ExitCheck& check_ex
           PollExits(check_exit);
           return IsCancelled() || failures_.size() > failure_count;
         }};
-    Result<SpaceStatus> status =
-        InitializeSpace(space_.path(), expects_all ? remaining_count : min_node_count_, call);
+    const uint32_t required_count = expects_all ? remaining_count : min_node_count_;
+    Result<SpaceStatus> status = InitializeSpace(space_.path(), required_count, call);
+    if (const Status readiness = status.ok() ? CheckReadyCount(*status, required_count) : Status();
+        !readiness.ok()) {
+      status = readiness;
+      PollUntil(call.is_interrupted, space_.settings().GetSuspicionTimeout());
+    }
     // The node that serves the request can fail too.
     const bool may_retry = status.code() == ErrorCode::kUnavailable && Clock::now() < deadline_;
     if (!may_retry && status.code() != ErrorCode::kCancelled) return status;
   }
   return Status(ErrorCode::kCancelled, "interrupted before the space was ready");
+}
+
+Status StartupMonitor::CheckReadyCount(const SpaceStatus& status, uint32_t required_count) const {
+  const auto ready_count = std::ranges::count_if(status.nodes, [this](const NodeStatus& node) {
+    return node.is_ready && !node.is_suspect && node_names_.contains(node.entry.contact.name);
+  });
+  if (ready_count >= required_count) return {};
+  return MakeError(ErrorCode::kUnavailable, "only {} of the {} expected nodes have joined",
+                   ready_count, required_count);
 }
 
 void StartupMonitor::PollExits(const ExitCheck& check_exit) {

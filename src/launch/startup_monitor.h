@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -31,12 +32,14 @@ class StartupMonitor {
   // Returns why the node has exited, or success while it may be running.
   using ExitCheck = std::function<Status(const std::string& node_name)>;
 
-  // `node_count` includes the nodes that already run. A `min_node_count` of 0 requires them all.
-  StartupMonitor(const SpaceDirectory& space, uint32_t node_count, uint32_t min_node_count,
-                 const CallOptions& call);
+  // `node_names` includes the nodes that already run. A `min_node_count` of 0 requires them all.
+  StartupMonitor(const SpaceDirectory& space, std::set<std::string> node_names,
+                 uint32_t min_node_count, const CallOptions& call);
 
   // Call it before the node starts.
   void AddNode(const std::string& name);
+  // Has the exit of a node that already runs checked too.
+  void AddRunningNode(const std::string& name) { previous_socket_names_[name] = ""; }
   void RecordFailure(const std::string& name, const Status& error);
 
   // Limits the wait for a single node. If fewer nodes suffice, that is half of the timeout.
@@ -49,13 +52,16 @@ class StartupMonitor {
 
  private:
   Result<SpaceStatus> WaitForEnoughNodes(const ExitCheck& check_exit);
+  // Nodes that were started by other means do not count.
+  Status CheckReadyCount(const SpaceStatus& status, uint32_t required_count) const;
   void PollExits(const ExitCheck& check_exit);
   bool IsCancelled() const { return is_interrupted_ && is_interrupted_(); }
   // Names the nodes that have failed or do not listen yet. Empty if there are none.
   std::string DescribeFailures() const;
 
   const SpaceDirectory& space_;
-  const uint32_t node_count_;
+  const std::set<std::string> node_names_;
+  const uint32_t node_count_ = node_names_.size();
   const uint32_t min_node_count_;
   const std::function<bool()> is_interrupted_;
   const TimePoint deadline_;

@@ -42,9 +42,15 @@ class Node {
   // These run on the data plane's loop.
   void AcceptSession(std::unique_ptr<SessionChannel> channel);
   void StopClaiming() { holder_->StopClaiming(); }
+  // From then on, the node takes no replicas and `rostrum status` does not count it as ready.
+  void BeginExit() {
+    is_exiting_ = true;
+    StopClaiming();
+  }
   Task<Status> SyncAllReplicas() { return holder_->SyncAllReplicas(); }
   NodeUsage GetUsage() const;
   const ClusterView& view() const { return data_view_; }
+  ClusterView& view() { return data_view_; }
 
  private:
   void PublishSnapshot(const ClusterSnapshot& snapshot);
@@ -53,6 +59,7 @@ class Node {
   const NodeEnvironment environment_;
 
   // The data plane.
+  bool is_exiting_ = false;
   ClusterView data_view_;
   LeaderClient leaders_;
   TransferCounters inline_counters_;

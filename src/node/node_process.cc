@@ -1,8 +1,5 @@
 #include "node/node_process.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <algorithm>
 #include <chrono>
 #include <ctime>
@@ -15,8 +12,8 @@
 #include "base/host.h"
 #include "base/log.h"
 #include "base/start_thread.h"
+#include "base/thread_pool.h"
 #include "base/tuning.h"
-#include "net/blocking_connect.h"
 #include "net/descriptor_budget.h"
 #include "node/code_locking.h"
 #include "node/feature_level_marker.h"
@@ -39,15 +36,6 @@ Duration GetProcessCpuTime() {
   timespec time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
-Status CheckNameIsUnused(const SpaceDirectory& space, const std::string& node_name) {
-  const Result<NodeContact> contact = space.ReadContact(node_name);
-  const TimePoint deadline = Clock::now() + space.settings().GetSuspicionTimeout();
-  if (!contact.ok() || !ConnectTcp(*contact, Plane::kSession, space.token(), deadline).ok())
-    return {};
-  return MakeError(ErrorCode::kAlreadyExists, "node {:?} is already running on host {:?} as pid {}",
-                   node_name, contact->host, contact->pid);
 }
 
 // Moves the value of `result` to `destination`, or returns its error.
@@ -75,6 +63,7 @@ class NodeProcess {
   Status OpenResources(const std::filesystem::path& directory);
   // Runs `step` on the loop of `plane`, and waits until it ends or the space is discarded.
   StopRequest RunShutdownStep(Plane plane, TaskGroup& tasks, Task<> (NodeProcess::*step)());
+  Task<> RestoreContactAfterRejoins(NodeContact contact);
   Task<> SyncReplicas();
   Task<> StopConsensus();
 
@@ -85,7 +74,6 @@ class NodeProcess {
     stop_requests_.PushRequest({Cause::kFailure, std::move(status)});
   };
   MemoryBudget memory_budget_;
-  FileDescriptor directory_lock_;
   std::unique_ptr<NodeNetwork> network_;
   std::unique_ptr<SeedSource> seeds_;
   std::unique_ptr<raft::Storage> raft_storage_;
@@ -94,6 +82,7 @@ class NodeProcess {
   std::unique_ptr<TcpTransfer> transfer_;
   std::optional<Node> node_;
   Bytes shutdown_record_;
+  ThreadPool contact_writer_{"contact", /*max_thread_count=*/1};
   TaskGroup data_tasks_;
   TaskGroup consensus_tasks_;
   std::jthread space_watcher_;
@@ -101,12 +90,6 @@ class NodeProcess {
 
 Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   const SpaceSettings& settings = space_.settings();
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-  ROSTRUM_RETURN_IF_ERROR(Assign(directory_lock_, OpenFile(directory, O_RDONLY | O_DIRECTORY)));
-  if (flock(directory_lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    return MakeError(ErrorCode::kAlreadyExists, "another process of node {:?} is using {}",
-                     options_.name, directory.string());
-  }
   ROSTRUM_RETURN_IF_ERROR(RaiseFeatureLevelMarker(directory));
   const NetworkOptions network_options{.local_node = MakeNodeId(options_.name),
                                        .token = space_.token(),
@@ -194,7 +177,34 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
   Log(LogLevel::kInfo, "listening on {}:{}", contact.endpoint.address, contact.endpoint.port);
   // The node may have joined and accepted replicas during the write, so it flushes after an error.
   if (const Status status = space_.WriteContact(contact); !status.ok()) on_failure_(status);
+  network_->GetRpc(Plane::kData).loop().Post([this, contact] {
+    data_tasks_.Spawn(RestoreContactAfterRejoins(contact));
+  });
   return {};
+}
+
+// `rostrum node-remove` makes `rostrum up` omit a dead node. One that was only paused or cut off
+// rejoins and takes replicas again.
+Task<> NodeProcess::RestoreContactAfterRejoins(NodeContact contact) {
+  EventLoop& loop = network_->GetRpc(Plane::kData).loop();
+  ClusterView& view = node_->view();
+  const auto restore_contact = [this, contact] {
+    return space_.IsNodeRemoved(contact.name) ? space_.WriteContact(contact) : Status();
+  };
+  const auto is_up = [&] {
+    const NodeEntry* entry = view.map().FindNode(view.local_node());
+    return entry != nullptr && entry->state == NodeState::kUp;
+  };
+  for (Incarnation incarnation{};;) {
+    while (view.local_incarnation() <= incarnation) co_await view.WaitForChange();
+    if (std::exchange(incarnation, view.local_incarnation()) == Incarnation{}) continue;
+    // The command writes its mark after the removal commits, and so possibly after this rejoin.
+    const TimePoint deadline = loop.MakeDeadline(space_.settings().failure_timeout);
+    for (Status status; is_up() && (!status.ok() || !loop.HasPassed(deadline));) {
+      status = co_await contact_writer_.Run(loop, restore_contact);
+      co_await Sleep(loop, space_.settings().GetSuspicionTimeout());
+    }
+  }
 }
 
 StopRequest NodeProcess::RunUntilStopped() {
@@ -221,7 +231,7 @@ StopRequest NodeProcess::RunShutdownStep(Plane plane, TaskGroup& tasks,
 }
 
 Task<> NodeProcess::SyncReplicas() {
-  node_->StopClaiming();
+  node_->BeginExit();
   const Status status = co_await node_->SyncAllReplicas();
   stop_requests_.PushRequest({Cause::kStepFinished, status});
 }
@@ -257,7 +267,6 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
                             .pid = static_cast<uint32_t>(getpid())};
   ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
   ROSTRUM_RETURN_IF_ERROR(space.CheckFixedSettings());
-  ROSTRUM_RETURN_IF_ERROR(CheckNameIsUnused(space, options.name));
   Result<FileDescriptor> signals = InterceptSignals();
   ROSTRUM_RETURN_IF_ERROR(signals);
   ROSTRUM_RETURN_IF_ERROR(InitializeDescriptorBudget());

@@ -35,6 +35,7 @@ struct NodeOptions {
 };
 
 // Runs a node on real sockets and disks until the space is shut down, or a signal stops it.
+// The caller holds the result of LockNodeDirectory.
 Status RunNode(const SpaceDirectory& space, const NodeOptions& options);
 
 }  // namespace rostrum

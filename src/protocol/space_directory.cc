@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/file_access.h"
 #include "protocol/json_file.h"
 #include "protocol/names.h"
 
@@ -97,24 +98,36 @@ Status CheckFilesArePrivate(const fs::path& directory) {
   for (const std::string_view name :
        {kTokenFile, kSettingsFile, kInitializedFile, kStoppedFile, kSavedOptionsFile,
         kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
-        kProcessRecordDirectory, kLogDirectory}) {
+        kRecoveriesDirectory, kUnfinishedRestoreFile, kProcessRecordDirectory, kLogDirectory}) {
     const fs::path path = directory / name;
-    struct stat entry {};
+    const Status ownership = CheckIsOwned(path);
+    if (ownership.code() != ErrorCode::kNotFound) ROSTRUM_RETURN_IF_ERROR(ownership);
     struct stat target {};
-    if (lstat(path.c_str(), &entry) != 0 || stat(path.c_str(), &target) != 0) continue;
-    for (const uid_t owner : {entry.st_uid, target.st_uid}) {
-      if (owner == geteuid()) continue;
-      return MakeError(ErrorCode::kPermissionDenied,
-                       "{:?} belongs to uid {}, and this process has uid {}; use a space "
-                       "directory of your own",
-                       path.string(), owner, geteuid());
-    }
-    if (name == kTokenFile && (target.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    if (name == kTokenFile && stat(path.c_str(), &target) == 0 &&
+        (target.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
       return MakeError(ErrorCode::kPermissionDenied,
                        "{:?} has mode {:04o}, so other users may know this secret; use a new space "
                        "directory, or set mode 0600 if none has read it",
                        path.string(), target.st_mode & ALLPERMS);
     }
+  }
+  return {};
+}
+
+// The removal of the space would delete these entries, with everything in them.
+Status CheckHasNoForeignEntries(const fs::path& directory) {
+  for (const std::string_view name :
+       {kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
+        kRecoveriesDirectory, kStoppedFile, kInitializedFile, kUnfinishedRestoreFile}) {
+    std::error_code error;
+    // A space, also one that is being created at this moment, writes its token first.
+    if (fs::is_empty(directory / name, error) || error || CanOpenFile(directory / kTokenFile) ||
+        CanOpenFile(directory / kSettingsFile)) {
+      continue;
+    }
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{:?} exists, and a space needs that name; move it, or pass another --space",
+                     (directory / name).string());
   }
   return {};
 }
@@ -189,6 +202,7 @@ Result<SpaceDirectory> SpaceDirectory::Create(const fs::path& path, const SpaceS
   ROSTRUM_CHECK(sodium_init() >= 0);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path));
   ROSTRUM_RETURN_IF_ERROR(CheckFilesArePrivate(path));
+  ROSTRUM_RETURN_IF_ERROR(CheckHasNoForeignEntries(path));
   // The settings file is the commit point, so the token of an interrupted Create is reused.
   // A space that has lost its token gets no new one, which would end its running nodes.
   if (!CanOpenFile(path / kSettingsFile)) {
@@ -315,6 +329,7 @@ Status SpaceDirectory::MarkStopped() const {
 bool SpaceDirectory::IsMarkedStopped() const { return CanOpenFile(path_ / kStoppedFile); }
 
 Status SpaceDirectory::MarkNodeRemoved(std::string_view node_name) const {
+  ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
   const std::string file_name = EscapeLabel(node_name);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kRemovedDirectory));
   ROSTRUM_RETURN_IF_ERROR(OpenFile(path_ / kRemovedDirectory / file_name, O_WRONLY | O_CREAT));
@@ -329,6 +344,7 @@ bool SpaceDirectory::IsNodeRemoved(std::string_view node_name) const {
 
 Status SpaceDirectory::WriteContact(const NodeContact& contact) const {
   ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
+  ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
   const std::string file_name = EscapeLabel(contact.name);
   std::ignore = CanOpenFile(path_);  // As in IsInitialized.
   ROSTRUM_RETURN_IF_ERROR(RemoveFile(path_ / kStoppedFile));

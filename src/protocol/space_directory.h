@@ -16,7 +16,8 @@ namespace rostrum {
 // The entries of a space directory that the launchers write.
 inline constexpr std::string_view kLogDirectory = "logs";
 inline constexpr std::string_view kProcessRecordDirectory = "processes";
-// Holds the options of the last successful `up`, which are the defaults of the next one.
+// Holds the options of the last `up` that started a node or succeeded, which are the defaults of
+// the next one.
 inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
 inline constexpr std::string_view kUnfinishedRestoreFile = "restoring";
 

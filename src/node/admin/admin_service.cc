@@ -25,7 +25,7 @@ class AdminServiceImpl final : public AdminService {
   AdminServiceImpl(const AdminContext& context, AdminCallbacks callbacks)
       : context_(context), callbacks_(std::move(callbacks)), handlers_(context.rpc.dispatcher()) {
     handlers_.Register<UsageRequest>([this](UsageRequest /*request*/) {
-      return UsageReply{callbacks_.get_usage(), context_.view.IsReady(),
+      return UsageReply{callbacks_.get_usage(), context_.view.IsReady() && !callbacks_.is_exiting(),
                         context_.loop.GetTime() - join_time_};
     });
     handlers_.Register<DiskErrorRequest>(

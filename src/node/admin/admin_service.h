@@ -18,6 +18,8 @@ struct AdminCallbacks {
   // Makes the process exit, and with `discard` delete its data. Must not destroy the service before
   // it returns.
   std::function<void(bool discard)> stop_process;
+  // True during the flush that precedes the exit of the process.
+  std::function<bool()> is_exiting = [] { return false; };
 };
 
 // Coordinates the operations on a whole space (init, status, down, drain and stream changes), and

@@ -53,7 +53,7 @@ std::string DescribeNodeFault(const NodeStatus& node, const SpaceSettings& setti
            FormatDuration(settings.GetSuspicionTimeout());
   if (!node.usage.disk_error.empty())
     return fmt::format("has a disk error: {:?}", node.usage.disk_error);
-  return node.is_ready ? "" : "has not answered as a member: it is starting or overloaded";
+  return node.is_ready ? "" : "has not answered as a member: it is starting, exiting or overloaded";
 }
 
 // The names of the nodes that have joined more than once, by the age of their incarnation.

@@ -1,0 +1,14 @@
+# A failed first `up` deleted the user's files
+
+Found by an independent tester (a model). `up --space .` without a placement removed the user's own
+`contacts/` and `processes/`.
+
+**Cause.** A new space adopted existing entries with its reserved names, and its removal deleted them
+recursively.
+
+**Fix.** A space is not created in a directory that has a non-empty entry of such a name. `processes/` can be
+left by an earlier space, so it is accepted, and only process records are deleted from it.
+
+**Cost.** None.
+
+**Test.** `tests/regressions/launch/test_foreign_files.py`
