@@ -162,7 +162,7 @@ class CutCopier {
     if (!name_id) return {};
     for (const VersionId id : catalog.GetVersions(*name_id)) {
       const VersionRow& row = catalog.GetVersion(id);
-      if (row.is_lost) {
+      if (row.IsLossCurrent(state.map())) {
         ROSTRUM_RETURN_IF_ERROR(SkipLostVersion(name.state.name, row.version));
         continue;
       }

@@ -115,6 +115,8 @@ struct StepCount {
   uint64_t unassessed_count = 0;
   uint64_t run_name_count = 0;  // The name_count of the step's run; 0 if the stream has had none.
   std::set<NodeId> holders;  // Has one for each readable version, if the request `lists_holders`.
+  // The former holders of each lost version, if the request `lists_holders`.
+  std::map<NodeId, std::vector<ObjectId>> lost_objects;
 
   uint64_t GetTotal() const {
     return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;

@@ -13,7 +13,8 @@ constexpr size_t kMaxObjectsPerCheck = 4096;
 // A node that died after the cold start ended had already returned, so it is not merely late.
 bool IsAwaitedByColdStart(const ClusterMap& map, NodeId node) {
   const NodeEntry* entry = map.FindNode(node);
-  return entry == nullptr || (!entry->was_abandoned && entry->death_epoch <= map.phase_epoch);
+  return entry == nullptr ||
+         (!entry->was_abandoned && !entry->was_drained && entry->death_epoch <= map.phase_epoch);
 }
 
 }  // namespace
@@ -55,7 +56,7 @@ std::vector<ObjectId> LossDetector::TakeDueObjects() {
 
 Task<> LossDetector::CheckObjects(std::vector<ObjectId> objects) {
   const ShardState& state = context_.state();
-  MarkLostCommand command;
+  MarkLostCommand command{.probe_epoch = state.map().epoch};
   std::map<NodeId, std::vector<ObjectId>> objects_by_holder;
   for (const ObjectId object : objects) {
     const std::optional<VersionId> id = state.catalog().FindObject(object);

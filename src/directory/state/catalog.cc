@@ -47,6 +47,13 @@ Version NameRow::FindVersionFromEnd(uint64_t newer_count) const {
   return version - rolled_back.floor > newer_count ? version - newer_count : 0;
 }
 
+bool VersionRow::IsLossCurrent(const ClusterMap& map) const {
+  return is_lost && std::ranges::none_of(replicas, [&](const Replica& replica) {
+           const NodeEntry* holder = map.FindNode(replica.node);
+           return holder != nullptr && std::max(holder->join_epoch, map.phase_epoch) > probe_epoch;
+         });
+}
+
 VersionRecord Catalog::MakeRecord(VersionId id) const {
   const VersionRow& row = GetVersion(id);
   VersionRecord record{.object = {row.object, std::string(GetName(row.name).name()), row.size,

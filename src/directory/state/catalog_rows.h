@@ -101,6 +101,11 @@ struct VersionRow {
   SparseField<std::string> attributes;
   ReplicaList replicas;
   SparseField<StoredSequence> sequence;  // A rollback of the version forgets it.
+  Epoch probe_epoch{};                   // Of the MarkLostCommand that last set `is_lost`.
+
+  // True if `is_lost`, and no listed holder can have returned since it was probed. Otherwise the
+  // version is unavailable until the holder offers its copy, or is probed again.
+  bool IsLossCurrent(const ClusterMap& map) const;
 };
 
 using NameTable = SnapshotTable<NameId, NameRow>;

@@ -9,7 +9,7 @@ Health ReplicaTracker::GetHealth(VersionId id) const {
   if (!catalog_.versions().Contains(id)) return Health::kProtected;
   const VersionRow& row = catalog_.GetVersion(id);
   const Health health = AssessHealth(row.replicas, map_, GetRequiredProtection(id));
-  return health == Health::kUnavailable && row.is_lost ? Health::kLost : health;
+  return health == Health::kUnavailable && row.IsLossCurrent(map_) ? Health::kLost : health;
 }
 
 Protection ReplicaTracker::GetPromisedProtection(VersionId id) const {
@@ -112,10 +112,11 @@ void ReplicaTracker::FenceClaim(const ReplicaId& claim) {
   if (map_.IsLive(claim.node, claim.incarnation)) claims_.FenceClaim(claim);
 }
 
-void ReplicaTracker::MarkLost(ObjectId object) {
+void ReplicaTracker::MarkLost(ObjectId object, Epoch probe_epoch) {
   const std::optional<VersionId> id = catalog_.FindObject(object);
   if (!id || GetHealth(*id) != Health::kUnavailable) return;
   catalog_.SetLost(*id, true);
+  catalog_.GetMutableVersion(*id).probe_epoch = probe_epoch;
   UpdateHealth(*id);
 }
 

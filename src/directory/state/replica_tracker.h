@@ -61,7 +61,7 @@ class ReplicaTracker {
   void RemoveBadReplica(ObjectId object, const ReplicaId& replica);
   // Ignores the claim of an incarnation that is not live, which no commit can list.
   void FenceClaim(const ReplicaId& claim);
-  void MarkLost(ObjectId object);
+  void MarkLost(ObjectId object, Epoch probe_epoch);
 
   // Removes the replicas that the version does not need, and updates its health.
   void ReassessVersion(VersionId id, std::optional<ReplicaId> replaced = std::nullopt);

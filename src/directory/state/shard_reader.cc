@@ -22,7 +22,7 @@ Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
                      request.selector.step.value(), request.name);
   }
   ROSTRUM_RETURN_IF_ERROR(id);
-  if (const VersionRow& row = catalog_.GetVersion(*id); row.is_lost) {
+  if (const VersionRow& row = catalog_.GetVersion(*id); row.IsLossCurrent(state_.map())) {
     const OutputRow* output = state_.lineage().FindOutput(row.object);
     const bool has_reason = output != nullptr && !output->failure.empty();
     return MakeError(ErrorCode::kLost,
@@ -123,7 +123,7 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
 VersionPage<VersionRecord> ShardReader::Read(const ListVersionsRequest& request) const {
   VersionPage<VersionRecord> page{.next_cursor = request.cursor};
   const auto add_version = [&](VersionId id) {
-    const bool is_lost = catalog_.GetVersion(id).is_lost;
+    const bool is_lost = catalog_.GetVersion(id).IsLossCurrent(state_.map());
     if (!is_lost && request.omits_live_versions) return;
     (is_lost ? page.lost_versions : page.live_versions).push_back(MakeRecord(id));
   };
@@ -222,13 +222,13 @@ std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
   if (first_row.version > range.first) {
     return VersionEvent{EventKind::kRetired, range.first, first_row.version - 1};
   }
-  if (!first_row.is_lost) {
+  if (!first_row.IsLossCurrent(state_.map())) {
     return VersionEvent{EventKind::kData, range.first, range.first, MakeRecord(ids.front())};
   }
   VersionEvent event{EventKind::kLost, range.first, range.first};
   for (const VersionId id : ids.subspan(1, std::min(ids.size(), kScanStepSize) - 1)) {
     const VersionRow& row = catalog_.GetVersion(id);
-    if (!row.is_lost || row.version != event.last_version + 1) break;
+    if (!row.IsLossCurrent(state_.map()) || row.version != event.last_version + 1) break;
     event.last_version = row.version;
   }
   return event;

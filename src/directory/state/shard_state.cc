@@ -330,7 +330,7 @@ Result<EmptyReply> ShardState::Apply(const ConfirmDropsCommand& command) {
 }
 
 Result<EmptyReply> ShardState::Apply(const MarkLostCommand& command) {
-  for (const ObjectId object : command.objects) replicas_.MarkLost(object);
+  for (const ObjectId object : command.objects) replicas_.MarkLost(object, command.probe_epoch);
   return EmptyReply{};
 }
 

@@ -94,6 +94,19 @@ TEST_F(RunTraceTest, BeginRunWaitsForAnUndecidedStep) {
   EXPECT_THAT(*BeginRun(), IsRun(2, 2));
 }
 
+TEST_F(RunTraceTest, BeginRunWaitsForAHolderThatHasReturnedButNotRejoined) {
+  CreateStream({.tolerated_failures = 0});
+  ASSERT_TRUE(BeginRun().ok());
+  PutStep(1, 1);
+  ASSERT_EQ(Put(0, 2, 1, /*host_index=*/7), ErrorCode::kOk);
+  ASSERT_EQ(Put(1, 2, 1), ErrorCode::kOk);
+  space.network().IsolateNode(space.hosts()[7].id);
+  loop.RunFor(30s);
+  ASSERT_EQ(StatStep(0, 2).code(), ErrorCode::kLost);
+  space.network().HealPartitions();
+  EXPECT_THAT(*BeginRun(), IsRun(2, 2));
+}
+
 TEST_F(RunTraceTest, LateAcknowledgementDoesNotRetireTheResumeStep) {
   CreateStream({.until_consumed = {"g"}, .keep_steps = 1});
   ASSERT_TRUE(BeginRun().ok());

@@ -84,7 +84,7 @@ TEST_F(ShardReplicasTest, OfferWithAnotherChecksumIsRefused) {
 
 TEST_F(ShardReplicasTest, ReturningHolderRestoresALostVersion) {
   const CommitRequest put = PutVersion("s/a");
-  const MarkLostCommand mark_lost{{put.object.id}};
+  const MarkLostCommand mark_lost{{put.object.id}, map.epoch};
   SetNodeState(0, NodeState::kDead);
   ASSERT_TRUE(Apply(mark_lost).ok());
   SetNodeState(1, NodeState::kDead);
@@ -96,6 +96,36 @@ TEST_F(ShardReplicasTest, ReturningHolderRestoresALostVersion) {
   EXPECT_EQ(OfferReplica(put, MakeClaim(1)), 1);
   EXPECT_TRUE(LookUp("s/a").ok());
   EXPECT_EQ(GetTotals("s").lost_count, 0);
+}
+
+TEST_F(ShardReplicasTest, LossExpiresWhenAHolderRejoinsOrTheSpaceRestarts) {
+  const CommitRequest put = PutVersion("s/a", 7);
+  const auto mark_lost = [&](Epoch probe_epoch) {
+    ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}, probe_epoch}).ok());
+  };
+  const auto expect_loss = [&](bool is_lost) {
+    const CountStepsRequest request{.patterns = {"s/*"}, .limit = 1, .assessed_step_count = 1};
+    EXPECT_EQ(LookUp("s/a").code() == ErrorCode::kLost, is_lost);
+    EXPECT_EQ(reader.FindNextEvent("s/a", "", 0)->kind == EventKind::kLost, is_lost);
+    EXPECT_EQ(reader.Read(ListVersionsRequest{.pattern = "s/*"}).lost_versions.size(), is_lost);
+    EXPECT_EQ(CountSteps(request).at(7).lost_count, is_lost);
+    EXPECT_EQ(GetTotals("s").lost_count, is_lost);
+  };
+  for (const uint64_t node : {0, 1}) SetNodeState(node, NodeState::kDead);
+  mark_lost(map.epoch);
+  RestartNode(2);
+  expect_loss(true);
+  ChangePhase(SpacePhase::kRestarting);
+  ChangePhase(SpacePhase::kRunning);
+  expect_loss(false);
+  const Epoch probe_epoch = map.epoch;
+  mark_lost(probe_epoch);
+  expect_loss(true);
+  RestartNode(1);
+  mark_lost(probe_epoch);
+  expect_loss(false);
+  mark_lost(map.epoch);
+  expect_loss(true);
 }
 
 TEST_F(ShardReplicasTest, StepWithoutAResponsiveHolderIsUndecidedUntilItIsLost) {
@@ -113,7 +143,7 @@ TEST_F(ShardReplicasTest, StepWithoutAResponsiveHolderIsUndecidedUntilItIsLost) 
   request.suspects.clear();
   RestartNode(1);
   EXPECT_THAT(CountSteps(request), is_undecided);
-  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}, map.epoch}).ok());
   EXPECT_THAT(CountSteps(request), ElementsAre(Pair(7, StepCount{.lost_count = 1})));
 }
 
@@ -122,7 +152,7 @@ TEST_F(ShardReplicasTest, AcknowledgingALostVersionDoesNotConsumeIt) {
   const CommitRequest put = PutVersion("s/a");
   RestartNode(0);
   RestartNode(1);
-  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}, map.epoch}).ok());
   AckVersions("s/a", "g", 1, 1);
   EXPECT_EQ(OfferReplica(put, MakeClaim(1)), 1);
   ASSERT_TRUE(Apply(AckRequest{{}, "s/a", "h", 1, 1, map.epoch, true}).ok());
@@ -173,7 +203,7 @@ TEST_F(ShardReplicasTest, LostVersionDoesNotDelayTheDrainOfItsFormerHolder) {
   SetNodeState(0, NodeState::kDraining);
   EXPECT_THAT(reader.Read(ShardStatusRequest{}).draining_replica_counts,
               ElementsAre(Pair(NodeId{0}, 1)));
-  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}, map.epoch}).ok());
   EXPECT_THAT(reader.Read(ShardStatusRequest{}).draining_replica_counts, IsEmpty());
 }
 
@@ -190,7 +220,7 @@ TEST_F(ShardReplicasTest, CountersAreExactAfterCommandsInterleaveWithTheRefresh)
     EXPECT_EQ(OfferReplica(puts[index], MakeClaim(2)), index + 1);
   }
   SetNodeState(1, NodeState::kDead);
-  ASSERT_TRUE(Apply(MarkLostCommand{{puts[kVersionCount / 2].object.id}}).ok());
+  ASSERT_TRUE(Apply(MarkLostCommand{{puts[kVersionCount / 2].object.id}, map.epoch}).ok());
   RefreshAllHealth(state);
   EXPECT_EQ(GetTotals("s").lost_count, 1);
   EXPECT_EQ(GetTotals("s").under_protected_count, kVersionCount - 3);
@@ -267,7 +297,7 @@ TEST_F(ShardReplicasTest, UnreadableReplicaCountsAgainOnlyUnderANewClaim) {
   OfferReplica(put, unreadable_claim);
   OfferReplica(put, put.claims[0]);
   SetNodeState(1, NodeState::kDead);
-  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}}).ok());
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}, map.epoch}).ok());
   EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kLost);
   EXPECT_THAT(ListPendingDrops(), IsEmpty());
 

@@ -83,7 +83,8 @@ class ShardSnapshotTest : public testing::TestWithParam<int>, public ShardStateD
     } else if (choice < 95) {
       AdvanceTime({});
     } else if (choice < 98) {
-      EXPECT_TRUE(Apply(MarkLostCommand{{puts_[DrawBelow(puts_.size())].object.id}}).ok());
+      EXPECT_TRUE(
+          Apply(MarkLostCommand{{puts_[DrawBelow(puts_.size())].object.id}, map.epoch}).ok());
     } else {
       ChangeMapRandomly();
     }

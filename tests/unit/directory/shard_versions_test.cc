@@ -284,6 +284,7 @@ TEST_F(ShardVersionsTest, EventsCoverEveryUnacknowledgedVersion) {
   for (const Version version : {1, 2, 3, 6}) RetireVersion("s/a", version);
   SetNodeState(0, NodeState::kDead);
   SetNodeState(1, NodeState::kDead);
+  mark_lost.probe_epoch = map.epoch;
   ASSERT_TRUE(Apply(mark_lost).ok());
   EXPECT_THAT(
       ListEvents(""),

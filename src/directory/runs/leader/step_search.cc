@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "cluster/broadcaster.h"
 #include "cluster/membership_messages.h"
+#include "protocol/replica_messages.h"
 
 namespace rostrum {
 namespace {
@@ -15,6 +16,12 @@ constexpr uint32_t kMaxPageSize = 1024;
 constexpr uint32_t kExpectedIncompleteStepCount = 2;
 constexpr int kMaxSearchCount = 4;
 
+void AppendObjects(const std::map<NodeId, std::vector<ObjectId>>& source,
+                   std::map<NodeId, std::vector<ObjectId>>& target) {
+  for (const auto& [node, objects] : source)
+    std::ranges::copy(objects, std::back_inserter(target[node]));
+}
+
 void AddCount(const StepCount& count, StepCount& total) {
   total.readable_count += count.readable_count;
   total.regenerable_count += count.regenerable_count;
@@ -23,6 +30,7 @@ void AddCount(const StepCount& count, StepCount& total) {
   total.unassessed_count += count.unassessed_count;
   total.run_name_count = std::max(total.run_name_count, count.run_name_count);
   total.holders.insert(count.holders.begin(), count.holders.end());
+  AppendObjects(count.lost_objects, total.lost_objects);
 }
 
 }  // namespace
@@ -121,11 +129,47 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
 Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
   while (true) {
     Result<Outcome> outcome = co_await SearchSteps(query);
-    if (!outcome.ok() || !outcome->is_decided || outcome->holders.empty()) co_return outcome;
+    if (!outcome.ok() || !outcome->is_decided) co_return outcome;
+    const std::optional<int64_t> returning_step = co_await FindReturningStep(outcome->lost_steps);
+    if (returning_step) co_return Outcome{.step = returning_step, .is_decided = false};
+    if (outcome->holders.empty()) co_return outcome;
     std::set<NodeId> nodes = co_await FindUnresponsiveNodes(outcome->holders);
     if (nodes.empty()) co_return outcome;
     query.unresponsive_nodes.merge(nodes);
   }
+}
+
+Task<std::optional<int64_t>> StepSearch::FindReturningStep(const std::vector<LostStep>& steps) {
+  std::map<NodeId, std::vector<ObjectId>> objects_by_holder;
+  for (const LostStep& step : steps) AppendObjects(step.objects, objects_by_holder);
+  std::vector<Task<std::vector<ObjectId>>> probes;
+  probes.reserve(objects_by_holder.size());
+  for (auto& [node, objects] : objects_by_holder)
+    probes.push_back(ProbeCopies(node, std::move(objects)));
+  auto all_probes = RunAll(context_.loop(), std::move(probes));
+  const std::vector<std::vector<ObjectId>> replies = co_await all_probes;
+
+  std::set<ObjectId> copies;
+  for (const std::vector<ObjectId>& objects : replies)
+    copies.insert(objects.begin(), objects.end());
+  for (const LostStep& step : steps) {
+    uint64_t copy_count = 0;
+    for (const auto& [node, objects] : step.objects) {
+      for (const ObjectId object : objects) copy_count += copies.erase(object);
+    }
+    if (copy_count >= step.missing_count) co_return step.step;
+  }
+  co_return std::nullopt;
+}
+
+Task<std::vector<ObjectId>> StepSearch::ProbeCopies(NodeId node, std::vector<ObjectId> objects) {
+  const ProbeCopiesRequest request{std::move(objects)};
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
+  Result<std::vector<ObjectId>> reply = co_await context_.rpc().Call(node, request, deadline);
+  if (reply.ok()) co_return std::move(*reply);
+  // A node that is not dead will either answer or be declared dead.
+  if (!context_.view().map().IsDead(node)) co_return request.objects;
+  co_return std::vector<ObjectId>();
 }
 
 Task<std::set<NodeId>> StepSearch::FindUnresponsiveNodes(const std::set<NodeId>& nodes) {
@@ -178,6 +222,9 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
           query.requires_readable_step ? total.readable_count : total.GetTotal() - total.lost_count;
       if (usable_count < name_count) {
         outcome.skipped_step = outcome.skipped_step.value_or(step);
+        if (!total.lost_objects.empty()) {
+          outcome.lost_steps.push_back({step, name_count - usable_count, total.lost_objects});
+        }
       } else if (--remaining_count == 0) {
         outcome.step = step;
         outcome.holders = total.holders;

@@ -56,12 +56,20 @@ class StepSearch {
     std::set<NodeId> unresponsive_nodes;  // They count as suspects.
   };
 
+  // A step that has enough versions, but too many lost ones.
+  struct LostStep {
+    int64_t step = 0;
+    uint64_t missing_count = 0;                       // It is usable once this many of them return.
+    std::map<NodeId, std::vector<ObjectId>> objects;  // By former holder.
+  };
+
   struct Outcome {
     std::optional<int64_t> step;
     bool is_decided = true;
     std::optional<int64_t> skipped_step;  // The newest that has enough versions, but is unusable.
     bool has_raced_retention = false;     // A candidate retired between two requests.
     std::set<NodeId> holders;             // The nodes that make `step` readable.
+    std::vector<LostStep> lost_steps;     // Those above `step`, newest first.
   };
 
   using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.
@@ -70,8 +78,13 @@ class StepSearch {
   Task<> RunSharedSearches(SearchKey key);
   Task<Result<ResumeStep>> FindUsableStep(const Query& query);
   // Returns a step only if its holders answer now. A failed node is not suspect at once.
+  // Skips a lost step only if its former holders have no copies now. One that has returned does not
+  // rejoin at once.
   Task<Result<Outcome>> SearchVerifiedSteps(Query query);
   Task<std::set<NodeId>> FindUnresponsiveNodes(const std::set<NodeId>& nodes);
+  // Returns the newest of `steps` whose missing versions have copies on their former holders.
+  Task<std::optional<int64_t>> FindReturningStep(const std::vector<LostStep>& steps);
+  Task<std::vector<ObjectId>> ProbeCopies(NodeId node, std::vector<ObjectId> objects);
   Task<Result<Outcome>> SearchSteps(const Query& query);
   // Sums the replies, and omits the steps that some shard has not reached. Sets `next_max_step` if
   // there may be lower steps.

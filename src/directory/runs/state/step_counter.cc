@@ -82,8 +82,11 @@ void StepCounter::AssessVersion(VersionId id, StepCount& count) {
            !std::ranges::binary_search(request_.suspects, replica.node);
   };
   const VersionRow& row = catalog_.GetVersion(id);
-  if (row.is_lost) {
+  if (row.IsLossCurrent(state_.map())) {
     ++count.lost_count;
+    if (!request_.lists_holders) return;
+    for (const Replica& replica : row.replicas)
+      count.lost_objects[replica.node].push_back(row.object);
   } else if (const auto* replica = std::ranges::find_if(row.replicas, is_readable);
              replica != row.replicas.end()) {
     ++count.readable_count;
