@@ -230,6 +230,8 @@ struct ShardStatus {
   std::map<std::string, RecipeStatus> recipes;
   std::vector<std::string> problems;     // Other shards can report the same ones.
   std::vector<NodeId> divergent_voters;  // Their last state checksum differed from the leader's.
+  // Only while the space is stopping: the nodes that hold a replica.
+  std::optional<std::vector<NodeId>> holders;
 };
 
 struct ShardStatusRequest {
