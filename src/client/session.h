@@ -5,6 +5,7 @@
 #include "client/connection/bulk_client.h"
 #include "client/connection/connection_manager.h"
 #include "client/put/put_sequencer.h"
+#include "client/version_checksums.h"
 #include "client/worker_pool.h"
 
 namespace rostrum::client {
@@ -19,6 +20,9 @@ struct Session {
   const std::shared_ptr<WorkerPool> workers = std::make_shared<WorkerPool>();
   BulkClient bulk_client;
   PutSequencer put_sequencer;
+  // A regeneration creates no version, so it must not wait for the puts of its name.
+  PutSequencer regeneration_sequencer;
+  VersionChecksums version_checksums;
 };
 
 }  // namespace rostrum::client

@@ -67,6 +67,8 @@ struct CommitRequest {
   SequenceSource sequence_source;  // Of `sequence`.
   // The stream's `max_bytes` when the coordinator charged the put. Empty without a charge.
   std::optional<uint64_t> charged_max_bytes;
+  // For an import. The request fails with kAlreadyExists unless this is the name's next version.
+  std::optional<Version> restored_version;
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.
@@ -81,6 +83,8 @@ struct LookupRequest {
   std::optional<ObjectId> pinned_input;  // Overrides `selector`, and also finds a retired version.
   // If set, a deletion of the stream after this epoch gives kNotFound: version numbers restart.
   std::optional<Epoch> start_epoch;
+  // An unreachable shard gives kUnavailable, so that kLost is always the shard's own verdict.
+  bool ignores_group_loss = false;
 };
 
 // A linearizable read.
@@ -89,6 +93,8 @@ struct ReadClockRequest {
   using Reply = ShardClock;
 
   GroupId shard{};
+  // The rollback that will use the clock. Subscriptions delay the versions that it will spare.
+  std::optional<RollbackScope> rollback;
 };
 
 // This and RetireRequest fail with kNotFound if the stream was deleted after `call_epoch`.
@@ -103,6 +109,7 @@ struct AckRequest {
   Version last_version = 0;
   Epoch call_epoch{};
   bool is_lost_event = false;  // The group skips the versions, but has not consumed them.
+  bool is_restored = false;    // By an import, so the limit of groups per name does not apply.
 };
 
 struct RetireRequest {

@@ -43,6 +43,10 @@ struct PinInputRequest {
   Epoch epoch{};
   VersionReference input;
   PinOwner owner;
+  // If true, the version must have `checksum` or, without one, be in a stream that was never
+  // deleted.
+  bool checks_identity = false;
+  std::optional<uint64_t> checksum;
 };
 
 // From an input's shard to an output's. The reply has the owners that will never need their pins.
@@ -92,6 +96,9 @@ struct RecipeJob {
   // Set for a regeneration. Without it, the job only checks that the recipe is deterministic.
   std::optional<InputPins> pins;
   RegenerationOptions regeneration;
+  // Without `pins`, one of these identifies the inputs.
+  std::vector<ObjectId> input_objects;
+  InputChecksums input_checksums;
 
   std::string GetStream() const;
 };

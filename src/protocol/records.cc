@@ -19,6 +19,13 @@ uint32_t ChooseChunkSize(uint64_t object_size) {
       std::min(std::max(object_size / kTargetChunkCount, 256 * kKiB), kChunkSizeLimit));
 }
 
+uint64_t VersionRecord::EstimateSize() const {
+  uint64_t size = 128 + object.name.size() + metadata.attributes.size();
+  if (!lineage) return size;
+  for (const VersionReference& input : lineage->inputs) size += sizeof(input) + input.name.size();
+  return size + lineage->recipe.size() + lineage->parameters.size();
+}
+
 const char* GetEventKindName(EventKind kind) {
   constexpr std::array kNames = {"data", "retired", "lost", "rollback", "incomplete"};
   return kNames.at(ToInteger(kind));

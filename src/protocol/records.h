@@ -61,7 +61,14 @@ struct VersionRecord {
   std::optional<Lineage> lineage;
   bool relies_on_lineage = false;
   uint64_t origin = 0;  // See VersionInfo.
+
+  // The approximate size of the record in a message.
+  uint64_t EstimateSize() const;
 };
+
+// For each input of a lineage, the checksum with which the producer last read or put that version.
+// It tells the version from one with the same number before or after a deletion of its stream.
+using InputChecksums = std::vector<std::optional<uint64_t>>;
 
 // What a holder knows about its copy. It only worsens within a claim; a copy that recovers gets a
 // new claim.
@@ -92,6 +99,12 @@ struct Extent {
 struct ShardClock {
   Epoch applied_epoch{};
   Duration log_time{};
+};
+
+// The versions of the matching names whose step exceeds `step`.
+struct RollbackScope {
+  std::string pattern;
+  int64_t step = 0;
 };
 
 }  // namespace rostrum

@@ -25,6 +25,7 @@ struct Rollback {
   std::vector<std::string> patterns;
   std::optional<int64_t> step;      // Without a value, every step is rolled back.
   std::vector<Duration> log_times;  // By shard. Versions that committed later are not retired.
+  bool is_imported = false;         // It preceded the import of the stream, so it has no event.
 };
 
 struct RunDefinition {
@@ -70,6 +71,7 @@ struct RollbackEvent {
   std::string stream;
   Revision revision = 0;
   std::optional<int64_t> step;
+  std::string pattern;  // Empty if the rollback covers all the subscription's names in `stream`.
 };
 
 // Returns patterns that together match every name of `stream`.

@@ -34,6 +34,9 @@ struct RestoreRunsRequest {
   std::vector<RunDefinition> started_runs;
   // Takes effect, apart from its `runs`. Its pending steps are this shard's share.
   std::optional<RunHistory> history;
+  // If not 0, reserves the stream for this import until its deletion. The request fails with
+  // kAlreadyExists if another import has done so, or the stream has had a run or a rollback.
+  uint64_t import_id = 0;
 };
 
 namespace session {

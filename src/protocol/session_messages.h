@@ -86,6 +86,8 @@ struct PutHeader {
   std::optional<uint64_t> predecessor_timestamp;  // See CommitRequest.
   SequenceSource sequence_source;                 // Of `sequence`.
   RegenerationOptions regeneration;               // With `regenerated_object`.
+  std::optional<Version> restored_version;        // See CommitRequest.
+  InputChecksums input_checksums;                 // With `lineage`.
 };
 
 struct PutReply {
@@ -210,6 +212,7 @@ struct ReadClocksRequest {
 
   std::string name;
   Duration timeout{};
+  std::optional<RollbackScope> rollback;  // See ReadClockRequest.
 };
 
 // This and RetireRequest fail with kNotFound if the stream was deleted after `call_epoch`.
@@ -224,6 +227,7 @@ struct AckRequest {
   Epoch call_epoch{};
   bool is_lost_event = false;
   Duration timeout{};
+  bool is_restored = false;
 };
 
 struct RetireRequest {
@@ -284,12 +288,24 @@ struct ChangeStreamRequest {
 // For each name, the highest version that a subscription has delivered or skipped.
 using SubscriptionPositions = std::map<std::string, Version>;
 
+// Removes and returns the first page of `positions`. A page is at most about 4 MB, and occupies the
+// node's loop for a few milliseconds.
+inline SubscriptionPositions TakePositionPage(SubscriptionPositions& positions) {
+  constexpr size_t kMaxPositionsPerPage = 4096;
+  SubscriptionPositions page;
+  while (!positions.empty() && page.size() < kMaxPositionsPerPage) {
+    page.insert(page.end(), positions.extract(positions.begin()));
+  }
+  return page;
+}
+
 struct SubscribeReply {
   SubscriptionPositions positions;  // What `start` resolved to.
   // The deletion of a stream after this epoch ends the subscription to that stream, because its
   // version numbers restart.
   Epoch start_epoch{};
   RollbackPositions rollback_positions;
+  bool has_more_positions = false;  // ReadStartPositionsRequest returns them.
 };
 
 // Opens a subscription, or resumes it after failover. To resume, a client passes kEarliest, its
@@ -320,6 +336,14 @@ struct AddPositionsRequest {
   SubscriptionId subscription{};
   SubscriptionPositions positions;
   bool has_more_positions = false;
+};
+
+// Returns the next page of SubscribeReply::positions, which is empty after the last one.
+struct ReadStartPositionsRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ReadStartPositions"};
+  using Reply = SubscriptionPositions;
+
+  SubscriptionId subscription{};
 };
 
 struct EventReply {

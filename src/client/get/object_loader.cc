@@ -69,6 +69,7 @@ Result<Object> LoadFromSource(Session& session, const ReceivedObject& reply,
   } else {
     ROSTRUM_RETURN_IF_ERROR(LoadIntoOwnedMemory(*source, options.copy, object));
   }
+  session.version_checksums.RecordVersion(object.info);
   return object;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "directory/state/catalog.h"
@@ -16,6 +17,7 @@ struct RemovedVersion {
   Duration commit_time{};
   PayloadKind kind = PayloadKind::kBytes;
   uint8_t chunk_size_log2 = 0;
+  std::string stream;
 };
 
 // The results of one log entry that the shard's leader must act on.

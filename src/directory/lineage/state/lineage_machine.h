@@ -8,10 +8,16 @@ namespace rostrum {
 // The part of a shard's state machine that applies the lineage commands.
 class LineageMachine {
  public:
-  // `time` is the state's log time.
+  // `time` is the state's log time, and `rules` are those of the entry that it applies.
   LineageMachine(const Duration& time, Catalog& catalog, LineageTable& table,
-                 ReplicaTracker& replicas, Retention& retention)
-      : time_(time), catalog_(catalog), table_(table), replicas_(replicas), retention_(retention) {}
+                 ReplicaTracker& replicas, Retention& retention,
+                 const ShardRules& rules = kCurrentShardRules)
+      : time_(time),
+        catalog_(catalog),
+        table_(table),
+        replicas_(replicas),
+        retention_(retention),
+        rules_(rules) {}
 
   // On an input's shard.
   Result<PinInputReply> Apply(const PinInputRequest& request);
@@ -45,6 +51,7 @@ class LineageMachine {
   LineageTable& table_;
   ReplicaTracker& replicas_;
   Retention& retention_;
+  const ShardRules& rules_;
 };
 
 }  // namespace rostrum
