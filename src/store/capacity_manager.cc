@@ -16,7 +16,10 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, Cop
                             purpose == CopyPurpose::kConversion || IsRepairPurpose(purpose);
   if (may_use_disk) {
     space_.RefreshFreeSpace();
-    DiskLocation location = disk_.AllocateFile(object);
+    // The allocation alone would exceed the disk limit during a flush.
+    DiskLocation location;
+    if (BlockLayout(object).GetLength() <= space_.GetAvailableBytes())
+      location = disk_.AllocateFile(object);
     if (location.block) return Reservation{.location = std::move(location)};
   }
   return MakeError(ErrorCode::kBackpressure, "the node has no {} for {}",
@@ -37,6 +40,7 @@ std::shared_ptr<ArenaBuffer> CapacityManager::AllocateMemory(const ObjectDescrip
   if (IsPutPurpose(purpose) && !admission_.MayPutInMemory(object)) return nullptr;
   std::shared_ptr<ArenaBuffer> memory = arena_.Allocate(object);
   const auto is_evictable = [this, purpose](const StoredCopy& copy) {
+    if (!copy.is_cache && !space_.disk_failure().ok()) return false;
     // A prefetch must not evict an earlier one, which is needed sooner.
     const bool awaits_reader = !copy.is_standby && copy.read_count == 0 &&
                                !loop_.HasPassed(copy.access_time + CopyTable::kCacheLifetime);
@@ -60,13 +64,19 @@ bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
 
 void CapacityManager::Evict(StoredCopy& copy) {
   if (copy.is_cache) return table_.Remove(copy.GetDescriptor().id);
-  copy.SetMemory(nullptr);
+  if (DiskLocation location = copy.GetDiskLocation(); space_.HasFailedSync(*location.block)) {
+    location.is_suspect = true;  // The disk may have lost the bytes, so spill writes them again.
+    copy.SetDiskLocation(std::move(location));
+  } else {
+    copy.SetMemory(nullptr);
+  }
   table_.UpdateResidency(copy);
 }
 
 uint64_t CapacityManager::GetAvailableMemory() const {
-  return arena_.GetFreeBytes() + table_.GetResidentBytes(Residency::kClean) +
-         table_.GetResidentBytes(Residency::kCache);
+  const uint64_t clean_bytes =
+      space_.disk_failure().ok() ? table_.GetResidentBytes(Residency::kClean) : 0;
+  return arena_.GetFreeBytes() + clean_bytes + table_.GetResidentBytes(Residency::kCache);
 }
 
 bool CapacityManager::MayGainMemory(const ObjectDescriptor& object) const {

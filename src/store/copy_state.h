@@ -39,6 +39,7 @@ struct CopyState : boost::intrusive::list_base_hook<> {
   bool is_moving = false;
   bool is_durable = false;  // It has to stay synced to disk.
   bool is_sync_requested = false;
+  bool requires_durability = false;  // The sync was not only requested by a flush.
   bool is_incoming = false;
   bool is_recovered = false;  // An earlier process wrote it, and may have synced it.
 };

@@ -38,38 +38,40 @@ void DiskSpace::AddExistingFiles(std::span<const SpillFileInfo> files,
   const Future<Status> creation(loop_);
   creation.SetValue({});
   for (const SpillFileInfo& file : files) {
-    files_.emplace(file.id, File{creation, file.size});
+    files_.emplace(file.id, File{creation, file.size, /*block_count=*/1});
     used_bytes_ += file.size;
+    extended_capacity_ = std::max(extended_capacity_, used_bytes_);
     next_file_number_ = std::max(next_file_number_, file.id.number + 1);
   }
 }
 
-DiskSpace::BlockList DiskSpace::AdoptBlocks(SpillFileId id, std::span<const Extent> ranges) {
-  BlockList blocks;
+std::shared_ptr<DiskBlock> DiskSpace::AdoptBlock(SpillFileId id, Extent range) {
+  std::shared_ptr<DiskBlock> block = MakeBlock(id, range);
+  MarkWritten(*block);
+  return block;
+}
+
+void DiskSpace::FinishAdoption(const SpillFileInfo& file, std::span<const Extent> ranges) {
   uint64_t offset = 0;
   for (const Extent& range : ranges) {
-    MarkWritten(*blocks.emplace_back(MakeBlock(id, range)));
-    AddDeadRange(id, {offset, range.offset - offset});
+    AddDeadRange(file.id, {offset, range.offset - offset});
     offset = range.GetEnd();
   }
-  AddDeadRange(id, {offset, AlignDown(files_.at(id).allocated_bytes, kSectorBytes) - offset});
-  if (blocks.empty()) tasks_.Spawn(RemoveFile(id));
-  StartPunchingHoles();
-  return blocks;
+  ReleaseBlock(file.id, {offset, AlignDown(file.size, kSectorBytes) - offset}, /*object_count=*/0);
 }
 
 std::shared_ptr<DiskBlock> DiskSpace::AllocateObjectBlock(uint64_t length) {
-  if (length > GetAvailableBytes()) return nullptr;
+  if (length > GetAllocatableBytes()) return nullptr;
   return MakeBlock(CreateFile(/*is_pack=*/false, length), {0, length});
 }
 
 DiskSpace::BlockList DiskSpace::AllocatePackBlocks(std::span<const uint64_t> lengths) {
   const uint64_t total_length = std::reduce(lengths.begin(), lengths.end());
-  if (total_length > GetAvailablePackBytes()) return {};
   if (total_length > open_pack_tail_.length) {
+    if (total_length > GetAllocatableBytes()) return {};
     ClosePack();
     // The unused tail of a pack file must not keep a large object from a nearly full disk.
-    const uint64_t size = std::clamp(AlignDown(GetAvailableBytes() / 32, kSectorBytes),
+    const uint64_t size = std::clamp(AlignDown(GetAllocatableBytes() / 32, kSectorBytes),
                                      total_length, kMaxPackFileBytes);
     open_pack_ = CreateFile(/*is_pack=*/true, size);
     open_pack_tail_ = {0, size};
@@ -110,12 +112,17 @@ Task<> DiskSpace::SyncFile(SpillFileId id, Future<Status> result) {
   const std::shared_ptr<DiskBlock> file_reference = MakeBlock(id, {});
   File& file = files_.at(id);
   const uint64_t write_count = file.write_count;
-  auto sync = queue_.Run({.io_class = IoClass::kMetadata,
-                          .run = [id, is_first = file.synced_write_count == 0](Disk& disk) {
-                            ROSTRUM_RETURN_IF_ERROR(disk.SyncFile(id));
-                            return is_first ? disk.SyncDirectory() : Status();
-                          }});
-  const Status status = co_await sync;
+  if (!file.has_sync_error) file.has_sync_error = std::make_shared<std::atomic<bool>>();
+  const auto sync_file = [id, is_first = file.synced_write_count == 0,
+                          has_error = file.has_sync_error](Disk& disk) {
+    if (*has_error)
+      return MakeError(ErrorCode::kIoError, "a stalled sync of spill file {:x} failed", id.number);
+    const Status status = disk.SyncFile(id);
+    *has_error = status.code() == ErrorCode::kIoError;
+    return status.ok() && is_first ? disk.SyncDirectory() : status;
+  };
+  const DiskJob job{.io_class = IoClass::kMetadata, .run = sync_file};
+  const Status status = co_await queue_.Run(job);
   if (status.ok()) file.synced_write_count = write_count;
   if (!status.ok()) RecordWriteError(status);
   // Linux reports a lost write only once, so a second sync would succeed without the data.
@@ -128,6 +135,7 @@ SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
   const Future<Status> creation(loop_);
   files_.emplace(id, File{creation, size});
   used_bytes_ += size;
+  extended_capacity_ = std::max(extended_capacity_, used_bytes_);
   free_space_.flush_only_bytes -= SubtractSaturating(size, free_space_.byte_count);
   free_space_.byte_count = SubtractSaturating(free_space_.byte_count, size);
   --free_space_.file_count;
@@ -147,15 +155,17 @@ SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
 
 std::shared_ptr<DiskBlock> DiskSpace::MakeBlock(SpillFileId id, Extent range) {
   ++files_.at(id).block_count;
-  return {
-      new DiskBlock{id, range}, [this, handle = handle_](const DiskBlock* block) {
-        handle->Post([this, id = block->file, range = block->range] { ReleaseBlock(id, range); });
-        delete block;
-      }};
+  return {new DiskBlock{id, range}, [this, handle = handle_](const DiskBlock* block) {
+            handle->Post([this, id = block->file, range = block->range,
+                          count = block->objects.size()] { ReleaseBlock(id, range, count); });
+            delete block;
+          }};
 }
 
-void DiskSpace::ReleaseBlock(SpillFileId id, Extent range) {
+void DiskSpace::ReleaseBlock(SpillFileId id, Extent range, size_t object_count) {
   if (--files_.at(id).block_count == 0) return tasks_.Spawn(RemoveFile(id));
+  if (dead_bytes_ == 0) dead_object_count_ = 0;
+  dead_object_count_ += object_count;
   AddDeadRange(id, range);
   StartPunchingHoles();
 }
@@ -174,6 +184,7 @@ Task<> DiskSpace::RemoveFile(SpillFileId id) {
   const File file = std::move(files_.extract(id).mapped());
   files_with_dead_ranges_.erase(id);
   dead_bytes_ -= file.dead_ranges.free_bytes();
+  ++removal_count_;
   co_await file.creation.Wait();
   const DiskJob removal{.io_class = IoClass::kReclaim,
                         .run = [id](Disk& disk) { return disk.RemoveFile(id); }};
@@ -183,6 +194,7 @@ Task<> DiskSpace::RemoveFile(SpillFileId id) {
     RecordWriteError(status);
     co_await Sleep(loop_, delay);
   }
+  --removal_count_;
   ++free_space_.file_count;
   RecordFreedBytes(file.allocated_bytes);
 }
@@ -191,9 +203,15 @@ void DiskSpace::StartPunchingHoles() {
   if (dead_bytes_ > 0 && hole_punching_.GetTaskCount() == 0) hole_punching_.Spawn(PunchHoles());
 }
 
-// Most pack files die as a whole, so holes are punched only when the space is needed.
+// Most pack files die as a whole, so holes are punched only when the space is needed, or when the
+// next process would have to verify and offer many retired objects.
 Task<> DiskSpace::PunchHoles() {
-  while (dead_bytes_ > GetAvailableBytes() / 16) {
+  constexpr size_t kMaxDeadObjectCount = 16384;
+  // A count of ranges ends the pass although further blocks are released during it.
+  size_t range_count = 0;
+  if (dead_object_count_ > kMaxDeadObjectCount) range_count = std::exchange(dead_object_count_, 0);
+  for (; dead_bytes_ > (range_count > 0 ? 0 : GetAvailableBytes() / 16);
+       range_count = SubtractSaturating(range_count, 1)) {
     const SpillFileId id = *files_with_dead_ranges_.begin();
     const std::shared_ptr<DiskBlock> file_reference = MakeBlock(id, {});
     File& file = files_.at(id);
@@ -212,8 +230,26 @@ Task<> DiskSpace::PunchHoles() {
 
 void DiskSpace::RecordFreedBytes(uint64_t byte_count) {
   used_bytes_ -= byte_count;
+  SetReusableBytes(reusable_bytes_);
   free_space_.byte_count += byte_count;
   on_space_freed_();
+}
+
+void DiskSpace::SetReusableBytes(uint64_t byte_count) {
+  reusable_bytes_ = byte_count;
+  extended_capacity_ = std::clamp(used_bytes_ + byte_count, capacity_, extended_capacity_);
+}
+
+void DiskSpace::SetCapacityEnforced(bool is_enforced) {
+  is_capacity_enforced_ = is_enforced;
+  if (is_enforced && GetExcessBytes() > 0) ClosePack();
+}
+
+Task<> DiskSpace::AwaitReclamation() {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+  co_await Sleep(loop_, kPollInterval);  // A block is released in a later callback.
+  while (write_error_.ok() && hole_punching_.GetTaskCount() + removal_count_ > 0)
+    co_await Sleep(loop_, kPollInterval);
 }
 
 std::vector<SpillFileInfo> DiskSpace::SampleFiles(size_t count) {
@@ -310,17 +346,20 @@ uint64_t DiskSpace::GetFlushableBytes() const {
 }
 
 std::string_view DiskSpace::DescribeLimit() const {
-  if (GetAvailableBytes() == SubtractSaturating(capacity_, used_bytes_)) return "--disk";
+  if (GetAvailableBytes() == SubtractSaturating(extended_capacity_, used_bytes_)) return "--disk";
   return GetAvailableBytes() == EstimateInodeCapacity() ? "the free inodes of --data-dir"
                                                         : "the free space or quota of --data-dir";
 }
 
 uint64_t DiskSpace::GetAvailableBytes() const {
-  if (!write_error_.ok()) return 0;
-  if (!is_capacity_enforced_) return GetFlushableBytes();
-  if (!disk_failure_.ok()) return 0;
-  return std::min(
-      {SubtractSaturating(capacity_, used_bytes_), free_space_.byte_count, GetFlushableBytes()});
+  if (!write_error_.ok() || !disk_failure_.ok()) return 0;
+  return std::min({SubtractSaturating(extended_capacity_, used_bytes_), free_space_.byte_count,
+                   GetFlushableBytes()});
+}
+
+uint64_t DiskSpace::GetAllocatableBytes() const {
+  if (is_capacity_enforced_ || !write_error_.ok()) return GetAvailableBytes();
+  return SubtractSaturating(GetFlushableBytes(), compaction_reserve_bytes_);
 }
 
 uint64_t DiskSpace::GetAvailablePackBytes() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -40,8 +41,10 @@ class DiskSpace {
 
   // Accounts for the files of an earlier process. Call it before any allocation.
   void AddExistingFiles(std::span<const SpillFileInfo> files, const FreeSpace& free_space);
-  // Returns a block for each of the `ranges` of an existing file, and reclaims the rest of it.
-  BlockList AdoptBlocks(SpillFileId id, std::span<const Extent> ranges);
+  // Returns the block at `range` of an existing file.
+  std::shared_ptr<DiskBlock> AdoptBlock(SpillFileId id, Extent range);
+  // Reclaims all of an existing file but the adopted `ranges`, which are in order.
+  void FinishAdoption(const SpillFileInfo& file, std::span<const Extent> ranges);
 
   // Returns the only block of a new file, or null without space.
   std::shared_ptr<DiskBlock> AllocateObjectBlock(uint64_t length);
@@ -62,7 +65,18 @@ class DiskSpace {
   // Returns true if the file is still in use, and has failed this check but not the previous one.
   bool RecordFileCheck(SpillFileId id, bool has_failed);
 
-  void SetCapacityEnforced(bool is_enforced) { is_capacity_enforced_ = is_enforced; }
+  // While it is not enforced, allocations may exceed GetAvailableBytes.
+  void SetCapacityEnforced(bool is_enforced);
+  bool is_capacity_enforced() const { return is_capacity_enforced_; }
+  // Such allocations leave this much of the filesystem free.
+  void set_compaction_reserve_bytes(uint64_t byte_count) { compaction_reserve_bytes_ = byte_count; }
+  // While the files exceed the capacity, up to `byte_count` freed bytes remain available.
+  void SetReusableBytes(uint64_t byte_count);
+  // By how much the used and the available bytes exceed the capacity, after a flush.
+  uint64_t GetExcessBytes() const { return extended_capacity_ - capacity_; }
+  // Returns once the space of the released blocks is free, or cannot be freed.
+  Task<> AwaitReclamation();
+  const Status& write_error() const { return write_error_; }
   void RecordWriteError(const Status& error);
   // While `failure` is an error, only a flush allocates.
   void SetDiskFailure(const Status& failure);
@@ -72,13 +86,16 @@ class DiskSpace {
   // Reads it in any case, and waits for the result.
   Task<> MeasureFreeSpace();
 
+  // What spill and new replicas may take, also during a flush.
   uint64_t GetAvailableBytes() const;
-  // GetAvailableBytes during a flush, on a working disk.
+  // What a flush may take, on a working disk.
   uint64_t GetFlushableBytes() const;
   // Returns the limit that determines GetAvailableBytes.
   std::string_view DescribeLimit() const;
-  // The largest total length for which AllocatePackBlocks succeeds.
+  // GetAvailableBytes for the blocks of a pack file.
   uint64_t GetAvailablePackBytes() const;
+  // The size of the largest file that an allocation may create.
+  uint64_t GetAllocatableBytes() const;
   uint64_t capacity() const { return capacity_; }
   uint64_t used_bytes() const { return used_bytes_; }
   // Returns why part of the capacity is unusable, or an empty string.
@@ -88,11 +105,13 @@ class DiskSpace {
   struct File {
     Future<Status> creation;
     uint64_t allocated_bytes = 0;
-    size_t block_count = 0;
+    size_t block_count = 0;      // An existing file has one more until FinishAdoption.
     RangeAllocator dead_ranges;  // Allocated in the filesystem, but part of no block.
     uint64_t write_count = 0;
     uint64_t synced_write_count = 0;
     std::optional<Future<Status>> sync;  // The running sync, or one that failed.
+    // Set on the disk's thread, because DiskQueue discards the result of a job that has stalled.
+    std::shared_ptr<std::atomic<bool>> has_sync_error;
     bool has_failed_check = false;
   };
 
@@ -101,7 +120,7 @@ class DiskSpace {
   void RecordFullFilesystem(uint64_t refused_size);
   SpillFileId CreateFile(bool is_pack, uint64_t size);
   std::shared_ptr<DiskBlock> MakeBlock(SpillFileId id, Extent range);
-  void ReleaseBlock(SpillFileId id, Extent range);
+  void ReleaseBlock(SpillFileId id, Extent range, size_t object_count);
   void ClosePack();
   void AddDeadRange(SpillFileId id, Extent range);
   Task<> RemoveFile(SpillFileId id);
@@ -115,6 +134,9 @@ class DiskSpace {
   EventLoop& loop_;
   DiskQueue& queue_;
   const uint64_t capacity_;
+  uint64_t extended_capacity_ = capacity_;  // A flush raises it, and freed bytes lower it again.
+  uint64_t reusable_bytes_ = 0;
+  uint64_t compaction_reserve_bytes_ = 0;
   bool is_capacity_enforced_ = true;
   std::function<void()> on_space_freed_;
 
@@ -125,6 +147,8 @@ class DiskSpace {
   Extent open_pack_tail_;  // Empty if no pack file takes further blocks.
   std::set<SpillFileId> files_with_dead_ranges_;
   uint64_t dead_bytes_ = 0;
+  size_t dead_object_count_ = 0;  // In the blocks that were released since `dead_bytes_` was 0.
+  size_t removal_count_ = 0;      // Of the files whose removal has not finished.
 
   FreeSpace free_space_;
   Notifier free_space_refreshed_{loop_};

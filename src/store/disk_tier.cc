@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/for_each_index.h"
 #include "base/log.h"
+#include "store/file_scan.h"
 
 namespace rostrum {
 namespace {
@@ -287,40 +288,57 @@ Task<> DiskTier::ServeChunkWrite(std::shared_ptr<StoredCopy> copy, uint32_t inde
   }
 }
 
-Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
-  const auto headers = std::make_shared<Result<std::vector<BlockHeader>>>(Status());
-  const DiskJob scan{IoClass::kRead, file.id.is_pack ? file.size : kSectorBytes,
-                     [file, headers](Disk& disk) {
-                       *headers = ReadBlockHeaders(disk, file);
-                       return headers->status();
-                     }};
-  Status status = co_await queue_.Run(scan);
-  while (status.code() == ErrorCode::kUnavailable) {
-    co_await Sleep(loop_, std::chrono::seconds(1));
-    status = co_await queue_.Run(scan);
+std::vector<SpillFileInfo> DiskTier::ListUnreadableFiles() const {
+  std::vector<SpillFileInfo> files;
+  files.reserve(unreadable_files_.size());
+  for (const auto& [id, file] : unreadable_files_) files.push_back({id, file.size});
+  return files;
+}
+
+std::string DiskTier::DescribeUnreadableFiles() const {
+  for (const auto& [id, file] : unreadable_files_) {
+    if (file.error.code() == ErrorCode::kNotFound) continue;
+    return fmt::format("{} spill files have had read errors since the start, such as {:016x}: {}",
+                       unreadable_files_.size(), id.number, file.error.message());
   }
-  CopyList copies;
-  if (!status.ok()) {
-    if (status.code() == ErrorCode::kInvalidArgument) on_unsupported_format_(status);
-    unreadable_files_.push_back(file);
+  return "";
+}
+
+Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
+  // The first scan must reach the other files quickly.
+  const bool is_retry = unreadable_files_.contains(file.id);
+  FileScan scan = co_await ScanFile(loop_, queue_, file, /*skips_bad_sectors=*/is_retry);
+  ScannedFile& scanned_file = unreadable_files_.try_emplace(file.id, file.size).first->second;
+  scanned_file.error = scan.status;
+  std::vector<Extent>& ranges = scanned_file.adopted_ranges;
+  std::vector<BlockHeader> headers;
+  DiskSpace::BlockList blocks;
+  for (BlockHeader& header : scan.headers) {
+    const Extent range{header.offset, BlockLayout(header).GetLength()};
+    const auto successor = std::ranges::upper_bound(ranges, range.offset, {}, &Extent::GetEnd);
+    if (successor != ranges.end() && successor->offset < range.GetEnd()) continue;
+    ranges.insert(successor, range);
+    blocks.push_back(space_.AdoptBlock(file.id, range));
+    headers.push_back(std::move(header));
+  }
+  if (scan.status.ok()) {
+    if (ranges.empty()) {
+      Log(LogLevel::kWarning,
+          "deleting spill file {:x}, whose header is damaged or was never written", file.id.number);
+    }
+    space_.FinishAdoption(file, ranges);
+    unreadable_files_.erase(file.id);
+  } else {
+    if (scan.status.code() == ErrorCode::kInvalidArgument) on_unsupported_format_(scan.status);
     if (std::has_single_bit(++recovery_error_count_)) {
       Log(LogLevel::kError, "spill file {:x} is unreadable, and is retried ({} errors so far): {}",
-          file.id.number, recovery_error_count_, status.message());
+          file.id.number, recovery_error_count_, scan.status.message());
     }
-    co_return copies;
-  }
-  if ((*headers)->empty()) {
-    Log(LogLevel::kWarning,
-        "deleting spill file {:x}, whose header is damaged or was never written", file.id.number);
   }
 
-  std::vector<Extent> ranges;
-  for (const BlockHeader& header : **headers) {
-    ranges.push_back({header.offset, BlockLayout(header).GetLength()});
-  }
-  const DiskSpace::BlockList blocks = space_.AdoptBlocks(file.id, ranges);
+  CopyList copies;
   auto block = blocks.begin();
-  for (const BlockHeader& header : **headers) {
+  for (const BlockHeader& header : headers) {
     DiskLocation location{*block++, header.offset + BlockLayout(header).GetDataOffset()};
     for (const BlockEntry& entry : header.entries) {
       copies.push_back(std::make_shared<StoredCopy>(entry.object, nullptr, location, stager_));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -47,16 +48,24 @@ class DiskTier {
   Task<Status> WriteInlineData(const StoredCopy& copy, ByteView data);
   Task<Result<Bytes>> ReadInlineData(const StoredCopy& copy);
 
-  // Returns the copies whose headers in `file` are intact.
+  // Returns the copies whose headers in `file` are intact, except those of an earlier call.
   Task<CopyList> RecoverFile(SpillFileInfo file);
-  // Returns the files that RecoverFile has failed to read since the last call.
-  std::vector<SpillFileInfo> TakeUnreadableFiles() { return std::exchange(unreadable_files_, {}); }
+  // Returns the files that RecoverFile could not read completely.
+  std::vector<SpillFileInfo> ListUnreadableFiles() const;
+  // Returns an empty string if none of them exists.
+  std::string DescribeUnreadableFiles() const;
   void SetUnsupportedFormatHandler(std::function<void(Status)> handler) {
     on_unsupported_format_ = std::move(handler);
   }
 
  private:
   class Stager;
+
+  struct ScannedFile {
+    uint64_t size = 0;
+    std::vector<Extent> adopted_ranges;  // In order.
+    Status error;
+  };
 
   Task<Status> SpillChunk(StoredCopy& copy, const DiskLocation& location, uint32_t index);
   // Copies a chunk from the current block of `copy` to `location`.
@@ -87,7 +96,7 @@ class DiskTier {
   StagingPool receive_buffers_;
   StagingPool internal_buffers_;
   ReadErrorHandler on_read_error_;
-  std::vector<SpillFileInfo> unreadable_files_;
+  std::map<SpillFileId, ScannedFile> unreadable_files_;
   uint64_t recovery_error_count_ = 0;
   std::function<void(Status)> on_unsupported_format_;
   uint64_t written_bytes_ = 0;

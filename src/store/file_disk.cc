@@ -38,10 +38,13 @@ bool SupportsDirectIo(const std::filesystem::path& directory) {
 bool IsResourceShortage(int error) { return error == EMFILE || error == ENFILE || error == ENOMEM; }
 
 // Each operation opens its file, which costs microseconds and keeps the descriptor count bounded.
+// It does so relative to the parent directory, whose path the user may rename.
 class FileDisk final : public Disk {
  public:
-  FileDisk(const std::filesystem::path& directory, std::shared_ptr<LogReserve> log_reserve)
+  FileDisk(const std::filesystem::path& directory, FileDescriptor parent,
+           std::shared_ptr<LogReserve> log_reserve)
       : directory_(directory),
+        parent_(std::move(parent)),
         log_reserve_(std::move(log_reserve)),
         open_flags_(SupportsDirectIo(directory) ? O_DIRECT : 0) {}
   ~FileDisk() override { thread_pool_.DiscardQueuedJobs(); }
@@ -61,11 +64,7 @@ class FileDisk final : public Disk {
     return files;
   }
 
-  Result<FreeSpace> GetFreeSpace() override {
-    const Result<FilesystemSpace> space = ReadFilesystemSpace(directory_);
-    ROSTRUM_RETURN_IF_ERROR(space);
-    return log_reserve_->SubtractFrom(*space);
-  }
+  Result<FreeSpace> GetFreeSpace() override { return log_reserve_->ReadFreeSpace(); }
 
   std::optional<WriteLimit> ReadWriteLimit() override {
     return disk_number_.ok() ? FindWriteLimit(*disk_number_) : std::nullopt;
@@ -78,10 +77,13 @@ class FileDisk final : public Disk {
       if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
       return Status(code, MakeSystemError(fmt::format("{} {}", operation, path)).message());
     };
-    const FileDescriptor file(
-        open(path.c_str(), O_RDWR | O_CREAT | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    const std::string relative_path = name_ + "/probe";
+    const FileDescriptor file(openat(parent_.get(), relative_path.c_str(),
+                                     O_RDWR | O_CREAT | open_flags_ | O_CLOEXEC,
+                                     S_IRUSR | S_IWUSR));
     if (!file.IsOpen()) return make_error("create");
-    if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_error("unlink");
+    if (unlinkat(parent_.get(), relative_path.c_str(), 0) != 0 && errno != ENOENT)
+      return make_error("unlink");
     const AlignedMemory written(kSectorBytes);
     const AlignedMemory read_back(kSectorBytes);
     // The pattern changes, because the filesystem may reuse the block of the previous probe.
@@ -108,7 +110,8 @@ class FileDisk final : public Disk {
 
   Status RemoveFile(SpillFileId file) override {
     const std::string path = GetPath(file);
-    if (unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+    if (unlinkat(parent_.get(), GetRelativePath(file).c_str(), 0) == 0 || errno == ENOENT)
+      return {};
     return MakeSystemError("unlink " + path);
   }
 
@@ -133,16 +136,24 @@ class FileDisk final : public Disk {
     return CallOnFile("fdatasync", file, O_WRONLY, fdatasync);
   }
 
-  Status SyncDirectory() override { return rostrum::SyncDirectory(directory_); }
+  Status SyncDirectory() override {
+    const FileDescriptor directory(
+        openat(parent_.get(), name_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (directory.IsOpen() && fsync(directory.get()) == 0) return {};
+    const ErrorCode code =
+        IsResourceShortage(errno) ? ErrorCode::kUnavailable : ErrorCode::kIoError;
+    return {code, MakeSystemError("fsync " + directory_.string()).message()};
+  }
 
  private:
   std::string GetPath(SpillFileId file) const { return directory_ / FormatFileName(file); }
+  std::string GetRelativePath(SpillFileId file) const { return name_ + "/" + FormatFileName(file); }
 
   Result<FileDescriptor> Open(SpillFileId file, int flags) const {
     LoopStep::CheckMayBlock("FileDisk::Open");
     const std::string path = GetPath(file);
-    FileDescriptor descriptor(
-        open(path.c_str(), flags | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    FileDescriptor descriptor(openat(parent_.get(), GetRelativePath(file).c_str(),
+                                     flags | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));
     if (descriptor.IsOpen()) return descriptor;
     ErrorCode code = IsResourceShortage(errno) ? ErrorCode::kUnavailable : ErrorCode::kIoError;
     if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
@@ -162,6 +173,8 @@ class FileDisk final : public Disk {
   }
 
   const std::filesystem::path directory_;
+  const FileDescriptor parent_;
+  const std::string name_ = directory_.filename();
   const std::shared_ptr<LogReserve> log_reserve_;
   const int open_flags_;
   const Result<std::string> disk_number_ = FindDiskNumber(directory_);
@@ -175,7 +188,10 @@ Result<std::unique_ptr<Disk>> OpenFileDisk(const std::filesystem::path& director
                                            std::shared_ptr<LogReserve> log_reserve) {
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory / ".."));
-  return std::unique_ptr<Disk>(std::make_unique<FileDisk>(directory, std::move(log_reserve)));
+  Result<FileDescriptor> parent = OpenFile(directory.parent_path(), O_RDONLY | O_DIRECTORY);
+  ROSTRUM_RETURN_IF_ERROR(parent);
+  return std::unique_ptr<Disk>(
+      std::make_unique<FileDisk>(directory, std::move(*parent), std::move(log_reserve)));
 }
 
 }  // namespace rostrum

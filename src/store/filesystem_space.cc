@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/errors.h"
-#include "base/file.h"
 
 namespace rostrum {
 namespace {
@@ -37,20 +37,18 @@ void ApplyQuota(const FileDescriptor& directory, int type, id_t id, FilesystemSp
 
 }  // namespace
 
-Result<FilesystemSpace> ReadFilesystemSpace(const std::filesystem::path& directory) {
+Result<FilesystemSpace> ReadFilesystemSpace(const FileDescriptor& directory) {
   struct statvfs counters {};  // They include a project quota.
-  if (statvfs(directory.c_str(), &counters) != 0)
-    return MakeSystemError("statvfs " + directory.string());
+  if (fstatvfs(directory.get(), &counters) != 0)
+    return MakeSystemError("fstatvfs of the data directory");
   FilesystemSpace space{.capacity_bytes = counters.f_blocks * counters.f_frsize,
                         .free_bytes = counters.f_bavail * counters.f_frsize,
                         .free_file_count = UINT32_MAX};
   // Btrfs reports no inodes, because it has no limit on them.
   if (counters.f_files > 0)
     space.free_file_count = std::min<uint64_t>(counters.f_favail, UINT32_MAX);
-  if (const auto descriptor = OpenFile(directory, O_RDONLY | O_DIRECTORY); descriptor.ok()) {
-    ApplyQuota(*descriptor, USRQUOTA, geteuid(), space);
-    ApplyQuota(*descriptor, GRPQUOTA, getegid(), space);
-  }
+  ApplyQuota(directory, USRQUOTA, geteuid(), space);
+  ApplyQuota(directory, GRPQUOTA, getegid(), space);
   return space;
 }
 

@@ -2,8 +2,8 @@
 
 #include <cerrno>
 #include <cstdint>
-#include <filesystem>
 
+#include "base/file_descriptor.h"
 #include "rostrum/status.h"
 
 namespace rostrum {
@@ -18,6 +18,6 @@ inline bool IsSpaceShortage(int error) { return error == ENOSPC || error == EDQU
 
 // Returns what this process may use of the filesystem of `directory`. From Linux 5.14, that
 // includes the quotas of its user and group. It blocks.
-Result<FilesystemSpace> ReadFilesystemSpace(const std::filesystem::path& directory);
+Result<FilesystemSpace> ReadFilesystemSpace(const FileDescriptor& directory);
 
 }  // namespace rostrum

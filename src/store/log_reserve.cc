@@ -21,36 +21,32 @@ uint64_t GetReservedBytes(const FilesystemSpace& space) {
   return std::min(kGiB, space.capacity_bytes / 8);
 }
 
-uint64_t ChooseBallastBytes(const std::filesystem::path& directory, uint64_t disk_bytes) {
+uint64_t ChooseBallastBytes(const FileDescriptor& directory, uint64_t disk_bytes) {
   const Result<FilesystemSpace> space = ReadFilesystemSpace(directory);
   const uint64_t max_bytes = space.ok() ? GetReservedBytes(*space) / 4 : 0;
   return std::max(std::min(disk_bytes / 16, max_bytes), kMiB);
 }
 
-Status AllocateFile(const std::filesystem::path& path, uint64_t size) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (file.IsOpen() &&
-      (TEMP_FAILURE_RETRY(fallocate(file.get(), 0, 0, static_cast<off_t>(size))) == 0 ||
-       errno == EOPNOTSUPP)) {
-    return {};
-  }
-  const ErrorCode code = IsSpaceShortage(errno) ? ErrorCode::kBackpressure : ErrorCode::kIoError;
-  return {code, MakeSystemError("allocate " + path.string()).message()};
-}
+std::string FormatBallastName(uint64_t index) { return fmt::format("ballast-{}", index); }
 
 }  // namespace
 
 LogReserve::LogReserve(std::filesystem::path directory, uint64_t disk_bytes)
     : directory_(std::move(directory)),
-      file_size_(ChooseBallastBytes(directory_, disk_bytes) / kBallastFileCount) {
-  while (file_count_ < kBallastFileCount && access(GetPath(file_count_).c_str(), F_OK) == 0)
+      descriptor_(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)),
+      file_size_(ChooseBallastBytes(descriptor_, disk_bytes) / kBallastFileCount) {
+  while (file_count_ < kBallastFileCount &&
+         faccessat(descriptor_.get(), FormatBallastName(file_count_).c_str(), F_OK, 0) == 0)
     ++file_count_;
 }
 
-FreeSpace LogReserve::SubtractFrom(const FilesystemSpace& space) const {
+Result<FreeSpace> LogReserve::ReadFreeSpace() const {
+  const Result<FilesystemSpace> result = ReadFilesystemSpace(descriptor_);
+  ROSTRUM_RETURN_IF_ERROR(result);
+  const FilesystemSpace& space = *result;
   const uint64_t free_bytes = space.free_bytes + file_count_ * file_size_;
   const uint64_t spill_bytes = SubtractSaturating(free_bytes, GetReservedBytes(space));
-  return {
+  return FreeSpace{
       .byte_count = spill_bytes,
       .flush_only_bytes = SubtractSaturating(free_bytes, GetReservedBytes(space) / 2) - spill_bytes,
       .file_count = SubtractSaturating(space.free_file_count + file_count_, kReservedFileCount)};
@@ -62,10 +58,10 @@ Status LogReserve::AllocateBallast() {
   const uint64_t target_count =
       Clock::now() < refill_time_ ? kMinBallastFileCount : kBallastFileCount;
   for (; file_count_ < target_count; ++file_count_) {
-    const std::filesystem::path path = GetPath(file_count_);
-    const Status status = AllocateFile(path, file_size_);
+    const std::string name = FormatBallastName(file_count_);
+    const Status status = AllocateFile(name);
     if (status.ok()) continue;
-    unlink(path.c_str());
+    unlinkat(descriptor_.get(), name.c_str(), 0);
     refill_time_ = Clock::now() + kRefillDelay;
     return file_count_ < kMinBallastFileCount ? status : Status();
   }
@@ -75,13 +71,21 @@ Status LogReserve::AllocateBallast() {
 bool LogReserve::ReleaseBallast() {
   const std::scoped_lock lock(mutex_);
   if (file_count_ == 0) return false;
-  unlink(GetPath(--file_count_).c_str());
+  unlinkat(descriptor_.get(), FormatBallastName(--file_count_).c_str(), 0);
   refill_time_ = Clock::now() + kRefillDelay;
   return true;
 }
 
-std::filesystem::path LogReserve::GetPath(uint64_t index) const {
-  return directory_ / fmt::format("ballast-{}", index);
+Status LogReserve::AllocateFile(const std::string& name) const {
+  const FileDescriptor file(
+      openat(descriptor_.get(), name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (file.IsOpen() &&
+      (TEMP_FAILURE_RETRY(fallocate(file.get(), 0, 0, static_cast<off_t>(file_size_))) == 0 ||
+       errno == EOPNOTSUPP)) {
+    return {};
+  }
+  const ErrorCode code = IsSpaceShortage(errno) ? ErrorCode::kBackpressure : ErrorCode::kIoError;
+  return {code, MakeSystemError("allocate " + (directory_ / name).string()).message()};
 }
 
 }  // namespace rostrum

@@ -20,8 +20,8 @@ class LogReserve {
   // `directory` exists. The ballast grows with `disk_bytes`, the capacity of the disk tier.
   LogReserve(std::filesystem::path directory, uint64_t disk_bytes);
 
-  // Returns the part of `space` that spill files may take.
-  FreeSpace SubtractFrom(const FilesystemSpace& space) const;
+  // Returns the part of the filesystem that spill files may take.
+  Result<FreeSpace> ReadFreeSpace() const;
   // Call it before creating a spill file. Fails unless a quarter of the ballast is allocated
   // afterwards.
   Status AllocateBallast();
@@ -29,9 +29,10 @@ class LogReserve {
   bool ReleaseBallast();
 
  private:
-  std::filesystem::path GetPath(uint64_t index) const;
+  Status AllocateFile(const std::string& name) const;
 
   const std::filesystem::path directory_;
+  const FileDescriptor descriptor_;  // Of the directory, which the user may rename.
   const uint64_t file_size_;
   std::mutex mutex_;  // Held to change the files, and for `refill_time_`.
   TimePoint refill_time_;

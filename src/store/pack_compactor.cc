@@ -1,6 +1,7 @@
 #include "store/pack_compactor.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "base/errors.h"
@@ -61,6 +62,49 @@ Task<Status> PackCompactor::CompactBlock(std::shared_ptr<DiskBlock> block) {
         co_await MoveBlockToMemory(loop_, store_, table_, block, is_movable);
     if (!freed_bytes.ok() || *freed_bytes > 0) co_return freed_bytes.status();
   }
+  co_return co_await RewriteBlock(block);
+}
+
+Task<> PackCompactor::ReclaimBlocks(std::vector<std::shared_ptr<Copy>> removed_copies) {
+  std::set<const DiskBlock*> listed_blocks;
+  WeakBlockList blocks;
+  for (; !removed_copies.empty(); removed_copies.pop_back()) {
+    if (removed_copies.size() % kRecoveryStepSize == 0) co_await Sleep(loop_, Duration::zero());
+    const auto block = static_cast<StoredCopy&>(*removed_copies.back()).GetDiskLocation().block;
+    if (block && listed_blocks.insert(block.get()).second) blocks.push_back(block);
+  }
+  co_await space_.AwaitReclamation();
+  for (size_t previous_count = SIZE_MAX; blocks.size() < previous_count;) {
+    previous_count = blocks.size();
+    blocks = co_await RewriteBlocks(std::move(blocks));
+  }
+}
+
+// Each batch frees the space for a larger one.
+Task<PackCompactor::WeakBlockList> PackCompactor::RewriteBlocks(WeakBlockList blocks) {
+  WeakBlockList failed_blocks;
+  while (!blocks.empty()) {
+    WeakBlockList batch;
+    std::vector<Task<Status>> rewrites;
+    for (uint64_t batch_bytes = 0; !blocks.empty() && batch.size() < kBatchBlockCount;
+         blocks.pop_back()) {
+      const std::shared_ptr<DiskBlock> block = blocks.back().lock();
+      if (!block) continue;
+      batch_bytes += block->range.length;
+      if (!batch.empty() && batch_bytes > space_.GetAllocatableBytes()) break;
+      batch.push_back(block);
+      rewrites.push_back(RewriteBlock(block));
+    }
+    const std::vector<Status> results = co_await RunAll(loop_, std::move(rewrites));
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (!results[index].ok()) failed_blocks.push_back(batch[index]);
+    }
+    co_await space_.AwaitReclamation();
+  }
+  co_return failed_blocks;
+}
+
+Task<Status> PackCompactor::RewriteBlock(std::shared_ptr<DiskBlock> block) {
   std::vector<std::shared_ptr<ArenaBuffer>> pins;
   std::vector<Task<Status>> rewrites;
   const CopyList copies = ListCopiesInBlock(table_, *block);

@@ -17,10 +17,17 @@ class PackCompactor {
       : loop_(loop), store_(store), table_(table), space_(space), verifier_(verifier) {}
 
   void RecordRemoval(const StoredCopy& copy);
+  // Implements Store::ReclaimDiskSpace.
+  Task<> ReclaimBlocks(std::vector<std::shared_ptr<Copy>> removed_copies);
 
  private:
+  using WeakBlockList = std::vector<std::weak_ptr<DiskBlock>>;
+
   Task<> CompactSparseBlocks();
   Task<Status> CompactBlock(std::shared_ptr<DiskBlock> block);
+  // Returns the blocks that it could not rewrite.
+  Task<WeakBlockList> RewriteBlocks(WeakBlockList blocks);
+  Task<Status> RewriteBlock(std::shared_ptr<DiskBlock> block);
   Task<Status> RewriteCopy(std::shared_ptr<StoredCopy> copy, const DiskBlock& block);
 
   EventLoop& loop_;

@@ -5,56 +5,106 @@
 namespace rostrum {
 namespace {
 
+enum class BlockChoice : uint8_t { kNewer, kOlder, kBoth, kRetry };
+
 // The other block is deleted. A crash may have interrupted the newer one's write, but the older one
 // may have been replaced because it is corrupt or unreadable.
-Task<bool> PrefersOlderBlock(DiskTier& disk, std::shared_ptr<StoredCopy> newer,
-                             std::shared_ptr<StoredCopy> older) {
+Task<BlockChoice> ChooseBlock(DiskTier& disk, std::shared_ptr<StoredCopy> newer,
+                              std::shared_ptr<StoredCopy> older) {
+  using enum BlockChoice;
   const Status confirmation = co_await disk.ConfirmCopy(newer);
-  if (confirmation.ok()) co_return false;
+  if (confirmation.ok()) co_return kNewer;
+  if (confirmation.code() == ErrorCode::kUnavailable) co_return kRetry;
   const Status older_status = co_await disk.ReadCopy(std::move(older), nullptr);
-  if (older_status.ok() || older_status.code() == ErrorCode::kCorruption)
-    co_return older_status.ok();
+  if (older_status.code() == ErrorCode::kCorruption || !newer->IsOnDisk()) co_return kNewer;
+  if (older_status.ok()) co_return kOlder;
+  if (older_status.code() == ErrorCode::kUnavailable) co_return kRetry;
   // Only the newer block's sync may have failed.
   const Status newer_status = co_await disk.ReadCopy(std::move(newer), nullptr);
-  co_return !newer_status.ok();
+  if (newer_status.ok()) co_return kNewer;
+  co_return newer_status.code() == ErrorCode::kCorruption ? kOlder : kBoth;
 }
 
 }  // namespace
 
-Task<std::vector<std::shared_ptr<Copy>>> RecoverCopies(EventLoop& loop, CopyTable& table,
-                                                       DiskTier& disk,
-                                                       std::vector<SpillFileInfo> files) {
-  constexpr size_t kConcurrentFileCount = 8;
+void CopyRecovery::StartScan(std::vector<SpillFileInfo> files) {
   // The scan finds the newest block of an object first.
   std::ranges::sort(files, {}, &SpillFileInfo::id);
-  std::vector<std::shared_ptr<Copy>> recovered_copies;
+  unscanned_files_ = std::move(files);
+  first_scan_.Spawn(ResolveFuture(ScanNextFiles(), first_copies_.emplace(loop_)));
+}
+
+Task<CopyRecovery::Copies> CopyRecovery::TakeRecoveredCopies() {
+  if (!first_copies_) co_return co_await ScanNextFiles();
+  const Future<Copies> copies = *std::exchange(first_copies_, std::nullopt);
+  co_await copies.Wait();
+  co_return std::move(copies.GetValue());
+}
+
+Task<CopyRecovery::Copies> CopyRecovery::RecoverUnreadableFiles() {
+  if (files_to_retry_.empty()) files_to_retry_ = disk_.ListUnreadableFiles();
+  Copies copies = co_await RecoverFiles(files_to_retry_);
+  auto insertion = InsertCopies(std::exchange(unreadable_duplicates_, {}), copies);
+  co_await insertion;
+  co_return copies;
+}
+
+ScanState CopyRecovery::GetScanState() const {
+  if (scan_end_.IsReady()) return ScanState::kFinished;
+  return IsTableFull() ? ScanState::kAtCopyLimit : ScanState::kUnfinished;
+}
+
+Task<CopyRecovery::Copies> CopyRecovery::ScanNextFiles() {
+  Copies copies = co_await RecoverFiles(unscanned_files_);
+  if (unscanned_files_.empty()) scan_end_.SetValue(true);
+  co_return copies;
+}
+
+Task<CopyRecovery::Copies> CopyRecovery::RecoverFiles(std::vector<SpillFileInfo>& files) {
+  constexpr size_t kConcurrentFileCount = 8;
+  Copies recovered_copies;
   while (!files.empty()) {
     std::vector<Task<CopyList>> scans;
-    for (; !files.empty() && scans.size() < kConcurrentFileCount; files.pop_back()) {
-      scans.push_back(disk.RecoverFile(files.back()));
+    // One pack file can have 100,000 objects.
+    for (uint64_t pack_bytes = 0;
+         !files.empty() && scans.size() < kConcurrentFileCount && pack_bytes < kMaxPackFileBytes;
+         files.pop_back()) {
+      scans.push_back(disk_.RecoverFile(files.back()));
+      if (files.back().id.is_pack) pack_bytes += files.back().size;
     }
-    std::vector<CopyList> results = co_await RunAll(loop, std::move(scans));
-    for (CopyList& copies : results) {
-      for (; !copies.empty(); copies.pop_back()) {
-        const ObjectId object = copies.back()->GetDescriptor().id;
-        // A cache copy or an incomplete one is no substitute for the file.
-        const std::shared_ptr<StoredCopy> existing = table.Find(object);
-        if (existing && !existing->is_cache && existing->GetChecksum()) {
-          if (!existing->is_recovered || !existing->IsOnDisk()) continue;
-          const bool prefers_older = co_await PrefersOlderBlock(disk, existing, copies.back());
-          if (!prefers_older || table.Find(object) != existing) continue;
-        }
-        table.Remove(object);
-        copies.back()->is_standby = true;
-        copies.back()->is_recovered = true;
-        table.Insert(copies.back());
-        recovered_copies.push_back(copies.back());
-        if (recovered_copies.size() % kRecoveryStepSize == 0)
-          co_await Sleep(loop, Duration::zero());
-      }
-    }
+    std::vector<CopyList> results = co_await RunAll(loop_, std::move(scans));
+    for (CopyList& copies : results) co_await InsertCopies(std::move(copies), recovered_copies);
+    if (IsTableFull() && !recovered_copies.empty()) break;
   }
   co_return recovered_copies;
+}
+
+Task<> CopyRecovery::InsertCopies(CopyList copies, Copies& inserted_copies) {
+  for (; !copies.empty(); copies.pop_back()) {
+    const std::shared_ptr<StoredCopy>& copy = copies.back();
+    const ObjectId object = copy->GetDescriptor().id;
+    BlockChoice choice = BlockChoice::kRetry;
+    while (choice == BlockChoice::kRetry) {
+      const std::shared_ptr<StoredCopy> existing = table_.Find(object);
+      if (!existing || existing->is_cache || !existing->GetChecksum()) {
+        choice = BlockChoice::kOlder;  // Such a copy is no substitute for the file.
+      } else if (!existing->is_recovered || !existing->IsOnDisk()) {
+        choice = BlockChoice::kNewer;
+      } else {
+        choice = co_await ChooseBlock(disk_, existing, copy);
+        if (choice == BlockChoice::kRetry) co_await Sleep(loop_, std::chrono::seconds(1));
+        if (table_.Find(object) != existing) choice = BlockChoice::kRetry;
+      }
+    }
+    if (choice == BlockChoice::kBoth) unreadable_duplicates_.push_back(copy);
+    if (choice != BlockChoice::kOlder) continue;
+    table_.Remove(object);
+    copy->is_standby = true;
+    copy->is_recovered = true;
+    table_.Insert(copy);
+    inserted_copies.push_back(copy);
+    if (inserted_copies.size() % kRecoveryStepSize == 0) co_await Sleep(loop_, Duration::zero());
+  }
 }
 
 }  // namespace rostrum

@@ -86,9 +86,10 @@ std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
   const uint64_t reserve = GetReserve(&StreamHolding::byte_count, stream, size, purpose) +
                            (IsRepairPurpose(purpose) ? 0 : repair_reserve_bytes_);
   if (size + reserve <= GetFreeCapacity()) return "";
-  // What the larger streams left free was on the disk. See MayPutInMemory.
-  if (IsPutPurpose(purpose) && !space_.DescribeError().empty() &&
-      table_.GetStreamHolding(stream).byte_count + size <= GetNextStageMemoryBytes()) {
+  // What the larger streams left free was on the disk (see MayPutInMemory), or the headers that a
+  // flush wrote have taken it.
+  if (IsPutPurpose(purpose) && IsSmallStream(stream, size) &&
+      (HasExcessOfHeaders(size) || !space_.DescribeError().empty())) {
     return "";
   }
   return fmt::format(
@@ -113,8 +114,9 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
       std::min(SubtractSaturating(other_bytes, GetUnwrittenBytes()), space_.used_bytes());
   // Admitted durable replicas take their disk space only once they are complete.
   const uint64_t pending_bytes = SubtractSaturating(GetUnwrittenBytes(), other_bytes);
-  const uint64_t free_bytes =
-      SubtractSaturating(space_.GetAvailablePackBytes() + movable_bytes, pending_bytes);
+  const uint64_t excess_bytes = IsSmallStream(stream, length) ? 0 : space_.GetExcessBytes();
+  const uint64_t free_bytes = SubtractSaturating(space_.GetAvailablePackBytes() + movable_bytes,
+                                                 pending_bytes + excess_bytes);
   const uint64_t held_bytes = std::min(estimate_length(table_.GetStreamHolding(stream)),
                                        space_.used_bytes() - movable_bytes + pending_bytes);
   const uint64_t reserve = GetRequiredReserve(purpose, length, held_bytes);
@@ -123,6 +125,17 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
       "refuses {} for the durable stream {:?}: its disk has {} free and reserves {} for other "
       "streams and repair; the limit is {}",
       FormatSize(length), stream, FormatSize(free_bytes), FormatSize(reserve), DescribeDiskLimit());
+}
+
+bool ReplicaAdmission::IsSmallStream(std::string_view stream, uint64_t added_bytes) const {
+  return table_.GetStreamHolding(stream).byte_count + added_bytes <= GetNextStageMemoryBytes();
+}
+
+bool ReplicaAdmission::HasExcessOfHeaders(uint64_t added_bytes) const {
+  if (space_.GetExcessBytes() == 0) return false;
+  uint64_t byte_count = added_bytes + GetReadReserveBytes();
+  for (const auto& [name, holding] : table_.stream_holdings()) byte_count += holding.byte_count;
+  return byte_count <= arena_.GetCapacity() + space_.capacity();
 }
 
 std::string ReplicaAdmission::DescribeDiskLimit() const {
@@ -144,10 +157,8 @@ uint64_t ReplicaAdmission::GetUnwrittenBytes() const {
 }
 
 uint64_t ReplicaAdmission::GetFreeCapacity() const {
-  // Once the disk is full, this part of the arena is all that readers have.
-  const uint64_t read_reserve = arena_.GetCapacity() / 8;
   return SubtractSaturating(arena_.GetCapacity() + space_.GetAvailableBytes(),
-                            read_reserve + GetUnwrittenBytes());
+                            GetReadReserveBytes() + GetUnwrittenBytes() + space_.GetExcessBytes());
 }
 
 FlushSpace ReplicaAdmission::GetFlushSpace() const {

@@ -56,6 +56,11 @@ class ReplicaAdmission {
                       CopyPurpose purpose) const;
   uint64_t GetUnwrittenBytes() const;
   uint64_t GetNextStageMemoryBytes() const { return arena_.GetCapacity() / 16; }
+  // Once the disk is full, this part of the arena is all that readers have.
+  uint64_t GetReadReserveBytes() const { return arena_.GetCapacity() / 8; }
+  // True if the spill files exceed the disk limit, but the objects alone would fit in the node.
+  bool HasExcessOfHeaders(uint64_t added_bytes) const;
+  bool IsSmallStream(std::string_view stream, uint64_t added_bytes) const;
   std::string DescribeDiskLimit() const;
 
   EventLoop& loop_;

@@ -138,11 +138,13 @@ Result<std::vector<BlockHeader>> ReadBlockHeaders(Disk& disk, const SpillFileInf
   ROSTRUM_RETURN_IF_ERROR(scan_size);
   const AlignedMemory contents(*scan_size);
   ROSTRUM_RETURN_IF_ERROR(disk.Read(file.id, 0, contents.bytes()));
+  return DecodeBlockHeaders(contents.bytes(), file);
+}
 
+Result<std::vector<BlockHeader>> DecodeBlockHeaders(ByteView contents, const SpillFileInfo& file) {
   std::vector<BlockHeader> headers;
-  for (uint64_t offset = 0; offset < *scan_size;) {
-    Result<BlockHeader> header =
-        DecodeBlockHeader(contents.bytes().subspan(offset), file.id, offset);
+  for (uint64_t offset = 0; offset < contents.size();) {
+    Result<BlockHeader> header = DecodeBlockHeader(contents.subspan(offset), file.id, offset);
     if (header.code() == ErrorCode::kInvalidArgument) return header.status();
     // Holes and torn writes can precede intact blocks.
     offset += header.ok() ? BlockLayout(*header).GetLength() : kSectorBytes;

@@ -65,5 +65,7 @@ Result<BlockHeader> DecodeBlockHeader(ByteView block, SpillFileId file, uint64_t
 // Returns the intact headers in `file`, in order. The blocks do not overlap, and lie within the
 // file. It blocks on `disk`.
 Result<std::vector<BlockHeader>> ReadBlockHeaders(Disk& disk, const SpillFileInfo& file);
+// The same for the `contents` that were read from the start of `file`.
+Result<std::vector<BlockHeader>> DecodeBlockHeaders(ByteView contents, const SpillFileInfo& file);
 
 }  // namespace rostrum

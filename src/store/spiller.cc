@@ -84,6 +84,8 @@ uint64_t Spiller::GetSpillableBytes(bool is_pack) const {
 }
 
 std::vector<StoredCopy*> Spiller::SampleVictims() {
+  // A flush chooses which replicas get the remaining space.
+  if (!space_.is_capacity_enforced()) return {};
   if (GetSpillableBytes(/*is_pack=*/true) < kSectorBytes) return {};
   return table_.SampleVictims({Residency::kDirty}, [this](const StoredCopy& copy) {
     // Spill does not sync, so it must not replace the suspect block of a durable copy.
@@ -139,6 +141,24 @@ Task<Status> Spiller::WriteCopy(std::shared_ptr<StoredCopy> copy) {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(copy->disk_operation.value()));
   }
   co_return Status();
+}
+
+Task<Status> Spiller::WriteCopyInOrder(std::shared_ptr<StoredCopy> copy) {
+  constexpr size_t kMinWriteCount = 2;
+  constexpr uint64_t kTargetWritingBytes = 16 * kMiB;
+  // Batches of small copies are written one at a time.
+  if (IsPackable(*copy) || IsWritten(*copy)) co_return co_await WriteCopy(copy);
+  while (ordered_write_count_ >= kMinWriteCount && ordered_write_bytes_ >= kTargetWritingBytes)
+    co_await ordered_write_finished_.Wait();
+  const uint64_t size = copy->GetDescriptor().size;
+  ++ordered_write_count_;
+  ordered_write_bytes_ += size;
+  const ScopeExit finish_write([this, size] {
+    --ordered_write_count_;
+    ordered_write_bytes_ -= size;
+    ordered_write_finished_.NotifyAll();
+  });
+  co_return co_await WriteCopy(copy);
 }
 
 void Spiller::RequestWrite(const std::shared_ptr<StoredCopy>& copy) {

@@ -33,6 +33,9 @@ class Spiller {
   bool IsWritten(const StoredCopy& copy) const;
   // Writes a complete replica to disk, unless IsWritten.
   Task<Status> WriteCopy(std::shared_ptr<StoredCopy> copy);
+  // WriteCopy once most earlier calls have finished. Concurrent files share the disk chunk by
+  // chunk, and none of them survives a SIGKILL before its last write.
+  Task<Status> WriteCopyInOrder(std::shared_ptr<StoredCopy> copy);
 
   // Returns by how much `watermark` would be exceeded with `added_bytes` more of replicas.
   uint64_t GetExcessBytes(Watermark watermark, uint64_t added_bytes = 0) const;
@@ -69,6 +72,9 @@ class Spiller {
   uint64_t reserved_disk_bytes_ = 0;
   size_t write_count_ = 0;
   size_t waiter_count_ = 0;  // Of WriteCopy.
+  size_t ordered_write_count_ = 0;
+  uint64_t ordered_write_bytes_ = 0;
+  Notifier ordered_write_finished_{loop_};
   // Small copies that WriteCopy waits for. Those that arrive during one write share the next.
   std::deque<std::shared_ptr<StoredCopy>> requested_copies_;
   TaskGroup requested_writes_;

@@ -48,7 +48,7 @@ class TieredStore final : public Store {
         admission_(loop, *arena_, table_, space_, spiller_, options.max_copy_count),
         capacity_(loop, *arena_, table_, space_, disk_, spiller_, admission_),
         capacity_changed_(loop),
-        recovered_copies_(loop) {
+        recovery_(loop, table_, disk_, options.max_copy_count) {
     disk_.SetUnsupportedFormatHandler(options.on_unsupported_format);
     if (!options.use_unpaced_spill) queue_.EnablePacing([this] { return spiller_.GetDemand(); });
   }
@@ -58,8 +58,7 @@ class TieredStore final : public Store {
 
   void StartRecovery(std::vector<SpillFileInfo> files, const FreeSpace& free_space) {
     space_.AddExistingFiles(files, free_space);
-    tasks_.Spawn(
-        ResolveFuture(RecoverCopies(loop_, table_, disk_, std::move(files)), recovered_copies_));
+    recovery_.StartScan(std::move(files));
   }
 
   Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, CopyPurpose purpose,
@@ -106,6 +105,7 @@ class TieredStore final : public Store {
   void SetRepairReserve(const RepairReserve& reserve) override {
     admission_.set_repair_reserve_bytes(reserve.capacity_bytes);
     spiller_.set_reserved_disk_bytes(reserve.disk_bytes);
+    space_.SetReusableBytes(reserve.disk_bytes);
     OnCapacityChanged();
   }
 
@@ -183,15 +183,22 @@ class TieredStore final : public Store {
 
   Task<Status> SyncCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
-    copy->is_sync_requested = true;
-    // A suspect block may be intact, so it stays until its replacement is synced (I18).
-    if (copy->GetDiskLocation().is_suspect)
-      ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.RestoreBlock(copy));
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await spiller_.WriteCopy(copy));
-    const DiskLocation location = copy->GetDiskLocation();
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.SyncBlock(*location.block));
-    copy->is_durable = true;
-    co_return Status();
+    copy->requires_durability = true;
+    return WriteAndSyncCopy(copy, &Spiller::WriteCopy);
+  }
+
+  Task<Status> FlushCopy(std::shared_ptr<Copy> copy) override {
+    auto sync = WriteAndSyncCopy(AsStoredCopy(std::move(copy)), &Spiller::WriteCopyInOrder);
+    const Status status = co_await sync;
+    // Allocations also fail while writes are suspended.
+    const bool is_suspended =
+        status.code() == ErrorCode::kBackpressure && !space_.write_error().ok();
+    co_return is_suspended ? space_.write_error() : status;
+  }
+
+  void ReleaseFlushedCopy(Copy& base_copy) override {
+    auto& copy = static_cast<StoredCopy&>(base_copy);
+    if (!copy.requires_durability) copy.is_sync_requested = copy.is_durable = false;
   }
 
   Task<Result<uint64_t>> MoveToMemory(std::shared_ptr<Copy> copy, CopyFilter is_movable) override {
@@ -225,18 +232,33 @@ class TieredStore final : public Store {
 
   void SetDiskLimitEnforced(bool is_enforced) override { space_.SetCapacityEnforced(is_enforced); }
 
+  void SetCompactionReserve(uint64_t byte_count) override {
+    space_.set_compaction_reserve_bytes(byte_count);
+  }
+
+  Task<> ReclaimDiskSpace(std::vector<std::shared_ptr<Copy>> removed_copies) override {
+    return compactor_.ReclaimBlocks(std::move(removed_copies));
+  }
+
+  uint64_t GetSpillFileNumber(const Copy& copy) const override {
+    return static_cast<const StoredCopy&>(copy).GetDiskLocation().block->file.number;
+  }
+
   void SetReadErrorHandler(std::function<void(ObjectId)> handler) override {
     disk_.SetReadErrorHandler(std::move(handler));
   }
 
   Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() override {
-    co_await recovered_copies_.Wait();
-    co_return std::move(recovered_copies_.GetValue());
+    return recovery_.TakeRecoveredCopies();
   }
 
+  ScanState GetScanState() const override { return recovery_.GetScanState(); }
+
   Task<std::vector<std::shared_ptr<Copy>>> RecoverUnreadableFiles() override {
-    return RecoverCopies(loop_, table_, disk_, disk_.TakeUnreadableFiles());
+    return recovery_.RecoverUnreadableFiles();
   }
+
+  std::string DescribeUnreadableFiles() const override { return disk_.DescribeUnreadableFiles(); }
 
   void DeferSpill(TimePoint time) override { spiller_.RecordCommitActivity(time); }
 
@@ -285,11 +307,25 @@ class TieredStore final : public Store {
   }
 
  private:
+  Task<Status> WriteAndSyncCopy(std::shared_ptr<StoredCopy> copy,
+                                Task<Status> (Spiller::*write_copy)(std::shared_ptr<StoredCopy>)) {
+    copy->is_sync_requested = true;
+    // A suspect block may be intact, so it stays until its replacement is synced (I18).
+    if (copy->GetDiskLocation().is_suspect)
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.RestoreBlock(copy));
+    auto write = (spiller_.*write_copy)(copy);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await write);
+    const DiskLocation location = copy->GetDiskLocation();
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await space_.SyncBlock(*location.block));
+    copy->is_durable = true;
+    co_return Status();
+  }
+
   Task<Result<std::shared_ptr<StoredCopy>>> AddCopy(ObjectDescriptor object, CopyPurpose purpose,
                                                     TimePoint deadline) {
     // A new copy of a committed object would hide one that recovery has not reached yet.
     if (!IsPutPurpose(purpose)) {
-      const bool has_recovered = co_await recovered_copies_.Wait(deadline);
+      const bool has_recovered = co_await recovery_.AwaitScan(deadline);
       if (!has_recovered) {
         co_return Status(ErrorCode::kBackpressure, "the node is scanning its spill files");
       }
@@ -376,7 +412,7 @@ class TieredStore final : public Store {
   PackCompactor compactor_{loop_, *this, table_, space_, verifier_};
   DiskMonitor monitor_{loop_, queue_, space_};
   Notifier capacity_changed_;
-  Future<std::vector<std::shared_ptr<Copy>>> recovered_copies_;
+  CopyRecovery recovery_;
   std::array<std::optional<Future<Status>>, 2> last_prefetches_;
   TaskGroup tasks_;
 };

@@ -52,6 +52,9 @@ struct FlushSpace {
   uint64_t free_bytes = 0;
 };
 
+// Of the first pass over the spill files of an earlier process.
+enum class ScanState : uint8_t { kUnfinished, kAtCopyLimit, kFinished };
+
 class DiskMonitor;
 class LogReserve;
 
@@ -140,6 +143,12 @@ class Store {
   virtual void MarkRead(Copy& copy) = 0;
   // Returns once a complete replica would survive a power loss.
   virtual Task<Status> SyncCopy(std::shared_ptr<Copy> copy) = 0;
+  // SyncCopy for a flush. It writes few large copies at a time, so that an interruption leaves
+  // complete files. Fails with kBackpressure only if the disk is full, and with kUnavailable while
+  // it is stalled.
+  virtual Task<Status> FlushCopy(std::shared_ptr<Copy> copy) = 0;
+  // Lets a copy that only FlushCopy has synced leave the disk again.
+  virtual void ReleaseFlushedCopy(Copy& copy) = 0;
   // Moves a complete replica, and those that share its disk block, from the disk to RAM. It does
   // nothing if one of them fails `is_movable` or has been passed to SyncCopy. Returns the bytes of
   // disk space that it releases, or an error of LoadCopy.
@@ -149,8 +158,15 @@ class Store {
   virtual bool IsOnDisk(const Copy& copy) const = 0;
   virtual bool IsSynced(const Copy& copy) const = 0;
   virtual Task<FlushSpace> MeasureFlushSpace() = 0;
-  // The flush before a shutdown may exceed `disk_bytes`, by at most what is in RAM.
+  // The flush before a shutdown may exceed `disk_bytes`, by at most what is in RAM. Meanwhile spill
+  // pauses, and the limit still applies to the admission of replicas.
   virtual void SetDiskLimitEnforced(bool is_enforced) = 0;
+  // That flush leaves `byte_count` bytes of the filesystem free, for ReclaimDiskSpace.
+  virtual void SetCompactionReserve(uint64_t byte_count) = 0;
+  // Frees the blocks of `removed_copies`, after syncing their other objects to new blocks.
+  virtual Task<> ReclaimDiskSpace(std::vector<std::shared_ptr<Copy>> removed_copies) = 0;
+  // Requires IsOnDisk.
+  virtual uint64_t GetSpillFileNumber(const Copy& copy) const = 0;
   // Checks a complete copy in both tiers, and restores a damaged tier or header from the rest.
   // Fails if no tier returns its bytes, with kUnavailable if the disk could not be asked.
   virtual Task<Status> VerifyCopy(std::shared_ptr<Copy> copy, VerificationScope scope) = 0;
@@ -160,10 +176,14 @@ class Store {
   // `handler`, which may be null, runs when a read from disk fails or returns wrong bytes.
   virtual void SetReadErrorHandler(std::function<void(ObjectId)> handler) = 0;
   // Returns the replicas that an earlier process left on disk, once. They are in the store, but
-  // their bytes have not been verified.
+  // their bytes have not been verified. Many may have retired, so a call ends at about
+  // `max_copy_count` copies, and the next one continues the scan.
   virtual Task<std::vector<std::shared_ptr<Copy>>> TakeRecoveredCopies() = 0;
+  virtual ScanState GetScanState() const = 0;
   // Repeats the recovery of the files that could not be read, and returns their replicas likewise.
   virtual Task<std::vector<std::shared_ptr<Copy>>> RecoverUnreadableFiles() = 0;
+  // Returns an empty string if there is no such file.
+  virtual std::string DescribeUnreadableFiles() const = 0;
 
   // Reports a write to the consensus log at `time`. Spill pauses for the burst of commits that it
   // is part of. Thread-safe.

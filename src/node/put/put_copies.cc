@@ -4,8 +4,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
-#include "base/hash.h"
 #include "node/replica/put_purpose.h"
+#include "protocol/flush_roles.h"
 #include "store/copy_completion.h"
 
 namespace rostrum {
@@ -402,15 +402,10 @@ Status PutCopies::DescribeFailure() const {
 PutEndedNotice PutCopies::MakeEndNotice(NodeId holder) const {
   const auto replica = std::ranges::find(committed_replicas_, holder, &ReplicaId::node);
   if (replica == committed_replicas_.end()) return {.object = object_.id};
-  const size_t replica_count = committed_replicas_.size();
-  const size_t first_index = MixBits(object_.id.origin + object_.id.counter) % replica_count;
-  const bool is_first = committed_replicas_[first_index].node == holder;
-  const NodeId partner =
-      committed_replicas_[(first_index + (is_first ? 1 : 0)) % replica_count].node;
   return {.object = object_.id,
           .committed_replica = *replica,
           .version = committed_version_,
-          .flush_role = {partner == holder ? NodeId{} : partner, is_first}};
+          .flush_role = ChooseFlushRole(object_.id, committed_replicas_, holder)};
 }
 
 }  // namespace rostrum

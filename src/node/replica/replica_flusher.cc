@@ -1,13 +1,13 @@
 #include "node/replica/replica_flusher.h"
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "base/errors.h"
 #include "base/for_each_index.h"
 #include "base/future.h"
 #include "base/scope_exit.h"
+#include "store/pack_batch.h"
 
 namespace rostrum {
 namespace {
@@ -24,32 +24,55 @@ ReplicaFlusher::ReplicaFlusher(Rpc& rpc, ClusterView& view, Store& store, Replic
       claims_(claims),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReplicaFlusher::HandleListSavedCopies);
+  handlers_.Register(this, &ReplicaFlusher::HandleFlushRoles);
 }
 
 // The store suspends its writes for a time after a disk error, also if that was transient.
 Task<Status> ReplicaFlusher::FlushReplicas() {
-  const Status first_status = co_await AttemptFlush();
+  Status status = co_await AttemptFlush(/*is_last_attempt=*/false);
   const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
-  for (Status status = first_status; !status.ok();) {
-    if (loop_.HasPassed(deadline)) co_return first_status;
+  for (bool is_last_attempt = false; !status.ok() && !is_last_attempt;) {
     co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());
-    status = co_await AttemptFlush();
+    is_last_attempt = loop_.HasPassed(deadline);
+    status = co_await AttemptFlush(is_last_attempt);
   }
-  co_return Status();
+  if (!claims_.is_stopped() && flush_count_ == 0) release_.Spawn(ReleaseReplicasOnceRunning());
+  co_return status;
 }
 
-Task<Status> ReplicaFlusher::AttemptFlush() {
-  static constexpr std::array kUrgenciesOfUnsaved = {Urgency::kFirst, Urgency::kUnsavedByPartner,
-                                                     Urgency::kSecond};
+Task<> ReplicaFlusher::AwaitPartners() {
+  while (!loop_.HasPassed(partner_idle_time_))
+    co_await Sleep(loop_, loop_.GetTimeUntil(partner_idle_time_));
+}
+
+// After a `down` that fails, durable replicas need the disk space again (I19).
+Task<> ReplicaFlusher::ReleaseReplicasOnceRunning() {
+  // The request for the flush can overtake the map with the new phase.
+  co_await Sleep(loop_, view_.settings().failure_timeout);
+  while (view_.map().phase != SpacePhase::kRunning) co_await view_.WaitForChange();
+  const std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
+  for (size_t count = 0; const ObjectId object : objects) {
+    if (const HeldReplica* replica = claims_.Find(object))
+      store_.ReleaseFlushedCopy(*replica->copy);
+    if (++count % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
+  }
+}
+
+Task<Status> ReplicaFlusher::AttemptFlush(bool is_last_attempt) {
+  release_.CancelAll();
   ++flush_count_;
   store_.SetDiskLimitEnforced(false);
   const ScopeExit end_flush([this] {
     store_.SetDiskLimitEnforced(--flush_count_ == 0);
+    store_.SetCompactionReserve(0);
     has_ample_space_ = false;
   });
   Status failure;
   std::vector<Entry> entries;
   const Future<std::vector<Status>> answers(loop_);
+  EntryList candidates;
+  const Future<uint64_t> confirmed_bytes(loop_);
+  bool is_short = false;
   TaskGroup queries;
   {
     ++first_pass_count_;
@@ -57,24 +80,34 @@ Task<Status> ReplicaFlusher::AttemptFlush() {
       --first_pass_count_;
       progressed_.NotifyAll();
     });
-    const bool is_short = co_await IsShortOfSpace();
+    is_short = co_await IsShortOfSpace();
     has_ample_space_ = !is_short;
     progressed_.NotifyAll();
     entries = co_await ListEntries();
     if (is_short) {
-      co_await QueryPartners(entries, /*awaits_first_pass=*/false);
-      // Started now, because a partner may exit before this node's first pass ends.
-      queries.Spawn(ResolveFuture(QueryPartners(entries, /*awaits_first_pass=*/true), answers));
+      candidates = co_await ListEvictionCandidates(entries);
+      ReserveCompactionSpace(candidates);
+      EntryList unwritten_entries;
+      for (Entry& entry : entries) {
+        if (entry.redundancy == Redundancy::kNone) unwritten_entries.push_back(&entry);
+      }
+      // These start early, because a partner may exit before this node's first pass ends.
+      const uint64_t unsaved_bytes = co_await CountUnsavedBytes(entries);
+      queries.Spawn(ResolveFuture(ConfirmRedundancy(candidates, unsaved_bytes), confirmed_bytes));
+      co_await QueryPartners(unwritten_entries, SaveCriterion::kPlanned);
+      std::erase_if(unwritten_entries,
+                    [](const Entry* entry) { return entry->urgency != Urgency::kSecond; });
+      queries.Spawn(ResolveFuture(
+          QueryPartners(unwritten_entries, SaveCriterion::kPlannedAfterFirstPass), answers));
     }
     co_await SyncEntries(entries, Urgency::kFirst, failure);
   }
-  if (queries.GetTaskCount() > 0) co_await answers.Wait();
+  if (is_short) co_await answers.Wait();
   co_await SyncEntries(entries, Urgency::kUnsavedByPartner, failure);
   co_await SyncEntries(entries, Urgency::kSecond, failure);
-  if (failure.code() == ErrorCode::kBackpressure && EvictRedundantReplicas(entries)) {
-    co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());  // The disk removes the files.
-    for (const Urgency urgency : kUrgenciesOfUnsaved)
-      co_await SyncEntries(entries, urgency, failure);
+  if (failure.code() == ErrorCode::kBackpressure && !candidates.empty()) {
+    co_await confirmed_bytes.Wait();
+    co_await ReplaceRedundantReplicas(entries, candidates, is_last_attempt, failure);
   }
   co_await SyncEntries(entries, Urgency::kSavedByPartner, failure);
   co_return failure;
@@ -102,6 +135,9 @@ Task<std::vector<ReplicaFlusher::Entry>> ReplicaFlusher::ListEntries() {
     if (replica == nullptr) continue;
     const FlushRole& role = replica->flush_role;
     Entry& entry = entries.emplace_back(Entry{object});
+    const ObjectDescriptor& descriptor = replica->copy->GetDescriptor();
+    entry.disk_size = descriptor.size + GetMaxEntrySize(descriptor);
+    entry.is_packable = PackBatch::IsPackable(descriptor);
     if (!store_.IsOnDisk(*replica->copy)) {
       entry.partner = role.partner;
       if (!role.is_first && !view_.map().IsDead(role.partner)) entry.urgency = Urgency::kSecond;
@@ -129,14 +165,15 @@ Task<> ReplicaFlusher::SyncEntries(std::span<const Entry> entries, Urgency urgen
 
 // Always succeeds, so that one failure does not cost the other replicas.
 Task<Status> ReplicaFlusher::SyncReplica(ObjectId object, Status& failure) {
-  co_await Sleep(loop_, Duration::zero());  // SyncCopy does not suspend for a durable copy.
+  co_await Sleep(loop_, Duration::zero());  // FlushCopy does not suspend for a durable copy.
   if (const HeldReplica* replica = claims_.Find(object)) {
-    const Status status = co_await store_.SyncCopy(replica->copy);
+    const Status status = co_await store_.FlushCopy(replica->copy);
     // Nothing can be saved of an unreadable copy, and its shard does not count it.
     replica = claims_.Find(object);
     if (!status.ok() && replica != nullptr &&
         replica->claim.condition != CopyCondition::kUnreadable) {
-      failure = status;
+      // A full disk must not hide an error that a later attempt may not have.
+      if (failure.ok() || status.code() != ErrorCode::kBackpressure) failure = status;
       has_ample_space_ = false;
     }
   }
@@ -144,43 +181,104 @@ Task<Status> ReplicaFlusher::SyncReplica(ObjectId object, Status& failure) {
 }
 
 // The process is about to exit, so this loses no more than if the replica had never been spilled.
-bool ReplicaFlusher::EvictRedundantReplicas(std::span<const Entry> entries) {
-  uint64_t missing_bytes = 0;
-  for (const Entry& entry : entries) {
+Task<> ReplicaFlusher::ReplaceRedundantReplicas(std::span<const Entry> entries,
+                                                EntryList candidates, bool is_last_attempt,
+                                                Status& failure) {
+  for (size_t index = 0; index < candidates.size() && failure.code() == ErrorCode::kBackpressure;) {
+    const uint64_t unsaved_bytes = co_await CountUnsavedBytes(entries);
+    if (unsaved_bytes == 0) break;
+    std::vector<std::shared_ptr<Copy>> evicted_copies;
+    for (uint64_t evicted_bytes = 0; index < candidates.size() && evicted_bytes < unsaved_bytes;) {
+      const Entry& entry = *candidates[index++];
+      if (index % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
+      const HeldReplica* replica = claims_.Find(entry.object);
+      if (replica == nullptr || entry.redundancy != Redundancy::kConfirmed) continue;
+      evicted_bytes += entry.disk_size;
+      evicted_copies.push_back(replica->copy);
+      claims_.Delete(entry.object);
+    }
+    store_.SetCompactionReserve(0);
+    co_await store_.ReclaimDiskSpace(std::move(evicted_copies));
+    // A later attempt may get further confirmations.
+    if (index < candidates.size() || !is_last_attempt) ReserveCompactionSpace(candidates);
+    co_await SyncEntries(entries, Urgency::kFirst, failure);
+    co_await SyncEntries(entries, Urgency::kUnsavedByPartner, failure);
+    co_await SyncEntries(entries, Urgency::kSecond, failure);
+  }
+  if (is_last_attempt) store_.SetCompactionReserve(0);
+}
+
+Task<uint64_t> ReplicaFlusher::CountUnsavedBytes(std::span<const Entry> entries) {
+  uint64_t byte_count = 0;
+  for (size_t count = 0; const Entry& entry : entries) {
+    if (++count % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
     const HeldReplica* replica = claims_.Find(entry.object);
     if (replica != nullptr && entry.urgency != Urgency::kSavedByPartner &&
         !store_.IsOnDisk(*replica->copy))
-      missing_bytes += replica->copy->GetDescriptor().size;
+      byte_count += entry.disk_size;
   }
-  uint64_t evicted_bytes = 0;
-  for (const Entry& entry : entries) {
-    const HeldReplica* replica = claims_.Find(entry.object);
-    if (evicted_bytes >= missing_bytes) break;
-    if (replica == nullptr || entry.redundancy != Redundancy::kConfirmed) continue;
-    evicted_bytes += replica->copy->GetDescriptor().size;
-    claims_.Delete(entry.object);
-  }
-  return evicted_bytes > 0;
+  co_return byte_count + byte_count / 16;  // Blocks are padded to whole sectors.
 }
 
-Task<std::vector<Status>> ReplicaFlusher::QueryPartners(std::span<Entry> entries,
-                                                        bool awaits_first_pass) {
-  std::map<std::pair<NodeId, SaveCriterion>, EntryList> entries_by_query;
-  for (Entry& entry : entries) {
-    if (!view_.IsResponsive(entry.partner)) continue;
-    if (entry.redundancy != Redundancy::kNone) {
-      if (awaits_first_pass)
-        entries_by_query[{entry.partner, SaveCriterion::kSyncedAndKept}].push_back(&entry);
-    } else if (!awaits_first_pass) {
-      entries_by_query[{entry.partner, SaveCriterion::kPlanned}].push_back(&entry);
-    } else if (entry.urgency == Urgency::kSecond) {
-      entries_by_query[{entry.partner, SaveCriterion::kPlannedAfterFirstPass}].push_back(&entry);
+Task<ReplicaFlusher::EntryList> ReplicaFlusher::ListEvictionCandidates(std::span<Entry> entries) {
+  std::map<uint64_t, EntryList> entries_by_file;
+  for (size_t count = 0; Entry & entry : entries) {
+    if (++count % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
+    const HeldReplica* replica = claims_.Find(entry.object);
+    if (entry.redundancy != Redundancy::kNone && replica != nullptr &&
+        store_.IsOnDisk(*replica->copy))
+      entries_by_file[store_.GetSpillFileNumber(*replica->copy)].push_back(&entry);
+  }
+  EntryList candidates;
+  for (const auto& [number, file_entries] : entries_by_file)
+    candidates.insert(candidates.end(), file_entries.begin(), file_entries.end());
+  co_return candidates;
+}
+
+// Evicting a small replica frees space only once the rest of its block has been written again.
+void ReplicaFlusher::ReserveCompactionSpace(const EntryList& candidates) {
+  constexpr uint64_t kReserveBytes = 512 * kKiB;  // More than the largest block of a pack file.
+  const bool has_small_replica = std::ranges::any_of(candidates, &Entry::is_packable);
+  store_.SetCompactionReserve(has_small_replica ? kReserveBytes : 0);
+}
+
+// The partners read what they confirm, which can be far more than this node could use.
+Task<uint64_t> ReplicaFlusher::ConfirmRedundancy(EntryList candidates, uint64_t byte_count) {
+  uint64_t confirmed_bytes = 0;
+  for (auto next = candidates.begin(); next != candidates.end() && confirmed_bytes < byte_count;) {
+    EntryList entries;
+    for (uint64_t bytes = confirmed_bytes; next != candidates.end() && bytes < byte_count; ++next) {
+      if (!view_.IsResponsive((*next)->partner)) continue;
+      bytes += (*next)->disk_size;
+      entries.push_back(*next);
+    }
+    co_await QueryPartners(entries, SaveCriterion::kSyncedAndKept);
+    for (const Entry* entry : entries) {
+      if (entry->redundancy == Redundancy::kConfirmed) confirmed_bytes += entry->disk_size;
     }
   }
+  co_return confirmed_bytes;
+}
+
+Task<std::vector<Status>> ReplicaFlusher::QueryPartners(const EntryList& entries,
+                                                        SaveCriterion criterion) {
+  std::map<NodeId, EntryList> entries_by_partner;
+  for (Entry* entry : entries) {
+    if (view_.IsResponsive(entry->partner)) entries_by_partner[entry->partner].push_back(entry);
+  }
   std::vector<Task<Status>> queries;
-  for (auto& [query, query_entries] : entries_by_query)
-    queries.push_back(QueryPartner(query.first, std::move(query_entries), query.second));
+  queries.reserve(entries_by_partner.size());
+  for (auto& [partner, partner_entries] : entries_by_partner)
+    queries.push_back(QueryPartner(partner, std::move(partner_entries), criterion));
   return RunAll(loop_, std::move(queries));
+}
+
+void ReplicaFlusher::HandleFlushRoles(const FlushRolesNotice& notice) {
+  // A node that may evict a replica must never confirm it, or two holders could both evict theirs.
+  if (claims_.is_stopped()) return;
+  for (const auto& [object, role] : notice.assignments) {
+    if (HeldReplica* replica = claims_.Find(object)) replica->flush_role = role;
+  }
 }
 
 Task<Status> ReplicaFlusher::QueryPartner(NodeId partner, EntryList entries,
@@ -213,9 +311,10 @@ Task<Status> ReplicaFlusher::QueryPartner(NodeId partner, EntryList entries,
 Task<Result<std::vector<ObjectId>>> ReplicaFlusher::HandleListSavedCopies(
     ListSavedCopiesRequest request) {
   const TimePoint deadline = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout());
+  const bool requires_sync = request.criterion == SaveCriterion::kSyncedAndKept;
+  if (requires_sync) partner_idle_time_ = deadline + view_.settings().GetSuspicionTimeout() / 2;
   // A signal for all nodes reaches some a little later. Only a sender's first batch waits for it.
   if (flush_count_ == 0 && request.is_first_batch) co_await progressed_.Wait(deadline);
-  const bool requires_sync = request.criterion == SaveCriterion::kSyncedAndKept;
   while (request.criterion != SaveCriterion::kPlanned && first_pass_count_ > 0 &&
          (requires_sync || !has_ample_space_)) {
     if (loop_.HasPassed(deadline))
@@ -223,12 +322,20 @@ Task<Result<std::vector<ObjectId>>> ReplicaFlusher::HandleListSavedCopies(
     co_await progressed_.Wait(deadline);
   }
   const bool will_save_all = has_ample_space_ && store_.GetUsage().disk_error.empty();
-  std::erase_if(request.objects, [&](ObjectId object) {
+  const auto is_unsaved = [&](ObjectId object) {
     const HeldReplica* replica = claims_.Find(object);
     if (replica == nullptr || replica->claim.condition != CopyCondition::kIntact) return true;
     if (requires_sync) return !replica->flush_role.is_first || !store_.IsSynced(*replica->copy);
     return !will_save_all && !store_.IsOnDisk(*replica->copy);
-  });
+  };
+  std::erase_if(request.objects, is_unsaved);
+  if (requires_sync) {
+    const bool is_checked = co_await checker_.CheckCopies(request.objects, deadline);
+    if (!is_checked) co_return Status(ErrorCode::kBackpressure, "the node is reading its replicas");
+    std::erase_if(request.objects, [&](ObjectId object) {
+      return is_unsaved(object) || !checker_.IsIntact(object);
+    });
+  }
   co_return std::move(request.objects);
 }
 

@@ -5,6 +5,8 @@
 
 #include "net/rpc.h"
 #include "node/replica/replica_claims.h"
+#include "node/replica/saved_copy_checker.h"
+#include "protocol/flush_roles.h"
 
 namespace rostrum {
 
@@ -13,7 +15,7 @@ namespace rostrum {
 enum class SaveCriterion : uint8_t {
   kPlanned,  // It is on disk, or the running flush has space for every replica.
   kPlannedAfterFirstPass,
-  kSyncedAndKept,  // It is synced, and the node never evicts it.
+  kSyncedAndKept,  // It is synced and has been read back, and its FlushRole is first.
 };
 
 // Returns those of `objects` that the node has saved.
@@ -34,8 +36,11 @@ class ReplicaFlusher {
  public:
   ReplicaFlusher(Rpc& rpc, ClusterView& view, Store& store, ReplicaClaims& claims);
 
-  // Continues with the other replicas after an error, and retries for a failure timeout.
+  // Continues with the other replicas after an error, and retries for a failure timeout. Fails as
+  // Store::FlushCopy does.
   Task<Status> FlushReplicas();
+  // Returns once no other node's last flush is asking for confirmations.
+  Task<> AwaitPartners();
 
  private:
   // In the order of the writes.
@@ -45,21 +50,32 @@ class ReplicaFlusher {
   struct Entry {
     ObjectId object;
     NodeId partner{};  // 0 if no other holder affects the order.
+    uint64_t disk_size = 0;
+    bool is_packable = false;
     Urgency urgency{};
     Redundancy redundancy{};  // Of a spilled replica whose role is not first.
   };
   using EntryList = std::vector<Entry*>;
 
-  Task<Status> AttemptFlush();
+  Task<Status> AttemptFlush(bool is_last_attempt);
+  Task<> ReleaseReplicasOnceRunning();
   Task<bool> IsShortOfSpace();
   Task<std::vector<Entry>> ListEntries();
   Task<> SyncEntries(std::span<const Entry> entries, Urgency urgency, Status& failure);
   Task<Status> SyncReplica(ObjectId object, Status& failure);
-  // Returns whether it has freed space for the entries that no node is known to have saved.
-  bool EvictRedundantReplicas(std::span<const Entry> entries);
-  // Records the partners' answers in `entries`.
-  Task<std::vector<Status>> QueryPartners(std::span<Entry> entries, bool awaits_first_pass);
+  // Syncs the entries that no node is known to have saved, in the space of confirmed `candidates`.
+  Task<> ReplaceRedundantReplicas(std::span<const Entry> entries, EntryList candidates,
+                                  bool is_last_attempt, Status& failure);
+  Task<uint64_t> CountUnsavedBytes(std::span<const Entry> entries);
+  // Returns the entries that may be redundant. Those that share a file are adjacent.
+  Task<EntryList> ListEvictionCandidates(std::span<Entry> entries);
+  void ReserveCompactionSpace(const EntryList& candidates);
+  // These record the partners' answers in the entries.
+  Task<std::vector<Status>> QueryPartners(const EntryList& entries, SaveCriterion criterion);
   Task<Status> QueryPartner(NodeId partner, EntryList entries, SaveCriterion criterion);
+  // Stops at about `byte_count` confirmed bytes, and returns their number.
+  Task<uint64_t> ConfirmRedundancy(EntryList candidates, uint64_t byte_count);
+  void HandleFlushRoles(const FlushRolesNotice& notice);
   Task<Result<std::vector<ObjectId>>> HandleListSavedCopies(ListSavedCopiesRequest request);
 
   Rpc& rpc_;
@@ -71,6 +87,10 @@ class ReplicaFlusher {
   size_t first_pass_count_ = 0;  // The flushes that have not finished their first replicas.
   bool has_ample_space_ = false;
   Notifier progressed_{loop_};
+  SavedCopyChecker checker_{loop_, store_, view_.settings().failure_timeout};
+  TimePoint
+      partner_idle_time_;  // In the future while a further request for confirmations is likely.
+  TaskGroup release_;
   RpcHandlers handlers_;
 };
 

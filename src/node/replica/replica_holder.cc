@@ -72,13 +72,30 @@ class ReplicaService final : public ReplicaHolder {
     std::ignore = co_await AwaitValue(verifier_.VerifyCopy(object));
   }
 
-  std::string DescribeReadErrors() const override { return quarantine_.DescribeErrors(); }
+  std::string DescribeReadErrors() const override {
+    const std::string errors = quarantine_.DescribeErrors();
+    return errors.empty() ? store_.DescribeUnreadableFiles() : errors;
+  }
+
+  bool HasUnreportedCopies() const override {
+    return verifier_.MayFindFurtherCopies() || verifier_.HasUndecidedCopies() ||
+           scrubber_.HasUncheckedFault();
+  }
 
   size_t CountUnknownCopies() const override { return offerer_.CountUnknownCopies(); }
 
   void StopClaiming() override { claims_.StopClaiming(); }
 
   Task<Status> SyncAllReplicas() override {
+    const Status status = co_await FlushAndVerifyReplicas();
+    co_await flusher_.AwaitPartners();
+    co_return status;
+  }
+
+ private:
+  using CopyResult = Result<std::shared_ptr<Copy>>;
+
+  Task<Status> FlushAndVerifyReplicas() {
     const TimePoint start_time = loop_.GetTime();
     ROSTRUM_CO_RETURN_IF_ERROR(co_await flusher_.FlushReplicas());
     co_await scrubber_.VerifyFlush(start_time);
@@ -90,9 +107,6 @@ class ReplicaService final : public ReplicaHolder {
     if (quarantine_.MayHaveReadableReplica()) co_return co_await flusher_.FlushReplicas();
     co_return Status();
   }
-
- private:
-  using CopyResult = Result<std::shared_ptr<Copy>>;
 
   Result<std::vector<uint64_t>> HandleListChunkChecksums(const ListChunkChecksumsRequest& request) {
     const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
@@ -238,8 +252,7 @@ class ReplicaService final : public ReplicaHolder {
   }
 
   Result<std::vector<ObjectId>> HandleProbeCopies(ProbeCopiesRequest request) {
-    // The scan of a hung disk may never end.
-    if (verifier_.has_recovered() || !store_.GetDiskMonitor().failure().ok()) {
+    if (!verifier_.MayFindFurtherCopies()) {
       std::erase_if(request.objects, [this](ObjectId object) {
         const bool has_copy = claims_.Find(object) != nullptr || FindCompleteCopy(object);
         return !has_copy || quarantine_.IsPresumedLost(object);

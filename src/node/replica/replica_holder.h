@@ -38,15 +38,18 @@ class ReplicaHolder {
   virtual DomainBalance& GetDomainBalance() = 0;
   // Implements NodeUsage::unknown_copy_count.
   virtual size_t CountUnknownCopies() const = 0;
+  // True while the shards' records may omit a copy of this node, or list a damaged one as intact.
+  virtual bool HasUnreportedCopies() const = 0;
 
   // Re-reads the copy of `object`. If that fails, quarantines or removes it, and tells its shard.
   virtual Task<> VerifyCopy(ObjectId object) = 0;
-  // Returns an empty string unless a replica is damaged, or has recently become unreadable.
+  // Returns an empty string unless a replica is damaged or has recently become unreadable, or a
+  // spill file could not be scanned.
   virtual std::string DescribeReadErrors() const = 0;
 
   // Refuses every further claim, so that none is made after the last SyncAllReplicas.
   virtual void StopClaiming() = 0;
-  // Syncs every replica to disk, before a clean shutdown.
+  // Syncs every replica to disk, before a clean shutdown. Fails as Store::FlushCopy does.
   virtual Task<Status> SyncAllReplicas() = 0;
 };
 

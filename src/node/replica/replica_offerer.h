@@ -22,6 +22,8 @@ class ReplicaOfferer {
   // whether the shard lists the replica.
   Future<bool> Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces = std::nullopt);
 
+  bool HasPendingOffers() const { return !queues_.empty(); }
+
   // The copies that this node keeps although their recovered shards do not know them.
   size_t CountUnknownCopies() const { return unknown_objects_.size(); }
 

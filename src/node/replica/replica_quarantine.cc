@@ -84,13 +84,11 @@ Task<std::vector<ObjectId>> ReplicaQuarantine::AwaitDueObjects() {
 }
 
 bool ReplicaQuarantine::IsPresumedLost(ObjectId object) const {
-  constexpr int kGraceFailureTimeouts = 8;
   const HeldReplica* replica = claims_.Find(object);
   if (replica == nullptr || replica->claim.condition != CopyCondition::kUnreadable) return false;
   const Entry& entry = entries_.at(object);
   return entry.error == ErrorCode::kCorruption ||
-         loop_.HasPassed(entry.start_time +
-                         kGraceFailureTimeouts * view_.settings().failure_timeout);
+         loop_.HasPassed(entry.start_time + GetGracePeriod());
 }
 
 std::string ReplicaQuarantine::DescribeErrors() const {

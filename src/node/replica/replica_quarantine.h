@@ -26,6 +26,8 @@ class ReplicaQuarantine {
   // True if the copy is corrupt, or has been unreadable for so long that readers should not wait.
   bool IsPresumedLost(ObjectId object) const;
 
+  // For how long an unreadable copy may still become readable.
+  Duration GetGracePeriod() const { return 8 * view_.settings().failure_timeout; }
   bool MayHaveReadableReplica() const { return readable_entry_count_ > 0; }
   // How often a verified copy has become unreadable.
   uint64_t error_count() const { return error_count_; }

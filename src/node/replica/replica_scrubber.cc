@@ -45,20 +45,24 @@ Task<Status> ReplicaScrubber::VerifyCopy(ObjectId object, VerificationScope scop
   co_return Status();
 }
 
+uint64_t ReplicaScrubber::CountFaults() const {
+  return store_.GetDiskMonitor().change_count() + quarantine_.error_count();
+}
+
 // What has damaged one file has probably damaged others.
 Task<> ReplicaScrubber::WatchDisk() {
   // Puts continue to place replicas in the RAM of a node whose disk has failed.
   constexpr Duration kFailedDiskPassInterval = std::chrono::seconds(20);
   DiskMonitor& monitor = store_.GetDiskMonitor();
-  const auto count_events = [&] { return monitor.change_count() + quarantine_.error_count(); };
   TimePoint next_pass_time = kNoDeadline;
-  for (uint64_t handled_count = 0;;) {
+  while (true) {
     co_await monitor.WaitForChange(loop_.MakeDeadline(kPollInterval));
-    if (count_events() == handled_count && !loop_.HasPassed(next_pass_time)) continue;
-    handled_count = count_events();
+    if (!HasUncheckedFault() && !loop_.HasPassed(next_pass_time)) continue;
+    const uint64_t fault_count = CountFaults();
     std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
     auto verification = VerifyCopies(std::move(objects), MakeHeaderScope());
     co_await verification;
+    checked_fault_count_ = fault_count;
     next_pass_time =
         monitor.failure().ok() ? kNoDeadline : loop_.MakeDeadline(kFailedDiskPassInterval);
   }

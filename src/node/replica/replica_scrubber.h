@@ -16,8 +16,11 @@ class ReplicaScrubber {
   // Checks the blocks that a flush has found already written, while this process can still rewrite
   // them: every header, and the data of the copies that are also in RAM.
   Task<> VerifyFlush(TimePoint flush_start_time);
+  // True from a sign of a disk fault until every replica's header has been checked.
+  bool HasUncheckedFault() const { return CountFaults() != checked_fault_count_; }
 
  private:
+  uint64_t CountFaults() const;
   Task<> VerifyCopies(std::vector<ObjectId> objects, VerificationScope scope);
   Task<Status> VerifyCopy(ObjectId object, VerificationScope scope);
   VerificationScope MakeHeaderScope() const {
@@ -32,6 +35,7 @@ class ReplicaScrubber {
   ReplicaClaims& claims_;
   ReplicaVerifier& verifier_;
   ReplicaQuarantine& quarantine_;
+  uint64_t checked_fault_count_ = 0;
   TimePoint next_flush_check_time_;
   TaskGroup tasks_;
 };

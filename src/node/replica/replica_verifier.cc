@@ -132,6 +132,12 @@ void ReplicaVerifier::ResolveClaim(const HeldReplica& replica) {
   }
 }
 
+bool ReplicaVerifier::MayFindFurtherCopies() const {
+  // The scan of a hung disk may never end.
+  if (!has_recovered_ && store_.GetDiskMonitor().failure().ok()) return true;
+  return (!has_recovered_ || has_unreadable_files_) && !loop_.HasPassed(grace_end_time_);
+}
+
 Task<Status> ReplicaVerifier::AwaitRecovery() {
   if (!has_recovered_) {
     ROSTRUM_CO_RETURN_IF_ERROR(store_.GetDiskMonitor().failure());
@@ -144,13 +150,19 @@ Task<Status> ReplicaVerifier::AwaitRecovery() {
 Task<> ReplicaVerifier::RecoverCopies() {
   constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
   constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
-  const TimePoint start_time = loop_.GetTime();
   co_await AdoptCopies(store_.TakeRecoveredCopies());
+  while (store_.GetScanState() != ScanState::kFinished) {
+    // The shards refuse the copies of retired versions, which frees their memory.
+    while (store_.GetScanState() == ScanState::kAtCopyLimit && HasUndecidedCopies())
+      co_await Sleep(loop_, view_.settings().GetSuspicionTimeout() / 16);
+    co_await AdoptCopies(store_.TakeRecoveredCopies());
+  }
+  grace_end_time_ = loop_.MakeDeadline(quarantine_.GetGracePeriod());
   has_recovered_ = true;
   recovery_finished_.NotifyAll();
   while (true) {
     const Duration delay =
-        std::clamp((loop_.GetTime() - start_time) / 8, kMinRetryDelay, kMaxRetryDelay);
+        std::clamp((loop_.GetTime() - start_time_) / 8, kMinRetryDelay, kMaxRetryDelay);
     co_await store_.GetDiskMonitor().WaitForChange(loop_.MakeDeadline(delay));
     co_await AdoptCopies(store_.RecoverUnreadableFiles());
   }
@@ -162,6 +174,7 @@ Task<> ReplicaVerifier::AdoptCopies(Task<std::vector<std::shared_ptr<Copy>>> rec
     if (++count % kStepSize == 0) co_await Sleep(loop_, Duration::zero());
     if (store_.FindCopy(copy->GetDescriptor().id) == copy) ResolveClaim(claims_.Add(copy));
   }
+  has_unreadable_files_ = !store_.DescribeUnreadableFiles().empty();
   if (!copies.empty()) Log(LogLevel::kInfo, "found {} copies on disk", copies.size());
 }
 
@@ -178,6 +191,7 @@ Task<> ReplicaVerifier::WatchIncarnation() {
         stale_objects.push_back(objects[index]);
       if ((index + 1) % kStepSize == 0) co_await Sleep(loop_, Duration::zero());
     }
+    listed_incarnation_ = incarnation;
     if (!claims_.CanClaim() || stale_objects.empty()) continue;
     // All at once, because the renewal orders what it takes.
     stale_objects_.insert(stale_objects_.end(), stale_objects.begin(), stale_objects.end());

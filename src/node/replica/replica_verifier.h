@@ -29,7 +29,14 @@ class ReplicaVerifier {
   // Gets the shard's decision in the background, unless the replica is current and listed.
   void ResolveClaim(const HeldReplica& replica);
 
-  bool has_recovered() const { return has_recovered_; }
+  // True while the disk is being scanned, or for a grace period if it or a spill file is
+  // unreadable.
+  bool MayFindFurtherCopies() const;
+  // True until the shards have decided on the copies of earlier incarnations, and on all offers.
+  bool HasUndecidedCopies() const {
+    return listed_incarnation_ != view_.local_incarnation() || renewal_.GetTaskCount() > 0 ||
+           offerer_.HasPendingOffers() || !claims_.CanClaim();
+  }
   // Fails with kAlreadyExists if the disk is still being scanned after failure_timeout.
   Task<Status> AwaitRecovery();
 
@@ -53,6 +60,10 @@ class ReplicaVerifier {
   ReplicaQuarantine& quarantine_;
   std::map<ObjectId, Future<Status>> verifications_;
   std::vector<ObjectId> stale_objects_;
+  Incarnation listed_incarnation_{};  // For which the stale claims have been listed.
+  const TimePoint start_time_ = loop_.GetTime();
+  TimePoint grace_end_time_ = start_time_ + quarantine_.GetGracePeriod();
+  bool has_unreadable_files_ = false;
   bool has_recovered_ = false;
   Notifier recovery_finished_{loop_};
   uint64_t bad_copy_count_ = 0;

@@ -9,9 +9,13 @@
 
 #define QUOTACTL_FD_CALL 443
 
-int statvfs(const char* path, struct statvfs* counters) {
-  int (*next)(const char*, struct statvfs*) = dlsym(RTLD_NEXT, "statvfs");
-  const int result = next(path, counters);
+static int ReadRealCounters(int descriptor, struct statvfs* counters) {
+  int (*next)(int, struct statvfs*) = dlsym(RTLD_NEXT, "fstatvfs");
+  return next(descriptor, counters);
+}
+
+int fstatvfs(int descriptor, struct statvfs* counters) {
+  const int result = ReadRealCounters(descriptor, counters);
   counters->f_blocks = counters->f_bfree = counters->f_bavail = 1 << 24;
   return result;
 }
@@ -25,7 +29,7 @@ long syscall(long number, ...) {
 
   struct statvfs counters;
   if (number == QUOTACTL_FD_CALL && *secure_getenv("REPORT_QUOTA") == '1' &&
-      fstatvfs((int)arguments[0], &counters) == 0) {
+      ReadRealCounters((int)arguments[0], &counters) == 0) {
     *(struct dqblk*)arguments[3] =
         (struct dqblk){.dqb_bhardlimit = counters.f_blocks * counters.f_frsize / QIF_DQBLKSIZE,
                        .dqb_curspace = (counters.f_blocks - counters.f_bavail) * counters.f_frsize};

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "store/disk_queue.h"
+#include "store/spill_format.h"
+
+namespace rostrum {
+
+struct FileScan {
+  std::vector<BlockHeader> headers;
+  Status status;  // After an error, the file may have further blocks.
+};
+
+// Reads the headers of a spill file, and waits while the disk is stalled. With `skips_bad_sectors`,
+// a read error hides only the headers in the affected sectors, but a failing disk takes much
+// longer.
+Task<FileScan> ScanFile(EventLoop& loop, DiskQueue& queue, SpillFileInfo file,
+                        bool skips_bad_sectors);
+
+}  // namespace rostrum
