@@ -68,12 +68,12 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
                     const StreamOptions& requested) {
   const Result<StreamOptions> options = NormalizeOptions(map, requested);
   ROSTRUM_RETURN_IF_ERROR(options);
-  if (existing != nullptr) {
+  if (existing != nullptr && !existing->is_implicit) {
     if (existing->options == *options || existing->initial_options == *options) return {};
     return MakeError(ErrorCode::kAlreadyExists, "stream {:?} exists with {}; the request has {}",
                      stream, FormatOptions(map, existing->options), FormatOptions(map, *options));
   }
-  if (map.streams.size() - CountDeletedStreams(map) >= kMaxStreamCount) {
+  if (existing == nullptr && map.streams.size() - CountDeletedStreams(map) >= kMaxStreamCount) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "cannot create stream {:?}: the space has its limit of {} streams", stream,
                      kMaxStreamCount);
@@ -81,7 +81,8 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
   const StreamEntry new_entry{.forgotten_deletion_epoch = map.forgotten_deletion_epoch};
   StreamEntry& entry = map.streams.try_emplace(stream, new_entry).first->second;
   entry.options = *options;
-  entry.state = StreamState::kOpen;
+  entry.is_implicit = false;
+  if (existing == nullptr) entry.state = StreamState::kOpen;
   return {};
 }
 
@@ -90,6 +91,7 @@ Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdat
   ROSTRUM_RETURN_IF_ERROR(options);
   if (!entry.initial_options) entry.initial_options = entry.options;
   entry.options = *options;
+  entry.is_implicit = false;
   return {};
 }
 
@@ -147,7 +149,10 @@ Status ChangeStream(ClusterMap& map, const std::string& stream,
     if (is_declared) entry->state = StreamState::kOpen;
     return {};
   }
-  if (!is_declared) ROSTRUM_RETURN_IF_ERROR(CreateStream(map, stream, nullptr, {}));
+  if (!is_declared) {
+    ROSTRUM_RETURN_IF_ERROR(CreateStream(map, stream, nullptr, {}));
+    map.streams.at(stream).is_implicit = true;
+  }
   map.streams.at(stream).state = StreamState::kClosed;
   return {};
 }

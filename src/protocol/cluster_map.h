@@ -92,6 +92,8 @@ struct StreamEntry {
   // Set by the first update. A restarted stage repeats the creation with these options.
   std::optional<StreamOptions> initial_options;
   Epoch forgotten_deletion_epoch{};  // That of the map when this entry was added.
+  // A closure has added the entry, and no creation or update has set `options` yet.
+  bool is_implicit = false;
 
   bool operator==(const StreamEntry&) const = default;
 };

@@ -41,6 +41,8 @@ struct CountReleasedVersionsRequest {
   StreamOptions options;
   StreamOptions new_options;
   ScanCursor cursor;
+  // Counts only the versions that would retire without a further put or acknowledgement.
+  bool is_creation = false;
 };
 
 // Returns the shard's first few names that match `pattern`, also those without live versions.

@@ -1,10 +1,27 @@
 #include "directory/state/released_versions.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "directory/state/version_scan.h"
 
 namespace rostrum {
+namespace {
+
+// True if `options` may retire the version without a further put or acknowledgement.
+bool MayRetireAfterCreation(const ShardState& state, VersionId id, StreamOptions options) {
+  const VersionRow& row = state.catalog().GetVersion(id);
+  // The stream has no floor yet. It will be among the steps that follow this version.
+  if (const auto step_count = std::exchange(options.keep_steps, std::nullopt)) {
+    if (row.step_state == StepState::kAbsent) return false;
+    options.keep_last = std::max<uint64_t>(options.keep_last.value_or(0), *step_count);
+  }
+  options.min_age.reset();
+  return !HasRetentionCondition(options) ||
+         state.retention().AllowsRetirement(id, options, state.time());
+}
+
+}  // namespace
 
 std::optional<StreamOptions> FindRemovedRetention(const StreamOptions& options,
                                                   const StreamOptions& new_options) {
@@ -27,7 +44,10 @@ ReleasedVersionCount CountReleasedVersions(const ShardState& state,
   ReleasedVersionCount reply{.next_cursor = request.cursor};
   size_t budget = 8 * kScanStepSize;  // Reading a version is cheaper than changing it.
   const auto count_version = [&](VersionId id) {
-    if (!state.retention().AllowsRetirement(id, *removed, state.time())) ++reply.version_count;
+    const bool is_released = request.is_creation
+                                 ? MayRetireAfterCreation(state, id, request.new_options)
+                                 : !state.retention().AllowsRetirement(id, *removed, state.time());
+    if (is_released) ++reply.version_count;
   };
   if (ScanVersions(state.catalog(), request.stream + "/*", *reply.next_cursor, budget,
                    count_version)) {

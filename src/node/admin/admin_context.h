@@ -24,8 +24,8 @@ struct AdminContext {
   ClusterView& view;
   LeaderClient& leaders;
 
-  // Returns once every shard has applied a map with at least `epoch`. A lost shard does that before
-  // it serves again.
+  // Returns once every shard has applied a map with at least `epoch`. It skips a shard that seems
+  // lost, which may only be cut off and still serve the nodes on its side.
   Task<Status> AwaitShards(Epoch epoch, TimePoint deadline) const {
     AwaitEpochRequest request{.epoch = epoch};
     const auto replies = co_await leaders.CallAllShards(request, deadline);

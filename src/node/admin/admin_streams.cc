@@ -89,6 +89,59 @@ Task<Result<uint64_t>> CountReleasedInShard(AdminContext context,
   }
 }
 
+// The results are indexed by GroupId.
+Task<std::vector<Result<uint64_t>>> CountReleasedInShards(const AdminContext& context,
+                                                          CountReleasedVersionsRequest request,
+                                                          TimePoint deadline) {
+  std::vector<Task<Result<uint64_t>>> calls;
+  request.cursor = {.name = request.stream};
+  for (uint32_t index = 0; index < context.view.map().shards.size(); ++index) {
+    request.shard = GroupId{index};
+    calls.push_back(CountReleasedInShard(context, request, deadline));
+  }
+  return RunAll(context.loop, std::move(calls));
+}
+
+Task<Result<bool>> IsStreamCreated(AdminContext context, std::string stream, TimePoint deadline) {
+  const ReadStreamRequest request{std::move(stream)};
+  const auto entry = co_await context.leaders.Call(kControllerGroup, request, deadline);
+  if (!entry.ok()) co_return ConvertControllerError(entry.status());
+  co_return entry->has_value() && !entry->value().is_implicit;
+}
+
+// Puts can precede the creation, and the default settings retain their versions for ever (P4).
+Task<Status> CheckCreation(AdminContext context, const std::string& stream,
+                           const StreamOptions& options, TimePoint deadline) {
+  if (!HasRetentionCondition(options)) co_return Status();
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateStreamName(stream));
+  ROSTRUM_CO_RETURN_IF_ERROR(ApplyUpdate(context.view.map(), options, {}));
+  Result<bool> is_created = co_await IsStreamCreated(context, stream, deadline);
+  if (!is_created.ok() || *is_created) co_return is_created.status();
+
+  auto count_calls = CountReleasedInShards(
+      context, {.stream = stream, .new_options = options, .is_creation = true}, deadline);
+  const std::vector<Result<uint64_t>> counts = co_await count_calls;
+  uint64_t version_count = 0;
+  for (const Result<uint64_t>& count : counts) {
+    if (count.code() == ErrorCode::kLost) {
+      // A stream with names in other shards probably has versions in this one too.
+      const Result<StreamEntry> entry = co_await ReadStream(context, stream, deadline);
+      if (!entry.ok()) continue;
+    }
+    if (!count.ok()) co_return ConvertControllerError(count.status());
+    version_count += *count;
+  }
+  if (version_count == 0) co_return Status();
+  // Another rank may have created the stream, and put these versions, since the first read.
+  is_created = co_await IsStreamCreated(context, stream, deadline);
+  if (!is_created.ok() || *is_created) co_return is_created.status();
+  co_return MakeError(
+      ErrorCode::kInvalidArgument,
+      "creating stream {:?} with {} would retire {} versions that were put earlier; create it "
+      "without retention conditions, and add them by an update with force",
+      stream, FormatRetention(options), version_count);
+}
+
 Task<Status> CheckUpdate(AdminContext context, const std::string& stream,
                          const StreamUpdate& update, TimePoint deadline) {
   const ReadStreamRequest read{stream};
@@ -101,17 +154,12 @@ Task<Status> CheckUpdate(AdminContext context, const std::string& stream,
   const std::optional<StreamOptions> removed = FindRemovedRetention(options, *new_options);
   if (!removed) co_return Status();
 
-  std::vector<Task<Result<uint64_t>>> calls;
-  for (uint32_t index = 0; index < context.view.map().shards.size(); ++index) {
-    const CountReleasedVersionsRequest request{
-        GroupId{index}, stream, options, *new_options, {.name = stream}};
-    calls.push_back(CountReleasedInShard(context, request, deadline));
-  }
-  auto all_calls = RunAll(context.loop, std::move(calls));
+  auto all_calls = CountReleasedInShards(
+      context, {.stream = stream, .options = options, .new_options = *new_options}, deadline);
   const std::vector<Result<uint64_t>> counts = co_await all_calls;
   uint64_t version_count = 0;
   for (const Result<uint64_t>& count : counts) {
-    ROSTRUM_CO_RETURN_IF_ERROR(count);
+    if (!count.ok()) co_return ConvertControllerError(count.status());
     version_count += *count;
   }
   if (version_count == 0) co_return Status();
@@ -130,6 +178,9 @@ Task<Status> CheckUpdate(AdminContext context, const std::string& stream,
 // `request.known_change_count` ensures that the settings have not changed since this check.
 Task<Status> CheckChange(AdminContext context, const session::ChangeStreamRequest& request,
                          TimePoint deadline) {
+  if (const auto* options = std::get_if<StreamOptions>(&request.change)) {
+    co_return co_await CheckCreation(context, request.stream, *options, deadline);
+  }
   const auto* update = std::get_if<StreamUpdate>(&request.change);
   if (update != nullptr && !update->force) {
     co_return co_await CheckUpdate(context, request.stream, *update, deadline);
@@ -137,9 +188,23 @@ Task<Status> CheckChange(AdminContext context, const session::ChangeStreamReques
   if (std::holds_alternative<session::StreamClosure>(request.change) ||
       std::holds_alternative<session::StreamReopening>(request.change)) {
     const Result<StreamEntry> entry = co_await ReadStream(context, request.stream, deadline);
-    co_return entry.status();
+    co_return ConvertControllerError(entry.status());
   }
   co_return Status();
+}
+
+// Unlike AdminContext::AwaitShards, it waits for a shard that seems lost.
+Task<Status> AwaitEveryShard(AdminContext context, Epoch epoch, TimePoint deadline) {
+  AwaitEpochRequest request{.epoch = epoch};
+  while (true) {
+    const auto replies = co_await context.leaders.CallAllShards(request, deadline);
+    const auto failure = std::ranges::find_if_not(replies, &Result<EmptyReply>::ok);
+    if (failure == replies.end()) co_return Status();
+    const TimePoint retry_time =
+        context.loop.MakeDeadline(context.view.settings().GetSuspicionTimeout());
+    if (failure->code() != ErrorCode::kLost || retry_time >= deadline) co_return failure->status();
+    co_await context.view.WaitForChange(retry_time);
+  }
 }
 
 Task<Result<session::ChangeStreamReply>> HandleChangeStream(AdminContext context,
@@ -155,7 +220,13 @@ Task<Result<session::ChangeStreamReply>> HandleChangeStream(AdminContext context
   if (reply->retry_change_count) co_return client_reply;
   Status status(ErrorCode::kUnavailable, "the node has not received the new cluster map");
   const bool has_map = co_await context.AwaitLocalMap(reply->epoch, deadline);
-  if (has_map) status = co_await context.AwaitShards(reply->epoch, deadline);
+  if (has_map) {
+    // A new stage must be able to create its stream while a shard is lost.
+    auto application = std::holds_alternative<StreamOptions>(change.change)
+                           ? context.AwaitShards(reply->epoch, deadline)
+                           : AwaitEveryShard(context, reply->epoch, deadline);
+    status = co_await application;
+  }
   if (status.ok()) co_return client_reply;
   co_return MakeError(
       ErrorCode::kUnavailable,

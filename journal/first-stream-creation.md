@@ -1,0 +1,16 @@
+# The first create_stream retired versions, or was refused after a closure
+
+Found by an independent tester (a model). `create_stream(keep_last=1)` after ten puts retired nine versions without
+`force`. After closing and reopening an undeclared stream, its first `create_stream` failed as already existing.
+
+**Causes.** Only updates counted the versions at stake. A closure added an entry that looked like a declaration.
+
+**Fixes.** A first creation with a condition asks every shard for the versions that would retire without a further put
+or acknowledgement. The stricter rule of updates would refuse a consumer that declares its group just after the
+producer's first put. `min_age` counts as elapsed, and `keep_steps`, which has no floor yet, as `keep_last`. A closure's
+entry is marked as implicit, and the first creation sets its options.
+
+**Cost.** One stored field, and a read of the controller and of every shard per first creation. A lost shard is not
+counted if no other shard has a name of the stream.
+
+**Test.** `test_first_stream_creation.py`.
