@@ -35,7 +35,10 @@ RepairScheduler::RepairScheduler(const LeaderContext& context,
 }
 
 void RepairScheduler::EnqueueVersion(VersionId id) {
-  if (!NeedsRepair(id)) return;
+  if (!NeedsRepair(id)) {
+    ReassessRepair(id);  // Ends a deferred repair, for which nodes reserve capacity.
+    return;
+  }
   // Until it is overdue, a repair only uses spare bandwidth and the background's minimum share.
   const TimePoint overdue_time = context_.loop().MakeDeadline(3 * context_.GetFailureTimeout() / 2);
   const VersionRow& row = state_.catalog().GetVersion(id);

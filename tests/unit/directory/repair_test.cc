@@ -1,6 +1,7 @@
 // Repair scheduling and loss detection on the leader of a shard.
 #include <gmock/gmock.h>
 
+#include "protocol/admission_messages.h"
 #include "unit/directory/directory_cluster.h"
 
 namespace rostrum {
@@ -108,6 +109,28 @@ TEST_F(RepairTest, ResumesWhenATargetHasCapacityAgain) {
   GetHolder(7).is_full = false;
   loop_.RunFor(seconds(3));
   EXPECT_EQ(GetHolder(7).copies.size(), 3);
+}
+
+TEST_F(RepairTest, StopsReservingCapacityForADeferredVersionThatRetires) {
+  map_.streams["s"].options.until_consumed = {"g"};
+  PutVersions(3, {5, 6});
+  KillNode(5);
+  StartNode(5);
+  map_.nodes[NodeId{5}].domain = map_.nodes[NodeId{6}].domain;  // It gets no request to refuse.
+  PublishMap();
+  for (const auto& [node, process] : processes_) process->holder.is_full = true;
+  int notice_count = 0;
+  RpcHandlers handlers(network_.GetRpc(NodeId{5}, Plane::kData).dispatcher());
+  handlers.Register<ReserveForRepairNotice>(
+      [&](const ReserveForRepairNotice& /*notice*/) { ++notice_count; });
+  loop_.RunFor(seconds(5));
+  ASSERT_GT(notice_count, 0);
+
+  ASSERT_TRUE(CallShard(AckRequest{{}, "s/a", "g", 1, 3}).ok());
+  loop_.RunFor(seconds(5));
+  notice_count = 0;
+  loop_.RunFor(seconds(5));
+  EXPECT_EQ(notice_count, 0);
 }
 
 TEST_F(RepairTest, SlowRepairBecomesOverdueAndUsesSeveralTargets) {
