@@ -37,15 +37,26 @@ std::string DescribeSilentQuorum(const ClusterView& view, GroupId group) {
   return fmt::format("; too few of them have returned with their logs. {}", kLostQuorumRemedy);
 }
 
+// While a group has no leader, every node may poll its voters, which also have to hold the
+// election. The interval grows with the space to bound that load. An announcement ends the wait at
+// once.
+Duration GetMinPollInterval(const ClusterView& view) {
+  constexpr int64_t kNodesPerStep = 64;
+  constexpr int64_t kMaxStepCount = 16;
+  return view.settings().GetSuspicionTimeout() / 4 *
+         std::min(std::ssize(view.map().nodes) / kNodesPerStep, kMaxStepCount);
+}
+
 // One request's attempts. An attempt stays outstanding while later ones are sent, because a request
 // may be a long poll and a suspect may still answer. The first answer of a leader ends the call.
 class LeaderCall {
  public:
-  LeaderCall(Rpc& rpc, ClusterView& view, PeerWatcher& watcher, GroupId group, MessageType type,
-             Bytes payload, LeaderCallOptions options)
+  LeaderCall(Rpc& rpc, ClusterView& view, PeerWatcher& watcher, ForwardingRoutes& routes,
+             GroupId group, MessageType type, Bytes payload, LeaderCallOptions options)
       : rpc_(rpc),
         view_(view),
         watcher_(watcher),
+        routes_(routes),
         group_(group),
         type_(type),
         payload_(std::move(payload)),
@@ -81,6 +92,7 @@ class LeaderCall {
   TimePoint SendToVoters();
   Task<> RunAttempt(NodeId node);
   Task<> ForwardThroughFollowers();
+  Task<> ForwardAttempt(ForwardingRoute route, Duration timeout);
   // Returns true if `reply`, the outcome of one attempt, ends the call.
   bool RecordReply(Result<Bytes> reply);
   Task<> WatchView();
@@ -88,6 +100,7 @@ class LeaderCall {
   Rpc& rpc_;
   ClusterView& view_;
   PeerWatcher& watcher_;
+  ForwardingRoutes& routes_;
   GroupId group_;
   MessageType type_;
   Bytes payload_;
@@ -108,7 +121,13 @@ TimePoint LeaderCall::SendNextAttempt() {
   const bool is_new_leader = std::exchange(announced_leader_, leader) != leader;
   if (leader && view_.IsResponsive(*leader)) {
     Target& target = GetTarget(*leader);
-    if (is_new_leader) target = {*leader, start_time_};
+    if (is_new_leader) {
+      target = {*leader, start_time_};
+      if (const auto route = routes_.find(group_);
+          route != routes_.end() && route->second.leader == leader) {
+        tasks_.Spawn(ForwardAttempt(route->second, view_.settings().failure_timeout));
+      }
+    }
     const TimePoint retry_time = SendIfDue(target);
     // After a resend, the other voters are tried too, in case an announcement was missed.
     if (target.is_pending && target.resend_count == 0) return retry_time;
@@ -126,6 +145,8 @@ TimePoint LeaderCall::SendNextAttempt() {
 }
 
 TimePoint LeaderCall::SendToVoters() {
+  const TimePoint poll_time = start_time_ + GetMinPollInterval(view_);
+  if (announced_leader_ && !rpc_.loop().HasPassed(poll_time)) return poll_time;
   const GroupPlacement& placement = view_.map().GetPlacement(group_);
   for (const NodeId voter : placement.voters) GetTarget(voter);
   for (const auto& [voter, incarnation] : placement.active_voters) GetTarget(voter);
@@ -163,14 +184,17 @@ TimePoint LeaderCall::SendIfDue(Target& target) {
 
 Task<> LeaderCall::RunAttempt(NodeId node) {
   TaskGroup watch;
-  if (options_.wait_time == Duration::zero()) watch.Spawn(watcher_.WatchPeer(node));
+  if (options_.wait_time == Duration::zero() && node == announced_leader_)
+    watch.Spawn(watcher_.WatchPeer(node));
   ++unanswered_count_;
   Result<Bytes> reply = co_await rpc_.CallEncoded(node, type_, payload_, kNoDeadline);
-  if (!RecordReply(std::move(reply))) {
+  if (RecordReply(std::move(reply))) {
+    routes_.erase(group_);
+  } else {
     Target& target = GetTarget(node);
     target.is_pending = false;
     const Duration backoff = suspicion_timeout_ * (1 << std::min(target.refusal_count++, 5U)) / 64;
-    target.retry_time = rpc_.loop().MakeDeadline(backoff);
+    target.retry_time = rpc_.loop().MakeDeadline(std::max(backoff, GetMinPollInterval(view_)));
   }
   changed_.NotifyAll();
 }
@@ -182,22 +206,26 @@ Task<> LeaderCall::ForwardThroughFollowers() {
     co_await Sleep(loop, delay);
     const std::optional<NodeId> leader = view_.FindLeader(group_);
     if (!leader || !view_.IsResponsive(*leader)) continue;
-    boost::container::small_vector<NodeId, 4> followers;
+    TaskGroup attempts;
+    // Some followers may be behind the same broken link as this node.
     for (const Target& target : targets_) {
       if (target.node != leader && target.node != rpc_.local_node() && target.refusal_count > 0) {
-        followers.push_back(target.node);
+        attempts.Spawn(ForwardAttempt({*leader, target.node}, 2 * delay));
       }
     }
-    if (followers.empty()) continue;
-
-    const TimePoint deadline = AddTimeout(loop.MakeDeadline(2 * delay), options_.wait_time);
-    const ForwardRequest request{*leader, std::string(type_.name), payload_,
-                                 loop.GetTimeUntil(deadline)};
-    ++unanswered_count_;
-    Result<Bytes> reply =
-        co_await rpc_.Call(followers[loop.GenerateRandom() % followers.size()], request, deadline);
-    if (RecordReply(std::move(reply))) changed_.NotifyAll();
+    while (attempts.GetTaskCount() > 0) co_await Sleep(loop, suspicion_timeout_);
   }
+}
+
+Task<> LeaderCall::ForwardAttempt(ForwardingRoute route, Duration timeout) {
+  const TimePoint deadline = AddTimeout(rpc_.loop().MakeDeadline(timeout), options_.wait_time);
+  const ForwardRequest request{route.leader, std::string(type_.name), payload_,
+                               rpc_.loop().GetTimeUntil(deadline)};
+  ++unanswered_count_;
+  Result<Bytes> reply = co_await rpc_.Call(route.follower, request, deadline);
+  if (result_ || !RecordReply(std::move(reply))) co_return;
+  routes_[group_] = route;
+  changed_.NotifyAll();
 }
 
 bool LeaderCall::RecordReply(Result<Bytes> reply) {
@@ -225,7 +253,7 @@ LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view)
 Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, Bytes payload,
                                               LeaderCallOptions options, TimePoint deadline,
                                               bool* had_unknown_outcome) {
-  LeaderCall call(rpc_, view_, watcher_, group, type, std::move(payload), options);
+  LeaderCall call(rpc_, view_, watcher_, routes_, group, type, std::move(payload), options);
   while (!call.result() && !rpc_.loop().HasPassed(deadline)) {
     const TimePoint wake_time = std::min(call.SendNextAttempt(), deadline);
     co_await call.WaitForChange(wake_time);

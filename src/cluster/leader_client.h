@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -18,6 +19,13 @@ struct LeaderCallOptions {
   Duration wait_time{};             // The leader may hold a long poll for this long.
   bool ignores_group_loss = false;  // The call tries the voters instead of failing with kLost.
 };
+
+// The follower through which a group's leader last answered, while it does not answer directly.
+struct ForwardingRoute {
+  NodeId leader{};
+  NodeId follower{};
+};
+using ForwardingRoutes = boost::container::flat_map<GroupId, ForwardingRoute>;
 
 // Sends idempotent requests to the leader of the controller or of a shard. It resends a request as
 // soon as another leader is announced, so a call never waits for a timeout on a silent leader.
@@ -38,6 +46,9 @@ class LeaderClient {
     if constexpr (requires { request.wait_time; }) options.wait_time = request.wait_time;
     if constexpr (requires { Request::kIgnoresGroupLoss; }) {
       options.ignores_group_loss = Request::kIgnoresGroupLoss;
+    }
+    if constexpr (requires { request.ignores_group_loss; }) {
+      options.ignores_group_loss = request.ignores_group_loss;
     }
     return DecodeReply<typename Request::Reply>(CallEncoded(
         group, Request::kType, Encode(request), options, deadline, had_unknown_outcome));
@@ -83,6 +94,7 @@ class LeaderClient {
   Rpc& rpc_;
   ClusterView& view_;
   PeerWatcher watcher_;
+  ForwardingRoutes routes_;
 };
 
 }  // namespace rostrum

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/hash.h"
+
 namespace rostrum {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr double kDelayHalfLifeSeconds = 20;
 constexpr int kTimeoutSliceCount = 4;
 // One witness may have failed with the peer.
 constexpr size_t kWitnessCount = 2;
+// The expected number of nodes that may probe one leader.
+constexpr size_t kLeaderWatcherCount = 32;
 
 }  // namespace
 
@@ -44,14 +48,26 @@ Duration PeerProber::GetTimeout() const {
                   std::chrono::duration_cast<Duration>(peak_timeout_ * decay));
 }
 
+// Probes and their witnesses load the peer's control plane, which also sends its heartbeats.
+bool PeerProber::ShouldProbe(NodeId peer) const {
+  // With such delays, probes are hardly faster than heartbeats, and would add to the overload.
+  if (!view_.IsResponsive(peer) || 2 * GetTimeout() > suspicion_timeout_) return false;
+  // All nodes can wait for a leader at once.
+  const bool is_leader = std::ranges::any_of(
+      view_.snapshot().leaders, [peer](const auto& entry) { return entry.second == peer; });
+  const uint64_t rank = MixBits(ToInteger(peer) + MixBits(ToInteger(view_.local_node())));
+  return !is_leader || rank % view_.map().nodes.size() < kLeaderWatcherCount;
+}
+
 void PeerProber::HandleWatchPeer(const WatchPeerNotice& notice) {
+  if (!ShouldProbe(notice.peer)) return;
   const bool is_new =
       watch_end_times_.insert_or_assign(notice.peer, loop_.MakeDeadline(notice.duration)).second;
   if (is_new) tasks_.Spawn(ProbeWhileWatched(notice.peer));
 }
 
 Task<> PeerProber::ProbeWhileWatched(NodeId peer) {
-  while (!loop_.HasPassed(watch_end_times_.at(peer)) && view_.IsResponsive(peer)) {
+  while (!loop_.HasPassed(watch_end_times_.at(peer)) && ShouldProbe(peer)) {
     TaskGroup confirmation;
     confirmation.Spawn(AskWitnesses(peer));
     const std::optional<Duration> delay = co_await SendProbe(peer);

@@ -25,11 +25,13 @@ class PeerProber {
 
   // Lengthens the timeout for a while if a live node, this one included, was late by `delay`.
   void RecordDelay(Duration delay);
-  // Triples it. Every node sees a refutation, so false suspicions stay rare in the whole space.
-  void RecordFalseSuspicion() { RecordDelay(GetTimeout() / 2); }
+  // Raises it to its maximum, which suspends the probes until it has halved. Every node sees a
+  // refutation, so one false suspicion causes no further ones.
+  void RecordFalseSuspicion() { RecordDelay(suspicion_timeout_); }
 
  private:
   Duration GetTimeout() const;
+  bool ShouldProbe(NodeId peer) const;
   Task<> ProbeWhileWatched(NodeId peer);
   // Returns the delay that the peer requests before the next probe, or no value without a reply.
   Task<std::optional<Duration>> SendProbe(NodeId peer);

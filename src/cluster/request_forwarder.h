@@ -7,7 +7,7 @@
 
 namespace rostrum {
 
-// Has the receiver pass an encoded request to the consensus plane of `destination`.
+// Has the receiver pass an encoded request to `destination`.
 struct ForwardRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Forward"};
   using Reply = Bytes;  // The encoded reply of `destination`.
@@ -16,6 +16,7 @@ struct ForwardRequest {
   std::string type_name;
   Bytes payload;
   Duration timeout{};
+  Plane plane = Plane::kConsensus;
 };
 
 // Keeps a group usable from a node that cannot reach its leader. The failure detector does not
@@ -28,7 +29,10 @@ class RequestForwarder {
 
  private:
   Task<Result<Bytes>> ForwardCall(ForwardRequest request) {
-    const MessageType type(Plane::kConsensus, request.type_name);
+    if (request.plane > Plane::kData) {
+      co_return Status(ErrorCode::kInvalidArgument, "the plane does not serve requests of nodes");
+    }
+    const MessageType type(request.plane, request.type_name);
     co_return co_await rpc_.CallEncoded(request.destination, type, std::move(request.payload),
                                         rpc_.loop().MakeDeadline(request.timeout));
   }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
+
+#include "cluster/request_forwarder.h"
 
 namespace rostrum {
 namespace {
@@ -12,6 +15,31 @@ constexpr size_t kMaxConfirmedDropsPerCommand = 1024;
 constexpr ptrdiff_t kMinBatchSize = 256;
 constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
 constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
+
+// Sends `request` through `relay`, which may reach a `holder` that the leader does not.
+Task<Result<DropReplicasReply>> ForwardDrops(const LeaderContext& context, NodeId holder,
+                                             const DropReplicasRequest& request, NodeId relay) {
+  const Duration timeout = context.GetFailureTimeout() / 4;
+  const ForwardRequest forward{holder, std::string(DropReplicasRequest::kType.name),
+                               Encode(request), timeout, DropReplicasRequest::kType.plane};
+  const Result<Bytes> reply =
+      co_await context.rpc().Call(relay, forward, context.loop().MakeDeadline(timeout));
+  ROSTRUM_CO_RETURN_IF_ERROR(reply);
+  co_return DecodeResult<DropReplicasReply>(*reply);
+}
+
+// Cycles through the shard's responsive voters and this node.
+NodeId SelectNextVoter(const LeaderContext& context, NodeId previous) {
+  const ClusterView& view = context.view();
+  std::set<NodeId> voters = {view.local_node()};
+  if (view.map().HasGroup(context.shard())) {
+    for (const NodeId voter : view.map().GetPlacement(context.shard()).voters) {
+      if (view.IsResponsive(voter)) voters.insert(voter);
+    }
+  }
+  const auto next = voters.upper_bound(previous);
+  return next == voters.end() ? *voters.begin() : *next;
+}
 
 }  // namespace
 
@@ -44,18 +72,23 @@ Task<> DropSender::SendDrops(Holder holder) {
   EventLoop& loop = context_.loop();
   co_await Sleep(loop, Duration::zero());  // Collects the drops of the entries that apply together.
   std::deque<DroppedReplica>& queue = queues_.at(holder);
+  NodeId relay = context_.rpc().local_node();
   while (!queue.empty() && context_.state().map().IsLive(holder.first, holder.second)) {
     const ptrdiff_t drop_count = std::min(std::ssize(queue), kMaxDropsPerRequest);
     DropReplicasRequest request;
     request.replicas.assign(queue.begin(), queue.begin() + drop_count);
-    const Result<DropReplicasReply> reply = co_await context_.rpc().Call(
-        holder.first, request, loop.MakeDeadline(context_.GetFailureTimeout() / 4));
+    auto call = relay == context_.rpc().local_node()
+                    ? context_.rpc().Call(holder.first, request,
+                                          loop.MakeDeadline(context_.GetFailureTimeout() / 4))
+                    : ForwardDrops(context_, holder.first, request, relay);
+    const Result<DropReplicasReply> reply = co_await call;
     if (reply.ok()) {
       queue.erase(queue.begin(), queue.begin() + drop_count);
       AddConfirmation(holder, request, *reply);
       if (drop_count + std::ssize(queue) < kMinBatchSize) co_await Sleep(loop, kBatchDelay);
     } else {
       co_await Sleep(loop, context_.GetRetryDelay());
+      relay = SelectNextVoter(context_, relay);
     }
   }
   queues_.erase(holder);

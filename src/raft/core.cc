@@ -34,7 +34,9 @@ Core::Core(const HostOptions& options, MemberId self, StoredGroup stored, TimePo
 
 void Core::HandleSuspicion(TimePoint now) {
   now_ = now;
-  if (!leader_ && SuspectsLeader()) deadline_ = std::min(deadline_, now + GetCandidacyDelay());
+  if (leader_ || !SuspectsLeader()) return;
+  const TimePoint silence_time = std::max(now, leader_contact_time_ + GetContactTimeout());
+  deadline_ = std::min(deadline_, silence_time + GetCandidacyDelay());
 }
 
 void Core::SetCanLead(bool can_lead, TimePoint now) {
@@ -169,10 +171,8 @@ bool Core::IsSynced() const {
 void Core::HandlePreVoteRequest(const Message& message, const VoteRequest& request) {
   // A replaced member that missed its RemovalNotice keeps asking for pre-votes.
   if (leader_) leader_->NotifyIfRemoved(message.sender.node);
-  // Followers receive the last heartbeat at different times, hence the margin of one interval.
-  const Duration contact_timeout = state_.options.election_timeout - GetHeartbeatInterval();
-  const bool has_leader = leader_ || (leader_node_ && !SuspectsLeader() &&
-                                      now_ - leader_contact_time_ < contact_timeout);
+  const bool has_leader =
+      leader_ || (leader_node_ && now_ - leader_contact_time_ < GetContactTimeout());
   const LogPosition position = GetVotingPosition();
   const bool is_granted = !has_leader && message.term >= term() && request.last >= position;
   state_.outbox.push_back({self(), message.sender, is_granted ? message.term : term(),
@@ -427,6 +427,14 @@ LogPosition Core::GetVotingPosition() const {
 
 bool Core::SuspectsLeader() const {
   return leader_node_ && std::ranges::count(state_.placement.suspects, *leader_node_) > 0;
+}
+
+// A suspect leader whose messages still arrive is only overloaded, and an election adds to the
+// load.
+Duration Core::GetContactTimeout() const {
+  if (SuspectsLeader()) return state_.options.election_timeout / 10;
+  // Followers receive the last heartbeat at different times, hence the margin of one interval.
+  return state_.options.election_timeout - GetHeartbeatInterval();
 }
 
 Duration Core::GetHeartbeatInterval() const {

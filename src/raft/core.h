@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -42,6 +43,9 @@ class Core {
   // These implement the methods of Group.
   void Bootstrap(TimePoint now);
   void Refound(std::optional<Bytes> first_command, TimePoint now);
+  // Call it before Refound. If no entry is known to be committed, those through the last command
+  // that satisfies `is_committed` are.
+  void InferCommitIndex(const std::function<bool(ByteView)>& is_committed);
   void SetPlacement(Placement placement);
   // Advances the election if the placement suspects the leader.
   void HandleSuspicion(TimePoint now);
@@ -106,6 +110,8 @@ class Core {
   LogPosition GetVotingPosition() const;
   bool SuspectsLeader() const;
   bool IsHardStateDurable() const { return !is_hard_state_dirty_ && !is_writing_hard_state_; }
+  // The silence of the leader after which this member supports an election.
+  Duration GetContactTimeout() const;
   Duration GetHeartbeatInterval() const;
   Duration GetCandidacyDelay();
   void ResetElectionTimer();

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "cluster/controller_messages.h"
+#include "cluster/request_forwarder.h"
 #include "protocol/directory_messages.h"
 #include "support/simulated_network.h"
 #include "unit/cluster/test_maps.h"
@@ -93,6 +94,16 @@ TEST_F(LeaderClientTest, ResendsAfterALostReply) {
   loop_.StartTimer(loop_.MakeDeadline(10ms), [this] { network_.HealPartitions(); });
   EXPECT_EQ(CallShard(), ErrorCode::kOk);
   EXPECT_LT(call_duration_, 1s);
+}
+
+TEST_F(LeaderClientTest, RemembersTheOnlyFollowerThatReachesTheLeader) {
+  const RequestForwarder cut_forwarder(network_.GetRpc(voters_[1], Plane::kConsensus));
+  const RequestForwarder forwarder(network_.GetRpc(voters_[2], Plane::kConsensus));
+  network_.PartitionNodes({leader_}, {rpc_.local_node(), voters_[1]});
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_LT(call_duration_, 1300ms);
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_LT(call_duration_, 5ms);
 }
 
 TEST_F(LeaderClientTest, ALongPollIsSentOnce) {

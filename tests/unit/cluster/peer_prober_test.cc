@@ -1,6 +1,9 @@
 // Times in these tests are simulated, with the default failure_timeout of 4 s.
 #include <gmock/gmock.h>
 
+#include <list>
+#include <span>
+
 #include "support/seeds.h"
 #include "unit/cluster/test_space.h"
 
@@ -78,6 +81,35 @@ TEST(PeerProberTest, ALateReplyLengthensTheTimeoutUntilItDecays) {
   EXPECT_THAT(pause_leader(), IsEmpty());
   test.loop().RunFor(70s);
   EXPECT_EQ(pause_leader().size(), 1);
+}
+
+// A space in which every node waits for a leader that is paused, as an overloaded one seems.
+TEST(PeerProberTest, TheLoadOnTheVotersOfALeaderlessShardIsBounded) {
+  constexpr uint32_t kNodeCount = 320;
+  TestSpace test(1, kNodeCount, 10);
+  const ClusterView& view = test.GetView(MakeNodeId("n0"));
+  const GroupId shard = view.map().GetShard("a");
+  const std::vector<NodeId> voters = view.map().GetPlacement(shard).voters;
+  ASSERT_EQ(view.FindLeader(shard), voters.front());
+  std::list<SimulatedSession> sessions;
+  for (const NodeId node : test.ListNodes(voters)) {
+    SimulatedSession& session = sessions.emplace_back(test.loop(), test.space().GetHost(node));
+    ASSERT_TRUE(test.loop().RunTask(session.SendHello()).ok());
+  }
+  for (const NodeId voter : std::span(voters).first(3)) test.network().PauseNode(voter);
+  const uint64_t leader_message_count = test.network().GetMessageCount(voters.front());
+  const uint64_t follower_message_count = test.network().GetMessageCount(voters.back());
+
+  TaskGroup lookups;
+  const session::StatRequest request{.name = "a", .timeout = 10s};
+  for (SimulatedSession& session : sessions) {
+    lookups.Spawn(ResolveFuture(session.Call(request, request.timeout),
+                                Future<Result<session::StatRequest::Reply>>(test.loop())));
+  }
+  test.loop().RunFor(400ms);
+  EXPECT_LT(test.network().GetMessageCount(voters.front()) - leader_message_count, 2 * kNodeCount);
+  test.loop().RunFor(500ms);
+  EXPECT_LT(test.network().GetMessageCount(voters.back()) - follower_message_count, 4 * kNodeCount);
 }
 
 }  // namespace
