@@ -62,10 +62,11 @@ Result<FailureDomain> ChooseFailureDomain(const SpaceSettings& settings,
 
 // A node with a `voter_fault` cannot take over votes, so its domain counts only if `drained` has no
 // working vote to transfer.
-Status CheckDrain(const ClusterMap& map, const NodeEntry& drained) {
+Status CheckDrain(const ClusterMap& map, const NodeEntry& drained,
+                  const boost::container::flat_set<NodeId>& suspects) {
   std::set<DomainId> domains;
   for (const auto& [node, entry] : map.nodes) {
-    if (entry.state != NodeState::kUp || &entry == &drained) continue;
+    if (entry.state != NodeState::kUp || &entry == &drained || suspects.contains(node)) continue;
     if (entry.voter_fault.empty() || !drained.voter_fault.empty()) domains.insert(entry.domain);
   }
   const size_t required_count = 2 * map.tolerated_failures + 1;
@@ -128,10 +129,12 @@ Status MakeDuplicateNameError(const NodeContact& running_process) {
                    running_process.pid, running_process.host);
 }
 
-Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request) {
+Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request,
+                    const boost::container::flat_set<NodeId>& suspects) {
   if (!map.IsLive(request.node, request.incarnation)) return {};
   NodeEntry& entry = map.nodes.at(request.node);
-  if (request.state == NodeState::kDraining) ROSTRUM_RETURN_IF_ERROR(CheckDrain(map, entry));
+  if (request.state == NodeState::kDraining)
+    ROSTRUM_RETURN_IF_ERROR(CheckDrain(map, entry, suspects));
   entry.was_drained = entry.state == NodeState::kDraining && request.state == NodeState::kDead;
   entry.state = request.state;
   return {};

@@ -2,6 +2,7 @@
 // leaves the map unchanged. `map.epoch` is the epoch under which the change will commit.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <vector>
 
 #include "cluster/controller_messages.h"
@@ -17,7 +18,9 @@ Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
 Status JoinNode(ClusterMap& map, const JoinRequest& request);
 Status MakeDuplicateNameError(const NodeContact& running_process);
 
-Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request);
+// `suspects` do not count towards the domains that a drain must leave.
+Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request,
+                    const boost::container::flat_set<NodeId>& suspects = {});
 Status RemoveDeadNode(ClusterMap& map, const std::string& node_name);
 void SetPhase(ClusterMap& map, SpacePhase phase);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 #include <tuple>
 
 namespace rostrum {
@@ -24,11 +25,22 @@ size_t FindIndex(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) - nodes.begin();
 }
 
+// True if the nodes that are up and can vote are in fewer domains than the groups need.
+bool LacksVoterDomains(const ClusterMap& map) {
+  std::set<DomainId> domains;
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.state == NodeState::kUp && entry.voter_fault.empty()) domains.insert(entry.domain);
+  }
+  return domains.size() <= 2 * size_t{map.tolerated_failures};
+}
+
 class VoterSelector {
  public:
   explicit VoterSelector(const ClusterMap& map) {
+    // After a failure during a drain, the draining node votes again, which suspends its drain.
+    const NodeState max_state = LacksVoterDomains(map) ? NodeState::kDraining : NodeState::kUp;
     for (const auto& [node, entry] : map.nodes) {
-      if (entry.state == NodeState::kUp && entry.voter_fault.empty())
+      if (entry.state <= max_state && entry.voter_fault.empty())
         candidates_.push_back({node, {}, &domain_loads_[entry.domain]});
     }
     for (const GroupId group : map.ListGroups()) AddLoad(map.GetPlacement(group).voters, 1);

@@ -28,6 +28,12 @@ struct NodeUsage {
   uint64_t unknown_copy_count = 0;  // Kept after `rostrum recover`, although no shard lists them.
   // The limits at which the node refuses work. Each follows the node's name in a sentence.
   std::vector<std::string> limits;
+  // The node is still scanning, verifying or offering copies after a start or a disk fault, so the
+  // shards' lists of its replicas are out of date.
+  bool has_unreported_copies = false;
+  uint64_t flush_required_bytes = 0;  // Of the replicas that are only in RAM.
+  uint64_t flush_free_bytes = 0;      // What a flush can write to the filesystem.
+  uint64_t filesystem_id = 0;         // Equal on the nodes that share a filesystem. 0 is unknown.
 };
 
 struct NodeStatus {

@@ -1,5 +1,7 @@
 #include "node/admin/admin_drain.h"
 
+#include <algorithm>
+
 #include "cluster/controller_messages.h"
 #include "node/admin/shutdown_participant.h"
 
@@ -9,6 +11,12 @@ namespace {
 // Returns what still depends on the draining `node`.
 Task<Status> CheckDrained(AdminContext context, NodeId node) {
   const TimePoint deadline = context.loop.MakeDeadline(context.view.settings().failure_timeout / 2);
+  // The node answers first, so that the shards' counts include every copy that it has offered.
+  const UsageRequest usage_request;
+  const Result<UsageReply> usage = co_await context.rpc.Call(node, usage_request, deadline);
+  ROSTRUM_CO_RETURN_IF_ERROR(usage);
+  if (usage->usage.has_unreported_copies)
+    co_return Status(ErrorCode::kUnavailable, "it has not verified and offered all its copies");
   ShardStatusRequest request{.epoch = context.view.map().epoch};
   const auto shards = co_await context.leaders.CallAllShards(request, deadline);
   uint64_t replica_count = 0;
@@ -20,7 +28,8 @@ Task<Status> CheckDrained(AdminContext context, NodeId node) {
   if (replica_count > 0)
     co_return MakeError(ErrorCode::kUnavailable, "it holds {} replicas", replica_count);
   for (const GroupId group : context.view.map().ListGroups()) {
-    if (context.view.map().GetPlacement(group).active_voters.contains(node)) {
+    const GroupPlacement& placement = context.view.map().GetPlacement(group);
+    if (placement.active_voters.contains(node) || std::ranges::count(placement.voters, node) > 0) {
       co_return MakeError(ErrorCode::kUnavailable, "it is a voter of {}", DescribeGroup(group));
     }
   }

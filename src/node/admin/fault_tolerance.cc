@@ -49,7 +49,8 @@ uint32_t CountSurvivableFailures(const ClusterMap& map,
   return failure_count;
 }
 
-// The shards still count the replicas on a node that is silent but not yet dead.
+// The shards still count the replicas on a node that is silent but not yet dead, and those on a
+// failed disk until their node has reported them.
 uint32_t CountFailuresThatVersionsSurvive(const SpaceStatus& status) {
   for (const auto& [name, stream] : status.streams) {
     if (stream.under_protected_count > 0) return 0;
@@ -61,7 +62,10 @@ uint32_t CountFailuresThatVersionsSurvive(const SpaceStatus& status) {
   }
   std::set<DomainId> silent_domains;
   for (const NodeStatus& node : status.nodes) {
-    if (node.entry.state != NodeState::kDead && (node.is_suspect || !node.is_ready)) {
+    const bool has_unreported_loss =
+        !node.usage.disk_error.empty() && node.usage.has_unreported_copies;
+    if (node.entry.state != NodeState::kDead &&
+        (node.is_suspect || !node.is_ready || has_unreported_loss)) {
       silent_domains.insert(node.entry.domain);
     }
   }

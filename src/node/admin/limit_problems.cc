@@ -2,12 +2,49 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <map>
+#include <string_view>
+#include <utility>
+
 #include "base/units.h"
 
 namespace rostrum {
+namespace {
+
+constexpr size_t kMaxListedNodeCount = 8;  // In a full space, every node is at a limit.
+
+// Each node compares only its own replicas with the free space.
+void AddSharedFilesystemProblems(SpaceStatus& status) {
+  struct Filesystem {
+    size_t node_count = 0;
+    uint64_t required_bytes = 0;
+    uint64_t free_bytes = 0;
+  };
+  std::map<std::pair<std::string_view, uint64_t>, Filesystem> filesystems;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.usage.filesystem_id == 0) continue;
+    Filesystem& filesystem = filesystems[{node.entry.contact.host, node.usage.filesystem_id}];
+    ++filesystem.node_count;
+    filesystem.required_bytes += node.usage.flush_required_bytes;
+    filesystem.free_bytes = std::max(filesystem.free_bytes, node.usage.flush_free_bytes);
+  }
+  size_t listed_count = 0;
+  for (const auto& [key, filesystem] : filesystems) {
+    if (filesystem.node_count == 1 || filesystem.required_bytes <= filesystem.free_bytes) continue;
+    if (++listed_count > kMaxListedNodeCount) break;
+    status.problems.push_back(fmt::format(
+        "{} nodes on host {:?} cannot flush all their replicas at a shutdown: {} are only in RAM, "
+        "and their shared filesystem has space for {}; free space in --data-dir, or lower --ram",
+        filesystem.node_count, key.first, FormatSize(filesystem.required_bytes),
+        FormatSize(filesystem.free_bytes)));
+  }
+}
+
+}  // namespace
 
 void AddLimitProblems(SpaceStatus& status, const SpaceSettings& settings) {
-  constexpr size_t kMaxListedNodeCount = 8;  // In a full space, every node is at a limit.
+  AddSharedFilesystemProblems(status);
   size_t node_count = 0;
   for (const NodeStatus& node : status.nodes) {
     if (node.usage.limits.empty() || ++node_count > kMaxListedNodeCount) continue;

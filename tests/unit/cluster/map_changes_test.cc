@@ -4,6 +4,7 @@
 
 #include "cluster/map_history.h"
 #include "cluster/stream_changes.h"
+#include "cluster/voter_placement.h"
 #include "protocol/codec.h"
 #include "unit/cluster/test_maps.h"
 
@@ -108,6 +109,22 @@ TEST(ChangeStreamTest, ARecreatedStreamKeepsItsDeletionEpoch) {
   ASSERT_TRUE(ChangeStream(map, "s", session::StreamDeletion{}).ok());
   ASSERT_TRUE(ChangeStream(map, "s", StreamOptions{.keep_last = 2}).ok());
   EXPECT_EQ(map.GetStream("s"), (StreamEntry{{.keep_last = 2}, StreamState::kOpen, map.epoch}));
+}
+
+TEST(DrainTest, SuspectsDoNotCountAsRemainingDomains) {
+  ClusterMap map = CreateTestMap(4, 4);
+  const SetNodeStateRequest request{kFirstNode, Incarnation{1}, NodeState::kDraining};
+  EXPECT_EQ(SetNodeState(map, request, {MakeNodeId("n1")}).code(), ErrorCode::kInvalidArgument);
+}
+
+TEST(DrainTest, ADrainingNodeVotesWhileTooFewOtherDomainsWork) {
+  ClusterMap map = CreateTestMap(4, 4);
+  ASSERT_TRUE(SetNodeState(map, {kFirstNode, Incarnation{1}, NodeState::kDraining}).ok());
+  for (const NodeState state : {NodeState::kUp, NodeState::kDead, NodeState::kUp}) {
+    map.nodes.at(MakeNodeId("n1")).state = state;
+    PlaceVoters(map);
+    EXPECT_EQ(std::ranges::count(map.shards[0].voters, kFirstNode) > 0, state == NodeState::kDead);
+  }
 }
 
 TEST(MapHistoryTest, ANodeCatchesUpByDeltasOrByTheWholeMap) {
