@@ -108,9 +108,12 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     writer_ = std::make_unique<MapWriter>(rpc_, view_, *group_, state_);
     const MapWriter::Change first_change = [this, is_cold_start, term](ClusterMap& map) {
       if (state_.map.epoch < initial_map_.epoch) map = initial_map_;
-      if (std::max(state_.map.epoch, initial_map_.epoch) < initial_stream_table_.epoch) {
-        map.streams = initial_stream_table_.streams;
-        map.forgotten_deletion_epoch = initial_stream_table_.forgotten_deletion_epoch;
+      if (const std::optional<FoundingInputs>& inputs = state_.founding_inputs) {
+        if (state_.map.epoch < inputs->map.epoch) map = inputs->map;
+        if (std::max(state_.map.epoch, inputs->map.epoch) < inputs->stream_table.epoch) {
+          map.streams = inputs->stream_table.streams;
+          map.forgotten_deletion_epoch = inputs->stream_table.forgotten_deletion_epoch;
+        }
       }
       if (GetRecoveryGeneration(term) > map.controller.generation) {
         RefoundController(map, GetRecoveryGeneration(term), rpc_.local_node());
@@ -128,7 +131,6 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
       if (reply.ok()) break;
     }
     initial_map_ = {};
-    initial_stream_table_ = {};
     Log(LogLevel::kInfo, "leading the controller in term {}", ToInteger(term));
     supervisor_ = std::make_unique<Supervisor>(rpc_, view_, *writer_);
     announce_leader_(kControllerGroup, term);
@@ -169,11 +171,12 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
 
   Result<EmptyReply> HandleRefound(RefoundControllerRequest request) {
     if (request.generation <= generation_) return EmptyReply{};
-    initial_map_ = request.map;
-    initial_stream_table_ = std::move(request.stream_table);
+    // They precede the new configuration in the log, so a founder that restarts still has them.
+    Bytes first_command = Encode(ControllerCommand{
+        .founding_inputs = FoundingInputs{request.generation, request.map, request.stream_table}});
     RefoundController(request.map, request.generation, rpc_.local_node());
     SetPlacement({.map = std::make_shared<ClusterMap>(std::move(request.map))});
-    group_->Refound(std::nullopt);
+    group_->Refound(std::move(first_command));
     return EmptyReply{};
   }
 
@@ -209,7 +212,9 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   }
 
   ChangeTask HandleSetNodeState(SetNodeStateRequest request) {
-    return CommitChange([request](ClusterMap& map) { return SetNodeState(map, request); });
+    return CommitChange([this, request](ClusterMap& map) {
+      return SetNodeState(map, request, view_.snapshot().suspects);
+    });
   }
 
   ChangeTask HandleReportVoterFault(ReportVoterFaultRequest request) {
@@ -247,9 +252,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   ClusterView& view_;
   const raft::Host& host_;
   LeaderAnnouncer announce_leader_;
-  // These two are set from a founding until the first commit.
-  ClusterMap initial_map_;
-  StreamTable initial_stream_table_;
+  ClusterMap initial_map_;           // Set from the bootstrap until the first commit.
   RecoveryGeneration generation_{};  // Of the group's placement.
   ControllerState state_;
   std::unique_ptr<raft::Group> group_;

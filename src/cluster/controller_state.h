@@ -3,9 +3,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "cluster/recovery_messages.h"
 #include "protocol/map_delta.h"
 #include "rostrum/status.h"
 
@@ -17,11 +19,20 @@ struct RequestOutcome {
   std::string stream;
 };
 
+// What `rostrum recover` has found outside the founder's log. See RefoundControllerRequest.
+struct FoundingInputs {
+  RecoveryGeneration generation{};
+  ClusterMap map;
+  StreamTable stream_table;
+};
+
 // The only log command. The leader decides, and the log records the result, so that replaying a log
 // does not depend on the placement or validation rules of a build.
 struct ControllerCommand {
   MapDelta delta;
   std::vector<RequestOutcome> outcomes;
+  // Set, instead of the other fields, in the first command of a recovery's generation.
+  std::optional<FoundingInputs> founding_inputs;
 };
 
 struct ControllerState {
@@ -29,8 +40,9 @@ struct ControllerState {
   static constexpr size_t kMaxOutcomeCount = 16384;
 
   ClusterMap map;
-  std::deque<RequestOutcome> outcomes;  // Of the latest stream changes, oldest first.
-  uint64_t change_count = 0;            // Of all stream changes that have had an outcome.
+  std::deque<RequestOutcome> outcomes;            // Of the latest stream changes, oldest first.
+  uint64_t change_count = 0;                      // Of all stream changes that have had an outcome.
+  std::optional<FoundingInputs> founding_inputs;  // Until the map enters their generation.
 
   // True if `stream` may have had a change beyond the first `known_change_count`.
   bool HasLaterChange(const std::string& stream, uint64_t known_change_count) const {
@@ -42,11 +54,26 @@ struct ControllerState {
 
   // Returns false, without a change, if `command` is not based on the current epoch.
   bool ApplyCommand(const ControllerCommand& command) {
+    if (command.founding_inputs) {
+      MergeFoundingInputs(*command.founding_inputs);
+      return true;
+    }
     if (!ApplyMapDelta(map, command.delta)) return false;
+    if (founding_inputs && map.controller.generation >= founding_inputs->generation)
+      founding_inputs.reset();
     outcomes.insert(outcomes.end(), command.outcomes.begin(), command.outcomes.end());
     change_count += command.outcomes.size();
     while (outcomes.size() > kMaxOutcomeCount) outcomes.pop_front();
     return true;
+  }
+
+  // An interrupted recovery may have found newer inputs than the one that repeats it.
+  void MergeFoundingInputs(const FoundingInputs& inputs) {
+    FoundingInputs& merged = founding_inputs ? *founding_inputs : founding_inputs.emplace();
+    merged.generation = std::max(merged.generation, inputs.generation);
+    if (merged.map.epoch < inputs.map.epoch) merged.map = inputs.map;
+    if (merged.stream_table.epoch < inputs.stream_table.epoch)
+      merged.stream_table = inputs.stream_table;
   }
 };
 

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +25,9 @@ struct LostGroup {
 struct RecoveryPlan {
   std::vector<LostGroup> lost_groups;
   RecoveryGeneration last_generation{};  // The highest that a running node knows.
+  std::set<NodeId> inspected_nodes;
+  // No group is intact, so all surviving logs may lack an acknowledged stream change.
+  bool may_undo_stream_changes = false;
 };
 
 namespace session {
@@ -43,6 +48,8 @@ struct RecoverRequest {
 
   RecoveryGeneration generation{};
   Duration timeout{};
+  // If set, the request fails with kLost instead of founding any other group.
+  std::optional<std::set<GroupId>> accepted_groups;
 };
 
 struct DiscardUnknownCopiesRequest {

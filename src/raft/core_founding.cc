@@ -37,6 +37,16 @@ void Core::Refound(std::optional<Bytes> first_command, TimePoint now) {
   deadline_ = now;
 }
 
+void Core::InferCommitIndex(const std::function<bool(ByteView)>& is_committed) {
+  if (GetKnownCommitIndex() > log().GetBaseIndex()) return;
+  for (LogIndex index = log().GetLastIndex(); index > log().GetBaseIndex(); index = index - 1) {
+    const auto* command = std::get_if<Bytes>(&log().GetEntry(index).payload);
+    if (command == nullptr || !is_committed(*command)) continue;
+    state_.stored_commit_index = index;
+    return;
+  }
+}
+
 void Core::SetPlacement(Placement placement) {
   const auto first_term = GetGenerationStart<Term>(placement.generation);
   state_.placement = std::move(placement);

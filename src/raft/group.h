@@ -85,6 +85,10 @@ class StateMachine {
   // This member leads `term`, and has applied every entry of the earlier terms.
   virtual void OnLeadershipStarted(Term term) = 0;
   virtual void OnLeadershipEnded() = 0;
+
+  // True if `command` begins an orderly shutdown, which waits for the command's commit. Logs of
+  // release 0.1 have no other record of what was committed.
+  virtual bool IsShutdownCommand(ByteView /*command*/) const { return false; }
 };
 
 struct Placement {

@@ -72,6 +72,8 @@ void Member::Bootstrap() {
 
 void Member::Refound(std::optional<Bytes> first_command) {
   if (is_stopped_) return;
+  core_.InferCommitIndex(
+      [this](ByteView command) { return context_.state_machine->IsShutdownCommand(command); });
   core_.Refound(std::move(first_command), context_.GetTime());
   context_.NotifyChange();
 }

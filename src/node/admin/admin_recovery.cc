@@ -27,6 +27,7 @@ class Recovery {
   Recovery(const AdminContext& context, const session::RecoverRequest& request)
       : context_(context),
         generation_(request.generation),
+        accepted_groups_(request.accepted_groups),
         deadline_(context.loop.MakeDeadline(request.timeout)) {}
 
   Task<Result<std::vector<LostGroup>>> Run() {
@@ -39,6 +40,7 @@ class Recovery {
                           ToInteger(kMaxRecoveryGeneration));
     }
     if (const auto controller = inspection->AssessGroup(kControllerGroup, context_.view)) {
+      ROSTRUM_CO_RETURN_IF_ERROR(CheckLossAccepted(kControllerGroup));
       ROSTRUM_CO_RETURN_IF_ERROR(co_await RefoundController(*inspection, *controller));
     }
     // Only the map tells of a shard that has no member left.
@@ -48,6 +50,7 @@ class Recovery {
 
     FenceShardsRequest fence{generation_, inspection->ListNodes()};
     for (const LostGroup& lost : lost_groups) {
+      ROSTRUM_CO_RETURN_IF_ERROR(CheckLossAccepted(lost.group));
       if (lost.group != kControllerGroup) fence.shards.push_back(lost.group);
     }
     const auto reply = co_await context_.leaders.Call(kControllerGroup, fence, deadline_);
@@ -60,6 +63,14 @@ class Recovery {
   }
 
  private:
+  Status CheckLossAccepted(GroupId group) const {
+    if (!accepted_groups_ || accepted_groups_->contains(group)) return {};
+    return MakeError(ErrorCode::kLost,
+                     "{} is lost too, which the plan did not show, so no shard was changed. Run "
+                     "`rostrum recover` again to see its missing voters",
+                     DescribeGroup(group));
+  }
+
   Task<Status> RefoundController(const SpaceInspection& inspection, const LostGroup& controller) {
     const FetchMapRequest fetch;
     auto newest = co_await context_.rpc.Call(inspection.FindNodeWithNewestMap(), fetch, deadline_);
@@ -143,6 +154,7 @@ class Recovery {
 
   const AdminContext context_;
   const RecoveryGeneration generation_;
+  const std::optional<std::set<GroupId>> accepted_groups_;
   const TimePoint deadline_;
 };
 
@@ -150,8 +162,11 @@ Task<Result<RecoveryPlan>> PlanRecovery(AdminContext context,
                                         session::PlanRecoveryRequest /*request*/) {
   const Result<SpaceInspection> inspection = co_await SpaceInspection::Collect(context);
   ROSTRUM_CO_RETURN_IF_ERROR(inspection);
-  co_return RecoveryPlan{FindLostGroups(*inspection, context.view),
-                         inspection->GetLastGeneration()};
+  RecoveryPlan plan{FindLostGroups(*inspection, context.view), inspection->GetLastGeneration(),
+                    inspection->ListNodes()};
+  plan.may_undo_stream_changes =
+      plan.lost_groups.size() == inspection->ListGroups(context.view.map()).size();
+  co_return plan;
 }
 
 Task<Result<std::vector<LostGroup>>> RecoverSpace(AdminContext context,
