@@ -249,8 +249,8 @@ class StreamRestorer {
                   PendingPuts& puts) {
     const Result<Payload> payload = read_payload_(version, buffer);
     ROSTRUM_RETURN_IF_ERROR(payload);
-    Result<PutFuture> put =
-        NameStateAccess::RestoreVersion(client_, name, *payload, version.metadata, options_.call);
+    Result<PutFuture> put = NameStateAccess::RestoreVersion(
+        client_, name, *payload, version.version, version.metadata, options_.call);
     ROSTRUM_RETURN_IF_ERROR(put);
     puts.emplace_back(*std::move(put), &version);
     // A queue of large puts would outlast their timeouts.

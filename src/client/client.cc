@@ -123,13 +123,14 @@ Result<PutFuture> Client::PutAsync(std::string_view name, const Payload& payload
 }
 
 Result<PutFuture> client::NameStateAccess::RestoreVersion(Client& client, std::string_view name,
-                                                          const Payload& payload,
+                                                          const Payload& payload, Version version,
                                                           const VersionMetadata& metadata,
                                                           const CallOptions& call) {
   CallContext context(call);
   auto put = CreatePut(*client.impl_, name, payload, {.step = metadata.step, .run = 0});
   ROSTRUM_RETURN_IF_ERROR(put);
   (*put)->SetStoredAttributes(metadata.attributes);
+  (*put)->set_restored_version(version);
   return client.impl_->GetAsyncPuts().Submit(std::move(*put), context);
 }
 

@@ -30,8 +30,8 @@ struct NameStateAccess {
                             const CallOptions& call);
   // Like Client::PutAsync, for a version from an archive or a checkpoint.
   static Result<PutFuture> RestoreVersion(Client& client, std::string_view name,
-                                          const Payload& payload, const VersionMetadata& metadata,
-                                          const CallOptions& call);
+                                          const Payload& payload, Version version,
+                                          const VersionMetadata& metadata, const CallOptions& call);
   static Status AckRange(Client& client, const std::string& name, const std::string& group,
                          VersionRange range, Epoch call_epoch, const CallOptions& call);
 };

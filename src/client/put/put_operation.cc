@@ -36,6 +36,9 @@ Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Sessi
                             .size = payload.size,
                             .metadata = {payload.kind, options.step, options.attributes, *run},
                             .lineage = options.lineage};
+  if (options.lineage) {
+    header.input_checksums = session->version_checksums.FindInputChecksums(*options.lineage);
+  }
   if (options.sequence) {
     header.sequence = options.sequence->number;
     header.sequence_source = options.sequence->source;
@@ -276,7 +279,10 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
     return MakeFinalError(reply.status());
   }
   auto& [info, min_timestamp, refusal] = reply->message;
-  if (info) return std::move(*info);
+  if (info) {
+    session_->version_checksums.RecordVersion(*info);
+    return std::move(*info);
+  }
   if (!refusal.ok()) return refusal;
   if (may_have_committed_) {
     return MakeFinalError({ErrorCode::kUnavailable, "its id is too old to check"});

@@ -29,6 +29,7 @@ class PutOperation {
   void SetSource(ObjectMemory source) { source_ = std::move(source); }
   // For an import, whose attributes need not satisfy the rules for new ones.
   void SetStoredAttributes(std::string text) { header_.metadata.attributes = std::move(text); }
+  void set_restored_version(Version version) { header_.restored_version = version; }
   // Makes the put restore the version of `object` instead of publishing a new one.
   void SetRegeneratedObject(ObjectId object, const RegenerationOptions& options) {
     header_.regenerated_object = object;
@@ -37,7 +38,9 @@ class PutOperation {
 
   // Fixes the put's position among the puts of its name. The methods below require it.
   void EnterOrder() {
-    ticket_ = std::make_shared<PutSequencer::Ticket>(session_->put_sequencer, header_.name);
+    ticket_ = std::make_shared<PutSequencer::Ticket>(
+        header_.regenerated_object ? session_->regeneration_sequencer : session_->put_sequencer,
+        header_.name);
   }
 
   // Writes the object and sends its commit, unless that is outstanding or the put has its outcome.
