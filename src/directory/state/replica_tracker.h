@@ -45,6 +45,7 @@ class ReplicaTracker {
   std::vector<VersionId> ScanDegradedVersions(std::optional<VersionId>& cursor) const;
   // Omits lost versions, which list their former holders although those have nothing to move.
   size_t CountReplicas(NodeId node) const;
+  bool HasReplicas(NodeId node) const { return versions_by_node_.contains(node); }
 
   // Returns the claims that a new version may list, at most one per node. A draining node's are not
   // among them, because it stops as soon as no shard lists a replica on it.

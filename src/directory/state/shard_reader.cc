@@ -173,7 +173,9 @@ bool ShardReader::Read(const IsNameLaggingRequest& request) const {
 
 ShardStatus ShardReader::Read(const ShardStatusRequest& /*request*/) const {
   ShardStatus status{.applied_epoch = state_.map().epoch, .streams = state_.counters().GetTotals()};
+  if (state_.map().phase == SpacePhase::kStopping) status.holders.emplace();
   for (const auto& [node, entry] : state_.map().nodes) {
+    if (status.holders && state_.replicas().HasReplicas(node)) status.holders->push_back(node);
     if (entry.state != NodeState::kDraining) continue;
     if (const size_t replica_count = state_.replicas().CountReplicas(node); replica_count > 0) {
       status.draining_replica_counts[node] = replica_count;
