@@ -32,7 +32,8 @@ Status RecordAcknowledgement(Catalog& catalog, StreamCounters& counters, const C
                              NameId name, const AckRequest& request) {
   NameRow& row = catalog.GetMutableName(name);
   auto& acknowledgements = row.details.GetMutableValue().acknowledgements;
-  if (acknowledgements.size() >= kMaxGroupsPerName && !acknowledgements.contains(request.group) &&
+  if (!request.is_restored && acknowledgements.size() >= kMaxGroupsPerName &&
+      !acknowledgements.contains(request.group) &&
       std::ranges::count(map.GetStream(request.name).options.until_consumed, request.group) == 0) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "group {:?} exceeds the limit of {} groups that acknowledge name {:?}",

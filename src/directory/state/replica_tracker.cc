@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/names.h"
+
 namespace rostrum {
 
 Health ReplicaTracker::GetHealth(VersionId id) const {
@@ -75,7 +77,8 @@ void ReplicaTracker::AddVersion(VersionId id) {
 void ReplicaTracker::RemoveVersion(VersionId id) {
   const VersionRow& row = catalog_.GetVersion(id);
   effects_.removed_versions.push_back({row.object, row.version, row.size, row.checksum,
-                                       row.commit_time, row.kind, row.chunk_size_log2});
+                                       row.commit_time, row.kind, row.chunk_size_log2,
+                                       std::string(GetStreamName(catalog_.GetNameOf(id).name()))});
   // No fence is needed: an offer finds no record, and PutHistory stops a repeated commit.
   for (const Replica& replica : catalog_.GetVersion(id).replicas) DropReplica(id, replica);
   surplus_versions_.erase(id);

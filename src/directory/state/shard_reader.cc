@@ -91,15 +91,22 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
                    row.name(), is_history_complete ? "" : ", or retired too long ago to check");
 }
 
-// A page that ends early, at the scan limit, ends with a cursor: a record with version 0.
+// A page that ends early, at the scan or size limit, ends with a cursor: a record with version 0.
 std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
+  // The limits of all shards add up to one page of the client, which must fit in a frame.
+  constexpr uint64_t kMaxMeanRecordBytes = 8 * kKiB;
   std::vector<VersionRecord> records;
+  uint64_t byte_count = 0;
   const auto add_name = [&](NameId name) {
     const NameRow& row = catalog_.GetName(name);
     if (const auto version = state_.recovery().FindUnknownLatest(row.name(), &row)) {
       records.push_back({.object = {.name = std::string(row.name())}, .version = *version});
     } else if (const auto id = catalog_.FindVersion(name, row.FindVersionFromEnd(0))) {
-      records.push_back(MakeRecord(*id));
+      byte_count += records.emplace_back(MakeRecord(*id)).EstimateSize();
+    }
+    if (byte_count > request.limit * kMaxMeanRecordBytes) {
+      records.push_back({.object = {.name = std::string(row.name())}, .version = 0});
+      return false;
     }
     return records.size() < request.limit;
   };
@@ -122,12 +129,15 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
 
 VersionPage<VersionRecord> ShardReader::Read(const ListVersionsRequest& request) const {
   VersionPage<VersionRecord> page{.next_cursor = request.cursor};
+  size_t budget = kScanStepSize;
   const auto add_version = [&](VersionId id) {
     const bool is_lost = catalog_.GetVersion(id).IsLossCurrent(state_.map());
     if (!is_lost && request.omits_live_versions) return;
-    (is_lost ? page.lost_versions : page.live_versions).push_back(MakeRecord(id));
+    auto& records = is_lost ? page.lost_versions : page.live_versions;
+    // A large record counts as several, so that the page fits in a frame.
+    const uint64_t size = records.emplace_back(MakeRecord(id)).EstimateSize();
+    budget = SubtractSaturating(budget, size / (4 * kKiB));
   };
-  size_t budget = kScanStepSize;
   if (ScanVersions(catalog_, request.pattern, *page.next_cursor, budget, add_version)) {
     page.next_cursor.reset();
   }

@@ -27,6 +27,10 @@ bool WasStreamDeleted(const ClusterMap& applied_map, Epoch epoch, const std::str
          GetRecoveryGeneration(epoch) == GetRecoveryGeneration(applied_map.epoch);
 }
 
+Status MakeConcurrentPutError(const std::string& name) {
+  return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import", name);
+}
+
 }  // namespace
 
 Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
@@ -129,6 +133,10 @@ Result<CommitReply> ShardState::RepeatDecision(const PutHistory::Row& put,
 Status ShardState::CheckSequenceAndStream(const CommitRequest& request,
                                           std::optional<NameId> name) const {
   ROSTRUM_RETURN_IF_ERROR(runs_.CheckCommit(request, name));
+  if (request.restored_version &&
+      *request.restored_version != (name ? catalog_.GetName(*name).latest_version : 0) + 1) {
+    return MakeConcurrentPutError(request.object.name);
+  }
   if (request.sequence && name) {
     ROSTRUM_RETURN_IF_ERROR(CheckSequence(catalog_.GetName(*name), request, rules_));
   }
@@ -147,7 +155,8 @@ Status ShardState::CheckAdmission(const CommitRequest& request) const {
     return MakeError(ErrorCode::kInvalidArgument, "object {:x}-{} was committed by another put",
                      request.object.id.origin, request.object.id.counter);
   }
-  if (!HasMemoryFor(request.object.name)) {
+  if (!(request.restored_version ? HasMemoryForRestore(request.object.name)
+                                 : HasMemoryFor(request.object.name))) {
     return MakeError(ErrorCode::kBackpressure,
                      "the directory shard of name {:?} has {} names and {} live versions, which "
                      "fill its memory budget of {} bytes",
@@ -177,6 +186,11 @@ bool ShardState::HasMemoryFor(std::string_view name) const {
   const uint64_t reserve_bytes = memory_budget_bytes_ / 16;
   return free_bytes >= reserve_bytes || CountStreamVersions(name) * reserve_bytes <=
                                             catalog_.versions().GetRowCount() * free_bytes;
+}
+
+// The copy of a full shard must fit in an equal one, although its streams arrive in another order.
+bool ShardState::HasMemoryForRestore(std::string_view name) const {
+  return HasMemoryFor(name) || GetMemoryBytes() < memory_budget_bytes_ - memory_budget_bytes_ / 64;
 }
 
 CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name,
@@ -252,7 +266,18 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
 }
 
 Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
-  if (!HasMemoryFor(request.name)) {
+  bool has_memory = HasMemoryFor(request.name);
+  if (rules_ >= ShardRules::kRelease3) {
+    const std::optional<NameId> id = catalog_.FindName(request.name);
+    has_memory = id || HasMemoryForRestore(request.name);
+    // A repeated request also finds the name at `latest_version`, but with those versions retired.
+    if (id && request.expected_version < request.latest_version &&
+        !catalog_.GetVersions(*id, {request.expected_version + 1, request.latest_version})
+             .empty()) {
+      return MakeConcurrentPutError(request.name);
+    }
+  }
+  if (!has_memory) {
     return MakeError(ErrorCode::kBackpressure, "the directory shard of name {:?} is full",
                      request.name);
   }

@@ -73,6 +73,9 @@ class ShardState {
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command) { return runs_.Apply(command); }
   Result<EmptyReply> Apply(const RestoreRunsRequest& request) { return runs_.Apply(request); }
   Result<EmptyReply> Apply(const CheckRetentionCommand& command);
+  Result<PinInputReply> Apply(const PinInputRequest& request) {
+    return lineage_machine_.Apply(request, map_);
+  }
   template <typename LineageCommand>
   Result<typename LineageCommand::Reply> Apply(const LineageCommand& command) {
     return lineage_machine_.Apply(command);
@@ -85,6 +88,7 @@ class ShardState {
   Status CheckAdmission(const CommitRequest& request) const;
   uint64_t CountStreamVersions(std::string_view name) const;
   bool HasMemoryFor(std::string_view name) const;
+  bool HasMemoryForRestore(std::string_view name) const;
   void ForgetRolledBackSteps(const CommitRequest& request, NameId name);
   CommitReply MakeCommitReply(VersionId id) const;
   CommitReply PublishVersion(const CommitRequest& request, NameId name,
@@ -109,7 +113,7 @@ class ShardState {
   RunTable runs_{time_, map_, catalog_};
   Retention retention_{rules_, map_, catalog_, lineage_, replicas_, runs_};
   StreamSweeper sweeper_{catalog_, counters_, replicas_, retention_};
-  LineageMachine lineage_machine_{time_, catalog_, lineage_, replicas_, retention_};
+  LineageMachine lineage_machine_{time_, catalog_, lineage_, replicas_, retention_, rules_};
 };
 
 }  // namespace rostrum

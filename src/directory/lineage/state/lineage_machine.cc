@@ -16,7 +16,7 @@ void ForgetWorkers(RecipeRow& row, const std::vector<WorkerId>& workers) {
 
 }  // namespace
 
-Result<PinInputReply> LineageMachine::Apply(const PinInputRequest& request) {
+Result<PinInputReply> LineageMachine::Apply(const PinInputRequest& request, const ClusterMap& map) {
   const auto& [name, version] = request.input;
   const std::optional<NameId> name_id = catalog_.FindName(name);
   const auto id = name_id ? catalog_.FindVersion(*name_id, version) : std::nullopt;
@@ -25,6 +25,13 @@ Result<PinInputReply> LineageMachine::Apply(const PinInputRequest& request) {
     return MakeError(ErrorCode::kNotFound,
                      "version {} of name {:?} is not live with the protection of {} replicas",
                      version, name, request.owner.replica_count);
+  }
+  if (request.checks_identity &&
+      (request.checksum ? *request.checksum != catalog_.GetVersion(*id).checksum
+                        : map.MayBeDeletedAfter(name, Epoch{}))) {
+    return MakeError(ErrorCode::kNotFound,
+                     "version {} of name {:?} may not be the one that the producer read", version,
+                     name);
   }
   const ObjectId input = table_.GetOriginalId(catalog_.GetVersion(*id).object);
   table_.AddPin({input, request.owner, time_});
@@ -100,7 +107,7 @@ Result<CommitReply> LineageMachine::CommitRegeneration(ObjectId lost_object,
   replicas_.RemoveVersion(*id);
   catalog_.ReplaceObject(*id, request.object, replicas);
   table_.UpdateOutput(lost_object, [&](OutputRow& row) {
-    row.object = request.object.id;
+    SetCurrentObject(row, request.object.id);
     row.state =
         keeps_pins ? GetConvertedState(row.state, /*is_urgent=*/false) : OutputState::kIndependent;
     row.failure.clear();
@@ -112,6 +119,17 @@ Result<CommitReply> LineageMachine::CommitRegeneration(ObjectId lost_object,
                      .replicas = ListReplicaIds(replicas)};
 }
 
+void LineageMachine::SetCurrentObject(OutputRow& row, ObjectId object) const {
+  constexpr size_t kMaxFormerObjectCount = 64;
+  std::vector<ObjectId>& former_objects = row.former_objects;
+  if (rules_ >= ShardRules::kRelease3 && row.object != row.original_object) {
+    former_objects.push_back(row.object);
+  }
+  std::erase(former_objects, object);
+  if (former_objects.size() > kMaxFormerObjectCount) former_objects.erase(former_objects.begin());
+  row.object = object;
+}
+
 std::optional<VersionId> LineageMachine::FindRegeneratedVersion(const ReplicaOffer& offer) const {
   const ObjectId current_object = table_.GetCurrentId(offer.object);
   if (current_object == offer.object) return std::nullopt;
@@ -121,25 +139,33 @@ std::optional<VersionId> LineageMachine::FindRegeneratedVersion(const ReplicaOff
 
 bool LineageMachine::MustDeferOffer(const ReplicaOffer& offer, const ClusterMap& map) const {
   const std::optional<VersionId> id = FindRegeneratedVersion(offer);
-  return id && replicas_.GetHealth(*id) < Health::kUnavailable &&
-         std::ranges::none_of(catalog_.GetVersion(*id).replicas, [&](const Replica& replica) {
-           return GetPermissions(replica, map).is_readable;
-         });
+  if (!id) return false;
+  const ReplicaList& replicas = catalog_.GetVersion(*id).replicas;
+  if (replicas_.GetHealth(*id) >= Health::kUnavailable) {
+    // A version has one object, so either decision would delete a quarantined copy (I18).
+    return rules_ >= ShardRules::kRelease3 && offer.claim.condition == CopyCondition::kUnreadable &&
+           std::ranges::any_of(replicas,
+                               [&](const Replica& replica) { return replica.IsLive(map); });
+  }
+  return std::ranges::none_of(
+      replicas, [&](const Replica& replica) { return GetPermissions(replica, map).is_readable; });
 }
 
 void LineageMachine::RestoreOriginalObject(const ReplicaOffer& offer) {
   const std::optional<VersionId> id = FindRegeneratedVersion(offer);
   if (!id || replicas_.GetHealth(*id) < Health::kUnavailable) return;
-  // A copy on a failing disk is still readable. The decision on the offer records its condition.
+  // A read error may pass. The decision on the offer records the copy's condition.
   ReplicaClaim claim = offer.claim;
-  if (claim.condition == CopyCondition::kOnFailingDisk) claim.condition = CopyCondition::kIntact;
+  if (rules_ >= ShardRules::kRelease3 || claim.condition == CopyCondition::kOnFailingDisk) {
+    claim.condition = CopyCondition::kIntact;
+  }
   const ReplicaList replicas = replicas_.FilterClaims({claim});
   if (replicas.empty()) return;
   ObjectDescriptor object = catalog_.MakeRecord(*id).object;
   object.id = offer.object;
   replicas_.RemoveVersion(*id);
   catalog_.ReplaceObject(*id, object, replicas);
-  table_.UpdateOutput(offer.object, [&](OutputRow& row) { row.object = offer.object; });
+  table_.UpdateOutput(offer.object, [&](OutputRow& row) { SetCurrentObject(row, offer.object); });
   replicas_.AddVersion(*id);
 }
 

@@ -10,8 +10,7 @@ class LineageMachine {
  public:
   // `time` is the state's log time, and `rules` are those of the entry that it applies.
   LineageMachine(const Duration& time, Catalog& catalog, LineageTable& table,
-                 ReplicaTracker& replicas, Retention& retention,
-                 const ShardRules& rules = kCurrentShardRules)
+                 ReplicaTracker& replicas, Retention& retention, const ShardRules& rules)
       : time_(time),
         catalog_(catalog),
         table_(table),
@@ -20,7 +19,7 @@ class LineageMachine {
         rules_(rules) {}
 
   // On an input's shard.
-  Result<PinInputReply> Apply(const PinInputRequest& request);
+  Result<PinInputReply> Apply(const PinInputRequest& request, const ClusterMap& map);
   Result<EmptyReply> Apply(const ReleasePinsCommand& command);
 
   // On an output's shard.
@@ -30,11 +29,12 @@ class LineageMachine {
   // Gives the version of `lost_object` the object and the replicas of `request`.
   Result<CommitReply> CommitRegeneration(ObjectId lost_object, const CommitRequest& request,
                                          const ClusterMap& map);
-  // The holder of a regenerated version's original copy can return after the new copies have gone,
+  // The holder of a regenerated version's earlier copy can return after the new copies have gone,
   // as in a power failure. Call these two before the decision on its offer.
-  // True while it is not known whether the new copies have survived a cold start.
+  // True while it is not known whether the new copies have survived a cold start, or which of two
+  // unreadable copies will recover.
   bool MustDeferOffer(const ReplicaOffer& offer, const ClusterMap& map) const;
-  // Gives the version its original object again, if it has no other replica.
+  // Gives the version the offered object again, if it has no other replica.
   void RestoreOriginalObject(const ReplicaOffer& offer);
 
   // On a recipe's shard.
@@ -42,8 +42,9 @@ class LineageMachine {
   Result<EmptyReply> Apply(const RecordAssignmentCommand& command);
 
  private:
-  // Returns the version of which `offer` has the original object, if that has been replaced.
+  // Returns the version of which `offer` has an object that a regeneration has replaced.
   std::optional<VersionId> FindRegeneratedVersion(const ReplicaOffer& offer) const;
+  void SetCurrentObject(OutputRow& row, ObjectId object) const;
   void ConvertOutput(ObjectId object, bool is_urgent);
 
   const Duration& time_;

@@ -12,7 +12,7 @@ constexpr uint64_t kPinMemoryBytes = 200;
 uint64_t EstimateMemory(const OutputRow& row) {
   uint64_t byte_count = 350 + row.lineage.recipe.size() + row.lineage.parameters.size();
   for (const VersionReference& input : row.lineage.inputs) byte_count += 60 + input.name.size();
-  return byte_count;
+  return byte_count + 48 * row.former_objects.size();
 }
 
 bool ReliesOnWorkers(const OutputRow& row) {
@@ -84,6 +84,7 @@ void LineageTable::EraseOutput(ObjectId object) {
   const OutputRow row = outputs_.EraseRow(entry->second);
   output_ids_.erase(row.original_object);
   output_ids_.erase(row.object);
+  for (const ObjectId former_object : row.former_objects) output_ids_.erase(former_object);
   memory_bytes_ -= EstimateMemory(row);
   if (!ReliesOnWorkers(row)) return;
   OutputGroups& groups = dependents_[row.lineage.recipe];
@@ -122,6 +123,7 @@ void LineageTable::IndexOutput(RowId id) {
   const OutputRow& row = outputs_.GetRow(id);
   output_ids_[row.original_object] = id;
   output_ids_[row.object] = id;
+  for (const ObjectId former_object : row.former_objects) output_ids_[former_object] = id;
   memory_bytes_ += EstimateMemory(row);
   if (ReliesOnWorkers(row)) {
     dependents_[row.lineage.recipe][{row.stream, row.pins.replica_count, row.state}].insert(

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "directory/state/snapshot_table.h"
 #include "protocol/cluster_map.h"
@@ -38,6 +39,8 @@ struct OutputRow {
   // These repeat the version's row. See LineageTable::LinkOutput.
   std::string stream;
   Duration commit_time{};
+  // The ids that the version has had apart from those two, oldest first. Their holders may return.
+  std::vector<ObjectId> former_objects;
 };
 
 struct PinKey {
@@ -114,7 +117,7 @@ class LineageTable {
   RecipeMap& recipes() { return recipes_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
 
-  // These take a version's original or current id. The first two may return null.
+  // These take any id that a version has had. The first two may return null.
   const OutputRow* FindOutput(ObjectId object) const;
   const OutputRow* FindRegenerableOutput(ObjectId object) const;
   ObjectId GetOriginalId(ObjectId object) const;

@@ -167,6 +167,15 @@ void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
 
 Result<EmptyReply> RunTable::Apply(const RestoreRunsRequest& request) {
   ROSTRUM_RETURN_IF_ERROR(CheckNotDeleted(request.stream, request.call_epoch));
+  if (const StreamRuns& current = GetStream(request.stream);
+      request.import_id != 0 && request.import_id != current.import_id) {
+    if (current.import_id != 0 || current.decided_record.revision != 0) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       "stream {:?} has had {}; `rostrum stream delete` resets it", request.stream,
+                       current.import_id != 0 ? "another import" : "a run or a rollback");
+    }
+    UpdateStream(request.stream, [&](StreamRuns& runs) { runs.import_id = request.import_id; });
+  }
   UpdateStream(request.stream, [&](StreamRuns& runs) { RestoreRuns(request, runs); });
   return EmptyReply{};
 }

@@ -35,6 +35,7 @@ struct StreamRuns {
   // The current run's newest complete steps, in order. They judge the late put of a name beyond
   // `name_count`.
   std::vector<int64_t> complete_steps;
+  uint64_t import_id = 0;  // Only on the home shard. See RestoreRunsRequest.
 };
 
 // The replicated state of runs on one shard: the fence, the step counts and the rollbacks.
