@@ -6,7 +6,6 @@
 
 #include "base/future.h"
 #include "base/log.h"
-#include "cluster/overlay.h"
 
 namespace rostrum {
 namespace {
@@ -32,12 +31,13 @@ void LogSuspects(const ClusterSnapshot& snapshot) {
 
 }  // namespace
 
-GossipService::GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery,
+GossipService::GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery, Epoch min_epoch,
                              std::function<void(const ClusterSnapshot&)> publish_snapshot)
     : rpc_(rpc),
       loop_(rpc.loop()),
       view_(view),
       discovery_(discovery),
+      min_epoch_(min_epoch),
       publish_snapshot_(std::move(publish_snapshot)),
       local_node_(discovery.DescribeLocalNode()),
       suspicion_timeout_(view.settings().GetSuspicionTimeout()),
@@ -125,7 +125,8 @@ bool GossipService::MayBeIsolated() const {
   const size_t failed_count = detector_.CountFailedLinks();
   const size_t suspect_count = view_.snapshot().suspects.size();
   return (failed_count > 0 && 2 * failed_count >= detector_.links().size()) ||
-         (suspect_count > 0 && 4 * suspect_count >= map().ListLiveNodes().size());
+         (suspect_count > 0 && 4 * suspect_count >= map().ListLiveNodes().size()) ||
+         SuspectsMostDomains(map(), domain_sizes_, rpc_.local_node(), view_.snapshot().suspects);
 }
 
 // The probes are syncs, so they also replace the floods of a node whose neighbors have all failed.
@@ -173,6 +174,7 @@ Result<SyncReply> GossipService::HandleSync(const SyncRequest& request) {
 
 // A node that is behind may have a stale endpoint for `node`, so one fetch must not exclude others.
 void GossipService::CatchUp(NodeId node, Epoch epoch) {
+  if (epoch < min_epoch_) return;
   if (epoch <= map().epoch || pending_fetches_.size() >= kMaxPendingFetchCount) return;
   if (pending_fetches_.emplace(node, epoch).second) call_tasks_.Spawn(FetchMap(node, epoch));
 }
@@ -182,12 +184,13 @@ Task<> GossipService::FetchMap(NodeId node, Epoch epoch) {
   Result<FetchMapReply> reply =
       co_await rpc_.Call(node, request, loop_.MakeDeadline(view_.settings().failure_timeout));
   pending_fetches_.erase({node, epoch});
-  if (!reply.ok()) co_return;
+  if (!reply.ok() || (reply->map && reply->map->epoch < min_epoch_)) co_return;
   if (reply->map && history_.ReplaceMap(std::move(*reply->map))) OnMapChanged(node);
   ApplyDeltas(reply->deltas, node);
 }
 
 void GossipService::HandlePublishMap(PublishMapNotice notice) {
+  if (notice.map.epoch < min_epoch_) return;
   const NodeId local_node = rpc_.local_node();
   if (map().epoch != Epoch{}) {
     if (notice.map.epoch > map().epoch)
@@ -223,6 +226,7 @@ void GossipService::OnMapChanged(NodeId sender) {
   if (map().nodes != view_.map().nodes) {
     discovery_.UpdateEndpoints(map());
     state_.RemoveEndedIncarnations(map());
+    domain_sizes_ = CountLiveNodesByDomain(map());
     std::vector<NodeId> neighbors;
     if (GetLocalIncarnation() != Incarnation{})
       neighbors = SelectNeighbors(map(), rpc_.local_node());

@@ -8,6 +8,7 @@
 #include "cluster/discovery.h"
 #include "cluster/failure_detector.h"
 #include "cluster/map_history.h"
+#include "cluster/overlay.h"
 #include "cluster/peer_prober.h"
 
 namespace rostrum {
@@ -17,8 +18,8 @@ namespace rostrum {
 // node sends only heartbeats, whatever the size of the space (I10).
 class GossipService {
  public:
-  // Each snapshot goes to `view` and to `publish_snapshot`.
-  GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery,
+  // Each snapshot goes to `view` and to `publish_snapshot`. Maps before `min_epoch` are ignored.
+  GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery, Epoch min_epoch,
                 std::function<void(const ClusterSnapshot&)> publish_snapshot);
 
   void AnnounceLeader(GroupId group, raft::Term term);
@@ -56,11 +57,13 @@ class GossipService {
   EventLoop& loop_;
   ClusterView& view_;
   Discovery& discovery_;
+  const Epoch min_epoch_;
   std::function<void(const ClusterSnapshot&)> publish_snapshot_;
   NodeDescription local_node_;
   Duration suspicion_timeout_;
 
   MapHistory history_;
+  DomainSizes domain_sizes_;
   GossipState state_;
   FailureDetector detector_;
   PeerProber prober_;

@@ -19,6 +19,14 @@ constexpr size_t kMaxSeedSampleSize = 96;
 // Seeds that answer are reused, because each new one costs two connections.
 constexpr uint64_t kPollsPerSeedSample = 10;
 
+// Maps of an earlier generation belong to a history that `rostrum recover` has abandoned.
+Epoch ComputeMinEpoch(const SeedSource& seeds, RecoveryGeneration log_generation) {
+  RecoveryGeneration newest = log_generation;
+  for (const auto& [group, generation] : seeds.GetRecordedGenerations())
+    newest = std::max(newest, generation);
+  return GetGenerationStart<Epoch>(newest);
+}
+
 class MembershipImpl final : public Membership {
  public:
   MembershipImpl(Rpc& rpc, SeedSource& seeds, MembershipOptions options)
@@ -32,9 +40,11 @@ class MembershipImpl final : public Membership {
         discovery_(rpc, seeds, view_,
                    {options_.contact, process_, !options_.stored_groups.empty(),
                     options_.directory_memory_bytes}),
-        gossip_(rpc, view_, discovery_, options_.publish_snapshot),
+        gossip_(rpc, view_, discovery_, ComputeMinEpoch(seeds, options_.log_generation),
+                options_.publish_snapshot),
         initializer_(rpc, seeds, view_, discovery_) {
     tasks_.Spawn(MaintainMembership());
+    tasks_.Spawn(RecordGenerations());
   }
 
   void AnnounceLeader(GroupId group, raft::Term term) override {
@@ -56,6 +66,7 @@ class MembershipImpl final : public Membership {
   Task<> PollSeed(NodeId node);
   Task<> DiscoverVoters();
   Task<> MarkInitialized();
+  Task<> RecordGenerations();
 
   Rpc& rpc_;
   EventLoop& loop_;
@@ -109,6 +120,32 @@ Task<> MembershipImpl::MarkInitialized() {
   const Status status = co_await seeds_.MarkInitialized();
   if (!status.ok() && status.code() != ErrorCode::kAlreadyExists) {
     Log(LogLevel::kWarning, "cannot mark the space as initialized: {}", status.message());
+  }
+}
+
+Task<> MembershipImpl::RecordGenerations() {
+  GroupGenerations recorded;
+  for (bool has_failed = false;;) {
+    GroupGenerations generations;
+    if (GetRecoveryGeneration(view_.map().epoch) != RecoveryGeneration{}) {
+      for (const GroupId group : view_.map().ListGroups()) {
+        const RecoveryGeneration generation = view_.map().GetPlacement(group).generation;
+        if (generation != RecoveryGeneration{}) generations[group] = generation;
+      }
+    }
+    if (generations == recorded) {
+      co_await view_.WaitForChange();
+      continue;
+    }
+    auto write = seeds_.RecordGenerations(generations);
+    const Status status = co_await write;
+    if (status.ok()) {
+      recorded = std::move(generations);
+      continue;
+    }
+    if (!std::exchange(has_failed, true))
+      Log(LogLevel::kWarning, "cannot record the recovery, and retries: {}", status.message());
+    co_await Sleep(loop_, options_.settings.failure_timeout);
   }
 }
 

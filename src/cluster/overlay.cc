@@ -79,6 +79,28 @@ std::vector<NodeId> SampleNodes(const ClusterMap& map, NodeId node, size_t count
   return sample;
 }
 
+DomainSizes CountLiveNodesByDomain(const ClusterMap& map) {
+  DomainSizes sizes;
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.state != NodeState::kDead) ++sizes[entry.domain];
+  }
+  return sizes;
+}
+
+bool SuspectsMostDomains(const ClusterMap& map, const DomainSizes& domain_sizes, NodeId node,
+                         const boost::container::flat_set<NodeId>& suspects) {
+  if (suspects.empty() || map.IsDead(node)) return false;
+  DomainSizes suspect_counts;
+  for (const NodeId suspect : suspects) {
+    if (!map.IsDead(suspect)) ++suspect_counts[map.nodes.at(suspect).domain];
+  }
+  suspect_counts.erase(map.nodes.at(node).domain);
+  const size_t silent_count = std::ranges::count_if(suspect_counts, [&](const auto& entry) {
+    return 2 * entry.second >= domain_sizes.at(entry.first);
+  });
+  return silent_count > 0 && 2 * silent_count >= domain_sizes.size() - 1;
+}
+
 bool IsIsolated(const ClusterMap& map, NodeId node, const std::vector<NodeId>& sample,
                 const std::vector<bool>& answers) {
   std::map<DomainId, bool> is_reached;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <random>
 
+#include "base/errors.h"
 #include "base/thread_pool.h"
+#include "cluster/generation_markers.h"
 #include "protocol/cluster_map.h"
 
 namespace rostrum {
@@ -16,6 +18,14 @@ class SpaceSeedSource final : public SeedSource {
  public:
   SpaceSeedSource(EventLoop& loop, SpaceDirectory space, std::vector<Endpoint> join_endpoints)
       : loop_(loop), space_(std::move(space)), join_endpoints_(std::move(join_endpoints)) {}
+
+  Status LoadGenerations(const std::filesystem::path& node_directory) {
+    marker_directories_ = {node_directory / kRecoveriesDirectory,
+                           space_.path() / kRecoveriesDirectory};
+    for (const std::filesystem::path& directory : marker_directories_)
+      ROSTRUM_RETURN_IF_ERROR(ReadGenerationMarkers(directory, generations_));
+    return {};
+  }
 
   Task<std::vector<Endpoint>> LoadEndpoints(size_t max_count) override {
     if (max_count >= kMaxNodeCount) {
@@ -36,6 +46,19 @@ class SpaceSeedSource final : public SeedSource {
 
   Task<Status> MarkInitialized() override {
     return worker_.Run(loop_, [this] { return space_.MarkInitialized(); });
+  }
+
+  GroupGenerations GetRecordedGenerations() const override { return generations_; }
+
+  Task<Status> RecordGenerations(GroupGenerations generations) override {
+    return marker_worker_.Run(loop_, [this, generations = std::move(generations)] {
+      Status result;
+      for (const std::filesystem::path& directory : marker_directories_) {
+        const Status status = WriteGenerationMarkers(directory, generations);
+        if (!status.ok()) result = status;
+      }
+      return result;
+    });
   }
 
  private:
@@ -72,14 +95,22 @@ class SpaceSeedSource final : public SeedSource {
   TimePoint polling_start_time_ = loop_.GetTime();
   TimePoint sample_time_ = polling_start_time_;
   Duration reuse_time_{};
+  std::vector<std::filesystem::path> marker_directories_;
+  GroupGenerations generations_;
   ThreadPool worker_{"seeds", /*max_thread_count=*/1};
+  // Separate, so that a hung data directory does not stop the discovery of other nodes.
+  ThreadPool marker_worker_{"markers", /*max_thread_count=*/1};
 };
 
 }  // namespace
 
-std::unique_ptr<SeedSource> CreateSeedSource(EventLoop& loop, SpaceDirectory space,
-                                             std::vector<Endpoint> join_endpoints) {
-  return std::make_unique<SpaceSeedSource>(loop, std::move(space), std::move(join_endpoints));
+Result<std::unique_ptr<SeedSource>> OpenSeedSource(EventLoop& loop, SpaceDirectory space,
+                                                   const std::filesystem::path& node_directory,
+                                                   std::vector<Endpoint> join_endpoints) {
+  auto source =
+      std::make_unique<SpaceSeedSource>(loop, std::move(space), std::move(join_endpoints));
+  ROSTRUM_RETURN_IF_ERROR(source->LoadGenerations(node_directory));
+  return std::unique_ptr<SeedSource>(std::move(source));
 }
 
 }  // namespace rostrum

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
 #include <memory>
 #include <vector>
 
@@ -23,10 +24,16 @@ class SeedSource {
   // Records, outside every node's data directory, that the space has a controller. Fails with
   // kAlreadyExists if that was recorded before.
   virtual Task<Status> MarkInitialized() = 0;
+
+  // Returns what RecordGenerations had stored, on this node or another, when the process started.
+  virtual GroupGenerations GetRecordedGenerations() const = 0;
+  // Durably stores the generations of a committed map.
+  virtual Task<Status> RecordGenerations(GroupGenerations generations) = 0;
 };
 
 // `loop` must outlive the result.
-std::unique_ptr<SeedSource> CreateSeedSource(EventLoop& loop, SpaceDirectory space,
-                                             std::vector<Endpoint> join_endpoints);
+Result<std::unique_ptr<SeedSource>> OpenSeedSource(EventLoop& loop, SpaceDirectory space,
+                                                   const std::filesystem::path& node_directory,
+                                                   std::vector<Endpoint> join_endpoints);
 
 }  // namespace rostrum

@@ -6,6 +6,16 @@
 #include "base/shortage.h"
 
 namespace rostrum {
+namespace {
+
+RecoveryGeneration FindLogGeneration(const raft::Host& host) {
+  raft::Term term{};
+  for (const auto& [group, member] : host.SummarizeMembers())
+    term = std::max(term, member.last.term);
+  return GetRecoveryGeneration(term);
+}
+
+}  // namespace
 
 Node::Node(NodeEnvironment environment)
     : environment_(std::move(environment)),
@@ -42,7 +52,8 @@ Node::Node(NodeEnvironment environment)
                               .stored_groups = environment_.raft_host.ListStoredGroups(),
                               .publish_snapshot = std::bind_front(&Node::PublishSnapshot, this),
                               .on_join_refused = environment_.on_failure,
-                              .directory_memory_bytes = environment_.directory_memory_bytes})) {}
+                              .directory_memory_bytes = environment_.directory_memory_bytes,
+                              .log_generation = FindLogGeneration(environment_.raft_host)})) {}
 
 void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {
   const auto session =

@@ -97,8 +97,9 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
                                        .port = options_.port,
                                        .acknowledgement_timeout = settings.failure_timeout / 2};
   ROSTRUM_RETURN_IF_ERROR(Assign(network_, NodeNetwork::Listen(network_options)));
-  seeds_ =
-      CreateSeedSource(network_->GetRpc(Plane::kControl).loop(), space_, options_.join_endpoints);
+  ROSTRUM_RETURN_IF_ERROR(
+      Assign(seeds_, OpenSeedSource(network_->GetRpc(Plane::kControl).loop(), space_, directory,
+                                    options_.join_endpoints)));
 
   if (!options_.allows_any_filesystem) ROSTRUM_RETURN_IF_ERROR(CheckIsOnLocalDisk(directory));
   ROSTRUM_RETURN_IF_ERROR(Assign(
@@ -136,7 +137,8 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
                                    [log_reserve] { return log_reserve->ReleaseBallast(); })));
   raft::HostOptions host_options{.tolerated_failures = settings.tolerated_failures,
                                  .election_timeout = settings.GetSuspicionTimeout(),
-                                 .on_failure = on_failure_};
+                                 .on_failure = on_failure_,
+                                 .min_generations = seeds_->GetRecordedGenerations()};
   if (GetTuningValue("ROSTRUM_DEFERRED_APPENDS", 1) == 0) host_options.deferral_time = {};
   ROSTRUM_RETURN_IF_ERROR(
       Assign(host_options.shutdown_record, space_.TakeShutdownRecord(options_.name)));

@@ -3,16 +3,24 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string_view>
+
+#include "base/ids.h"
 
 namespace rostrum {
 
 // Numbers the recoveries of a space from 1.
 enum class RecoveryGeneration : uint32_t {};
+// The generation of the latest founding of each group that has been recovered.
+using GroupGenerations = std::map<GroupId, RecoveryGeneration>;
 
 // Terms, epochs and version numbers carry the generation above this many bits.
 inline constexpr int kRecoveryGenerationShift = 40;
 // Keeps version numbers exact in a double, and so in JSON.
 inline constexpr RecoveryGeneration kMaxRecoveryGeneration{4095};
+// The subdirectory of the space directory, and of a node's, for the records of recoveries.
+inline constexpr std::string_view kRecoveriesDirectory = "recoveries";
 
 template <typename Counter>
 constexpr RecoveryGeneration GetRecoveryGeneration(Counter value) {

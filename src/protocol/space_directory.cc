@@ -30,7 +30,6 @@ constexpr std::string_view kInitializedFile = "initialized";
 constexpr std::string_view kContactsDirectory = "contacts";
 // Indexes the contacts by host, so that a client finds its local node without a scan of all nodes.
 constexpr std::string_view kHostsDirectory = "contacts-by-host";
-constexpr std::string_view kRecoveriesDirectory = "recoveries";
 constexpr std::string_view kShutdownDirectory = "shutdown-records";
 constexpr std::string_view kRemovedDirectory = "removed-nodes";
 constexpr std::string_view kStoppedFile = "stopped";

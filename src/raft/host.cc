@@ -130,7 +130,11 @@ class RpcHost : public Host {
     Member& member =
         members_.try_emplace(group, rpc_, storage_, options_, group, id, std::move(stored))
             .first->second;
-    if (!load_error.ok()) member.Fail(load_error);
+    if (!load_error.ok()) {
+      member.Fail(load_error);
+    } else if (member.core().HasLog() && options_.min_generations.contains(group)) {
+      member.SetPlacement({.generation = options_.min_generations.at(group)});
+    }
     if (is_stopped_) member.Stop();
     return member;
   }

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "protocol/recovery_generation.h"
 #include "rostrum/status.h"
 #include "rostrum/types.h"
 
@@ -32,6 +33,9 @@ struct HostOptions {
   uint64_t catch_up_bytes = 64 * kKiB;       // Likewise to a learner, while nothing is appended.
   uint64_t max_pending_bytes = 32 * kMiB;    // Appended and not yet committed, or not yet synced.
   uint64_t min_compaction_bytes = 4 * kMiB;  // The log growth that justifies a snapshot.
+
+  // Each member starts in at least this generation, in which an earlier log elects no leader.
+  GroupGenerations min_generations;
 };
 
 }  // namespace rostrum::raft

@@ -49,7 +49,8 @@ void SimulatedSpace::StartNode(SimulatedHost& host) {
                                        .election_timeout = options_.settings.GetSuspicionTimeout(),
                                        .shutdown_record = std::exchange(host.shutdown_record, {}),
                                        .on_failure = on_failure,
-                                       .min_compaction_bytes = options_.min_compaction_bytes};
+                                       .min_compaction_bytes = options_.min_compaction_bytes,
+                                       .min_generations = generations_};
   Rpc& consensus_rpc = network_.GetRpc(host.id, Plane::kConsensus);
   Rpc& data_rpc = network_.GetRpc(host.id, Plane::kData);
   host.process = std::make_shared<SimulatedProcess>(SimulatedProcess{data_rpc.loop()});
@@ -97,6 +98,12 @@ Task<std::vector<Endpoint>> SimulatedSpace::LoadEndpoints(size_t max_count) {
 Task<Status> SimulatedSpace::MarkInitialized() {
   if (!std::exchange(is_initialized_, true)) co_return Status();
   co_return Status(ErrorCode::kAlreadyExists, "the space is already initialized");
+}
+
+Task<Status> SimulatedSpace::RecordGenerations(GroupGenerations generations) {
+  for (const auto& [group, generation] : generations)
+    generations_[group] = std::max(generations_[group], generation);
+  co_return Status();
 }
 
 Task<> SimulatedSpace::ShutDownProcess(SimulatedHost& host) {

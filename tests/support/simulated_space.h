@@ -76,6 +76,8 @@ class SimulatedSpace : private SeedSource {
  private:
   Task<std::vector<Endpoint>> LoadEndpoints(size_t max_count) override;
   Task<Status> MarkInitialized() override;
+  GroupGenerations GetRecordedGenerations() const override { return generations_; }
+  Task<Status> RecordGenerations(GroupGenerations generations) override;
 
   Task<> ShutDownProcess(SimulatedHost& host);
   // Ends the current process in a later callback.
@@ -86,6 +88,7 @@ class SimulatedSpace : private SeedSource {
   SimulatedNetwork network_;
   SimulatedBulkPlane bulk_plane_{network_};
   bool is_initialized_ = false;
+  GroupGenerations generations_;
   std::deque<SimulatedHost> hosts_;
   std::map<NodeId, SimulatedHost*> hosts_by_id_;
 };

@@ -3,6 +3,7 @@
 
 #include "cluster/overlay.h"
 #include "support/seeds.h"
+#include "unit/cluster/test_maps.h"
 #include "unit/cluster/test_space.h"
 
 namespace rostrum {
@@ -127,6 +128,15 @@ TEST(FailureDetectionTest, AnAdditionalIdleNodeSendsAtMost32MessagesPerSecond) {
     return test.network().GetMessageCount() - initial_count;
   };
   EXPECT_LE((count_idle_messages(120) - count_idle_messages(20)) / 100, 2 * 32);
+}
+
+TEST(FailureDetectionTest, ALargeDomainNoticesThatTheSmallOnesAreSilent) {
+  std::vector<NodeDescription> nodes = DescribeNodes(12, 3);
+  for (NodeDescription& node : std::span(nodes).subspan(3)) node.contact.rack = "r0";
+  const ClusterMap map = *CreateInitialMap({}, nodes, kSubject);
+  const DomainSizes sizes = CountLiveNodesByDomain(map);
+  EXPECT_TRUE(SuspectsMostDomains(map, sizes, kSubject, {MakeNodeId("n1"), MakeNodeId("n2")}));
+  EXPECT_FALSE(SuspectsMostDomains(map, sizes, kObserver, {MakeNodeId("n3"), MakeNodeId("n4")}));
 }
 
 }  // namespace
