@@ -45,6 +45,7 @@ struct StoreReplicaRequest {
   // Fails with kNotFound if the lease has ended. A new copy would lack the uploaded chunks.
   bool is_renewal = false;
   std::optional<RegenerationOptions> regeneration;
+  bool is_restored = false;  // From an archive or a checkpoint.
 };
 
 // Divides a version's replicas, so that a flush of all nodes writes one of each version first.

@@ -46,7 +46,7 @@ Task<> PutCopies::Start(bool may_forward) {
   if (!is_forwarded && local_entry != nullptr && local_entry->state == NodeState::kUp) {
     const DomainId domain = local_entry->domain;
     const TimePoint now = services_.loop.GetTime();
-    const CopyPurpose purpose = GetPutPurpose(is_lagging_, regeneration_);
+    const CopyPurpose purpose = GetPutPurpose(is_lagging_, regeneration_, is_restored_);
     auto creation = object_.IsInline() ? services_.store.CreateInlineCopy(
                                              object_, CopyBytes(inline_data_), purpose, now)
                                        : services_.store.CreateCopy(object_, purpose, now);
@@ -311,7 +311,8 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
                               .sources = ListSources(),
                               .is_for_consumer = is_for_consumer,
                               .is_lagging = is_lagging_,
-                              .regeneration = regeneration_};
+                              .regeneration = regeneration_,
+                              .is_restored = is_restored_};
   targets_.emplace_back(services_, progress_, node, std::move(request));
 }
 

@@ -50,6 +50,7 @@ class PutCopies {
   bool relies_on_lineage() const { return relies_on_lineage_; }
   // Call it before Start.
   void set_regeneration(const RegenerationOptions& options) { regeneration_ = options; }
+  void set_is_restored(bool is_restored) { is_restored_ = is_restored; }
 
   void MarkCommitted(Version version, std::vector<ReplicaId> replicas);
 
@@ -97,6 +98,7 @@ class PutCopies {
   const ByteView inline_data_;
   bool relies_on_lineage_ = false;
   std::optional<RegenerationOptions> regeneration_;
+  bool is_restored_ = false;
   std::vector<NodeId> consumer_nodes_;
   std::vector<NodeId> tried_consumer_nodes_;
   PutProgress progress_;

@@ -26,13 +26,16 @@ Task<bool> CanRelyOnRecipe(PutServices& services, const std::string& name,
 }
 
 Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequest& request,
-                                         const ReplicaId& claim) {
+                                         const ReplicaId& claim,
+                                         const InputChecksums& input_checksums) {
   const ClusterMap& map = services.view.map();
   InputPins pins{.replica_count = map.GetProtection(request.object.name).replica_count, .depth = 1};
   const PinOwner owner{request.object.id, request.shard, claim, pins.replica_count};
   std::vector<Task<Result<PinInputReply>>> calls;
   for (const VersionReference& input : request.lineage.value().inputs) {
-    const PinInputRequest pin{map.GetShard(input.name), map.epoch, input, owner};
+    PinInputRequest pin{map.GetShard(input.name), map.epoch, input, owner};
+    pin.checks_identity = true;
+    if (calls.size() < input_checksums.size()) pin.checksum = input_checksums[calls.size()];
     calls.push_back(services.leaders.Call(pin.shard, pin, MakeFallbackDeadline(services)));
   }
   auto all_calls = RunAll(services.loop, std::move(calls));
@@ -45,10 +48,14 @@ Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequ
   co_return pins;
 }
 
-void OfferSample(PutServices& services, const VersionRecord& record, ClientId producer) {
+void OfferSample(PutServices& services, const VersionRecord& record, ClientId producer,
+                 const InputChecksums& input_checksums) {
   if (!record.lineage) return;
   const SampleNotice notice{services.view.map().GetShard(record.lineage->recipe),
-                            {*record.lineage, record.object, record.checksum},
+                            {.lineage = *record.lineage,
+                             .output = record.object,
+                             .checksum = record.checksum,
+                             .input_checksums = input_checksums},
                             services.view.local_node(),
                             producer};
   if (const auto leader = services.view.FindLeader(notice.shard))

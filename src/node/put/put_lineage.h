@@ -16,9 +16,11 @@ Task<bool> CanRelyOnRecipe(PutServices& services, const std::string& name,
 // Pins the inputs of `request.lineage` for the copy with `claim`. The shards of the inputs release
 // the pins of a put that does not use them.
 Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequest& request,
-                                         const ReplicaId& claim);
+                                         const ReplicaId& claim,
+                                         const InputChecksums& input_checksums);
 
 // If `record` has lineage, lets its recipe's shard check it.
-void OfferSample(PutServices& services, const VersionRecord& record, ClientId producer);
+void OfferSample(PutServices& services, const VersionRecord& record, ClientId producer,
+                 const InputChecksums& input_checksums);
 
 }  // namespace rostrum

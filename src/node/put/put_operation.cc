@@ -54,6 +54,7 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
     copies_.emplace(services_, object, inline_data_);
     copies_->SetReliesOnLineage(relies_on_lineage);
     if (header_.regenerated_object) copies_->set_regeneration(header_.regeneration);
+    copies_->set_is_restored(header_.restored_version.has_value());
     co_await copies_->Start(/*may_forward=*/failure.ok());
     // While the space has capacity, the client writes without waiting for the remote reservations.
     if (copies_->local_copy() && !object.IsInline() && object.size <= kMaxOptimisticBytes &&
@@ -112,7 +113,7 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
                              .replicas = std::move(reply->replicas),
                              .lineage = header_.lineage,
                              .relies_on_lineage = reply->relies_on_lineage};
-  OfferSample(services_, record, header_.id.client);
+  OfferSample(services_, record, header_.id.client, header_.input_checksums);
   co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record)};
 }
 
@@ -129,6 +130,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
                         .regenerated_object = header_.regenerated_object,
                         .predecessor_timestamp = header_.predecessor_timestamp,
                         .sequence_source = header_.sequence_source};
+  request.restored_version = header_.restored_version;
   std::optional<ReplicaId> pinning_claim;
   // A commit that the deadline cuts short would turn backpressure into an unknown outcome.
   const TimePoint last_retry_time =
@@ -150,7 +152,8 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       request.pins = {.replica_count = header_.regeneration.pinned_replica_count};
     } else if (copies_->relies_on_lineage()) {
       pinning_claim = claims->front().id;
-      request.pins = co_await PinInputs(services_, request, claims->front().id);
+      request.pins =
+          co_await PinInputs(services_, request, claims->front().id, header_.input_checksums);
       copies_->SetReliesOnLineage(request.pins.has_value());
       if (!request.pins) continue;
     }

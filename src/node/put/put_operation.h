@@ -19,7 +19,8 @@ class PutOperation {
 
   // The first call fixes the put's position in `order`.
   void EnterOrder(CommitOrder& order) {
-    if (!ticket_) ticket_.emplace(order, header_.name);
+    // A regeneration creates no version, so it has a queue of its own. No name contains '*'.
+    if (!ticket_) ticket_.emplace(order, header_.name + (header_.regenerated_object ? "*" : ""));
   }
   void SetId(PutId id, std::optional<uint64_t> predecessor_timestamp) {
     header_.id = id;

@@ -123,7 +123,8 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
     StoreReplicaRequest& request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
   ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
-  CopyPurpose purpose = GetPutPurpose(request.is_lagging, request.regeneration);
+  CopyPurpose purpose =
+      GetPutPurpose(request.is_lagging, request.regeneration, request.is_restored);
   if (request.is_for_consumer) purpose = CopyPurpose::kDelivery;
   inline_counters_.received_bytes += request.inline_data.size();
   // The coordinator has other candidates, so a full node declines without waiting.
