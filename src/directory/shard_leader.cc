@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "base/errors.h"
+#include "directory/flush_role_sender.h"
 #include "directory/shard_budget.h"
 #include "directory/shard_opener.h"
 #include "directory/state/map_update.h"
@@ -61,6 +62,8 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     subscriptions_->OnVersionCommitted(restore->name, 0, NodeId{});  // A new retired range.
   } else if (const auto* ack = std::get_if<AckRequest>(&command)) {
     subscriptions_->OnAcknowledged(ack->name, ack->group);
+  } else if (const auto* offers = std::get_if<OfferReplicasRequest>(&command)) {
+    SendFlushRoles(context_, *offers);
   } else if (std::holds_alternative<UpdateMapCommand>(command)) {
     subscriptions_->OnMapApplied();
   } else if (const auto* applied = std::get_if<ApplyRunRecordCommand>(&command)) {
