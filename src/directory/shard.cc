@@ -228,6 +228,12 @@ Result<ClusterMap> Shard::ReadLoggedMap(const raft::Host& host) const {
   return map;
 }
 
+bool Shard::IsShutdownCommand(ByteView command) const {
+  const ShardLogEntry entry = DecodeEntry(command);
+  const auto* update = std::get_if<UpdateMapCommand>(&entry.command);
+  return update != nullptr && update->phase == SpacePhase::kStopping;
+}
+
 Bytes Shard::Apply(ByteView command) {
   const ShardLogEntry entry = DecodeEntry(command);
   const bool was_sweeping = state_->IsSweeping();

@@ -94,6 +94,7 @@ class Shard : public raft::StateMachine {
   std::unique_ptr<raft::SnapshotSink> BeginRestore() override;
   void OnLeadershipStarted(raft::Term term) override;
   void OnLeadershipEnded() override;
+  bool IsShutdownCommand(ByteView command) const override;
 
  private:
   static constexpr size_t kMaxWaitingLookupCount = 100'000;
