@@ -31,6 +31,7 @@ Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t nam
     }
     request.previous_run = state->run.id;
     request.call_epoch = state->epoch;
+    request.refusal_count = state->refusal_count;
     const Result<std::optional<Run>> run = impl.Call(session::BeginRunRequest{request}, context);
     ROSTRUM_RETURN_IF_ERROR(run);
     if (*run) return **run;

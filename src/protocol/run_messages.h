@@ -21,6 +21,7 @@ namespace rostrum {
 struct RunState {
   RunStatus run;
   Epoch epoch{};
+  uint64_t refusal_count = 0;
 };
 
 // A linearizable read.
@@ -33,8 +34,9 @@ struct GetRunRequest {
 };
 
 // Replaces `previous_run`. The reply is empty, and the request has no effect, if another request
-// has replaced that run or the stream was deleted after `call_epoch`. Fails with kFenced if an
-// earlier request with the same `token` began a run that is no longer the current one.
+// has replaced that run, one was refused since `refusal_count` was read, or the stream was deleted
+// after `call_epoch`. Fails with kFenced if an earlier request with the same `token` began a run
+// that is no longer the current one.
 struct BeginRunRequest {
   static constexpr MessageType kType{Plane::kConsensus, "BeginRun"};
   using Reply = std::optional<Run>;
@@ -45,6 +47,7 @@ struct BeginRunRequest {
   uint64_t token = 0;
   RunId previous_run = 0;
   Epoch call_epoch{};
+  uint64_t refusal_count = 0;
 };
 
 struct RollBackRequest {
@@ -141,15 +144,22 @@ struct CountStepsRequest {
   bool lists_holders = false;
 };
 
-// A linearizable read of the number of names that have put each of `steps`, whether or not the
-// version has retired.
+struct PublisherCounts {
+  std::map<int64_t, uint64_t> name_counts;  // By requested step.
+  std::optional<int64_t> lowest_step;       // Whether or not it was requested.
+  std::string last_name;                    // Empty on the last page.
+};
+
+// A linearizable read of the steps that one page of the matching names after `start_after` have
+// put, whether or not the versions have retired. Rolled-back steps do not count.
 struct CountPublishersRequest {
   static constexpr MessageType kType{Plane::kConsensus, "CountPublishers"};
-  using Reply = std::map<int64_t, uint64_t>;
+  using Reply = PublisherCounts;
 
   GroupId shard{};
-  std::string stream;
+  std::string pattern;
   std::vector<int64_t> steps;
+  std::string start_after;
 };
 
 namespace session {

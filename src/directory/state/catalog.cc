@@ -242,7 +242,6 @@ void Catalog::EraseName(NameId id) {
 VersionId Catalog::AppendVersion(VersionRow row) {
   NameRow& name = GetMutableName(row.name);
   row.version = ++name.latest_version;
-  if (row.step_state == StepState::kCurrent) name.steps.Append(row.step);
   const VersionId id = versions_.InsertRow(std::move(row));
   ROSTRUM_CHECK(IndexObject(id));
   if (const std::optional<VersionId> superseded = version_index_.AppendVersion(id)) {

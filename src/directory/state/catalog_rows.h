@@ -9,10 +9,12 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "directory/state/event_sequence_set.h"
 #include "directory/state/number_history.h"
 #include "directory/state/replica_policy.h"
+#include "directory/state/sequence_steps.h"
 #include "directory/state/snapshot_table.h"
 #include "directory/state/sparse_field.h"
 #include "protocol/recovery_generation.h"
@@ -29,6 +31,13 @@ struct NameRecovery {
   RecoveryGeneration generation{};  // Of the shard, at the name's last put.
   bool is_latest_unknown = false;   // That put was an uncommitted entry of the surviving log.
   VersionSet skipped_versions;
+};
+
+// The retired versions within `versions`.
+struct RetiredRange {
+  VersionRange versions;
+  int64_t max_step = 0;
+  Duration min_commit_time{};
 };
 
 // The part of a NameRow that a name without consumers does not need.
@@ -48,6 +57,11 @@ struct NameDetails {
   // origin, because the exported space may have used its version number too.
   boost::container::flat_map<Version, uint64_t> imported_origins;
   SparseField<NameRecovery> recovery;
+  // The versions with a step that retired above the lowest live one, and were not rolled back.
+  // Sorted by their last version.
+  std::vector<RetiredRange> retired_ranges;
+  SparseField<SequenceSteps> sequence_steps;
+  SparseField<NumberHistory> valid_steps;  // See NameRow::GetValidSteps.
 };
 
 // What a shard remembers about a name until its stream is deleted.
@@ -69,6 +83,10 @@ struct NameRow {
   // Returns the highest version that was not rolled back and has `newer_count` such versions above
   // it, or 0.
   Version FindVersionFromEnd(uint64_t newer_count) const;
+  // Returns `steps` without those that were rolled back before the name's last put.
+  const NumberHistory& GetValidSteps() const {
+    return details->valid_steps.size() > 0 ? details->valid_steps.GetValue() : steps;
+  }
   const VersionSet& GetAcknowledgements(std::string_view group) const;
   uint64_t GetOrigin(Version version) const;
   bool HasConsumed(const std::string& group, Version version) const;

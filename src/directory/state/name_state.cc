@@ -22,6 +22,9 @@ struct NameHistory {
   VersionSet rolled_back_versions;
   Revision record_revision = 0;
   VersionSet skipped_versions;  // By a recovery.
+  std::vector<RetiredRange> retired_ranges;
+  SparseField<SequenceSteps> sequence_steps;
+  SparseField<NumberHistory> valid_steps;
 };
 
 boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog, NameId name) {
@@ -50,6 +53,11 @@ NameState DescribeName(const Catalog& catalog, NameId name) {
   history.rolled_back_versions = row.details->rolled_back_versions;
   history.skipped_versions = row.details->recovery->skipped_versions;
   history.record_revision = row.details->record_revision;
+  history.retired_ranges = row.details->retired_ranges;
+  // Log times mean nothing in another space.
+  for (RetiredRange& range : history.retired_ranges) range.min_commit_time = {};
+  history.sequence_steps = row.details->sequence_steps;
+  history.valid_steps = row.details->valid_steps;
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
     state.live_versions.InsertRange({version.version, version.version});
@@ -95,7 +103,7 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   const Result<NameHistory> history =
       request.history.empty() ? NameHistory() : Decode<NameHistory>(request.history);
   if (!history.ok() || !history->sequences.IsValid() || !history->steps.IsValid() ||
-      !history->event_sequences.IsValid()) {
+      !history->event_sequences.IsValid() || !history->valid_steps->IsValid()) {
     return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", request.name);
   }
 
@@ -113,6 +121,14 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   if (history->record_revision != 0 || !history->rolled_back_versions.ListRanges().empty()) {
     row.details.GetMutableValue().rolled_back_versions = history->rolled_back_versions;
     row.details.GetMutableValue().record_revision = history->record_revision;
+  }
+  if (history->retired_ranges.size() + history->sequence_steps.size() +
+          history->valid_steps.size() >
+      0) {
+    NameDetails& details = row.details.GetMutableValue();
+    details.retired_ranges = history->retired_ranges;
+    details.sequence_steps = history->sequence_steps;
+    details.valid_steps = history->valid_steps;
   }
   if (!history->event_sequences.entries.empty()) {
     catalog.UpdateEventSequences(name,

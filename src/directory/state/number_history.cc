@@ -1,6 +1,7 @@
 #include "directory/state/number_history.h"
 
 #include <algorithm>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,22 @@ bool NumberHistory::HasReached(int64_t step) const {
   return false;
 }
 
+std::pair<std::optional<int64_t>, std::optional<int64_t>> NumberHistory::GetStepBounds() const {
+  if (words.empty()) return {};
+  int64_t lowest = INT64_MAX;
+  int64_t highest = INT64_MIN;
+  for (size_t index = 0; index < GetRunCount(); ++index) {
+    const Run run = GetRun(*this, index);
+    lowest = std::min(lowest, std::min<int64_t>(run.first, run.last));
+    highest = std::max(highest, std::max<int64_t>(run.first, run.last));
+  }
+  return {lowest, highest};
+}
+
+bool NumberHistory::IsSummarized(int64_t step) const {
+  return IsFull() && GetRun(*this, 0).Contains(step);
+}
+
 bool NumberHistory::IsValid() const {
   if (words.size() % kWordsPerRun > 1 || GetRunCount() > kMaxRunCount) return false;
   for (size_t index = 0; index < GetRunCount(); ++index) {
@@ -91,6 +108,36 @@ void NumberHistory::Append(uint64_t number) {
   }
   while (GetRunCount() == kMaxRunCount) words.GetMutableElements().erase(words.begin());
   words.push_back(number);
+}
+
+void NumberHistory::AppendStep(int64_t step) {
+  if (!IsFull()) return Append(step);
+  const Run oldest = GetRun(*this, 0);
+  const bool is_repeat = GetLastNumber() == static_cast<uint64_t>(step);
+  Append(step);
+  const bool has_new_run = !is_repeat && words.size() % kWordsPerRun == 1;
+  const Run next = GetRun(*this, 0);
+  if (!has_new_run || std::max(oldest.last, next.last) > INT64_MAX) return;
+
+  const auto get_stride = [](const Run& run) { return run.first == run.last ? 0 : run.stride; };
+  const auto [first, second] = std::minmax(oldest.first, next.first);
+  const uint64_t stride = std::max<uint64_t>(
+      1, std::gcd(std::gcd(get_stride(oldest), get_stride(next)), second - first));
+  // A step that is not below every recent one may still be put, and a get must wait for it.
+  uint64_t end = std::max(oldest.last, next.last) + 1;
+  for (size_t index = 1; index < GetRunCount(); ++index)
+    end = std::min(end, GetRun(*this, index).first);
+  if (end <= first) return;
+  WordList::Elements& elements = words.GetMutableElements();
+  elements[0] = first;
+  elements[1] = end - 1 - (end - 1 - first) % stride;
+  elements[2] = stride;
+}
+
+void NumberHistory::EraseStepsAfter(int64_t step) {
+  if (step == INT64_MAX) return;
+  if (step < -1) EraseRange(step + 1, UINT64_MAX);
+  EraseRange(std::max<int64_t>(step + 1, 0), INT64_MAX);
 }
 
 }  // namespace rostrum

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "directory/state/name_rollback.h"
+
 namespace rostrum {
 namespace {
 
@@ -34,6 +36,7 @@ bool Retention::AllowsRetirement(VersionId id, const StreamOptions& options, Dur
 }
 
 void Retention::RetireVersion(VersionId id) {
+  if (rules_ >= ShardRules::kRelease3) TrackRetirement(catalog_, id);
   const ObjectId object = catalog_.GetVersion(id).object;
   if (lineage_.GetPinnedReplicaCount(object) == 0) {
     replicas_.RemoveVersion(id);
@@ -57,6 +60,10 @@ RetireAfterStepRequest::Reply Retention::RetireAfterStep(const RetireAfterStepRe
   RetireAfterStepRequest::Reply next_cursor;
   // Newest first, so that each removal is at the end of its name's indexes.
   const auto visit_name = [&](NameId name, Version max_version) {
+    if (rules_ >= ShardRules::kRelease3) {
+      visit_count += catalog_.GetName(name).details->retired_ranges.size();
+      RollBackRetiredVersions(catalog_, name, request);
+    }
     std::span<const VersionId> ids = catalog_.GetVersions(name, {.last = max_version});
     for (; ++visit_count < kMaxVisitCount && retired_ids.size() < kMaxRetirementCount;
          ids = ids.first(ids.size() - 1)) {

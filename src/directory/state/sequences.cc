@@ -22,7 +22,12 @@ Status CheckSequence(const NameRow& name, const CommitRequest& request, ShardRul
   if (request.sequence_source.id != 0) {
     return CheckEventSequence(name, {request.sequence_source, sequence});
   }
-  if (name.sequences.GetRunCount() == 0) return {};
+  if (name.sequences.GetRunCount() == 0) {
+    // A rollback can erase every sequence that the name remembers.
+    if (sequence >= name.details->sequence_steps->min_checkable_number) return {};
+    return MakeError(ErrorCode::kStaleSequence, "sequence {} of name {:?} is too old to check",
+                     sequence, name.name());
+  }
   const uint64_t highest_sequence = name.sequences.GetLastNumber();
   if (sequence > highest_sequence) return {};
   if (!name.sequences.Contains(sequence)) {

@@ -82,13 +82,21 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
   const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, step);
   if (!ids.empty() && catalog_.GetVersion(ids.back()).step == step) return ids.back();
   const NameRow& row = catalog_.GetName(name);
-  if (row.steps.Contains(step)) {
+  if (row.steps.IsSummarized(step)) {
+    // No version has retired between two live ones with consecutive numbers.
+    const std::span<const VersionId> all_ids = catalog_.GetVersionsByStep(name, kMaxStep);
+    if (ids.empty() || ids.size() == all_ids.size() ||
+        catalog_.GetVersion(all_ids[ids.size()]).version !=
+            catalog_.GetVersion(ids.back()).version + 1) {
+      return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired, if it existed",
+                       step, row.name());
+    }
+  } else if (row.steps.Contains(step)) {
     return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired", step,
                      row.name());
   }
-  const bool is_history_complete = row.steps.GetRunCount() < NumberHistory::kMaxRunCount;
   return MakeError(ErrorCode::kNotFound, "step {} of name {:?} has not been published{}", step,
-                   row.name(), is_history_complete ? "" : ", or retired too long ago to check");
+                   row.name(), row.steps.IsFull() ? ", or retired too long ago to check" : "");
 }
 
 // A page that ends early, at the scan or size limit, ends with a cursor: a record with version 0.

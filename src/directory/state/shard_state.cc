@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "directory/state/acknowledgements.h"
 #include "directory/state/map_update.h"
+#include "directory/state/name_rollback.h"
 #include "directory/state/name_state.h"
 #include "directory/state/sequences.h"
 #include "protocol/codec.h"
@@ -96,9 +97,14 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   return PublishVersion(request, name_id ? *name_id : catalog_.AddName(name), replicas);
 }
 
-// A rollback finds no row for a version that had retired earlier. But a sequence that equals its
-// step shows that the version was rolled back, and readers wait for its repeat.
 void ShardState::ForgetRolledBackSteps(const CommitRequest& request, NameId name) {
+  if (rules_ >= ShardRules::kRelease3) {
+    const NameRow& row = catalog_.GetName(name);
+    const int64_t step = runs_.GetRollbackStep(row.name(), row.details->record_revision);
+    if (step != kMaxStep) RollBackHistory(catalog_, name, step, request);
+    return;
+  }
+  // A sequence that equals its step shows that a retired version was rolled back.
   const std::optional<int64_t> step = request.metadata.step;
   if (step && request.sequence && request.sequence_source.id == 0 &&
       std::cmp_equal(*request.sequence, *step) &&
@@ -202,6 +208,11 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
     catalog_.AssignOrigin(name, Duration(request.put.timestamp) / std::chrono::milliseconds(1));
   }
   recovery_.SkipUnknownVersions(name);
+  if (NameRow& row = catalog_.GetMutableName(name); rules_ >= ShardRules::kRelease3) {
+    RecordStep(row, request);
+  } else if (metadata.step) {
+    row.steps.Append(*metadata.step);
+  }
   const VersionId id = catalog_.AppendVersion(
       {.object = request.object.id,
        .size = request.object.size,
@@ -290,6 +301,12 @@ Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
   }
   const Result<NameId> name = RestoreNameState(catalog_, map_, request);
   ROSTRUM_RETURN_IF_ERROR(name);
+  // An archive of release 0.1 has no origins, but the name's next put needs a new one.
+  if (const NameRow& row = catalog_.GetName(*name); rules_ >= ShardRules::kRelease3 &&
+                                                    row.origin == 0 && row.latest_version > 0 &&
+                                                    row.details->imported_origins.empty()) {
+    catalog_.ImportOrigins(*name, {{row.latest_version, 0}});
+  }
   if (!request.history.empty()) retention_.RetireAllowedVersions(*name, {}, time_);
   return EmptyReply{};
 }

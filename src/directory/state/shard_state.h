@@ -110,7 +110,7 @@ class ShardState {
   ShardEffects effects_;
   StreamCounters counters_{map_, catalog_};
   ReplicaTracker replicas_{map_, catalog_, claims_, lineage_, counters_, effects_};
-  RunTable runs_{time_, map_, catalog_};
+  RunTable runs_{rules_, time_, map_, catalog_};
   Retention retention_{rules_, map_, catalog_, lineage_, replicas_, runs_};
   StreamSweeper sweeper_{catalog_, counters_, replicas_, retention_};
   LineageMachine lineage_machine_{time_, catalog_, lineage_, replicas_, retention_, rules_};

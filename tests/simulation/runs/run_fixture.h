@@ -53,7 +53,7 @@ class RunSpace {
   }
   session::BeginRunRequest MakeBeginRun(uint64_t name_count = 2) {
     const RunState state = *Call(session::GetRunRequest{"s"});
-    return {{{}, "s", name_count, ++counter_, state.run.id, state.epoch}};
+    return {{{}, "s", name_count, ++counter_, state.run.id, state.epoch, state.refusal_count}};
   }
   Result<std::optional<Run>> BeginRun(uint64_t name_count = 2) {
     return Call(MakeBeginRun(name_count));
@@ -75,6 +75,11 @@ class RunSpace {
   void RetireStep(uint32_t rank, int64_t step) {
     const Version version = StatStep(rank, step)->version;
     ASSERT_TRUE(Call(session::RetireRequest{GetName(rank), version, GetView().map().epoch}).ok());
+  }
+  void RollBack(int64_t step) {
+    ASSERT_TRUE(
+        Call(session::RetireAfterStepRequest{"s/*", step, *Call(session::ReadClocksRequest())})
+            .ok());
   }
 
   SimulatedLoop loop;

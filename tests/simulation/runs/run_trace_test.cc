@@ -53,6 +53,43 @@ TEST_F(RunTraceTest, StepThatWasNeverReadableStillPreventsAFirstStart) {
   EXPECT_EQ(Put(1, 2, 1), ErrorCode::kFenced);
 }
 
+TEST_F(RunTraceTest, CopyOfARefusedRequestBeginsNoRun) {
+  ASSERT_EQ(Put(0, 1, 0), ErrorCode::kOk);
+  const session::BeginRunRequest request = MakeBeginRun();
+  ASSERT_EQ(Call(request).code(), ErrorCode::kRetired);
+  ASSERT_EQ(Put(1, 1, 0), ErrorCode::kOk);
+  EXPECT_FALSE(Call(request)->has_value());
+  EXPECT_EQ(Put(1, 2, 0), ErrorCode::kOk);
+}
+
+TEST_F(RunTraceTest, RefusedFirstRunFencesNoPut) {
+  int64_t step = 1;
+  ASSERT_EQ(Put(0, step, 0), ErrorCode::kOk);
+  const Future<Result<std::optional<rostrum::Run>>> run(loop);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(StartCall(MakeBeginRun()), run));
+  while (!run.IsReady()) ASSERT_EQ(Put(0, ++step, 0), ErrorCode::kOk);
+  EXPECT_EQ(run.GetValue().code(), ErrorCode::kRetired);
+}
+
+TEST_F(RunTraceTest, RetiredStepsOfRunZeroPreventAFirstStartUntilARollback) {
+  PutStep(1, 0);
+  for (const uint32_t rank : {0, 1}) RetireStep(rank, 1);
+  EXPECT_EQ(BeginRun().code(), ErrorCode::kRetired);
+  RollBack(0);
+  EXPECT_THAT(*BeginRun(), IsRun(1, std::nullopt));
+}
+
+TEST_F(RunTraceTest, RollbackIntoRunZeroIsNoFirstStart) {
+  for (const int64_t step : {1, 2}) PutStep(step, 0);
+  EXPECT_THAT(*BeginRun(), IsRun(1, 2));
+  RetireStep(0, 1);
+  RollBack(1);
+  EXPECT_EQ(BeginRun().code(), ErrorCode::kRetired);
+  RollBack(0);
+  EXPECT_THAT(*BeginRun(), IsRun(2, std::nullopt));
+}
+
 TEST_F(RunTraceTest, CountsOfAnEarlierRunCompleteNoStep) {
   ASSERT_TRUE(BeginRun().ok());
   ASSERT_EQ(Put(0, 1, 1), ErrorCode::kOk);

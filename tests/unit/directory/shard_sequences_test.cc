@@ -72,6 +72,19 @@ TEST_F(ShardSequencesTest, RecreatedNameHasAHigherOriginWhateverTheClock) {
   EXPECT_GT(LookUp("s/a")->origin, origin);
 }
 
+TEST_F(ShardSequencesTest, ImportWithoutOriginsGivesEachIncarnationItsOwn) {
+  const auto import_and_put = [this] {
+    EXPECT_TRUE(
+        Apply(RestoreNameRequest{.name = "s/a", .latest_version = 1, .call_epoch = map.epoch})
+            .ok());
+    PutVersion("s/a");
+    return LookUp("s/a")->origin;
+  };
+  const uint64_t origin = import_and_put();
+  DeleteStream("s");
+  EXPECT_GT(import_and_put(), origin);
+}
+
 TEST_F(ShardSequencesTest, EntriesOfTheFirstReleaseKeepTheirResults) {
   rules = ShardRules::kRelease1;
   ASSERT_EQ(PutWithSequence(1, 100), ErrorCode::kOk);

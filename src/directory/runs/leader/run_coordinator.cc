@@ -138,10 +138,11 @@ Task<Status> RunCoordinator::SyncShards(Transaction& transaction, int64_t start_
   co_return Status();
 }
 
-Task<Status> RunCoordinator::CommitRecord(Transaction& transaction, RunRecord record) {
+Task<Status> RunCoordinator::CommitRecord(Transaction& transaction, RunRecord record,
+                                          bool is_refusal) {
   record.revision = transaction.record.revision + 1;
-  auto proposal = context_.Propose(DecideRunRecordCommand{transaction.stream, transaction.epoch,
-                                                          transaction.record.revision, record});
+  auto proposal = context_.Propose(DecideRunRecordCommand{
+      transaction.stream, transaction.epoch, transaction.record.revision, record, is_refusal});
   const Result<EmptyReply> result = co_await proposal;
   transaction.record = std::move(record);
   Status status = result.status();
@@ -160,7 +161,8 @@ Task<Result<RunState>> RunCoordinator::DescribeRun(Transaction& transaction,
   const RunDefinition& run = transaction.record.run;
   co_return RunState{{run.id, run.resume_step, run.name_count, transaction.record.rollback_count,
                       transaction.GetNextRunId()},
-                     transaction.epoch};
+                     transaction.epoch,
+                     context_.state().runs().GetStream(transaction.stream).refusal_count};
 }
 
 Task<Result<std::optional<Run>>> RunCoordinator::BeginRun(BeginRunRequest request) {
@@ -182,44 +184,75 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
     co_return std::optional<Run>();
   }
 
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await FenceRun(transaction));
-  const auto found = co_await search_.FindResumeStep(request.stream, request.name_count);
-  ROSTRUM_CO_RETURN_IF_ERROR(found);
+  if (request.refusal_count != context_.state().runs().GetStream(request.stream).refusal_count)
+    co_return std::optional<Run>();
+
+  Result<RunPlan> plan = RunPlan();
+  // Without a run, the producers continue after a refusal, so a foreseeable one must not fence
+  // them.
+  if (current.run.id == 0 && !current.is_fenced) plan = co_await PlanRun(transaction, request);
+  if (plan.ok() && plan->refusal.ok()) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await FenceRun(transaction));
+    plan = co_await PlanRun(transaction, request);
+  }
+  ROSTRUM_CO_RETURN_IF_ERROR(plan);
+  if (!plan->refusal.ok()) co_return co_await CommitRefusal(transaction, plan->refusal);
+
+  const std::optional<int64_t> step = plan->resume_step;
   RunRecord record = current;
   record.is_fenced = false;
-  const bool has_versions =
-      std::ranges::any_of(transaction.replies, &SyncRunRecordReply::has_versions);
-  Status refusal = CheckNotDerived(request.stream, transaction.replies);
-  if (refusal.ok() && !found->step)
-    refusal = CheckFirstStart(request, current, *found, has_versions);
-  if (!refusal.ok()) {
-    // A stream that still has no run accepts puts again.
-    if (current.run.id == 0) ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
-    co_return refusal;
-  }
-
   if (current.run.id == 0) {
     ROSTRUM_CO_RETURN_IF_ERROR(
-        co_await CommitIncompleteSteps(transaction, request.name_count, found->step));
+        co_await CommitIncompleteSteps(transaction, request.name_count, step));
+    // Any step of run 0 may have been complete.
+    record.oldest_complete_step = plan->lowest_step;
   }
   const Revision revision = current.revision + 1;
-  record.run = {transaction.GetNextRunId(), revision, request.token, request.name_count,
-                found->step};
-  if (current.run.id != 0 || has_versions) {
+  record.run = {transaction.GetNextRunId(), revision, request.token, request.name_count, step};
+  if (current.run.id != 0 ||
+      std::ranges::any_of(transaction.replies, &SyncRunRecordReply::has_versions)) {
     ++record.rollback_count;
-    record.rollback = {revision, MakeStreamPatterns(request.stream), found->step};
+    record.rollback = {revision, MakeStreamPatterns(request.stream), step};
     for (const SyncRunRecordReply& reply : transaction.replies) {
       record.rollback.log_times.push_back(reply.log_time);
     }
   }
-  if (!record.oldest_complete_step || found->step < record.oldest_complete_step) {
-    record.oldest_complete_step = found->step;
+  if (!record.oldest_complete_step || step < record.oldest_complete_step) {
+    record.oldest_complete_step = step;
   }
-  record.newest_complete_step = found->step;
+  record.newest_complete_step = step;
   record.completed_steps.clear();
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   ScheduleUpdate(request.stream);
   co_return std::optional(Run{record.run.id, record.run.resume_step});
+}
+
+Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction& transaction,
+                                                              const BeginRunRequest& request) {
+  RunPlan plan{CheckNotDerived(request.stream, transaction.replies)};
+  if (!plan.refusal.ok()) co_return plan;
+  const auto found = co_await search_.FindResumeStep(request.stream, request.name_count);
+  ROSTRUM_CO_RETURN_IF_ERROR(found);
+  plan.resume_step = found->step;
+  if (transaction.record.run.id == 0) {
+    const auto lowest_step = co_await search_.FindLowestStep(request.stream);
+    ROSTRUM_CO_RETURN_IF_ERROR(lowest_step);
+    plan.lowest_step = *lowest_step;
+  }
+  const bool has_versions =
+      plan.lowest_step ||
+      std::ranges::any_of(transaction.replies, &SyncRunRecordReply::has_versions);
+  if (!found->step)
+    plan.refusal = CheckFirstStart(request, transaction.record, *found, has_versions);
+  co_return plan;
+}
+
+Task<Status> RunCoordinator::CommitRefusal(Transaction& transaction, Status refusal) {
+  RunRecord record = transaction.record;
+  // A stream that still has no run accepts puts again.
+  if (record.run.id == 0) record.is_fenced = false;
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record, /*is_refusal=*/true));
+  co_return refusal;
 }
 
 // Afterwards no put commits, no step retires for keep_steps, and the complete steps are final.

@@ -35,6 +35,12 @@ class RunCoordinator {
     RunId GetNextRunId() const;
   };
 
+  struct RunPlan {
+    Status refusal;
+    std::optional<int64_t> resume_step;
+    std::optional<int64_t> lowest_step;  // Only of run 0.
+  };
+
   // Calls `operation(transaction, request)` once the stream's earlier transactions have ended.
   template <typename Reply, typename Request>
   Task<Result<Reply>> RunTransaction(std::string stream,
@@ -44,10 +50,14 @@ class RunCoordinator {
   Transaction ReadRecord(const std::string& stream) const;
   Task<Status> SyncShards(Transaction& transaction, int64_t start_after_step = kMinStep);
   // Commits `record` as the next revision, and returns once every shard has applied it.
-  Task<Status> CommitRecord(Transaction& transaction, RunRecord record);
+  Task<Status> CommitRecord(Transaction& transaction, RunRecord record, bool is_refusal = false);
 
   Task<Result<RunState>> DescribeRun(Transaction& transaction, GetRunRequest request);
   Task<Result<std::optional<Run>>> DecideRun(Transaction& transaction, BeginRunRequest request);
+  // Changes nothing. The result is final only if the stream is fenced.
+  Task<Result<RunPlan>> PlanRun(const Transaction& transaction, const BeginRunRequest& request);
+  // Returns `refusal` once no copy of the refused request can begin a run.
+  Task<Status> CommitRefusal(Transaction& transaction, Status refusal);
   Task<Status> FenceRun(Transaction& transaction);
   // Tells every shard which steps of run 0, up to `resume_step`, are incomplete.
   Task<Status> CommitIncompleteSteps(Transaction& transaction, uint64_t name_count,

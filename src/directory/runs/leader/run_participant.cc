@@ -11,24 +11,6 @@ namespace {
 
 constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
 
-// Returns the `start_after` of the next slice, which is empty after the last one.
-std::string CountPublishersInSlice(const ShardState& state, const std::string& pattern,
-                                   const std::string& start_after,
-                                   const std::vector<int64_t>& steps,
-                                   CountPublishersRequest::Reply& counts) {
-  std::string last_name;
-  size_t visit_count = 0;
-  state.catalog().VisitNames(pattern, start_after, [&](NameId name) {
-    for (const int64_t step : steps) {
-      if (state.runs().HasPublished(name, step)) ++counts[step];
-    }
-    visit_count += 1 + steps.size();
-    if (visit_count >= StepCounter::kSliceSize) last_name = state.catalog().GetName(name).name();
-    return last_name.empty();
-  });
-  return last_name;
-}
-
 }  // namespace
 
 RunParticipant::RunParticipant(const LeaderContext& context, LeaderClient& leaders)
@@ -96,15 +78,21 @@ Task<Result<StepCounts>> RunParticipant::CountSteps(CountStepsRequest request) {
 Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
     CountPublishersRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
-  CountPublishersRequest::Reply counts;
-  const std::vector<std::string> patterns = MakeStreamPatterns(request.stream);
-  for (const std::string& pattern : patterns) {
-    std::string cursor;
-    do {
-      cursor = CountPublishersInSlice(context_.state(), pattern, cursor, request.steps, counts);
-      co_await Sleep(context_.loop(), Duration::zero());
-    } while (!cursor.empty());
-  }
+  constexpr size_t kNameVisitCost = 8;  // A reclaimed name must be decoded.
+  const ShardState& state = context_.state();
+  PublisherCounts counts;
+  size_t visit_count = 0;
+  state.catalog().VisitAllNames(request.pattern, request.start_after, [&](std::string_view text) {
+    const NameId name = state.catalog().ReadName(text).value();
+    for (const int64_t step : state.runs().SelectPublishedSteps(name, request.steps))
+      ++counts.name_counts[step];
+    if (const std::optional<int64_t> step = state.runs().FindLowestPublishedStep(name)) {
+      counts.lowest_step = std::min(*step, counts.lowest_step.value_or(kMaxStep));
+    }
+    visit_count += kNameVisitCost + request.steps.size();
+    if (visit_count >= StepCounter::kSliceSize) counts.last_name = text;
+    return counts.last_name.empty();
+  });
   co_return counts;
 }
 

@@ -90,22 +90,55 @@ Task<Result<std::vector<int64_t>>> StepSearch::FindIncompleteSteps(
       .patterns = MakeStreamPatterns(stream), .max_step = max_step.value(), .limit = kMaxPageSize};
   const Result<StepCounts> live_counts = co_await CountSteps(live_request, max_step);
   ROSTRUM_CO_RETURN_IF_ERROR(live_counts);
-  CountPublishersRequest request{.stream = stream};
+  std::vector<int64_t> steps;
   for (const auto& [step, count] : *live_counts) {
-    if (count.GetTotal() < name_count) request.steps.push_back(step);
+    if (count.GetTotal() < name_count) steps.push_back(step);
   }
-  if (request.steps.empty()) co_return request.steps;
+  if (steps.empty()) co_return steps;
 
   // The other versions of such a step may have been consumed.
-  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
-  const auto replies = co_await leaders_.CallAllShards(request, deadline);
-  CountPublishersRequest::Reply totals;
-  for (const auto& reply : replies) {
-    ROSTRUM_CO_RETURN_IF_ERROR(reply);
-    for (const auto& [step, count] : *reply) totals[step] += count;
+  Result<PublisherCounts> total = co_await CountPublishers(stream, steps);
+  ROSTRUM_CO_RETURN_IF_ERROR(total);
+  std::erase_if(steps, [&](int64_t step) { return total->name_counts[step] >= name_count; });
+  co_return steps;
+}
+
+Task<Result<std::optional<int64_t>>> StepSearch::FindLowestStep(std::string stream) {
+  const std::vector<int64_t> no_steps;
+  const Result<PublisherCounts> total = co_await CountPublishers(stream, no_steps);
+  ROSTRUM_CO_RETURN_IF_ERROR(total);
+  co_return total->lowest_step;
+}
+
+Task<Result<PublisherCounts>> StepSearch::CountPublishers(std::string stream,
+                                                          std::vector<int64_t> steps) {
+  PublisherCounts total;
+  std::vector<Task<Status>> tasks;
+  const std::vector<std::string> patterns = MakeStreamPatterns(stream);
+  const ClusterMap& map = context_.state().map();
+  for (GroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
+    for (const std::string& pattern : patterns) {
+      if (map.CanMatch(pattern, shard))
+        tasks.push_back(AddPublishers({shard, pattern, steps}, total));
+    }
   }
-  std::erase_if(request.steps, [&](int64_t step) { return totals[step] >= name_count; });
-  co_return request.steps;
+  auto all_tasks = RunAll(context_.loop(), std::move(tasks));
+  const std::vector<Status> statuses = co_await all_tasks;
+  for (const Status& status : statuses) ROSTRUM_CO_RETURN_IF_ERROR(status);
+  co_return total;
+}
+
+Task<Status> StepSearch::AddPublishers(CountPublishersRequest request, PublisherCounts& total) {
+  do {
+    const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+    const Result<PublisherCounts> page = co_await leaders_.Call(request.shard, request, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(page);
+    for (const auto& [step, count] : page->name_counts) total.name_counts[step] += count;
+    if (page->lowest_step)
+      total.lowest_step = std::min(*page->lowest_step, total.lowest_step.value_or(kMaxStep));
+    request.start_after = page->last_name;
+  } while (!request.start_after.empty());
+  co_return Status();
 }
 
 Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& query) {

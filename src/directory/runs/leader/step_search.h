@@ -44,6 +44,8 @@ class StepSearch {
   // one.
   Task<Result<std::vector<int64_t>>> FindIncompleteSteps(std::string stream, uint64_t name_count,
                                                          std::optional<int64_t>& max_step);
+  // Returns the lowest step that a name of `stream` has put, unless that was rolled back.
+  Task<Result<std::optional<int64_t>>> FindLowestStep(std::string stream);
 
  private:
   struct Query {
@@ -90,6 +92,9 @@ class StepSearch {
   // there may be lower steps.
   Task<Result<StepCounts>> CountSteps(CountStepsRequest request,
                                       std::optional<int64_t>& next_max_step);
+  Task<Result<PublisherCounts>> CountPublishers(std::string stream, std::vector<int64_t> steps);
+  // Adds every page of one shard to `total`.
+  Task<Status> AddPublishers(CountPublishersRequest request, PublisherCounts& total);
 
   const LeaderContext& context_;
   LeaderClient& leaders_;

@@ -21,6 +21,7 @@ struct DecideRunRecordCommand {
   Epoch call_epoch{};
   Revision previous_revision = 0;
   RunRecord record;
+  bool is_refusal = false;  // It ends a BeginRunRequest, and voids the copies of that request.
 };
 
 // Makes a newer record take effect on a shard, which has finished the record's rollback.

@@ -47,22 +47,12 @@ Status CheckFence(const RunRecord& record, const std::string& name, RunId run) {
                    stream, record.run.id);
 }
 
-Status CheckStepExceeds(const std::string& name, int64_t step, int64_t bound,
-                        std::string_view bound_description, RunId run) {
-  if (step > bound) return {};
-  return MakeError(step == bound ? ErrorCode::kAlreadyExists : ErrorCode::kInvalidArgument,
-                   "step {} of name {:?} must exceed {}, {} run {}", step, name, bound,
-                   bound_description, run);
-}
+using RollbackIterator = std::vector<Rollback>::iterator;
 
-void AppendRollback(const std::string& stream, const Rollback& rollback,
-                    std::vector<Rollback>& rollbacks) {
-  rollbacks.push_back(rollback);
-  if (rollbacks.size() <= RunTable::kMaxRollbackCount) return;
-  rollbacks[1] = {.revision = rollbacks[1].revision,
-                  .patterns = MakeStreamPatterns(stream),
-                  .step = std::min(rollbacks[0].step, rollbacks[1].step)};
-  rollbacks.erase(rollbacks.begin());
+void MergeRollbacks(RollbackIterator earlier, RollbackIterator later, StreamRuns& runs) {
+  later->step = std::min(earlier->step, later->step);
+  later->log_times.clear();
+  runs.rollbacks.erase(earlier);
 }
 
 // Successive records repeat `steps` until further ones complete.
@@ -129,7 +119,10 @@ Result<EmptyReply> RunTable::Apply(const DecideRunRecordCommand& command) {
                      "the run record of stream {:?} has changed from revision {} to {}",
                      command.stream, command.previous_revision, revision);
   }
-  UpdateStream(command.stream, [&](StreamRuns& runs) { runs.decided_record = command.record; });
+  UpdateStream(command.stream, [&](StreamRuns& runs) {
+    runs.decided_record = command.record;
+    if (command.is_refusal) ++runs.refusal_count;
+  });
   return EmptyReply{};
 }
 
@@ -143,10 +136,61 @@ Result<EmptyReply> RunTable::Apply(const ApplyRunRecordCommand& command) {
   return EmptyReply{};
 }
 
+void RunTable::AppendRollback(const std::string& stream, const Rollback& rollback,
+                              StreamRuns& runs) const {
+  std::vector<Rollback>& rollbacks = runs.rollbacks;
+  rollbacks.push_back(rollback);
+  if (rollbacks.size() <= kMaxRollbackCount) return;
+  if (rules_ >= ShardRules::kRelease3) {
+    // The newest rollback of each pattern stays exact.
+    const auto aged = rollbacks.end() - kMaxRollbackCount - 1;
+    const auto first =
+        std::ranges::find(rollbacks.begin(), aged, aged->patterns, &Rollback::patterns);
+    const auto second =
+        std::ranges::find(std::min(first + 1, aged), aged, aged->patterns, &Rollback::patterns);
+    if (second != aged) {
+      runs.merged_revision = std::max(runs.merged_revision, second->revision);
+      return MergeRollbacks(first, second, runs);
+    }
+    if (rollbacks.size() <= kMaxStoredRollbackCount) return;
+    runs.merged_revision = std::max(runs.merged_revision, rollbacks[1].revision);
+  }
+  rollbacks[1].patterns = MakeStreamPatterns(stream);
+  MergeRollbacks(rollbacks.begin(), rollbacks.begin() + 1, runs);
+}
+
+void RunTable::UncountRetiredVersions(const std::string& stream, const Rollback& rollback,
+                                      StreamRuns& runs) const {
+  PendingSteps& pending = runs.pending_steps;
+  const StepIndex::StepMap& live_steps = catalog_.steps().GetSteps(stream);
+  std::vector<int64_t> steps;
+  for (auto entry = pending.upper_bound(rollback.step.value_or(kMinStep)); entry != pending.end();
+       ++entry) {
+    const auto live = live_steps.find(entry->first);
+    if (live == live_steps.end() || live->second.size() < entry->second)
+      steps.push_back(entry->first);
+  }
+  if (steps.empty()) return;
+  for (const std::string& pattern : rollback.patterns) {
+    catalog_.VisitAllNames(pattern, "", [&](std::string_view text) {
+      const NameId name = catalog_.ReadName(text).value();
+      for (const int64_t step : SelectPublishedSteps(name, steps)) {
+        const auto entry = pending.find(step);
+        if (entry != pending.end() && !HasLiveVersion(name, step) && --entry->second == 0)
+          pending.erase(entry);
+      }
+      return true;
+    });
+  }
+}
+
 void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
                            StreamRuns& runs) const {
   if (record.rollback.revision > runs.record.revision) {
-    AppendRollback(stream, record.rollback, runs.rollbacks);
+    if (rules_ >= ShardRules::kRelease3 && record.run.revision <= runs.record.revision) {
+      UncountRetiredVersions(stream, record.rollback, runs);
+    }
+    AppendRollback(stream, record.rollback, runs);
   }
   if (record.run.revision > runs.record.revision) {
     runs.runs.push_back({record.run, time_});
@@ -252,7 +296,7 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
   }
   if (run.resume_step) {
     ROSTRUM_RETURN_IF_ERROR(
-        CheckStepExceeds(name, *metadata.step, *run.resume_step, "the resume step of", run.id));
+        CheckStepExceeds(request, name_id, *run.resume_step, "the resume step of"));
   }
   const std::vector<int64_t>& complete_steps = GetStream(name).complete_steps;
   if (complete_steps.size() == kMaxCompleteStepCount && metadata.step < complete_steps.front()) {
@@ -264,8 +308,27 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
   if (!name_id) return {};
   const NameRow& row = catalog_.GetName(*name_id);
   if (row.details->record_revision < run.revision || row.steps.GetRunCount() == 0) return {};
-  return CheckStepExceeds(name, *metadata.step, static_cast<int64_t>(row.steps.GetLastNumber()),
-                          "its last step in", run.id);
+  return CheckStepExceeds(request, name_id, static_cast<int64_t>(row.steps.GetLastNumber()),
+                          "its last step in");
+}
+
+Status RunTable::CheckStepExceeds(const CommitRequest& request, std::optional<NameId> name_id,
+                                  int64_t bound, std::string_view bound_description) const {
+  const std::string& name = request.object.name;
+  const int64_t step = request.metadata.step.value();
+  if (step > bound) return {};
+  const RunDefinition& run = GetStream(name).record.run;
+  // Callers take kAlreadyExists for success.
+  if (rules_ >= ShardRules::kRelease3 && step > GetRollbackStep(name, run.revision) &&
+      (!name_id || SelectPublishedSteps(*name_id, {step}).empty())) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "step {} of name {:?} was rolled back, and run {} cannot repeat it; call begin_run", step,
+        name, run.id);
+  }
+  return MakeError(step == bound ? ErrorCode::kAlreadyExists : ErrorCode::kInvalidArgument,
+                   "step {} of name {:?} must exceed {}, {} run {}", step, name, bound,
+                   bound_description, run.id);
 }
 
 // A put below the highest pending step is exempt, because it may complete a step.
@@ -340,9 +403,38 @@ bool RunTable::IsAwaitingRepeat(const NameRow& name, int64_t step) const {
   });
 }
 
-bool RunTable::HasPublished(NameId name, int64_t step) const {
+int64_t RunTable::GetRollbackStep(std::string_view name, Revision revision) const {
+  const StreamRuns& runs = GetStream(name);
+  const auto matches = [&](const std::string& pattern) { return MatchesPattern(pattern, name); };
+  int64_t step = kMaxStep;
+  for (auto rollback = std::ranges::upper_bound(runs.rollbacks, revision, {}, &Rollback::revision);
+       rollback != runs.rollbacks.end(); ++rollback) {
+    // A merged one can have the step of a rollback before `revision`, or of other names.
+    if (rollback->log_times.empty() && rollback->revision <= runs.merged_revision) continue;
+    if (std::ranges::any_of(rollback->patterns, matches))
+      step = std::min(step, rollback->step.value_or(kMinStep));
+  }
+  return step;
+}
+
+std::vector<int64_t> RunTable::SelectPublishedSteps(NameId name, std::vector<int64_t> steps) const {
   const NameRow& row = catalog_.GetName(name);
-  return HasLiveVersion(name, step) || (row.steps.Contains(step) && !IsAwaitingRepeat(row, step));
+  const int64_t max_step = GetRollbackStep(row.name(), row.details->record_revision);
+  std::erase_if(steps, [&](int64_t step) {
+    return (step > max_step || !row.GetValidSteps().Contains(step)) && !HasLiveVersion(name, step);
+  });
+  return steps;
+}
+
+std::optional<int64_t> RunTable::FindLowestPublishedStep(NameId name) const {
+  std::vector<int64_t> steps;
+  if (const auto step = catalog_.GetName(name).GetValidSteps().GetStepBounds().first)
+    steps.push_back(*step);
+  if (const auto ids = catalog_.GetVersionsByStep(name, kMaxStep); !ids.empty()) {
+    steps.push_back(catalog_.GetVersion(ids.front()).step);
+  }
+  steps = SelectPublishedSteps(name, std::move(steps));
+  return steps.empty() ? std::nullopt : std::optional(std::ranges::min(steps));
 }
 
 StepCompleteness RunTable::GetCompleteness(std::string_view name, int64_t step) const {

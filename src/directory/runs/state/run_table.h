@@ -10,6 +10,7 @@
 
 #include "directory/runs/state/run_commands.h"
 #include "directory/state/catalog.h"
+#include "directory/state/shard_commands.h"
 #include "directory/subscription/event_source.h"
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
@@ -35,22 +36,26 @@ struct StreamRuns {
   // The current run's newest complete steps, in order. They judge the late put of a name beyond
   // `name_count`.
   std::vector<int64_t> complete_steps;
-  uint64_t import_id = 0;  // Only on the home shard. See RestoreRunsRequest.
+  uint64_t import_id = 0;        // Only on the home shard. See RestoreRunsRequest.
+  uint64_t refusal_count = 0;    // Of BeginRunRequests. Only on the home shard.
+  Revision merged_revision = 0;  // Of the newest element of `rollbacks` that stands for several.
 };
 
 // The replicated state of runs on one shard: the fence, the step counts and the rollbacks.
 class RunTable {
  public:
-  // Beyond this, the oldest two rollbacks of a stream reach a subscription as one event.
+  // Older rollbacks of a stream reach a subscription as one event, if they have the same patterns.
   static constexpr size_t kMaxRollbackCount = 1024;
+  // Beyond this, so do the oldest two whatever their patterns.
+  static constexpr size_t kMaxStoredRollbackCount = 32 * kMaxRollbackCount;
   // A put that lags by more complete steps than this is refused.
   static constexpr size_t kMaxCompleteStepCount = 1024;
 
   using StreamMap = std::map<std::string, StreamRuns, std::less<>>;
   using RunIdMap = std::map<std::string, RunId, std::less<>>;
 
-  RunTable(const Duration& time, const ClusterMap& map, Catalog& catalog)
-      : time_(time), map_(map), catalog_(catalog) {}
+  RunTable(const ShardRules& rules, const Duration& time, const ClusterMap& map, Catalog& catalog)
+      : rules_(rules), time_(time), map_(map), catalog_(catalog) {}
 
   // Has the streams that have had a run, a rollback or the sequence of an event.
   const StreamMap& streams() const { return streams_; }
@@ -82,8 +87,11 @@ class RunTable {
   bool IsBelowFloor(VersionId id, uint64_t keep_steps) const;
   // True if `step` was rolled back, and the name has not reached it again.
   bool IsAwaitingRepeat(const NameRow& name, int64_t step) const;
-  // True if the name has put `step`, unless that was rolled back.
-  bool HasPublished(NameId name, int64_t step) const;
+  // Returns the lowest step of the rollbacks of `name` after `revision`, or kMaxStep.
+  int64_t GetRollbackStep(std::string_view name, Revision revision) const;
+  // These two count retired versions, but no rolled-back ones.
+  std::vector<int64_t> SelectPublishedSteps(NameId name, std::vector<int64_t> steps) const;
+  std::optional<int64_t> FindLowestPublishedStep(NameId name) const;
   StepCompleteness GetCompleteness(std::string_view name, int64_t step) const;
 
   void RestoreStreams(StreamMap streams, RunIdMap last_deleted_runs);
@@ -95,11 +103,18 @@ class RunTable {
   Status CheckNotDeleted(const std::string& stream, Epoch call_epoch) const;
   bool HasLiveVersion(const std::string& stream, int64_t step) const;
   bool HasLiveVersion(NameId name, int64_t step) const;
+  Status CheckStepExceeds(const CommitRequest& request, std::optional<NameId> name_id,
+                          int64_t bound, std::string_view bound_description) const;
+  void AppendRollback(const std::string& stream, const Rollback& rollback, StreamRuns& runs) const;
+  // Call after the live versions of `rollback` have retired, and before it is appended.
+  void UncountRetiredVersions(const std::string& stream, const Rollback& rollback,
+                              StreamRuns& runs) const;
   void AdoptRecord(const std::string& stream, const RunRecord& record, StreamRuns& runs) const;
   void RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) const;
   void DecidePendingSteps(const std::string& stream, StreamRuns& runs) const;
   void PruneIncompleteSteps(const std::string& stream, std::set<int64_t>& steps) const;
 
+  const ShardRules& rules_;
   const Duration& time_;
   const ClusterMap& map_;
   Catalog& catalog_;

@@ -1,0 +1,13 @@
+# Rollbacks of other names caused rollback events
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After 1,025 ranks had each rolled back their own name, a subscription to other names received rollback events.
+
+**Cause.** Beyond 1,024 rollbacks, the oldest two became one for the whole stream.
+
+**Fix.** Old rollbacks merge only if they have the same pattern, and each pattern's newest one stays exact.
+
+**What remains.** A stream keeps up to two old rollbacks per pattern, which count toward the shard's memory. At 32,768 it merges as before.
+
+**Test.** `ShardRollbackTest.OldRollbacksAreMergedOnlyWithinTheirPattern`.

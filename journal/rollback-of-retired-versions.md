@@ -1,0 +1,18 @@
+# A rollback saw only live versions
+
+**Found by** independent testers (models). A version that a group had consumed has no row, so a rollback undid nothing for it.
+
+| Symptom | Fix | Test in `ShardRollbackTest` |
+| --- | --- | --- |
+| Consumed versions of abandoned steps counted for `keep_last`, which then retired the resume step. | A name records the step of each version that retires above its lowest live one. Retirement in order records nothing. | `KeepLastIgnoresConsumedVersionsOfRolledBackSteps` |
+| Their sequences still "already existed", so the repeats were dropped. | A name records the steps of its sequences as progressions. Its first put after a rollback forgets those above the rollback's step. | `SequencesOfRetiredVersionsCommitAgainOnce`, `SkippedSequenceIsStale` |
+| The earlier workaround for `sequence=step` fired for ever after one rollback, and sequences committed twice. | It now applies only to entries of earlier releases. | `SequencesAfterARollbackCommitOnce` |
+| A deep rollback emptied the bounded history, and an old sequence committed twice. | The name keeps the number below which it cannot check. | `RollbackBeyondTheSequenceHistoryAcceptsOnlyTheRepeats` |
+| Within a run, such a version still completed its step, and its repeat "already existed". | The rollback lowers the count, and the repeat is invalid. Accepting it would break the rule that a name's steps increase within a run, on which the counts rest. | `RetiredVersionLeavesThePendingCountOnce` |
+
+**Rejected by reasoning.** Visiting every name at the rollback would include the reclaimed ones, of which there can be 100 million.
+Forgetting all sequences from the next put's upwards needs no state, but misses event sequences and skipped steps. It remains the
+fallback for integers that the progressions no longer cover, or that an earlier release committed.
+
+**Cost.** A name whose puts have both a sequence and a step keeps 48 bytes per progression, at most 128 of them. Beyond 256
+versions that retired out of order, `keep_last` can retain too much after a rollback.

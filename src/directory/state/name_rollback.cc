@@ -1,0 +1,175 @@
+#include "directory/state/name_rollback.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+#include <vector>
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMaxRetiredRangeCount = 256;
+
+std::optional<uint64_t> GetHighestInteger(const NameRow& name) {
+  if (name.sequences.GetRunCount() == 0) return std::nullopt;
+  return name.sequences.GetLastNumber();
+}
+
+std::optional<uint64_t> GetInteger(const VersionRow& row) {
+  if (row.sequence.size() == 0 || row.sequence->source.id != 0) return std::nullopt;
+  return row.sequence->number;
+}
+
+// Call before each change of `name.sequences`.
+SequenceSteps& PrepareSequenceSteps(NameRow& name) {
+  SparseField<SequenceSteps>& field = name.details.GetMutableValue().sequence_steps;
+  const bool is_new = field.size() == 0;
+  SequenceSteps& steps = field.GetMutableValue();
+  // An earlier release may have committed those sequences with steps.
+  if (is_new && GetHighestInteger(name))
+    steps.max_untracked_step = name.steps.GetStepBounds().second;
+  if (name.sequences.IsFull()) steps.min_checkable_number = name.sequences.GetFirstNumber();
+  return steps;
+}
+
+void EraseIntegers(NameRow& name, uint64_t first, uint64_t last) {
+  if (first > last) return;
+  SequenceSteps& steps = PrepareSequenceSteps(name);
+  steps.min_checkable_number = std::min(steps.min_checkable_number, first);
+  name.sequences.EraseRange(first, last);
+}
+
+// Integers increase, so the first put above the rollback's `step` shows where the untracked ones
+// that were rolled back begin.
+void EraseUntrackedIntegers(Catalog& catalog, NameId name, int64_t step, const CommitRequest& put) {
+  if (!put.sequence || put.sequence_source.id != 0 || put.metadata.step <= step) return;
+  const std::span<const VersionId> ids = catalog.GetVersions(name);
+  if (!ids.empty() && GetInteger(catalog.GetVersion(ids.back())) >= put.sequence) return;
+  NameRow& row = catalog.GetMutableName(name);
+  SequenceSteps& steps = PrepareSequenceSteps(row);
+  if (steps.max_untracked_step <= step && GetHighestInteger(row)) return;
+  steps.max_untracked_step = std::min(steps.max_untracked_step, std::optional(step));
+  EraseIntegers(row, *put.sequence, UINT64_MAX);
+}
+
+// `spared_ids` committed after the call of the rollback.
+void EraseTrackedSequences(Catalog& catalog, NameId name, int64_t step,
+                           std::span<const VersionId> spared_ids) {
+  NameRow& row = catalog.GetMutableName(name);
+  SequenceSteps& steps = PrepareSequenceSteps(row);
+  const std::vector<SequenceSteps::Run> runs = steps.ExtractAfterStep(step);
+  std::set<std::pair<uint64_t, uint64_t>> spared_sequences;
+  for (const VersionId id : spared_ids) {
+    const VersionRow& version = catalog.GetVersion(id);
+    for (const auto& [number, source] : version.sequence) {
+      spared_sequences.emplace(source.id, number);
+      steps.Append({source, number}, version.step, number - 1);
+    }
+  }
+  for (const SequenceSteps::Run& run : runs) {
+    if (run.source_id != 0) {
+      catalog.UpdateEventSequences(name, [&](EventSequenceSet& set) {
+        for (uint64_t index = std::min(run.count, row.latest_version); index-- > 0;) {
+          const uint64_t number = run.GetNumber(index);
+          if (!spared_sequences.contains({run.source_id, number}))
+            set.Erase({{run.source_id}, number});
+        }
+      });
+      continue;
+    }
+    uint64_t last = run.GetNumber(run.count - 1);
+    // The integers above a spared one committed even later.
+    if (!spared_sequences.empty() && spared_sequences.begin()->first == 0) {
+      if (spared_sequences.begin()->second <= run.first_number) continue;
+      last = std::min(last, spared_sequences.begin()->second - 1);
+    }
+    EraseIntegers(row, run.first_number, last);
+  }
+}
+
+}  // namespace
+
+void RecordStep(NameRow& name, const CommitRequest& request) {
+  const std::optional<int64_t> step = request.metadata.step;
+  if (!step) return;
+  if (request.sequence) {
+    PrepareSequenceSteps(name).Append({request.sequence_source, *request.sequence}, *step,
+                                      GetHighestInteger(name));
+  }
+  name.steps.AppendStep(*step);
+  if (name.details->valid_steps.size() > 0) {
+    name.details.GetMutableValue().valid_steps.GetMutableValue().AppendStep(*step);
+  }
+}
+
+void TrackRetirement(Catalog& catalog, VersionId id) {
+  const VersionRow& row = catalog.GetVersion(id);
+  const std::span<const VersionId> ids = catalog.GetVersions(row.name);
+  const bool is_lowest = ids.front() == id;
+  const NameDetails& details = catalog.GetName(row.name).details.GetValue();
+  const bool can_be_rolled_back =
+      row.step_state != StepState::kAbsent && !details.rolled_back_versions.Contains(row.version);
+  if (is_lowest ? details.retired_ranges.empty() : !can_be_rolled_back) return;
+  std::vector<RetiredRange>& ranges =
+      catalog.GetMutableName(row.name).details.GetMutableValue().retired_ranges;
+  const auto find_range = [&](Version version) {
+    return std::ranges::lower_bound(ranges, version, {},
+                                    [](const RetiredRange& range) { return range.versions.last; });
+  };
+  if (is_lowest) {
+    ranges.erase(ranges.begin(),
+                 ids.size() == 1 ? ranges.end() : find_range(catalog.GetVersion(ids[1]).version));
+    return;
+  }
+  ranges.insert(find_range(row.version), {{row.version, row.version}, row.step, row.commit_time});
+  if (ranges.size() <= kMaxRetiredRangeCount) return;
+  // A rollback of any of them then covers all, so keep_last can only retain too much.
+  ranges[1].versions.first = std::min(ranges[0].versions.first, ranges[1].versions.first);
+  ranges[1].max_step = std::max(ranges[0].max_step, ranges[1].max_step);
+  ranges[1].min_commit_time = std::min(ranges[0].min_commit_time, ranges[1].min_commit_time);
+  ranges.erase(ranges.begin());
+}
+
+void TrackRollback(Catalog& catalog, VersionId id) {
+  const VersionRow& row = catalog.GetVersion(id);
+  if (const std::optional<uint64_t> number = GetInteger(row)) {
+    SequenceSteps& steps = PrepareSequenceSteps(catalog.GetMutableName(row.name));
+    steps.min_checkable_number = std::min(steps.min_checkable_number, *number);
+  }
+}
+
+void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterStepRequest& request) {
+  if (catalog.GetName(name).details->retired_ranges.empty()) return;
+  NameDetails& details = catalog.GetMutableName(name).details.GetMutableValue();
+  const auto is_covered = [&](const RetiredRange& range) {
+    return range.max_step > request.step && range.min_commit_time <= request.call_log_time;
+  };
+  for (const RetiredRange& range : details.retired_ranges) {
+    if (!is_covered(range)) continue;
+    details.rolled_back_versions.InsertRange(range.versions);
+    for (const VersionId id : catalog.GetVersions(name, range.versions)) {
+      details.rolled_back_versions.Erase(catalog.GetVersion(id).version);
+    }
+  }
+  std::erase_if(details.retired_ranges, is_covered);
+}
+
+void RollBackHistory(Catalog& catalog, NameId name, int64_t step, const CommitRequest& next_put) {
+  if (catalog.GetName(name).GetValidSteps().GetStepBounds().second <= step &&
+      catalog.GetName(name).details->sequence_steps->max_untracked_step <= step) {
+    return;
+  }
+  NameRow& row = catalog.GetMutableName(name);
+  const std::span<const VersionId> spared_ids =
+      catalog.GetVersionsByStep(name, kMaxStep)
+          .subspan(catalog.GetVersionsByStep(name, step).size());
+  NumberHistory valid_steps = row.GetValidSteps();
+  valid_steps.EraseStepsAfter(step);
+  for (const VersionId id : spared_ids) valid_steps.AppendStep(catalog.GetVersion(id).step);
+  row.details.GetMutableValue().valid_steps.GetMutableValue() = std::move(valid_steps);
+  if (row.details->sequence_steps.size() > 0 || GetHighestInteger(row))
+    EraseTrackedSequences(catalog, name, step, spared_ids);
+  EraseUntrackedIntegers(catalog, name, step, next_put);
+}
+
+}  // namespace rostrum

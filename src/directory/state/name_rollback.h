@@ -1,0 +1,25 @@
+// A rollback finds no row for a version that has already retired. These functions record what it
+// must undo for such a version, and undo it. They implement ShardRules::kRelease3.
+#pragma once
+
+#include <cstdint>
+
+#include "directory/state/catalog.h"
+#include "protocol/directory_messages.h"
+
+namespace rostrum {
+
+// Call before `request` adds a version to `name`.
+void RecordStep(NameRow& name, const CommitRequest& request);
+// Call before a version retires.
+void TrackRetirement(Catalog& catalog, VersionId id);
+// Call before a rollback forgets the sequence of a live version.
+void TrackRollback(Catalog& catalog, VersionId id);
+
+// Stops the retired versions that `request` covers from counting as newer than the live ones.
+void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterStepRequest& request);
+// Forgets the retired steps above `step`, and their sequences. It runs when `next_put` is the
+// name's first since the rollback, so that a rollback visits no reclaimed name. Idempotent.
+void RollBackHistory(Catalog& catalog, NameId name, int64_t step, const CommitRequest& next_put);
+
+}  // namespace rostrum

@@ -1,0 +1,56 @@
+#include "directory/state/sequence_steps.h"
+
+#include <algorithm>
+
+namespace rostrum {
+namespace {
+
+// Returns false if `run` cannot continue with `number` and `step`.
+bool ExtendRun(SequenceSteps::Run& run, uint64_t number, int64_t step) {
+  if (number <= run.GetNumber(run.count - 1) || step < run.GetStep(run.count - 1)) return false;
+  if (run.count == 1) {
+    run.number_stride = number - run.first_number;
+    run.step_stride = static_cast<uint64_t>(step) - run.first_step;
+  }
+  if (number != run.GetNumber(run.count) || step != run.GetStep(run.count)) return false;
+  ++run.count;
+  return true;
+}
+
+}  // namespace
+
+void SequenceSteps::Append(const Sequence& sequence, int64_t step,
+                           std::optional<uint64_t> previous_number) {
+  const auto last =
+      std::ranges::find(runs.rbegin(), runs.rend(), sequence.source.id, &Run::source_id);
+  if (last != runs.rend() &&
+      (sequence.source.id != 0 || last->GetNumber(last->count - 1) == previous_number) &&
+      ExtendRun(*last, sequence.number, step)) {
+    return;
+  }
+  runs.push_back({sequence.source.id, sequence.number, step});
+  if (runs.size() <= kMaxRunCount) return;
+  if (const Run& oldest = runs.front(); oldest.source_id == 0) {
+    max_untracked_step =
+        std::max(max_untracked_step, std::optional(oldest.GetStep(oldest.count - 1)));
+  }
+  runs.erase(runs.begin());
+}
+
+std::vector<SequenceSteps::Run> SequenceSteps::ExtractAfterStep(int64_t step) {
+  std::vector<Run> extracted_runs;
+  for (Run& run : runs) {
+    if (run.GetStep(run.count - 1) <= step) continue;
+    const uint64_t kept_count =
+        run.first_step > step
+            ? 0
+            : (static_cast<uint64_t>(step) - run.first_step) / run.step_stride + 1;
+    extracted_runs.push_back({run.source_id, run.GetNumber(kept_count), run.GetStep(kept_count),
+                              run.count - kept_count, run.number_stride, run.step_stride});
+    run.count = kept_count;
+  }
+  std::erase_if(runs, [](const Run& run) { return run.count == 0; });
+  return extracted_runs;
+}
+
+}  // namespace rostrum

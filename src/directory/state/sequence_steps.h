@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "rostrum/types.h"
+
+namespace rostrum {
+
+// The steps with which a name's most recent sequences committed, so that a rollback also finds the
+// sequences of retired versions. Snapshots and archives store it, so only append to its fields.
+struct SequenceSteps {
+  static constexpr size_t kMaxRunCount = 128;
+
+  // Sequences of one source, whose numbers and steps are both evenly spaced and do not fall.
+  struct Run {
+    uint64_t source_id = 0;
+    uint64_t first_number = 0;
+    int64_t first_step = 0;
+    uint64_t count = 1;
+    uint64_t number_stride = 0;
+    uint64_t step_stride = 0;
+
+    uint64_t GetNumber(uint64_t index) const { return first_number + index * number_stride; }
+    int64_t GetStep(uint64_t index) const {
+      return static_cast<int64_t>(first_step + index * step_stride);
+    }
+  };
+
+  std::vector<Run> runs;  // Oldest first.
+  // No integer sequence that `runs` lacks has a higher step.
+  std::optional<int64_t> max_untracked_step;
+  // A lower integer sequence may have left NameRow::sequences.
+  uint64_t min_checkable_number = 0;
+
+  // `previous_number` is the name's highest integer sequence before `sequence`. A run of integers
+  // spans no other committed integer.
+  void Append(const Sequence& sequence, int64_t step, std::optional<uint64_t> previous_number);
+  // Removes and returns the sequences whose step exceeds `step`.
+  std::vector<Run> ExtractAfterStep(int64_t step);
+};
+
+}  // namespace rostrum

@@ -1,0 +1,165 @@
+// What a rollback undoes for the versions that had already retired.
+#include <gmock/gmock.h>
+
+#include "support/shard_state_driver.h"
+
+namespace rostrum {
+namespace {
+
+using enum ErrorCode;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class ShardRollbackTest : public testing::Test, protected ShardStateDriver {
+ protected:
+  ErrorCode PutStep(int64_t step, std::optional<Sequence> sequence = {},
+                    const std::string& name = "s/a") {
+    CommitRequest request = MakeCommit(name);
+    request.metadata = {.step = step, .run = record_.run.id};
+    if (sequence) {
+      request.sequence = sequence->number;
+      request.sequence_source = sequence->source;
+    }
+    return Apply(request).code();
+  }
+  void RollBack(int64_t step, const std::string& pattern = "s/*") {
+    const Duration call_time = state.time();
+    ASSERT_FALSE(Apply(RetireAfterStepRequest{{}, pattern, step, call_time})->has_value());
+    AnnounceRollback(step, pattern, call_time);
+  }
+  void AnnounceRollback(int64_t step, const std::string& pattern, Duration call_time) {
+    record_.rollback = {++record_.revision, {pattern}, step, {call_time}};
+    ASSERT_TRUE(Apply(ApplyRunRecordCommand{"s", map.epoch, record_}).ok());
+  }
+  void BeginRun() {
+    record_.run = {.id = 1, .revision = ++record_.revision, .name_count = 3};
+    ASSERT_TRUE(Apply(ApplyRunRecordCommand{"s", map.epoch, record_}).ok());
+  }
+  void RetireAllVersions(const std::string& name = "s/a") {
+    for (const Version version : ListLiveVersions(name)) RetireVersion(name, version);
+  }
+
+  RunRecord record_;
+};
+
+TEST_F(ShardRollbackTest, KeepLastIgnoresConsumedVersionsOfRolledBackSteps) {
+  constexpr int64_t kLastStep = 400;
+  DeclareStream("s", {.until_consumed = {"g"}, .keep_last = 2});
+  for (int64_t step = 1; step <= kLastStep; ++step) PutStep(step);
+  AckVersions("s/a", "g", 2, kLastStep);
+  RollBack(1);
+  AckVersions("s/a", "g", 1, 1);
+  EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1));
+  EXPECT_EQ(reader.Read(ListRequest{.pattern = "s/*", .limit = 10}).size(), 1);
+}
+
+TEST_F(ShardRollbackTest, ConsumedVersionOfAKeptStepStaysTheLatest) {
+  for (const int64_t step : {1, 2, 3}) PutStep(step);
+  for (const Version version : {2, 3}) RetireVersion("s/a", version);
+  RollBack(2);
+  EXPECT_THAT(reader.Read(ListRequest{.pattern = "s/*", .limit = 10}), IsEmpty());
+}
+
+TEST_F(ShardRollbackTest, SequencesOfRetiredVersionsCommitAgainOnce) {
+  for (const SequenceSource source : {SequenceSource(), SequenceSource{7, 7}}) {
+    const std::string name = "s/" + std::to_string(source.id);
+    const auto put = [&](int64_t number) {
+      return PutStep(100 * number, Sequence(source, number), name);
+    };
+    for (const int64_t number : {1, 2, 3}) ASSERT_EQ(put(number), kOk);
+    RetireAllVersions(name);
+    RollBack(100);
+    EXPECT_EQ(put(1), kAlreadyExists);
+    for (const ErrorCode expected : {kOk, kAlreadyExists}) {
+      for (const int64_t number : {2, 3}) EXPECT_EQ(put(number), expected);
+    }
+  }
+}
+
+TEST_F(ShardRollbackTest, SequenceOfTheSecondReleaseCommitsAgain) {
+  rules = ShardRules::kRelease2;
+  for (const int64_t number : {1, 2, 3}) PutStep(100 * number, number);
+  RetireAllVersions();
+  rules = kCurrentShardRules;
+  RollBack(100);
+  EXPECT_EQ(PutStep(100, 1), kAlreadyExists);
+  for (const int64_t number : {2, 3}) EXPECT_EQ(PutStep(100 * number, number), kOk);
+}
+
+TEST_F(ShardRollbackTest, SkippedSequenceIsStale) {
+  for (const int64_t step : {10, 20}) PutStep(step, step);
+  RetireAllVersions();
+  RollBack(10);
+  EXPECT_EQ(PutStep(30, 30), kOk);
+  EXPECT_EQ(PutStep(20, 20), kStaleSequence);
+}
+
+TEST_F(ShardRollbackTest, SequencesAfterARollbackCommitOnce) {
+  RollBack(0);
+  for (const ErrorCode expected : {kOk, kAlreadyExists}) {
+    for (uint64_t number = 1; const int64_t step : {1, 3, 5, 4, 2})
+      EXPECT_EQ(PutStep(step, number++), expected);
+  }
+}
+
+TEST_F(ShardRollbackTest, PutThatTheRollbackSparesKeepsItsSequence) {
+  PutStep(10, 1);
+  const Duration call_time = state.time();
+  PutStep(20, 2);
+  AnnounceRollback(10, "s/*", call_time);
+  EXPECT_EQ(PutStep(20, 2), kAlreadyExists);
+}
+
+TEST_F(ShardRollbackTest, RollbackBeyondTheSequenceHistoryAcceptsOnlyTheRepeats) {
+  for (const std::string name : {"s/live", "s/retired"}) {
+    for (int64_t index = 1; index <= 400; ++index) PutStep(index * index, index * index, name);
+    if (name == "s/retired") RetireAllVersions(name);
+    RollBack(100);
+    EXPECT_EQ(PutStep(100, 100, name), kStaleSequence);
+    EXPECT_EQ(PutStep(110, 110, name), kOk);
+    EXPECT_EQ(PutStep(121, 121, name), kOk);
+  }
+}
+
+TEST_F(ShardRollbackTest, RetiredVersionLeavesThePendingCountOnce) {
+  BeginRun();
+  for (const std::string name : {"s/a", "s/b"}) {
+    PutStep(20, {}, name);
+    RetireAllVersions(name);
+  }
+  RollBack(10, "s/a");
+  RollBack(10, "s/a");
+  EXPECT_THAT(state.runs().GetStream("s").pending_steps, ElementsAre(Pair(20, 1)));
+  EXPECT_EQ(PutStep(20, {}, "s/a"), kInvalidArgument);
+  EXPECT_EQ(PutStep(20, {}, "s/b"), kAlreadyExists);
+  EXPECT_EQ(PutStep(30, {}, "s/a"), kOk);
+  RollBack(10, "s/a");
+  EXPECT_THAT(state.runs().GetStream("s").pending_steps, ElementsAre(Pair(20, 1)));
+}
+
+TEST_F(ShardRollbackTest, OldRollbacksAreMergedOnlyWithinTheirPattern) {
+  RollBack(1, "s/a");
+  for (size_t index = 0; index < 2 * RunTable::kMaxRollbackCount; ++index) RollBack(5, "s/b");
+  const std::span<const Rollback> rollbacks = reader.ListRollbacks("s");
+  EXPECT_EQ(rollbacks.size(), RunTable::kMaxRollbackCount + 3);
+  for (const Rollback& rollback : rollbacks) {
+    ASSERT_THAT(rollback.patterns, ElementsAre(rollback.step == 1 ? "s/a" : "s/b"));
+  }
+}
+
+TEST_F(ShardRollbackTest, StepBeyondTheHistoryStaysPublished) {
+  for (int64_t index = 1; index <= 400; ++index) PutStep(index * index);
+  EXPECT_EQ(LookUp("s/a", {.step = 2}).code(), kNotFound);
+  RetireAllVersions();
+  for (int64_t index = 1; index <= 400; ++index) {
+    ASSERT_EQ(LookUp("s/a", {.step = index * index}).code(), kRetired);
+  }
+  for (const int64_t step : {0, 159'999, 160'001})
+    EXPECT_EQ(LookUp("s/a", {.step = step}).code(), kNotFound);
+  EXPECT_THAT(state.runs().SelectPublishedSteps(state.catalog().FindName("s/a").value(), {0, 1}),
+              ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace rostrum
