@@ -108,9 +108,16 @@ struct PutInlineRequest {
   Duration timeout{};
 };
 
+// Up to this size, the round trip for the remote reservations is a noticeable part of a put. The
+// reply to BeginPut may then precede them, and CommitPut fails with kUnavailable if they are
+// refused.
+inline constexpr uint64_t kMaxOptimisticBytes = 32 * kMiB;
+
 struct BeginPutReply {
   ObjectDescriptor object;
   DataLocation location;  // Shared or remote.
+  // The put has committed or was refused. It has no copy, and CommitPut returns the decision.
+  bool is_decided = false;
 };
 
 // Reserves the first copy of an object. CommitPut or AbortPut must follow a successful reply.
