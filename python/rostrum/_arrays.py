@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import functools
 import importlib
+import re
 import sys
+import types
 from typing import Any
 
 import numpy as np
@@ -43,25 +45,79 @@ def find_extension_name(dtype: np.dtype[Any]) -> str | None:
     return name if name in EXTENSION_TYPES and dtype == make_bits_dtype(name) else None
 
 
+def _check_attributes(array: Any, conversion: str) -> None:
+    """Refuse an instance of an array subclass that has state besides its elements."""
+    slots = [
+        name
+        for base in type(array).__mro__
+        if "__slots__" in vars(base)
+        for name, member in vars(base).items()
+        if isinstance(member, types.MemberDescriptorType) and hasattr(array, name)
+    ]
+    # PyTorch marks the parameters and buffers of a subclass with these.
+    names = sorted({*getattr(array, "__dict__", ()), *slots} - {"_is_param", "_is_buffer"})
+    if names:
+        raise TypeError(
+            f"its attributes {names} would be dropped; pass {conversion} of it if they may be"
+        )
+
+
+def has_address(tensor: Any) -> bool:
+    """False for a wrapper subclass, for freed storage, and on a lazy device such as XLA."""
+    try:
+        return tensor.data_ptr() not in (0, tensor.storage_offset() * tensor.element_size())
+    except RuntimeError:
+        return False
+
+
+def _check_storage_size(tensor: Any) -> None:
+    last_index = tensor.storage_offset() + sum(
+        (length - 1) * stride for length, stride in zip(tensor.shape, tensor.stride(), strict=True)
+    )
+    byte_count = getattr(tensor, "untyped_storage", tensor.storage)().nbytes()
+    if byte_count < (last_index + 1) * tensor.element_size():
+        raise TypeError(f"its storage was resized to {byte_count} bytes, and lacks its elements")
+
+
+def _borrow_tensor_memory(tensor: Any) -> NDArray[Any]:
+    """Unlike Tensor.numpy, it leaves the storage resizable, so the result is for one call only."""
+    dtype = tensor.new_empty(0).numpy().dtype
+    if tensor.numel() == 0:
+        return np.empty(tuple(tensor.shape), dtype)
+    interface = {
+        "version": 3,
+        "typestr": dtype.str,
+        "shape": tuple(tensor.shape),
+        "strides": tuple(stride * dtype.itemsize for stride in tensor.stride()),
+        "data": (tensor.data_ptr(), True),
+    }
+    return np.asarray(types.SimpleNamespace(__array_interface__=interface, owner=tensor))
+
+
 def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
     # DLPack exports the storage, which lacks lazy negation and the contents of a wrapper subclass.
     torch = sys.modules["torch"]
     if tensor.device.type != "cpu" or tensor.layout != torch.strided:
         raise TypeError(f"it has the device {tensor.device} and the layout {tensor.layout}")
-    if tensor.numel() > 0 and tensor.data_ptr() == 0:
-        raise TypeError(
-            "it has no memory of its own; for a DTensor, use full_tensor() or to_local()"
-        )
+    if tensor.numel() > 0:
+        if not has_address(tensor):
+            raise TypeError(
+                "it has no memory of its own; for a DTensor, use full_tensor() or to_local()"
+            )
+        _check_storage_size(tensor)
+    if type(tensor) not in (torch.Tensor, torch.nn.Parameter):
+        _check_attributes(tensor, "as_subclass(torch.Tensor)")
     tensor = tensor.detach()
     if tensor.is_conj() or tensor.is_neg():
         if is_output:
             raise TypeError("it is a conjugated or negated view")
         tensor = tensor.resolve_conj().resolve_neg()
     name = str(tensor.dtype).removeprefix("torch.")
+    export = torch.Tensor.numpy if is_output else _borrow_tensor_memory
     if name in EXTENSION_TYPES:
         bits = tensor.view(torch.int16 if EXTENSION_TYPES[name] == 2 else torch.uint8)
-        return np.asarray(bits.numpy()).view(make_bits_dtype(name))
-    return np.asarray(tensor.numpy())
+        return np.asarray(export(bits)).view(make_bits_dtype(name))
+    return np.asarray(export(tensor))
 
 
 def _view_memory(data: Any) -> Any:
@@ -76,12 +132,36 @@ def _view_memory(data: Any) -> Any:
 def _convert_subclass(array: NDArray[Any]) -> NDArray[Any]:
     if isinstance(array, np.ma.MaskedArray):
         raise TypeError("it is a masked array; pass its data and mask as two named arrays")
-    state = getattr(array, "__dict__", None)
-    if state and type(array) not in (np.matrix, np.memmap, np.recarray):
-        raise TypeError(
-            f"its attributes {list(state)} would be dropped; pass np.asarray() of it if they may be"
-        )
+    if type(array) not in (np.ndarray, np.matrix, np.memmap, np.recarray):
+        _check_attributes(array, "np.asarray()")
     return np.asarray(array)
+
+
+def _list_element_types(data: Any) -> list[Any]:
+    """Return the types that a table or an array declares, as in pandas, Polars and Arrow."""
+    if hasattr(type(data), "columns"):
+        return list(getattr(data, "dtypes", getattr(getattr(data, "schema", None), "types", ())))
+    return [getattr(data, "dtype", getattr(data, "type", None))]
+
+
+def _convert_array_like(data: Any) -> NDArray[Any]:
+    """Apply `__array__`, which can drop a unit, or round integers to a common type."""
+    array = _convert_subclass(np.asanyarray(data))
+    element_types = _list_element_types(data)
+    # The attributes of a pandas object include its labels. A datetime's unit is in its dtype.
+    has_labels = hasattr(type(data), "iloc")
+    for owner in element_types if has_labels else [data]:
+        unit = getattr(owner, "units", getattr(owner, "unit", None))
+        if unit is not None and not callable(unit) and array.dtype.kind not in "mM":
+            raise TypeError(f"its unit {unit} would be dropped; pass its magnitude")
+    if array.dtype.kind in "fc":
+        for name in map(str, element_types):
+            if re.search(r"(u?int(\d|)|categor|decimal|date|duration)", name, re.IGNORECASE):
+                raise TypeError(
+                    f"its {name} elements would become {array.dtype}; convert them with astype(), "
+                    "or pass a dict of columns without missing values"
+                )
+    return array
 
 
 def convert_to_array(data: Any, parameter: str, is_output: bool = False) -> NDArray[Any]:
@@ -97,7 +177,7 @@ def convert_to_array(data: Any, parameter: str, is_output: bool = False) -> NDAr
         if not is_output and (
             hasattr(data, "__array__") or isinstance(data, int | float | complex)
         ):
-            return _convert_subclass(np.asanyarray(data))
+            return _convert_array_like(data)
         return np.asarray(_view_memory(data))
     except (BufferError, RuntimeError, TypeError, ValueError) as error:
         raise InvalidArgumentError(

@@ -11,12 +11,12 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from rostrum._arrays import convert_to_array, find_extension_name
+from rostrum._arrays import convert_to_array, find_extension_name, has_address
 from rostrum.client import Client
 from rostrum.errors import InvalidArgumentError
 from rostrum.objects import DEFAULT_TIMEOUT, VersionInfo
 
-# The other arrays have their path as their name, which starts with "state".
+# The names of the other arrays begin with their path, which starts with "state".
 _DESCRIPTION_NAME = "rostrum.state.1"
 # Subclasses precede their bases.
 _MAPPING_TYPES: dict[str, Any] = {
@@ -52,12 +52,19 @@ _ARRAY_DECODERS: dict[str, Callable[[NDArray[Any]], Any]] = {
 }
 
 
+def _check_distinct_keys(descriptions: list[Any], path: str) -> None:
+    if len(set(map(repr, descriptions))) < len(descriptions):
+        raise InvalidArgumentError(
+            f"{path} has keys that would be read as one, such as tensors that share their memory"
+        )
+
+
 class _StateEncoder:
     """Describes a JSON scalar as itself, and any other value as [type, contents]."""
 
     def __init__(self) -> None:
         self.arrays: dict[str, NDArray[Any]] = {}
-        self._paths_by_memory: dict[tuple[Any, ...], str] = {}
+        self._names_by_identity: dict[tuple[Any, ...], str] = {}
 
     def describe_value(self, value: Any, path: str) -> Any:
         if value is None or type(value) in (bool, int, float, str):
@@ -72,6 +79,8 @@ class _StateEncoder:
             items = [
                 self.describe_value(item, f"{path}[{index}]") for index, item in enumerate(value)
             ]
+            if isinstance(value, set | frozenset):
+                _check_distinct_keys(items, path)
             return [type(value).__name__, items]
         for tag, base in [
             ("array", np.ndarray),
@@ -80,8 +89,7 @@ class _StateEncoder:
             ("bytes", bytes),
         ]:
             if isinstance(value, base):
-                self.arrays[path] = convert_to_array(value, path)
-                return [tag, path]
+                return [tag, self._add_array(convert_to_array(value, path), path)]
         raise InvalidArgumentError(
             f"{path} has type {type(value).__name__}; it must be a tensor, an array, a number, "
             "a string, bytes, None, or a dict, list, tuple or set of those"
@@ -96,26 +104,33 @@ class _StateEncoder:
             ]
             for key, item in mapping.items()
         ]
+        _check_distinct_keys([key for key, _ in items], path)
         # load_state_dict reads each module's format version from this attribute.
         metadata = self.describe_value(getattr(mapping, "_metadata", None), f"{path}._metadata")
         return [tag, [items, metadata]]
+
+    def _add_array(self, array: NDArray[Any], path: str) -> str:
+        """Return the array's name. Paths repeat if distinct keys have the same repr."""
+        name = f"{path}#{len(self.arrays)}" if path in self.arrays else path
+        self.arrays[name] = array
+        return name
 
     def _add_tensor(self, tensor: Any, path: str) -> str:
         """Return the name of the tensor's array. Tied weights share one."""
         is_on_accelerator = tensor.device.type not in ("cpu", "meta")
         array = convert_to_array(tensor.cpu() if is_on_accelerator else tensor, path)
-        memory = (
+        identity = (
             tensor.device,
-            tensor.data_ptr(),
+            ("address", tensor.data_ptr()) if has_address(tensor) else ("object", id(tensor)),
             tensor.dtype,
             tensor.shape,
             tensor.stride(),
             tensor.is_conj(),
             tensor.is_neg(),
         )
-        first_path = self._paths_by_memory.setdefault(memory, path)
-        self.arrays.setdefault(first_path, array)
-        return first_path
+        if identity not in self._names_by_identity:
+            self._names_by_identity[identity] = self._add_array(array, path)
+        return self._names_by_identity[identity]
 
 
 def _build_value(
