@@ -41,11 +41,23 @@ def finish_puts_at_exit() -> None:
 def _register_child_finalizer(_process_id: int) -> None:
     from multiprocessing.util import Finalize, is_exiting
 
-    # Finalizers run before the child joins its threads, which may still start puts.
-    thread = threading.Thread(target=_finish_after_other_threads, name="rostrum-exit", daemon=False)
-    finalizer = Finalize(None, thread.start, exitpriority=-sys.maxsize)
+    finalizer = Finalize(None, _finalize_child, exitpriority=-sys.maxsize)
     if is_exiting():
         finalizer()
+
+
+def _finalize_child() -> None:
+    # Depending on the Python version, finalizers run before or after the child joins its threads,
+    # which may still start puts. It marks its main thread as stopped when it begins to join them.
+    if (
+        threading.current_thread() is threading.main_thread()
+        and not threading.main_thread().is_alive()
+    ):
+        _finish_after_other_threads()
+    else:
+        threading.Thread(
+            target=_finish_after_other_threads, name="rostrum-exit", daemon=False
+        ).start()
 
 
 def _finish_after_other_threads() -> None:
