@@ -46,6 +46,13 @@ def start_recipe_thread(
     threading.Thread(target=run_tasks, name=f"rostrum-recipe-{recipe}", daemon=True).start()
 
 
+def _describe_error(error: BaseException) -> str:
+    try:
+        return ascii(error)
+    except Exception:
+        return ascii(type(error))
+
+
 def _run_next_task(worker: _native.RecipeWorker, recipe: str, function: RecipeFunction) -> bool:
     """Return False once the client is closed."""
     try:
@@ -55,7 +62,7 @@ def _run_next_task(worker: _native.RecipeWorker, recipe: str, function: RecipeFu
     try:
         objects = [Object(*decode_info_fields(info), decode_payload(data)) for info, data in inputs]
         worker.submit_output(encode_payload(function(objects, decode_json_object(parameters))))
-    except (Exception, SystemExit) as error:
+    except BaseException as error:  # Also asyncio.CancelledError, or the panic of an extension.
         _logger.exception("recipe %r failed", recipe)
-        worker.report_failure(ascii(error))
+        worker.report_failure(_describe_error(error))
     return True
