@@ -84,19 +84,22 @@ class Subscription:
     def poll(self, timeout: float | None = DEFAULT_TIMEOUT) -> Event | None:
         """Return the next event, or None after `timeout` seconds or at the end."""
         native, received = self._native, self._received_events
-        # A notebook keeps the traceback of an interrupt, which must not keep the group's member.
-        del self
-        # An event leaves `received` after the last point at which a signal handler can raise.
-        while received or native.poll(received, timeout):
-            for fields in received[:1]:
-                try:
-                    event = _decode_event(fields, native)
-                except InvalidArgumentError:
-                    received[:] = [other for other in received if other is not fields]
-                    raise
-                if received and received[0] is fields:  # Unless another thread has taken it.
-                    del received[0]
-                    return event
+        try:
+            # An event leaves `received` after the last point at which a signal handler can raise.
+            while received or native.poll(received, timeout):
+                for fields in received[:1]:
+                    try:
+                        event = _decode_event(fields, native)
+                    except InvalidArgumentError:
+                        received[:] = [other for other in received if other is not fields]
+                        raise
+                    if received and received[0] is fields:  # Unless another thread has taken it.
+                        del received[0]
+                        return event
+        except BaseException:
+            # A notebook keeps an interrupt's traceback, which must not keep the group's member.
+            del self
+            raise
         return None
 
     def close(self) -> None:
