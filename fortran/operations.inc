@@ -74,7 +74,7 @@
   end subroutine
 
   ! With `future`, returns once the arrays are reusable. If `future` is still pending, waits for it
-  ! first, and returns its error without starting this put.
+  ! first, and returns its error unless this put cannot start.
   subroutine put_arrays(self, name, values, status, step, attrs, sequence, version, future, &
       timeout, run)
     class(rostrum_client), intent(in) :: self
@@ -92,6 +92,8 @@
     type(c_payload) :: payload
     type(c_put_options) :: options
     integer(int64) :: committed_version
+    integer :: previous_status
+    character(1024) :: previous_message
 
     call describe_arrays(values, descriptors, payload)
     allocate (attributes, source=to_c_text(attrs))
@@ -103,9 +105,17 @@
     call validate_arrays(values, .false., status)
     if (status /= rostrum_ok) return
     if (present(future)) then
-      call wait_for_future(future, status)
-      if (status == rostrum_ok) status = rostrum_put_async(self%handle, to_c_text(name), payload, &
-        options, to_c_timeout(timeout), future%handle)
+      call wait_for_future(future, previous_status)
+      previous_message = ""
+      if (previous_status /= rostrum_ok) previous_message = rostrum_get_error_message()
+      status = rostrum_put_async(self%handle, to_c_text(name), payload, options, &
+        to_c_timeout(timeout), future%handle)
+      if (status == rostrum_ok) then
+        status = previous_status
+      else if (previous_status /= rostrum_ok) then
+        call rostrum_set_error_message(to_c_text(rostrum_get_error_message()// &
+          "; the previous put of the future failed too: "//trim(previous_message)))
+      end if
     else
       status = rostrum_put(self%handle, to_c_text(name), payload, options, to_c_timeout(timeout), &
         committed_version)
