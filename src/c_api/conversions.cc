@@ -57,6 +57,10 @@ std::vector<std::string> ToTexts(const char* parameter, const char* const* texts
 }
 
 CallOptions ToCallOptions(double timeout) {
+  if (timeout < 0 && timeout != ROSTRUM_NO_TIMEOUT) {
+    throw CallError(MakeError(ErrorCode::kInvalidArgument,
+                              "timeout is {}; it must be at least 0, or -1 for no limit", timeout));
+  }
   return {ToOptionalDuration("timeout", timeout).value_or(kNoTimeout)};
 }
 
