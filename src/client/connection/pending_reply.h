@@ -71,7 +71,9 @@ class PendingReply {
   Result<Received<Reply>> TakeReply() {
     Result<Reply>& reply = *state_->reply;
     if (reply.ok()) return Received<Reply>{std::move(*reply), connection_, std::move(state_->pins)};
-    if (reply.code() < ErrorCode::kCorruption) return reply.status();
+    if (reply.code() < ErrorCode::kCorruption || reply.code() == ErrorCode::kFenced) {
+      return reply.status();
+    }
     return Status(ErrorCode::kUnavailable, reply.status().message());  // An internal code.
   }
 
