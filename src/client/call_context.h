@@ -43,6 +43,11 @@ class CallContext {
   Duration GetRemainingTime() const { return rostrum::GetRemainingTime(Clock::now(), deadline_); }
   bool HasExpired() const { return Clock::now() >= deadline_; }
 
+  // Lets a transfer over TCP continue past the deadline while it makes progress. It is for work
+  // whose timeout cannot be chosen by the size of the object.
+  void ExemptTransfers() { exempts_transfers_ = true; }
+  TimePoint GetTransferDeadline() const { return exempts_transfers_ ? kNoDeadline : deadline_; }
+
   // Unlike the other methods, this one is thread-safe.
   void AddProgress(uint64_t copied_bytes, uint64_t object_bytes) const {
     if (progress_ == nullptr) return;
@@ -51,8 +56,9 @@ class CallContext {
   }
 
   // Returns kCancelled if the caller has interrupted the call. It runs the caller's code, so no
-  // mutex may be held.
+  // mutex may be held. After pthread_cancel, it unwinds the stack.
   Status CheckInterruption() {
+    CheckThreadCancellation();
     if (!is_interrupted_) return {};
     const TimePoint now = Clock::now();
     if (now < next_check_time_) return {};
@@ -88,6 +94,7 @@ class CallContext {
   CallScope scope_;
   TimePoint deadline_;
   std::function<bool()> is_interrupted_;
+  bool exempts_transfers_ = false;
   TransferProgress* progress_ = nullptr;
   TimePoint next_check_time_ = Clock::now() + kCheckInterval;
 };

@@ -1,11 +1,14 @@
 #include "client/call_scope.h"
 
+#include <pthread.h>
+
 #include <cstdint>
 
 namespace rostrum::client {
 namespace {
 
 thread_local uint32_t call_depth = 0;
+thread_local int caller_cancel_state = PTHREAD_CANCEL_ENABLE;
 thread_local bool is_exiting_during_call = false;
 
 // exit destroys the calling thread's objects before it runs any handler or static destructor.
@@ -18,11 +21,18 @@ struct ExitDetector {
 void CallScope::Enter() {
   thread_local ExitDetector exit_detector;
   has_entered_ = true;
-  ++call_depth;
+  if (++call_depth == 1) pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &caller_cancel_state);
 }
 
 CallScope::~CallScope() {
-  if (has_entered_) --call_depth;
+  if (has_entered_ && --call_depth == 0) pthread_setcancelstate(caller_cancel_state, nullptr);
+}
+
+void CheckThreadCancellation() {
+  if (call_depth != 1) return;
+  pthread_setcancelstate(caller_cancel_state, nullptr);
+  pthread_testcancel();
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
 }
 
 bool IsExitingDuringCall() { return is_exiting_during_call; }

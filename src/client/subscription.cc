@@ -2,6 +2,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "base/scope_exit.h"
 #include "client/client_impl.h"
 #include "client/event_stream.h"
 #include "client/pattern_check.h"
@@ -88,6 +89,12 @@ class Subscription::Impl {
     ROSTRUM_RETURN_IF_ERROR(is_available);
     if (!*is_available || has_ended_) return std::optional<Event>();
     state_->is_polling = true;
+    // pthread_cancel destroys `stream`, and the next poll subscribes again.
+    const ScopeExit end_poll([&] {
+      if (!lock) lock.lock();
+      state_->is_polling = false;
+      state_->poll_finished.notify_one();
+    });
     stream = std::move(state_->stream);
     lock.unlock();
 
@@ -106,8 +113,6 @@ class Subscription::Impl {
     client::ForgetPositions(stream->TakeFinishedPositions(), request_.positions);
     if (stream->HasEnded()) has_ended_ = true;
     if (!is_closed_) state_->stream = std::move(stream);
-    state_->is_polling = false;
-    state_->poll_finished.notify_one();
     return result;
   }
 

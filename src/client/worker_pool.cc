@@ -48,6 +48,8 @@ uint32_t WorkerPool::ChooseThreadCount(uint64_t byte_count) {
 
 Status WorkerPool::ForEachIndex(uint32_t index_count, uint32_t thread_count, CallContext& call,
                                 const std::function<Status(uint32_t, CallContext&)>& function) {
+  CallScope scope;  // The helpers refer to this stack, so it must not be unwound.
+  if (thread_count > 1) scope.Enter();
   Job job{function, index_count, call.deadline()};
   if (thread_count > 1) RequestHelpers(job, thread_count - 1);
   job.Run(call);

@@ -14,16 +14,15 @@ namespace {
 
 constexpr Duration kBacklogRetryInterval = std::chrono::milliseconds(5);
 
-StallCheck MakeDeadlineCheck(TimePoint deadline) {
-  return [deadline](Duration /*stall_time*/) {
-    return Clock::now() < deadline ? Status()
-                                   : Status(ErrorCode::kUnavailable, "handshake timed out");
+StallCheck MakeDeadlineCheck(TimePoint deadline, std::function<Status()> check_interruption = {}) {
+  return [deadline, check_interruption = std::move(check_interruption)](Duration /*stall_time*/) {
+    if (Clock::now() >= deadline) return Status(ErrorCode::kUnavailable, "handshake timed out");
+    return check_interruption ? check_interruption() : Status();
   };
 }
 
 Status Authenticate(const FileDescriptor& socket, NodeId node, Plane plane, const SpaceToken& token,
-                    TimePoint deadline) {
-  const StallCheck check_deadline = MakeDeadlineCheck(deadline);
+                    const StallCheck& check_deadline) {
   const ClientHello client = MakeClientHello(plane, node);
   ROSTRUM_RETURN_IF_ERROR(SendBlocking(socket, {ViewBytes(client)}, check_deadline));
   ServerHello server;
@@ -50,7 +49,8 @@ Result<LocalConnection> OpenLocalConnection(const NodeContact& node, const Space
   ROSTRUM_RETURN_IF_ERROR(socket);
   // Any user can bind the abstract name of a node that has exited.
   ROSTRUM_RETURN_IF_ERROR(CheckPeerUser(*socket));
-  ROSTRUM_RETURN_IF_ERROR(Authenticate(*socket, node.GetId(), Plane::kSession, token, deadline));
+  ROSTRUM_RETURN_IF_ERROR(
+      Authenticate(*socket, node.GetId(), Plane::kSession, token, MakeDeadlineCheck(deadline)));
 
   ROSTRUM_RETURN_IF_ERROR(WaitForSocket(*socket, POLLIN, MakeDeadlineCheck(deadline)));
   std::byte marker{};
@@ -77,10 +77,13 @@ Result<LocalConnection> ConnectLocal(const NodeContact& node, const SpaceToken& 
 }
 
 Result<FileDescriptor> ConnectTcp(const NodeContact& node, Plane plane, const SpaceToken& token,
-                                  TimePoint deadline) {
+                                  TimePoint deadline,
+                                  const std::function<Status()>& check_interruption) {
+  const StallCheck check_deadline = MakeDeadlineCheck(deadline, check_interruption);
   Result<FileDescriptor> socket = StartTcpConnection(node.endpoint, /*source_address=*/"");
-  const Status status =
-      socket.ok() ? Authenticate(*socket, node.GetId(), plane, token, deadline) : socket.status();
+  const Status status = socket.ok()
+                            ? Authenticate(*socket, node.GetId(), plane, token, check_deadline)
+                            : socket.status();
   if (!status.ok()) return DescribeFailure(status, node, FormatEndpoint(node.endpoint));
   return socket;
 }

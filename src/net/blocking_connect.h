@@ -2,6 +2,8 @@
 // non-blocking and close on exec.
 #pragma once
 
+#include <functional>
+
 #include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "protocol/contact.h"
@@ -19,7 +21,9 @@ struct LocalConnection {
 // does not answer at its contact address by `deadline`.
 Result<LocalConnection> ConnectLocal(const NodeContact& node, const SpaceToken& token,
                                      TimePoint deadline);
+// If set, `check_interruption` is evaluated while the node is silent, and its error ends the call.
 Result<FileDescriptor> ConnectTcp(const NodeContact& node, Plane plane, const SpaceToken& token,
-                                  TimePoint deadline);
+                                  TimePoint deadline,
+                                  const std::function<Status()>& check_interruption = {});
 
 }  // namespace rostrum

@@ -10,6 +10,20 @@ namespace rostrum::client {
 namespace {
 
 constexpr size_t kMaxIdleConnectionCount = 16;
+// How long a transfer may continue after its call's deadline, so that a small object can be read
+// with a timeout of 0.
+constexpr Duration kTransferMargin = kReplyMargin / 2;
+
+Status CheckTransferDeadline(const RemoteTransfer& transfer, TimePoint deadline,
+                             CallContext& call) {
+  ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
+  if (Clock::now() < AddTimeout(deadline, kTransferMargin)) return {};
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "the transfer of {:?}, which has {} bytes, with node {:?} had not finished at the "
+      "timeout",
+      transfer.object.name, transfer.object.size, transfer.node.name);
+}
 
 }  // namespace
 
@@ -20,12 +34,16 @@ Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const Object
   // The streams take the chunks in order, which is the order of their replication.
   std::atomic<uint32_t> next_index = 0;
   const auto run_stream = [&](uint32_t /*stream_index*/, CallContext& stream_call) -> Status {
-    Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer);
+    const auto check_deadline = [&] {
+      return CheckTransferDeadline(transfer, call.GetTransferDeadline(), stream_call);
+    };
+    Result<std::unique_ptr<BulkConnection>> connection =
+        AcquireConnection(transfer, check_deadline);
     ROSTRUM_RETURN_IF_ERROR(connection);
     const BulkConnection::StallCheck check_stall = MakeStallCheck(transfer, stream_call);
     Bytes staging_buffer(object.chunk_size);
     for (uint32_t index = next_index++; index < checksums.size(); index = next_index++) {
-      ROSTRUM_RETURN_IF_ERROR(stream_call.CheckInterruption());
+      ROSTRUM_RETURN_IF_ERROR(check_deadline());
       const MutableByteView chunk(staging_buffer.data(), object.GetChunkLength(index));
       checksums[index] = source.ReadWithChecksum(object.GetChunkOffset(index), chunk);
       ROSTRUM_RETURN_IF_ERROR(
@@ -67,7 +85,10 @@ Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& ran
                                  CallContext& call, const CallContext& parent_call) {
   if (range.begin == range.end) return {};
   const ObjectDescriptor& object = transfer.object;
-  Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer);
+  const auto check_deadline = [&] {
+    return CheckTransferDeadline(transfer, parent_call.GetTransferDeadline(), call);
+  };
+  Result<std::unique_ptr<BulkConnection>> connection = AcquireConnection(transfer, check_deadline);
   ROSTRUM_RETURN_IF_ERROR(connection);
 
   Bytes staging_buffer;  // For a chunk whose destination is not contiguous.
@@ -87,7 +108,7 @@ Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& ran
     checksums[index] = checksum;
     ++range.begin;
     parent_call.AddProgress(object.GetChunkLength(index), object.size);
-    return call.CheckInterruption();
+    return range.begin == range.end ? Status() : check_deadline();
   };
   ROSTRUM_RETURN_IF_ERROR((*connection)
                               ->DownloadChunks(object, range.begin, range.end - range.begin,
@@ -115,7 +136,7 @@ BulkConnection::StallCheck BulkClient::MakeStallCheck(const RemoteTransfer& tran
 }
 
 Result<std::unique_ptr<BulkConnection>> BulkClient::AcquireConnection(
-    const RemoteTransfer& transfer) {
+    const RemoteTransfer& transfer, const std::function<Status()>& check_deadline) {
   {
     const std::lock_guard lock(mutex_);
     const auto idle = std::ranges::find(idle_connections_, transfer.node, &IdleConnection::node);
@@ -128,7 +149,8 @@ Result<std::unique_ptr<BulkConnection>> BulkClient::AcquireConnection(
   const SpaceAccess space = connections_.GetSpaceAccess();
   ReserveStandardDescriptors();
   return BulkConnection::Connect(transfer.node, space.token,
-                                 Clock::now() + space.suspicion_timeout * transfer.stall_factor);
+                                 Clock::now() + space.suspicion_timeout * transfer.stall_factor,
+                                 check_deadline);
 }
 
 void BulkClient::ReleaseConnection(const NodeContact& node,

@@ -62,7 +62,8 @@ class BulkClient {
   Status DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
                        const ObjectMemory& destination, std::span<uint64_t> checksums,
                        CallContext& call, const CallContext& parent_call);
-  Result<std::unique_ptr<BulkConnection>> AcquireConnection(const RemoteTransfer& transfer);
+  Result<std::unique_ptr<BulkConnection>> AcquireConnection(
+      const RemoteTransfer& transfer, const std::function<Status()>& check_deadline);
   void ReleaseConnection(const NodeContact& node, std::unique_ptr<BulkConnection> connection);
   BulkConnection::StallCheck MakeStallCheck(const RemoteTransfer& transfer, CallContext& call);
 

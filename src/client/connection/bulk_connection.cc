@@ -72,10 +72,11 @@ class TcpBulkConnection : public BulkConnection {
 
 }  // namespace
 
-Result<std::unique_ptr<BulkConnection>> BulkConnection::Connect(const NodeContact& node,
-                                                                const SpaceToken& token,
-                                                                TimePoint deadline) {
-  Result<FileDescriptor> socket = ConnectTcp(node, Plane::kBulk, token, deadline);
+Result<std::unique_ptr<BulkConnection>> BulkConnection::Connect(
+    const NodeContact& node, const SpaceToken& token, TimePoint deadline,
+    const std::function<Status()>& check_interruption) {
+  Result<FileDescriptor> socket =
+      ConnectTcp(node, Plane::kBulk, token, deadline, check_interruption);
   ROSTRUM_RETURN_IF_ERROR(socket);
   return {std::make_unique<TcpBulkConnection>(std::move(*socket))};
 }

@@ -26,9 +26,9 @@ class BulkConnection {
     std::function<Status(uint32_t index, uint64_t checksum)> on_verified;
   };
 
-  static Result<std::unique_ptr<BulkConnection>> Connect(const NodeContact& node,
-                                                         const SpaceToken& token,
-                                                         TimePoint deadline);
+  static Result<std::unique_ptr<BulkConnection>> Connect(
+      const NodeContact& node, const SpaceToken& token, TimePoint deadline,
+      const std::function<Status()>& check_interruption = {});
   virtual ~BulkConnection() = default;
 
   // Sends one chunk of a copy that the node has reserved, without waiting for a confirmation.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "client/background_thread.h"
 
 namespace rostrum::client {
@@ -36,10 +37,13 @@ Status ConnectionManager::WaitForConnection(std::unique_lock<std::mutex>& lock, 
   while (!is_closed_ && !IsConnected()) {
     ROSTRUM_RETURN_IF_ERROR(StartConnector());
     ++waiter_count_;
+    const ScopeExit end_wait([&] {
+      if (!lock) lock.lock();  // After pthread_cancel.
+      --waiter_count_;
+      last_wait_time_ = Clock::now();
+    });
     const Result<bool> has_finished = call.WaitUntil(
         lock, state_changed_, [this] { return is_closed_ || !is_connector_running_; });
-    --waiter_count_;
-    last_wait_time_ = Clock::now();
     ROSTRUM_RETURN_IF_ERROR(has_finished);
     if (IsPermanent(connect_error_)) return connect_error_;
     if (*has_finished) continue;
