@@ -20,9 +20,17 @@ int FillBufferInfo(PyObject* exporter, Py_buffer* info, int flags) {
                            buffer.is_writable ? 0 : 1, flags);
 }
 
+// C and Fortran producers can store text that is not UTF-8.
+nb::object ExportText(const std::string& text) {
+  PyObject* const result = PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "surrogateescape");
+  if (result == nullptr) throw nb::python_error();
+  return nb::steal(result);
+}
+
 nb::tuple ExportArray(const ArrayView& array, const Object& object) {
   const ByteView bytes(static_cast<const std::byte*>(array.data), array.GetByteCount());
-  return nb::make_tuple(array.name, array.dtype, array.shape, array.is_column_major,
+  return nb::make_tuple(ExportText(array.name), ExportText(array.dtype), array.shape,
+                        array.is_column_major,
                         ExportedBuffer{bytes, object.owner, object.writable});
 }
 

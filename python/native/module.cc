@@ -7,6 +7,7 @@
 #include "arguments.h"
 #include "blocking_call.h"
 #include "buffers.h"
+#include "client/binding_support.h"
 #include "client/put/put_ledger.h"
 #include "conversions.h"
 
@@ -15,14 +16,26 @@ namespace {
 
 using ClientHandle = Handle<Client>;
 
+ConnectOptions ToConnectOptions(const nb::bytes& space, nb::handle node, bool use_shared_memory) {
+  return {.space = {space.c_str(), space.size()},
+          .node = std::string(ToText("node", node)),
+          .use_shared_memory = use_shared_memory};
+}
+
 ClientHandle Connect(const nb::bytes& space, nb::handle node, bool use_shared_memory,
                      nb::handle timeout) {
-  const ConnectOptions options{.space = {space.c_str(), space.size()},
-                               .node = std::string(ToText("node", node)),
-                               .use_shared_memory = use_shared_memory};
+  const ConnectOptions options = ToConnectOptions(space, node, use_shared_memory);
   return ClientHandle(RunBlocking(
       ToTimeout(timeout), [&](const CallOptions& call) { return Client::Connect(options, call); }));
 }
+
+ClientHandle RecreateClient(const nb::bytes& space, nb::handle node, bool use_shared_memory,
+                            uint64_t space_id) {
+  return ClientHandle(
+      client::RecreateClient(ToConnectOptions(space, node, use_shared_memory), space_id));
+}
+
+uint64_t GetSpaceId(ClientHandle& handle) { return client::GetSpaceId(*handle); }
 
 void CloseClient(ClientHandle& client, nb::handle timeout) {
   RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) {
@@ -147,9 +160,10 @@ void Ack(ClientHandle& client, nb::handle name, nb::handle version, nb::handle g
              ToNumber<Version>("version", version), ToText("group", group));
 }
 
+template <auto kAcknowledge>
 void AckInEpoch(ClientHandle& client, nb::handle name, nb::handle version, nb::handle group,
                 nb::handle epoch, nb::handle timeout) {
-  CallMethod(client, &Client::AckInEpoch, timeout, ToText("name", name),
+  CallMethod(client, kAcknowledge, timeout, ToText("name", name),
              ToNumber<Version>("version", version), ToText("group", group),
              ToNumber<uint64_t>("epoch", epoch));
 }
@@ -306,7 +320,9 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "list", List);
   DefineMethod(client, "subscribe", Subscribe);
   DefineMethod(client, "ack", Ack);
-  DefineMethod(client, "ack_in_epoch", AckInEpoch);
+  DefineMethod(client, "ack_in_epoch", AckInEpoch<&Client::AckInEpoch>);
+  DefineMethod(client, "ack_lost_version", AckInEpoch<&client::AckLostVersion>);
+  DefineMethod(client, "get_space_id", GetSpaceId);
   DefineMethod(client, "list_unacknowledged", ListUnacknowledged);
   DefineMethod(client, "retire", Retire);
   DefineMethod(client, "begin_run", BeginRun);
@@ -315,6 +331,7 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "retire_after_step", RetireAfterStep);
   DefineMethod(client, "start_worker", StartWorker);
   module.def("finish_puts_at_exit", FinishPutsAtExit);
+  module.def("recreate_client", RecreateClient);
   module.def("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
 }
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 import os
 import time
 from collections.abc import Iterable, Iterator, Mapping
@@ -13,12 +12,14 @@ from numpy.typing import DTypeLike
 
 from rostrum import _exit, _native
 from rostrum._attributes import encode_attributes
+from rostrum._output_staging import copy_staged_output, stage_output
 from rostrum._payload import (
     decode_payload,
     encode_dtype,
     encode_payload,
     view_output,
 )
+from rostrum.errors import InvalidArgumentError
 from rostrum.objects import (
     DEFAULT_TIMEOUT,
     Backlog,
@@ -49,15 +50,23 @@ def connect(
     Waits for a space or node that is still starting. `node` selects one of several nodes on this
     host. With `shared_memory=False` the client uses TCP, as it does on a host without a node.
     """
-    path = space or os.environ.get("ROSTRUM_SPACE")
+    path = os.fsencode(space or os.environ.get("ROSTRUM_SPACE", ""))
     # An unpickled client can have another working directory and environment.
-    path = os.path.join(os.getcwd(), path) if path else ""
-    native = _native.connect(
-        os.fsencode(path), "" if node is None else node, bool(shared_memory), timeout
-    )
-    return Client(
-        native, functools.partial(connect, path, node, timeout, shared_memory=shared_memory)
-    )
+    options = _make_absolute_path(path), "" if node is None else node, bool(shared_memory)
+    return Client(_native.connect(*options, timeout), options)
+
+
+def _make_absolute_path(path: bytes) -> bytes:
+    try:
+        return path if not path or os.path.isabs(path) else os.path.join(os.getcwdb(), path)
+    except OSError as error:
+        raise InvalidArgumentError(
+            f"space is {os.fsdecode(path)!r}, relative to an unusable working directory: {error}"
+        ) from error
+
+
+def _recreate_client(options: tuple[bytes, str, bool], space_id: int) -> Client:
+    return Client(_native.recreate_client(*options, space_id), options)
 
 
 class Client:
@@ -67,12 +76,12 @@ class Client:
     and honour Ctrl-C.
     """
 
-    def __init__(self, native: _native.Client, reconnect: functools.partial[Client]) -> None:
+    def __init__(self, native: _native.Client, connect_options: tuple[bytes, str, bool]) -> None:
         self._native = native
-        self._reconnect = reconnect
+        self._connect_options = connect_options
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return self._reconnect, ()
+        return _recreate_client, (self._connect_options, self._native.get_space_id())
 
     def __enter__(self) -> Client:
         return self
@@ -158,7 +167,11 @@ class Client:
         )
 
     def close_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Refuse further puts. The stream's subscriptions end after its last version."""
+        """Refuse further puts. The stream's subscriptions end after its last version.
+
+        Like `delete_stream` and `retire_after_step`, it first waits for this client's asynchronous
+        puts to the stream.
+        """
         self._native.close_stream(stream, timeout)
 
     def reopen_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
@@ -260,11 +273,13 @@ class Client:
         That part is verified, and the rest does not move. See Backlog for `epoch`.
         """
         output = None if out is None else encode_payload(out, "out")
+        staged_output = stage_output(output)
         selector = version, step, newer_than
         part = array, offset, length
         info, payload = self._native.get(
-            name, selector, part, bool(wait), bool(copy), output, epoch, timeout
+            name, selector, part, bool(wait), bool(copy), staged_output, epoch, timeout
         )
+        copy_staged_output(staged_output, output)
         return Object(
             *decode_info_fields(info),
             decode_payload(payload) if payload is not None else view_output(output),

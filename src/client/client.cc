@@ -1,6 +1,7 @@
 // The methods of Client that return no handle of their own: argument validation and dispatch.
 #include "rostrum/client.h"
 
+#include "client/binding_support.h"
 #include "client/client_impl.h"
 #include "client/get/object_loader.h"
 #include "client/name_states.h"
@@ -33,13 +34,28 @@ Result<session::AckRequest> MakeAckRequest(std::string_view name, Version versio
   return session::AckRequest{std::string(name), std::string(group), version, version};
 }
 
+// Keeps a call that refuses or removes versions from overtaking the client's earlier puts.
+Status WaitForEarlierPuts(Client::Impl& impl, const client::AsyncPutQueue::NameFilter& is_affected,
+                          client::CallContext& context) {
+  Status status = impl.GetAsyncPuts().WaitForSubmittedPuts(context, is_affected);
+  if (status.code() != ErrorCode::kOutcomeUnknown) return status;
+  return MakeError(ErrorCode::kUnavailable,
+                   "the call had no effect, because it follows this client's earlier puts: {}",
+                   status.message());
+}
+
 Status ChangeStream(Client::Impl& impl, std::string_view stream, session::StreamChange change,
                     const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
+  client::CallContext context(call);
+  if (std::holds_alternative<session::StreamClosure>(change) ||
+      std::holds_alternative<session::StreamDeletion>(change)) {
+    const auto is_in_stream = [&](std::string_view name) { return GetStreamName(name) == stream; };
+    ROSTRUM_RETURN_IF_ERROR(WaitForEarlierPuts(impl, is_in_stream, context));
+  }
   session::ChangeStreamRequest request{.id = impl.GetSession()->put_sequencer.CreateId(),
                                        .stream = std::string(stream),
                                        .change = std::move(change)};
-  client::CallContext context(call);
   while (true) {
     const Result<session::ChangeStreamReply> reply = impl.Call(request, context);
     if (!reply.ok() || !reply->retry_change_count) return reply.status();
@@ -65,8 +81,18 @@ Result<Client> Client::Connect(const ConnectOptions& options, const CallOptions&
   auto impl = std::make_shared<Impl>(
       client::ConnectorOptions{*space, options.node, options.use_shared_memory});
   client::CallContext context(call);
-  ROSTRUM_RETURN_IF_ERROR(impl->GetSession()->connections->GetConnection(context));
+  ROSTRUM_RETURN_IF_ERROR(impl->JoinSpace(context));
   return Client(std::move(impl));
+}
+
+uint64_t client::GetSpaceId(Client& client) { return NameStateAccess::GetImpl(client).space_id(); }
+
+Client client::RecreateClient(const ConnectOptions& options, uint64_t space_id) {
+  return Client(std::make_shared<Client::Impl>(
+      ConnectorOptions{.space = options.space,
+                       .node = options.node,
+                       .use_shared_memory = options.use_shared_memory,
+                       .space_id = space_id}));
 }
 
 void Client::Close(const CallOptions& call) { impl_->Close(call); }
@@ -76,7 +102,7 @@ Status Client::Flush(const CallOptions& call) {
     return {ErrorCode::kCancelled, "exit interrupted another call"};
   client::CallContext context(call);
   ROSTRUM_RETURN_IF_ERROR(impl_->GetAsyncPuts().WaitForSubmittedPuts(context));
-  return impl_->GetAsyncPuts().TakeFailures();
+  return impl_->GetAsyncPuts().TakeFailure();
 }
 
 Status Client::CreateStream(std::string_view stream, const StreamOptions& options,
@@ -127,6 +153,7 @@ Result<PutFuture> client::NameStateAccess::RestoreVersion(Client& client, std::s
                                                           const VersionMetadata& metadata,
                                                           const CallOptions& call) {
   CallContext context(call);
+  context.ExemptTransfers();
   auto put = CreatePut(*client.impl_, name, payload, {.step = metadata.step, .run = 0});
   ROSTRUM_RETURN_IF_ERROR(put);
   (*put)->SetStoredAttributes(metadata.attributes);
@@ -164,6 +191,15 @@ Status Client::AckInEpoch(std::string_view name, Version version, std::string_vi
   return impl_->Call(*request, call).status();
 }
 
+Status client::AckLostVersion(Client& client, std::string_view name, Version version,
+                              std::string_view group, uint64_t epoch, const CallOptions& call) {
+  Result<session::AckRequest> request = MakeAckRequest(name, version, group);
+  ROSTRUM_RETURN_IF_ERROR(request);
+  request->call_epoch = Epoch{epoch};
+  request->is_lost_event = true;
+  return NameStateAccess::GetImpl(client).Call(*request, call).status();
+}
+
 Status Client::Retire(std::string_view name, Version version, const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
   ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
@@ -184,6 +220,8 @@ Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern
 Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call) {
   client::CallContext context(call);
   ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*impl_, pattern, context));
+  const auto is_matching = [&](std::string_view name) { return MatchesPattern(pattern, name); };
+  ROSTRUM_RETURN_IF_ERROR(WaitForEarlierPuts(*impl_, is_matching, context));
   auto& connections = *impl_->GetSession()->connections;
   const auto clocks = connections.Call(session::ReadClocksRequest(), context);
   ROSTRUM_RETURN_IF_ERROR(clocks);

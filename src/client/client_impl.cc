@@ -5,10 +5,8 @@
 namespace rostrum {
 
 Client::Impl::Impl(client::ConnectorOptions options)
-    : options_(std::move(options)), fork_guard_(mutex_, {.in_child = [this] {
-                                                  client::AbandonInherited(state_);
-                                                  is_inherited_ = true;
-                                                }}) {
+    : options_(std::move(options)),
+      fork_guard_(mutex_, {.in_child = [this] { client::AbandonInherited(state_); }}) {
   // The ledger has its own ForkGuard, so GetState must not create it with `mutex_` held.
   client::PutLedger::GetInstance();
 }
@@ -16,19 +14,28 @@ Client::Impl::Impl(client::ConnectorOptions options)
 Client::Impl::~Impl() {
   if (client::IsExitingDuringCall()) client::AbandonInherited(state_);
   if (!state_) return;
+  client::CallScope scope;  // A destructor cannot be unwound.
+  scope.Enter();
   client::CallContext put_call({.timeout = client::PutLedger::GetInstance().GetExitTimeout()});
   std::ignore = GetAsyncPuts().WaitForSubmittedPuts(put_call);
   client::CallContext call({.timeout = kNoTimeout});
   Disconnect(call);
 }
 
+Status Client::Impl::JoinSpace(client::CallContext& call) {
+  client::ConnectionManager& connections = *GetSession()->connections;
+  ROSTRUM_RETURN_IF_ERROR(connections.GetConnection(call));
+  options_.space_id = client::ComputeSpaceId(connections.GetSpaceAccess().token);
+  return {};
+}
+
 Client::Impl::ProcessState& Client::Impl::GetState() {
   const std::lock_guard lock(mutex_);
   if (!state_) {
     state_ = std::make_unique<ProcessState>();
-    // The named node may have died since the parent connected to it.
+    // The named node may have died since another process connected to it.
     state_->session =
-        std::make_shared<client::Session>(options_, /*waits_for_named_node=*/!is_inherited_);
+        std::make_shared<client::Session>(options_, /*waits_for_named_node=*/!options_.space_id);
     if (is_closed_) state_->session->connections->Close();
   }
   return *state_;
@@ -51,6 +58,8 @@ void Client::Impl::StopWorkers(client::CallContext& call) {
 
 void Client::Impl::Close(const CallOptions& call) {
   if (client::IsExitingDuringCall()) return;
+  client::CallScope scope;  // Unwinding would leave the client half closed.
+  scope.Enter();
   client::CallContext context(call);
   // A put that is still running is cancelled, and reported as a failure.
   std::ignore = GetAsyncPuts().WaitForSubmittedPuts(context);

@@ -19,6 +19,10 @@ class Client::Impl {
   explicit Impl(client::ConnectorOptions options);
   ~Impl();
 
+  // Makes the first connection, before any other thread has the client.
+  Status JoinSpace(client::CallContext& call);
+  uint64_t space_id() const { return options_.space_id.value(); }
+
   const std::shared_ptr<client::Session>& GetSession() { return GetState().session; }
   client::AsyncPutQueue& GetAsyncPuts() { return *GetState().async_puts; }
   void AddWorker(std::shared_ptr<RecipeWorker::Impl> worker);
@@ -65,11 +69,10 @@ class Client::Impl {
   void Disconnect(client::CallContext& call);
   void StopWorkers(client::CallContext& call);
 
-  const client::ConnectorOptions options_;
+  client::ConnectorOptions options_;
   std::atomic<Epoch> known_epoch_{};
   std::mutex mutex_;
   std::unique_ptr<ProcessState> state_;
-  bool is_inherited_ = false;
   bool is_closed_ = false;
   client::ForkGuard fork_guard_;
 };

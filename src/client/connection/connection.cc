@@ -120,6 +120,16 @@ void Connection::ProcessAvailableReplies() {
   for (Waiter* waiter : waiters_) waiter->condition.notify_one();
 }
 
+void Connection::DetectClosure() {
+  std::unique_lock lock(mutex_);
+  if (has_reader_ || !is_socket_usable_) return;
+  pollfd descriptor{.fd = socket_.descriptor(), .events = POLLRDHUP};
+  PollDescriptors({&descriptor, 1}, Duration::zero());
+  if (descriptor.revents == 0) return;
+  // Replies can precede the end of the stream.
+  while (!HasFailed()) ReadSocket(lock, Duration::zero());
+}
+
 void Connection::ReadSocket(std::unique_lock<std::mutex>& lock, Duration max_wait_time) {
   const int16_t socket_events = socket_.HasQueuedBytes() ? POLLIN | POLLOUT : POLLIN;
   std::array<pollfd, 2> descriptors = {{{.fd = socket_.descriptor(), .events = socket_events},

@@ -65,6 +65,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // `max_wait_time` has passed. Any thread may evaluate `is_done` during the call.
   void ProcessReplies(const std::function<bool()>& is_done, Duration max_wait_time);
   void ProcessAvailableReplies();
+  // Fails the connection if the node has closed it while no thread was reading. A request that is
+  // then refused has certainly had no effect.
+  void DetectClosure();
   // Has ProcessReplies evaluate `is_done` after a change that no reply caused.
   void WakeWaiters();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/ip/host_name.hpp>
 
+#include "base/checksum.h"
 #include "base/standard_descriptors.h"
 #include "client/connection/pending_reply.h"
 #include "client/oom_score.h"
@@ -16,6 +17,8 @@ constexpr size_t kMaxContactCount = 8;
 constexpr uint32_t kMaxTimeoutFactor = 8;
 
 }  // namespace
+
+uint64_t ComputeSpaceId(const SpaceToken& token) { return ComputeChecksum(token); }
 
 NodeConnector::NodeConnector(ConnectorOptions options)
     : options_(std::move(options)), host_(boost::asio::ip::host_name()) {}
@@ -47,11 +50,11 @@ Result<std::shared_ptr<Connection>> NodeConnector::Connect(bool allows_any_node,
   // Until a node has answered, the directory may be a killed run's, which a new space replaces.
   if (!has_joined_space_) {
     Result<SpaceDirectory> space = SpaceDirectory::Open(options_.space);
+    ROSTRUM_RETURN_IF_ERROR(CheckSpaceExists(space));
     ROSTRUM_RETURN_IF_ERROR(space);
     space_ = std::move(*space);
-  } else if (allows_any_node && IsSpaceDeleted()) {
-    return MakeError(ErrorCode::kCancelled, "the space {:?} was deleted after the client connected",
-                     options_.space.string());
+  } else if (allows_any_node) {
+    ROSTRUM_RETURN_IF_ERROR(CheckSpaceExists(SpaceDirectory::Open(options_.space)));
   }
   if (auto connection = connect_to_first(ListCandidates(allows_any_node, error))) return connection;
   if (Clock::now() - start_time >= GetAttemptTimeout()) {
@@ -60,10 +63,15 @@ Result<std::shared_ptr<Connection>> NodeConnector::Connect(bool allows_any_node,
   return error;
 }
 
-bool NodeConnector::IsSpaceDeleted() const {
-  const Result<SpaceDirectory> current = SpaceDirectory::Open(options_.space);
-  return current.ok() ? current->token() != space().token()
-                      : current.code() == ErrorCode::kNotFound;
+Status NodeConnector::CheckSpaceExists(const Result<SpaceDirectory>& current) const {
+  const std::optional<uint64_t> space_id =
+      has_joined_space_ ? ComputeSpaceId(space().token()) : options_.space_id;
+  if (!space_id) return {};
+  const bool is_deleted = current.ok() ? ComputeSpaceId(current->token()) != *space_id
+                                       : current.code() == ErrorCode::kNotFound;
+  if (!is_deleted) return {};
+  return MakeError(ErrorCode::kCancelled, "the space {:?} was deleted after the client connected",
+                   options_.space.string());
 }
 
 bool NodeConnector::IsPreferred(const Connection& connection) const {

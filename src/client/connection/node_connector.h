@@ -18,7 +18,12 @@ struct ConnectorOptions {
   bool use_shared_memory = true;
   // An administrator has no failover, and also uses a node that is not part of a working space.
   bool is_admin = false;
+  // Set if another process has connected the client. No other space is then accepted.
+  std::optional<uint64_t> space_id;
 };
+
+// The token cannot be derived from the result.
+uint64_t ComputeSpaceId(const SpaceToken& token);
 
 // Chooses a node of a space and connects to it. Its methods block. Not thread-safe.
 class NodeConnector {
@@ -37,7 +42,8 @@ class NodeConnector {
  private:
   std::vector<NodeContact> ListCandidates(bool allows_any_node, Status& error);
   std::vector<NodeContact> ReadRandomContacts(std::string_view host, Status& error);
-  bool IsSpaceDeleted() const;
+  // `current` is the result of opening the space's directory.
+  Status CheckSpaceExists(const Result<SpaceDirectory>& current) const;
   Duration GetAttemptTimeout() const;
   bool ShouldShareMemory(const NodeContact& node) const;
   Result<std::shared_ptr<Connection>> OpenConnection(const NodeContact& node, TimePoint deadline);

@@ -5,6 +5,7 @@
 
 #include "base/scope_exit.h"
 #include "client/background_thread.h"
+#include "protocol/names.h"
 
 namespace rostrum::client {
 namespace {
@@ -17,10 +18,19 @@ constexpr Duration kFailoverPollInterval = std::chrono::milliseconds(5);
 
 Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
                                         CallContext& call) {
-  ROSTRUM_RETURN_IF_ERROR(AcquireSlot(call));
+  const std::string stream(GetStreamName(operation->name()));
+  bool has_slot = false;
   const ScopeExit release_unused_slot([&] {
-    if (operation) ReleaseSlot();
+    if (!has_slot || !operation) return;
+    const std::lock_guard lock(mutex_);
+    ReleaseSlot(stream);
+    slot_released_.notify_all();
   });
+  ROSTRUM_RETURN_IF_ERROR(operation->RunSuspendably(call, [&](CallContext& slot_call) {
+    Status status = AcquireSlot(stream, slot_call);
+    has_slot = status.ok();
+    return status;
+  }));
   ROSTRUM_RETURN_IF_ERROR(operation->SendAttempt(call));
   auto future = std::make_shared<PutFuture::Impl>();
   if (!operation->OwnsSource() || operation->HasOutcome() || ledger_.IsExiting()) {
@@ -35,7 +45,7 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
   const PendingReply<session::PutReply> commit = operation->commit().value();
   {
     const std::lock_guard lock(mutex_);
-    running_numbers_.insert(running_numbers_.end(), ++submitted_count_);
+    running_names_.emplace_hint(running_names_.end(), ++submitted_count_, operation->name());
     submitted_puts_.push_back(
         {std::move(operation), CallContext(call.deadline(), {}), future, submitted_count_});
     ledger_.RecordStart(call.deadline());
@@ -47,17 +57,18 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
   return PutFuture(std::move(future));
 }
 
-Status AsyncPutQueue::WaitForSubmittedPuts(CallContext& call) {
+Status AsyncPutQueue::WaitForSubmittedPuts(CallContext& call, const NameFilter& filter) {
   std::unique_lock lock(mutex_);
-  const Result<bool> have_ended =
-      call.WaitUntil(lock, slot_released_, [this, last_number = submitted_count_] {
-        return running_numbers_.empty() || *running_numbers_.begin() > last_number;
-      });
+  const auto is_awaited = [&filter, last_number = submitted_count_](const auto& entry) {
+    return entry.first <= last_number && (!filter || filter(entry.second));
+  };
+  const Result<bool> have_ended = call.WaitUntil(
+      lock, slot_released_, [&] { return std::ranges::none_of(running_names_, is_awaited); });
   ROSTRUM_RETURN_IF_ERROR(have_ended);
   if (*have_ended) return {};
   return MakeError(ErrorCode::kOutcomeUnknown,
                    "{} asynchronous puts were still running at the timeout",
-                   running_numbers_.size());
+                   std::ranges::count_if(running_names_, is_awaited));
 }
 
 void AsyncPutQueue::Close() {
@@ -70,15 +81,21 @@ void AsyncPutQueue::Close() {
   put_submitted_.notify_one();
 }
 
-Status AsyncPutQueue::AcquireSlot(CallContext& call) {
+Status AsyncPutQueue::AcquireSlot(std::string_view stream, CallContext& call) {
+  const auto count_stream_slots = [&]() -> size_t {
+    const auto entry = slot_counts_by_stream_.find(stream);
+    return entry == slot_counts_by_stream_.end() ? 0 : entry->second;
+  };
   std::unique_lock lock(mutex_);
-  const Result<bool> has_slot =
-      call.WaitUntil(lock, slot_released_, [this] { return used_slot_count_ < kMaxPutCount; });
+  const Result<bool> has_slot = call.WaitUntil(lock, slot_released_, [&] {
+    return used_slot_count_ < kMaxPutCount || count_stream_slots() < kReservedPutCount;
+  });
   ROSTRUM_RETURN_IF_ERROR(has_slot);
   if (!*has_slot) {
     return MakeError(ErrorCode::kBackpressure,
-                     "the client still had {} asynchronous puts running at the timeout",
-                     kMaxPutCount);
+                     "the client still had {} asynchronous puts running at the timeout, {} of them "
+                     "to stream {:?}",
+                     used_slot_count_, count_stream_slots(), stream);
   }
   if (!is_thread_running_) {
     ROSTRUM_RETURN_IF_ERROR(
@@ -86,13 +103,14 @@ Status AsyncPutQueue::AcquireSlot(CallContext& call) {
     is_thread_running_ = true;
   }
   ++used_slot_count_;
+  ++slot_counts_by_stream_[std::string(stream)];
   return {};
 }
 
-void AsyncPutQueue::ReleaseSlot() {
-  const std::lock_guard lock(mutex_);
+void AsyncPutQueue::ReleaseSlot(std::string_view stream) {
   --used_slot_count_;
-  slot_released_.notify_all();
+  const auto entry = slot_counts_by_stream_.find(stream);
+  if (--entry->second == 0) slot_counts_by_stream_.erase(entry);
 }
 
 void AsyncPutQueue::ResolveFuture(PutFuture::Impl& future, std::string_view name,
@@ -111,8 +129,8 @@ void AsyncPutQueue::EndPut(Put& put, Result<VersionInfo> result) {
   ResolveFuture(*put.future, name, std::move(result));
   ledger_.RecordEnd();
   const std::lock_guard lock(mutex_);
-  running_numbers_.erase(put.number);
-  --used_slot_count_;
+  running_names_.erase(put.number);
+  ReleaseSlot(GetStreamName(name));
 }
 
 void AsyncPutQueue::RunThread() {

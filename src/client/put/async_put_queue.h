@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
-#include <set>
+#include <string>
 #include <string_view>
 
 #include "client/put/put_future.h"
@@ -21,14 +23,19 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
   // Bounds private memory to kMaxPutCount * kMaxInlineBytes = 16 MiB. Larger objects are in the
   // arena, where the node applies backpressure.
   static constexpr size_t kMaxPutCount = 256;
+  // A stream can have this many in any case, so that a full stream does not block the next stage.
+  static constexpr size_t kReservedPutCount = 16;
+
+  using NameFilter = std::function<bool(std::string_view name)>;
 
   // Sends the put's first attempt on the calling thread, and returns once the memory of its payload
   // is reusable.
   Result<PutFuture> Submit(std::unique_ptr<PutOperation> operation, CallContext& call);
-  // Waits for the puts whose Submit has returned. Fails with kOutcomeUnknown at the deadline.
-  Status WaitForSubmittedPuts(CallContext& call);
-  // Returns the failures that no future has returned.
-  Status TakeFailures() { return ledger_.TakeFailures(this); }
+  // Waits for the puts whose Submit has returned, and whose name passes `filter` if that is set.
+  // Fails with kOutcomeUnknown at the deadline.
+  Status WaitForSubmittedPuts(CallContext& call, const NameFilter& filter = {});
+  // Returns the earliest failure that neither its future nor this method has returned.
+  Status TakeFailure() { return ledger_.TakeFailure(this); }
   // Prints those failures, and lets the thread exit. Requires that the connections are closed.
   void Close();
 
@@ -40,8 +47,8 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
     uint64_t number = 0;
   };
 
-  Status AcquireSlot(CallContext& call);
-  void ReleaseSlot();
+  Status AcquireSlot(std::string_view stream, CallContext& call);
+  void ReleaseSlot(std::string_view stream);  // Requires `mutex_`.
   void ResolveFuture(PutFuture::Impl& future, std::string_view name, Result<VersionInfo> result);
   void EndPut(Put& put, Result<VersionInfo> result);
   void RunThread();
@@ -52,9 +59,10 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
   std::condition_variable slot_released_;
   std::condition_variable put_submitted_;
   size_t used_slot_count_ = 0;
+  std::map<std::string, size_t, std::less<>> slot_counts_by_stream_;
   uint64_t submitted_count_ = 0;
-  std::set<uint64_t> running_numbers_;
-  std::list<Put> submitted_puts_;  // Those that the thread has not taken yet.
+  std::map<uint64_t, std::string> running_names_;  // By Put::number.
+  std::list<Put> submitted_puts_;                  // Those that the thread has not taken yet.
   std::atomic<bool> has_submitted_puts_ = false;
   bool is_thread_running_ = false;
   bool is_closed_ = false;

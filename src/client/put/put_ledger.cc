@@ -15,7 +15,8 @@
 namespace rostrum::client {
 namespace {
 
-constexpr size_t kMaxSampleCount = 16;
+// Bounds the memory of a client whose failures nobody reads.
+constexpr size_t kMaxSeparateFailureCount = 4096;
 // The interrupted call may block the replies to other puts, which their node commits meanwhile.
 constexpr Duration kInterruptedExitTimeout = std::chrono::seconds(3);
 
@@ -28,6 +29,11 @@ void PrintDiagnostic(fmt::format_string<Arguments...> format, Arguments&&... arg
           .out;
   *end++ = '\n';
   std::ignore = write(STDERR_FILENO, line.data(), end - line.data());
+}
+
+Status AppendOtherCount(const Status& failure, uint64_t other_count) {
+  if (other_count == 0) return failure;
+  return MakeError(failure.code(), "{} (and {} more failed)", failure.message(), other_count);
 }
 
 }  // namespace
@@ -51,42 +57,67 @@ void PutLedger::RecordStart(TimePoint deadline) {
 
 std::function<void()> PutLedger::RecordFailure(const void* owner, Status failure) {
   std::unique_lock lock(mutex_);
-  std::shared_ptr<Failures>& entry = failures_[owner];
-  if (!entry) entry = std::make_shared<Failures>();
-  const uint64_t number = ++recorded_count_;
+  Failures& failures = failures_[owner];
+  uint64_t number = ++recorded_count_;
+  if (failures.size() >= kMaxSeparateFailureCount) {
+    const auto entry = std::find_if(failures.rbegin(), failures.rend(), [&](const auto& other) {
+      return other.second.status.code() == failure.code();
+    });
+    if (entry != failures.rend()) number = entry->first;
+  }
+  ++failures.try_emplace(number, Failure{std::move(failure)}).first->second.count;
   ++unobserved_count_;
-  ++entry->count;
-  if (entry->earliest.size() < kMaxSampleCount) entry->earliest[number] = std::move(failure);
-  auto mark_observed = [this, number, reference = std::weak_ptr(entry)] {
-    const std::lock_guard observer_lock(mutex_);
-    const std::shared_ptr<Failures> failures = reference.lock();
-    if (!failures) return;
-    --unobserved_count_;
-    --failures->count;
-    failures->earliest.erase(number);
-  };
   lock.unlock();
   if (is_exiting_) PrintFailures(owner);
-  return mark_observed;
+  return [this, owner, number] {
+    const std::lock_guard observer_lock(mutex_);
+    MarkObserved(owner, number, 1);
+  };
 }
 
-Status PutLedger::TakeFailures(const void* owner) {
-  const std::lock_guard lock(mutex_);
-  const auto entry = failures_.extract(owner);
-  if (!entry || entry.mapped()->count == 0) return {};
-  const auto& [count, earliest] = *entry.mapped();
+void PutLedger::MarkObserved(const void* owner, uint64_t number, uint64_t count) {
+  const auto failures = failures_.find(owner);
+  if (failures == failures_.end()) return;
+  const auto entry = failures->second.find(number);
+  if (entry == failures->second.end()) return;
   unobserved_count_ -= count;
-  if (earliest.empty()) {
-    return MakeError(ErrorCode::kOutcomeUnknown, "{} asynchronous puts failed", count);
+  entry->second.count -= count;
+  if (entry->second.count == 0) failures->second.erase(entry);
+  if (failures->second.empty()) failures_.erase(failures);
+}
+
+Status PutLedger::TakeFailure(const void* owner) {
+  const std::lock_guard lock(mutex_);
+  const auto failures = failures_.find(owner);
+  if (failures == failures_.end()) return {};
+  uint64_t total_count = 0;
+  const auto [number, earliest] = *failures->second.begin();
+  for (auto& [other_number, other] : failures->second) {
+    total_count += other.count;
+    // A restarted producer repeats many puts. They lose no data, so one report of them suffices.
+    other.should_print &= earliest.status.code() != ErrorCode::kAlreadyExists ||
+                          other.status.code() != ErrorCode::kAlreadyExists;
   }
-  const Status& first = earliest.begin()->second;
-  if (count == 1) return first;
-  return MakeError(first.code(), "{} (and {} more failed)", first.message(), count - 1);
+  MarkObserved(owner, number, earliest.count);
+  return AppendOtherCount(earliest.status, total_count - 1);
 }
 
 void PutLedger::PrintFailures(const void* owner) {
-  const Status failure = TakeFailures(owner);
-  if (!failure.ok()) PrintDiagnostic("rostrum: {}", failure.message());
+  std::map<ErrorCode, Failure> failures_by_code;
+  std::unique_lock lock(mutex_);
+  const auto failures = failures_.extract(owner);
+  if (!failures) return;
+  for (const auto& [number, failure] : failures.mapped()) {
+    unobserved_count_ -= failure.count;
+    if (!failure.should_print) continue;
+    Failure& total = failures_by_code[failure.status.code()];
+    if (total.count == 0) total.status = failure.status;
+    total.count += failure.count;
+  }
+  lock.unlock();
+  for (const auto& [code, total] : failures_by_code) {
+    PrintDiagnostic("rostrum: {}", AppendOtherCount(total.status, total.count - 1).message());
+  }
 }
 
 Duration PutLedger::GetExitTimeout() const {

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <memory>
 #include <mutex>
 
 #include "base/clock.h"
@@ -24,9 +23,11 @@ class PutLedger {
   void RecordEnd() { --running_count_; }
   // Returns a function to call, at most once, when a caller has observed `failure`.
   std::function<void()> RecordFailure(const void* owner, Status failure);
-  // Returns the earliest unobserved failure and their number. They then count as observed.
-  Status TakeFailures(const void* owner);
-  // Prints the result of TakeFailures on standard error.
+  // Returns the earliest unobserved failure, which then counts as observed. Its message has the
+  // number of the others.
+  Status TakeFailure(const void* owner);
+  // Prints the earliest unobserved failure of each error code on standard error, with the number of
+  // the others. All then count as observed.
   void PrintFailures(const void* owner);
 
   // Returns how long to wait for the running puts if the caller has no timeout of its own: until
@@ -37,12 +38,16 @@ class PutLedger {
   bool IsExiting() const { return is_exiting_; }
 
  private:
-  struct Failures {
-    uint64_t count = 0;
-    std::map<uint64_t, Status> earliest;  // A bounded sample, by the order of their occurrence.
+  struct Failure {
+    Status status;
+    uint64_t count = 0;  // Beyond a limit, failures with the same code share an entry.
+    bool should_print = true;
   };
+  using Failures = std::map<uint64_t, Failure>;  // In the order of their occurrence.
 
   PutLedger() = default;
+  // Requires `mutex_`. Does nothing if the entry has been taken.
+  void MarkObserved(const void* owner, uint64_t number, uint64_t count);
   void DetachFromParent();
 
   // An exit during a call reads only the atomic members.
@@ -52,7 +57,7 @@ class PutLedger {
   std::atomic<bool> is_exiting_ = false;
   std::mutex mutex_;
   uint64_t recorded_count_ = 0;
-  std::map<const void*, std::shared_ptr<Failures>> failures_;
+  std::map<const void*, Failures> failures_;  // No value is empty.
   ForkGuard fork_guard_{mutex_, {.in_child = [this] { DetachFromParent(); }}};
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <vector>
 
 #include "base/scope_exit.h"
 #include "client/runs.h"
@@ -14,6 +15,8 @@ namespace {
 // A put that used up its timeout on earlier attempts, or while it waited for capacity, still gets
 // this long to commit, which avoids an unknown outcome.
 constexpr Duration kMinCommitTimeout = kReplyMargin / 2;
+
+constexpr Duration kContinuationPollInterval = std::chrono::milliseconds(1);
 
 thread_local PutOperation* running_put = nullptr;
 
@@ -72,36 +75,72 @@ Result<const PutReservation*> PutOperation::Reserve(CallContext& call) {
   return &reservation_.value();
 }
 
-template <typename Function>
-Status PutOperation::RunSuspendably(CallContext& call, Function function) {
-  PutOperation* predecessor = running_put;
-  while (predecessor != nullptr &&
-         (predecessor->session_ != session_ || predecessor->name() != name())) {
-    predecessor = predecessor->suspended_put_;
-  }
-  if (predecessor != nullptr && predecessor->ticket_ != ticket_) {
-    ROSTRUM_RETURN_IF_ERROR(predecessor->FinishWhileSuspended(call));
-  }
+Status PutOperation::RunSuspendably(CallContext& call,
+                                    const std::function<Status(CallContext&)>& function) {
+  if (outcome_) return {};
+  deadline_ = call.deadline();
   suspended_put_ = std::exchange(running_put, this);
   const ScopeExit restore_running_put([this] { running_put = suspended_put_; });
-  CallContext suspendable_call =
-      call.WithInterruption([this](bool is_interrupted) { return is_interrupted || outcome_; });
-  const Status status = function(suspendable_call);
+  bool is_cancelled = false;
+  CallContext suspendable_call = call.WithInterruption([&](bool is_interrupted) {
+    is_cancelled |= is_interrupted;
+    return is_cancelled || continuation_;
+  });
+  Status status = FinishSuspendedPredecessors(suspendable_call);
+  if (status.ok() && !continuation_) status = function(suspendable_call);
+  if (continuation_ && !is_cancelled) {
+    CallContext unlimited_call = call.WithDeadline(kNoDeadline);  // The put ends at `deadline_`.
+    status = FinishContinuation(unlimited_call);
+  }
   return outcome_ ? Status() : status;
 }
 
-Status PutOperation::FinishWhileSuspended(CallContext& call) {
-  if (outcome_) return {};
-  PutOperation continuation(*this);
+Status PutOperation::FinishSuspendedPredecessors(CallContext& call) {
+  std::vector<PutOperation*> predecessors;  // In call order.
+  for (PutOperation* put = suspended_put_; put != nullptr; put = put->suspended_put_) {
+    if (put->session_ == session_ && put->name() == name()) {
+      predecessors.insert(predecessors.begin(), put);
+    }
+  }
+  for (PutOperation* predecessor : predecessors) {
+    ROSTRUM_RETURN_IF_ERROR(predecessor->CreateContinuation(call));
+    ROSTRUM_RETURN_IF_ERROR(predecessor->FinishContinuation(call));
+  }
+  return {};
+}
+
+Status PutOperation::CreateContinuation(CallContext& call) {
+  if (reservation_ && !continuation_) ROSTRUM_RETURN_IF_ERROR(reservation_->Abort(call));
+  if (continuation_) return {};  // An interruption check of Abort can create it too.
+  continuation_.reset(new PutOperation(*this));
   if (reservation_) {
-    ROSTRUM_RETURN_IF_ERROR(reservation_->Abort(call));
-    continuation.reservation_.reset();
-    continuation.MarkAttemptEnded();
+    continuation_->reservation_.reset();
+    continuation_->MarkAttemptEnded();
     // Helper threads may still announce chunks of the aborted attempt under its id.
     if (!may_have_committed_) ticket_->DiscardTimestamp(0);
   }
-  outcome_ = continuation.Finish(call);
-  ticket_->Release();
+  return {};
+}
+
+Status PutOperation::FinishContinuation(CallContext& call) {
+  while (!outcome_) {
+    // The interruption check of `call` runs only between steps, because it may advance the put too.
+    bool is_write_cancelled = false;
+    CallContext put_call(deadline_, [&] { return is_write_cancelled = call.HasExpired(); });
+    Outcome outcome = continuation_->Advance(put_call);
+    if (outcome && !(is_write_cancelled && outcome->code() == ErrorCode::kCancelled)) {
+      outcome_ = std::move(outcome);
+      ticket_->Release();
+      break;
+    }
+    if (call.HasExpired()) return MakeOrderTimeoutError(name());
+    if (const auto& commit = continuation_->commit()) {
+      commit->connection()->ProcessReplies([&] { return commit->HasReply(); }, kCheckInterval);
+    } else {
+      std::this_thread::sleep_for(kContinuationPollInterval);
+    }
+    ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
+  }
   return {};
 }
 
@@ -120,8 +159,9 @@ Result<VersionInfo> PutOperation::Finish(CallContext& call) {
     while (!outcome_) {
       ROSTRUM_RETURN_IF_ERROR(SendUnlessOutstanding(put_call));
       CallContext commit_call = put_call.WithDeadline(commit_deadline_);
-      const Status wait_status = commit_.value().Wait(commit_call);
-      if (!outcome_) outcome_ = EndAttempt(wait_status, put_call);
+      Status wait_status = commit_.value().Wait(commit_call);
+      if (continuation_) return wait_status;
+      outcome_ = EndAttempt(wait_status, put_call);
     }
     return {};
   }));
@@ -215,6 +255,7 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
   source_.SetOwner(request);
   source_checksum_ = request->checksum;
 
+  connection->DetectClosure();
   auto commit = PendingReply<session::PutReply>::Start(connection, *request);
   ROSTRUM_RETURN_IF_ERROR(commit);
   ticket_->MarkRequestSent(connection.get());
@@ -242,6 +283,7 @@ Status PutOperation::WriteAndCommit(CallContext& call) {
   const Duration timeout = std::max(call.GetRemainingTime(), kMinCommitTimeout);
   // The wait for capacity and the write can outlast the shard's deduplication window.
   if (!may_have_committed_) header_.id = ticket_->RenewId();
+  reservation.connection()->DetectClosure();
   auto commit =
       reservation.SendCommit(header_.id, ticket_->GetPredecessorTimestamp(), *checksum, timeout);
   ROSTRUM_RETURN_IF_ERROR(commit);
@@ -259,8 +301,9 @@ Status PutOperation::VerifySource(uint64_t checksum) const {
 bool PutOperation::AbortAttempt(const Status& error, const Connection& connection,
                                 const CallContext& call) {
   reservation_.reset();
+  if (continuation_) return false;
   if (ticket_) MarkAttemptEnded();
-  if (is_refused_by_order_ || outcome_) return false;
+  if (is_refused_by_order_) return false;
   return IsConnectionFailure(error, connection) || CanRetry(error, call);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -43,6 +44,12 @@ class PutOperation {
         header_.name);
   }
 
+  // An interruption check, such as a Python signal handler, can put to the name of the put that it
+  // has suspended. The later put must not overtake that one and cannot wait for its call, so a
+  // continuation replaces the suspended attempt. Each call advances that until its own deadline.
+  // Runs `function(call)` that way. If it is replaced, success means that the put has its outcome.
+  Status RunSuspendably(CallContext& call, const std::function<Status(CallContext&)>& function);
+
   // Writes the object and sends its commit, unless that is outstanding or the put has its outcome.
   // An error ends the put.
   Status SendAttempt(CallContext& call);
@@ -63,12 +70,10 @@ class PutOperation {
   PutOperation(std::shared_ptr<Session> session, session::PutHeader header, ObjectMemory source);
   PutOperation(const PutOperation&) = default;
 
-  // An interruption check, such as a Python signal handler, can put to the name of the put that it
-  // has suspended. The later put must not overtake that one and cannot wait for it, so it finishes
-  // a copy of it, and the suspended call only returns the outcome. Runs `function(call)` that way.
-  template <typename Function>
-  Status RunSuspendably(CallContext& call, Function function);
-  Status FinishWhileSuspended(CallContext& call);
+  Status FinishSuspendedPredecessors(CallContext& call);
+  Status CreateContinuation(CallContext& call);
+  // An error is that of `call`, and leaves the put running.
+  Status FinishContinuation(CallContext& call);
   Status SendUnlessOutstanding(CallContext& call);
 
   bool IsInline() const { return header_.size <= kMaxInlineBytes; }
@@ -105,6 +110,8 @@ class PutOperation {
   bool is_refused_by_order_ = false;
   bool may_have_committed_ = false;
   PutOperation* suspended_put_ = nullptr;  // The put from within which this one runs.
+  TimePoint deadline_;                     // Of the call that runs the put.
+  std::shared_ptr<PutOperation> continuation_;
   Outcome outcome_;
 };
 

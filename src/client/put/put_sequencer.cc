@@ -11,6 +11,11 @@ uint64_t GenerateRandomId() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
+Status MakeOrderTimeoutError(std::string_view name) {
+  return MakeError(ErrorCode::kUnavailable,
+                   "another put of {:?} by this client had not finished at the timeout", name);
+}
+
 PutSequencer::PutSequencer() : client_(ClientId{GenerateRandomId()}) {}
 
 PutId PutSequencer::CreateId() {
@@ -68,11 +73,7 @@ Result<PutId> PutSequencer::Ticket::BeginAttempt(const Connection* connection, C
   const Result<bool> is_unblocked =
       call.WaitUntil(lock, sequencer_.entry_changed_, [&] { return IsUnblocked(connection); });
   ROSTRUM_RETURN_IF_ERROR(is_unblocked);
-  if (!*is_unblocked) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "another put of {:?} by this client had not finished at the timeout",
-                     queue_->first);
-  }
+  if (!*is_unblocked) return MakeOrderTimeoutError(queue_->first);
   if (std::exchange(entry_->needs_timestamp, false)) entry_->timestamp = sequencer_.AdvanceClock();
   return PutId{sequencer_.client_, entry_->timestamp};
 }

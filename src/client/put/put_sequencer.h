@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/ids.h"
 #include "client/call_context.h"
@@ -85,6 +86,9 @@ class PutSequencer {
   uint64_t last_timestamp_ = 0;
   Queues queues_;
 };
+
+// The error of a put that has waited for an earlier put of `name` until its timeout.
+Status MakeOrderTimeoutError(std::string_view name);
 
 // Returns 64 bits from the system's random number generator.
 uint64_t GenerateRandomId();

@@ -1,0 +1,22 @@
+// What the Python binding needs beyond the public client.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "rostrum/client.h"
+
+namespace rostrum::client {
+
+// Distinguishes the space that `client` has joined from a later one in the same directory.
+uint64_t GetSpaceId(Client& client);
+
+// Returns the equivalent of a client that another process connected with `options`, whose `space`
+// must be an absolute path. Like a forked client, it connects at its first call.
+Client RecreateClient(const ConnectOptions& options, uint64_t space_id);
+
+// Like Client::AckInEpoch, for a version that was skipped as lost, and therefore must not retire.
+Status AckLostVersion(Client& client, std::string_view name, Version version,
+                      std::string_view group, uint64_t epoch, const CallOptions& call);
+
+}  // namespace rostrum::client
