@@ -5,13 +5,15 @@ from __future__ import annotations
 import collections
 import dis
 import functools
+import gc
 import inspect
+import itertools
 import sys
 import threading
 import traceback
 import types
 import weakref
-from collections.abc import Callable, Generator, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 
@@ -37,19 +39,40 @@ def _is_creating_iterator(receiver: types.FrameType) -> bool:
     )
 
 
+def _can_wrapper_drop_item(iterator: object) -> bool:
+    """Whether a built-in iterator around `iterator` can take an item and then end, as zip can.
+
+    Such a wrapper has no frame, so only the garbage collector can find it.
+    """
+    for referrer in gc.get_referrers(iterator):
+        if type(referrer) is tuple and all(isinstance(item, Iterator) for item in referrer):
+            wrappers = [owner for owner in gc.get_referrers(referrer) if type(owner) in (zip, map)]
+            if wrappers and referrer[-1] is not iterator:
+                return True
+        elif type(referrer) in (itertools.takewhile, itertools.compress):
+            return True
+        else:
+            is_wrapper = type(referrer) in (enumerate, filter, itertools.islice, itertools.chain)
+            wrappers = [referrer] if is_wrapper else []
+        if any(_can_wrapper_drop_item(wrapper) for wrapper in wrappers):
+            return True
+    return False
+
+
 @functools.lru_cache(maxsize=64)
-def _is_for_statement(code: types.CodeType, offset: int) -> bool:
-    """Whether the instruction at `offset` advances a loop that is not a comprehension."""
+def _find_loop_body(code: types.CodeType, offset: int) -> range:
+    """Return the offsets of the loop that `offset` advances; none if that is a comprehension."""
     first, *following = (item for item in dis.get_instructions(code) if item.offset >= offset)
     if first.opname != "FOR_ITER":
-        return False
+        return range(0)
     body = [
         item.opname
         for item in following
         if item.offset < first.argval
         and not item.opname.startswith(("JUMP", "POP_", "END_FOR", "EXTENDED_ARG"))
     ]
-    return body[-1] not in ("LIST_APPEND", "SET_ADD", "MAP_ADD")
+    is_comprehension = body[-1] in ("LIST_APPEND", "SET_ADD", "MAP_ADD")
+    return range(0) if is_comprehension else range(following[0].offset, first.argval)
 
 
 class _TrainingLoop:
@@ -59,10 +82,18 @@ class _TrainingLoop:
         self._code: types.CodeType | None = frame.f_code
         # A function that returns before any commit may have only buffered the batches.
         self._unconfirmed_frame: types.FrameType | None = frame
+        self._body = range(0)
 
     def record_receiver(self, frame: types.FrameType) -> None:
-        if frame.f_code is not self._code or not _is_for_statement(frame.f_code, frame.f_lasti):
+        self._body = _find_loop_body(frame.f_code, frame.f_lasti)
+        if frame.f_code is not self._code or not self._body:
             self._code = self._unconfirmed_frame = None
+
+    def is_body_running(self) -> bool:
+        return any(
+            frame.f_code is self._code and frame.f_lasti in self._body
+            for frame, _ in traceback.walk_stack(sys._getframe())
+        )
 
     def is_caller(self) -> bool:
         stack = traceback.walk_stack(sys._getframe())
@@ -84,6 +115,7 @@ class BatchCounter:
         self._thread_ids: set[int] = set()
         self._last_batches: collections.deque[weakref.ref[Any] | None] = collections.deque(maxlen=2)
         self._count_at_last_commit = 0
+        self.has_dropping_wrapper = False
         self.max_prefetch_count = 0
 
     def record_batch(self, batch: Any, receiver: types.FrameType) -> None:
@@ -96,6 +128,24 @@ class BatchCounter:
         if self.yielded_count == self.max_prefetch_count + 1 and _is_creating_iterator(receiver):
             self.is_wrapped = True
             self.max_prefetch_count += 1
+
+    def inspect_wrappers(self, iterator: Iterator[Any], receiver: types.FrameType) -> None:
+        """Record what lies between `iterator` and the statement that begins to take its batches."""
+        is_loop = _find_loop_body(receiver.f_code, receiver.f_lasti) and not _is_generator(receiver)
+        self.has_dropping_wrapper = bool(is_loop) and _can_wrapper_drop_item(iterator)
+
+    def may_have_dropped_batch(self) -> bool:
+        """Whether the for statement has ended, possibly without receiving the last batch."""
+        if self.has_ended or self._loop is None or self._uses_other_thread():
+            return False
+        return self.has_dropping_wrapper and not self._loop.is_body_running()
+
+    def has_stopped_after_fetch(self) -> bool:
+        """Whether a single uncommitted batch was probably fetched and dropped, not trained."""
+        if not self.is_plain_loop() and self.max_prefetch_count == 1:
+            return True  # A framework drops its prefetched batch at the end of an epoch.
+        commits_each_batch = self.trained_count > 0 and self.max_prefetch_count == 0
+        return commits_each_batch and not self.has_ended
 
     def is_plain_loop(self) -> bool:
         """Whether the caller's own loop takes the batches, and holds only the newest."""
@@ -110,68 +160,16 @@ class BatchCounter:
         new_count = self.yielded_count - self._count_at_last_commit
         self._count_at_last_commit = self.yielded_count
         self.max_prefetch_count = max(self.max_prefetch_count, new_count - 1)
+        received_count = self.yielded_count - self.may_have_dropped_batch()
         if self.is_plain_loop():
-            self.trained_count = self.yielded_count
+            self.trained_count = max(self.trained_count, received_count)
             return
         # A queue can have any depth, so a commit proves only one step. One that is known to be
         # full shows that this commit has followed none.
         is_queue_full = not (self.has_ended or self._uses_other_thread())
         queued_count = self.max_prefetch_count if is_queue_full else 0
-        if self.trained_count + queued_count < self.yielded_count:
+        if self.trained_count < min(self.yielded_count - queued_count, received_count):
             self.trained_count += 1
 
     def _uses_other_thread(self) -> bool:
         return bool(self._thread_ids - {threading.get_ident()})
-
-
-class BatchIterator:
-    """The result of load_batches. A framework iterates over it again in each epoch."""
-
-    def __init__(
-        self,
-        begin_iteration: Callable[[], BatchCounter],
-        generate_batches: Callable[[], Generator[Any, None, None]],
-    ) -> None:
-        self._begin_iteration = begin_iteration
-        self._generate_batches = generate_batches
-        self._epoch = _Epoch(begin_iteration, generate_batches())
-
-    def __iter__(self) -> Iterator[Any]:
-        if self._epoch.counter is not None and self._epoch.counter.is_wrapped:
-            self.close()
-            self._epoch = _Epoch(self._begin_iteration, self._generate_batches())
-        return self._epoch
-
-    def __next__(self) -> Any:
-        return self._epoch.take_batch()
-
-    def close(self) -> None:
-        self._epoch.batches.close()
-
-
-class _Epoch:
-    """Records who takes each batch of one iteration."""
-
-    def __init__(
-        self, begin_iteration: Callable[[], BatchCounter], batches: Generator[Any, None, None]
-    ) -> None:
-        self._begin_iteration = begin_iteration
-        self.batches = batches
-        self.counter: BatchCounter | None = None
-
-    def __iter__(self) -> Iterator[Any]:
-        return self
-
-    def __next__(self) -> Any:
-        return self.take_batch()
-
-    def take_batch(self) -> Any:
-        """Implement __next__ for the caller's caller."""
-        self.counter = self.counter or self._begin_iteration()
-        try:
-            batch = next(self.batches)
-        except StopIteration:
-            self.counter.has_ended = True
-            raise
-        self.counter.record_batch(batch, sys._getframe(2))
-        return batch

@@ -13,18 +13,20 @@ import itertools
 import random
 import time
 from collections.abc import Iterable
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import torch.distributed
 
 from rostrum.client import Client
 from rostrum.errors import Error, InvalidArgumentError, NotFoundError
-from rostrum.objects import Backlog
+from rostrum.objects import DEFAULT_TIMEOUT, Backlog
 
 _POLL_INTERVAL = 0.1
 # The loader's prefetch restarts after each round, and a round's keys are broadcast at once.
 _MAX_BATCHES_PER_ROUND = 64
 _SHUFFLE_BUFFER_SIZE = 65536
+
+_Value = TypeVar("_Value")
 
 
 class SampleKey(NamedTuple):
@@ -33,7 +35,13 @@ class SampleKey(NamedTuple):
     name: str
     version: int
     epoch: int | None = None
-    is_borrowed: bool = False  # It fills a batch, and its assigned rank acknowledges it.
+
+
+class ReturnedKeys(NamedTuple):
+    """The keys that a rank hands back, to be assigned again."""
+
+    untrained: list[SampleKey]  # They precede the new versions.
+    unconfirmed: list[SampleKey]  # They may have been trained, so they follow the new versions.
 
 
 @dataclasses.dataclass
@@ -53,10 +61,6 @@ def is_in_backlog(key: SampleKey, backlog: Backlog) -> bool:
         return False
     name, versions = backlog.ranges[index - 1]
     return name == key.name and key.version in versions
-
-
-def _has_ended(backlog: Backlog, deadline: float | None) -> bool:
-    return backlog.stream_closed or (deadline is not None and time.monotonic() >= deadline)
 
 
 def _subtract_ranges(
@@ -92,23 +96,42 @@ class RoundPlanner:
     ) -> None:
         self.list_backlog = functools.partial(client.list_unacknowledged, pattern, group)
         self.get_run = functools.partial(client.get_run, pattern.partition("/")[0])
-        self._acknowledge = functools.partial(client.ack, group=group)
+        self._client = client
+        self._group = group
         self._complete_steps = complete_steps
         self._process_group = process_group
         self._random = random.Random(seed)
         self._epoch = 0
         self._listed_versions: dict[str, int] = {}  # The highest of each name.
+        self._last_listed_name = ""
         self._unassigned_keys: list[SampleKey] = []
+        self._unconfirmed_keys: list[SampleKey] = []
 
     def count_ranks(self) -> int:
         is_distributed = torch.distributed.is_available() and torch.distributed.is_initialized()
         return int(torch.distributed.get_world_size(self._process_group)) if is_distributed else 1
 
+    def gather_values(self, value: _Value) -> list[_Value]:
+        """Return the `value` of each rank. All ranks must call it."""
+        values = [value] * self.count_ranks()
+        if len(values) > 1:
+            torch.distributed.all_gather_object(values, value, self._process_group)
+        return values
+
+    def return_keys(self, keys: ReturnedKeys) -> None:
+        """Have later rounds assign `keys` again. All ranks must call it."""
+        keys_by_rank = self.gather_values(keys)
+        if self._get_rank() == 0:
+            turns = itertools.zip_longest(*(rank_keys.untrained for rank_keys in keys_by_rank))
+            self._unassigned_keys[:0] = [key for turn in turns for key in turn if key]
+            for rank_keys in keys_by_rank:
+                self._unconfirmed_keys += rank_keys.unconfirmed
+
     def wait_for_round(self, batch_size: int, shuffle: bool, idle_timeout: float | None) -> Round:
         """Return this rank's share of the next round."""
         group = self._process_group
         rank_count = self.count_ranks()
-        rank = torch.distributed.get_rank(group) if rank_count > 1 else 0
+        rank = self._get_rank()
         deadline = None if idle_timeout is None else time.monotonic() + idle_timeout
         # Every poll is broadcast, so that an idle stream cannot exceed the collective's timeout.
         while True:
@@ -124,28 +147,20 @@ class RoundPlanner:
                 return dataclasses.replace(message[0], keys=message[0].keys[rank::rank_count])
             time.sleep(_POLL_INTERVAL)
 
-    def acknowledge_samples(self, keys: Iterable[SampleKey]) -> None:
+    def acknowledge_samples(self, keys: Iterable[SampleKey], are_lost: bool = False) -> None:
+        native = self._client._native
+        acknowledge = native.ack_lost_version if are_lost else native.ack_in_epoch
+
         def acknowledge_sample(key: SampleKey) -> None:
             with contextlib.suppress(NotFoundError):  # The stream was deleted.
-                self._acknowledge(key.name, key.version, epoch=key.epoch)
+                acknowledge(key.name, key.version, self._group, key.epoch or 0, DEFAULT_TIMEOUT)
 
         # Concurrent acknowledgements share their log syncs.
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            list(pool.map(acknowledge_sample, (key for key in keys if not key.is_borrowed)))
+            list(pool.map(acknowledge_sample, keys))
 
-    def borrow_keys(self, count: int, idle_timeout: float | None) -> list[SampleKey]:
-        """Wait for up to `count` live samples, without the other ranks. Return none at the end."""
-        deadline = None if idle_timeout is None else time.monotonic() + idle_timeout
-        while True:
-            backlog = self._list_trainable_versions()
-            if backlog.ranges:
-                return [
-                    SampleKey(name, self._random.choice(versions), backlog.epoch, is_borrowed=True)
-                    for name, versions in self._random.choices(backlog.ranges, k=count)
-                ]
-            if _has_ended(backlog, deadline):
-                return []
-            time.sleep(_POLL_INTERVAL)
+    def _get_rank(self) -> int:
+        return int(torch.distributed.get_rank(self._process_group)) if self.count_ranks() > 1 else 0
 
     def _list_trainable_versions(self) -> Backlog:
         backlog = self.list_backlog()
@@ -180,11 +195,15 @@ class RoundPlanner:
         self._epoch = backlog.epoch
         max_count = samples_per_step * _MAX_BATCHES_PER_ROUND
         self._update_keys(backlog, max(max_count, _SHUFFLE_BUFFER_SIZE) if shuffle else max_count)
+        if len(self._unassigned_keys) < samples_per_step:
+            keys = [key for key in self._unconfirmed_keys if is_in_backlog(key, backlog)]
+            self._unassigned_keys[:0], self._unconfirmed_keys = keys[:max_count], keys[max_count:]
         if shuffle:
             self._random.shuffle(self._unassigned_keys)
         count = min(len(self._unassigned_keys) // samples_per_step * samples_per_step, max_count)
         keys, self._unassigned_keys = self._unassigned_keys[:count], self._unassigned_keys[count:]
-        if keys or _has_ended(backlog, deadline):
+        is_idle = deadline is not None and time.monotonic() >= deadline
+        if keys or backlog.stream_closed or is_idle:
             return Round(keys, backlog.stream_closed, backlog.deletion_epoch)
         return None
 
@@ -195,13 +214,16 @@ class RoundPlanner:
             start = max(versions.start, self._listed_versions.get(name, 0) + 1)
             new_ranges[name].append(range(start, versions.stop))
         keys = [key for key in self._unassigned_keys if is_in_backlog(key, backlog)]
+        # The turn continues after the name at which the previous call stopped.
+        names = sorted(new_ranges, key=lambda name: (name <= self._last_listed_name, name))
         queues = [
-            zip(itertools.count(), itertools.repeat(name), itertools.chain(*name_ranges))
-            for name, name_ranges in new_ranges.items()
+            zip(itertools.count(), itertools.repeat(index), itertools.chain(*new_ranges[name]))
+            for index, name in enumerate(names)
         ]
-        for _, name, version in itertools.islice(
+        for _, index, version in itertools.islice(
             heapq.merge(*queues), max(max_count - len(keys), 0)
         ):
+            self._last_listed_name = name = names[index]
             keys.append(SampleKey(name, version, backlog.epoch))
             self._listed_versions[name] = version
         self._unassigned_keys = keys

@@ -3,24 +3,45 @@
 from __future__ import annotations
 
 import collections
+import enum
 import functools
+import itertools
 import random
 import warnings
 from collections.abc import Callable, Generator, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch.utils.data
 
 from rostrum._arrays import find_extension_name
-from rostrum._batch_counter import BatchCounter, BatchIterator
-from rostrum._round_planner import Round, RoundPlanner, SampleKey, is_in_backlog
+from rostrum._batch_iterator import BatchIterator
+from rostrum._round_planner import RoundPlanner, SampleKey, is_in_backlog
+from rostrum._sample_ledger import SampleLedger
 from rostrum._training_state import convert_to_tensor, get_state, put_state
 from rostrum.client import Client
-from rostrum.errors import InvalidArgumentError, LostError, NotFoundError, RetiredError
+from rostrum.errors import Error, InvalidArgumentError, LostError, NotFoundError, RetiredError
 from rostrum.objects import Object
 
 __all__ = ["StreamDataset", "get_state", "put_state"]
+
+
+class _PlannedBatch(NamedTuple):
+    keys: list[SampleKey]
+    is_replay: bool = False
+
+    def get_new_keys(self) -> list[SampleKey]:
+        return [] if self.is_replay else self.keys
+
+
+class _LoadOutcome(enum.Enum):
+    LOADED = enum.auto()
+    EMPTY = enum.auto()
+    ROLLED_BACK = enum.auto()
+
+
+class _LostSample:
+    """Replaces a sample that `skip_lost` skips."""
 
 
 class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
@@ -58,16 +79,13 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         self._shuffle = shuffle
         self._replay_count = replay_count if window else 0
         self._random = random.Random(seed)
-        self._window: collections.deque[SampleKey] = collections.deque(maxlen=window)
-        # A batch's keys move through these three in order.
-        self._planned_batches: collections.deque[list[SampleKey]] = collections.deque()
-        self._yielded_batches: collections.deque[list[SampleKey]] = collections.deque()
-        self._trained_keys: set[SampleKey] = set()
-        self._counter = BatchCounter()
+        self._planned_batches: collections.deque[_PlannedBatch] = collections.deque()
+        self._ledger = SampleLedger(window)
         self._rollback_count = 0
 
     def __getitem__(self, key: tuple[str, int]) -> Any:
-        return self._reader[SampleKey(*key)]
+        sample = self._reader[SampleKey(*key)]
+        return None if isinstance(sample, _LostSample) else sample
 
     def __len__(self) -> int:
         raise TypeError(
@@ -100,32 +118,13 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
             **{"persistent_workers": bool(loader_options.get("num_workers")), **loader_options},
         )
         should_shuffle = self._shuffle if shuffle is None else shuffle
-        wait_for_round = functools.partial(
-            self._planner.wait_for_round, batch_size, should_shuffle, idle_timeout
-        )
-        borrow_keys = functools.partial(self._planner.borrow_keys, batch_size, idle_timeout)
 
         def generate_batches() -> Generator[Any, None, None]:
-            batch = None
-            while self._planned_batches or self._plan_round(wait_for_round(), batch_size):
-                round_batches[:] = self._planned_batches
-                for loaded_batch in loader:
-                    if self._handle_rollback(borrow_keys):
-                        break  # Discards what the loader has prefetched.
-                    keys = self._planned_batches.popleft()
-                    if loaded_batch is None and self._planner.count_ranks() == 1:
-                        self._trained_keys.update(keys)
-                        continue
-                    # If all samples have vanished, repeating a batch keeps the step counts equal.
-                    batch = batch if loaded_batch is None else loaded_batch
-                    if batch is None:
-                        raise RetiredError(
-                            f"every version of the first batch is retired or lost: {keys}"
-                        )
-                    self._yielded_batches.append(keys)
-                    yield batch
+            while plan := self._plan_round(batch_size, should_shuffle, idle_timeout):
+                round_batches[:] = [batch.keys for batch in plan]
+                yield from self._load_round(plan, iter(loader))
 
-        return BatchIterator(self._begin_iteration, generate_batches)
+        return BatchIterator(self._ledger, generate_batches)
 
     def commit(self, batch_count: int | None = None) -> None:
         """Acknowledge the samples that this rank has trained on.
@@ -135,7 +134,8 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         caller's for statement has received. If anything else takes them, it is at most one more.
         Samples in the window are acknowledged after they leave it, or the closed stream has ended.
         """
-        counter = self._counter
+        ledger = self._ledger
+        counter = ledger.counter
         if batch_count is None:
             counter.record_commit()
         elif 0 <= batch_count <= counter.yielded_count:
@@ -150,51 +150,89 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                 "commit() omits several batches that may only be prefetched; pass batch_count",
                 stacklevel=2,
             )
-        while len(self._yielded_batches) > untrained_count:
-            self._trained_keys.update(self._yielded_batches.popleft())
-        keys = self._trained_keys.difference(self._window, *self._planned_batches)
-        self._planner.acknowledge_samples(keys)
-        self._trained_keys -= keys
+        ledger.record_commit(covers_earlier_iterations=batch_count is None)
+        for keys in (ledger.consumed_keys, ledger.lost_keys):
+            acknowledged_keys = keys.copy()  # A prefetching thread can add more meanwhile.
+            self._planner.acknowledge_samples(acknowledged_keys, are_lost=keys is ledger.lost_keys)
+            keys.difference_update(acknowledged_keys)
 
-    def _handle_rollback(self, borrow_keys: Callable[[], list[SampleKey]]) -> bool:
-        """After a rollback, remove its samples from the window and the plan, and return True."""
+    def _plan_round(
+        self, batch_size: int, shuffle: bool, idle_timeout: float | None
+    ) -> collections.deque[_PlannedBatch]:
+        """Replace the rest of the plan, on all ranks. No batches mean the end of the iteration."""
+        ledger, old_plan = self._ledger, self._planned_batches
+        self._planned_batches = plan = collections.deque[_PlannedBatch]()
+        self._planner.return_keys(
+            ledger.take_returned_keys(key for batch in old_plan for key in batch.get_new_keys())
+        )
+
+        def plan_replays(window: collections.deque[SampleKey], batch_count: int) -> None:
+            for _ in range(batch_count):
+                keys = self._random.choices(window, k=batch_size) if window else []
+                plan.append(_PlannedBatch(keys, is_replay=True))
+
+        if due_replays := list(itertools.takewhile(lambda batch: batch.is_replay, old_plan)):
+            plan_replays(ledger.copy_window(), len(due_replays))
+            return plan
+        assignment = self._planner.wait_for_round(batch_size, shuffle, idle_timeout)
+        ledger.has_stream_ended = assignment.is_stream_closed and not assignment.keys
+        ledger.discard_keys(lambda key: (key.epoch or 0) < assignment.deletion_epoch)
+        window = ledger.copy_window()
+        for start in range(0, len(assignment.keys), batch_size):
+            plan.append(_PlannedBatch(assignment.keys[start : start + batch_size]))
+            window.extend(plan[-1].keys)
+            plan_replays(window, self._replay_count)
+        return plan
+
+    def _load_round(
+        self, plan: collections.deque[_PlannedBatch], loaded_batches: Iterator[Any]
+    ) -> Iterator[Any]:
+        """Yield each batch once every rank has loaded its own. End if the plan is obsolete."""
+        while plan and plan is self._planned_batches:
+            try:
+                batch, lost_indexes = next(loaded_batches)
+                outcome = _LoadOutcome.EMPTY if batch is None else _LoadOutcome.LOADED
+                if self._handle_rollback():
+                    outcome = _LoadOutcome.ROLLED_BACK
+            except Exception as error:
+                error_type = type(error) if isinstance(error, Error) else Error
+                self._planner.gather_values(error_type(f"another rank failed: {error!r}"))
+                raise
+            outcomes = self._gather_outcomes(outcome)
+            if _LoadOutcome.ROLLED_BACK in outcomes:
+                return
+            keys = plan[0].get_new_keys()
+            new_keys = [key for index, key in enumerate(keys) if index not in lost_indexes]
+            self._ledger.lost_keys.update(set(keys).difference(new_keys))
+            if outcome is _LoadOutcome.EMPTY:
+                self._ledger.consumed_keys.update(new_keys)
+                new_keys = []
+            if len(outcomes) > 1 and not plan[0].is_replay:
+                # Only some ranks have a batch, so their samples are divided again.
+                plan[0] = _PlannedBatch(new_keys)
+                return
+            plan.popleft()
+            if _LoadOutcome.EMPTY not in outcomes:
+                self._ledger.record_batch(new_keys)
+                yield batch
+
+    def _gather_outcomes(self, outcome: _LoadOutcome) -> set[Any]:
+        """Return the outcomes of all ranks, or raise another rank's error."""
+        outcomes: list[Any] = self._planner.gather_values(outcome)
+        for other in outcomes:
+            if isinstance(other, Error):
+                raise other
+        return set(outcomes)
+
+    def _handle_rollback(self) -> bool:
+        """After a rollback, remove its samples from the window, and return True."""
         rollback_count = self._planner.get_run().rollback_count
         if rollback_count == self._rollback_count:
             return False
-        is_live = functools.partial(is_in_backlog, backlog=self._planner.list_backlog())
-        self._window = collections.deque(filter(is_live, self._window), self._window.maxlen)
-        batches = [list(filter(is_live, keys)) for keys in self._planned_batches]
-        # The other ranks take every step of the round.
-        can_borrow = self._planner.count_ranks() > 1
-        for keys in batches:
-            if can_borrow and not keys:
-                keys.extend(borrow_keys())
-                can_borrow = bool(keys)
-        self._planned_batches = collections.deque(batches)
+        backlog = self._planner.list_backlog()
+        self._ledger.discard_keys(lambda key: not is_in_backlog(key, backlog))
         self._rollback_count = rollback_count
         return True
-
-    def _begin_iteration(self) -> BatchCounter:
-        if self._counter.is_plain_loop():
-            self._trained_keys.update(*self._yielded_batches)
-        elif len(self._yielded_batches) == self._counter.max_prefetch_count == 1:
-            # A framework drops its prefetched batch at the end of an epoch.
-            self._planned_batches.appendleft(self._yielded_batches[0])
-        self._yielded_batches.clear()
-        self._counter = BatchCounter()
-        return self._counter
-
-    def _plan_round(self, plan: Round, batch_size: int) -> bool:
-        while self._window and (self._window[0].epoch or 0) < plan.deletion_epoch:
-            self._window.popleft()
-        for start in range(0, len(plan.keys), batch_size):
-            self._planned_batches.append(plan.keys[start : start + batch_size])
-            self._window.extend(self._planned_batches[-1])
-            for _ in range(self._replay_count):
-                self._planned_batches.append(self._random.choices(self._window, k=batch_size))
-        if not plan.keys and plan.is_stream_closed:
-            self._window.clear()
-        return bool(plan.keys)
 
 
 class _SampleReader:
@@ -210,8 +248,8 @@ class _SampleReader:
     def __getitem__(self, key: SampleKey) -> Any:
         try:
             version = self._client.get(key.name, key.version, epoch=key.epoch)
-        except self._skipped_errors:
-            return None
+        except self._skipped_errors as error:
+            return _LostSample() if isinstance(error, LostError) else None
         return self._transform(version)
 
 
@@ -225,6 +263,10 @@ def _get_arrays(version: Object) -> Any:
     return convert_array(version.data)
 
 
-def _collate_available_samples(collate: Callable[[list[Any]], Any], samples: list[Any]) -> Any:
-    available_samples = [sample for sample in samples if sample is not None]
-    return collate(available_samples) if available_samples else None
+def _collate_available_samples(
+    collate: Callable[[list[Any]], Any], samples: list[Any]
+) -> tuple[Any, list[int]]:
+    """Return the batch, or None if it is empty, and the indexes of the lost samples."""
+    lost_indexes = [index for index, item in enumerate(samples) if isinstance(item, _LostSample)]
+    available_samples = [item for item in samples if not isinstance(item, _LostSample | None)]
+    return collate(available_samples) if available_samples else None, lost_indexes

@@ -1,0 +1,74 @@
+"""Tracks one rank's samples from their batch to their acknowledgement."""
+
+from __future__ import annotations
+
+import collections
+from collections.abc import Callable, Iterable
+
+from rostrum._batch_counter import BatchCounter
+from rostrum._round_planner import ReturnedKeys, SampleKey
+
+
+class SampleLedger:
+    """Each yielded key is eventually acknowledged, or returned to be yielded again."""
+
+    def __init__(self, window_size: int) -> None:
+        self.counter = BatchCounter()  # Of the current iteration.
+        self.has_stream_ended = False
+        self.lost_keys: set[SampleKey] = set()
+        self.consumed_keys: set[SampleKey] = set()  # The next commit acknowledges them.
+        # The new samples of each batch of this iteration that no commit has covered.
+        self._yielded_batches: collections.deque[list[SampleKey]] = collections.deque()
+        # Those that the for statements of earlier iterations have received.
+        self._received_keys: list[SampleKey] = []
+        self._window: list[SampleKey] = []  # The last committed samples.
+        self._window_size = window_size
+        self._returned_keys = ReturnedKeys([], [])
+
+    def record_batch(self, new_keys: list[SampleKey]) -> None:
+        self._yielded_batches.append(new_keys)
+
+    def copy_window(self) -> collections.deque[SampleKey]:
+        """Return the last samples that were yielded."""
+        window = collections.deque(self._window + self._received_keys, self._window_size)
+        for keys in self._yielded_batches:
+            window.extend(keys)
+        return window
+
+    def discard_keys(self, is_obsolete: Callable[[SampleKey], bool]) -> None:
+        for keys in (self._window, self._received_keys, *self._yielded_batches):
+            keys[:] = [key for key in keys if not is_obsolete(key)]
+
+    def record_commit(self, covers_earlier_iterations: bool) -> None:
+        """Move the trained samples through the window to `consumed_keys`."""
+        destination = self._window if covers_earlier_iterations else self._returned_keys.unconfirmed
+        destination += self._received_keys
+        self._received_keys.clear()
+        while len(self._yielded_batches) > self.counter.yielded_count - self.counter.trained_count:
+            self._window += self._yielded_batches.popleft()
+        kept_count = 0 if self.has_stream_ended else self._window_size
+        leaving_count = max(len(self._window) - kept_count, 0)
+        self.consumed_keys.update(self._window[:leaving_count])
+        del self._window[:leaving_count]
+
+    def switch_iteration(self, counter: BatchCounter) -> None:
+        """Settle the uncommitted batches of the current iteration, which `counter` replaces."""
+        previous, self.counter = self.counter, counter
+        if len(self._yielded_batches) == 1 and previous.has_stopped_after_fetch():
+            self.return_last_batch()
+        if previous.may_have_dropped_batch():
+            self.return_last_batch()
+        is_received = previous.is_plain_loop()
+        destination = self._received_keys if is_received else self._returned_keys.unconfirmed
+        while self._yielded_batches:
+            destination += self._yielded_batches.popleft()
+
+    def return_last_batch(self) -> None:
+        if self._yielded_batches:
+            self._returned_keys.untrained.extend(self._yielded_batches[-1])
+            self._yielded_batches[-1] = []
+
+    def take_returned_keys(self, planned_keys: Iterable[SampleKey]) -> ReturnedKeys:
+        keys, self._returned_keys = self._returned_keys, ReturnedKeys([], [])
+        keys.untrained.extend(planned_keys)
+        return keys
