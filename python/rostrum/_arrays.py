@@ -7,6 +7,7 @@ import importlib
 import re
 import sys
 import types
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -139,8 +140,9 @@ def _convert_subclass(array: NDArray[Any]) -> NDArray[Any]:
 
 def _list_element_types(data: Any) -> list[Any]:
     """Return the types that a table or an array declares, as in pandas, Polars and Arrow."""
-    if hasattr(type(data), "columns"):
-        return list(getattr(data, "dtypes", getattr(getattr(data, "schema", None), "types", ())))
+    column_types = getattr(data, "dtypes", getattr(getattr(data, "schema", None), "types", None))
+    if isinstance(column_types, Iterable):
+        return list(column_types)
     return [getattr(data, "dtype", getattr(data, "type", None))]
 
 
@@ -156,7 +158,7 @@ def _convert_array_like(data: Any) -> NDArray[Any]:
             raise TypeError(f"its unit {unit} would be dropped; pass its magnitude")
     if array.dtype.kind in "fc":
         for name in map(str, element_types):
-            if re.search(r"(u?int(\d|)|categor|decimal|date|duration)", name, re.IGNORECASE):
+            if re.search(r"\b(u?int(\d|\b)|categor|decimal|date|duration)", name, re.IGNORECASE):
                 raise TypeError(
                     f"its {name} elements would become {array.dtype}; convert them with astype(), "
                     "or pass a dict of columns without missing values"

@@ -82,16 +82,23 @@ class _TrainingLoop:
         self._code: types.CodeType | None = frame.f_code
         # A function that returns before any commit may have only buffered the batches.
         self._unconfirmed_frame: types.FrameType | None = frame
+        # The statement that has taken the last batch.
+        self._body_code = frame.f_code
         self._body = range(0)
 
     def record_receiver(self, frame: types.FrameType) -> None:
+        self._body_code = frame.f_code
         self._body = _find_loop_body(frame.f_code, frame.f_lasti)
         if frame.f_code is not self._code or not self._body:
             self._code = self._unconfirmed_frame = None
 
+    def is_advanced_by(self, frame: types.FrameType) -> bool:
+        body = _find_loop_body(frame.f_code, frame.f_lasti)
+        return frame.f_code is self._body_code and body == self._body
+
     def is_body_running(self) -> bool:
         return any(
-            frame.f_code is self._code and frame.f_lasti in self._body
+            frame.f_code is self._body_code and frame.f_lasti in self._body
             for frame, _ in traceback.walk_stack(sys._getframe())
         )
 
@@ -133,6 +140,9 @@ class BatchCounter:
         """Record what lies between `iterator` and the statement that begins to take its batches."""
         is_loop = _find_loop_body(receiver.f_code, receiver.f_lasti) and not _is_generator(receiver)
         self.has_dropping_wrapper = bool(is_loop) and _can_wrapper_drop_item(iterator)
+
+    def is_same_loop(self, receiver: types.FrameType) -> bool:
+        return self._loop is not None and self._loop.is_advanced_by(receiver)
 
     def may_have_dropped_batch(self) -> bool:
         """Whether the for statement has ended, possibly without receiving the last batch."""

@@ -54,16 +54,18 @@ class _Epoch:
 
     def take_batch(self) -> Any:
         """Implement __next__ for the caller's caller."""
-        counter = self.counter
+        counter, receiver = self.counter, sys._getframe(2)
         if counter.has_ended:
             raise StopIteration
         if self._ledger.counter is not counter:
             self._ledger.switch_iteration(counter)
-        if self._has_new_receiver or counter.may_have_dropped_batch():
+        if self._has_new_receiver or (
+            counter.may_have_dropped_batch() and not counter.is_same_loop(receiver)
+        ):
             self._has_new_receiver = False
             if counter.has_dropping_wrapper:
                 self._ledger.return_last_batch()
-            counter.inspect_wrappers(self, sys._getframe(2))
+            counter.inspect_wrappers(self, receiver)
         try:
             batch = next(self.batches)
         except StopIteration:
@@ -73,5 +75,5 @@ class _Epoch:
             # The exception has ended the generator, but not the stream.
             self.batches = self._generate_batches()
             raise
-        counter.record_batch(batch, sys._getframe(2))
+        counter.record_batch(batch, receiver)
         return batch
