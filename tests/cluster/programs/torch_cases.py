@@ -1,6 +1,7 @@
 """The cases of test_torch.py that run inside the interpreter that has PyTorch."""
 
 import collections
+import importlib
 import itertools
 import math
 import queue
@@ -101,6 +102,41 @@ class TensorTest(ClientTestCase):
         assert actual["model"]["0.weight"] is actual["model"]["2.weight"]
         for name, part in parts.items():
             part.load_state_dict(actual[name])
+
+    def test_subclass_with_attributes_is_refused(self):
+        lengths = torch.ones(2).as_subclass(type("Quantity", (torch.Tensor,), {}))
+        self.client.put(self.name, lengths)
+        lengths.unit = "nm"
+        with self.assertRaisesRegex(rostrum.InvalidArgumentError, "unit"):
+            self.client.put(self.name, lengths)
+
+    def test_view_of_resized_storage_is_refused(self):
+        for size in (0, 4):
+            view = torch.ones(1000)[2:]
+            getattr(view, "untyped_storage", view.storage)().resize_(size)
+            with self.assertRaises(rostrum.InvalidArgumentError):
+                self.client.put(self.name, view)
+
+    def test_put_leaves_tensors_resizable(self):
+        for dtype in (torch.float32, torch.bfloat16, torch.bool):
+            tensor = torch.ones(2, dtype=dtype)
+            self.client.put(self.name, tensor)
+            tensor.resize_(1000)
+
+    def test_state_keeps_keys_that_print_alike(self):
+        rostrum.torch.put_state(
+            self.client, self.name, {torch.zeros(3): torch.tensor(index) for index in range(3)}
+        )
+        assert list(rostrum.torch.get_state(self.client, self.name).values()) == [0, 1, 2]
+        key = torch.zeros(3)
+        with self.assertRaisesRegex(rostrum.InvalidArgumentError, "read as one"):
+            rostrum.torch.put_state(self.client, self.name, {key: 1, key.detach(): 2})
+
+    def test_state_ties_no_tensors_that_lack_an_address(self):
+        importlib.import_module("torch._lazy.ts_backend").init()
+        tensors = [torch.tensor([value]).to("lazy") for value in (1.0, 2.0)]
+        rostrum.torch.put_state(self.client, self.name, tensors)
+        assert rostrum.torch.get_state(self.client, self.name) == [1, 2]
 
     def test_state_refuses_other_objects_by_path(self):
         with self.assertRaisesRegex(rostrum.InvalidArgumentError, r"state\['hooks'\]\[0\]"):
@@ -273,6 +309,87 @@ class DatasetTest(ClientTestCase):
         for batch in dataset.load_batches(4, idle_timeout=0, num_workers=2, in_order=False):
             self.train_and_commit(dataset, batch)
         assert len(self.trained_steps) == 24
+
+    def check_rest_is_trained_once(self, dataset):
+        for batch in dataset.load_batches(2, idle_timeout=0):
+            self.trained_steps += batch.tolist()
+        dataset.commit()
+        assert sorted(self.trained_steps) == list(range(24))
+        assert self.list_unacknowledged() == []
+
+    def check_break_before_training(self, passes_count):
+        dataset = self.create_dataset()
+        for _ in range(3):
+            for index, batch in enumerate(dataset.load_batches(2)):
+                if index == 2:
+                    break
+                self.train_and_commit(
+                    dataset, batch, batch_count=index + 1 if passes_count else None
+                )
+        self.check_rest_is_trained_once(dataset)
+
+    def test_batch_count_omits_the_batch_of_a_break(self):
+        self.check_break_before_training(passes_count=True)
+
+    def test_commit_after_each_step_omits_the_batch_of_a_break(self):
+        self.check_break_before_training(passes_count=False)
+
+    def check_zip(self, reuses_iterator):
+        dataset = self.create_dataset()
+        batches = dataset.load_batches(2)
+        for _ in range(2):
+            batches = batches if reuses_iterator else dataset.load_batches(2)
+            for (_, batch), _ in zip(enumerate(batches), range(3), strict=False):
+                self.trained_steps += batch.tolist()
+            del batch
+            dataset.commit()
+            self.assertCountEqual(self.trained_steps + self.list_unacknowledged(), range(24))
+        self.check_rest_is_trained_once(dataset)
+
+    def test_batch_that_zip_drops_returns_in_the_next_iteration(self):
+        self.check_zip(reuses_iterator=False)
+
+    def test_batch_that_zip_drops_returns_in_the_same_iteration(self):
+        self.check_zip(reuses_iterator=True)
+
+    def test_zip_drops_no_batch_of_its_last_argument(self):
+        dataset = self.create_dataset()
+        for _, batch in zip(range(3), dataset.load_batches(2), strict=False):
+            self.trained_steps += batch.tolist()
+        self.train_and_commit(dataset, torch.empty(0))
+
+    def test_inspected_batch_is_yielded_again(self):
+        dataset = self.create_dataset()
+        next(iter(dataset.load_batches(4)))
+        self.check_rest_is_trained_once(dataset)
+
+    def test_iteration_continues_after_a_nested_one(self):
+        dataset = self.create_dataset()
+        for batch in dataset.load_batches(2, idle_timeout=0):
+            self.trained_steps += batch.tolist()
+            dataset.commit()
+            assert sorted(self.trained_steps + self.list_unacknowledged()) == list(range(24))
+            if len(self.trained_steps) == 4:
+                next(dataset.load_batches(4))
+        self.check_rest_is_trained_once(dataset)
+
+    def test_each_call_has_its_own_batch_size(self):
+        dataset = self.create_dataset()
+        self.train_and_commit(dataset, next(dataset.load_batches(2)))
+        assert [len(batch) for batch in dataset.load_batches(8, idle_timeout=0)] == [8, 8]
+
+    def test_names_take_turns_across_rounds(self):
+        for step, index in itertools.product(range(3), range(1, 100)):
+            self.client.put_async(f"{self.name}/{index}", b"", step=step)
+        self.client.flush()
+        batches = itertools.islice(self.create_dataset().load_batches(), 200)
+        assert list(map(int, batches)) == [0] * 100 + [1] * 100
+
+    def test_samples_are_acknowledged_when_they_leave_the_window(self):
+        dataset = self.create_dataset(window=4)
+        for _ in itertools.islice(dataset.load_batches(), 12):
+            dataset.commit()
+        assert self.list_unacknowledged() == list(range(2, 24))
 
     def test_recreated_stream_is_read_from_its_start(self):
         dataset = self.create_dataset()

@@ -103,6 +103,65 @@ TEST_F(PutTest, OutstandingAsynchronousPutsAreBounded) {
   EXPECT_EQ(client_.Put("name", small_data_).code(), ErrorCode::kCancelled);
 }
 
+TEST_F(PutTest, BlockedAsynchronousPutsLeaveSlotsToOtherStreams) {
+  node_->Access([](FakeNode::State& state) { state.holds_commits = true; });
+  for (size_t i = 0; i < client::AsyncPutQueue::kMaxPutCount; ++i) {
+    ASSERT_TRUE(client_.PutAsync("full", small_data_).ok());
+  }
+  EXPECT_TRUE(client_.PutAsync("other", small_data_).ok());
+  node_->Access([](FakeNode::State& state) { state.holds_commits = false; });
+  EXPECT_TRUE(client_.Flush().ok());
+}
+
+TEST_F(PutTest, FlushReturnsEachUnreadFailureOnce) {
+  const auto start_refused_put = [&](ErrorCode code) {
+    node_->Access([&](FakeNode::State& state) { state.refusal = {code, "refused"}; });
+    PutFuture future = *client_.PutAsync("name", small_data_);
+    EXPECT_TRUE(WaitUntil([&] { return future.IsDone(); }));
+    return future;
+  };
+  std::vector<PutFuture> futures;
+  while (futures.size() < 20) futures.push_back(start_refused_put(ErrorCode::kStaleSequence));
+  const std::array codes = {ErrorCode::kAlreadyExists, ErrorCode::kFenced, ErrorCode::kFenced};
+  for (const ErrorCode code : codes) start_refused_put(code);
+  for (const PutFuture& future : futures) EXPECT_FALSE(future.Wait().ok());
+  for (const ErrorCode code : codes) EXPECT_EQ(client_.Flush().code(), code);
+  EXPECT_TRUE(client_.Flush().ok());
+}
+
+TEST(PutLedgerTest, KeepsEveryErrorCodeAmongManyFailures) {
+  client::PutLedger& ledger = client::PutLedger::GetInstance();
+  std::vector<std::function<void()>> observers;
+  while (observers.size() < 10'000) {
+    observers.push_back(ledger.RecordFailure(this, {ErrorCode::kAlreadyExists, "repeated"}));
+  }
+  ledger.RecordFailure(this, {ErrorCode::kBackpressure, "full"});
+  observers.pop_back();
+  for (const auto& mark_observed : observers) mark_observed();
+  EXPECT_EQ(ledger.TakeFailure(this).code(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(ledger.TakeFailure(this).message(), "full");
+  EXPECT_TRUE(ledger.TakeFailure(this).ok());
+}
+
+TEST_F(PutTest, AFencedReplyKeepsItsErrorCode) {
+  node_->Access([](FakeNode::State& state) {
+    state.commit_error = {ErrorCode::kFenced, "fenced"};
+  });
+  EXPECT_EQ(client_.Put("name", small_data_).code(), ErrorCode::kFenced);
+}
+
+TEST_F(PutTest, TheFirstPutAfterARestartOfTheNodeHasAKnownOutcome) {
+  Client client = *Client::Connect({.space = directory_.path(), .use_shared_memory = false});
+  node_.reset();
+  node_ = std::make_unique<FakeNode>(space_, "local");
+  node_->Access([](FakeNode::State& state) {
+    state.commit_error = {ErrorCode::kBackpressure, "full"};
+  });
+  // These round trips also let the old socket's closure arrive.
+  ASSERT_TRUE(Client::Connect({.space = directory_.path(), .use_shared_memory = false}).ok());
+  EXPECT_EQ(client.Put("name", small_data_).code(), ErrorCode::kBackpressure);
+}
+
 TEST_F(PutTest, StoresAfterCommitDoNotChangeAnAllocatedObject) {
   for (const Bytes& data : {small_data_, large_data_}) {
     Writer writer = *client_.Allocate("name", MakeByteLayout(data.size()));

@@ -1,0 +1,107 @@
+"""StreamDataset with lost, retired and rolled-back samples, on one rank and on several."""
+
+import pytest
+
+import rostrum
+from clients_helpers import put_samples, run_torch_ranks, run_torch_script
+
+RESUME_HOLDER = """
+def resume_holder(version):
+    os.kill(arguments["holder_pid"], signal.SIGCONT)
+    while True:
+        try:
+            return client.get("data/0", version)
+        except (rostrum.LostError, rostrum.UnavailableError):
+            time.sleep(0.1)
+"""
+
+
+def start_with_lost_sample(start_cluster, lost_step):
+    """Put the steps 1 to 8, and pause the only holder of one. Return the cluster and that node."""
+    cluster = start_cluster(5)
+    client = cluster.connect("n0")
+    client.create_stream("data", until_consumed=["training"], tolerated_failures=0)
+    for step in range(1, 9):
+        producer = cluster.get_node("n4" if step == lost_step else "n0")
+        assert cluster.get_holders(producer.connect().put("data/0", b"x", step=step)) == [producer]
+    client.close_stream("data")
+    holder = cluster.get_node("n4")
+    holder.freeze()
+    with pytest.raises(rostrum.LostError):
+        client.get("data/0", lost_step)
+    return cluster, holder
+
+
+def test_commit_keeps_a_skipped_version_that_has_returned(start_cluster):
+    script = """
+dataset = StreamDataset(client, "data/*", "training", get_step, skip_lost=True)
+steps = []
+for batch in dataset.load_batches(2):
+    steps += batch.tolist()
+resume_holder(3)
+dataset.commit()
+print(json.dumps(steps))
+"""
+    cluster, holder = start_with_lost_sample(start_cluster, 3)
+    steps = run_torch_script(cluster, RESUME_HOLDER + script, holder_pid=holder.pid)
+    assert steps == [1, 2, 4, 5, 6, 7, 8]
+    assert cluster.connect("n0").get("data/0", 3).step == 3
+
+
+def test_ranks_raise_together_and_continue_after_an_error(start_cluster):
+    script = """
+batches = StreamDataset(client, "data/*", "training", get_step).load_batches(1)
+steps = []
+while True:
+    try:
+        for batch in batches:
+            steps += batch.tolist()
+        break
+    except rostrum.LostError:
+        steps.append("error")
+        resume_holder(3)
+print(json.dumps(steps))
+"""
+    cluster, holder = start_with_lost_sample(start_cluster, 3)
+    ranks = run_torch_ranks(cluster, RESUME_HOLDER + script, 2, holder_pid=holder.pid)
+    assert ranks == [[1, "error", 3, 5, 7], [2, "error", 4, 6, 8]]
+
+
+def test_ranks_skip_a_lost_first_batch(start_cluster):
+    script = """
+dataset = StreamDataset(client, "data/*", "training", get_step, skip_lost=True)
+print(json.dumps([int(batch) for batch in dataset.load_batches(1)]))
+"""
+    cluster, _ = start_with_lost_sample(start_cluster, 1)
+    assert sorted(run_torch_ranks(cluster, script, 2)) == [[2, 4, 6], [3, 5, 7]]
+
+
+def test_retired_sample_makes_no_rank_repeat_a_batch(shared_cluster, stream):
+    script = """
+name = arguments["stream"] + "/0"
+steps = []
+for batch in StreamDataset(client, name, "training", get_step).load_batches(1, idle_timeout=0):
+    steps += batch.tolist()
+    client.retire(name, 3)
+print(json.dumps(steps))
+"""
+    put_samples(shared_cluster.connect(), stream, 9)
+    first, second = run_torch_ranks(shared_cluster, script, 2, stream=stream)
+    assert len(first) == len(second)
+    assert sorted(first + second) == [1, 2, 4, 5, 6, 7, 8, 9]
+
+
+def test_ranks_end_together_if_a_rollback_leaves_no_sample(shared_cluster, stream):
+    script = """
+name = arguments["stream"] + "/0"
+steps = []
+for batch in StreamDataset(client, name, "training", get_step).load_batches(1, idle_timeout=0):
+    steps += batch.tolist()
+    torch.distributed.barrier()
+    if steps == [1, 3]:
+        client.retire_after_step(name, 0)
+    torch.distributed.barrier()
+print(json.dumps(steps))
+"""
+    put_samples(shared_cluster.connect(), stream, 20)
+    assert run_torch_ranks(shared_cluster, script, 2, stream=stream) == [[1, 3], [2, 4]]
