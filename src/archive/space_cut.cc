@@ -227,6 +227,7 @@ class CutCopier {
 
   Result<Object> ReadObject(const std::string& name, const ArchivedVersion& version) {
     client::CallContext call(options_.call);
+    call.ExemptTransfers();
     Result<Object> object = client::GetObject(
         *client_.GetSession(), name, {.selector = {version.version}}, call, version.object);
     // With `skip_lost`, the next cut omits the version.
