@@ -154,6 +154,7 @@ Status DeleteSpace(const SpaceDirectory& space) {
   ROSTRUM_RETURN_IF_ERROR(RemoveProcessRecords(space.path()));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kSavedOptionsFile));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kUnfinishedRestoreFile));
+  ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kAncestryFile));
   return space.Remove();
 }
 

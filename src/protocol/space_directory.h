@@ -20,6 +20,7 @@ inline constexpr std::string_view kProcessRecordDirectory = "processes";
 // the next one.
 inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
 inline constexpr std::string_view kUnfinishedRestoreFile = "restoring";
+inline constexpr std::string_view kAncestryFile = "restored-from";
 
 // Returns `path`, or $ROSTRUM_SPACE if `path` is empty, as an absolute path.
 Result<std::filesystem::path> ResolveSpacePath(std::string_view path);
