@@ -10,7 +10,7 @@ BUILD_PACKAGES = g++ cmake ninja-build pkg-config libboost1.81-dev libcli11-dev 
   libisal-dev libjemalloc-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev \
   libgmock-dev libgtest-dev python3-dev python3-venv git ca-certificates
 TEST_PACKAGES = iproute2 procps openssh-client libwrap0 slurm-client slurmctld slurmd \
-  gfortran openmpi-bin liblammps-dev python3-lammps python3-mpi4py python3-torch
+  gfortran openmpi-bin liblammps-dev python3-lammps python3-mpi4py python3-torch python3-pandas nftables
 FUZZ_PACKAGES = clang-16 libclang-rt-16-dev
 LINT_PACKAGES = clang-format-16 clang-tidy-16 clang-tools-16
 
