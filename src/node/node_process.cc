@@ -32,6 +32,9 @@ namespace {
 
 using Cause = StopRequest::Cause;
 
+// After I/O errors, the last flush is repeated for this many failure timeouts.
+constexpr int kFlushRetryFactor = 30;
+
 Duration GetProcessCpuTime() {
   timespec time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
@@ -234,7 +237,17 @@ StopRequest NodeProcess::RunShutdownStep(Plane plane, TaskGroup& tasks,
 
 Task<> NodeProcess::SyncReplicas() {
   node_->BeginExit();
-  const Status status = co_await node_->SyncAllReplicas();
+  EventLoop& loop = network_->GetRpc(Plane::kData).loop();
+  const SpaceSettings& settings = space_.settings();
+  Status status = co_await node_->SyncAllReplicas();
+  const TimePoint deadline = loop.MakeDeadline(kFlushRetryFactor * settings.failure_timeout);
+  // A stalled disk is awaited without a limit, and a full one is not awaited.
+  while (status.code() == ErrorCode::kUnavailable ||
+         (!status.ok() && status.code() != ErrorCode::kBackpressure && !loop.HasPassed(deadline))) {
+    Log(LogLevel::kWarning, "repeating the flush after: {}", status.message());
+    co_await Sleep(loop, settings.GetSuspicionTimeout());
+    status = co_await node_->SyncAllReplicas();
+  }
   stop_requests_.PushRequest({Cause::kStepFinished, status});
 }
 
