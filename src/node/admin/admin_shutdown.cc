@@ -123,6 +123,8 @@ Task<std::vector<std::string>> StopNodes(AdminContext context,
 struct Redundancy {
   uint32_t tolerated_domain_count = 0;
   bool needs_dead_nodes = true;  // One that is only cut off may have the last replica of a version.
+  std::optional<std::set<NodeId>>
+      holders;  // The nodes with a replica, if every shard has listed its own.
 };
 
 // Requires that the shards have refused commits since `stopping_epoch`.
@@ -132,12 +134,19 @@ Task<Redundancy> QueryRedundancy(AdminContext context, Epoch stopping_epoch) {
   const ClusterMap& map = context.view.map();
   if (map.phase_epoch != stopping_epoch) co_return Redundancy();
   std::map<std::string, StreamStatus> streams;
+  bool has_lineage_versions = false;  // These have one replica, whatever their stream tolerates.
+  std::optional<std::set<NodeId>> holders(std::in_place);
   for (const Result<ShardStatus>& shard : shards) {
     if (!shard.ok()) co_return Redundancy();
+    if (!shard->holders) holders.reset();
+    if (holders) holders->insert(shard->holders->begin(), shard->holders->end());
     AddStreamStatuses(*shard, streams);
+    for (const auto& [name, recipe] : shard->recipes)
+      has_lineage_versions |= recipe.dependent_count > 0;
   }
-  Redundancy redundancy{.tolerated_domain_count = map.tolerated_failures,
-                        .needs_dead_nodes = false};
+  Redundancy redundancy{.tolerated_domain_count = has_lineage_versions ? 0 : map.tolerated_failures,
+                        .needs_dead_nodes = false,
+                        .holders = std::move(holders)};
   for (const auto& [name, stream] : streams) {
     if (stream.live.version_count == 0) continue;
     const uint32_t tolerated_count = stream.under_protected_count + stream.lost_count > 0
@@ -157,8 +166,9 @@ ShutdownReport MakeReport(const ClusterMap& map, const Redundancy& redundancy,
                         .tolerated_domain_count = redundancy.tolerated_domain_count};
   const std::set<std::string_view> stopped(stopped_names.begin(), stopped_names.end());
   for (const auto& [node, entry] : map.nodes) {
-    const bool is_needed =
-        entry.state != NodeState::kDead || (redundancy.needs_dead_nodes && !entry.was_drained);
+    const bool may_hold_replica = !redundancy.holders || redundancy.holders->contains(node);
+    const bool is_needed = (entry.state != NodeState::kDead && may_hold_replica) ||
+                           (redundancy.needs_dead_nodes && !entry.was_drained);
     if (is_needed && !stopped.contains(entry.contact.name))
       report.unconfirmed_nodes.push_back({entry.contact.name, entry.domain});
   }
