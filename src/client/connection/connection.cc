@@ -7,8 +7,11 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include "base/standard_descriptors.h"
+#include "client/background_thread.h"
+#include "protocol/heartbeat_messages.h"
 #include "protocol/session_messages.h"
 
 namespace rostrum::client {
@@ -56,6 +59,22 @@ Status Connection::StartCall(MessageType type, ByteView payload, ReplyHandler on
   ROSTRUM_RETURN_IF_ERROR(GetFailure());
   SendRequest(type, payload, std::move(on_reply));
   return {};
+}
+
+void Connection::StartHeartbeats() {
+  if (sends_heartbeats_.exchange(true)) return;
+  const auto send_heartbeats = [reference = weak_from_this(),
+                                interval = 2 * liveness_.silence_timeout] {
+    while (true) {
+      std::this_thread::sleep_for(interval);
+      const std::shared_ptr<Connection> connection = reference.lock();
+      if (!connection || connection->HasFailed()) return;
+      connection->Send(session::HeartbeatNotice{});
+    }
+  };
+  // The node expects no heartbeat before the first, so a client without the thread still works.
+  if (StartBackgroundThread("rostrum-alive", send_heartbeats).ok())
+    Send(session::HeartbeatNotice{});
 }
 
 void Connection::SendRequest(MessageType type, ByteView payload, ReplyHandler on_reply) {

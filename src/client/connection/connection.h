@@ -31,7 +31,7 @@ struct LivenessPolicy {
 
 // One session with one node. Thread-safe.
 //
-// It has no thread of its own: one of the threads that wait for a reply reads the socket for all of
+// It has no reading thread: one of the threads that wait for a reply reads the socket for all of
 // them, so the reply to a lone caller needs no thread switch.
 //
 // A failed connection accepts no calls, but its socket stays open until its last pin is released,
@@ -60,6 +60,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     SendFrame(Notice::kType, 0, payload);
     FlushOutput(lock);
   }
+
+  // Sends heartbeats from a background thread until the connection fails. Idempotent.
+  void StartHeartbeats();
 
   // Handles replies and watches the node until `is_done` is true, the connection fails, or at most
   // `max_wait_time` has passed. Any thread may evaluate `is_done` during the call.
@@ -109,6 +112,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const LivenessPolicy liveness_;
   std::unique_ptr<ArenaMapping> arena_;
   FileDescriptor wakeup_event_;  // An eventfd that interrupts the reader.
+  std::atomic<bool> sends_heartbeats_ = false;
   std::atomic<bool> has_failed_ = false;
   Status failure_;  // Immutable once `has_failed_` is set.
 

@@ -1,0 +1,85 @@
+#include "node/get/indirect_fetcher.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "cluster/placement.h"
+
+namespace rostrum {
+namespace {
+
+// A peer that fetches more slowly than this is replaced.
+constexpr double kMinBytesPerSecond = 10e6;
+
+}  // namespace
+
+IndirectFetcher::IndirectFetcher(Rpc& rpc, ClusterView& view, ObjectFetcher& fetcher)
+    : rpc_(rpc), view_(view), fetcher_(fetcher), handlers_(rpc.dispatcher()) {
+  handlers_.Register(this, &IndirectFetcher::FetchForPeer);
+}
+
+Task<std::optional<NodeId>> IndirectFetcher::RequestCopy(const VersionRecord& record) {
+  if (!HasResponsiveHolder(record)) co_return std::nullopt;
+  const bool can_reach_holder = co_await CanReachHolder(record);
+  if (can_reach_holder || !HasResponsiveHolder(record)) co_return std::nullopt;
+
+  std::vector<NodeId> peers = ChoosePeerSet(view_.map(), view_.local_node());
+  std::erase_if(peers, [&](NodeId peer) {
+    return !view_.IsResponsive(peer) ||
+           std::ranges::count(record.replicas, peer, &ReplicaId::node) > 0;
+  });
+  if (peers.empty()) co_return std::nullopt;
+  EventLoop& loop = rpc_.loop();
+  const NodeId peer = peers[loop.GenerateRandom() % peers.size()];
+  const TimePoint deadline =
+      loop.MakeDeadline(view_.settings().failure_timeout +
+                        FromSeconds(static_cast<double>(record.object.size) / kMinBytesPerSecond));
+  const IndirectFetchRequest request{record};
+  const Future<Result<EmptyReply>> reply(loop);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(rpc_.Call(peer, request, deadline), reply));
+  tasks.Spawn(ResolveFuture(FailAtSuspicion(peer, record), reply));
+  co_await reply.Wait();
+  co_return reply.GetValue().ok() ? std::optional(peer) : std::nullopt;
+}
+
+bool IndirectFetcher::HasResponsiveHolder(const VersionRecord& record) const {
+  return std::ranges::any_of(record.replicas, [this](const ReplicaId& replica) {
+    return replica.node != view_.local_node() && view_.IsResponsive(replica.node);
+  });
+}
+
+Task<bool> IndirectFetcher::CanReachHolder(const VersionRecord& record) {
+  const Future<bool> has_answered(rpc_.loop());
+  TaskGroup probes;
+  for (const ReplicaId& replica : record.replicas) {
+    if (replica.node != view_.local_node()) probes.Spawn(ProbeHolder(replica.node, has_answered));
+  }
+  // Meanwhile, the failure detector reports a holder that has failed for everyone.
+  const TimePoint deadline = rpc_.loop().MakeDeadline(2 * view_.settings().GetSuspicionTimeout());
+  const bool is_reachable = co_await has_answered.Wait(deadline);
+  co_return is_reachable;
+}
+
+Task<> IndirectFetcher::ProbeHolder(NodeId holder, Future<bool> has_answered) {
+  const IndirectFetchRequest request;
+  const Result<EmptyReply> reply = co_await rpc_.Call(holder, request, kNoDeadline);
+  if (reply.ok()) has_answered.SetValue(true);
+}
+
+Task<Result<EmptyReply>> IndirectFetcher::FailAtSuspicion(NodeId peer,
+                                                          const VersionRecord& record) {
+  while (view_.IsResponsive(peer) && HasResponsiveHolder(record)) co_await view_.WaitForChange();
+  co_return Status(ErrorCode::kUnavailable, "the peer or every holder is suspect");
+}
+
+Task<Result<EmptyReply>> IndirectFetcher::FetchForPeer(IndirectFetchRequest request) {
+  if (!request.record) co_return EmptyReply{};
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.record->object));
+  const auto copy = co_await fetcher_.Fetch(std::move(*request.record), CopyPurpose::kRead,
+                                            rpc_.loop().GetTime());
+  ROSTRUM_CO_RETURN_IF_ERROR(copy);
+  co_return EmptyReply{};
+}
+
+}  // namespace rostrum
