@@ -55,6 +55,7 @@ Status EventStream::Subscribe(CallContext& call) {
     if (is_subscribed_ && *connection == connection_) return {};
     Unsubscribe();
     connection_ = std::move(*connection);
+    if (!request_.group.empty()) connection_->StartHeartbeats();
     if (!copy_) arrivals_.emplace(connection_, *session_->workers);
 
     CallContext subscribe_call = ExtendForRecovery(call);
@@ -222,7 +223,7 @@ std::optional<Result<Object>> EventStream::LoadUnlessStalled(BufferedEvent& buff
   if (!buffered.location) return std::nullopt;
   const session::ObjectReply& reply = buffered.location->message;
   const auto* remote = std::get_if<session::RemoteLocation>(&reply.location);
-  // Connecting cannot be interrupted.
+  // The time to connect would look like a stall.
   if (remote != nullptr &&
       (reply.object.size > kMaxRestartedBytes || remote->nodes.empty() ||
        !session_->bulk_client.IsConnected(remote->nodes.front(), reply.object.size))) {

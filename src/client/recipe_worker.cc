@@ -129,6 +129,7 @@ Result<RecipeTask> RecipeWorker::Impl::LoadInputs(const RecipeJob& job) {
     std::optional<ObjectId> pinned_input;
     if (job.pins) pinned_input = job.pins->inputs.at(task.inputs.size());
     client::CallContext call = MakeCallContext();
+    call.ExemptTransfers();
     Result<Object> input =
         client::GetObject(*session_, name, {.selector = {version}}, call, pinned_input);
     ROSTRUM_RETURN_IF_ERROR(input);
@@ -170,6 +171,7 @@ Status RecipeWorker::Impl::StoreOutput(const RecipeJob& job,
   (*put)->SetRegeneratedObject(job.output.id, job.regeneration);
   (*put)->EnterOrder();
   client::CallContext call = MakeCallContext();
+  call.ExemptTransfers();
   return (*put)->Finish(call).status();
 }
 

@@ -33,15 +33,7 @@ Task<> ObjectReader::Prefetch(VersionRecord record) {
 Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record,
                                                          bool is_local_client) {
   while (true) {
-    Result<OpenedObject::Data> data = Status();
-    if (record.object.IsInline()) {
-      data = co_await ReadInline(record);
-    } else if (is_local_client) {
-      data = co_await LoadIntoArena(record);
-    } else {
-      co_await fetcher_.FetchIfPopular(record);
-      data = LocateHolders(record);
-    }
+    Result<OpenedObject::Data> data = co_await OpenFromHolders(record, is_local_client);
     if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
 
     // The version may have moved, retired or been lost since its lookup.
@@ -54,11 +46,26 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record,
                           record.object.name);
     }
     if (current->replicas == record.replicas) {
+      const std::optional<NodeId> peer = co_await indirect_fetcher_.RequestCopy(record);
+      if (peer) {
+        VersionRecord peer_record = record;
+        peer_record.replicas = {ReplicaId{.node = *peer}};
+        data = co_await OpenFromHolders(peer_record, is_local_client);
+        if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
+      }
       const TimePoint retry_time = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 4);
       co_await view_.WaitForChange(retry_time);
     }
     record = std::move(*current);
   }
+}
+
+Task<Result<OpenedObject::Data>> ObjectReader::OpenFromHolders(const VersionRecord& record,
+                                                               bool is_local_client) {
+  if (record.object.IsInline()) co_return co_await ReadInline(record);
+  if (is_local_client) co_return co_await LoadIntoArena(record);
+  co_await fetcher_.FetchIfPopular(record);
+  co_return LocateHolders(record);
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& record) {

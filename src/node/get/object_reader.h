@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "cluster/leader_client.h"
+#include "node/get/indirect_fetcher.h"
 #include "node/get/object_fetcher.h"
 #include "node/get/poll_aggregator.h"
 #include "protocol/session_messages.h"
@@ -28,6 +29,7 @@ class ObjectReader {
         leaders_(leaders),
         store_(store),
         fetcher_(fetcher),
+        indirect_fetcher_(rpc, view, fetcher),
         polls_(rpc, view, leaders) {}
 
   PollAggregator& polls() { return polls_; }
@@ -43,6 +45,8 @@ class ObjectReader {
   static constexpr uint64_t kNoRefusedSize = UINT64_MAX;
 
   Task<Result<OpenedObject>> OpenWithRetries(VersionRecord record, bool is_local_client);
+  Task<Result<OpenedObject::Data>> OpenFromHolders(const VersionRecord& record,
+                                                   bool is_local_client);
   Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record);
   Task<Result<OpenedObject::Data>> LoadIntoArena(const VersionRecord& record);
   bool IsInMemory(ObjectId object) const;
@@ -53,6 +57,7 @@ class ObjectReader {
   LeaderClient& leaders_;
   Store& store_;
   ObjectFetcher& fetcher_;
+  IndirectFetcher indirect_fetcher_;
   PollAggregator polls_;
   // A read of about this size has waited for RAM in vain, as it does while views fill the arena.
   // Reads of at least this size do not wait until one of them is admitted.

@@ -85,6 +85,10 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
   co_return reply;
 }
 
+void SubscriptionHandlers::CloseSubscriptions() {
+  while (!feeds_.empty()) Unsubscribe({feeds_.begin()->first});
+}
+
 void SubscriptionHandlers::Unsubscribe(const session::UnsubscribeNotice& notice) {
   if (const auto entry = feeds_.extract(notice.subscription)) entry.mapped()->Close();
 }

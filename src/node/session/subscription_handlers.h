@@ -16,6 +16,9 @@ class SubscriptionHandlers {
  public:
   explicit SubscriptionHandlers(SessionContext& context);
 
+  // The client subscribes again at its next poll.
+  void CloseSubscriptions();
+
  private:
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
   Task<Result<session::PollReply>> Poll(session::PollRequest request);
