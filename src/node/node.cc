@@ -67,6 +67,7 @@ NodeUsage Node::GetUsage() const {
   usage.sent_bytes = bulk_counters.sent_bytes + inline_counters_.sent_bytes;
   usage.received_bytes = bulk_counters.received_bytes + inline_counters_.received_bytes;
   if (usage.disk_error.empty()) usage.disk_error = holder_->DescribeReadErrors();
+  usage.has_unreported_copies = holder_->HasUnreportedCopies();
   usage.unknown_copy_count = holder_->CountUnknownCopies();
   std::ranges::move(ListRecentShortages(), std::back_inserter(usage.limits));
   usage.cpu_time = environment_.get_cpu_time();

@@ -45,6 +45,8 @@ class Disk {
 
   virtual Result<std::vector<SpillFileInfo>> ListFiles() = 0;
   virtual Result<FreeSpace> GetFreeSpace() = 0;
+  // See NodeUsage::filesystem_id.
+  virtual uint64_t ReadFilesystemId() { return 0; }
   // Returns the limit that the operating system declares. The disk may be slower.
   virtual std::optional<WriteLimit> ReadWriteLimit() { return std::nullopt; }
 

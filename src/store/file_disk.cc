@@ -66,6 +66,11 @@ class FileDisk final : public Disk {
 
   Result<FreeSpace> GetFreeSpace() override { return log_reserve_->ReadFreeSpace(); }
 
+  uint64_t ReadFilesystemId() override {
+    struct stat attributes {};
+    return fstat(parent_.get(), &attributes) == 0 ? attributes.st_dev : 0;
+  }
+
   std::optional<WriteLimit> ReadWriteLimit() override {
     return disk_number_.ok() ? FindWriteLimit(*disk_number_) : std::nullopt;
   }

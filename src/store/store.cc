@@ -37,6 +37,7 @@ class TieredStore final : public Store {
               std::unique_ptr<Disk> disk)
       : loop_(loop),
         may_overflow_(!options.use_local_spill_only),
+        filesystem_id_(disk->ReadFilesystemId()),
         handle_(std::make_shared<LoopHandle>(loop)),
         arena_(std::move(arena)),
         queue_(handle_, std::move(disk)),
@@ -296,6 +297,7 @@ class TieredStore final : public Store {
   NodeUsage GetUsage() const override {
     std::string disk_error = space_.DescribeError();
     if (disk_error.empty()) disk_error = monitor_.space_shortage().message();
+    const FlushSpace flush_space = admission_.GetFlushSpace();
     return {.ram_capacity_bytes = arena_->GetCapacity(),
             .ram_used_bytes = arena_->GetCapacity() - arena_->GetFreeBytes(),
             .disk_capacity_bytes = space_.capacity(),
@@ -303,7 +305,10 @@ class TieredStore final : public Store {
             .disk_written_bytes = disk_.written_bytes(),
             .disk_read_bytes = disk_.read_bytes(),
             .disk_error = std::move(disk_error),
-            .limits = admission_.DescribeLimits()};
+            .limits = admission_.DescribeLimits(),
+            .flush_required_bytes = flush_space.required_bytes,
+            .flush_free_bytes = flush_space.free_bytes,
+            .filesystem_id = filesystem_id_};
   }
 
  private:
@@ -399,6 +404,7 @@ class TieredStore final : public Store {
 
   EventLoop& loop_;
   const bool may_overflow_;
+  const uint64_t filesystem_id_;
   std::shared_ptr<LoopHandle> handle_;
   std::shared_ptr<Arena> arena_;
   DiskQueue queue_;
