@@ -20,6 +20,8 @@ constexpr Duration kMaxPollTimeout = std::chrono::seconds(2);
 // While some names are stalled, polls alternate with checks of their loads.
 constexpr Duration kStalledPollTimeout = std::chrono::milliseconds(10);
 constexpr Duration kLocateTimeout = std::chrono::seconds(5);
+// For a load that has failed in this process, as for lack of memory.
+constexpr Duration kLocalFailureRetryDelay = std::chrono::milliseconds(250);
 constexpr size_t kMaxBufferedEventCount = 16384;
 constexpr ptrdiff_t kMaxLoadCount = 16;
 // A download that stalls on the polling thread starts again in the background.
@@ -171,20 +173,25 @@ Status EventStream::ReceiveBesideStalledEvents(CallContext& call) {
 
 Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
   std::set<std::string_view> stalled_names;
+  Status repeated_error;  // The other names' events precede it.
   for (auto buffered = events_.begin(); buffered != events_.end(); ++buffered) {
     if (stalled_names.contains(buffered->event.name)) {
       buffered->location.reset();  // It holds a pin or the object's bytes.
       continue;
     }
     const Result<bool> is_loaded = LoadEventObject(*buffered, call);
-    ROSTRUM_RETURN_IF_ERROR(is_loaded);
-    if (*is_loaded) {
+    if (is_loaded.code() == ErrorCode::kCancelled) return is_loaded.status();
+    if (!is_loaded.ok()) {
+      if (!std::exchange(buffered->has_reported_error, true)) return is_loaded.status();
+      repeated_error = is_loaded.status();
+    } else if (*is_loaded) {
       std::optional<Event> event = std::move(buffered->event);
       events_.erase(buffered);
       return event;
     }
     stalled_names.insert(buffered->event.name);
   }
+  ROSTRUM_RETURN_IF_ERROR(repeated_error);
   return std::optional<Event>();
 }
 
@@ -212,8 +219,13 @@ Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& 
     buffered.location.reset();
     buffered.retry_time = Clock::now() + CallContext::GetRetryDelay(buffered.attempt_count);
     return false;
-  } else {
+  } else if (object.code() == ErrorCode::kCancelled) {
     return object.status();
+  } else {
+    buffered.location.reset();
+    buffered.retry_time = Clock::now() + kLocalFailureRetryDelay;
+    return MakeError(object.code(), "cannot load version {} of {:?}: {}", event.version, event.name,
+                     object.status().message());
   }
   return true;
 }

@@ -42,6 +42,7 @@ class EventStream {
     std::unique_ptr<BackgroundLoad> load;    // Takes over a location that may stall.
     uint32_t attempt_count = 0;
     TimePoint retry_time;
+    bool has_reported_error = false;
   };
 
   void Unsubscribe();
