@@ -218,6 +218,7 @@ Status PutOperation::RequestCopy(const std::shared_ptr<Connection>& connection, 
     header_.id = session_->put_sequencer.CreateId();
   } else {
     ROSTRUM_RETURN_IF_ERROR(BeginAttempt(*connection, call));
+    header_.predecessor_timestamp = ticket_->GetPredecessorTimestamp();
   }
   Result<PutReservation> reservation =
       PutReservation::Request(connection, {header_, call.GetRemainingTime(), is_allocation});
@@ -264,7 +265,7 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
   return {};
 }
 
-Status PutOperation::WriteAndCommit(CallContext& call) {
+Status PutOperation::WriteCopy(CallContext& call) {
   PutReservation& reservation = reservation_.value();
   const Result<uint64_t> checksum =
       reservation.WriteObject(source_, *session_, attempt_count_, call);
@@ -280,12 +281,19 @@ Status PutOperation::WriteAndCommit(CallContext& call) {
     source_ = *copy;
     source_checksum_ = *checksum;
   }
+  commit_checksum_ = *checksum;
+  return {};
+}
+
+Status PutOperation::WriteAndCommit(CallContext& call) {
+  PutReservation& reservation = reservation_.value();
+  if (!reservation.is_decided()) ROSTRUM_RETURN_IF_ERROR(WriteCopy(call));
   const Duration timeout = std::max(call.GetRemainingTime(), kMinCommitTimeout);
   // The wait for capacity and the write can outlast the shard's deduplication window.
   if (!may_have_committed_) header_.id = ticket_->RenewId();
   reservation.connection()->DetectClosure();
-  auto commit =
-      reservation.SendCommit(header_.id, ticket_->GetPredecessorTimestamp(), *checksum, timeout);
+  auto commit = reservation.SendCommit(header_.id, ticket_->GetPredecessorTimestamp(),
+                                       commit_checksum_, timeout);
   ROSTRUM_RETURN_IF_ERROR(commit);
   ticket_->MarkRequestSent(reservation.connection().get());
   commit_ = std::move(*commit);
@@ -318,8 +326,9 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
   Result<Received<session::PutReply>> reply = commit.TakeReply();
   if (!reply.ok()) {
     may_have_committed_ |= reply.code() == ErrorCode::kOutcomeUnknown;
-    if (CanRetry(reply.status(), call)) return std::nullopt;
-    return MakeFinalError(reply.status());
+    if (!CanRetry(reply.status(), call)) return MakeFinalError(reply.status());
+    ReleasePinnedSource();
+    return std::nullopt;
   }
   auto& [info, min_timestamp, refusal] = reply->message;
   if (info) {
@@ -332,6 +341,15 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
   }
   ticket_->DiscardTimestamp(min_timestamp);
   return std::nullopt;
+}
+
+// The node may have ended the attempt because other puts need the memory of its first copy.
+void PutOperation::ReleasePinnedSource() {
+  if (IsInline() || !OwnsSource() || header_.size > session::kMaxOptimisticBytes) return;
+  const auto data = std::make_shared<Bytes>(header_.size);
+  source_.Read(0, *data);
+  source_ = ObjectMemory(*data);
+  source_.SetOwner(data);
 }
 
 void PutOperation::MarkAttemptEnded() {

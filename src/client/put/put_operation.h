@@ -86,12 +86,14 @@ class PutOperation {
   Status SendOnConnection(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status SendInline(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status AdvanceAttempt(const std::shared_ptr<Connection>& connection, CallContext& call);
+  Status WriteCopy(CallContext& call);
   Status WriteAndCommit(CallContext& call);
   Status VerifySource(uint64_t checksum) const;
   // Ends an attempt that failed before its commit was sent. Returns true if another may follow.
   bool AbortAttempt(const Status& error, const Connection& connection, const CallContext& call);
   // Ends the attempt whose commit has a reply, or has none because of `wait_status`.
   Outcome EndAttempt(const Status& wait_status, const CallContext& call);
+  void ReleasePinnedSource();
   void MarkAttemptEnded();
   bool CanRetry(const Status& error, const CallContext& call) const;
   Status MakeFinalError(const Status& error) const;
@@ -100,6 +102,7 @@ class PutOperation {
   session::PutHeader header_;
   ObjectMemory source_;
   std::optional<uint64_t> source_checksum_;  // Set once `source_` is an immutable copy.
+  uint64_t commit_checksum_ = 0;             // Of the last CommitPut.
   std::function<Status(uint64_t)> verify_source_;
   std::optional<PutReservation> reservation_;
   std::optional<PendingReply<session::PutReply>> commit_;

@@ -82,6 +82,8 @@ Status PutReservation::Wait(CallContext& call) {
   ROSTRUM_RETURN_IF_ERROR(pending_.Wait(call));
   Result<Received<session::BeginPutReply>> reply = pending_.TakeReply();
   ROSTRUM_RETURN_IF_ERROR(reply);
+  reply_.is_decided = reply->message.is_decided;
+  if (reply_.is_decided) return {};
   ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(reply->message.object));
   if (std::holds_alternative<session::SharedLocation>(reply->message.location)) {
     Result<ObjectMemory> memory = GetSharedMemory(*reply, ArenaAccess::kReadWrite);

@@ -24,6 +24,8 @@ class PutReservation {
   Status Wait(CallContext& call);
 
   const std::shared_ptr<Connection>& connection() const { return pending_.connection(); }
+  // See BeginPutReply. Only SendCommit may follow.
+  bool is_decided() const { return reply_.is_decided; }
   // The copy's memory, which owns its pin. Empty if the copy is remote.
   const std::optional<ObjectMemory>& shared_memory() const { return shared_memory_; }
   // Requires shared memory.
