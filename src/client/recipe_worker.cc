@@ -27,6 +27,12 @@ uint64_t ComputePayloadChecksum(const client::EncodedPayload& payload) {
   return CombineChecksums(checksums, kMaxChunkBytes, payload.size);
 }
 
+// True if an error in reading an input says nothing about the worker.
+bool IsJobObsolete(ErrorCode code) {
+  return code == ErrorCode::kRetired || code == ErrorCode::kNotFound || code == ErrorCode::kLost ||
+         code == ErrorCode::kCancelled;
+}
+
 void RunTasks(RecipeWorker worker, const RecipeFunction& function) {
   while (true) {
     const Result<RecipeTask> task = worker.TakeTask();
@@ -119,23 +125,38 @@ Result<RecipeTask> RecipeWorker::Impl::TakeTask() {
     lock.unlock();
     Result<RecipeTask> task = LoadInputs(job);
     if (task.ok()) return task;
-    FinishJob(JobOutcome::kAborted, task.status().message());
+    FinishJob(IsJobObsolete(task.code()) ? JobOutcome::kAborted : JobOutcome::kFailed,
+              task.status().message());
   }
 }
 
 Result<RecipeTask> RecipeWorker::Impl::LoadInputs(const RecipeJob& job) {
   RecipeTask task{.parameters = job.lineage.parameters};
-  for (const auto& [name, version] : job.lineage.inputs) {
-    std::optional<ObjectId> pinned_input;
-    if (job.pins) pinned_input = job.pins->inputs.at(task.inputs.size());
-    client::CallContext call = MakeCallContext();
-    call.ExemptTransfers();
-    Result<Object> input =
-        client::GetObject(*session_, name, {.selector = {version}}, call, pinned_input);
+  while (task.inputs.size() < job.lineage.inputs.size()) {
+    Result<Object> input = LoadInput(job, task.inputs.size());
     ROSTRUM_RETURN_IF_ERROR(input);
     task.inputs.push_back(std::move(*input));
   }
   return task;
+}
+
+// Version numbers restart after the deletion of a stream, so they do not identify an input.
+Result<Object> RecipeWorker::Impl::LoadInput(const RecipeJob& job, size_t index) {
+  const auto& [name, version] = job.lineage.inputs[index];
+  client::CallContext call = MakeCallContext();
+  call.ExemptTransfers();
+  GetOptions options{.selector = {version}};
+  const std::vector<ObjectId>& objects = job.pins ? job.pins->inputs : job.input_objects;
+  if (index < objects.size()) {
+    return client::GetObject(*session_, name, options, call, objects[index]);
+  }
+  const std::optional<uint64_t> checksum =
+      index < job.input_checksums.size() ? job.input_checksums[index] : std::nullopt;
+  if (!checksum) options.epoch = 0;
+  Result<Object> input = client::GetObject(*session_, name, options, call, std::nullopt);
+  if (!input.ok() || !checksum || input->info.checksum == *checksum) return input;
+  return MakeError(ErrorCode::kNotFound, "version {} of name {:?} was deleted with its stream",
+                   version, name);
 }
 
 Status RecipeWorker::Impl::SubmitOutput(const Payload& output) {

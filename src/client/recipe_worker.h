@@ -35,6 +35,7 @@ class RecipeWorker::Impl : public std::enable_shared_from_this<Impl> {
   // Waits for as long as the worker has nothing new to report.
   void FollowInstruction(std::unique_lock<std::mutex>& lock, WorkerInstruction instruction);
   Result<RecipeTask> LoadInputs(const RecipeJob& job);
+  Result<Object> LoadInput(const RecipeJob& job, size_t index);
   Status StoreOutput(const RecipeJob& job, const client::EncodedPayload& payload);
   client::CallContext MakeCallContext() const;
 

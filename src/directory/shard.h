@@ -49,7 +49,7 @@ class Shard : public raft::StateMachine {
 
   template <typename Request>
   Task<Result<typename Request::Reply>> ServeRecipeRequest(Request request) {
-    if (!leader_) co_return MakeNotLeaderError(id_);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(GetRequiredEpoch(request)));
     const auto reply = leader_->RunDuringTerm(leader_->recipes().Serve(std::move(request)));
     co_await reply.Wait();
     co_return std::move(reply.GetValue());

@@ -118,8 +118,8 @@ enum class JobOutcome : uint8_t {
   kPending,
   kReproduced,  // For a regeneration, the new copy has also committed.
   kMismatch,
-  kFailed,      // The recipe raised an error.
-  kAborted,     // An input could not be read, or the output could not be stored.
+  kFailed,      // The recipe raised an error, or the worker could not load an input.
+  kAborted,     // An input has gone, or the output could not be stored.
   kNoCapacity,  // The output is right, but the space is full.
 };
 

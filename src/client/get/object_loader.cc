@@ -69,7 +69,6 @@ Result<Object> LoadFromSource(Session& session, const ReceivedObject& reply,
   } else {
     ROSTRUM_RETURN_IF_ERROR(LoadIntoOwnedMemory(*source, options.copy, object));
   }
-  session.version_checksums.RecordVersion(object.info);
   return object;
 }
 
@@ -90,6 +89,13 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
       });
   if (object) return std::move(*object);
   return Status(ErrorCode::kUnavailable, "the client returned to its own node during the download");
+}
+
+Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
+                         CallContext& call) {
+  Result<Object> object = GetObject(session, name, options, call, std::nullopt);
+  if (object.ok()) session.version_checksums.RecordVersion(object->info);
+  return object;
 }
 
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,

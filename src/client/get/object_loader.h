@@ -17,6 +17,9 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
 
 // Requests and loads an object, through failovers and corrupt copies.
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
-                         CallContext& call, std::optional<ObjectId> pinned_input = std::nullopt);
+                         CallContext& call);
+// For the library's own reads, which `session.version_checksums` does not record.
+Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
+                         CallContext& call, std::optional<ObjectId> pinned_input);
 
 }  // namespace rostrum::client

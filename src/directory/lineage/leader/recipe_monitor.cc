@@ -77,7 +77,11 @@ std::vector<RecipeJob> RecipeMonitor::ListReferences(const std::string& recipe) 
     const ObjectId object = objects[(first_index + jobs.size()) % objects.size()];
     const VersionRecord record =
         state.catalog().MakeRecord(state.catalog().FindObject(object).value());
-    jobs.push_back({state.lineage().FindOutput(object)->lineage, record.object, record.checksum});
+    const OutputRow& output = *state.lineage().FindOutput(object);
+    jobs.push_back({.lineage = output.lineage,
+                    .output = record.object,
+                    .checksum = record.checksum,
+                    .input_objects = output.pins.inputs});
     byte_count += Encode(jobs.back()).size();
   }
   return jobs;

@@ -14,6 +14,9 @@ constexpr size_t kMaxRegenerationCount = 1024;
 constexpr size_t kMaxMismatchCount = 4;
 // Samples of verified producers take 5% of one worker's time.
 constexpr int kSamplePauseFactor = 19;
+constexpr size_t kMaxSampleCount = 2 * WorkerVerifier::kMaxProvisionalProducerCount;
+// A sample that no worker can run is discarded after this many times the limit on one execution.
+constexpr int kSampleLifetimeFactor = 15;
 
 // True if no other worker would have a better result now.
 bool IsFinal(JobOutcome outcome) {
@@ -32,7 +35,10 @@ bool RecipeWorkerPool::RemoveExpiredEntries() {
   const auto has_expired = [&](const auto& entry) { return loop.HasPassed(entry.second); };
   std::erase_if(backpressure_end_times_, has_expired);
   std::erase_if(successful_attempts_, has_expired);
-  if (sample_ && loop.HasPassed(sample_->expiry) && !IsProgressing(*sample_, true)) sample_.reset();
+  std::erase_if(samples_, [&](const Sample& sample) {
+    return (loop.HasPassed(sample.expiry) && !IsProgressing(sample, true)) ||
+           workers_.GetRecipeRow().HasMismatched(sample.description.GetStream());
+  });
   return verifier_.RemoveExpiredEntries() && workers_.entries().empty() && regenerations_.empty();
 }
 
@@ -71,6 +77,9 @@ WorkerInstruction RecipeWorkerPool::InstructWorker(const WorkerReport& report) {
   if (report.IsBusy()) {
     instruction.should_abort_sample =
         report.last_assignment.is_sample && ChooseRegeneration(report.worker) != nullptr;
+    if (!instruction.should_abort_sample) return instruction;
+    // The sample runs again after the regenerations.
+    for (Sample& sample : samples_) sample.tried_workers.erase(report.worker);
     return instruction;
   }
   // If it still has an assignment, the reply was lost.
@@ -118,23 +127,37 @@ void RecipeWorkerPool::OfferDependent(const RecipeJob& job, GroupId output_shard
 void RecipeWorkerPool::OfferSample(const SampleNotice& notice) {
   if (workers_.GetRecipeRow().HasMismatched(notice.job.GetStream())) return;
   if (verifier_.OfferOutput(notice.job, notice.producer)) job_added_.NotifyAll();
-  if (sample_ && IsProgressing(*sample_, true)) return;
-  // A new producer may have new code, so its sample waits for neither the pause nor other samples.
-  if (verifier_.IsProducerVerified(notice.job.GetStream(), notice.producer) &&
-      (!context_.loop().HasPassed(next_sample_time_) ||
-       (sample_ &&
-        !verifier_.IsProducerVerified(sample_->description.GetStream(), sample_->producer) &&
-        !context_.loop().HasPassed(sample_->expiry)))) {
-    return;
+  const std::string stream = notice.job.GetStream();
+  const ProducerTrust trust = verifier_.GetProducerTrust(stream, notice.producer);
+  // A new producer may have new code, so its sample does not wait for the pause.
+  const bool is_verified = trust == ProducerTrust::kVerified;
+  if (is_verified && !context_.loop().HasPassed(next_sample_time_)) return;
+  const Duration lifetime = is_verified ? context_.GetFailureTimeout()
+                                        : kSampleLifetimeFactor * workers_.GetRunTimeLimit();
+  Sample sample{{notice.job, context_.loop().MakeDeadline(lifetime)},
+                notice.producer_node,
+                notice.producer,
+                trust};
+
+  const auto pending = std::ranges::find_if(samples_, [&](const Sample& other) {
+    if (is_verified) return other.priority == trust;
+    return other.producer == notice.producer && other.description.GetStream() == stream;
+  });
+  if (pending != samples_.end()) {
+    if (IsProgressing(*pending, true)) return;
+    if (pending->priority <= trust) {
+      // The inputs of the newer output are more likely to be live.
+      sample.priority = pending->priority;
+      *pending = std::move(sample);
+      return;
+    }
+    samples_.erase(pending);
   }
-  // The inputs of a newer sample are more likely to be live. It inherits the expiry, so that
-  // samples which no worker can run neither wake the workers at each put, nor displace others for
-  // ever.
-  const bool is_pending = sample_ && !context_.loop().HasPassed(sample_->expiry);
-  const TimePoint expiry =
-      is_pending ? sample_->expiry : context_.loop().MakeDeadline(context_.GetFailureTimeout());
-  sample_ = {{notice.job, expiry}, notice.producer_node, notice.producer};
-  if (!is_pending) job_added_.NotifyAll();
+  samples_.insert(std::ranges::upper_bound(samples_, trust, {}, &Sample::priority),
+                  std::move(sample));
+  // No version relies on the last one, and its producer's next put offers another.
+  if (samples_.size() > kMaxSampleCount) samples_.pop_back();
+  job_added_.NotifyAll();
 }
 
 const WorkerEntry* RecipeWorkerPool::FindExecutor(const Job& job, bool is_sample) const {
@@ -156,22 +179,27 @@ bool RecipeWorkerPool::IsProgressing(const Job& job, bool is_sample) const {
   return executor != nullptr && !workers_.IsOverdue(*executor);
 }
 
+RecipeWorkerPool::Sample* RecipeWorkerPool::ChooseSample(const WorkerEntry& worker) {
+  const auto is_running = [this](const Sample& sample) { return IsProgressing(sample, true); };
+  if (!worker.node || std::ranges::any_of(samples_, is_running)) return nullptr;
+  const auto runnable = std::ranges::find_if(samples_, [&](const Sample& sample) {
+    return worker.node != sample.producer_node && !sample.tried_workers.contains(worker.id) &&
+           verifier_.GetWorkerTrust(worker.id, sample.description.GetStream()) ==
+               RecipeTrust::kVerified;
+  });
+  return runnable == samples_.end() || IsReservedForRegenerations(worker.id) ? nullptr : &*runnable;
+}
+
 // A sample cannot be aborted once the recipe runs, so samples leave one of several workers free for
 // regenerations.
-bool RecipeWorkerPool::CanRunSample(const WorkerEntry& worker) const {
-  if (!sample_ || worker.node.value_or(sample_->producer_node) == sample_->producer_node ||
-      sample_->tried_workers.contains(worker.id) || IsProgressing(*sample_, true) ||
-      verifier_.GetWorkerTrust(worker.id, sample_->description.GetStream()) !=
-          RecipeTrust::kVerified) {
-    return false;
-  }
-  bool is_only_worker = true;
+bool RecipeWorkerPool::IsReservedForRegenerations(WorkerId worker_id) const {
+  bool has_other_worker = false;
   for (const auto& [id, other] : workers_.entries()) {
-    if (id == worker.id || !workers_.IsAlive(other)) continue;
-    if (!other.assignment || !other.assignment->is_sample) return true;
-    is_only_worker = false;
+    if (id == worker_id || !workers_.IsAlive(other)) continue;
+    if (!other.assignment || !other.assignment->is_sample) return false;
+    has_other_worker = true;
   }
-  return is_only_worker;
+  return has_other_worker;
 }
 
 bool RecipeWorkerPool::IsCandidate(const Regeneration& job, WorkerId worker_id) const {
@@ -185,7 +213,8 @@ bool RecipeWorkerPool::HasCandidate(const Regeneration& job,
                                     bool includes_mismatched_workers) const {
   const std::string stream = job.description.GetStream();
   return std::ranges::any_of(workers_.entries(), [&](const auto& entry) {
-    return workers_.IsAlive(entry.second) && IsCandidate(job, entry.first) &&
+    return workers_.IsAlive(entry.second) && !workers_.IsOverdue(entry.second) &&
+           IsCandidate(job, entry.first) &&
            (includes_mismatched_workers ||
             verifier_.GetWorkerTrust(entry.first, stream) != RecipeTrust::kMismatched);
   });
@@ -229,7 +258,7 @@ void RecipeWorkerPool::AssignJob(WorkerEntry& worker) {
   Job* job = ChooseRegeneration(worker.id);
   const bool is_sample = job == nullptr;
   const RecipeJob* description = is_sample ? verifier_.TakeCheck(worker) : nullptr;
-  if (is_sample && description == nullptr && CanRunSample(worker)) job = &sample_.value();
+  if (is_sample && description == nullptr) job = ChooseSample(worker);
   if (job != nullptr) {
     job->tried_workers.insert(worker.id);
     description = &job->description;
@@ -277,15 +306,21 @@ std::shared_ptr<RecipeWorkerPool::Regeneration> RecipeWorkerPool::OpenRegenerati
 void RecipeWorkerPool::ConcludeRegeneration(Regeneration& job) {
   if (job.is_removed) return;
   if (!IsFinal(job.result.outcome)) {
-    if (workers_.IsDiscovering() || FindExecutor(job, false) != nullptr ||
+    if (workers_.IsDiscovering() || IsProgressing(job, false) ||
         HasCandidate(job, /*includes_mismatched_workers=*/true)) {
       return;
     }
     if (job.result.outcome == JobOutcome::kPending) {
       job.result.outcome = JobOutcome::kFailed;
-      job.result.message = fmt::format(
-          "recipe {:?} has no worker{}", workers_.recipe(),
-          job.result.mismatched_workers.empty() ? "" : " whose output has the right checksum");
+      job.result.message = fmt::format("recipe {:?} has no worker", workers_.recipe());
+      const auto is_overdue = [this](const auto& entry) {
+        return workers_.IsOverdue(entry.second);
+      };
+      if (!job.result.mismatched_workers.empty()) {
+        job.result.message += " whose output has the right checksum";
+      } else if (std::ranges::any_of(workers_.entries(), is_overdue)) {
+        job.result.message += " that finishes its task in time";
+      }
     }
   }
   // A reported success answers one job. Only the output's shard knows whether the regenerated copy
@@ -324,17 +359,26 @@ void RecipeWorkerPool::FinishAssignment(WorkerEntry& worker, const JobResult& re
   if (!assignment.is_sample) {
     const auto job = FindRegeneration(assignment.output);
     if (job != regenerations_.end()) RecordExecution(**job, worker.id, result);
-  } else if (sample_ && sample_->description.output.id == assignment.output) {
-    // A check of the same output on another node proves as much as the sample.
-    if (result.outcome == JobOutcome::kReproduced && worker.node != sample_->producer_node) {
-      verifier_.MarkProducerVerified(assignment.stream, sample_->producer);
-      sample_.reset();
-    } else if (result.outcome != JobOutcome::kFailed &&
-               sample_->tried_workers.contains(worker.id)) {
-      sample_.reset();
-    }
+  } else {
+    FinishSample(worker, assignment.output, result.outcome);
   }
-  if (!IsFinal(result.outcome)) job_added_.NotifyAll();  // Another worker can try.
+  // Another worker can try the job, or the next sample.
+  if (!IsFinal(result.outcome) || (assignment.is_sample && !samples_.empty()))
+    job_added_.NotifyAll();
+}
+
+void RecipeWorkerPool::FinishSample(const WorkerEntry& worker, ObjectId output,
+                                    JobOutcome outcome) {
+  const auto sample = std::ranges::find_if(
+      samples_, [&](const Sample& other) { return other.description.output.id == output; });
+  if (sample == samples_.end()) return;
+  // A check of the same output on another node proves as much as the sample.
+  if (outcome == JobOutcome::kReproduced && worker.node != sample->producer_node) {
+    verifier_.MarkProducerVerified(sample->description.GetStream(), sample->producer);
+    samples_.erase(sample);
+  } else if (outcome != JobOutcome::kFailed && sample->tried_workers.contains(worker.id)) {
+    samples_.erase(sample);
+  }
 }
 
 void RecipeWorkerPool::RecordExecution(Regeneration& job, WorkerId worker_id, JobResult result) {

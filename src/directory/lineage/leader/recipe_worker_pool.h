@@ -52,6 +52,7 @@ class RecipeWorkerPool {
   struct Sample : Job {
     NodeId producer_node{};  // The sample must run on another.
     ClientId producer{};
+    ProducerTrust priority{};  // The lowest value runs first.
   };
 
   struct Regeneration : Job {
@@ -67,7 +68,10 @@ class RecipeWorkerPool {
   // Returns null unless a live worker runs `job`. Prefers one that is not overdue.
   const WorkerEntry* FindExecutor(const Job& job, bool is_sample) const;
   bool IsProgressing(const Job& job, bool is_sample) const;
-  bool CanRunSample(const WorkerEntry& worker) const;
+  // Returns the sample that `worker` should run now, or null.
+  Sample* ChooseSample(const WorkerEntry& worker);
+  bool IsReservedForRegenerations(WorkerId worker_id) const;
+  void FinishSample(const WorkerEntry& worker, ObjectId output, JobOutcome outcome);
   bool IsCandidate(const Regeneration& job, WorkerId worker_id) const;
   bool HasCandidate(const Regeneration& job, bool includes_mismatched_workers) const;
   bool IsReservedForAnotherWorker(const Regeneration& job, WorkerId worker_id) const;
@@ -89,7 +93,9 @@ class RecipeWorkerPool {
   WorkerVerifier verifier_{context_, workers_};
   RegenerationList regenerations_;  // The awaited ones first, and each kind in order of arrival.
   std::map<uint64_t, TimePoint> successful_attempts_;  // With their expiry.
-  std::optional<Sample> sample_;
+  // By priority, and then in order of arrival. Has at most one sample of each unverified producer
+  // and stream, and one of all verified producers.
+  std::list<Sample> samples_;
   TimePoint next_sample_time_;
   // By stream: its output did not fit, so until then only awaited versions are regenerated.
   std::map<std::string, TimePoint> backpressure_end_times_;

@@ -173,7 +173,8 @@ Task<Status> Regenerator::CheckInputs(const RecipeJob& job) {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
   for (size_t index = 0; index < job.lineage.inputs.size(); ++index) {
     LookupRequest lookup{.name = job.lineage.inputs[index].name,
-                         .pinned_input = job.pins.value().inputs[index]};
+                         .pinned_input = job.pins.value().inputs[index],
+                         .ignores_group_loss = true};
     const Result<VersionRecord> record = co_await leaders_.CallShard(lookup, deadline);
     if (!record.ok()) co_return MakeError(record.code(), "input {}", record.status().message());
     if (!HasResponsiveHolder(*record, context_.view())) {

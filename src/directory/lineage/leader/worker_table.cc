@@ -74,8 +74,11 @@ bool WorkerTable::IsAlive(const WorkerEntry& worker) const {
 
 bool WorkerTable::IsOverdue(const WorkerEntry& worker) const {
   return worker.assignment &&
-         context_.loop().HasPassed(worker.assignment->start_time + context_.GetFailureTimeout() +
-                                   kOverdueFactor * GetLongestRunTime());
+         context_.loop().HasPassed(worker.assignment->start_time + GetRunTimeLimit());
+}
+
+Duration WorkerTable::GetRunTimeLimit() const {
+  return context_.GetFailureTimeout() + kOverdueFactor * GetLongestRunTime();
 }
 
 std::optional<DomainId> WorkerTable::FindServedDomain(const WorkerEntry& worker) const {

@@ -61,6 +61,8 @@ class WorkerTable {
   std::optional<DomainId> FindServedDomain(const WorkerEntry& worker) const;
 
   Duration GetLongestRunTime() const;
+  // A worker is overdue once its job has taken this long.
+  Duration GetRunTimeLimit() const;
   void RecordRunTime(Duration run_time);
 
  private:

@@ -23,9 +23,29 @@ RecipeTrust WorkerVerifier::GetWorkerTrust(WorkerId worker, const std::string& s
 }
 
 uint32_t WorkerVerifier::GetProvidedReplicaCount(const std::string& stream, ClientId producer) {
-  if (OpenStream(stream) == nullptr) return 0;
-  const bool has_one_implementation = workers_.GetRecipeRow().trust == RecipeTrust::kVerified;
-  return has_one_implementation || IsProducerVerified(stream, producer) ? CountDomains(stream) : 0;
+  Stream* entry = OpenStream(stream);
+  const uint32_t domain_count = entry == nullptr ? 0 : CountDomains(stream);
+  if (domain_count == 0 || entry->verified_producers.contains(producer)) return domain_count;
+  if (workers_.GetRecipeRow().trust != RecipeTrust::kVerified) return 0;
+  // With too few domains the put takes replicas, and the producer's time does not start.
+  const bool is_sufficient =
+      domain_count >= context_.view().map().GetProtection(stream).replica_count;
+  return !is_sufficient || GrantProvisionalTrust(*entry, producer) ? domain_count : 0;
+}
+
+bool WorkerVerifier::GrantProvisionalTrust(Stream& stream, ClientId producer) {
+  const EventLoop& loop = context_.loop();
+  std::map<ClientId, TimePoint>& end_times = stream.provisional_end_times;
+  if (end_times.contains(producer)) return !loop.HasPassed(end_times.at(producer));
+  const Duration period = workers_.GetRunTimeLimit();
+  const TimePoint sample_end_time =
+      std::max(sampling_end_time_, loop.GetTime()) +
+      std::max(workers_.GetLongestRunTime(), period / kMaxProvisionalProducerCount);
+  if (sample_end_time > loop.MakeDeadline(period)) return false;
+  sampling_end_time_ = sample_end_time;
+  if (end_times.size() >= kMaxProducerCount) end_times.clear();  // Most of them have exited.
+  end_times[producer] = loop.MakeDeadline(period);
+  return true;
 }
 
 void WorkerVerifier::DescribeWorkers(RecipeStatus& status) const {
@@ -101,9 +121,12 @@ const RecipeJob* WorkerVerifier::TakeCheck(const WorkerEntry& worker) {
   return nullptr;
 }
 
-bool WorkerVerifier::IsProducerVerified(const std::string& stream, ClientId producer) const {
+ProducerTrust WorkerVerifier::GetProducerTrust(const std::string& stream, ClientId producer) const {
   const auto entry = streams_.find(stream);
-  return entry != streams_.end() && entry->second.verified_producers.contains(producer);
+  if (entry == streams_.end()) return ProducerTrust::kUnverified;
+  if (entry->second.verified_producers.contains(producer)) return ProducerTrust::kVerified;
+  return entry->second.provisional_end_times.contains(producer) ? ProducerTrust::kProvisional
+                                                                : ProducerTrust::kUnverified;
 }
 
 void WorkerVerifier::MarkProducerVerified(const std::string& stream, ClientId producer) {
@@ -112,6 +135,7 @@ void WorkerVerifier::MarkProducerVerified(const std::string& stream, ClientId pr
   std::set<ClientId>& producers = entry->second.verified_producers;
   if (producers.size() >= kMaxProducerCount) producers.clear();  // Most of them have exited.
   producers.insert(producer);
+  entry->second.provisional_end_times.erase(producer);
 }
 
 std::optional<RecordTrustCommand> WorkerVerifier::AssessReport(const WorkerReport& report) const {

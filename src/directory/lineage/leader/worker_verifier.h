@@ -9,6 +9,12 @@
 
 namespace rostrum {
 
+enum class ProducerTrust : uint8_t {
+  kProvisional,  // It is unverified, but some of its outputs may rely on the recipe.
+  kUnverified,
+  kVerified,  // A worker that counts has reproduced one of its outputs.
+};
+
 // Decides which of a recipe's workers count as protection for the outputs in each stream (I18).
 //
 // A worker counts once it has passed a *check*: it has reproduced the stream's *reference*, which
@@ -17,9 +23,12 @@ namespace rostrum {
 // in each of as many domains as the stream needs, and a spare.
 //
 // Until the first mismatch, a recipe is taken to have one implementation: a verified worker also
-// counts for a new stream or producer, while their first output is being checked.
+// counts for a new stream or producer, while their first output is being checked. A producer has
+// that trust once, for a limited time, and only if its sample can run within that time.
 class WorkerVerifier {
  public:
+  static constexpr int kMaxProvisionalProducerCount = 128;
+
   WorkerVerifier(const LeaderContext& context, const WorkerTable& workers)
       : context_(context),
         workers_(workers),
@@ -36,8 +45,7 @@ class WorkerVerifier {
   // Returns the check that `worker` should run now, or null.
   const RecipeJob* TakeCheck(const WorkerEntry& worker);
 
-  // A producer is verified once a worker that counts has reproduced one of its outputs.
-  bool IsProducerVerified(const std::string& stream, ClientId producer) const;
+  ProducerTrust GetProducerTrust(const std::string& stream, ClientId producer) const;
   void MarkProducerVerified(const std::string& stream, ClientId producer);
 
   // Returns the change of trust that `report` proves. Commit it before accepting the report.
@@ -69,10 +77,13 @@ class WorkerVerifier {
     std::map<WorkerId, CheckState> checks;
     std::map<DomainId, WorkerId> auditors;
     std::set<ClientId> verified_producers;
+    std::map<ClientId, TimePoint> provisional_end_times;
   };
 
   // Returns null at the limit of streams, and for a stream that has mismatched.
   Stream* OpenStream(const std::string& name);
+  // Returns true if `producer` has provisional trust, or receives it now.
+  bool GrantProvisionalTrust(Stream& stream, ClientId producer);
   uint32_t GetAuditorLimit(const std::string& stream) const;
   TimePoint MakeAuditTime() const;
   bool HasFailed(WorkerId worker, const std::string& stream) const;
@@ -88,6 +99,7 @@ class WorkerVerifier {
   const WorkerTable& workers_;
   const bool is_inherited_;  // Versions may have come to rely on the recipe before this object.
   std::map<std::string, Stream> streams_;
+  TimePoint sampling_end_time_;  // The estimate for the samples of all provisional producers.
 };
 
 }  // namespace rostrum
