@@ -39,6 +39,10 @@ struct ArchiveManifest {
   std::vector<ArchivedName> names;
   bool is_declared = true;
   RunHistory runs;
+  // Applies if `stream.options` has none. Release 0.2 did not store it.
+  std::optional<uint32_t> space_tolerated_failures;
+
+  bool HasSettings() const { return is_declared; }
 };
 
 // Writes to a temporary file, which the destructor deletes unless Finish has renamed it.

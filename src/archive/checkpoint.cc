@@ -4,10 +4,10 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <string_view>
 #include <utility>
 #include <vector>
 
+#include "archive/replacement_guard.h"
 #include "archive/space_cut.h"
 #include "archive/stream_restore.h"
 #include "base/errors.h"
@@ -49,9 +49,9 @@ StoredObjects ListReusableObjects(const CheckpointDirectory& directory,
 
 class CheckpointWriter : public CutSink {
  public:
-  CheckpointWriter(const CheckpointDirectory& directory, const CheckpointManifest& previous,
-                   const std::string& space_id, const ArchiveOptions& options)
-      : directory_(directory), previous_(previous), space_id_(space_id), options_(options) {}
+  CheckpointWriter(const CheckpointDirectory& directory, const ReplacementGuard& guard,
+                   const ArchiveOptions& options)
+      : directory_(directory), guard_(guard), options_(options) {}
 
   // Returns the manifest, once its packs are durable.
   Result<CheckpointManifest> WritePacks(Client& client, const std::set<std::string>& streams,
@@ -66,53 +66,9 @@ class CheckpointWriter : public CutSink {
     return CopyObjects(client, streams, ListReusableObjects(directory_, *manifest), progress);
   }
 
-  // The previous checkpoint may have the only copies of versions that a recovered log lacks.
   Status CheckShard(GroupId shard, const ShardState& state) override {
-    const RecoveryGeneration generation = state.recovery().header().generation;
-    generation_ = std::max(generation_, generation);
-    if (generation <=
-        (previous_.space_id == space_id_ ? previous_.generation : RecoveryGeneration{}))
-      return {};
-    for (const ArchiveManifest& stream : previous_.streams) {
-      for (const ArchivedName& archived_name : stream.names) {
-        const std::string& name = archived_name.state.name;
-        if (archived_name.versions.empty() || state.map().GetShard(name) != shard) continue;
-        const Version version = archived_name.versions.back().version;
-        const std::optional<NameId> id = state.catalog().ReadName(name);
-        const NameRow* row = id ? &state.catalog().GetName(*id) : nullptr;
-        if (state.recovery().CheckIsKnown(name, row, {version}).ok()) continue;
-        return MakeError(
-            ErrorCode::kAlreadyExists,
-            "{:?} holds version {} of {:?}, which this space lacks since `rostrum "
-            "recover`; start with `rostrum up --restore`, choose another directory, or "
-            "delete the stream",
-            options_.path.string(), version, name);
-      }
-    }
-    return {};
-  }
-
-  // A job that omitted `--restore` must not replace the campaign's only checkpoint.
-  Status CheckContents(const CutContents& contents) override {
-    if (previous_.space_id == space_id_) return {};
-    std::map<std::string_view, Version> latest_versions;
-    for (const auto& [stream_name, stream] : contents.streams) {
-      for (const ArchivedName& name : stream.names) {
-        latest_versions[name.state.name] = name.state.latest_version;
-      }
-    }
-    for (const ArchiveManifest& stream : previous_.streams) {
-      if (contents.deleted_streams.contains(stream.stream_name)) continue;
-      for (const ArchivedName& name : stream.names) {
-        if (latest_versions[name.state.name] >= name.state.latest_version) continue;
-        return MakeError(ErrorCode::kAlreadyExists,
-                         "{:?} holds a checkpoint of another space, with version {} of {:?}, which "
-                         "this space lacks; start with `rostrum up --restore`, or choose another "
-                         "directory",
-                         options_.path.string(), name.state.latest_version, name.state.name);
-      }
-    }
-    return {};
+    generation_ = std::max(generation_, state.recovery().header().generation);
+    return guard_.CheckShard(shard, state);
   }
 
   Status WriteObject(const Object& object, ArchivedVersion& version) override {
@@ -126,9 +82,11 @@ class CheckpointWriter : public CutSink {
         CopyCut(client, streams, options_, std::move(stored_objects), *this, progress);
     ROSTRUM_RETURN_IF_ERROR(contents);
     ROSTRUM_RETURN_IF_ERROR(packs_.FinishPacks());
-    CheckpointManifest manifest{.space_id = space_id_,
+    CheckpointManifest manifest{.space_id = guard_.space_id,
                                 .omitted_streams = contents->omitted_streams,
-                                .generation = generation_};
+                                .generation = generation_,
+                                .log_position = contents->log_position,
+                                .ancestry = guard_.ancestry};
     for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
     VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
     for (auto& [pack, size] : manifest.pack_sizes) {
@@ -168,8 +126,8 @@ class CheckpointWriter : public CutSink {
   }
 
   const CheckpointDirectory& directory_;
-  const CheckpointManifest& previous_;
-  const std::string& space_id_;
+  const ReplacementGuard& guard_;
+  const CheckpointManifest& previous_ = guard_.previous;
   const ArchiveOptions& options_;
   PackWriter packs_{directory_};
   RecoveryGeneration generation_{};
@@ -178,16 +136,17 @@ class CheckpointWriter : public CutSink {
 }  // namespace
 
 Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& space_id,
+                                          const SpaceAncestry& ancestry,
                                           const std::set<std::string>& streams,
                                           const ArchiveOptions& options) {
   CheckpointDirectory directory(options.path);
-  const Result<CheckpointManifest> previous = directory.BeginWrite();
+  const Result<CheckpointManifest> previous = directory.BeginWrite(options);
   ROSTRUM_RETURN_IF_ERROR(previous);
 
   CheckpointSummary summary;
+  const ReplacementGuard guard{options.path, *previous, space_id, ancestry, streams};
   const Result<CheckpointManifest> manifest =
-      CheckpointWriter(directory, *previous, space_id, options)
-          .WritePacks(client, streams, summary.progress);
+      CheckpointWriter(directory, guard, options).WritePacks(client, streams, summary.progress);
   if (!manifest.ok()) {
     directory.AbortWrite();
     return manifest.status();
@@ -206,6 +165,16 @@ Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path) {
     ROSTRUM_RETURN_IF_ERROR(directory.CheckPack(pack, size));
   }
   return manifest;
+}
+
+uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest) {
+  uint32_t max_value = 0;
+  for (const ArchiveManifest& stream : manifest.streams) {
+    if (!stream.HasSettings()) continue;
+    const uint32_t space_value = stream.space_tolerated_failures.value_or(0);
+    max_value = std::max(max_value, stream.stream.options.tolerated_failures.value_or(space_value));
+  }
+  return max_value;
 }
 
 Result<CheckpointSummary> RestoreCheckpoint(Client& client, const CheckpointManifest& manifest,

@@ -22,6 +22,7 @@ namespace {
 constexpr const char* kManifestName = "rostrum-manifest";
 constexpr const char* kPendingManifestPrefix = "rostrum-manifest.tmp-";
 constexpr const char* kPackPrefix = "rostrum-pack-";
+constexpr const char* kDamagedPrefix = "rostrum-damaged-";
 constexpr const char* kLockName = "rostrum-lock";
 constexpr std::array<char, 4> kMagic = {'R', 'S', 'T', 'C'};
 constexpr uint32_t kFormatVersion = 1;
@@ -85,16 +86,44 @@ Result<CheckpointManifest> CheckpointDirectory::ReadManifest() const {
   if (header.magic != kMagic || header.checksum != ComputeChecksum(encoded)) {
     return MakeError(ErrorCode::kCorruption, "checkpoint file {:?} fails its checksum", path);
   }
-  return Decode<CheckpointManifest>(encoded);
+  Result<CheckpointManifest> manifest = Decode<CheckpointManifest>(encoded);
+  if (manifest.ok()) return manifest;
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} is intact, but this build cannot read it: {}",
+                   path, manifest.status().message());
 }
 
-Result<CheckpointManifest> CheckpointDirectory::BeginWrite() {
+Result<CheckpointManifest> CheckpointDirectory::BeginWrite(const ArchiveOptions& options) {
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_));
   ROSTRUM_RETURN_IF_ERROR(AcquireLock());
   pending_manifest_path_ =
       path_ / fmt::format("{}{:016x}", kPendingManifestPrefix, client::GenerateRandomId());
   ROSTRUM_RETURN_IF_ERROR(OpenFile(pending_manifest_path_, O_WRONLY | O_CREAT | O_EXCL));
-  return RemoveUnusedFiles();
+  Result<CheckpointManifest> manifest = RemoveUnusedFiles();
+  if (manifest.code() != ErrorCode::kCorruption) return manifest;
+  // Nothing shows whose checkpoint it is, so its packs may have the only copies of some versions.
+  const std::filesystem::path destination =
+      path_ / fmt::format("{}{:016x}", kDamagedPrefix, client::GenerateRandomId());
+  ROSTRUM_RETURN_IF_ERROR(MoveCheckpoint(destination));
+  if (options.on_warning) {
+    options.on_warning(fmt::format("{}; that checkpoint was moved to {:?}",
+                                   manifest.status().message(), destination.string()));
+  }
+  return CheckpointManifest();
+}
+
+Status CheckpointDirectory::MoveCheckpoint(const std::filesystem::path& destination) const {
+  const auto move_file = [&](const std::filesystem::path& path) {
+    const bool is_moved = rename(path.c_str(), (destination / path.filename()).c_str()) == 0;
+    return is_moved ? Status() : MakeSystemError("move " + path.string());
+  };
+  const auto pack_paths = ListFiles(kPackPrefix);
+  ROSTRUM_RETURN_IF_ERROR(pack_paths);
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(destination));
+  for (const std::filesystem::path& path : *pack_paths) ROSTRUM_RETURN_IF_ERROR(move_file(path));
+  // Without a manifest, the next writer would delete the packs.
+  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(destination));
+  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(path_));
+  return move_file(path_ / kManifestName);
 }
 
 Status CheckpointDirectory::CommitWrite(const CheckpointManifest& manifest) const {

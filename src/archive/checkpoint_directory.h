@@ -11,9 +11,20 @@
 #include <vector>
 
 #include "archive/archive_file.h"
+#include "archive/archive_options.h"
 #include "protocol/recovery_generation.h"
 
 namespace rostrum {
+
+// A checkpoint from which a space was restored, directly or through other spaces.
+struct RestoredCheckpoint {
+  RecoveryGeneration generation{};
+  uint64_t log_position = 0;
+  std::set<std::string> omitted_streams;  // Also those that a later restore omitted.
+};
+
+// By the id of the space that wrote the checkpoint.
+using SpaceAncestry = std::map<std::string, RestoredCheckpoint>;
 
 struct CheckpointManifest {
   std::string space_id;
@@ -21,6 +32,8 @@ struct CheckpointManifest {
   std::set<std::string> omitted_streams;
   std::map<PackId, uint64_t> pack_sizes;  // Of the files that the versions name.
   RecoveryGeneration generation{};        // The highest of the shards.
+  uint64_t log_position = 0;              // See CutContents.
+  SpaceAncestry ancestry;
 };
 
 class CheckpointDirectory {
@@ -39,7 +52,8 @@ class CheckpointDirectory {
 
   // Creates the directory and locks it until this object is destroyed. Returns the previous
   // manifest, or an empty one. Where locks do not work, an earlier writer fails instead.
-  Result<CheckpointManifest> BeginWrite();
+  // A checkpoint with a damaged manifest moves to a subdirectory, which `options.on_warning` names.
+  Result<CheckpointManifest> BeginWrite(const ArchiveOptions& options);
   // Commits a checkpoint, whose packs must be durable.
   Status CommitWrite(const CheckpointManifest& manifest) const;
   // Removes the packs of a write that has failed.
@@ -47,6 +61,7 @@ class CheckpointDirectory {
 
  private:
   Status AcquireLock();
+  Status MoveCheckpoint(const std::filesystem::path& destination) const;
   Result<std::set<std::filesystem::path>> ListFiles(std::string_view prefix) const;
   // Fences all other writers, removes the packs that the manifest does not name, and returns it.
   Result<CheckpointManifest> RemoveUnusedFiles() const;

@@ -25,19 +25,15 @@ namespace {
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(50);
 
-Result<uint64_t> ChoosePinLimit(Client::Impl& client, const ArchiveOptions& options) {
-  if (options.max_pinned_bytes) return *options.max_pinned_bytes;
+Result<ReplicaBytes> GetCapacity(Client::Impl& client, const ArchiveOptions& options) {
   const Result<SpaceStatus> status = client.Call(session::StatusRequest(), options.call);
   ROSTRUM_RETURN_IF_ERROR(status);
-  uint64_t free_bytes = 0;
+  ReplicaBytes capacity;
   for (const NodeStatus& node : status->nodes) {
-    free_bytes += node.usage.ram_capacity_bytes + node.usage.disk_capacity_bytes;
+    capacity.AddReplicas(node.usage.ram_capacity_bytes, Durability::kMemory);
+    capacity.AddReplicas(node.usage.disk_capacity_bytes, Durability::kDisk);
   }
-  for (const auto& [name, stream] : status->streams) {
-    free_bytes =
-        SubtractSaturating(free_bytes, stream.live.byte_count * (status->tolerated_failures + 1));
-  }
-  return free_bytes / 4;
+  return capacity;
 }
 
 // One attempt of CopyCut. Its methods fail with kRetired if another cut may succeed.
@@ -58,9 +54,11 @@ class CutCopier {
       ROSTRUM_RETURN_IF_ERROR(sink.CheckShard(shard.shard, *state));
       ROSTRUM_RETURN_IF_ERROR(AddStreams(*state));
       ROSTRUM_RETURN_IF_ERROR(AddNames(*state, shard.log_time));
+      contents_.log_position += shard.log_time / std::chrono::microseconds(1);
+      lease_.RecordProgress(Duration::max());
     }
     ROSTRUM_RETURN_IF_ERROR(FinishStreams());
-    ROSTRUM_RETURN_IF_ERROR(sink.CheckContents(contents_));
+    lease_.SetLiveBytes(live_bytes_);
     progress.lost_count = lost_count_;
     ROSTRUM_RETURN_IF_ERROR(CopyObjects(stored_objects, sink, progress));
     return std::move(contents_);
@@ -97,7 +95,10 @@ class CutCopier {
   ArchiveManifest* OpenStream(const std::string& name) {
     if (selected_streams_.empty() || selected_streams_.contains(name)) {
       return &contents_.streams
-                  .try_emplace(name, ArchiveManifest{.stream_name = name, .is_declared = false})
+                  .try_emplace(name,
+                               ArchiveManifest{.stream_name = name,
+                                               .is_declared = false,
+                                               .space_tolerated_failures = tolerated_failures_})
                   .first->second;
     }
     contents_.omitted_streams.insert(name);
@@ -109,8 +110,8 @@ class CutCopier {
       return {ErrorCode::kRetired, "a stream was being changed at the time of the cut"};
     }
     stream_table_ = state.map().streams;
+    tolerated_failures_ = state.map().tolerated_failures;
     for (const auto& [name, entry] : state.map().streams) {
-      if (entry.deletion_epoch != Epoch{}) contents_.deleted_streams.insert(name);
       if (entry.state == StreamState::kDeleted) continue;
       if (ArchiveManifest* stream = OpenStream(name)) {
         stream->stream = entry;
@@ -145,12 +146,25 @@ class CutCopier {
       NameStatePage page = ShardReader(state).Read(request);
       if (page.has_more) request.start_after = page.names.back().name;
       for (NameState& name : page.names) {
+        CountLiveBytes(state, name.name);
         ArchiveManifest* stream = OpenStream(std::string(GetStreamName(name.name)));
         if (stream == nullptr) continue;
         stream->names.push_back({std::move(name)});
         ROSTRUM_RETURN_IF_ERROR(AddVersionsOfLastName(*stream, state, cut_time));
       }
       if (!page.has_more) return {};
+    }
+  }
+
+  void CountLiveBytes(const ShardState& state, const std::string& name) {
+    const std::optional<NameId> name_id = state.catalog().FindName(name);
+    if (!name_id) return;
+    const Protection protection = state.map().GetProtection(name);
+    for (const VersionId id : state.catalog().GetVersions(*name_id)) {
+      const VersionRow& row = state.catalog().GetVersion(id);
+      const uint64_t replica_count =
+          std::min<uint64_t>(row.replicas.size(), protection.replica_count);
+      live_bytes_.AddReplicas(row.size * replica_count, protection.durability);
     }
   }
 
@@ -220,7 +234,7 @@ class CutCopier {
       while (first_uncopied_index + 1 < is_copied.size() && is_copied[first_uncopied_index]) {
         ++first_uncopied_index;
       }
-      lease_.set_max_age(pending_versions_[first_uncopied_index].age);
+      lease_.RecordProgress(pending_versions_[first_uncopied_index].age);
       return CountVersion(version.size, options_, progress);
     });
   }
@@ -250,6 +264,8 @@ class CutCopier {
   CutContents contents_;
   std::vector<PendingVersion> pending_versions_;
   uint64_t lost_count_ = 0;
+  uint32_t tolerated_failures_ = 0;
+  ReplicaBytes live_bytes_;  // Also of the omitted streams.
 };
 
 }  // namespace
@@ -259,14 +275,15 @@ Result<CutContents> CopyCut(Client& client, const std::set<std::string>& streams
                             CutSink& sink, ArchiveProgress& progress) {
   for (const std::string& name : streams) ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(name));
   Client::Impl& impl = client::NameStateAccess::GetImpl(client);
-  const Result<uint64_t> max_pinned_bytes = ChoosePinLimit(impl, options);
-  ROSTRUM_RETURN_IF_ERROR(max_pinned_bytes);
+  const Result<ReplicaBytes> capacity = GetCapacity(impl, options);
+  ROSTRUM_RETURN_IF_ERROR(capacity);
   for (int attempt_number = 1;; ++attempt_number) {
-    Result<session::SpaceCut> cut =
-        impl.Call(session::TakeCutRequest{options.skip_lost}, options.call);
+    Result<session::SpaceCut> cut = impl.Call(
+        session::TakeCutRequest{.skips_lost_shards = options.skip_lost, .streams = streams},
+        options.call);
     ROSTRUM_RETURN_IF_ERROR(cut);
     progress.lost_shard_count = cut->lost_shard_count;
-    CutLease lease(client, options, std::move(cut->shards), *max_pinned_bytes);
+    CutLease lease(client, options, std::move(cut->shards), *capacity);
     Result<CutContents> contents =
         CutCopier(client, streams, options, lease).CopyContents(stored_objects, sink, progress);
     if (contents.code() != ErrorCode::kRetired) return contents;

@@ -16,7 +16,9 @@ class ShardState;
 struct CutContents {
   std::map<std::string, ArchiveManifest> streams;
   std::set<std::string> omitted_streams;  // They exist, and were not selected.
-  std::set<std::string> deleted_streams;  // They may have been created again.
+  // The sum of the shards' log times in microseconds. It orders the cuts of one recovery
+  // generation.
+  uint64_t log_position = 0;
 };
 
 // The destination of a cut.
@@ -24,9 +26,8 @@ class CutSink {
  public:
   virtual ~CutSink() = default;
 
-  // These precede the objects. An error cancels the copy.
+  // It precedes the objects. An error cancels the copy.
   virtual Status CheckShard(GroupId /*shard*/, const ShardState& /*state*/) { return {}; }
-  virtual Status CheckContents(const CutContents& /*contents*/) { return {}; }
   // Stores `object`, and sets the location in `version`. Thread-safe.
   virtual Status WriteObject(const Object& object, ArchivedVersion& version) = 0;
 };

@@ -12,7 +12,8 @@ namespace rostrum {
 Result<ArchiveProgress> ExportStream(Client& client, const std::string& stream,
                                      const ArchiveOptions& options);
 
-// Fails with kAlreadyExists if the stream has a name, a run or other settings.
+// Fails with kAlreadyExists if the stream has a name, a run, a rollback, another import or other
+// settings.
 Result<ArchiveProgress> ImportStream(Client& client, const ArchiveOptions& options);
 
 }  // namespace rostrum

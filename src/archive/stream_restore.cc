@@ -12,6 +12,7 @@
 #include "base/parallel.h"
 #include "client/client_impl.h"
 #include "client/name_states.h"
+#include "protocol/admin_messages.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -92,7 +93,12 @@ class StreamRestorer {
     ROSTRUM_RETURN_IF_ERROR(clocks);
     map_.shards.resize(clocks->size());
     map_.epoch = std::ranges::min(*clocks, {}, &ShardClock::applied_epoch).applied_epoch;
-    return RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty);
+    const Result<SpaceStatus> status =
+        NameStateAccess::GetImpl(client_).Call(session::StatusRequest(), options_.call);
+    ROSTRUM_RETURN_IF_ERROR(status);
+    map_.tolerated_failures = status->tolerated_failures;
+    ROSTRUM_RETURN_IF_ERROR(RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty));
+    return RunForEachStream(streams, &StreamRestorer::ReserveStream);
   }
 
   Status DeclareStreams(std::span<const ArchiveManifest> streams) {
@@ -128,14 +134,16 @@ class StreamRestorer {
   Status CheckStreamIsEmpty(const ArchiveManifest& stream) {
     ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream.stream_name));
     size_t name_count = 0;
+    StreamEntry target;
     for (const std::string& pattern : MakeStreamPatterns(stream.stream_name)) {
       const auto snapshot = NameStateAccess::ListNameStates(client_, pattern, options_.call);
       ROSTRUM_RETURN_IF_ERROR(snapshot);
       name_count += snapshot->names.size();
+      target = snapshot->stream;
     }
     const Result<RunStatus> run = client_.GetRun(stream.stream_name, options_.call);
     ROSTRUM_RETURN_IF_ERROR(run);
-    if (name_count == 0 && run->id == 0) return {};
+    if (name_count == 0 && run->id == 0) return CheckSettings(stream, target);
     return MakeError(
         ErrorCode::kAlreadyExists,
         "stream {:?} already has {} names and {} runs; `rostrum stream delete` removes "
@@ -143,8 +151,54 @@ class StreamRestorer {
         stream.stream_name, name_count, run->id);
   }
 
+  // The restore's forced updates must not undo an update of `target`.
+  Status CheckSettings(const ArchiveManifest& stream, const StreamEntry& target) {
+    const auto equals_target = [&](StreamOptions options) {
+      if (options.tolerated_failures == map_.tolerated_failures) options.tolerated_failures.reset();
+      return options == target.options;
+    };
+    const StreamEntry& entry = stream.stream;
+    if (stream.HasSettings() && target.initial_options && !equals_target(entry.options) &&
+        !equals_target(entry.initial_options.value_or(entry.options))) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       "stream {:?} has been updated to other settings than the archive has; "
+                       "delete it, and repeat the update after the import",
+                       stream.stream_name);
+    }
+    return CheckProtection(stream);
+  }
+
+  Status CheckProtection(const ArchiveManifest& stream) {
+    if (stream.stream.options.tolerated_failures ||
+        stream.space_tolerated_failures <= map_.tolerated_failures) {
+      return {};
+    }
+    const std::string text = fmt::format(
+        "stream {:?} had tolerated_failures={}, but this space has {}", stream.stream_name,
+        stream.space_tolerated_failures.value_or(0), map_.tolerated_failures);
+    // Whoever has created the stream in this space has chosen its protection.
+    const Status creation = options_.may_lower_protection || !stream.HasSettings()
+                                ? Status()
+                                : client_.GetStream(stream.stream_name, options_.call).status();
+    if (creation.code() == ErrorCode::kNotFound) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "{}; to accept that, create the stream with its other settings before the import", text);
+    }
+    if (creation.ok() && options_.on_warning) options_.on_warning(text);
+    return creation;
+  }
+
+  // Two imports can both find the stream empty, so its home shard admits one.
+  Status ReserveStream(const ArchiveManifest& stream) {
+    return SendRuns({.shard = map_.GetShard(stream.stream_name),
+                     .stream = stream.stream_name,
+                     .call_epoch = map_.epoch,
+                     .import_id = client::GenerateRandomId() | 1});
+  }
+
   Status DeclareStream(const ArchiveManifest& stream) {
-    if (!stream.is_declared) return {};
+    if (!stream.HasSettings()) return {};
     const StreamEntry& entry = stream.stream;
     Status status = client_.CreateStream(
         stream.stream_name, entry.initial_options.value_or(entry.options), options_.call);
@@ -159,9 +213,10 @@ class StreamRestorer {
 
   Status FinishStream(const ArchiveManifest& stream) {
     ROSTRUM_RETURN_IF_ERROR(RestoreRunHistory(stream));
-    if (!stream.is_declared) return {};
-    ROSTRUM_RETURN_IF_ERROR(client_.UpdateStream(
-        stream.stream_name, MakeForcedUpdate(stream.stream.options), options_.call));
+    if (stream.HasSettings()) {
+      ROSTRUM_RETURN_IF_ERROR(client_.UpdateStream(
+          stream.stream_name, MakeForcedUpdate(stream.stream.options), options_.call));
+    }
     if (stream.stream.state != StreamState::kClosed) return {};
     return client_.CloseStream(stream.stream_name, options_.call);
   }
@@ -190,6 +245,8 @@ class StreamRestorer {
     RestoreRunsRequest request{{}, stream.stream_name, map_.epoch, stream.runs.runs, stream.runs};
     request.history.value().record.rollback.log_times.resize(
         map_.shards.size());  // Retires nothing.
+    for (Rollback& rollback : request.history.value().rollbacks) rollback.is_imported = true;
+    request.history.value().record.rollback.is_imported = true;
     // The home shard is the last, because it then starts to send the record to the others.
     const size_t home_index = ToInteger(map_.GetShard(stream.stream_name));
     for (size_t offset = 1; offset <= map_.shards.size(); ++offset) {
@@ -275,7 +332,7 @@ class StreamRestorer {
   Client& client_;
   const PayloadReader& read_payload_;
   const ArchiveOptions& options_;
-  ClusterMap map_;  // Has only the epoch at the start, and the number of shards.
+  ClusterMap map_;  // Has only the epoch at the start, the number of shards and the protection.
   ArchiveProgress progress_;
   std::mutex progress_mutex_;
 };

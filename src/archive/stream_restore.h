@@ -12,7 +12,8 @@ namespace rostrum {
 using PayloadReader = std::function<Result<Payload>(const ArchivedVersion&, Bytes& buffer)>;
 
 // Recreates `streams` with their settings, runs, versions, sequences and acknowledgements. Fails
-// with kAlreadyExists if one of them has a name, a run or other settings.
+// with kAlreadyExists if one of them has a name, a run, a rollback, another import or other
+// settings.
 Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveManifest> streams,
                                        const PayloadReader& read_payload,
                                        const ArchiveOptions& options);

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <memory>
 
+#include "archive/replacement_guard.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/file.h"
@@ -14,6 +15,7 @@
 #include "console/interrupt.h"
 #include "launch/process.h"
 #include "launch/stop_space.h"
+#include "protocol/codec.h"
 
 namespace rostrum {
 namespace {
@@ -34,12 +36,29 @@ void PrintSummary(const std::string& text, const CheckpointSummary& summary) {
   std::fflush(stdout);
 }
 
+// The contents of kAncestryFile.
+struct AncestryRecord {
+  std::string space_id;  // An earlier space in the same directory may have left the file.
+  SpaceAncestry ancestry;
+};
+
+Result<SpaceAncestry> ReadAncestry(const SpaceDirectory& space) {
+  const Result<Bytes> contents = ReadFile(space.path() / kAncestryFile, kGiB);
+  if (contents.code() == ErrorCode::kNotFound) return SpaceAncestry();
+  ROSTRUM_RETURN_IF_ERROR(contents);
+  // Without an ancestry, a space replaces only the checkpoints whose versions it has.
+  const Result<AncestryRecord> record = Decode<AncestryRecord>(*contents);
+  return record.ok() && record->space_id == space.GetId() ? record->ancestry : SpaceAncestry();
+}
+
 Status WriteAndReport(Client& client, const SpaceDirectory& space,
                       const CheckpointArguments& arguments) {
   ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space));
-  const Result<CheckpointSummary> summary =
-      WriteCheckpoint(client, space.GetId(), {arguments.streams.begin(), arguments.streams.end()},
-                      AttachToConsole(arguments.options, arguments.connection.call.timeout));
+  const Result<SpaceAncestry> ancestry = ReadAncestry(space);
+  ROSTRUM_RETURN_IF_ERROR(ancestry);
+  const Result<CheckpointSummary> summary = WriteCheckpoint(
+      client, space.GetId(), *ancestry, {arguments.streams.begin(), arguments.streams.end()},
+      AttachToConsole(arguments.options, arguments.connection.call.timeout));
   ROSTRUM_RETURN_IF_ERROR(summary);
   const ArchiveProgress& progress = summary->progress;
   PrintSummary(
@@ -102,12 +121,16 @@ Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& ch
                     const CheckpointManifest& manifest, Duration request_timeout) {
   Result<Client> client = Client::Connect({.space = space.path()}, {request_timeout});
   ROSTRUM_RETURN_IF_ERROR(client);
+  // The space has the checkpoint's tolerated_failures, unless the user has chosen another value.
+  const ArchiveOptions options{.path = checkpoint_path, .may_lower_protection = true};
   const Result<CheckpointSummary> summary =
-      RestoreCheckpoint(*client, manifest, AttachToConsole({checkpoint_path}, request_timeout));
+      RestoreCheckpoint(*client, manifest, AttachToConsole(options, request_timeout));
   if (!summary.ok()) {
     return MakeError(summary.code(), "{}\nRun `rostrum down --discard` before the next restore.",
                      summary.status().message());
   }
+  const AncestryRecord record{space.GetId(), ExtendAncestry(manifest)};
+  ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(space.path() / kAncestryFile, Encode(record)));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kUnfinishedRestoreFile));
   PrintSummary(
       fmt::format("Restored {} streams with {} versions ({}).", summary->stream_count,

@@ -63,7 +63,8 @@ Status NameStateAccess::AckRange(Client& client, const std::string& name, const 
                                     .group = group,
                                     .first_version = range.first,
                                     .last_version = range.last,
-                                    .call_epoch = call_epoch};
+                                    .call_epoch = call_epoch,
+                                    .is_restored = true};
   return client.impl_->Call(request, context).status();
 }
 

@@ -4,6 +4,8 @@
 
 #include <chrono>
 #include <cstdint>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -33,6 +35,7 @@ struct BeginCutRequest {
   GroupId shard{};
   uint64_t attempt = 0;  // Random.
   Duration hold_time{};
+  std::set<std::string> streams;  // Those to pin. Empty means all.
 };
 
 // A linearizable read that ends the hold. Returns whether the state is still that of the cut.
@@ -55,11 +58,22 @@ struct ReadCutRequest {
   uint64_t first_index = 0;
 };
 
+// The size of a set of replicas.
+struct ReplicaBytes {
+  uint64_t total = 0;
+  uint64_t durable = 0;  // Of the streams with disk durability, which RAM cannot hold instead.
+
+  void AddReplicas(uint64_t byte_count, Durability durability) {
+    total += byte_count;
+    if (durability == Durability::kDisk) durable += byte_count;
+  }
+};
+
 // Unpins the versions that were older than `max_age` at the cut. A negative age ends the cut.
 // Returns the size of the replicas that only the cut still keeps.
 struct RenewCutRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RenewCut"};
-  using Reply = uint64_t;
+  using Reply = ReplicaBytes;
 
   GroupId shard{};
   uint64_t cut_id = 0;
@@ -80,6 +94,7 @@ struct TakeCutRequest {
 
   bool skips_lost_shards = false;
   Duration timeout{};
+  std::set<std::string> streams;  // See BeginCutRequest.
 };
 
 struct ReadCutRequest {
@@ -93,7 +108,7 @@ struct ReadCutRequest {
 // Returns the sum over the shards that answer.
 struct RenewCutRequest {
   static constexpr MessageType kType{Plane::kSession, "session.RenewCut"};
-  using Reply = uint64_t;
+  using Reply = ReplicaBytes;
 
   std::vector<ShardCut> shards;
   Duration max_age{};

@@ -49,7 +49,7 @@ Task<Result<ShardCut>> CutTable::Serve(BeginCutRequest request) {
                           ToInteger(context_.shard()), kMaxCutCount);
     }
     cuts_[id] = {request.attempt, loop.MakeDeadline(std::min(request.hold_time, kMaxCutHoldTime)),
-                 loop.MakeDeadline(kCutLifetime)};
+                 loop.MakeDeadline(kCutLifetime), std::move(request.streams)};
     if (maintenance_.GetTaskCount() == 0) maintenance_.Spawn(MaintainCuts());
   }
   // It applies after every request that entered the log before the hold.
@@ -97,7 +97,7 @@ Task<Result<std::vector<Bytes>>> CutTable::Serve(ReadCutRequest request) {
                       request.first_index, cut.first_part_index);
 }
 
-Task<Result<uint64_t>> CutTable::Serve(RenewCutRequest request) {
+Task<Result<ReplicaBytes>> CutTable::Serve(RenewCutRequest request) {
   const Result<Cut*> cut = UseCut(request.cut_id);
   ROSTRUM_CO_RETURN_IF_ERROR(cut);
   (*cut)->max_age = std::min((*cut)->max_age, request.max_age);
@@ -122,8 +122,9 @@ void CutTable::OnCommandApplied(const ShardCommand& command) {
   if (cuts_.empty()) return drop_sender_.EnqueueDrops(effects.drops);
   if (MayChangeContents(command)) ++change_count_;
   for (const RemovedVersion& version : effects.removed_versions) {
-    if (IsPinned(version.commit_time) &&
-        pinned_versions_.try_emplace(version.object, PinnedVersion{version}).second) {
+    if (!IsPinned(version)) continue;
+    const Durability durability = context_.state().map().GetProtection(version.stream).durability;
+    if (pinned_versions_.try_emplace(version.object, PinnedVersion{version, durability}).second) {
       objects_by_commit_time_.emplace(version.commit_time, version.object);
     }
   }
@@ -131,7 +132,7 @@ void CutTable::OnCommandApplied(const ShardCommand& command) {
   for (const DroppedReplica& drop : effects.drops) {
     if (const auto entry = pinned_versions_.find(drop.object); entry != pinned_versions_.end()) {
       entry->second.drops.push_back(drop);
-      pinned_bytes_ += entry->second.version.size;
+      pinned_bytes_.AddReplicas(entry->second.version.size, entry->second.durability);
     } else {
       unpinned_drops.push_back(drop);
     }
@@ -173,10 +174,12 @@ Result<CutTable::Cut*> CutTable::UseCut(uint64_t id) {
   return &entry->second;
 }
 
-bool CutTable::IsPinned(Duration commit_time) const {
+bool CutTable::IsPinned(const RemovedVersion& version) const {
   return std::ranges::any_of(cuts_, [&](const auto& entry) {
     const Cut& cut = entry.second;
-    return cut.log_time >= commit_time && *cut.log_time - commit_time <= cut.max_age;
+    return cut.log_time >= version.commit_time &&
+           *cut.log_time - version.commit_time <= cut.max_age &&
+           (cut.streams.empty() || cut.streams.contains(version.stream));
   });
 }
 
@@ -186,11 +189,13 @@ Task<> CutTable::MaintainCuts() {
     std::erase_if(cuts_, [&](const auto& entry) { return loop.HasPassed(entry.second.expiry); });
     size_t release_count = 0;
     for (; release_count < kMaxReleasesPerStep && !objects_by_commit_time_.empty() &&
-           !IsPinned(objects_by_commit_time_.begin()->first);
+           !IsPinned(pinned_versions_.at(objects_by_commit_time_.begin()->second).version);
          ++release_count) {
       const auto entry = pinned_versions_.find(objects_by_commit_time_.begin()->second);
       drop_sender_.EnqueueDrops(entry->second.drops);
-      pinned_bytes_ -= entry->second.GetByteCount();
+      const uint64_t byte_count = entry->second.GetByteCount();
+      pinned_bytes_.total -= byte_count;
+      if (entry->second.durability == Durability::kDisk) pinned_bytes_.durable -= byte_count;
       pinned_versions_.erase(entry);
       objects_by_commit_time_.erase(objects_by_commit_time_.begin());
     }

@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "directory/drop_sender.h"
@@ -24,7 +26,7 @@ class CutTable {
   Task<Result<ShardCut>> Serve(BeginCutRequest request);
   Task<Result<bool>> Serve(ConfirmCutRequest request);
   Task<Result<std::vector<Bytes>>> Serve(ReadCutRequest request);
-  Task<Result<uint64_t>> Serve(RenewCutRequest request);
+  Task<Result<ReplicaBytes>> Serve(RenewCutRequest request);
 
   // While it is true, requests should wait before they enter the log. Only the success of a cut
   // depends on that, never its consistency.
@@ -41,6 +43,7 @@ class CutTable {
     uint64_t attempt = 0;
     TimePoint hold_end_time;
     TimePoint expiry;
+    std::set<std::string> streams;  // See BeginCutRequest.
     // The others are set once the state has been captured.
     std::optional<Duration> log_time;
     uint64_t change_count = 0;
@@ -52,6 +55,7 @@ class CutTable {
 
   struct PinnedVersion {
     RemovedVersion version;
+    Durability durability{};
     std::vector<DroppedReplica> drops;
 
     uint64_t GetByteCount() const { return version.size * drops.size(); }
@@ -60,7 +64,7 @@ class CutTable {
   TimePoint GetHoldEndTime() const;
   // Extends the cut's lifetime.
   Result<Cut*> UseCut(uint64_t id);
-  bool IsPinned(Duration commit_time) const;
+  bool IsPinned(const RemovedVersion& version) const;
   Task<> MaintainCuts();
 
   const LeaderContext& context_;
@@ -69,7 +73,7 @@ class CutTable {
   uint64_t change_count_ = 0;  // Of the commands that a cut must not miss.
   std::multimap<Duration, ObjectId> objects_by_commit_time_;
   boost::unordered_flat_map<ObjectId, PinnedVersion> pinned_versions_;
-  uint64_t pinned_bytes_ = 0;
+  ReplicaBytes pinned_bytes_;
   Notifier hold_ended_;
   Notifier pins_changed_{context_.loop()};
   TaskGroup maintenance_;

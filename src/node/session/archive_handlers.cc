@@ -33,7 +33,7 @@ Task<Result<session::SpaceCut>> ArchiveHandlers::TakeCut(session::TakeCutRequest
   const TimePoint deadline = loop.MakeDeadline(request.timeout);
   for (Duration hold_time = kMinHoldTime;; hold_time = std::min(2 * hold_time, kMaxCutHoldTime)) {
     session::SpaceCut cut;
-    const Status status = co_await AttemptCut(request.skips_lost_shards, hold_time, deadline, cut);
+    const Status status = co_await AttemptCut(request, hold_time, deadline, cut);
     if (status.ok()) co_return cut;
     session::RenewCutRequest release{std::move(cut.shards), Duration::min(), kCutLifetime};
     auto call = RenewCut(std::move(release));
@@ -49,17 +49,19 @@ Task<Result<session::SpaceCut>> ArchiveHandlers::TakeCut(session::TakeCutRequest
 
 // If no shard has changed between its cut and a confirmation that starts after all cuts, every
 // shard had the state of its cut at the instant between the two rounds.
-Task<Status> ArchiveHandlers::AttemptCut(bool skips_lost_shards, Duration hold_time,
+Task<Status> ArchiveHandlers::AttemptCut(const session::TakeCutRequest& request, Duration hold_time,
                                          TimePoint deadline, session::SpaceCut& cut) {
   // The other shards should not hold their commits while one elects a leader.
   ReadClockRequest probe;
   const auto clocks = co_await context_.leaders.CallAllShards(probe, deadline);
-  BeginCutRequest begin{.attempt = context_.loop.GenerateRandom(), .hold_time = hold_time};
+  BeginCutRequest begin{.attempt = context_.loop.GenerateRandom(),
+                        .hold_time = hold_time,
+                        .streams = request.streams};
   std::vector<Task<Result<ShardCut>>> begin_calls;
   for (const Result<ShardClock>& clock : clocks) {
     if (clock.ok()) {
       begin_calls.push_back(context_.leaders.Call(begin.shard, begin, deadline));
-    } else if (!skips_lost_shards || clock.code() != ErrorCode::kLost ||
+    } else if (!request.skips_lost_shards || clock.code() != ErrorCode::kLost ||
                ++cut.lost_shard_count == clocks.size()) {
       co_return clock.status();
     }
@@ -112,11 +114,11 @@ Task<Result<VersionPage<VersionInfo>>> ArchiveHandlers::ListVersions(
   co_return page;
 }
 
-Task<Result<uint64_t>> ArchiveHandlers::RenewCut(session::RenewCutRequest request) {
+Task<Result<ReplicaBytes>> ArchiveHandlers::RenewCut(session::RenewCutRequest request) {
   // A shard without a leader must not let the others' parts expire.
   const TimePoint deadline =
       context_.loop.MakeDeadline(std::min(request.timeout, kCutLifetime / 8));
-  std::vector<Task<Result<uint64_t>>> calls;
+  std::vector<Task<Result<ReplicaBytes>>> calls;
   for (const ShardCut& cut : request.shards) {
     ROSTRUM_CO_RETURN_IF_ERROR(CheckShard(context_.view.map(), cut.shard));
     calls.push_back(context_.leaders.Call(
@@ -124,8 +126,12 @@ Task<Result<uint64_t>> ArchiveHandlers::RenewCut(session::RenewCutRequest reques
   }
   auto all_calls = RunAll(context_.loop, std::move(calls));
   const auto replies = co_await all_calls;
-  uint64_t pinned_bytes = 0;
-  for (const Result<uint64_t>& reply : replies) pinned_bytes += reply.ok() ? *reply : 0;
+  ReplicaBytes pinned_bytes;
+  for (const Result<ReplicaBytes>& reply : replies) {
+    if (!reply.ok()) continue;
+    pinned_bytes.total += reply->total;
+    pinned_bytes.durable += reply->durable;
+  }
   co_return pinned_bytes;
 }
 

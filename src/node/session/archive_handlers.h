@@ -16,14 +16,14 @@ class ArchiveHandlers {
 
  private:
   Task<Result<session::SpaceCut>> TakeCut(session::TakeCutRequest request);
-  Task<Result<uint64_t>> RenewCut(session::RenewCutRequest request);
+  Task<Result<ReplicaBytes>> RenewCut(session::RenewCutRequest request);
   Task<Result<VersionPage<VersionInfo>>> ListVersions(session::ListVersionsRequest request);
   template <typename Request, typename Reply = typename decltype(Request::shard_request)::Reply>
   Task<Result<Reply>> RelayToShard(Request request);
 
   // Adds each shard's part to `cut`, also if it fails.
-  Task<Status> AttemptCut(bool skips_lost_shards, Duration hold_time, TimePoint deadline,
-                          session::SpaceCut& cut);
+  Task<Status> AttemptCut(const session::TakeCutRequest& request, Duration hold_time,
+                          TimePoint deadline, session::SpaceCut& cut);
 
   SessionContext& context_;
   RpcHandlers handlers_;

@@ -119,7 +119,8 @@ Task<Result<EmptyReply>> MetadataHandlers::AckVersions(session::AckRequest reque
                  .first_version = request.first_version,
                  .last_version = request.last_version,
                  .call_epoch = request.call_epoch,
-                 .is_lost_event = request.is_lost_event};
+                 .is_lost_event = request.is_lost_event,
+                 .is_restored = request.is_restored};
   return leaders_.CallShard(ack, loop_.MakeDeadline(request.timeout));
 }
 

@@ -48,8 +48,8 @@ TEST_F(CutTableTest, PinsOnlyTheVersionsOfTheCutThatAreNotCopiedYet) {
   EXPECT_FALSE(GetHolder(5).copies.contains(later_object));
   EXPECT_TRUE(GetHolder(5).copies.contains(object_));
   EXPECT_EQ(CallShard(LookupRequest{.name = "s/a", .pinned_input = object_})->replicas.size(), 2);
-  EXPECT_EQ(*CallShard(RenewCutRequest{.cut_id = id, .max_age = seconds(1)}), 20);
-  EXPECT_EQ(*CallShard(RenewCutRequest{.cut_id = id, .max_age = seconds(0)}), 0);
+  EXPECT_EQ(CallShard(RenewCutRequest{.cut_id = id, .max_age = seconds(1)})->total, 20);
+  EXPECT_EQ(CallShard(RenewCutRequest{.cut_id = id, .max_age = seconds(0)})->total, 0);
   loop_.RunFor(seconds(1));
   EXPECT_TRUE(GetHolder(5).copies.empty());
 }

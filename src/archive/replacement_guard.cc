@@ -1,0 +1,111 @@
+#include "archive/replacement_guard.h"
+
+#include <optional>
+
+#include "base/errors.h"
+#include "directory/state/shard_state.h"
+
+namespace rostrum {
+namespace {
+
+// True if the space began with `stream` as the previous checkpoint has it, or as it was later.
+bool InheritsStream(const ReplacementGuard& guard, const std::string& stream) {
+  const auto entry = guard.ancestry.find(guard.previous.space_id);
+  return entry != guard.ancestry.end() && entry->second.generation == guard.previous.generation &&
+         entry->second.log_position >= guard.previous.log_position &&
+         !entry->second.omitted_streams.contains(stream);
+}
+
+// Returns a version of another space's checkpoint that this space neither has nor has retired.
+std::optional<Version> FindMissingVersion(const ShardState& state, const ArchivedName& name,
+                                          bool is_inherited) {
+  if (is_inherited && state.map().MayBeDeletedAfter(name.state.name, Epoch{})) return std::nullopt;
+  const Catalog& catalog = state.catalog();
+  const std::optional<NameId> name_id = catalog.ReadName(name.state.name);
+  if (!name_id || catalog.GetName(*name_id).latest_version < name.state.latest_version) {
+    return name.state.latest_version;
+  }
+  if (is_inherited) return std::nullopt;
+  for (const ArchivedVersion& version : name.versions) {
+    const std::optional<VersionId> id = catalog.FindVersion(*name_id, version.version);
+    if (!id || catalog.GetVersion(*id).checksum != version.checksum) return version.version;
+  }
+  return std::nullopt;
+}
+
+// Returns a version that only the entries which a recovery has lost had recorded.
+std::optional<Version> FindUnknownVersion(const ShardState& state, const ArchivedName& name) {
+  if (name.versions.empty()) return std::nullopt;
+  const Version version = name.versions.back().version;
+  const std::optional<NameId> id = state.catalog().ReadName(name.state.name);
+  const NameRow* row = id ? &state.catalog().GetName(*id) : nullptr;
+  if (state.recovery().CheckIsKnown(name.state.name, row, {version}).ok()) return std::nullopt;
+  return version;
+}
+
+std::optional<Version> FindUnreadableVersion(const ShardState& state, const ArchivedName& name) {
+  const std::optional<NameId> name_id = state.catalog().FindName(name.state.name);
+  if (!name_id) return std::nullopt;
+  for (const ArchivedVersion& version : name.versions) {
+    const std::optional<VersionId> id = state.catalog().FindVersion(*name_id, version.version);
+    if (id && state.replicas().GetHealth(*id) >= Health::kUnavailable) return version.version;
+  }
+  return std::nullopt;
+}
+
+Status CheckName(const ReplacementGuard& guard, const ShardState& state, const std::string& stream,
+                 const ArchivedName& name) {
+  const bool is_same_space = guard.previous.space_id == guard.space_id;
+  const bool was_recovered = state.recovery().header().generation >
+                             (is_same_space ? guard.previous.generation : RecoveryGeneration{});
+  if (const auto version = was_recovered ? FindUnknownVersion(state, name) : std::nullopt) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "{:?} holds version {} of {:?}, which this space lacks since `rostrum "
+                     "recover`; start with `rostrum up --restore`, choose another directory, or "
+                     "delete the stream",
+                     guard.directory.string(), *version, name.state.name);
+  }
+  if (const auto version = is_same_space
+                               ? std::nullopt
+                               : FindMissingVersion(state, name, InheritsStream(guard, stream))) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "{:?} holds a checkpoint of another space, with version {} of {:?}, which "
+                     "this space lacks; start with `rostrum up --restore`, or choose another "
+                     "directory",
+                     guard.directory.string(), *version, name.state.name);
+  }
+  // In a selected stream, the copy of such a version fails.
+  const bool is_omitted =
+      !guard.selected_streams.empty() && !guard.selected_streams.contains(stream);
+  if (const auto version = is_omitted ? FindUnreadableVersion(state, name) : std::nullopt) {
+    return MakeError(ErrorCode::kLost,
+                     "{:?} holds the only readable copy of version {} of {:?}, whose stream "
+                     "--stream omits; choose another directory, or retire the version",
+                     guard.directory.string(), *version, name.state.name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status ReplacementGuard::CheckShard(GroupId shard, const ShardState& state) const {
+  for (const ArchiveManifest& stream : previous.streams) {
+    for (const ArchivedName& name : stream.names) {
+      if (state.map().GetShard(name.state.name) != shard) continue;
+      ROSTRUM_RETURN_IF_ERROR(CheckName(*this, state, stream.stream_name, name));
+    }
+  }
+  return {};
+}
+
+SpaceAncestry ExtendAncestry(const CheckpointManifest& manifest) {
+  SpaceAncestry ancestry = manifest.ancestry;
+  ancestry[manifest.space_id] = {manifest.generation, manifest.log_position};
+  for (auto& [space_id, checkpoint] : ancestry) {
+    checkpoint.omitted_streams.insert(manifest.omitted_streams.begin(),
+                                      manifest.omitted_streams.end());
+  }
+  return ancestry;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "archive/checkpoint_directory.h"
+
+namespace rostrum {
+
+class ShardState;
+
+// Decides whether a space's new checkpoint may replace `previous`, which it must not if that has
+// the only copy of a version that nobody has retired.
+struct ReplacementGuard {
+  // Checks the names of `previous` that belong to `shard`.
+  Status CheckShard(GroupId shard, const ShardState& state) const;
+
+  const std::filesystem::path& directory;
+  const CheckpointManifest& previous;
+  const std::string& space_id;
+  const SpaceAncestry& ancestry;
+  const std::set<std::string>& selected_streams;  // Empty means all.
+};
+
+// Returns the ancestry of a space that is restored from `manifest`.
+SpaceAncestry ExtendAncestry(const CheckpointManifest& manifest);
+
+}  // namespace rostrum
