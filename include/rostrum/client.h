@@ -104,6 +104,8 @@ struct Event {
   // Set for kData: the PutOptions::sequence of an output that is computed from `object`.
   std::optional<Sequence> sequence;
   uint64_t epoch = 0;  // See Backlog::epoch.
+  // For kRollback: if it is not empty, only the names that match it were rolled back.
+  std::string pattern;
 };
 
 // The retained versions, lost ones included, that a group has not acknowledged.

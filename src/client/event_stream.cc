@@ -134,7 +134,10 @@ Event EventStream::TakeRollbackEvent() {
   const RollbackEvent rollback = std::move(rollbacks_.front());
   rollbacks_.pop_front();
   request_.rollback_positions[rollback.stream] = rollback.revision;
-  return {.kind = EventKind::kRollback, .name = rollback.stream, .step = rollback.step};
+  return {.kind = EventKind::kRollback,
+          .name = rollback.stream,
+          .step = rollback.step,
+          .pattern = rollback.pattern};
 }
 
 void EventStream::BufferEvents(Received<session::PollReply> reply) {
@@ -209,6 +212,7 @@ Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& 
   }
 
   if (object.ok()) {
+    session_->version_checksums.RecordVersion(object->info);
     event.sequence = MakeSequence(object->info, request_.group);
     event.object = std::move(*object);
   } else if (object.code() == ErrorCode::kLost) {
@@ -269,8 +273,10 @@ bool EventStream::StartLoad(BufferedEvent& buffered) {
     return false;
   }
   const Event& event = buffered.event;
-  const session::GetRequest request{
-      .name = event.name, .selector = {event.version}, .start_epoch = Epoch{event.epoch}};
+  const session::GetRequest request{.name = event.name,
+                                    .selector = {event.version},
+                                    .start_epoch = Epoch{event.epoch},
+                                    .ignores_group_loss = true};
   buffered.load = std::make_unique<BackgroundLoad>(
       [session = session_, request, location = std::exchange(buffered.location, std::nullopt),
        copy = copy_,

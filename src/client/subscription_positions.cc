@@ -5,33 +5,27 @@
 #include "client/connection/connection_manager.h"
 
 namespace rostrum::client {
-namespace {
-
-// A page is at most about 4 MB, and occupies the node's loop for a few milliseconds.
-constexpr size_t kMaxPositionsPerPage = 4096;
-
-session::SubscriptionPositions TakePage(session::SubscriptionPositions& positions) {
-  session::SubscriptionPositions page;
-  while (!positions.empty() && page.size() < kMaxPositionsPerPage) {
-    page.insert(page.end(), positions.extract(positions.begin()));
-  }
-  return page;
-}
-
-}  // namespace
 
 Result<Received<session::SubscribeReply>> SendSubscription(
     const std::shared_ptr<Connection>& connection, session::SubscribeRequest request,
     CallContext& call) {
   session::SubscriptionPositions unsent_positions = std::exchange(request.positions, {});
-  request.positions = TakePage(unsent_positions);
+  request.positions = session::TakePositionPage(unsent_positions);
   request.has_more_positions = !unsent_positions.empty();
   auto reply = CallNode(connection, request, call);
   while (reply.ok() && !unsent_positions.empty()) {
-    session::AddPositionsRequest page{request.subscription, TakePage(unsent_positions)};
+    session::AddPositionsRequest page{request.subscription,
+                                      session::TakePositionPage(unsent_positions)};
     page.has_more_positions = !unsent_positions.empty();
     CallContext page_call = call.WithDeadline(AddTimeout(Clock::now(), request.timeout));
     ROSTRUM_RETURN_IF_ERROR(CallNode(connection, page, page_call));
+  }
+  while (reply.ok() && reply->message.has_more_positions) {
+    auto page =
+        CallNode(connection, session::ReadStartPositionsRequest{request.subscription}, call);
+    ROSTRUM_RETURN_IF_ERROR(page);
+    reply->message.has_more_positions = !page->message.empty();
+    reply->message.positions.merge(page->message);
   }
   return reply;
 }

@@ -43,6 +43,7 @@ ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subs
       reader_(context.state()),
       subscriptions_(subscription_service.ServeShard(context.shard(), reader_, context.group())),
       deadline_changed_(context.loop()) {
+  subscriptions_->SetShardOpen(context_.state().recovery().header().is_open);
   tasks_.Spawn(ScanDegradedVersions());
   pin_resolver_.OnStateChanged();
   tasks_.Spawn(ProposeMapUpdates());
@@ -68,7 +69,10 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     subscriptions_->OnMapApplied();
   } else if (const auto* applied = std::get_if<ApplyRunRecordCommand>(&command)) {
     subscriptions_->OnRunRecordApplied(applied->stream);
+  } else if (const auto* restored = std::get_if<RestoreRunsRequest>(&command)) {
+    subscriptions_->OnRunRecordApplied(restored->stream);
   }
+  subscriptions_->SetShardOpen(context_.state().recovery().header().is_open);
   runs_.OnCommandApplied(command);
   for (const std::string& name : effects.returned_names) subscriptions_->OnVersionReturned(name);
   pin_resolver_.OnStateChanged();

@@ -171,6 +171,7 @@ struct GetRequest {
   // The client reads a part from the holders, so the node fetches nothing.
   bool is_partial = false;
   std::optional<Epoch> start_epoch;  // See LookupRequest.
+  bool ignores_group_loss = false;   // See LookupRequest.
 };
 
 // Relays the data plane's request of this name to `holder`.

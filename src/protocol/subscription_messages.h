@@ -29,10 +29,14 @@ constexpr bool IsSignificantChange(ByteRate reported, ByteRate current, ByteRate
   return (reported > current ? reported - current : current - reported) > total / 32;
 }
 
+// For each pattern whose scan is unfinished, the last visited name.
+using NameCursor = std::map<std::string, std::string>;
+
 struct ResolveStartReply {
   Epoch applied_epoch{};
   std::map<std::string, Version> positions;
   RollbackPositions rollback_positions;
+  NameCursor next_cursor;  // Empty after the last page of `positions`.
 };
 
 // A linearizable read of where a new subscription starts.
@@ -43,6 +47,7 @@ struct ResolveStartRequest {
   GroupId shard{};
   std::vector<std::string> patterns;
   StartPosition start = StartPosition::kEarliest;
+  NameCursor cursor;  // Empty for the first page.
 };
 
 // What stays constant during one registration.
@@ -80,6 +85,8 @@ struct RegisterSubscriberRequest {
   std::map<std::string, ByteRate> claims;
   ByteRate other_shards_load = 0;
   uint64_t page_index = 0;
+  // The highest version that the client has received, where that is below the node's position.
+  std::map<std::string, Version> delivered_positions;
 };
 
 struct UnregisterSubscriberNotice {
@@ -102,7 +109,7 @@ struct ShardEvent {
 
   // The approximate memory of a queued event in bytes, which is the unit of flow control.
   uint64_t GetCost() const {
-    return 256 + 2 * name.size() + (record ? record->metadata.attributes.size() : 0);
+    return 128 + name.size() + (record ? record->EstimateSize() : 128 + name.size());
   }
 };
 

@@ -2,11 +2,12 @@
 
 #include <cstddef>
 #include <functional>
-#include <map>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "directory/subscription/event_source.h"
+#include "protocol/subscription_messages.h"
 
 namespace rostrum {
 
@@ -16,6 +17,10 @@ class NameScanner {
  public:
   static constexpr size_t kStepSize = 1024;
 
+  NameScanner() = default;
+  explicit NameScanner(NameCursor cursor) : last_names_(std::move(cursor)) {}
+
+  const NameCursor& cursor() const { return last_names_; }
   // Restarts the scan of `pattern` if it is in progress.
   void AddPattern(const std::string& pattern) { last_names_[pattern].clear(); }
   bool IsFinished() const { return last_names_.empty(); }
@@ -24,7 +29,7 @@ class NameScanner {
                       const std::function<void(std::string_view name)>& visit);
 
  private:
-  std::map<std::string, std::string> last_names_;  // The last visited name, by pattern.
+  NameCursor last_names_;
 };
 
 }  // namespace rostrum

@@ -14,6 +14,18 @@ Revision GetLastRevision(std::span<const Rollback> rollbacks) {
   return rollbacks.empty() ? 0 : rollbacks.back().revision;
 }
 
+// True if `rollback` matches every name of `stream` that one of `patterns` matches.
+bool CoversPatterns(const Rollback& rollback, std::string_view stream,
+                    const std::vector<std::string>& patterns) {
+  return std::ranges::all_of(patterns, [&](std::string_view pattern) {
+    const auto covers_pattern = [&](std::string_view other) {
+      return other == pattern || (other.ends_with('*') && MatchesPattern(other, pattern));
+    };
+    return GetStreamName(pattern) != stream ||
+           std::ranges::any_of(rollback.patterns, covers_pattern);
+  });
+}
+
 }  // namespace
 
 RollbackPositions GetRollbackPositions(const EventSource& source,
@@ -42,7 +54,7 @@ bool StepGate::HasSameRollbacks() const {
 
 std::vector<RollbackEvent> StepGate::ListNewRollbacks() const {
   // Several patterns can overlap one rollback.
-  std::map<std::pair<std::string_view, Revision>, std::optional<int64_t>> steps;
+  std::map<std::pair<std::string_view, Revision>, const Rollback*> new_rollbacks;
   for (const std::string& pattern : spec_.patterns) {
     const std::string_view stream = GetStreamName(pattern);
     const std::span<const Rollback> rollbacks = source_.ListRollbacks(stream);
@@ -50,14 +62,19 @@ std::vector<RollbackEvent> StepGate::ListNewRollbacks() const {
     for (auto rollback =
              std::ranges::upper_bound(rollbacks, GetPosition(stream), {}, &Rollback::revision);
          rollback != rollbacks.end(); ++rollback) {
-      if (std::ranges::any_of(rollback->patterns, overlaps)) {
-        steps[{stream, rollback->revision}] = rollback->step;
+      if (!rollback->is_imported && std::ranges::any_of(rollback->patterns, overlaps)) {
+        new_rollbacks[{stream, rollback->revision}] = &*rollback;
       }
     }
   }
   std::vector<RollbackEvent> events;
-  for (const auto& [key, step] : steps)
-    events.push_back({std::string(key.first), key.second, step});
+  for (const auto& [key, rollback] : new_rollbacks) {
+    const auto& [stream, revision] = key;
+    // Only retire_after_step omits names, and it has one pattern.
+    const bool is_partial = !CoversPatterns(*rollback, stream, spec_.patterns);
+    events.push_back({std::string(stream), revision, rollback->step,
+                      is_partial ? rollback->patterns.front() : ""});
+  }
   return events;
 }
 
@@ -75,7 +92,9 @@ bool StepGate::AdmitEvent(VersionEvent& event, EventBatch& batch) {
   }
   HeldVersion& held = held_versions_[std::string(GetStreamName(name))][name];
   if (std::exchange(held, version).version != version.version && !record.object.IsInline()) {
-    record.metadata.attributes.clear();  // The batch's credit does not cover them.
+    // The batch's credit does not cover these.
+    record.metadata.attributes.clear();
+    record.lineage.reset();
     batch.upcoming_versions.push_back(std::move(record));
   }
   return false;
@@ -93,6 +112,13 @@ std::vector<std::string> StepGate::ReleaseNames(std::string_view stream) {
   });
   if (entry->second.empty()) held_versions_.erase(entry);
   return names;
+}
+
+void StepGate::ForgetName(const std::string& name) {
+  const auto entry = held_versions_.find(GetStreamName(name));
+  if (entry == held_versions_.end()) return;
+  entry->second.erase(name);
+  if (entry->second.empty()) held_versions_.erase(entry);
 }
 
 Status StepGate::GetRefusal() const {

@@ -41,6 +41,9 @@ void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
     // The name may have been granted since the first page, but none of its events has been sent.
     Cursor& cursor = GetCursor(name)->second;
     cursor.position = position;
+    const auto delivered = page.delivered_positions.find(name);
+    cursor.min_position =
+        delivered == page.delivered_positions.end() ? position : delivered->second;
     cursor.is_claimed = page.claims.contains(name);
   }
   ++page_count_;
@@ -59,6 +62,12 @@ Version Subscriber::GetPosition(std::string_view name) const {
 
 std::optional<VersionEvent> Subscriber::FindNextEvent(std::string_view name) const {
   return source_.FindNextEvent(name, spec_.group, GetPosition(name));
+}
+
+std::optional<VersionEvent> Subscriber::FindFirstPendingEvent(std::string_view name) const {
+  const auto cursor = cursors_.find(name);
+  return source_.FindNextEvent(name, spec_.group,
+                               cursor == cursors_.end() ? 0 : cursor->second.min_position);
 }
 
 Subscriber::CursorMap::iterator Subscriber::GetCursor(std::string_view name) {
@@ -117,7 +126,7 @@ bool Subscriber::HasClaim(std::string_view name) const {
 }
 
 void Subscriber::OnRunRecordApplied(std::string_view stream) {
-  for (const std::string& name : step_gate_.ReleaseNames(stream)) MarkReady(cursors_.find(name));
+  for (const std::string& name : step_gate_.ReleaseNames(stream)) MarkReady(GetCursor(name));
   const auto is_in_stream = [&](std::string_view pattern) {
     return GetStreamName(pattern) == stream;
   };
@@ -137,6 +146,7 @@ std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, T
       const auto cursor = cursors_.find(name);
       if (cursor == cursors_.end()) continue;
       cursor->second.position = position;
+      cursor->second.min_position = position;
       cursor->second.is_claimed = false;
       MarkReady(cursor);
       released_names.push_back(name);
@@ -192,6 +202,7 @@ void Subscriber::CollectFinishedNames(EventBatch& batch) {
       continue;
     }
     batch.finished_positions.emplace(name, state.position);
+    step_gate_.ForgetName(name);
     cursor = cursors_.erase(cursor);
   }
   next_inspected_name_ = cursor == cursors_.end() ? "" : cursor->first;

@@ -42,6 +42,8 @@ class Subscriber {
   Version GetPosition(std::string_view name) const;
   // Returns the event that this subscriber would receive next for `name`.
   std::optional<VersionEvent> FindNextEvent(std::string_view name) const;
+  // Also considers the events that have been sent, but that the client may not have received.
+  std::optional<VersionEvent> FindFirstPendingEvent(std::string_view name) const;
 
   // Sends the new events of `name`. `rate` is 0 outside a group.
   void GrantName(std::string_view name, ByteRate rate);
@@ -81,6 +83,7 @@ class Subscriber {
  private:
   struct Cursor {
     Version position = 0;
+    Version min_position = 0;  // The client is known to have received or skipped this version.
     ByteRate rate = 0;
     bool is_granted = false;
     bool is_claimed = false;

@@ -99,7 +99,10 @@ void SubscriberGroup::ClaimName(Subscriber& subscriber, std::string_view name, B
 }
 
 void SubscriberGroup::ExtendClaimPeriod(Duration period) {
-  if (loop_.HasPassed(claim_deadline_)) return;
+  if (!loop_.HasPassed(claim_deadline_)) RestartClaimPeriod(period);
+}
+
+void SubscriberGroup::RestartClaimPeriod(Duration period) {
   claim_deadline_ = std::max(claim_deadline_, loop_.MakeDeadline(period));
 }
 
@@ -132,7 +135,9 @@ void SubscriberGroup::DetachFormerMembers(Entry& entry) {
   if (!has_owner_left && !has_target_left) return;
   if (has_owner_left) assignment.owner = nullptr;  // Nothing reads its list any more.
   if (has_target_left) assignment.target = nullptr;
-  AssignName(entry, has_owner_left ? assignment.target : assignment.owner);
+  // During the claim period, the owner may register again.
+  Member* successor = loop_.HasPassed(claim_deadline_) ? assignment.target : nullptr;
+  AssignName(entry, has_owner_left ? successor : assignment.owner);
   if (assignment.owner == nullptr) EnqueueUnassigned(entry.first);
 }
 
@@ -331,6 +336,11 @@ void SubscriberGroup::TryHandover(Entry& entry, bool may_request_release) {
   auto& [name, assignment] = entry;
   if (assignment.owner == assignment.target) return;
   Subscriber& owner = assignment.owner->subscriber;
+  // A target that started at the latest version would skip the owner's backlog.
+  if (const Version position = assignment.target->subscriber.GetPosition(name); position > 0) {
+    const std::optional<VersionEvent> pending_event = owner.FindFirstPendingEvent(name);
+    if (pending_event && pending_event->version <= position) return;
+  }
   const std::optional<VersionEvent> first_event = assignment.target->subscriber.FindNextEvent(name);
   if (!first_event || first_event->version > owner.GetPosition(name)) {
     SetOwner(entry, assignment.target);

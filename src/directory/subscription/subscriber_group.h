@@ -40,6 +40,7 @@ class SubscriberGroup {
   void ClaimName(Subscriber& subscriber, std::string_view name, ByteRate rate);
   // Moves the claim deadline to `period` from now, unless it has passed.
   void ExtendClaimPeriod(Duration period);
+  void RestartClaimPeriod(Duration period);
   // The member's names move without waiting for its acknowledgements. If `subscriber` stays
   // registered, the caller revokes them.
   void RemoveMember(Subscriber& subscriber);

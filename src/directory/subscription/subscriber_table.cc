@@ -74,6 +74,10 @@ void SubscriberTable::OnMapApplied() {
     if (std::ranges::any_of(spec.patterns, is_deleted)) {
       // The node registers again, which drops the deleted stream's patterns.
       StartClaimPeriod();
+      SubscriberGroup* group = FindGroup(entry->second);
+      if (group != nullptr && !std::ranges::all_of(spec.patterns, is_deleted)) {
+        group->RestartClaimPeriod(view_.settings().GetSuspicionTimeout());
+      }
       entry = RemoveSubscriber(entry);
     } else {
       entry++->second.NotifyChange();

@@ -1,6 +1,8 @@
 #include "directory/subscription/subscription_service.h"
 
+#include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/errors.h"
 #include "directory/subscription/subscriber_table.h"
@@ -16,20 +18,42 @@ class ServedShard final : public SubscriberTable {
 
   ServedShard(Registry& registry, EventLoop& loop, ClusterView& view, const EventSource& source,
               GroupId shard, raft::Group& group)
-      : SubscriberTable(loop, view, source, shard), registry_(registry), group_(group) {
+      : SubscriberTable(loop, view, source, shard),
+        registry_(registry),
+        group_(group),
+        leadership_epoch_(std::max(view.map().epoch, Epoch{1})),
+        state_changed_(loop) {
     registry_[shard] = this;
   }
   ServedShard(const ServedShard&) = delete;
   ServedShard& operator=(const ServedShard&) = delete;
   ~ServedShard() override {
     std::erase_if(registry_, [this](const auto& entry) { return entry.second == this; });
+    state_changed_.NotifyAll();
   }
 
   raft::Group& group() const { return group_; }
 
+  // An older state may lack the cluster map, or have the versions of a deleted stream.
+  bool HasAppliedEpoch(Epoch epoch) const {
+    return is_open_ && source().GetAppliedMap().epoch >= std::max(epoch, leadership_epoch_);
+  }
+  Notifier::Waiter WaitForChange(TimePoint deadline) { return state_changed_.Wait(deadline); }
+
+  void OnMapApplied() override {
+    SubscriberTable::OnMapApplied();
+    state_changed_.NotifyAll();
+  }
+  void SetShardOpen(bool is_open) override {
+    if (std::exchange(is_open_, is_open) != is_open) state_changed_.NotifyAll();
+  }
+
  private:
   Registry& registry_;
   raft::Group& group_;
+  Epoch leadership_epoch_;  // Of the node's map when it began to lead.
+  bool is_open_ = true;
+  Notifier state_changed_;
 };
 
 // Leadership can end during any suspension, so each handler looks up its shard again after one.
@@ -56,8 +80,19 @@ class SubscriptionServiceImpl final : public SubscriptionService {
     return MakeError(ErrorCode::kNotLeader, "this node does not lead shard {}", ToInteger(shard));
   }
 
-  Task<Result<ServedShard*>> FindShardAfterReadBarrier(GroupId id) const {
-    const Result<ServedShard*> shard = FindShard(id);
+  Task<Result<ServedShard*>> FindShardAfterReadBarrier(GroupId id, Epoch epoch) const {
+    const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
+    Result<ServedShard*> shard = FindShard(id);
+    while (shard.ok() && !(*shard)->HasAppliedEpoch(epoch)) {
+      if (loop_.HasPassed(deadline)) {
+        // This code makes the caller retry, possibly with a leader that has a newer map.
+        co_return MakeError(ErrorCode::kNotLeader,
+                            "the leader of shard {} has not applied epoch {}", ToInteger(id),
+                            ToInteger(epoch));
+      }
+      co_await (*shard)->WaitForChange(deadline);
+      shard = FindShard(id);
+    }
     ROSTRUM_CO_RETURN_IF_ERROR(shard);
     const Status status = co_await (*shard)->group().AwaitReadBarrier();
     ROSTRUM_CO_RETURN_IF_ERROR(status);
@@ -65,22 +100,27 @@ class SubscriptionServiceImpl final : public SubscriptionService {
   }
 
   Task<Result<ResolveStartReply>> ResolveStart(ResolveStartRequest request) {
-    Result<ServedShard*> shard = co_await FindShardAfterReadBarrier(request.shard);
+    Result<ServedShard*> shard = co_await FindShardAfterReadBarrier(request.shard, Epoch{});
     ROSTRUM_CO_RETURN_IF_ERROR(shard);
     // A stream that is deleted during the scan is deleted after this epoch, so the subscription
     // does not use its positions.
     ResolveStartReply reply{.applied_epoch = (*shard)->source().GetAppliedMap().epoch};
     reply.rollback_positions = GetRollbackPositions((*shard)->source(), request.patterns);
     if (request.start != StartPosition::kLatest) co_return reply;
-    NameScanner scanner;
-    for (const std::string& pattern : request.patterns) scanner.AddPattern(pattern);
+    NameScanner scanner(std::move(request.cursor));
+    if (scanner.IsFinished()) {
+      for (const std::string& pattern : request.patterns) scanner.AddPattern(pattern);
+    }
     while (true) {
       const EventSource& source = (*shard)->source();
       scanner.VisitNextNames(source, [&](std::string_view name) {
         const Version latest = source.GetLatestVersion(name);
         if (latest > 1) reply.positions.emplace_hint(reply.positions.end(), name, latest - 1);
       });
-      if (scanner.IsFinished()) co_return reply;
+      if (scanner.IsFinished() || reply.positions.size() >= kMaxNamesPerRegistrationPage) {
+        reply.next_cursor = scanner.cursor();
+        co_return reply;
+      }
       co_await Sleep(loop_, Duration::zero());
       shard = FindShard(request.shard);
       ROSTRUM_CO_RETURN_IF_ERROR(shard);
@@ -88,7 +128,8 @@ class SubscriptionServiceImpl final : public SubscriptionService {
   }
 
   Task<Result<SubscriberToken>> RegisterSubscriber(RegisterSubscriberRequest request) {
-    const Result<ServedShard*> shard = co_await FindShardAfterReadBarrier(request.shard);
+    const Result<ServedShard*> shard =
+        co_await FindShardAfterReadBarrier(request.shard, request.spec.start_epoch);
     ROSTRUM_CO_RETURN_IF_ERROR(shard);
     co_return (*shard)->RegisterSubscriber(std::move(request));
   }

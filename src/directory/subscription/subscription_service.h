@@ -25,6 +25,8 @@ class ShardSubscriptions {
   virtual void OnVersionReturned(std::string_view name) = 0;
   virtual void OnMapApplied() = 0;
   virtual void OnRunRecordApplied(std::string_view stream) = 0;
+  // A recovered shard serves no request until it has been opened.
+  virtual void SetShardOpen(bool /*is_open*/) {}
 
   // Returns a few nodes whose subscribers will read the next version of `name`.
   virtual std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size,

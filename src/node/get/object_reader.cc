@@ -15,8 +15,8 @@ constexpr Duration kAdmissionTimeout = std::chrono::milliseconds(250);
 }  // namespace
 
 Task<Result<OpenedObject>> ObjectReader::Open(VersionRecord record, bool is_local_client,
-                                              TimePoint deadline) {
-  auto opening = OpenWithRetries(record, is_local_client);
+                                              TimePoint deadline, bool ignores_group_loss) {
+  auto opening = OpenWithRetries(record, is_local_client, ignores_group_loss);
   auto object = co_await RunWithDeadline(loop_, std::move(opening), deadline);
   if (object) co_return std::move(*object);
   co_return MakeError(ErrorCode::kUnavailable,
@@ -30,14 +30,15 @@ Task<> ObjectReader::Prefetch(VersionRecord record) {
   if (copy.ok()) std::ignore = co_await store_.LoadCopy(*copy, CopyPurpose::kPrefetch, now);
 }
 
-Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record,
-                                                         bool is_local_client) {
+Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record, bool is_local_client,
+                                                         bool ignores_group_loss) {
   while (true) {
     Result<OpenedObject::Data> data = co_await OpenFromHolders(record, is_local_client);
     if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
 
     // The version may have moved, retired or been lost since its lookup.
     LookupRequest lookup{.name = record.object.name, .selector = {.version = record.version}};
+    lookup.ignores_group_loss = ignores_group_loss;
     Result<VersionRecord> current = co_await leaders_.CallShard(lookup, kNoDeadline);
     ROSTRUM_CO_RETURN_IF_ERROR(current);
     const bool is_regenerated = record.lineage && current->checksum == record.checksum;

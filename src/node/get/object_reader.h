@@ -35,8 +35,10 @@ class ObjectReader {
   PollAggregator& polls() { return polls_; }
 
   // Tries the holders, and looks up the record again, until `deadline`. Fails with kRetired, kLost,
-  // kNotFound after the stream's deletion, or kUnavailable.
-  Task<Result<OpenedObject>> Open(VersionRecord record, bool is_local_client, TimePoint deadline);
+  // kNotFound after the stream's deletion, or kUnavailable. For `ignores_group_loss`, see
+  // LookupRequest.
+  Task<Result<OpenedObject>> Open(VersionRecord record, bool is_local_client, TimePoint deadline,
+                                  bool ignores_group_loss = false);
 
   // Makes one attempt to bring the version into RAM, without pinning it or waiting for capacity.
   Task<> Prefetch(VersionRecord record);
@@ -44,7 +46,8 @@ class ObjectReader {
  private:
   static constexpr uint64_t kNoRefusedSize = UINT64_MAX;
 
-  Task<Result<OpenedObject>> OpenWithRetries(VersionRecord record, bool is_local_client);
+  Task<Result<OpenedObject>> OpenWithRetries(VersionRecord record, bool is_local_client,
+                                             bool ignores_group_loss);
   Task<Result<OpenedObject::Data>> OpenFromHolders(const VersionRecord& record,
                                                    bool is_local_client);
   Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record);

@@ -60,6 +60,7 @@ Task<Result<VersionRecord>> GetHandlers::AwaitRecord(const session::GetRequest& 
   LookupRequest lookup{.name = request.name, .selector = request.selector};
   lookup.pinned_input = request.pinned_input;
   lookup.start_epoch = request.start_epoch;
+  lookup.ignores_group_loss = request.ignores_group_loss;
   while (true) {
     lookup.wait_time = std::min(context_.loop.GetTimeUntil(wait_deadline), max_wait_time);
     Result<VersionRecord> record = co_await context_.reader.polls().LookUpVersion(lookup, deadline);

@@ -13,7 +13,7 @@ constexpr uint64_t kPrefetchBudgetDivisor = 4;
 ObjectAccess MakeObjectAccess(SessionContext& context) {
   ObjectAccess access;
   access.open = [&context](const VersionRecord& record) {
-    return context.reader.Open(record, context.is_local, kNoDeadline);
+    return context.reader.Open(record, context.is_local, kNoDeadline, /*ignores_group_loss=*/true);
   };
   if (context.is_local) {
     access.prefetch = [&context](const VersionRecord& record) {
@@ -32,6 +32,7 @@ SubscriptionHandlers::SubscriptionHandlers(SessionContext& context)
     : context_(context), handlers_(context.dispatcher) {
   handlers_.Register(this, &SubscriptionHandlers::Subscribe);
   handlers_.Register(this, &SubscriptionHandlers::AddPositions);
+  handlers_.Register(this, &SubscriptionHandlers::ReadStartPositions);
   handlers_.Register(this, &SubscriptionHandlers::Poll);
   handlers_.Register(this, &SubscriptionHandlers::Unsubscribe);
 }
@@ -54,13 +55,23 @@ Task<Result<session::SubscribeReply>> SubscriptionHandlers::Subscribe(
   co_return reply;
 }
 
+Result<SubscriptionFeed*> SubscriptionHandlers::FindFeed(SubscriptionId id) const {
+  if (const auto entry = feeds_.find(id); entry != feeds_.end()) return entry->second.get();
+  return Status(ErrorCode::kUnavailable, "the session has no such subscription");
+}
+
 Result<EmptyReply> SubscriptionHandlers::AddPositions(const session::AddPositionsRequest& request) {
-  const auto entry = feeds_.find(request.subscription);
-  if (entry == feeds_.end()) {
-    return Status(ErrorCode::kUnavailable, "the session has no such subscription");
-  }
-  entry->second->AddPositions(request.positions, /*is_last_page=*/!request.has_more_positions);
+  const Result<SubscriptionFeed*> feed = FindFeed(request.subscription);
+  ROSTRUM_RETURN_IF_ERROR(feed);
+  (*feed)->AddPositions(request.positions, /*is_last_page=*/!request.has_more_positions);
   return EmptyReply{};
+}
+
+Result<session::SubscriptionPositions> SubscriptionHandlers::ReadStartPositions(
+    const session::ReadStartPositionsRequest& request) {
+  const Result<SubscriptionFeed*> feed = FindFeed(request.subscription);
+  ROSTRUM_RETURN_IF_ERROR(feed);
+  return (*feed)->TakeStartPositions();
 }
 
 Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest request) {

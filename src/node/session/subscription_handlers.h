@@ -23,7 +23,10 @@ class SubscriptionHandlers {
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
   Task<Result<session::PollReply>> Poll(session::PollRequest request);
   Result<EmptyReply> AddPositions(const session::AddPositionsRequest& request);
+  Result<session::SubscriptionPositions> ReadStartPositions(
+      const session::ReadStartPositionsRequest& request);
   void Unsubscribe(const session::UnsubscribeNotice& notice);
+  Result<SubscriptionFeed*> FindFeed(SubscriptionId id) const;
 
   SessionContext& context_;
   std::map<SubscriptionId, std::shared_ptr<SubscriptionFeed>> feeds_;

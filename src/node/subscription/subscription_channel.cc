@@ -80,9 +80,13 @@ Task<Result<SubscriberToken>> SubscriptionChannel::SendRegistration() {
   for (auto entry = names_.begin();; ++page.page_index) {
     page.positions.clear();
     page.claims.clear();
+    page.delivered_positions.clear();
     for (; entry != names_.end() && page.positions.size() < kMaxNamesPerRegistrationPage; ++entry) {
       const auto& [name, state] = *entry;
       page.positions.emplace_hint(page.positions.end(), name, state.received_position);
+      if (state.delivered_position != state.received_position) {
+        page.delivered_positions.emplace(name, state.delivered_position);
+      }
       if (state.claimed_rate != 0) {
         page.claims.emplace_hint(page.claims.end(), name, state.claimed_rate);
       }

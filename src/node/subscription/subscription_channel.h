@@ -46,6 +46,7 @@ class SubscriptionChannel {
     return std::exchange(finished_positions_, {});
   }
 
+  bool HasQueuedEvents() const { return used_credit_ > 0; }
   bool IsRegistered() const { return token_.has_value(); }
   // The error of the latest attempt to register.
   const Status& status() const { return status_; }

@@ -27,6 +27,20 @@ Status ValidateRequest(const session::SubscribeRequest& request) {
   return request.group.empty() ? Status() : ValidateGroupName(request.group);
 }
 
+// Returns the first reply, with the positions of all pages.
+Task<Result<ResolveStartReply>> ResolveShardStart(LeaderClient& leaders,
+                                                  ResolveStartRequest request, TimePoint deadline) {
+  Result<ResolveStartReply> reply = co_await leaders.Call(request.shard, request, deadline);
+  while (reply.ok() && !reply->next_cursor.empty()) {
+    request.cursor = std::move(reply->next_cursor);
+    Result<ResolveStartReply> page = co_await leaders.Call(request.shard, request, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(page);
+    reply->positions.merge(page->positions);
+    reply->next_cursor = std::move(page->next_cursor);
+  }
+  co_return reply;
+}
+
 }  // namespace
 
 SubscriptionFeed::SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders,
@@ -61,6 +75,9 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   if (is_new) {
     const Status status = co_await WaitForRegistration(deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(status);
+    unsent_positions_ = std::move(reply->positions);
+    reply->positions = TakeStartPositions();
+    reply->has_more_positions = !unsent_positions_.empty();
   }
   co_return reply;
 }
@@ -94,8 +111,7 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::ResolveStart(StartPositi
                                                                      TimePoint deadline) {
   std::vector<Task<Result<ResolveStartReply>>> calls;
   for (const GroupId shard : ListShards()) {
-    const ResolveStartRequest request{shard, spec_.patterns, start};
-    calls.push_back(context_.leaders.Call(shard, request, deadline));
+    calls.push_back(ResolveShardStart(context_.leaders, {shard, spec_.patterns, start}, deadline));
   }
   std::vector<Result<ResolveStartReply>> results = co_await RunAll(loop_, std::move(calls));
   session::SubscribeReply reply;
@@ -205,9 +221,11 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     co_await changed_.Wait(wake_time);
   }
   // The other shards' events come first, and a lost shard never looks like an idle one.
-  for (const auto& [shard, channel] : channels_) {
-    if (result.events.empty() && queue_.IsEmpty() && !has_ended_)
-      ROSTRUM_CO_RETURN_IF_ERROR(channel.status());
+  const bool has_deliverable_event = std::ranges::any_of(channels_, [](const auto& entry) {
+    return entry.second.status().ok() && entry.second.HasQueuedEvents();
+  });
+  if (result.events.empty() && result.rollbacks.empty() && !has_deliverable_event && !has_ended_) {
+    for (const auto& [shard, channel] : channels_) ROSTRUM_CO_RETURN_IF_ERROR(channel.status());
   }
   result.has_ended = has_ended_;
   result.start_epoch = spec_.start_epoch;

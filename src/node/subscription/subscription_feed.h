@@ -27,6 +27,10 @@ class SubscriptionFeed {
 
   // Call it once. A new subscription is registered with its shards when this returns.
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
+  // See session::ReadStartPositionsRequest.
+  session::SubscriptionPositions TakeStartPositions() {
+    return session::TakePositionPage(unsent_positions_);
+  }
   // Starts the channels once `is_last_page`.
   void AddPositions(const session::SubscriptionPositions& positions, bool is_last_page);
   // Returns many events with small objects or one with a large object, or none at `deadline`. While
@@ -53,6 +57,7 @@ class SubscriptionFeed {
   EventLoop& loop_;
   SubscriptionSpec spec_;
   std::set<std::string, std::less<>> deleted_streams_;  // `spec_` has no pattern of these.
+  session::SubscriptionPositions unsent_positions_;
   bool has_started_ = false;
   bool is_closed_ = false;
   bool has_ended_ = false;

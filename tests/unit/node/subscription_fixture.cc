@@ -193,6 +193,11 @@ void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index
   ASSERT_TRUE(reply.ok()) << reply.status().message();
   consumer.request.start = StartPosition::kEarliest;
   consumer.request.positions = reply->positions;
+  for (bool has_more = reply->has_more_positions; has_more;) {
+    session::SubscriptionPositions page = consumer.feed->TakeStartPositions();
+    has_more = !page.empty();
+    consumer.request.positions.merge(page);
+  }
   consumer.request.start_epoch = reply->start_epoch;
   ++consumer.request.attempt;
 }
