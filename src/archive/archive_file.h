@@ -42,7 +42,7 @@ struct ArchiveManifest {
   // Applies if `stream.options` has none. Release 0.2 did not store it.
   std::optional<uint32_t> space_tolerated_failures;
 
-  bool HasSettings() const { return is_declared; }
+  bool HasSettings() const { return is_declared && !stream.is_implicit; }
 };
 
 // Writes to a temporary file, which the destructor deletes unless Finish has renamed it.
