@@ -41,12 +41,24 @@ bool ReplicaPlacer::IsEligible(NodeId node, const NodeFilter& is_allowed) const 
 
 std::optional<NodeId> ReplicaPlacer::ChooseTarget(uint64_t object_size,
                                                   const NodeFilter& is_allowed) {
+  return ChooseAmongPeers(object_size, /*has_local_replica=*/true, is_allowed);
+}
+
+std::optional<NodeId> ReplicaPlacer::ChooseAmongPeers(uint64_t object_size, bool has_local_replica,
+                                                      const NodeFilter& is_allowed) {
   RefreshCandidates();
   // Inline objects are so many that random placement balances them.
   const bool is_balanced = balance_ != nullptr && object_size > kMaxInlineBytes;
   std::optional<NodeId> target;
   if (is_balanced) target = ChooseLeastSharedPeer(object_size, is_allowed);
   if (!target) target = ChooseLessLoadedNode(peers_, object_size, is_allowed);
+  // Otherwise one producer fills the other domains, and its own cannot take two replicas.
+  if (target && !has_local_replica) {
+    const std::optional<NodeId> neighbor =
+        ChooseLessLoadedNode(domain_peers_, object_size, is_allowed);
+    if (neighbor && EstimateCost(*neighbor, object_size) < EstimateCost(*target, object_size))
+      target = neighbor;
+  }
   if (!target) target = ChooseLessLoadedNode(all_nodes_, object_size, is_allowed);
   if (!target) return std::nullopt;
   if (is_balanced) balance_->RecordSharedObject(*target, object_size);
@@ -60,15 +72,16 @@ std::optional<NodeId> ReplicaPlacer::ChooseTarget(uint64_t object_size,
 std::optional<NodeId> ReplicaPlacer::ChooseTarget(uint64_t object_size,
                                                   const NodeFilter& is_allowed,
                                                   const RackSpread::NodeList& holders) {
+  const bool has_local_replica = std::ranges::count(holders, view_.local_node()) > 0;
   if (const RackSpread::RackList avoided_racks = racks_.ListAvoidedRacks(holders);
       !avoided_racks.empty()) {
     const std::optional<NodeId> target =
-        ChooseTarget(object_size, [&](NodeId node, DomainId domain) {
+        ChooseAmongPeers(object_size, has_local_replica, [&](NodeId node, DomainId domain) {
           return racks_.IsOutsideRacks(node, avoided_racks) && is_allowed(node, domain);
         });
     if (target) return target;
   }
-  return ChooseTarget(object_size, is_allowed);
+  return ChooseAmongPeers(object_size, has_local_replica, is_allowed);
 }
 
 std::optional<NodeId> ReplicaPlacer::ChooseLeastSharedPeer(uint64_t object_size,
@@ -145,6 +158,11 @@ void ReplicaPlacer::RefreshCandidates() {
   peers_ = ChoosePeerSet(map, view_.local_node());
   all_nodes_.clear();
   for (const auto& [node, entry] : map.nodes) all_nodes_.push_back(node);
+  domain_peers_.clear();
+  const NodeEntry* own_entry = map.FindNode(view_.local_node());
+  for (const auto& [node, entry] : map.nodes) {
+    if (own_entry != nullptr && entry.domain == own_entry->domain) domain_peers_.push_back(node);
+  }
 }
 
 }  // namespace rostrum

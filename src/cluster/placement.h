@@ -36,7 +36,8 @@ class ReplicaPlacer {
 
   // Looks beyond the peer set if no peer is eligible.
   std::optional<NodeId> ChooseTarget(uint64_t object_size, const NodeFilter& is_allowed);
-  // Prefers the racks that have none of the `holders` of the object's other replicas.
+  // Prefers the racks that have none of the `holders` of the object's other replicas. Unless the
+  // local node is one of them, the other nodes of its domain are candidates too.
   std::optional<NodeId> ChooseTarget(uint64_t object_size, const NodeFilter& is_allowed,
                                      const RackSpread::NodeList& holders);
   bool IsInPreferredRack(NodeId node, const RackSpread::NodeList& holders) {
@@ -53,6 +54,8 @@ class ReplicaPlacer {
     TimePoint expiry;
   };
 
+  std::optional<NodeId> ChooseAmongPeers(uint64_t object_size, bool has_local_replica,
+                                         const NodeFilter& is_allowed);
   std::optional<NodeId> ChooseLeastSharedPeer(uint64_t object_size, const NodeFilter& is_allowed);
   std::optional<NodeId> ChooseLessLoadedNode(const std::vector<NodeId>& nodes, uint64_t object_size,
                                              const NodeFilter& is_allowed);
@@ -67,6 +70,7 @@ class ReplicaPlacer {
   RackSpread racks_{view_};
   Epoch candidates_epoch_{};
   std::vector<NodeId> peers_;
+  std::vector<NodeId> domain_peers_;  // The nodes of the local failure domain.
   std::vector<NodeId> all_nodes_;
   boost::unordered_flat_map<NodeId, TimedLoad> loads_;  // At most one entry per node of the map.
 };

@@ -105,5 +105,16 @@ TEST_F(ReplicaPlacerTest, LooksBeyondAnExhaustedPeerSet) {
   EXPECT_NE(ChooseTargetExcept(peers), std::nullopt);
 }
 
+TEST_F(ReplicaPlacerTest, UsesItsOwnRackForAnObjectWithoutALocalReplica) {
+  SetMap(MakeRackedMap(12, 3));
+  for (const auto& [node, entry] : view_.map().nodes) {
+    placer_.RecordLoad(node,
+                       {.available_ram_bytes = (entry.domain == DomainId{0} ? 64 : 8) * kMiB});
+  }
+  const std::optional<NodeId> target = placer_.ChooseTarget(
+      kMiB, [](NodeId /*node*/, DomainId /*domain*/) { return true; }, /*holders=*/{});
+  EXPECT_EQ(view_.map().nodes.at(target.value()).domain, DomainId{0});
+}
+
 }  // namespace
 }  // namespace rostrum
