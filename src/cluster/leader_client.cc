@@ -47,6 +47,22 @@ Duration GetMinPollInterval(const ClusterView& view) {
          std::min(std::ssize(view.map().nodes) / kNodesPerStep, kMaxStepCount);
 }
 
+// Returns a few responsive nodes that do not vote in `group`.
+std::vector<NodeId> SampleRelays(const ClusterView& view, GroupId group, uint32_t seed) {
+  constexpr size_t kMaxRelayCount = 3;
+  const auto& nodes = view.map().nodes;
+  std::vector<NodeId> relays;
+  if (!view.map().HasGroup(group)) return relays;
+  for (size_t offset = 0; offset < nodes.size() && relays.size() < kMaxRelayCount; ++offset) {
+    const NodeId node = nodes.nth((seed + offset) % nodes.size())->first;
+    if (node != view.local_node() && view.IsResponsive(node) &&
+        std::ranges::count(view.map().GetPlacement(group).voters, node) == 0) {
+      relays.push_back(node);
+    }
+  }
+  return relays;
+}
+
 // One request's attempts. An attempt stays outstanding while later ones are sent, because a request
 // may be a long poll and a suspect may still answer. The first answer of a leader ends the call.
 class LeaderCall {
@@ -212,6 +228,11 @@ Task<> LeaderCall::ForwardThroughFollowers() {
       if (target.node != leader && target.node != rpc_.local_node() && target.refusal_count > 0) {
         attempts.Spawn(ForwardAttempt({*leader, target.node}, 2 * delay));
       }
+    }
+    // This node may reach no voter at all.
+    if (attempts.GetTaskCount() == 0) {
+      for (const NodeId node : SampleRelays(view_, group_, loop.GenerateRandom()))
+        attempts.Spawn(ForwardAttempt({*leader, node}, 2 * delay));
     }
     while (attempts.GetTaskCount() > 0) co_await Sleep(loop, suspicion_timeout_);
   }

@@ -106,6 +106,16 @@ TEST_F(LeaderClientTest, RemembersTheOnlyFollowerThatReachesTheLeader) {
   EXPECT_LT(call_duration_, 5ms);
 }
 
+TEST_F(LeaderClientTest, ForwardsThroughAnotherNodeIfNoVoterIsReachable) {
+  constexpr NodeId kRelay = MakeNodeId("relay");
+  auto map = std::make_shared<ClusterMap>(*snapshot_.map);
+  map->nodes[kRelay] = {};
+  snapshot_.map = map;
+  const RequestForwarder forwarder(network_.GetRpc(kRelay, Plane::kConsensus));
+  network_.PartitionNodes(voters_, {rpc_.local_node()});
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+}
+
 TEST_F(LeaderClientTest, ALongPollIsSentOnce) {
   wait_time_ = reply_delay_ = 4s;
   EXPECT_EQ(CallShard(), ErrorCode::kOk);
