@@ -37,7 +37,14 @@ Task<> BulkServer::ServeConnection(std::shared_ptr<TransferThreads::Lease> lease
   BulkStream stream(lease->loop(), std::move(socket), options_.silence_timeout);
   while (lease->loop().IsCurrentThread()) {
     const Status status = co_await ServeUntilIdle(stream, state);
-    if (!status.ok()) co_return;
+    if (!status.ok()) {
+      // A reader that replaces a slow stream finishes although the version has retired.
+      const std::shared_ptr<void> registration = std::move(state.read.registration);
+      std::ignore = stream.ReleaseSocket();
+      state = {};
+      if (registration) co_await Sleep(lease->loop(), 2 * options_.silence_timeout);
+      co_return;
+    }
     // Pooled connections become active in any combination, so each period of activity chooses its
     // thread again. Otherwise the streams of one object could share a thread while others are idle.
     lease.reset();
@@ -95,6 +102,10 @@ Task<Status> BulkServer::AdmitBackgroundChunk(EventLoop& loop, const BulkHeader&
   if (std::exchange(read.send_slot, nullptr)) {
     send_slots_.RecordChunkTime(loop.GetTime() - read.send_slot_time);
   }
+  if (request.traffic_class == TrafficClass::kOverdue) {
+    if (!read.overdue_ticket) read.overdue_ticket = overdue_slots_.TakeTicket();
+    while (!overdue_slots_.HasSlot(*read.overdue_ticket)) co_await Sleep(loop, kPollInterval);
+  }
   // Relays limit their uploads themselves, and do not require complete copies.
   const bool needs_slot =
       request.traffic_class == TrafficClass::kBackground && request.requires_complete_copy != 0;
@@ -143,6 +154,10 @@ Task<Status> BulkServer::SendChunks(BulkStream& stream, const BulkHeader& reques
         MakeError(ErrorCode::kInvalidArgument, "chunk {} is beyond the object's {} chunks",
                   end_index - 1, count);
     co_return co_await stream.SendStatus(error);
+  }
+  if (request.requires_complete_copy != 0 && request.traffic_class == TrafficClass::kForeground &&
+      !read.registration) {
+    read.registration = copies_.RegisterRead(copy);
   }
   // One direct reader of an object must not hold up the pieces that all its other readers need.
   if (request.traffic_class == TrafficClass::kForeground && !copies_.IsKept(request.object)) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "transfer/chunk_writer.h"
+#include "transfer/overdue_slots.h"
 #include "transfer/send_slots.h"
 #include "transfer/serial_send_order.h"
 #include "transfer/served_copies.h"
@@ -18,7 +19,7 @@ namespace rostrum {
 // Thread-safe. Stop `threads` before destroying it.
 class BulkServer {
  public:
-  BulkServer(const ServedCopies& copies, TransferThreads& threads, ChunkWriter& writer,
+  BulkServer(ServedCopies& copies, TransferThreads& threads, ChunkWriter& writer,
              const TcpTransferOptions& options, int arena_descriptor)
       : copies_(copies),
         threads_(threads),
@@ -41,6 +42,8 @@ class BulkServer {
   // Lasts until kEndReads, or until the reader has stalled.
   struct Read {
     std::shared_ptr<Copy> copy;
+    std::shared_ptr<void> registration;  // Lets the reader continue on another connection.
+    std::shared_ptr<const OverdueSlots::Ticket> overdue_ticket;
     std::shared_ptr<void> foreground;     // Null for a background read.
     std::optional<TimePoint> start_time;  // When the read first needed a slot.
     std::shared_ptr<void> send_slot;
@@ -69,7 +72,7 @@ class BulkServer {
   template <typename T>
   Task<Status> WaitWithKeepalive(BulkStream& stream, const Future<T>& future) const;
 
-  const ServedCopies& copies_;
+  ServedCopies& copies_;
   TransferThreads& threads_;
   ChunkWriter& writer_;
   const TcpTransferOptions options_;
@@ -77,6 +80,7 @@ class BulkServer {
   SerialSendOrder send_order_;
   TrafficGate gate_;
   SendSlots send_slots_;
+  OverdueSlots overdue_slots_;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };
 

@@ -90,9 +90,8 @@ Task<Status> BulkStream::DiscardPayload(uint32_t size) {
 
 TimePoint BulkStream::GetReceiveDeadline(TimePoint start_time) const {
   const TimePoint stall_deadline = start_time + kStallTimeoutFactor * silence_timeout_;
-  if (last_receive_time_ == nullptr) return stall_deadline;
-  return std::min(stall_deadline,
-                  std::max(start_time, last_receive_time_->load()) + silence_timeout_);
+  if (peer_ == nullptr) return stall_deadline;
+  return std::min(stall_deadline, peer_->GetSilenceDeadline(start_time));
 }
 
 Task<Result<size_t>> BulkStream::ReceiveSegment(MutableByteView buffer) {
@@ -104,11 +103,12 @@ Task<Result<size_t>> BulkStream::ReceiveSegment(MutableByteView buffer) {
     ROSTRUM_CO_RETURN_IF_ERROR(size);
     if (*size > 0) {
       has_received_ = true;
-      if (last_receive_time_ != nullptr) *last_receive_time_ = loop().GetTime();
+      if (peer_ != nullptr) peer_->RecordReceipt(loop().GetTime());
       co_return size;
     }
   } while (GetReceiveDeadline(start_time) > deadline);
   has_timed_out_ = true;
+  if (peer_ != nullptr) peer_->RecordTimeout(loop().GetTime());
   co_return MakeError(ErrorCode::kUnavailable, "the peer has sent nothing for {:.3f} s",
                       ToSeconds(deadline - start_time));
 }

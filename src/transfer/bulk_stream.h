@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 
 #include "base/checksum_copy.h"
@@ -8,6 +7,7 @@
 #include "net/bulk_frame.h"
 #include "store/copy.h"
 #include "transfer/chunk_sender.h"
+#include "transfer/peer_activity.h"
 #include "transfer/send_window.h"
 
 namespace rostrum {
@@ -20,13 +20,11 @@ inline constexpr int kStallTimeoutFactor = 25;
 // progress, so a slow link is not mistaken for a silent peer.
 class BulkStream {
  public:
-  // `last_receive_time` is shared by the streams that expect frames from one peer: the peer is
+  // `peer` is shared by the streams that expect frames from one peer: the peer is
   // silent only if all of them are. If it is null, only the stall timeout applies.
   BulkStream(EpollLoop& loop, FileDescriptor socket, Duration silence_timeout,
-             std::atomic<TimePoint>* last_receive_time = nullptr)
-      : socket_(loop, std::move(socket)),
-        silence_timeout_(silence_timeout),
-        last_receive_time_(last_receive_time) {}
+             PeerActivity* peer = nullptr)
+      : socket_(loop, std::move(socket)), silence_timeout_(silence_timeout), peer_(peer) {}
 
   EpollLoop& loop() const { return socket_.loop(); }
   const FileDescriptor& socket() const { return socket_.descriptor(); }
@@ -68,7 +66,7 @@ class BulkStream {
 
   AsyncSocket socket_;
   Duration silence_timeout_;
-  std::atomic<TimePoint>* last_receive_time_;
+  PeerActivity* peer_;
   bool is_corked_ = false;
   bool has_received_ = false;
   bool has_timed_out_ = false;

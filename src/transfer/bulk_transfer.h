@@ -21,6 +21,9 @@ struct FetchOptions {
   std::vector<NodeId> holders;
   // If set, the fetch has one node, and divides these chunks with concurrent fetches from others.
   std::shared_ptr<ChunkQueue> shared_queue;
+  // If set, a source that has sent its share of an incomplete copy keeps serving the object, also
+  // after its retirement, until the handles that are added here are destroyed.
+  std::vector<std::shared_ptr<void>>* open_reads = nullptr;
 
   bool IsPartial() const { return !chunk_indexes.empty() || shared_queue; }
   size_t GetNodeCount() const { return sources.size() + holders.size(); }

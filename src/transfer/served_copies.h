@@ -17,8 +17,11 @@ class ServedCopies {
   std::shared_ptr<Copy> FindCopy(ObjectId object) const {
     if (std::shared_ptr<Copy> copy = store_.FindCopy(object)) return copy;
     const std::lock_guard lock(mutex_);
-    const auto entry = kept_copies_.find(object);
-    return entry == kept_copies_.end() ? nullptr : entry->second.lock();
+    for (const CopyTable* table : {&kept_copies_, &read_copies_}) {
+      if (const auto entry = table->find(object); entry != table->end())
+        return entry->second.lock();
+    }
+    return nullptr;
   }
 
   bool IsKept(ObjectId object) const {
@@ -28,18 +31,29 @@ class ServedCopies {
 
   // See BulkTransfer::KeepServing.
   std::shared_ptr<void> KeepCopy(const std::shared_ptr<Copy>& copy) {
-    const std::lock_guard lock(mutex_);
-    const auto entry = kept_copies_.emplace(copy->GetDescriptor().id, copy);
-    return {this, [copy, entry](ServedCopies* copies) {
-              const std::lock_guard erase_lock(copies->mutex_);
-              copies->kept_copies_.erase(entry);
-            }};
+    return AddCopy(kept_copies_, copy);
+  }
+  // Like KeepCopy, for a direct read, which IsKept does not count.
+  std::shared_ptr<void> RegisterRead(const std::shared_ptr<Copy>& copy) {
+    return AddCopy(read_copies_, copy);
   }
 
  private:
+  using CopyTable = std::multimap<ObjectId, std::weak_ptr<Copy>>;
+
+  std::shared_ptr<void> AddCopy(CopyTable& table, const std::shared_ptr<Copy>& copy) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = table.emplace(copy->GetDescriptor().id, copy);
+    return {this, [&table, copy, entry](ServedCopies* copies) {
+              const std::lock_guard erase_lock(copies->mutex_);
+              table.erase(entry);
+            }};
+  }
+
   const Store& store_;
   mutable std::mutex mutex_;
-  std::multimap<ObjectId, std::weak_ptr<Copy>> kept_copies_;
+  CopyTable kept_copies_;
+  CopyTable read_copies_;
 };
 
 }  // namespace rostrum

@@ -1,6 +1,7 @@
 #include "transfer/source_fetch.h"
 
 #include "base/errors.h"
+#include "base/future.h"
 #include "base/scope_exit.h"
 #include "base/tuning.h"
 
@@ -13,19 +14,42 @@ constexpr uint64_t kBackgroundWindowDivisor = 512;
 
 }  // namespace
 
-Task<Result<FileDescriptor>> SourceFetch::RunStream(EpollLoop& loop, FileDescriptor socket) {
+// A lost SYN is repeated only after a second, so the attempt continues while other streams receive.
+Task<Result<FileDescriptor>> SourceFetch::OpenConnection(EpollLoop& loop) {
+  const TimePoint start_time = loop.GetTime();
+  const Future<Result<FileDescriptor>> socket(loop);
+  TaskGroup task;
+  task.Spawn(
+      ResolveFuture(connector_.ConnectToNode(loop, source_, Plane::kBulk,
+                                             start_time + kStallTimeoutFactor * silence_timeout_),
+                    socket));
+  while (!socket.IsReady() && !loop.HasPassed(peer_.GetSilenceDeadline(start_time)))
+    co_await socket.Wait(peer_.GetSilenceDeadline(start_time));
+  if (!socket.IsReady()) {
+    peer_.RecordTimeout(loop.GetTime());
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the peer has not accepted a connection in {:.3f} s",
+                        ToSeconds(loop.GetTime() - start_time));
+  }
+  co_return std::move(socket.GetValue());
+}
+
+Task<Result<SourceFetch::IdleConnection>> SourceFetch::RunStream(EpollLoop& loop,
+                                                                 FileDescriptor socket) {
   std::deque<uint32_t> requested_chunks;
   while (true) {
     const bool is_pooled = socket.IsOpen();
     if (!is_pooled) {
-      Result<FileDescriptor> new_socket = co_await connector_.ConnectToNode(
-          loop, source_, Plane::kBulk, loop.MakeDeadline(silence_timeout_));
+      Result<FileDescriptor> new_socket = co_await OpenConnection(loop);
       ROSTRUM_CO_RETURN_IF_ERROR(new_socket);
       socket = std::move(*new_socket);
     }
-    BulkStream stream(loop, std::exchange(socket, {}), silence_timeout_, &last_receive_time_);
+    BulkStream stream(loop, std::exchange(socket, {}), silence_timeout_, &peer_);
     Status status = co_await ReceiveChunks(stream, requested_chunks);
-    if (status.ok()) co_return stream.ReleaseSocket();
+    const bool has_open_read = keeps_reads_open_ && !copy_->GetChecksum();
+    const BulkHeader end{.type = BulkFrameType::kEndReads};
+    if (status.ok() && !has_open_read) status = co_await stream.SendFrame(end);
+    if (status.ok()) co_return IdleConnection{stream.ReleaseSocket(), has_open_read};
     if (!is_pooled || !stream.IsStale()) co_return status;
   }
 }
@@ -65,8 +89,7 @@ Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
     window_.RecordChunk(header->payload_size, stream.loop().GetTime());
     if (foreground) gate_.RecordForegroundChunk(header->payload_size, stream.loop().GetTime());
   }
-  const BulkHeader end{.type = BulkFrameType::kEndReads};
-  co_return co_await stream.SendFrame(end);
+  co_return Status();
 }
 
 void SourceFetch::LimitReceiveWindow(const BulkStream& stream) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -19,7 +18,7 @@ class SourceFetch {
   SourceFetch(const Connector& connector, ChunkWriter& writer, TrafficGate& gate,
               ReceiveWindow& window, NodeId source, bool is_holder, std::shared_ptr<Copy> copy,
               std::shared_ptr<ChunkQueue> queue, TrafficClass traffic_class,
-              Duration silence_timeout)
+              Duration silence_timeout, PeerActivity& peer)
       : connector_(connector),
         writer_(writer),
         gate_(gate),
@@ -29,7 +28,8 @@ class SourceFetch {
         copy_(std::move(copy)),
         queue_(std::move(queue)),
         traffic_class_(traffic_class),
-        silence_timeout_(silence_timeout) {}
+        silence_timeout_(silence_timeout),
+        peer_(peer) {}
 
   NodeId source() const { return source_; }
   bool IsBackground() const { return traffic_class_ == TrafficClass::kBackground; }
@@ -39,11 +39,21 @@ class SourceFetch {
     return queue_->GetChunkCount() * copy_->GetDescriptor().chunk_size;
   }
 
+  struct IdleConnection {
+    FileDescriptor socket;
+    bool has_open_read = false;  // The source has not been sent kEndReads.
+  };
+
+  // Makes the streams leave their reads open while the copy is incomplete. Call it before
+  // RunStream.
+  void KeepReadsOpen() { keeps_reads_open_ = true; }
+
   // Runs one stream until no chunk is left, and returns its idle connection. It connects if
   // `socket` is closed or stale. Thread-safe.
-  Task<Result<FileDescriptor>> RunStream(EpollLoop& loop, FileDescriptor socket);
+  Task<Result<IdleConnection>> RunStream(EpollLoop& loop, FileDescriptor socket);
 
  private:
+  Task<Result<FileDescriptor>> OpenConnection(EpollLoop& loop);
   // `requested_chunks` holds the chunks that the stream has taken and not received.
   Task<Status> ReceiveChunks(BulkStream& stream, std::deque<uint32_t>& requested_chunks);
   void LimitReceiveWindow(const BulkStream& stream);
@@ -61,7 +71,8 @@ class SourceFetch {
   const std::shared_ptr<ChunkQueue> queue_;
   const TrafficClass traffic_class_;
   const Duration silence_timeout_;
-  std::atomic<TimePoint> last_receive_time_{};
+  PeerActivity& peer_;
+  bool keeps_reads_open_ = false;
 };
 
 }  // namespace rostrum

@@ -1,6 +1,7 @@
 #include "transfer/tcp_transfer.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
@@ -8,6 +9,7 @@
 #include "store/copy_completion.h"
 #include "transfer/bulk_server.h"
 #include "transfer/connection_pool.h"
+#include "transfer/fetch_slots.h"
 #include "transfer/source_fetch.h"
 
 namespace rostrum {
@@ -23,6 +25,7 @@ constexpr double kMinStreamBytesPerSecond = 16e6;
 struct StreamResults {
   uint32_t running_count = 0;
   Future<Status> outcome;  // The first error, or success once every stream has finished.
+  std::vector<FileDescriptor> open_reads;
 };
 
 class ThreadedTcpTransfer : public TcpTransfer {
@@ -53,8 +56,13 @@ class ThreadedTcpTransfer : public TcpTransfer {
   }
 
  private:
+  // `position` is the index of the source in `options`.
+  Task<Status> FetchFromSource(const std::shared_ptr<Copy>& copy, const FetchOptions& options,
+                               size_t position);
   uint32_t ChooseStreamCount(const SourceFetch& fetch) const;
-  Task<Status> RunStreams(std::shared_ptr<SourceFetch> fetch);
+  Task<Status> RunStreams(std::shared_ptr<SourceFetch> fetch, const FetchOptions& options);
+  // The destruction of the result ends the read, and adds the connection to the pool.
+  std::shared_ptr<void> HoldOpenRead(NodeId source, FileDescriptor socket);
   // Runs on the thread of `lease`.
   Task<> RunStream(std::shared_ptr<TransferThreads::Lease> lease,
                    std::shared_ptr<SourceFetch> fetch, FileDescriptor socket,
@@ -67,7 +75,9 @@ class ThreadedTcpTransfer : public TcpTransfer {
   TrafficGate receive_gate_;
   ReceiveWindow receive_window_;
   uint64_t useful_stream_count_ =
-      UINT64_MAX;  // At the rate of the last fetch with several streams.
+      UINT64_MAX;                         // At the rate of the last fetch with several streams.
+  std::map<NodeId, PeerActivity> peers_;  // At most one entry per node of the map.
+  FetchSlots fetch_slots_{rpc_.loop()};
   ConnectionPool pool_;
   ChunkWriter writer_;
   TransferThreads threads_;
@@ -75,24 +85,53 @@ class ThreadedTcpTransfer : public TcpTransfer {
 };
 
 Task<Status> ThreadedTcpTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions options) {
-  std::vector<uint32_t> missing_chunks = ListMissingChunks(*copy, options);
+  size_t missing_count = ListMissingChunks(*copy, options).size();
   Status status;
-  if (!missing_chunks.empty()) status = Status(ErrorCode::kUnavailable, "the fetch has no source");
-  for (size_t i = 0; i < options.GetNodeCount() && !status.ok(); ++i) {
-    const NodeId source = options.GetNode(i);
-    if (i > 0) missing_chunks = ListMissingChunks(*copy, options);
-    const auto queue =
-        options.shared_queue ? options.shared_queue : std::make_shared<ChunkQueue>(missing_chunks);
-    const auto fetch = std::make_shared<SourceFetch>(
-        connector_, writer_, receive_gate_, receive_window_, source, options.IsHolder(i), copy,
-        queue, options.traffic_class, options_.silence_timeout);
-    status = co_await RunStreams(fetch);
-    if (status.code() == ErrorCode::kCorruption) {
-      rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
+  if (missing_count > 0) status = Status(ErrorCode::kUnavailable, "the fetch has no source");
+  while (!status.ok()) {
+    bool may_recover = false;
+    for (size_t position = 0; position < options.GetNodeCount() && !status.ok(); ++position) {
+      status = co_await FetchFromSource(copy, options, position);
+      may_recover |= status.code() == ErrorCode::kUnavailable;
     }
+    if (status.ok() || !may_recover || options.IsPartial()) break;
+    // The caller would discard the chunks, so the sources are tried until a round brings none.
+    const size_t previous_count =
+        std::exchange(missing_count, ListMissingChunks(*copy, options).size());
+    if (missing_count >= previous_count) break;
   }
   if (!status.ok() || options.IsPartial()) co_return status;
   co_return co_await AwaitCompletion(rpc_.loop(), copy, kNoDeadline);
+}
+
+Task<Status> ThreadedTcpTransfer::FetchFromSource(const std::shared_ptr<Copy>& copy,
+                                                  const FetchOptions& options, size_t position) {
+  const NodeId source = options.GetNode(position);
+  const auto queue = options.shared_queue
+                         ? options.shared_queue
+                         : std::make_shared<ChunkQueue>(ListMissingChunks(*copy, options));
+  // An incomplete source can wait for its writer for any time, and a holder limits its repairs.
+  // A read that has begun does not wait again, because its version may have retired.
+  std::shared_ptr<FetchSlots::Request> slot;
+  if (options.IsHolder(position) && options.traffic_class == TrafficClass::kForeground &&
+      copy->GetReadyBytes() == 0) {
+    slot = fetch_slots_.RequestSlot(source, copy->GetDescriptor().size);
+    if (!slot->is_granted.IsReady()) co_await slot->is_granted.Wait();
+    if (!slot->is_granted.GetValue())
+      co_return Status(ErrorCode::kUnavailable, "the peer has not answered earlier reads");
+  }
+  PeerActivity& peer = peers_.try_emplace(source, options_.silence_timeout).first->second;
+  const TimePoint start_time = rpc_.loop().GetTime();
+  const auto fetch = std::make_shared<SourceFetch>(
+      connector_, writer_, receive_gate_, receive_window_, source, options.IsHolder(position), copy,
+      queue, options.traffic_class, options_.silence_timeout, peer);
+  if (options.open_reads != nullptr) fetch->KeepReadsOpen();
+  const Status status = co_await RunStreams(fetch, options);
+  if (!status.ok() && peer.last_timeout_time() > start_time) fetch_slots_.RefuseWaiters(source);
+  if (status.code() == ErrorCode::kCorruption) {
+    rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
+  }
+  co_return status;
 }
 
 uint32_t ThreadedTcpTransfer::ChooseStreamCount(const SourceFetch& fetch) const {
@@ -103,7 +142,8 @@ uint32_t ThreadedTcpTransfer::ChooseStreamCount(const SourceFetch& fetch) const 
   return std::max<uint64_t>(1, total_count / fetch.GetSourceCount());
 }
 
-Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch) {
+Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch,
+                                             const FetchOptions& options) {
   const TimePoint start_time = rpc_.loop().GetTime();
   const uint32_t stream_count = ChooseStreamCount(*fetch);
   const auto results =
@@ -120,6 +160,8 @@ Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch)
         (*lease)->Spawn(RunStream(*lease, fetch, pool_.TakeConnection(fetch->source()), results)));
   }
   co_await results->outcome.Wait();
+  for (FileDescriptor& socket : results->open_reads)
+    options.open_reads->push_back(HoldOpenRead(fetch->source(), std::move(socket)));
   if (stream_count * fetch->GetSourceCount() > 1 && results->outcome.GetValue().ok()) {
     const double rate =
         static_cast<double>(fetch->GetByteCount()) / ToSeconds(rpc_.loop().GetTime() - start_time);
@@ -128,18 +170,32 @@ Task<Status> ThreadedTcpTransfer::RunStreams(std::shared_ptr<SourceFetch> fetch)
   co_return results->outcome.GetValue();
 }
 
+std::shared_ptr<void> ThreadedTcpTransfer::HoldOpenRead(NodeId source, FileDescriptor socket) {
+  const auto connection = std::make_shared<FileDescriptor>(std::move(socket));
+  return {this, [source, connection](ThreadedTcpTransfer* transfer) {
+            const BulkHeader end{.type = BulkFrameType::kEndReads};
+            SendBuffers buffers{ViewBytes(end)};
+            if (SendSome(*connection, buffers).ok() && buffers.IsEmpty())
+              transfer->pool_.AddConnection(source, std::move(*connection));
+          }};
+}
+
 Task<> ThreadedTcpTransfer::RunStream(std::shared_ptr<TransferThreads::Lease> lease,
                                       std::shared_ptr<SourceFetch> fetch, FileDescriptor socket,
                                       std::shared_ptr<StreamResults> results) {
   auto stream = fetch->RunStream(lease->loop(), std::move(socket));
-  Result<FileDescriptor> outcome = co_await stream;
+  Result<SourceFetch::IdleConnection> outcome = co_await stream;
   const NodeId source = fetch->source();
   // Released first, so that the caller finds the thread idle and the copy unreferenced.
   lease.reset();
   fetch.reset();
-  const auto connection = std::make_shared<Result<FileDescriptor>>(std::move(outcome));
+  const auto connection = std::make_shared<Result<SourceFetch::IdleConnection>>(std::move(outcome));
   rpc_.loop().Post([this, source, results, connection] {
-    if (connection->ok()) pool_.AddConnection(source, std::move(**connection));
+    if (connection->ok() && (*connection)->has_open_read) {
+      results->open_reads.push_back(std::move((*connection)->socket));
+    } else if (connection->ok()) {
+      pool_.AddConnection(source, std::move((*connection)->socket));
+    }
     if (--results->running_count == 0 || !connection->ok()) {
       results->outcome.SetValue(connection->status());
     }

@@ -11,8 +11,13 @@ namespace {
 // Fetches from several holders that share one ChunkQueue.
 class ParallelFetch {
  public:
-  ParallelFetch(EventLoop& loop, BulkTransfer& transfer, std::shared_ptr<Copy> copy)
-      : loop_(loop), transfer_(transfer), copy_(std::move(copy)), holder_finished_(loop) {}
+  ParallelFetch(EventLoop& loop, BulkTransfer& transfer, std::shared_ptr<Copy> copy,
+                std::vector<std::shared_ptr<void>>& open_reads)
+      : loop_(loop),
+        transfer_(transfer),
+        copy_(std::move(copy)),
+        open_reads_(open_reads),
+        holder_finished_(loop) {}
 
   // Leaves out the chunks that a failed or slow holder has taken. Returns the first holder that
   // sent all of its chunks.
@@ -28,7 +33,8 @@ class ParallelFetch {
 
  private:
   Task<> FetchFromHolder(NodeId holder) {
-    const FetchOptions options{.holders = {holder}, .shared_queue = queue_};
+    const FetchOptions options{
+        .holders = {holder}, .shared_queue = queue_, .open_reads = &open_reads_};
     const Status status = co_await transfer_.Fetch(copy_, options);
     if (status.ok() && !fastest_holder_) {
       fastest_holder_ = holder;
@@ -50,6 +56,7 @@ class ParallelFetch {
   EventLoop& loop_;
   BulkTransfer& transfer_;
   const std::shared_ptr<Copy> copy_;
+  std::vector<std::shared_ptr<void>>& open_reads_;
   const TimePoint start_time_ = loop_.GetTime();
   std::shared_ptr<ChunkQueue> queue_;
   size_t finished_count_ = 0;
@@ -62,8 +69,9 @@ class ParallelFetch {
 
 Task<Status> FetchFromAllHolders(EventLoop& loop, BulkTransfer& transfer,
                                  std::shared_ptr<Copy> copy, std::vector<NodeId> holders) {
+  std::vector<std::shared_ptr<void>> open_reads;
   if (holders.size() > 1) {
-    ParallelFetch fetch(loop, transfer, copy);
+    ParallelFetch fetch(loop, transfer, copy, open_reads);
     const std::optional<NodeId> fastest_holder = co_await fetch.Run(holders);
     std::ranges::stable_partition(holders, [&](NodeId node) { return node == fastest_holder; });
   }

@@ -6,6 +6,7 @@
 
 #include "base/future.h"
 #include "store/copy_completion.h"
+#include "transfer/relay/holder_fetch.h"
 #include "transfer/relay/reader_tracker.h"
 #include "transfer/relay/relay.h"
 
@@ -41,7 +42,19 @@ class StripedRelay : public Relay {
         settling_time_(settings.GetSuspicionTimeout() / 4) {}
 
   Task<Status> Fetch(std::shared_ptr<Copy> copy, RelaySources sources) override {
-    const ReaderList list = co_await WaitForStableList(sources);
+    const Result<ReaderList> first_list = co_await sources.register_reader(kMaxTrackedReaders);
+    const Future<ReaderList> stable_list(loop_);
+    TaskGroup preparation;
+    preparation.Spawn(ResolveFuture(
+        WaitForStableList(sources, first_list.ok() ? *first_list : ReaderList()), stable_list));
+    // The first readers start at once, because the version may retire while the list settles.
+    if (first_list.ok() && first_list->reader_count <= sources.holders.size()) {
+      const std::optional<Status> status =
+          co_await FetchUnlessPopular(copy, sources.holders, stable_list);
+      if (status) co_return *status;
+    }
+    co_await stable_list.Wait();
+    const ReaderList& list = stable_list.GetValue();
     const uint32_t chunk_count = copy->GetDescriptor().GetChunkCount();
     const Future<Status> outcome(loop_);
     TaskGroup tasks;
@@ -70,15 +83,29 @@ class StripedRelay : public Relay {
     if (!status.ok()) outcome.SetValue(std::move(status));
   }
 
+  // Returns no value as soon as `stable_list` has more readers than there are holders.
+  Task<std::optional<Status>> FetchUnlessPopular(std::shared_ptr<Copy> copy,
+                                                 std::vector<NodeId> holders,
+                                                 Future<ReaderList> stable_list) {
+    const Future<Status> outcome(loop_);
+    TaskGroup fetch;
+    fetch.Spawn(ResolveFuture(FetchFromAllHolders(loop_, transfer_, copy, holders), outcome));
+    while (!stable_list.IsReady() || stable_list.GetValue().reader_count <= holders.size()) {
+      const bool has_ended = co_await outcome.Wait(
+          stable_list.IsReady() ? kNoDeadline : loop_.MakeDeadline(settling_time_ / 8));
+      if (has_ended) co_return outcome.GetValue();
+    }
+    co_return std::nullopt;
+  }
+
   // The trees are balanced only if the readers agree on the list.
-  Task<ReaderList> WaitForStableList(const RelaySources& sources) {
+  Task<ReaderList> WaitForStableList(const RelaySources& sources, ReaderList list) {
     constexpr int kMaxRoundCount = 5;
-    ReaderList list;
     for (int round = 0; round < kMaxRoundCount; ++round) {
+      co_await Sleep(loop_, settling_time_);
       Result<ReaderList> next = co_await sources.register_reader(kMaxTrackedReaders);
       if (next.ok() && next->reader_count == list.reader_count) break;
       if (next.ok()) list = std::move(*next);
-      co_await Sleep(loop_, settling_time_);
     }
     co_return list;
   }

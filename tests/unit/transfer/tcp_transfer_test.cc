@@ -171,6 +171,19 @@ TEST_F(TcpTransferTest, FetchContinuesAfterCancelledAndPartialOnes) {
   EXPECT_TRUE(target_.HasIntactCopy(object_));
 }
 
+TEST_F(TcpTransferTest, OpenReadKeepsARemovedCopyForTheRemainingChunks) {
+  source_.StoreObject(object_);
+  target_.AddPeer(source_);
+  std::vector<std::shared_ptr<void>> open_reads;
+  const FetchOptions first_share{.holders = {source_.GetId()},
+                                 .shared_queue = std::make_shared<ChunkQueue>(std::vector{0U}, 2),
+                                 .open_reads = &open_reads};
+  ASSERT_TRUE(target_.StartFetch(object_, {}, first_share).get().ok());
+  source_.RemoveCopy(object_);
+  EXPECT_TRUE(target_.StartFetch(object_, {}, {.holders = {source_.GetId()}}).get().ok());
+  target_.RunOnLoop([&] { open_reads.clear(); });
+}
+
 TEST_F(TcpTransferTest, ReplacesThePooledConnectionsOfARestartedSource) {
   for (uint64_t number = 1; number <= 2; ++number) {
     const ObjectDescriptor object = MakeTestObject(number, object_.size);

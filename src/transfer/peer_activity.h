@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/clock.h"
+
+namespace rostrum {
+
+// Decides when a source is silent, for all the streams that expect frames from it. On a congested
+// link each single stream pauses for several retransmission timeouts, and replacing it would add to
+// the congestion. Thread-safe.
+class PeerActivity {
+ public:
+  explicit PeerActivity(Duration min_timeout) : min_timeout_(min_timeout) {}
+
+  void RecordReceipt(TimePoint now) { last_receive_time_ = now; }
+  void RecordTimeout(TimePoint now) { last_timeout_time_ = now; }
+  TimePoint last_timeout_time() const { return last_timeout_time_; }
+
+  // Returns when a wait that began at `start_time` fails, unless a byte arrives. The timeout is
+  // longer for a while after one that later bytes have shown to be premature.
+  TimePoint GetSilenceDeadline(TimePoint start_time) const {
+    const TimePoint receive_time = last_receive_time_;
+    const TimePoint timeout_time = last_timeout_time_;
+    const bool was_premature = timeout_time != TimePoint() && receive_time > timeout_time &&
+                               start_time < timeout_time + kExtensionPeriodFactor * min_timeout_;
+    return std::max(start_time, receive_time) +
+           (was_premature ? kExtensionFactor : 1) * min_timeout_;
+  }
+
+ private:
+  static constexpr int kExtensionFactor = 8;
+  static constexpr int kExtensionPeriodFactor = 75;
+
+  const Duration min_timeout_;
+  std::atomic<TimePoint> last_receive_time_{};
+  std::atomic<TimePoint> last_timeout_time_{};
+};
+
+}  // namespace rostrum
