@@ -36,6 +36,7 @@ ClientSession::ClientSession(std::unique_ptr<SessionChannel> channel, PutService
       handlers_(dispatcher_) {
   handlers_.Register(this, &ClientSession::AnswerHello);
   handlers_.Register(this, &ClientSession::AnswerPing);
+  handlers_.Register(this, &ClientSession::RecordHeartbeat);
   handlers_.Register(this, &ClientSession::EndOperations);
   handlers_.Register(this, &ClientSession::ReleasePins);
   handlers_.Register(this, &ClientSession::SharePinsWithChild);
@@ -56,6 +57,20 @@ Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*reque
   return MakeError(ErrorCode::kUnavailable,
                    "the node is disconnected from its space: most other nodes do not answer it. {}",
                    kLostQuorumRemedy);
+}
+
+void ClientSession::RecordHeartbeat(const session::HeartbeatNotice& /*notice*/) {
+  silent_check_count_ = 0;
+  if (heartbeat_watch_.GetTaskCount() == 0) heartbeat_watch_.Spawn(WatchHeartbeats());
+}
+
+// It counts checks instead of time, so that this node's own pause is not taken for the client's.
+Task<> ClientSession::WatchHeartbeats() {
+  constexpr uint32_t kMaxSilentCheckCount = 12;
+  for (; silent_check_count_ < kMaxSilentCheckCount; ++silent_check_count_) {
+    co_await Sleep(context_.loop, context_.view.settings().failure_timeout / 4);
+  }
+  if (operations_) operations_->subscriptions.CloseSubscriptions();
 }
 
 void ClientSession::EndOperations(const session::CloseNotice& /*notice*/) { operations_.reset(); }

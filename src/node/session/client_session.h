@@ -14,6 +14,7 @@
 #include "node/session/run_handlers.h"
 #include "node/session/subscription_handlers.h"
 #include "node/session/worker_handlers.h"
+#include "protocol/heartbeat_messages.h"
 
 namespace rostrum {
 
@@ -51,6 +52,8 @@ class ClientSession {
 
   Result<session::HelloReply> AnswerHello(const session::HelloRequest& request);
   Result<EmptyReply> AnswerPing(const session::PingRequest& request);
+  void RecordHeartbeat(const session::HeartbeatNotice& notice);
+  Task<> WatchHeartbeats();
   void EndOperations(const session::CloseNotice& notice);
   void ReleasePins(const session::ReleasePinsNotice& notice);
   void SharePinsWithChild(const session::ForkNotice& notice);
@@ -61,6 +64,8 @@ class ClientSession {
   SessionContext context_;
   std::optional<Operations> operations_;
   std::unique_ptr<RpcHandlers> admin_handlers_;
+  uint32_t silent_check_count_ = 0;
+  TaskGroup heartbeat_watch_;
   RpcHandlers handlers_;
 };
 
