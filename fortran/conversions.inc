@@ -233,6 +233,7 @@
     if (status == rostrum_ok) status = rostrum_find_array(handle, to_c_text(name), array)
     if (status /= rostrum_ok) return
     call c_f_pointer(array, fields)
+    if (fields%dimension_count == 0) lengths = 1
     if (fields%dimension_count /= size(lengths)) return
     call c_f_pointer(fields%shape, stored_lengths, shape(lengths))
     lengths = stored_lengths

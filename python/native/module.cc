@@ -57,6 +57,10 @@ void Flush(ClientHandle& client, nb::handle timeout) {
   CallMethod(client, &Client::Flush, timeout);
 }
 
+void StopWorkers(ClientHandle& handle, nb::handle timeout) {
+  CallMethod(handle, &client::StopWorkers, timeout);
+}
+
 void FinishPutsAtExit() {
   const GilRelease release;
   client::PutLedger::GetInstance().FinishPuts();
@@ -330,6 +334,7 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "find_complete_step", FindCompleteStep);
   DefineMethod(client, "retire_after_step", RetireAfterStep);
   DefineMethod(client, "start_worker", StartWorker);
+  DefineMethod(client, "stop_workers", StopWorkers);
   module.def("finish_puts_at_exit", FinishPutsAtExit);
   module.def("recreate_client", RecreateClient);
   module.def("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg().none());

@@ -123,6 +123,7 @@ class BatchCounter:
         self._last_batches: collections.deque[weakref.ref[Any] | None] = collections.deque(maxlen=2)
         self._count_at_last_commit = 0
         self.has_dropping_wrapper = False
+        self.has_unfinished_commit = False
         self.max_prefetch_count = 0
 
     def record_batch(self, batch: Any, receiver: types.FrameType) -> None:
@@ -174,6 +175,8 @@ class BatchCounter:
         if self.is_plain_loop():
             self.trained_count = max(self.trained_count, received_count)
             return
+        if self.has_unfinished_commit:
+            return  # This commit may repeat the one that failed, without another step.
         # A queue can have any depth, so a commit proves only one step. One that is known to be
         # full shows that this commit has followed none.
         is_queue_full = not (self.has_ended or self._uses_other_thread())

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import atexit
+import contextlib
 import functools
+import importlib
 import os
 import sys
 import threading
@@ -14,6 +16,8 @@ from rostrum import _native
 
 if TYPE_CHECKING:
     from rostrum.client import Client
+
+_EXIT_THREAD_NAME = "rostrum-exit"
 
 _recipe_clients: weakref.WeakSet[Client] = weakref.WeakSet()
 
@@ -27,7 +31,40 @@ def _close_recipe_clients() -> None:
 def close_at_exit(client: Client) -> None:
     """Close a client that serves a recipe while the interpreter can still run it."""
     _recipe_clients.add(client)
+    _register_shutdown_hook()
     finish_puts_at_exit()
+
+
+@functools.cache
+def _register_shutdown_hook() -> None:
+    """A recipe may need an executor, and those stop before atexit. The latest hook runs first."""
+    with contextlib.suppress(RuntimeError):  # The hooks have run already.
+        for module in ("thread", "process"):
+            importlib.import_module(f"concurrent.futures.{module}")
+        threading._register_atexit(_stop_workers_unless_threads_run)  # type: ignore[attr-defined]
+
+
+def _stop_workers_unless_threads_run() -> None:
+    if all(map(_is_executor_thread, _list_other_threads())):
+        for client in tuple(_recipe_clients):
+            client._native.stop_workers(None)
+
+
+def _is_executor_thread(thread: threading.Thread) -> bool:
+    code = getattr(thread, "_target", None) or thread
+    return str(getattr(code, "__module__", "")).startswith("concurrent.futures.")
+
+
+def _list_other_threads() -> list[threading.Thread]:
+    """Return the application's threads that the exit waits for."""
+    return [
+        thread
+        for thread in threading.enumerate()
+        if thread is not threading.main_thread()
+        and thread.name != _EXIT_THREAD_NAME
+        and not thread.daemon
+        and thread.is_alive()
+    ]
 
 
 def finish_puts_at_exit() -> None:
@@ -55,18 +92,14 @@ def _finalize_child() -> None:
     ):
         _finish_after_other_threads()
     else:
+        _stop_workers_unless_threads_run()
         threading.Thread(
-            target=_finish_after_other_threads, name="rostrum-exit", daemon=False
+            target=_finish_after_other_threads, name=_EXIT_THREAD_NAME, daemon=False
         ).start()
 
 
 def _finish_after_other_threads() -> None:
-    excluded = threading.current_thread(), threading.main_thread()
-    while threads := [
-        thread
-        for thread in threading.enumerate()
-        if thread not in excluded and not thread.daemon and thread.is_alive()
-    ]:
+    while threads := _list_other_threads():
         threads[0].join()
     _native.finish_puts_at_exit()
     _close_recipe_clients()

@@ -28,7 +28,7 @@ EncodedPayload: TypeAlias = bytes | bytearray | memoryview | EncodedArray | list
 
 
 def _describe_dtype(dtype: np.dtype[Any]) -> Any:
-    if extension_name := find_extension_name(dtype):
+    if (extension_name := find_extension_name(dtype)) and dtype.isnative:
         return extension_name
     if dtype.subdtype is not None:
         return [_describe_dtype(dtype.base), dtype.shape]

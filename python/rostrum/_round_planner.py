@@ -155,9 +155,14 @@ class RoundPlanner:
             with contextlib.suppress(NotFoundError):  # The stream was deleted.
                 acknowledge(key.name, key.version, self._group, key.epoch or 0, DEFAULT_TIMEOUT)
 
-        # Concurrent acknowledgements share their log syncs.
-        with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            list(pool.map(acknowledge_sample, keys))
+        keys = list(keys)
+        try:
+            # Concurrent acknowledgements share their log syncs.
+            with concurrent.futures.ThreadPoolExecutor(16) as pool:
+                list(pool.map(acknowledge_sample, keys))
+        except RuntimeError:  # Executors refuse work once the main thread has returned.
+            for key in keys:
+                acknowledge_sample(key)
 
     def _get_rank(self) -> int:
         return int(torch.distributed.get_rank(self._process_group)) if self.count_ranks() > 1 else 0

@@ -164,7 +164,10 @@ def put_state(client: Client, name: str, state: Any, **put_options: Any) -> Vers
     `put_options` are those of `Client.put`. Tied weights are stored once.
     """
     encoder = _StateEncoder()
-    description = json.dumps(encoder.describe_value(state, "state"), separators=(",", ":"))
+    try:
+        description = json.dumps(encoder.describe_value(state, "state"), separators=(",", ":"))
+    except RecursionError:
+        raise InvalidArgumentError("state contains itself, or is nested too deeply") from None
     return client.put(
         name, {_DESCRIPTION_NAME: description.encode(), **encoder.arrays}, **put_options
     )

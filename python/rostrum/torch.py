@@ -150,11 +150,13 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                 "commit() omits several batches that may only be prefetched; pass batch_count",
                 stacklevel=2,
             )
+        counter.has_unfinished_commit = True
         ledger.record_commit(covers_earlier_iterations=batch_count is None)
         for keys in (ledger.consumed_keys, ledger.lost_keys):
             acknowledged_keys = keys.copy()  # A prefetching thread can add more meanwhile.
             self._planner.acknowledge_samples(acknowledged_keys, are_lost=keys is ledger.lost_keys)
             keys.difference_update(acknowledged_keys)
+        counter.has_unfinished_commit = False
 
     def _plan_round(
         self, batch_size: int, shuffle: bool, idle_timeout: float | None

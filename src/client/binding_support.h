@@ -15,6 +15,9 @@ uint64_t GetSpaceId(Client& client);
 // must be an absolute path. Like a forked client, it connects at its first call.
 Client RecreateClient(const ConnectOptions& options, uint64_t space_id);
 
+// The part of Client::Close that waits until no version relies on the client's recipe workers.
+Status StopWorkers(Client& client, const CallOptions& call);
+
 // Like Client::AckInEpoch, for a version that was skipped as lost, and therefore must not retire.
 Status AckLostVersion(Client& client, std::string_view name, Version version,
                       std::string_view group, uint64_t epoch, const CallOptions& call);

@@ -97,6 +97,16 @@ Client client::RecreateClient(const ConnectOptions& options, uint64_t space_id) 
 
 void Client::Close(const CallOptions& call) { impl_->Close(call); }
 
+Status client::StopWorkers(Client& client, const CallOptions& call) {
+  Client::Impl& impl = NameStateAccess::GetImpl(client);
+  CallContext context(call);
+  CallContext put_call =
+      context.WithDeadline(AddTimeout(Clock::now(), PutLedger::GetInstance().GetExitTimeout()));
+  std::ignore = impl.GetAsyncPuts().WaitForSubmittedPuts(put_call);
+  impl.StopWorkers(context);
+  return {};
+}
+
 Status Client::Flush(const CallOptions& call) {
   if (client::IsExitingDuringCall())
     return {ErrorCode::kCancelled, "exit interrupted another call"};

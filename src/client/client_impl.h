@@ -26,6 +26,7 @@ class Client::Impl {
   const std::shared_ptr<client::Session>& GetSession() { return GetState().session; }
   client::AsyncPutQueue& GetAsyncPuts() { return *GetState().async_puts; }
   void AddWorker(std::shared_ptr<RecipeWorker::Impl> worker);
+  void StopWorkers(client::CallContext& call);
   void Close(const CallOptions& call);
 
   // Sends an idempotent request whose reply has no pins.
@@ -67,7 +68,6 @@ class Client::Impl {
 
   ProcessState& GetState();
   void Disconnect(client::CallContext& call);
-  void StopWorkers(client::CallContext& call);
 
   client::ConnectorOptions options_;
   std::atomic<Epoch> known_epoch_{};

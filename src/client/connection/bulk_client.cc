@@ -10,6 +10,8 @@ namespace rostrum::client {
 namespace {
 
 constexpr size_t kMaxIdleConnectionCount = 16;
+// A node that answers pings is probably slow, but one connection can also fail by itself.
+constexpr int kAnsweringNodeStallFactor = 10;
 // How long a transfer may continue after its call's deadline, so that a small object can be read
 // with a timeout of 0.
 constexpr Duration kTransferMargin = kReplyMargin / 2;
@@ -121,14 +123,19 @@ BulkConnection::StallCheck BulkClient::MakeStallCheck(const RemoteTransfer& tran
                                                       CallContext& call) {
   const Duration stall_timeout =
       connections_.GetSpaceAccess().suspicion_timeout * transfer.stall_factor;
-  return [&transfer, &call, stall_timeout](Duration stall_time) -> Status {
+  return [this, &transfer, &call, stall_timeout](Duration stall_time) -> Status {
     ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
     // Pings tell a slow node from a silent one.
-    if (transfer.node.name == transfer.session.node().name && !call.HasExpired()) {
+    bool is_answering = false;
+    if (transfer.node.name == transfer.session.node().name) {
       transfer.session.ProcessAvailableReplies();
-      if (!transfer.session.HasFailed()) return {};
+      is_answering = !transfer.session.HasFailed();
     }
-    if (stall_time < stall_timeout && !call.HasExpired()) return {};
+    const bool is_silent =
+        stall_time >= stall_timeout * (is_answering ? kAnsweringNodeStallFactor : 1);
+    if (!is_silent && !call.HasExpired()) return {};
+    // The cause, such as a firewall's idle timeout, may have silenced the pooled connections too.
+    if (is_silent) CloseIdleConnections();
     return MakeError(ErrorCode::kUnavailable,
                      "the transfer of {:?} with node {:?} made no progress for {:.2f} s",
                      transfer.object.name, transfer.node.name, ToSeconds(stall_time));

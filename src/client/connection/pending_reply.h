@@ -30,12 +30,10 @@ struct Received {
 template <typename Reply>
 class PendingReply {
  public:
-  // `context` is kept until the reply has arrived and this object is destroyed.
   template <RequestMessage Request>
-  static Result<PendingReply> Start(std::shared_ptr<Connection> connection, const Request& request,
-                                    std::shared_ptr<void> context = nullptr) {
+  static Result<PendingReply> Start(std::shared_ptr<Connection> connection,
+                                    const Request& request) {
     auto state = std::make_shared<State>();
-    state->context = std::move(context);
     ROSTRUM_RETURN_IF_ERROR(connection->StartCall(
         Request::kType, Encode(request),
         [state](Connection& source, ByteView payload) { state->SetReply(source, payload); }));
@@ -101,7 +99,6 @@ class PendingReply {
     std::atomic<bool> has_reply = false;  // Publishes `reply` and `pins`.
     std::optional<Result<Reply>> reply;
     std::map<PinId, Pin> pins;
-    std::shared_ptr<void> context;
   };
 
   PendingReply(std::shared_ptr<Connection> connection, std::shared_ptr<State> state)

@@ -30,8 +30,10 @@ Status ValidateBufferSize(ByteView buffer, uint64_t expected_size, const Object&
 Status BindArray(const ArrayView& out, const StoredArray& array, Object& object,
                  ObjectMemory& memory) {
   const ArrayDescription& expected = array.description;
+  // The Fortran module has no arrays of rank 0.
+  const bool receives_number = expected.shape.empty() && out.shape == std::vector<uint64_t>{1};
   if (out.dtype != expected.dtype || out.item_size != expected.item_size ||
-      out.shape != expected.shape) {
+      (out.shape != expected.shape && !receives_number)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} has dtype {} and shape ({}), but {:?} has dtype {} and shape ({})",
                      expected.name.empty() ? "out" : fmt::format("out[{:?}]", expected.name),

@@ -103,23 +103,21 @@ Status PutOperation::FinishSuspendedPredecessors(CallContext& call) {
     }
   }
   for (PutOperation* predecessor : predecessors) {
-    ROSTRUM_RETURN_IF_ERROR(predecessor->CreateContinuation(call));
+    if (!predecessor->continuation_) predecessor->CreateContinuation();
     ROSTRUM_RETURN_IF_ERROR(predecessor->FinishContinuation(call));
   }
   return {};
 }
 
-Status PutOperation::CreateContinuation(CallContext& call) {
-  if (reservation_ && !continuation_) ROSTRUM_RETURN_IF_ERROR(reservation_->Abort(call));
-  if (continuation_) return {};  // An interruption check of Abort can create it too.
+void PutOperation::CreateContinuation() {
   continuation_.reset(new PutOperation(*this));
   if (reservation_) {
+    reservation_->Abort();
     continuation_->reservation_.reset();
     continuation_->MarkAttemptEnded();
     // Helper threads may still announce chunks of the aborted attempt under its id.
     if (!may_have_committed_) ticket_->DiscardTimestamp(0);
   }
-  return {};
 }
 
 Status PutOperation::FinishContinuation(CallContext& call) {

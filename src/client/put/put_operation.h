@@ -71,7 +71,7 @@ class PutOperation {
   PutOperation(const PutOperation&) = default;
 
   Status FinishSuspendedPredecessors(CallContext& call);
-  Status CreateContinuation(CallContext& call);
+  void CreateContinuation();
   // An error is that of `call`, and leaves the put running.
   Status FinishContinuation(CallContext& call);
   Status SendUnlessOutstanding(CallContext& call);

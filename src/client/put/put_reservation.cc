@@ -42,7 +42,6 @@ std::vector<uint64_t> WriteChunks(const ObjectDescriptor& object, uint32_t first
 
 }  // namespace
 
-// The pending BeginPut shares it, so that the abort of an interrupted put follows the node's reply.
 struct PutReservation::AbortGuard {
   ~AbortGuard() { Abort(); }
 
@@ -61,7 +60,7 @@ Result<PutReservation> PutReservation::Request(const std::shared_ptr<Connection>
   auto abort_guard = std::make_shared<AbortGuard>();
   abort_guard->put = request.header.id;
   abort_guard->connection = connection;
-  auto pending = PendingReply<session::BeginPutReply>::Start(connection, request, abort_guard);
+  auto pending = PendingReply<session::BeginPutReply>::Start(connection, request);
   ROSTRUM_RETURN_IF_ERROR(pending);
   return PutReservation(std::move(abort_guard), std::move(*pending));
 }
@@ -71,12 +70,7 @@ bool PutReservation::IsPending(TimePoint deadline) const {
   return pending_.CheckProgress(deadline).ok() && !pending_.HasReply();
 }
 
-Status PutReservation::Abort(CallContext& call) {
-  Status status = pending_.Wait(call);
-  if (!status.ok() && !IsConnectionFailure(status, *connection())) return status;
-  abort_guard_->Abort();
-  return {};
-}
+void PutReservation::Abort() { abort_guard_->Abort(); }
 
 Status PutReservation::Wait(CallContext& call) {
   ROSTRUM_RETURN_IF_ERROR(pending_.Wait(call));

@@ -18,8 +18,8 @@ class PutReservation {
                                         const session::BeginPutRequest& request);
   // False once Wait would not block.
   bool IsPending(TimePoint deadline) const;
-  // Ends the attempt on the node, once that has replied. The memory stays pinned.
-  Status Abort(CallContext& call);
+  // Ends the attempt on the node. The memory stays pinned.
+  void Abort();
   // Waits until the node has reserved the copy. The methods below require its success.
   Status Wait(CallContext& call);
 

@@ -1,6 +1,7 @@
 #include "node/session/put_handlers.h"
 
 #include "base/errors.h"
+#include "base/scope_exit.h"
 
 namespace rostrum {
 
@@ -38,7 +39,7 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
   auto put =
       std::make_unique<OpenPut>(*this, std::move(request.header), Bytes(), request.is_allocation);
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await put->operation.Reserve(deadline));
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await ReserveUnlessAborted(id, put->operation, deadline));
 
   const PutCopies& copies = put->operation.copies();
   session::BeginPutReply reply{.object = copies.object()};
@@ -55,6 +56,19 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
   }
   open_puts_[id] = std::move(put);
   co_return reply;
+}
+
+Task<Status> PutHandlers::ReserveUnlessAborted(PutId id, PutOperation& operation,
+                                               TimePoint deadline) {
+  const Future<Status> result(context_.loop);
+  const auto entry = pending_reservations_.emplace(id, PendingReservation{result});
+  const ScopeExit erase_entry([&] { pending_reservations_.erase(entry); });
+  TaskGroup reservation;
+  reservation.Spawn(ResolveFuture(operation.Reserve(deadline), result));
+  co_await result.Wait();
+  if (entry->second.is_aborted)
+    co_return Status(ErrorCode::kCancelled, "the client aborted the put");
+  co_return result.GetValue();
 }
 
 void PutHandlers::MarkChunksWritten(const session::ChunksWrittenNotice& notice) {
@@ -76,6 +90,12 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   co_return co_await operation.Commit(request.checksum, deadline);
 }
 
-void PutHandlers::AbortPut(const session::AbortPutNotice& notice) { open_puts_.erase(notice.put); }
+void PutHandlers::AbortPut(const session::AbortPutNotice& notice) {
+  open_puts_.erase(notice.put);
+  for (auto [entry, end] = pending_reservations_.equal_range(notice.put); entry != end; ++entry) {
+    entry->second.is_aborted = true;
+    entry->second.result.SetValue(Status());
+  }
+}
 
 }  // namespace rostrum

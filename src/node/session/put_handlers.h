@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "base/future.h"
 #include "net/dispatcher.h"
 #include "node/put/commit_order.h"
 #include "node/put/put_operation.h"
@@ -27,6 +28,13 @@ class PutHandlers {
     bool is_in_shared_memory = false;
   };
 
+  struct PendingReservation {
+    Future<Status> result;
+    bool is_aborted = false;  // It can be set after `result`.
+  };
+
+  // Fails with kCancelled if the client aborts the put meanwhile.
+  Task<Status> ReserveUnlessAborted(PutId id, PutOperation& operation, TimePoint deadline);
   Task<Result<session::PutReply>> PutInline(session::PutInlineRequest request);
   Task<Result<session::BeginPutReply>> BeginPut(session::BeginPutRequest request);
   void MarkChunksWritten(const session::ChunksWrittenNotice& notice);
@@ -37,6 +45,7 @@ class PutHandlers {
   PutServices& services_;
   CommitOrder order_;
   std::map<PutId, std::unique_ptr<OpenPut>> open_puts_;  // Between BeginPut and CommitPut.
+  std::multimap<PutId, PendingReservation> pending_reservations_;
   RpcHandlers handlers_;
 };
 

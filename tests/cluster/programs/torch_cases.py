@@ -8,6 +8,7 @@ import queue
 import threading
 import unittest
 import warnings
+from unittest import mock
 
 import numpy as np
 import torch
@@ -141,6 +142,10 @@ class TensorTest(ClientTestCase):
     def test_state_refuses_other_objects_by_path(self):
         with self.assertRaisesRegex(rostrum.InvalidArgumentError, r"state\['hooks'\]\[0\]"):
             rostrum.torch.put_state(self.client, self.name, {"hooks": [print]})
+        cycle = []
+        cycle.append(cycle)
+        with self.assertRaisesRegex(rostrum.InvalidArgumentError, "contains itself"):
+            rostrum.torch.put_state(self.client, self.name, cycle)
         self.client.put(self.name, b"")
         with self.assertRaisesRegex(rostrum.InvalidArgumentError, "not from put_state"):
             rostrum.torch.get_state(self.client, self.name)
@@ -357,6 +362,14 @@ class DatasetTest(ClientTestCase):
         for _, batch in zip(range(3), dataset.load_batches(2), strict=False):
             self.trained_steps += batch.tolist()
         self.train_and_commit(dataset, torch.empty(0))
+
+    def test_repeat_of_a_failed_commit_counts_no_further_batch(self):
+        dataset = self.create_dataset()
+        batch, *_ = dataset.load_batches(4, idle_timeout=0)
+        failure = {"attribute": "acknowledge_samples", "side_effect": rostrum.UnavailableError}
+        with mock.patch.object(dataset._planner, **failure), self.assertRaises(rostrum.Error):
+            dataset.commit()
+        self.train_and_commit(dataset, batch)
 
     def test_inspected_batch_is_yielded_again(self):
         dataset = self.create_dataset()

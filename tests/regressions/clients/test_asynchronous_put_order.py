@@ -73,3 +73,21 @@ def test_handler_put_times_out_without_ending_the_interrupted_put(shared_cluster
     options = {"method": "put", "running_put_count": 0, "handler_timeout": 0.5, "size": size}
     result = run_script(shared_cluster, HANDLER_SCRIPT, stream=stream, **options)
     assert result == [["UnavailableError"], [None, 1]]
+
+
+def test_interrupted_put_does_not_block_its_name(shared_cluster, stream):
+    script = """
+import contextlib, json, signal, sys
+import rostrum
+
+name = json.loads(sys.argv[1])["stream"]
+client = rostrum.connect()
+client.create_stream(name, max_bytes=1_000_000)
+client.put(name, bytes(600_000))
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+with contextlib.suppress(KeyboardInterrupt):
+    signal.alarm(1)
+    client.put(name, bytes(600_000), timeout=None)
+print(client.put(name, bytes(100_000), timeout=20).version)
+"""
+    assert run_script(shared_cluster, script, stream=stream) == 2

@@ -105,3 +105,22 @@ print(json.dumps(steps))
 """
     put_samples(shared_cluster.connect(), stream, 20)
     assert run_torch_ranks(shared_cluster, script, 2, stream=stream) == [[1, 3], [2, 4]]
+
+
+def test_commit_works_after_the_main_thread_has_returned(shared_cluster, stream):
+    script = """
+import threading
+
+def train_model():
+    threading.main_thread().join()
+    for batch in dataset.load_batches(2, idle_timeout=0):
+        dataset.commit()
+
+dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
+threading.Thread(target=train_model).start()
+print("null")
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 4)
+    run_torch_script(shared_cluster, script, stream=stream)
+    assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []

@@ -105,3 +105,28 @@ end program
     client.put(stream, b"before the restart", step=1, sequence=1)
     run_source(shared_cluster, tmp_path, stream, source, "main.f90")
     assert [client.stat(stream, version).step for version in (1, 2, 3)] == [1, 2, 3]
+
+
+def test_fortran_reads_a_number_as_one_element(shared_cluster, stream, tmp_path):
+    source = """
+program reader
+  use rostrum
+  implicit none
+  type(rostrum_client) :: client
+  type(rostrum_object) :: object
+  character(200) :: name
+  real(8) :: time(1)
+  real(8), allocatable :: values(:)
+  integer :: status
+
+  call get_command_argument(1, name)
+  call client%connect(status)
+  call client%get(name, time, status, array="time")
+  if (status /= rostrum_ok .or. nint(time(1)) /= 3) error stop 1
+  call client%get(name, object, status)
+  call object%read(values, status, array="time")
+  if (status /= rostrum_ok .or. nint(sum(values)) /= 3) error stop 2
+end program
+"""
+    shared_cluster.connect().put(stream, {"time": 3.0})
+    run_source(shared_cluster, tmp_path, stream, source, "main.f90")

@@ -1,0 +1,56 @@
+"""A Python worker keeps running its recipe after any exception, and during its exit."""
+
+import asyncio
+import os
+import subprocess
+import sys
+from unittest import mock
+
+import rostrum
+from harness import make_environment, spawn_process, wait_until
+from rostrum.recipes import start_recipe_thread
+
+
+def test_worker_continues_after_a_base_exception():
+    client = mock.Mock()
+    worker = client.start_worker.return_value
+    worker.take_task.side_effect = [([], ""), ([], ""), rostrum.CancelledError()]
+    function = mock.Mock(side_effect=[asyncio.CancelledError(), b"output"])
+    start_recipe_thread(client, "recipe", function, None)
+    wait_until(lambda: worker.take_task.call_count == 3, timeout=20)
+    worker.report_failure.assert_called_once_with("CancelledError()")
+    worker.submit_output.assert_called_once_with(b"output")
+
+
+EXECUTOR_WORKER = """
+import concurrent.futures, sys
+import rostrum
+
+def repeat_input(inputs, parameters):
+    with concurrent.futures.ThreadPoolExecutor(3) as pool:
+        return b"".join(pool.map(bytes, [inputs[0].data] * 3))
+
+client = rostrum.connect(node=sys.argv[1])
+client.register_recipe("repeat", repeat_input)
+sys.stdin.read()
+"""
+
+
+def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster):
+    cluster = start_cluster(5)
+    options = {"stdin": subprocess.PIPE, "env": make_environment(cluster.space)}
+    command = [sys.executable, "-c", EXECUTOR_WORKER]
+    client, producer = cluster.connect("n0"), cluster.connect("n4")
+    data = os.urandom(200_000)
+    client.put("input", data)
+    lineage = rostrum.Lineage("repeat", [("input", 1)])
+    with (
+        spawn_process([*command, "n1"], **options) as first,
+        spawn_process([*command, "n2"], **options),
+    ):
+        cluster.wait_until(
+            lambda: producer.put("output", data * 3, lineage=lineage).protection == "lineage"
+        )
+        cluster.get_node("n4").kill()
+        first.stdin.close()  # Both exit together.
+    assert client.get("output", timeout=30).data == data * 3

@@ -1,0 +1,70 @@
+"""Calls and groups make progress although one process, link or connection is silent."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from harness import make_environment, run_program, spawn_process
+from network_helpers import block_both_directions, remove_last_node
+
+MEMBER_PROGRAM = """
+import rostrum
+with rostrum.connect().subscribe("frame", group="analysis") as subscription:
+    for event in subscription:
+        print(event.version, flush=True)
+"""
+
+
+def test_frozen_member_loses_its_names_and_rejoins_when_it_resumes(start_cluster):
+    cluster = start_cluster(1, tolerated_failures=0, failure_timeout="2s")
+    client = cluster.connect()
+    client.put("frame", b"")
+    options = {"env": make_environment(cluster.space), "stdout": subprocess.PIPE}
+    with spawn_process([sys.executable, "-c", MEMBER_PROGRAM], **options) as member:
+        try:
+            assert member.stdout.readline() == b"1\n"
+            member.send_signal(signal.SIGSTOP)
+            with client.subscribe("frame", group="analysis") as subscription:
+                subscription.poll(40).ack()
+            member.send_signal(signal.SIGCONT)
+            client.put("frame", b"")
+            assert member.stdout.readline() == b"2\n"
+        finally:
+            member.kill()
+
+
+@pytest.mark.parametrize("size", [1000, 3_000_000])
+def test_get_on_a_node_that_reaches_no_holder(create_cluster, shape_network, size):
+    cluster = create_cluster(14, rack_count=7, shards=1)
+    network = shape_network(cluster)
+    status = cluster.start().wait_for_status(lambda status: status["survivable_failures"] == 1)
+    nodes = [node for node in cluster.nodes if node.name not in status["shards"][0]["voters"]]
+    data = os.urandom(size)
+    holders = cluster.get_holders(network.connect(nodes[0]).put("model", data))
+    reader = next(node for node in nodes if node not in holders)
+    client = network.connect(reader)
+    block_both_directions(network, [reader], holders)
+    assert client.get("model").data == data
+
+
+def list_local_ports():
+    lines = run_program("ss", "-Htn").stdout.splitlines()
+    return {line.split()[3].rpartition(":")[2] for line in lines}
+
+
+def test_put_replaces_a_silent_bulk_connection(create_cluster, shape_network):
+    cluster = create_cluster(2, tolerated_failures=0)
+    network = shape_network(cluster)
+    client_host = remove_last_node(cluster)
+    cluster.start()
+    with network.enter_host(client_host):
+        client = cluster.connect(shared_memory=False)
+        session_ports = list_local_ports()
+        client.put("data", bytes(1_000_000))
+        rules = "".join(f"tcp dport {port} drop;" for port in list_local_ports() - session_ports)
+        chain = f"chain input {{ type filter hook input priority 0; {rules} }}"
+        run_program("nft", "-f", "-", input=f"table inet silence {{ {chain}; }}\n")
+        assert client.put("data", bytes(1_000_000), timeout=30).version == 2
