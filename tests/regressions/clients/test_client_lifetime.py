@@ -8,7 +8,7 @@ import pytest
 
 import rostrum
 from commands_helpers import open_local_space
-from harness import make_environment, run_program
+from harness import PRESET, make_environment, run_program
 
 
 def check_put_is_cancelled(client):
@@ -73,3 +73,27 @@ multiprocessing.get_context("fork").Process(target=put_versions).start()
 """
     run_program(sys.executable, "-c", script, stream, env=make_environment(shared_cluster.space))
     assert shared_cluster.connect().stat(stream).version == 100
+
+
+def test_version_that_cannot_be_allocated_blocks_no_other_name(start_cluster):
+    if PRESET != "release":
+        pytest.skip("sanitizers need an unlimited address space")
+    script = """
+import resource, rostrum
+
+client = rostrum.connect()
+client.put("data/large", bytes(100_000_000))
+subscription = client.subscribe("data/*")
+limit = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize() + 50_000_000
+resource.setrlimit(resource.RLIMIT_AS, (limit, limit))
+event = None
+while event is None:
+    try:
+        event = subscription.poll()
+    except rostrum.Error as error:
+        assert "data/large" in str(error)
+        client.put("data/small", b"x")
+assert event.name == "data/small"
+"""
+    cluster = start_cluster(1, tolerated_failures=0, ram="300MB")
+    run_program(sys.executable, "-c", script, env=make_environment(cluster.space), timeout=60)
