@@ -51,3 +51,9 @@ def test_get_changes_only_the_fields_of_out(shared_cluster, stream):
         client.get(stream, out={"particles": first[fields]})
         client.get(stream, array="particles", out=second[fields])
         assert first.tolist() == second.tolist() == [expected] * 4
+
+
+def test_byte_swapped_bfloat16_is_refused(shared_cluster):
+    dtype = np.dtype(pytest.importorskip("ml_dtypes").bfloat16)
+    with pytest.raises(rostrum.InvalidArgumentError, match="portable"):
+        shared_cluster.connect().put("refused", np.ones(2, dtype).view(dtype.newbyteorder()))

@@ -6,16 +6,17 @@ import rostrum
 
 
 def test_transfer_over_a_slow_link_ends_at_the_timeout(create_cluster, shape_network):
-    cluster = create_cluster(1, tolerated_failures=0, ram="512MiB", failure_timeout="60s")
-    network = shape_network(cluster, link_rate="10MB")
+    cluster = create_cluster(1, tolerated_failures=0, ram="900MB", failure_timeout="60s")
+    network = shape_network(cluster, link_rate="30MB")
     cluster.start()
-    data = bytes(100_000_000)  # It takes 10 s.
+    data = bytes(240_000_000)  # It takes 8 s.
     network.connect(cluster.nodes[0]).put("data", data)
     client = cluster.connect(shared_memory=False)
-    with pytest.raises(rostrum.UnavailableError):
-        client.get("data", timeout=1)
-    with pytest.raises(rostrum.UnavailableError):
-        client.put("data", data, timeout=1)
+    for _ in range(3):  # A short stall also ends a transfer after its timeout.
+        with pytest.raises(rostrum.UnavailableError):
+            client.get("data", timeout=1)
+        with pytest.raises(rostrum.UnavailableError):
+            client.put("data", data, timeout=1)
     assert client.stat("data").version == 1
 
 
