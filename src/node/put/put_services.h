@@ -31,6 +31,7 @@ struct PutServices {
   HedgeTimeout hedge{view.settings()};
   // In the future while nodes have recently refused standby replicas.
   TimePoint capacity_shortage_end{};
+  uint32_t transfer_count = 0;  // The targets that are receiving chunks.
   ObjectId last_object_id{.origin = loop.GenerateRandom()};
 
   ObjectId GenerateObjectId() {

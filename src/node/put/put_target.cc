@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
+
 namespace rostrum {
 namespace {
 
@@ -45,6 +47,10 @@ Task<> PutTarget::PollUntilClaimed() {
   // For other objects, the first reply only confirms the reservation.
   if (is_inline) request_.wait_time = GetPollInterval();
   while (!state_.claim) {
+    if (!is_inline) ++services_.transfer_count;
+    const ScopeExit end_poll([&] {
+      if (!is_inline) --services_.transfer_count;
+    });
     const TimePoint reply_due_time = loop.MakeDeadline(request_.wait_time);
     SetStallTime(reply_due_time);
     const TimePoint deadline = loop.MakeDeadline(services_.view.settings().failure_timeout);
@@ -67,14 +73,24 @@ Task<> PutTarget::PollUntilClaimed() {
   if (!is_inline) co_await RenewClaim();
 }
 
+// Transfers that share this node's link are all slow, and hedging them would double its load. A
+// target that has failed is replaced at its suspicion.
+uint32_t PutTarget::GetCongestionFactor() const {
+  constexpr uint32_t kTransfersPerStep = 4;
+  constexpr uint32_t kMaxFactor = 16;
+  if (request_.object.IsInline()) return 1;
+  return std::clamp(services_.transfer_count / kTransfersPerStep, 1U, kMaxFactor);
+}
+
 void PutTarget::SetStallTime(TimePoint reply_due_time) {
   // A late reply usually means that the node was descheduled, or that the request queued behind
   // chunks. A hedge would then repeat a transfer, or make the consumer fetch the object after the
   // commit. See journal/replica-placement.md.
   const bool is_costly_to_hedge = (has_reservation() && !request_.object.IsInline()) ||
                                   (is_for_consumer() && request_.object.size >= kMinGraceBytes);
-  const Duration timeout = is_costly_to_hedge ? services_.view.settings().GetSuspicionTimeout()
-                                              : services_.hedge.GetTimeout();
+  const Duration timeout =
+      is_costly_to_hedge ? GetCongestionFactor() * services_.view.settings().GetSuspicionTimeout()
+                         : services_.hedge.GetTimeout();
   stall_time_ = std::min(reply_due_time + timeout, progress_deadline_);
 }
 

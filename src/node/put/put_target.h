@@ -48,8 +48,9 @@ class PutTarget {
   Task<> PollUntilClaimed();
   void SetStallTime(TimePoint reply_due_time);
   Status RecordProgress(uint64_t received_bytes);
+  uint32_t GetCongestionFactor() const;
   Duration GetProgressTimeout() const {
-    return 2 * services_.view.settings().GetSuspicionTimeout();
+    return 2 * GetCongestionFactor() * services_.view.settings().GetSuspicionTimeout();
   }
   Duration GetPollInterval() const { return services_.view.settings().GetSuspicionTimeout() / 4; }
   Task<> RenewClaim();
