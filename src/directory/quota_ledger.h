@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "directory/leader_context.h"
@@ -15,27 +16,37 @@ namespace rostrum {
 class QuotaLedger {
  public:
   QuotaLedger(const LeaderContext& context, LeaderClient& leaders)
-      : context_(context), usage_reader_(context.loop(), context.view(), leaders) {}
+      : context_(context),
+        leaders_(leaders),
+        usage_reader_(context.loop(), context.view(), leaders) {}
 
   Task<Result<EmptyReply>> AddCharge(ChargeQuotaRequest request);
   void ReleaseCharge(ObjectId charge_id);
 
  private:
-  // Both only grow.
   struct ChargedBytes {
-    uint64_t granted = 0;
+    uint64_t granted = 0;  // This and the next two only grow.
     uint64_t released = 0;
+    uint64_t max_size = 0;  // Of the requests in `run`.
+    RunId run = 0;
+    std::multiset<uint64_t> granted_name_hashes;
   };
 
   struct Charge {
     ChargedBytes* stream_bytes = nullptr;
     uint64_t granted_bytes = 0;  // 0 until the charge is granted.
     TimePoint expiry_time;
+    uint64_t name_hash = 0;
   };
 
   void ExpireCharges();
+  // Returns what the put of a name that is ahead in its run leaves to the other names (I19).
+  uint64_t GetRunReserve(const std::string& stream, uint64_t max_bytes) const;
+  // True if `name` has a version above the newest complete step, or if that is unknown.
+  Task<bool> IsNameAhead(const std::string& name);
 
   const LeaderContext& context_;
+  LeaderClient& leaders_;
   SpaceUsageReader usage_reader_;
   std::map<std::string, ChargedBytes> streams_;  // Only declared streams have a quota.
   std::map<ObjectId, Charge> charges_;

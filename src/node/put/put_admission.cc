@@ -1,5 +1,7 @@
 #include "node/put/put_admission.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "protocol/admission_messages.h"
@@ -28,8 +30,11 @@ Task<Status> PutAdmission::ExplainBackpressure(Status error) {
                            [](const auto& stream) { return stream.second.live.byte_count; });
   streams.resize(std::min(streams.size(), kMaxStreamCount));
   std::string message = error.message();
-  for (const auto& [stream, status] : streams)
-    message += "; " + DescribeStreamUsage(stream, status);
+  for (const auto& [stream, status] : streams) {
+    // The refusal of a quota already describes its stream.
+    if (message.find(fmt::format("stream {:?} holds", stream)) == std::string::npos)
+      message += "; " + DescribeStreamUsage(stream, status);
+  }
   co_return Status(error.code(), std::move(message));
 }
 

@@ -15,6 +15,9 @@ namespace {
 // large, full space.
 constexpr size_t kMaxFailedNodeCount = 2 * kPeerSetSize;
 
+// A client gives its commit up to this long after its own timeout, and does not retry then.
+constexpr Duration kMinRetryTime = std::chrono::seconds(1);
+
 template <typename Range, typename Value>
 bool Contains(const Range& range, const Value& value) {
   return std::find(range.begin(), range.end(), value) != range.end();
@@ -68,7 +71,8 @@ Task<> PutCopies::Start(bool may_forward) {
 
 Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
   while (entry_failure_.ok()) {
-    if (CoversEnoughDomains(&PutTarget::IsReserved)) co_return Status();
+    has_reserved_ = CoversEnoughDomains(&PutTarget::IsReserved);
+    if (has_reserved_) co_return Status();
     if (HasNoCandidate() || services_.loop.HasPassed(deadline)) break;
     co_await targets_updated_.Wait(deadline);
   }
@@ -107,6 +111,12 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
     if (!progress_.local_copy && HasNoCandidate() && LacksReservations()) {
       co_return MakeError(ErrorCode::kUnavailable, "no other node replaced a failed copy of {:?}",
                           object_.name);
+    }
+    // Other puts may wait for the local copy's capacity. The next attempt reserves all copies
+    // first.
+    if (!has_reserved_ && !last_refusal_.ok() && HasNoCandidate() && LacksReservations() &&
+        services_.loop.GetTimeUntil(deadline) > kMinRetryTime) {
+      co_return Status(ErrorCode::kUnavailable, DescribeFailure().message());
     }
     if (GetProtection().replica_count != maintained_replica_count_)
       progress_.target_changed.NotifyAll();
@@ -223,8 +233,21 @@ void PutCopies::RecordFailure(const PutTarget& target) {
     // A consumer's node that declines a delivery can still take a standby replica.
     if (target.is_for_consumer()) return;
     RecordRefusal(target.node(), target.failure());
+  } else if (progress_.local_copy && local_copy_check_.GetTaskCount() == 0) {
+    local_copy_check_.Spawn(CheckLocalCopy());
   }
   failed_nodes_.push_back(target.node());
+}
+
+// Every target fails if the disk cannot return the first copy. The client then sends it again.
+Task<> PutCopies::CheckLocalCopy() {
+  const std::shared_ptr<Copy>& copy = progress_.local_copy;
+  if (object_.IsInline() || !copy->GetChecksum() || copy->PinMemory()) co_return;
+  const VerificationScope scope;
+  const Status status = co_await services_.store.VerifyCopy(copy, scope);
+  if (status.ok() || progress_.has_enough_claims) co_return;
+  entry_failure_ = status;
+  targets_updated_.NotifyAll();
 }
 
 // When a hedged target recovers, the less advanced transfer would only compete with it.

@@ -78,6 +78,7 @@ class PutCopies {
   Task<> FollowView();
   void RemoveFailedTargets();
   void RecordFailure(const PutTarget& target);
+  Task<> CheckLocalCopy();
   void RemoveRedundantTargets();
   void AddTargets();
   bool IsCandidate(NodeId node, DomainId domain) const;
@@ -107,6 +108,7 @@ class PutCopies {
   TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
   uint32_t maintained_replica_count_ = 0;  // An update of the stream can require more.
   bool is_lagging_ = false;
+  bool has_reserved_ = false;  // AwaitReservations has succeeded.
   Status last_refusal_;
   Status last_failure_;
   Status entry_failure_;  // The only copy that receives the client's bytes is gone.
@@ -115,6 +117,7 @@ class PutCopies {
   Notifier targets_updated_;
   std::list<PutTarget> targets_;
   TaskGroup maintenance_;
+  TaskGroup local_copy_check_;
 };
 
 }  // namespace rostrum

@@ -13,8 +13,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Up to this size, the round trip for the reservations is a noticeable part of the put.
-constexpr uint64_t kMaxOptimisticBytes = 32 * kMiB;
+// Each query is a log entry. The last one follows the put's timeout.
+constexpr Duration kDecisionQueryInterval = milliseconds(4000);
+constexpr Duration kDecisionQueryTimeout = milliseconds(400);
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(200);
 constexpr Duration kMinCommitRetryTimeout = milliseconds(1000);
@@ -28,68 +29,146 @@ bool IsFinalRefusal(ErrorCode code) {
 }  // namespace
 
 Task<Status> PutOperation::Reserve(TimePoint deadline) {
-  EventLoop& loop = services_.loop;
-  ObjectDescriptor object{
+  object_ = {
       .name = header_.name, .size = header_.size, .chunk_size = ChooseChunkSize(header_.size)};
-  ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(object));
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(object_));
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateStoredAttributes(header_.metadata.attributes));
-  // A version that is regenerated already counts as live.
-  if (services_.view.map().GetStream(object.name).options.max_bytes &&
-      !header_.regenerated_object) {
-    quota_charge_.emplace(services_, header_.name, header_.size);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await quota_charge_->Acquire(deadline));
-  }
-  bool relies_on_lineage = false;
   if (header_.lineage) {
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
-    relies_on_lineage = co_await CanRelyOnRecipe(services_, header_.name, header_.lineage->recipe,
-                                                 header_.id.client);
+    relies_on_lineage_ = co_await CanRelyOnRecipe(services_, header_.name, header_.lineage->recipe,
+                                                  header_.id.client);
   } else if (header_.regenerated_object) {
-    relies_on_lineage = header_.regeneration.pinned_replica_count > 0;
+    relies_on_lineage_ = header_.regeneration.pinned_replica_count > 0;
   }
+  auto reservation = RetryWhileRefused(&PutOperation::AttemptReservation, deadline);
+  const Status status = co_await reservation;
+  if (status.ok() || header_.regenerated_object) co_return status;
+  co_return co_await services_.admission.ExplainBackpressure(status);
+}
 
+Task<Status> PutOperation::RetryWhileRefused(Task<Status> (PutOperation::*attempt)(TimePoint),
+                                             TimePoint deadline) {
+  EventLoop& loop = services_.loop;
   Status failure;
+  TimePoint query_time = loop.MakeDeadline(kMaxRetryDelay);
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    object.id = services_.GenerateObjectId();
-    copies_.emplace(services_, object, inline_data_);
-    copies_->SetReliesOnLineage(relies_on_lineage);
-    if (header_.regenerated_object) copies_->set_regeneration(header_.regeneration);
-    copies_->set_is_restored(header_.restored_version.has_value());
-    co_await copies_->Start(/*may_forward=*/failure.ok());
-    // While the space has capacity, the client writes without waiting for the remote reservations.
-    if (copies_->local_copy() && !object.IsInline() && object.size <= kMaxOptimisticBytes &&
-        loop.HasPassed(services_.capacity_shortage_end)) {
-      co_return Status();
-    }
-    const Status status = co_await copies_->AwaitReservations(deadline);
-    if (status.ok()) co_return status;
+    auto task = (this->*attempt)(deadline);
+    const Status status = co_await task;
+    if (status.ok() && ticket_) ticket_->MarkReserved();
+    if (status.ok() || status.code() == ErrorCode::kInvalidArgument) co_return status;
     // The worker must not wait, because only its next job may let a consumer free capacity.
     if (header_.regenerated_object && status.code() == ErrorCode::kBackpressure) co_return status;
     // An attempt that the deadline cut short says less than the refusals before it.
     if (failure.ok() || !loop.HasPassed(deadline)) failure = status;
+    if (ticket_) ticket_->MarkRefused(failure);
 
-    // Puts that each kept a part of their reservations could wait for one another forever.
-    copies_.reset();
     const Duration jitter(loop.GenerateRandom() % delay.count());
     co_await Sleep(loop, std::min(delay / 2 + jitter, loop.GetTimeUntil(deadline)));
-    if (loop.HasPassed(deadline))
-      co_return co_await services_.admission.ExplainBackpressure(failure);
+    if (loop.HasPassed(std::min(query_time, deadline)) && !header_.regenerated_object &&
+        failure.code() == ErrorCode::kBackpressure) {
+      co_await QueryDecision();
+      if (decision_) co_return Status();
+      query_time = loop.MakeDeadline(kDecisionQueryInterval);
+    }
+    if (loop.HasPassed(deadline)) co_return failure;
   }
 }
 
-Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
+Task<Status> PutOperation::AttemptReservation(TimePoint deadline) {
+  EventLoop& loop = services_.loop;
+  Status order_error;
+  while (ticket_ && !ticket_->CanReserve(object_.IsInline())) {
+    quota_charge_.reset();
+    co_await ticket_->WaitForPredecessor(deadline);
+    order_error = MakeOrderError();
+    if (loop.HasPassed(deadline)) co_return order_error;
+  }
+  Status status = co_await AttemptQuotaCharge(deadline);
+  if (status.ok()) status = co_await AttemptCopyReservation(deadline);
+  // The wait for the earlier puts may have left too little time for an answer.
+  const bool is_cut_short = status.code() == ErrorCode::kUnavailable && loop.HasPassed(deadline);
+  co_return is_cut_short && !order_error.ok() ? order_error : status;
+}
+
+Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
+  object_.id = services_.GenerateObjectId();
+  copies_.emplace(services_, object_, inline_data_);
+  copies_->SetReliesOnLineage(relies_on_lineage_);
+  if (header_.regenerated_object) copies_->set_regeneration(header_.regeneration);
+  copies_->set_is_restored(header_.restored_version.has_value());
+  co_await copies_->Start(std::exchange(may_forward_, false));
+  // While the space has capacity, the client writes without waiting for the remote reservations. An
+  // allocation, which has no ticket yet, could not release its memory if they were refused.
+  if (copies_->local_copy() && ticket_ && !object_.IsInline() &&
+      object_.size <= session::kMaxOptimisticBytes &&
+      services_.loop.HasPassed(services_.capacity_shortage_end)) {
+    co_return Status();
+  }
+  const Status status = co_await copies_->AwaitReservations(deadline);
+  // Puts that each kept a part of their reservations could wait for one another forever.
+  if (!status.ok()) copies_.reset();
+  co_return status;
+}
+
+Task<Status> PutOperation::AttemptQuotaCharge(TimePoint deadline) {
+  const auto max_bytes = services_.view.map().GetStream(header_.name).options.max_bytes;
+  // A version that is regenerated already counts as live.
+  if (!max_bytes || header_.regenerated_object) co_return Status();
+  // The ledger renews a charge without a check, so a lowered quota needs a new one.
+  if (!quota_charge_ || quota_charge_->max_bytes() > max_bytes)
+    quota_charge_.emplace(services_, header_.name, header_.size);
+  co_return co_await quota_charge_->Acquire(deadline);
+}
+
+// A request without claims never commits, but the shard repeats or makes any other decision on it.
+Task<> PutOperation::QueryDecision() {
+  CommitRequest request = MakeCommitRequest(/*checksum=*/0);
+  request.object.id = services_.GenerateObjectId();
+  request.metadata.attributes.clear();
+  request.lineage.reset();
+  // The refusal of an allocation must not make the ids of the client's unfinished puts expire.
+  if (!ticket_) request.put.client = ClientId{~ToInteger(request.put.client)};
+  Result<CommitReply> reply = co_await services_.leaders.Call(
+      request.shard, request, services_.loop.MakeDeadline(kDecisionQueryTimeout));
+  is_refused_ = IsFinalRefusal(reply.code());
+  if (is_refused_ || (reply.ok() && reply->outcome == CommitOutcome::kCommitted))
+    decision_ = std::move(reply);
+}
+
+Status PutOperation::MakeOrderError() const {
+  const Status& refusal = ticket_.value().last_refusal();
+  if (refusal.code() == ErrorCode::kBackpressure) return refusal;
+  return MakeError(ErrorCode::kUnavailable,
+                   "an earlier put of {:?} by this client had not finished at the timeout",
+                   header_.name);
+}
+
+Task<Status> PutOperation::AwaitPredecessors(TimePoint deadline) {
   CommitOrder::Ticket& ticket = ticket_.value();
+  ticket.MarkReserved();
   // The shard keeps the order even if the preceding commit fails or is delayed. The client then
   // repeats this put, which is cheap only if it is inline.
-  const bool is_pipelined = header_.predecessor_timestamp && copies_->object().IsInline();
-  while (!ticket.CanCommit(is_pipelined) && !services_.loop.HasPassed(deadline)) {
-    co_await ticket.WaitForPredecessor(deadline);
+  const bool is_pipelined = header_.predecessor_timestamp && object_.IsInline();
+  while (!decision_ && !ticket.CanCommit(is_pipelined)) {
+    if (services_.loop.HasPassed(deadline)) co_return MakeOrderError();
+    if (!ticket.HasRefusedPredecessor()) {
+      co_await ticket.WaitForPredecessor(deadline);
+      continue;
+    }
+    if (!object_.IsInline()) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "an earlier put of {:?} by this client waits: {}", header_.name,
+                          ticket.last_refusal().message());
+    }
+    copies_.reset();
+    ticket.MarkReleased();
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await Reserve(deadline));
   }
-  if (!ticket.CanCommit(is_pipelined)) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "an earlier put of {:?} by this client had not finished at the timeout",
-                        header_.name);
-  }
+  co_return Status();
+}
+
+Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitPredecessors(deadline));
   Result<CommitReply> reply = co_await CommitClaims(checksum, deadline);
   if (quota_charge_) {
     quota_charge_->SetCommitPending(!reply.ok() && !is_refused_ && has_unanswered_commit_);
@@ -105,8 +184,8 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
     co_return TranslateCommitError(Status(ErrorCode::kUnavailable, "the put is too old to check"));
   }
   services_.hints.RecordConsumers(header_.name, std::move(reply->consumer_nodes));
-  copies_->MarkCommitted(reply->version, reply->replicas);
-  const VersionRecord record{.object = copies_->object(),
+  if (copies_) copies_->MarkCommitted(reply->version, reply->replicas);
+  const VersionRecord record{.object = object_,
                              .version = reply->version,
                              .checksum = checksum,
                              .metadata = header_.metadata,
@@ -117,12 +196,13 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
   co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record)};
 }
 
-Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoint deadline) {
-  ClusterView& view = services_.view;
+CommitRequest PutOperation::MakeCommitRequest(uint64_t checksum) const {
+  const ClusterView& view = services_.view;
   CommitRequest request{.shard = view.map().GetShard(header_.name),
+                        .epoch = view.map().epoch,
                         .put = header_.id,
                         .coordinator = view.local_node(),
-                        .object = copies_->object(),
+                        .object = object_,
                         .checksum = checksum,
                         .metadata = header_.metadata,
                         .sequence = header_.sequence,
@@ -131,6 +211,13 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
                         .predecessor_timestamp = header_.predecessor_timestamp,
                         .sequence_source = header_.sequence_source};
   request.restored_version = header_.restored_version;
+  return request;
+}
+
+Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoint deadline) {
+  if (decision_) co_return *decision_;
+  ClusterView& view = services_.view;
+  CommitRequest request = MakeCommitRequest(checksum);
   std::optional<ReplicaId> pinning_claim;
   // A commit that the deadline cuts short would turn backpressure into an unknown outcome.
   const TimePoint last_retry_time =
@@ -139,9 +226,10 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
   while (true) {
     Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(claims);
-    if (quota_charge_) {
-      ROSTRUM_CO_RETURN_IF_ERROR(co_await quota_charge_->Acquire(deadline));
-      quota_charge_->SetCommitPending(true);
+    if (view.map().GetStream(header_.name).options.max_bytes) {
+      auto charge = RetryWhileRefused(&PutOperation::AttemptQuotaCharge, deadline);
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await charge);
+      if (decision_) co_return *decision_;
     }
     if (services_.loop.HasPassed(deadline)) {
       co_return MakeError(ErrorCode::kUnavailable, "the put of {:?} timed out before its commit",
@@ -151,6 +239,11 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     if (copies_->relies_on_lineage() && header_.regenerated_object) {
       request.pins = {.replica_count = header_.regeneration.pinned_replica_count};
     } else if (copies_->relies_on_lineage()) {
+      // The workers may have left since the reservation.
+      const bool has_workers = co_await CanRelyOnRecipe(
+          services_, header_.name, header_.lineage.value().recipe, header_.id.client);
+      copies_->SetReliesOnLineage(has_workers);
+      if (!has_workers) continue;
       pinning_claim = claims->front().id;
       request.pins =
           co_await PinInputs(services_, request, claims->front().id, header_.input_checksums);
@@ -159,9 +252,14 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     }
     request.epoch = view.map().epoch;
     request.claims = std::move(*claims);
+    if (quota_charge_) {
+      request.charged_max_bytes = quota_charge_->max_bytes();
+      quota_charge_->SetCommitPending(true);
+    }
     ticket_.value().MarkCommitSent();
     Result<CommitReply> reply =
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
+    if (quota_charge_) quota_charge_->SetCommitPending(has_unanswered_commit_);
     is_refused_ = IsFinalRefusal(reply.code());
     // A full shard gains room as versions retire and their names are reclaimed (P4).
     if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object &&

@@ -30,6 +30,10 @@ class PutOperation {
   // Reserves the copies and starts their replication. Must succeed before the calls below.
   Task<Status> Reserve(TimePoint deadline);
 
+  // True if the shard had decided the put while it lacked capacity or quota. It then has no copies,
+  // and Commit returns that decision.
+  bool is_decided() const { return decision_.has_value(); }
+  Status GetRefusal() const { return decision_ ? decision_->status() : Status(); }
   const PutCopies& copies() const { return copies_.value(); }
 
   // Waits for the session's earlier puts to the name and for complete copies with `checksum`, and
@@ -37,15 +41,30 @@ class PutOperation {
   Task<Result<session::PutReply>> Commit(uint64_t checksum, TimePoint deadline);
 
  private:
+  // Repeats `attempt` until it succeeds, fails for good, or the put is decided.
+  Task<Status> RetryWhileRefused(Task<Status> (PutOperation::*attempt)(TimePoint),
+                                 TimePoint deadline);
+  Task<Status> AttemptReservation(TimePoint deadline);
+  Task<Status> AttemptCopyReservation(TimePoint deadline);
+  Task<Status> AttemptQuotaCharge(TimePoint deadline);
+  Task<> QueryDecision();
+  // Waits until the put may send its commit.
+  Task<Status> AwaitPredecessors(TimePoint deadline);
+  Status MakeOrderError() const;
+  CommitRequest MakeCommitRequest(uint64_t checksum) const;
   Task<Result<CommitReply>> CommitClaims(uint64_t checksum, TimePoint deadline);
   Status TranslateCommitError(const Status& error) const;
 
   PutServices& services_;
   session::PutHeader header_;
   const Bytes inline_data_;
+  ObjectDescriptor object_;
+  bool relies_on_lineage_ = false;
+  bool may_forward_ = true;
   std::optional<CommitOrder::Ticket> ticket_;
   std::optional<QuotaCharge> quota_charge_;
   std::optional<PutCopies> copies_;
+  std::optional<Result<CommitReply>> decision_;
   bool has_unanswered_commit_ = false;
   bool is_refused_ = false;  // The shard has decided that no attempt of the put commits.
 };

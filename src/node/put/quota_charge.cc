@@ -1,7 +1,5 @@
 #include "node/put/quota_charge.h"
 
-#include <algorithm>
-
 #include "base/errors.h"
 #include "protocol/names.h"
 
@@ -13,7 +11,8 @@ QuotaCharge::QuotaCharge(PutServices& services, const std::string& name, uint64_
                .epoch = services.view.map().epoch,
                .charge_id = services.GenerateObjectId(),
                .name = name,
-               .size = size} {}
+               .size = size},
+      max_bytes_(services.view.map().GetStream(name).options.max_bytes) {}
 
 QuotaCharge::~QuotaCharge() {
   const std::optional<NodeId> leader = services_.view.FindLeader(request_.shard);
@@ -22,26 +21,20 @@ QuotaCharge::~QuotaCharge() {
 }
 
 Task<Status> QuotaCharge::Acquire(TimePoint deadline) {
-  using namespace std::chrono_literals;
   EventLoop& loop = services_.loop;
   if (!loop.HasPassed(renewal_time_)) co_return Status();
-  Status failure = MakeError(ErrorCode::kUnavailable,
-                             "the usage of stream {:?} was not known before the timeout",
-                             GetStreamName(request_.name));
-  for (Duration delay = 5ms; !loop.HasPassed(deadline);
-       delay = std::min<Duration>(2 * delay, 200ms)) {
-    const Result<EmptyReply> reply =
-        co_await services_.leaders.Call(request_.shard, request_, deadline);
-    if (reply.ok()) {
-      // A put that is shorter than an election needs only one request.
-      renewal_time_ = loop.MakeDeadline(services_.view.settings().GetSuspicionTimeout() / 4);
-      co_return Status();
-    }
-    if (reply.code() == ErrorCode::kInvalidArgument) co_return reply.status();
-    if (reply.code() == ErrorCode::kBackpressure) failure = reply.status();
-    co_await Sleep(loop, std::min(delay, loop.GetTimeUntil(deadline)));
+  const Result<EmptyReply> reply =
+      co_await services_.leaders.Call(request_.shard, request_, deadline);
+  if (reply.ok()) {
+    // A put that is shorter than an election needs only one request.
+    renewal_time_ = loop.MakeDeadline(services_.view.settings().GetSuspicionTimeout() / 4);
+    co_return Status();
   }
-  co_return failure;
+  if (reply.code() == ErrorCode::kInvalidArgument || reply.code() == ErrorCode::kBackpressure)
+    co_return reply.status();
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "the usage of stream {:?} was not known before the timeout",
+                      GetStreamName(request_.name));
 }
 
 }  // namespace rostrum

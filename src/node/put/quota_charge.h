@@ -15,9 +15,11 @@ class QuotaCharge {
   QuotaCharge& operator=(const QuotaCharge&) = delete;
   ~QuotaCharge();
 
-  // Waits until the put fits in the stream's `max_bytes`. Call it again before the commit, because
-  // the ledger drops a charge at its expiry and when its leader changes.
+  // Fails as ChargeQuotaRequest does. Call it again before the commit, because the ledger drops a
+  // charge at its expiry and when its leader changes.
   Task<Status> Acquire(TimePoint deadline);
+  // The stream's quota when this instance was created.
+  std::optional<uint64_t> max_bytes() const { return max_bytes_; }
 
   // A commit without an answer can still apply, so its charge is left to expire.
   void SetCommitPending(bool is_pending) { is_commit_pending_ = is_pending; }
@@ -25,6 +27,7 @@ class QuotaCharge {
  private:
   PutServices& services_;
   ChargeQuotaRequest request_;
+  std::optional<uint64_t> max_bytes_;
   TimePoint renewal_time_;
   bool is_commit_pending_ = false;
 };

@@ -41,6 +41,11 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
       std::make_unique<OpenPut>(*this, std::move(request.header), Bytes(), request.is_allocation);
   ROSTRUM_CO_RETURN_IF_ERROR(co_await ReserveUnlessAborted(id, put->operation, deadline));
 
+  if (put->operation.is_decided()) {
+    if (request.is_allocation) co_return put->operation.GetRefusal();
+    open_puts_[id] = std::move(put);
+    co_return session::BeginPutReply{.is_decided = true};
+  }
   const PutCopies& copies = put->operation.copies();
   session::BeginPutReply reply{.object = copies.object()};
   std::shared_ptr<ArenaBuffer> memory;

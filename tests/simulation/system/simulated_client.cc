@@ -138,7 +138,8 @@ Task<Result<session::PutReply>> SimulatedClient::AttemptPut(const session::PutIn
     co_return Status(ErrorCode::kUnavailable, reservation.status().message());
   }
   ROSTRUM_CO_RETURN_IF_ERROR(reservation);
-  const Status status = co_await WriteChunks(put, *reservation);
+  Status status;
+  if (!reservation->is_decided) status = co_await WriteChunks(put, *reservation);
   if (!status.ok() || !session_->IsOpen()) {
     session_->Send(session::AbortPutNotice{put.header.id});
     co_return Status(ErrorCode::kUnavailable, "the first copy's node failed");
