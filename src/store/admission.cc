@@ -6,13 +6,15 @@
 namespace rostrum {
 namespace {
 
-// Returns what a repair leaves to a smaller stream that has `other_bytes` on the node.
+// Returns what a repair leaves to the smaller stream `other`.
 uint64_t GetMinRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
-                             uint64_t other_bytes) {
+                             const StreamShare& other) {
   using enum CopyPurpose;
   if (purpose == kRestoration)
-    return GetRequiredReserve(purpose, size, SubtractSaturating(other_bytes, size));
-  const uint64_t output_reserve = GetRequiredReserve(kPut, size, other_bytes) + size;
+    return GetRequiredReserve(purpose, size, SubtractSaturating(other.byte_count, size));
+  const uint64_t output_size = std::max(size, other.object_size);
+  const uint64_t output_reserve =
+      GetRequiredReserve(kPut, output_size, other.byte_count) + output_size;
   if (purpose == kAwaitedRegeneration) return output_reserve;
   return std::max(output_reserve + size, GetRequiredReserve(kRegeneration, size, stream_bytes));
 }
@@ -50,13 +52,13 @@ uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_
 }
 
 uint64_t GetRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
-                          std::vector<uint64_t> all_stream_bytes) {
-  std::ranges::sort(all_stream_bytes, std::greater());
+                          std::vector<StreamShare> all_streams) {
+  std::ranges::stable_sort(all_streams, std::greater(), &StreamShare::byte_count);
   uint64_t reserve = GetRequiredReserve(purpose, size, stream_bytes);
-  for (const uint64_t other_bytes : all_stream_bytes) {
-    if (other_bytes >= stream_bytes) continue;
-    reserve = std::max(SubtractSaturating(reserve, other_bytes),
-                       GetMinRepairReserve(purpose, size, stream_bytes, other_bytes));
+  for (const StreamShare& other : all_streams) {
+    if (other.byte_count >= stream_bytes) continue;
+    reserve = std::max(SubtractSaturating(reserve, other.byte_count),
+                       GetMinRepairReserve(purpose, size, stream_bytes, other));
   }
   return reserve;
 }

@@ -27,10 +27,16 @@ constexpr bool IsRepairPurpose(CopyPurpose purpose) {
 // stream that already has `stream_bytes` on the node.
 uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes);
 
+// What one stream holds of a resource on a node.
+struct StreamShare {
+  uint64_t byte_count = 0;
+  uint64_t object_size = 0;  // The mean.
+};
+
 // GetRequiredReserve for a repair, less what the puts of the node's smaller streams could have
 // taken from it. kRestoration can thus restore a full node in any order. On the other nodes, repair
 // leaves enough for those streams to put again (I19).
 uint64_t GetRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
-                          std::vector<uint64_t> all_stream_bytes);
+                          std::vector<StreamShare> all_streams);
 
 }  // namespace rostrum

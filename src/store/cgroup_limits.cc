@@ -72,8 +72,9 @@ MemoryLimit FindMemoryLimit(const fs::path& root) {
     }
   }
   if (rlimit address_space{}; getrlimit(RLIMIT_AS, &address_space) == 0) {
-    const uint64_t stack_bytes = std::min<uint64_t>(address_space.rlim_cur / 2, kGiB);
-    const uint64_t byte_count = address_space.rlim_cur - stack_bytes;
+    // The minimum also covers the libraries and the staging buffers.
+    const uint64_t stack_bytes = std::clamp<uint64_t>(address_space.rlim_cur / 2, 160 * kMiB, kGiB);
+    const uint64_t byte_count = SubtractSaturating(address_space.rlim_cur, stack_bytes);
     if (byte_count < limit.byte_count)
       limit = {byte_count, "`ulimit -v`, less the threads' stacks"};
   }

@@ -207,12 +207,14 @@ void CopyTable::AddToStream(const ObjectDescriptor& object) {
   auto entry = stream_holdings_.find(stream);
   if (entry == stream_holdings_.end()) entry = stream_holdings_.emplace(stream, 0).first;
   entry->second.byte_count += Arena::GetFootprint(object);
+  replica_bytes_ += Arena::GetFootprint(object);
   ++entry->second.copy_count;
 }
 
 void CopyTable::SubtractFromStream(const ObjectDescriptor& object) {
   const auto entry = stream_holdings_.find(GetStreamName(object.name));
   entry->second.byte_count -= Arena::GetFootprint(object);
+  replica_bytes_ -= Arena::GetFootprint(object);
   if (--entry->second.copy_count == 0) stream_holdings_.erase(entry);
 }
 

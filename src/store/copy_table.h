@@ -63,6 +63,7 @@ class CopyTable {
   size_t GetCopyCount() const { return copies_.size(); }
   uint64_t GetResidentBytes(Residency residency) const;
   size_t replica_count() const { return copies_.size() - cache_copies_.size(); }
+  uint64_t replica_bytes() const { return replica_bytes_; }  // In both tiers.
   StreamHolding GetStreamHolding(std::string_view stream) const;
   const auto& stream_holdings() const { return stream_holdings_; }
   size_t GetBacklogLength(std::string_view name) const;
@@ -91,6 +92,7 @@ class CopyTable {
   // By the hash of the name. A collision only changes the eviction order.
   std::unordered_map<uint64_t, NameBacklog> backlogs_;
   boost::intrusive::list<CopyState> cache_copies_;  // By access time.
+  uint64_t replica_bytes_ = 0;
   uint64_t incoming_bytes_ = 0;
   std::minstd_rand random_;
   TaskGroup cache_expiry_;

@@ -64,10 +64,21 @@ uint64_t ReplicaAdmission::GetReserve(uint64_t StreamHolding::*resource, std::st
   const uint64_t held_size = table_.GetStreamHolding(stream).*resource;
   const uint64_t reserve = GetRequiredReserve(purpose, size, held_size);
   if (!IsRepairPurpose(purpose)) return reserve;
-  std::vector<uint64_t> held_sizes;
+  std::vector<StreamShare> shares;
   for (const auto& [name, holding] : table_.stream_holdings())
-    held_sizes.push_back(holding.*resource);
-  return std::min(reserve, GetRepairReserve(purpose, size, held_size, std::move(held_sizes)));
+    shares.push_back({holding.*resource, holding.*resource / holding.copy_count});
+  return std::min(reserve, GetRepairReserve(purpose, size, held_size, std::move(shares)));
+}
+
+uint64_t ReplicaAdmission::GetCombinedReserve(std::string_view stream) const {
+  constexpr size_t kMaxStreamCount = 4096;  // Every name without '/' is a stream (I13).
+  const uint64_t stream_bytes = table_.GetStreamHolding(stream).byte_count;
+  uint64_t byte_count = 0;
+  for (size_t count = 0; const auto& [name, holding] : table_.stream_holdings()) {
+    byte_count += std::min(holding.byte_count, stream_bytes);
+    if (++count == kMaxStreamCount) break;
+  }
+  return byte_count / 8;
 }
 
 std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpose purpose) const {
@@ -83,8 +94,11 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpos
 
 std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
                                          CopyPurpose purpose) const {
-  const uint64_t reserve = GetReserve(&StreamHolding::byte_count, stream, size, purpose) +
-                           (IsRepairPurpose(purpose) ? 0 : repair_reserve_bytes_);
+  const uint64_t repair_bytes = IsRepairPurpose(purpose) ? 0 : repair_reserve_bytes_;
+  uint64_t reserve = GetReserve(&StreamHolding::byte_count, stream, size, purpose) + repair_bytes;
+  const bool is_nearly_full = size + table_.replica_bytes() / 8 + repair_bytes > GetFreeCapacity();
+  if (is_nearly_full && !IsRepairPurpose(purpose) && purpose != CopyPurpose::kLaggingPut)
+    reserve = std::max(reserve, GetCombinedReserve(stream) + repair_bytes);
   if (size + reserve <= GetFreeCapacity()) return "";
   // What the larger streams left free was on the disk (see MayPutInMemory), or the headers that a
   // flush wrote have taken it.
@@ -159,6 +173,14 @@ uint64_t ReplicaAdmission::GetUnwrittenBytes() const {
 uint64_t ReplicaAdmission::GetFreeCapacity() const {
   return SubtractSaturating(arena_.GetCapacity() + space_.GetAvailableBytes(),
                             GetReadReserveBytes() + GetUnwrittenBytes() + space_.GetExcessBytes());
+}
+
+uint64_t ReplicaAdmission::GetPinnableBytes(uint64_t size) const {
+  const uint64_t reserve = std::min(
+      GetFreeCapacity(), GetRequiredReserve(CopyPurpose::kPut, size, table_.replica_bytes()));
+  return SubtractSaturating(
+      arena_.GetCapacity(),
+      GetUnwrittenBytes() + SubtractSaturating(reserve, space_.GetAvailableBytes()));
 }
 
 FlushSpace ReplicaAdmission::GetFlushSpace() const {

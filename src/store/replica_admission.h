@@ -34,6 +34,9 @@ class ReplicaAdmission {
 
   // The capacity of both tiers that is left for replicas.
   uint64_t GetFreeCapacity() const;
+  // The RAM that readers of objects of `size` may pin besides that of the unwritten replicas. The
+  // rest is what the disk lacks of the next stage's reserve.
+  uint64_t GetPinnableBytes(uint64_t size) const;
   FlushSpace GetFlushSpace() const;
   // See NodeUsage::limits.
   std::vector<std::string> DescribeLimits() const;
@@ -54,6 +57,9 @@ class ReplicaAdmission {
   // Returns how much of the `resource` has to remain free after `stream` has added `size` of it.
   uint64_t GetReserve(uint64_t StreamHolding::*resource, std::string_view stream, uint64_t size,
                       CopyPurpose purpose) const;
+  // Streams of similar size would all count the same free bytes as their reserve. So a put leaves
+  // an eighth of every stream, each up to the size of its own.
+  uint64_t GetCombinedReserve(std::string_view stream) const;
   uint64_t GetUnwrittenBytes() const;
   uint64_t GetNextStageMemoryBytes() const { return arena_.GetCapacity() / 16; }
   // Once the disk is full, this part of the arena is all that readers have.

@@ -15,6 +15,7 @@
 #include "store/file_disk.h"
 #include "store/log_reserve.h"
 #include "store/pack_compactor.h"
+#include "store/reader_pins.h"
 #include "store/recovery.h"
 
 namespace rostrum {
@@ -162,6 +163,10 @@ class TieredStore final : public Store {
         }
         co_await WaitForCapacity(deadline);
       }
+    }
+    if (purpose == CopyPurpose::kRead &&
+        !reader_pins_.AdmitPin(copy, admission_.GetPinnableBytes(object.size))) {
+      co_return Status(ErrorCode::kBackpressure, "readers would pin the RAM that puts need");
     }
     co_return copy->PinMemory();
   }
@@ -417,6 +422,7 @@ class TieredStore final : public Store {
   CopyVerifier verifier_{loop_, table_, space_, disk_, spiller_};
   PackCompactor compactor_{loop_, *this, table_, space_, verifier_};
   DiskMonitor monitor_{loop_, queue_, space_};
+  ReaderPins reader_pins_;
   Notifier capacity_changed_;
   CopyRecovery recovery_;
   std::array<std::optional<Future<Status>>, 2> last_prefetches_;

@@ -129,7 +129,8 @@ class Store {
   // Returns the bytes of a complete inline copy, from either tier.
   virtual Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> copy) = 0;
   // Pins a complete copy in RAM, after reading it from disk if necessary. Fails with kBackpressure
-  // if there is no RAM by `deadline`, or at once if waiting cannot help.
+  // if there is no RAM by `deadline`, or at once if waiting cannot help or a reader would
+  // take the next stage's reserve (I19).
   virtual Task<Result<std::shared_ptr<ArenaBuffer>>> LoadCopy(std::shared_ptr<Copy> copy,
                                                               CopyPurpose purpose,
                                                               TimePoint deadline) = 0;

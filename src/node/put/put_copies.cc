@@ -48,11 +48,8 @@ Task<> PutCopies::Start(bool may_forward) {
   const NodeEntry* local_entry = services_.view.map().FindNode(services_.view.local_node());
   if (!is_forwarded && local_entry != nullptr && local_entry->state == NodeState::kUp) {
     const DomainId domain = local_entry->domain;
-    const TimePoint now = services_.loop.GetTime();
     const CopyPurpose purpose = GetPutPurpose(is_lagging_, regeneration_, is_restored_);
-    auto creation = object_.IsInline() ? services_.store.CreateInlineCopy(
-                                             object_, CopyBytes(inline_data_), purpose, now)
-                                       : services_.store.CreateCopy(object_, purpose, now);
+    auto creation = services_.holder.CreateCopy(object_, CopyBytes(inline_data_), purpose);
     Result<std::shared_ptr<Copy>> copy = co_await creation;
     if (copy.ok()) {
       progress_.local_copy = std::move(*copy);

@@ -4,15 +4,21 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "directory/stream_usage.h"
 #include "store/disk_monitor.h"
 #include "store/pack_batch.h"
 #include "store/spill_format.h"
 
 namespace rostrum {
 
-RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, Store& store,
-                                 ReplicaClaims& claims, ReplicaOverflow& overflow)
-    : loop_(loop), view_(view), store_(store), claims_(claims), overflow_(overflow) {
+RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders,
+                                 Store& store, ReplicaClaims& claims, ReplicaOverflow& overflow)
+    : loop_(loop),
+      view_(view),
+      leaders_(leaders),
+      store_(store),
+      claims_(claims),
+      overflow_(overflow) {
   join_watcher_.Spawn(ReserveAfterJoining());
 }
 
@@ -90,11 +96,16 @@ Task<> RepairAdmission::ReserveAfterJoining() {
   for (Incarnation incarnation{};;) {
     while (view_.local_incarnation() == incarnation) co_await view_.WaitForChange();
     incarnation = view_.local_incarnation();
-    if (!view_.IsReady() || view_.map().phase != SpacePhase::kRunning) continue;
+    // At a cold start, only a node without spill files is likely to need repairs.
+    const bool has_empty_disk =
+        view_.map().phase != SpacePhase::kRunning && store_.GetUsage().disk_used_bytes == 0;
+    if (!has_empty_disk && (!view_.IsReady() || view_.map().phase != SpacePhase::kRunning))
+      continue;
     is_restoring_ = true;
     const uint64_t free_bytes = store_.GetFreeCapacity();
     joining_bytes_ = free_bytes - free_bytes / kPutShareDivisor;
     UpdateReserve();
+    if (has_empty_disk) co_await ReserveDuringColdStart();
     const Duration failure_timeout = view_.settings().failure_timeout;
     // This node may replace one whose repair starts only when it has been declared dead.
     const TimePoint deadline = loop_.MakeDeadline(2 * failure_timeout);
@@ -108,6 +119,21 @@ Task<> RepairAdmission::ReserveAfterJoining() {
     is_restoring_ = !reservations_.empty();
     UpdateReserve();
   }
+}
+
+// Repair begins only after the cold start, and needs no more than one copy of every version.
+Task<> RepairAdmission::ReserveDuringColdStart() {
+  SpaceUsageReader reader(loop_, view_, leaders_);
+  std::shared_ptr<SpaceUsage> usage = co_await reader.FetchUsage(kNoDeadline);
+  while (!usage->is_complete && view_.map().phase != SpacePhase::kRunning) {
+    co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());
+    usage = co_await reader.FetchUsage(kNoDeadline);
+  }
+  uint64_t live_bytes = 0;
+  for (const auto& [stream, status] : usage->streams) live_bytes += status.live.byte_count;
+  if (usage->is_complete) joining_bytes_ = std::min(joining_bytes_, live_bytes);
+  UpdateReserve();
+  while (view_.map().phase != SpacePhase::kRunning) co_await view_.WaitForChange();
 }
 
 Task<> RepairAdmission::ExpireReservations() {
@@ -164,6 +190,19 @@ Task<std::shared_ptr<void>> RepairAdmission::ProvideDiskSpace(const ObjectDescri
     co_await FreeDiskSpace(std::min(missing_bytes, length) + length / 8);
   }
   co_return reservation;
+}
+
+void RepairAdmission::HandleRefusedPut(const ObjectDescriptor& object, CopyPurpose purpose) {
+  if (disk_space_holder_.GetTaskCount() == 0 && purpose != CopyPurpose::kDelivery &&
+      store_.AdmitReplica(object, purpose).ok()) {
+    disk_space_holder_.Spawn(HoldDiskSpace(object));
+  }
+}
+
+Task<> RepairAdmission::HoldDiskSpace(ObjectDescriptor object) {
+  constexpr Duration kHoldTime = std::chrono::seconds(1);  // A put retries within 300 ms.
+  const std::shared_ptr<void> reservation = co_await ProvideDiskSpace(object);
+  co_await Sleep(loop_, kHoldTime);
 }
 
 Task<Result<uint64_t>> RepairAdmission::MoveToMemory(std::shared_ptr<Copy> replica) {

@@ -19,8 +19,8 @@ class RepairAdmission {
   // Copies and offers the version. Fails with kBackpressure if it does not fit.
   using Attempt = std::function<Task<Status>()>;
 
-  RepairAdmission(EventLoop& loop, ClusterView& view, Store& store, ReplicaClaims& claims,
-                  ReplicaOverflow& overflow);
+  RepairAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store,
+                  ReplicaClaims& claims, ReplicaOverflow& overflow);
 
   CopyPurpose GetPurpose(const ReplicateVersionRequest& request) const;
 
@@ -31,6 +31,9 @@ class RepairAdmission {
   // until the result is destroyed.
   Task<std::shared_ptr<void>> ProvideDiskSpace(const ObjectDescriptor& object);
 
+  // Call it after the store has refused a put's copy. If that was admitted, the free RAM is
+  // fragmented or pinned, so this provides disk space for the put's next attempts.
+  void HandleRefusedPut(const ObjectDescriptor& object, CopyPurpose purpose);
   void HandleReserveNotice(const ReserveForRepairNotice& notice);
 
  private:
@@ -45,7 +48,9 @@ class RepairAdmission {
   TimePoint MakeExpiryTime() const;
   void UpdateReserve();
   Task<> ReserveAfterJoining();
+  Task<> ReserveDuringColdStart();
   Task<> ExpireReservations();
+  Task<> HoldDiskSpace(ObjectDescriptor object);
 
   // Spill leaves `byte_count` more bytes free until the result is destroyed.
   std::shared_ptr<void> ReserveDiskSpace(uint64_t byte_count);
@@ -66,11 +71,12 @@ class RepairAdmission {
 
   EventLoop& loop_;
   ClusterView& view_;
+  LeaderClient& leaders_;
   Store& store_;
   ReplicaClaims& claims_;
   ReplicaOverflow& overflow_;
   std::map<GroupId, ShardReservation> reservations_;
-  bool is_restoring_ = false;  // From joining a running space until the repairs stop arriving.
+  bool is_restoring_ = false;  // From joining until the repairs stop arriving.
   uint64_t joining_bytes_ = 0;
   uint64_t inline_bytes_ = 0;  // Of the active repairs.
   uint64_t reserved_disk_bytes_ = 0;
@@ -79,6 +85,7 @@ class RepairAdmission {
   TimePoint next_compaction_time_;
   std::vector<ObjectId> candidates_;
   TimePoint next_pass_time_;
+  TaskGroup disk_space_holder_;
   TaskGroup expiry_;
   TaskGroup join_watcher_;
 };

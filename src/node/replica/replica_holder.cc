@@ -30,7 +30,7 @@ class ReplicaService final : public ReplicaHolder {
         offerer_(loop_, view, leaders, claims_),
         verifier_(loop_, view, leaders, store, claims_, offerer_, quarantine_),
         overflow_(rpc, view, leaders, store, claims_),
-        repair_admission_(loop_, view, store, claims_, overflow_),
+        repair_admission_(loop_, view, leaders, store, claims_, overflow_),
         receiver_(rpc, view, store, transfer, claims_, verifier_, repair_admission_,
                   inline_counters),
         flusher_(rpc, view, store, claims_),
@@ -56,6 +56,11 @@ class ReplicaService final : public ReplicaHolder {
 
   Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability) override {
     return receiver_.ClaimCopy(std::move(copy), durability);
+  }
+
+  Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, Bytes inline_data,
+                                                 CopyPurpose purpose) override {
+    return receiver_.CreateCopy(std::move(object), std::move(inline_data), purpose);
   }
 
   void EndPut(const PutEndedNotice& notice) override { receiver_.EndPut(notice); }

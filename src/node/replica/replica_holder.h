@@ -27,6 +27,11 @@ class ReplicaHolder {
   // EndPut.
   virtual Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy,
                                                Durability durability) = 0;
+  // Creates a put's copy without waiting for capacity. `inline_data` is the object if that is
+  // inline.
+  virtual Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, Bytes inline_data,
+                                                         CopyPurpose purpose) = 0;
+
   // Handles `notice` for the first copy, claimed or not, of a put that this node coordinates.
   virtual void EndPut(const PutEndedNotice& notice) = 0;
 

@@ -50,6 +50,19 @@ Task<Result<ReplicaClaim>> ReplicaReceiver::ClaimCopy(std::shared_ptr<Copy> copy
   co_return co_await verifier_.ClaimCopy(std::move(copy), durability);
 }
 
+Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor object,
+                                                                Bytes inline_data,
+                                                                CopyPurpose purpose) {
+  // The coordinator has other candidates, so a full node declines without waiting.
+  const TimePoint now = loop_.GetTime();
+  auto creation = object.IsInline()
+                      ? store_.CreateInlineCopy(object, std::move(inline_data), purpose, now)
+                      : store_.CreateCopy(object, purpose, now);
+  Result<std::shared_ptr<Copy>> copy = co_await creation;
+  if (copy.code() == ErrorCode::kBackpressure) admission_.HandleRefusedPut(object, purpose);
+  co_return copy;
+}
+
 void ReplicaReceiver::EndPut(const PutEndedNotice& notice) {
   claims_.SetPutActive(notice.object, false);
   HeldReplica* replica = claims_.Find(notice.object);
@@ -127,13 +140,8 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
       GetPutPurpose(request.is_lagging, request.regeneration, request.is_restored);
   if (request.is_for_consumer) purpose = CopyPurpose::kDelivery;
   inline_counters_.received_bytes += request.inline_data.size();
-  // The coordinator has other candidates, so a full node declines without waiting.
-  const TimePoint now = loop_.GetTime();
-  auto creation = request.object.IsInline()
-                      ? store_.CreateInlineCopy(std::move(request.object),
-                                                std::move(request.inline_data), purpose, now)
-                      : store_.CreateCopy(std::move(request.object), purpose, now);
-  const Result<std::shared_ptr<Copy>> copy = co_await creation;
+  const Result<std::shared_ptr<Copy>> copy =
+      co_await CreateCopy(std::move(request.object), std::move(request.inline_data), purpose);
   ROSTRUM_CO_RETURN_IF_ERROR(copy);
   auto lease = std::make_shared<Lease>(loop_, *copy);
   leases_.emplace((*copy)->GetDescriptor().id, lease);

@@ -21,6 +21,8 @@ class ReplicaReceiver {
 
   // See ReplicaHolder.
   Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability);
+  Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, Bytes inline_data,
+                                                 CopyPurpose purpose);
   void EndPut(const PutEndedNotice& notice);
   std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const;
   Notifier& arrival_notifier() { return arrival_notifier_; }
