@@ -22,6 +22,7 @@
 #include "node/space_watcher.h"
 #include "node/stop_requests.h"
 #include "node/stop_signals.h"
+#include "store/address_space.h"
 #include "store/filesystem_check.h"
 #include "store/log_reserve.h"
 #include "store/memory_budget.h"
@@ -285,6 +286,7 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
   Result<FileDescriptor> signals = InterceptSignals();
   ROSTRUM_RETURN_IF_ERROR(signals);
   ROSTRUM_RETURN_IF_ERROR(InitializeDescriptorBudget());
+  LimitThreadAddressSpace();
   LockCodeInMemory();
   const NodeLog log(options.name);
 
