@@ -201,7 +201,12 @@ Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::p
   const fs::path directory = arguments.checkpoint_directory.value();
   const Result<CheckpointManifest> manifest = OpenCheckpoint(directory);
   ROSTRUM_RETURN_IF_ERROR(manifest);
-  Result<SpaceStatus> status = StartNewSpace(arguments, path);
+  UpArguments restore_arguments = arguments;
+  if (arguments.settings_group->count("--tolerated-failures") == 0) {
+    restore_arguments.settings.tolerated_failures =
+        std::max(GetMaxToleratedFailures(*manifest), arguments.settings.tolerated_failures);
+  }
+  Result<SpaceStatus> status = StartNewSpace(restore_arguments, path);
   ROSTRUM_RETURN_IF_ERROR(status);
   const Result<SpaceDirectory> space = SpaceDirectory::Open(path);
   ROSTRUM_RETURN_IF_ERROR(space);
