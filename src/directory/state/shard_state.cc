@@ -89,7 +89,11 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   const ReplicaList replicas = replicas_.FilterClaims(request.claims);
   Protection protection = map_.GetProtection(name);
   if (request.pins && CanSubstitute(*request.pins, protection)) protection.replica_count = 1;
-  if (AssessHealth(replicas, map_, protection) != Health::kProtected) {
+  // The coordinator takes a new charge once it has this shard's map.
+  const std::optional<uint64_t> max_bytes = map_.GetStream(name).options.max_bytes;
+  const bool lacks_charge = rules_ >= ShardRules::kRelease3 && max_bytes &&
+                            request.charged_max_bytes.value_or(UINT64_MAX) > *max_bytes;
+  if (lacks_charge || AssessHealth(replicas, map_, protection) != Health::kProtected) {
     // I4, I11.
     return CommitReply{.outcome = CommitOutcome::kUnprotected,
                        .replicas = ListReplicaIds(replicas)};
