@@ -12,8 +12,13 @@ Borrowing live samples fails when there are none.
 **Fix:** The ranks gather each other's outcome before each batch. Unless all have loaded theirs,
 none yields, and the samples return to rank 0. Borrowing is gone.
 
+One rank once aborted at its exit with "terminate called without an active exception". PyTorch alone
+shows the same abort when a Gloo thread frees a collective's tensor during the interpreter's
+finalization, and an iteration ends with a collective. An exit handler therefore releases the GIL
+for 0.1 s. The abort did not recur in 120 runs without that handler, so its effect is unmeasured.
+
 **Cost:** One `all_gather_object` per batch, not measured. All ranks must take the same number of
-batches, in the thread that runs the process group's other collectives unless the dataset has its
-own `process_group`.
+batches. By default the dataset creates a process group, so that a prefetching thread's collectives
+do not interleave with the model's.
 
 **Test:** `tests/regressions/clients/test_dataset_faults.py`.

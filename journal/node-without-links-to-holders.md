@@ -10,7 +10,9 @@ both sides.
 **Fix:** After a failed read, the node probes the holders. If none answers and one is still
 responsive, a random peer fetches the version, and the node reads that copy.
 
-**Cost:** Each such get takes about 5 s. The peer needs free RAM for the object. A partial read, or
-a read without free RAM on the node, still goes from the client to the holders.
+A partial read asks its node for the whole object after three failed attempts.
+
+**Cost:** Each such get takes about 5 s. The peer and the reader's node need free RAM for the object;
+without it, the get still times out.
 
 **Test:** `tests/regressions/clients/test_silent_client_links.py`.

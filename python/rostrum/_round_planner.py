@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import bisect
 import collections
 import concurrent.futures
@@ -82,6 +83,13 @@ def _subtract_ranges(
     return [(name, versions) for name, parts in remaining.items() for versions in parts]
 
 
+@atexit.register
+def _wait_for_collective_threads() -> None:
+    """A Gloo thread takes the GIL to free a collective's tensors, which aborts a finalization."""
+    if torch.distributed.is_available() and torch.distributed.is_initialized():
+        time.sleep(_POLL_INTERVAL)
+
+
 class RoundPlanner:
     """Rank 0 plans each round, and broadcasts it."""
 
@@ -100,12 +108,24 @@ class RoundPlanner:
         self._group = group
         self._complete_steps = complete_steps
         self._process_group = process_group
+        self._uses_all_ranks = process_group is None
+        self._world: Any = None  # The default group that `_process_group` duplicates.
         self._random = random.Random(seed)
         self._epoch = 0
         self._listed_versions: dict[str, int] = {}  # The highest of each name.
         self._last_listed_name = ""
         self._unassigned_keys: list[SampleKey] = []
         self._unconfirmed_keys: list[SampleKey] = []
+
+    def create_process_group(self) -> None:
+        """Keep a prefetching thread's collectives apart from the model's. All ranks must call it."""
+        if not self._uses_all_ranks or not torch.distributed.is_available():
+            return
+        world = torch.distributed.group.WORLD if torch.distributed.is_initialized() else None
+        if world is not self._world:
+            has_peers = world is not None and torch.distributed.get_world_size() > 1
+            self._process_group = torch.distributed.new_group() if has_peers else None
+            self._world = world
 
     def count_ranks(self) -> int:
         is_distributed = torch.distributed.is_available() and torch.distributed.is_initialized()

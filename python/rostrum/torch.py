@@ -109,6 +109,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         """
         if batch_size < 1:
             raise InvalidArgumentError(f"batch_size is {batch_size}; it must be at least 1")
+        self._planner.create_process_group()
         loader_options.pop("in_order", None)
         round_batches: list[list[SampleKey]] = []
         loader = torch.utils.data.DataLoader(

@@ -8,6 +8,7 @@ namespace rostrum::client {
 namespace {
 
 constexpr uint64_t kTypicalHeaderBytes = 4 * kKiB;
+constexpr uint32_t kMaxPartialAttemptCount = 3;
 
 // For bytes that match their checksum, so that another copy would not help.
 Status MakeFormatError(const Object& object, const Status& cause) {
@@ -103,9 +104,10 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
   session::GetRequest request{.name = std::string(name)};
   request.pinned_input = pinned_input;
   if (options.epoch) request.start_epoch = Epoch{*options.epoch};
-  request.is_partial = !options.part.IsWholeObject();
   std::optional<Version> started_version;
   for (uint32_t attempt_number = 1;; ++attempt_number) {
+    // A client that cannot reach the holders has its node fetch the whole object instead.
+    request.is_partial = !options.part.IsWholeObject() && attempt_number <= kMaxPartialAttemptCount;
     request.selector = started_version ? VersionSelector{started_version} : options.selector;
     request.wait_time = options.wait && !started_version ? kNoTimeout : Duration::zero();
     const Result<ReceivedObject> reply = session.connections->Call(request, call);

@@ -16,6 +16,11 @@ def resume_holder(version):
 """
 
 
+def run_two_ranks(cluster, script, **arguments):
+    # Gloo's threads can abort an interpreter that finalizes right after a collective.
+    return run_torch_ranks(cluster, script + "sys.stdout.flush()\nos._exit(0)", 2, **arguments)
+
+
 def start_with_lost_sample(start_cluster, lost_step):
     """Put the steps 1 to 8, and pause the only holder of one. Return the cluster and that node."""
     cluster = start_cluster(5)
@@ -63,7 +68,7 @@ while True:
 print(json.dumps(steps))
 """
     cluster, holder = start_with_lost_sample(start_cluster, 3)
-    ranks = run_torch_ranks(cluster, RESUME_HOLDER + script, 2, holder_pid=holder.pid)
+    ranks = run_two_ranks(cluster, RESUME_HOLDER + script, holder_pid=holder.pid)
     assert ranks == [[1, "error", 3, 5, 7], [2, "error", 4, 6, 8]]
 
 
@@ -73,7 +78,7 @@ dataset = StreamDataset(client, "data/*", "training", get_step, skip_lost=True)
 print(json.dumps([int(batch) for batch in dataset.load_batches(1)]))
 """
     cluster, _ = start_with_lost_sample(start_cluster, 1)
-    assert sorted(run_torch_ranks(cluster, script, 2)) == [[2, 4, 6], [3, 5, 7]]
+    assert sorted(run_two_ranks(cluster, script)) == [[2, 4, 6], [3, 5, 7]]
 
 
 def test_retired_sample_makes_no_rank_repeat_a_batch(shared_cluster, stream):
@@ -86,7 +91,7 @@ for batch in StreamDataset(client, name, "training", get_step).load_batches(1, i
 print(json.dumps(steps))
 """
     put_samples(shared_cluster.connect(), stream, 9)
-    first, second = run_torch_ranks(shared_cluster, script, 2, stream=stream)
+    first, second = run_two_ranks(shared_cluster, script, stream=stream)
     assert len(first) == len(second)
     assert sorted(first + second) == [1, 2, 4, 5, 6, 7, 8, 9]
 
@@ -104,7 +109,7 @@ for batch in StreamDataset(client, name, "training", get_step).load_batches(1, i
 print(json.dumps(steps))
 """
     put_samples(shared_cluster.connect(), stream, 20)
-    assert run_torch_ranks(shared_cluster, script, 2, stream=stream) == [[1, 3], [2, 4]]
+    assert run_two_ranks(shared_cluster, script, stream=stream) == [[1, 3], [2, 4]]
 
 
 def test_commit_works_after_the_main_thread_has_returned(shared_cluster, stream):
@@ -124,3 +129,19 @@ print("null")
     put_samples(client, stream, 4)
     run_torch_script(shared_cluster, script, stream=stream)
     assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []
+
+
+def test_prefetching_thread_does_not_disturb_the_collectives_of_the_model(shared_cluster, stream):
+    script = """
+import concurrent.futures
+
+batches = StreamDataset(client, arguments["stream"] + "/*", "training", get_step).load_batches(1)
+sums = []
+with concurrent.futures.ThreadPoolExecutor(1) as pool:
+    for batch in pool.map(next, [batches] * 70):
+        torch.distributed.all_reduce(batch)
+        sums += batch.tolist()
+print(json.dumps(sums))
+"""
+    put_samples(shared_cluster.connect(), stream, 140)
+    assert run_two_ranks(shared_cluster, script, stream=stream) == [list(range(3, 280, 4))] * 2

@@ -36,8 +36,8 @@ def test_frozen_member_loses_its_names_and_rejoins_when_it_resumes(start_cluster
             member.kill()
 
 
-@pytest.mark.parametrize("size", [1000, 3_000_000])
-def test_get_on_a_node_that_reaches_no_holder(create_cluster, shape_network, size):
+@pytest.mark.parametrize(("size", "length"), [(1000, None), (3_000_000, None), (1_000_000, 10)])
+def test_get_on_a_node_that_reaches_no_holder(create_cluster, shape_network, size, length):
     cluster = create_cluster(14, rack_count=7, shards=1)
     network = shape_network(cluster)
     status = cluster.start().wait_for_status(lambda status: status["survivable_failures"] == 1)
@@ -47,7 +47,7 @@ def test_get_on_a_node_that_reaches_no_holder(create_cluster, shape_network, siz
     reader = next(node for node in nodes if node not in holders)
     client = network.connect(reader)
     block_both_directions(network, [reader], holders)
-    assert client.get("model").data == data
+    assert client.get("model", length=length, timeout=30).data == data[:length]
 
 
 def list_local_ports():
