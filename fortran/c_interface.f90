@@ -30,6 +30,7 @@ module rostrum_c_interface
     type(c_payload) :: payload
     integer(c_int64_t) :: run
     type(c_sequence) :: sequence
+    type(c_ptr) :: pattern
   end type
 
   type, bind(c) :: c_stream_options

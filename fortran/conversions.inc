@@ -202,6 +202,7 @@
     object%run = fields%run
     call read_c_text(fields%name, object%name)
     call read_c_text(fields%attributes, object%attrs)
+    call read_c_text(fields%pattern, object%pattern)
   end subroutine
 
   subroutine get_object_handle(object, handle, status)

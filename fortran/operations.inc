@@ -228,6 +228,7 @@
     self%rostrum_info = source%rostrum_info
     self%last_version = source%last_version
     self%sequence = source%sequence
+    if (allocated(source%pattern)) self%pattern = source%pattern
   end subroutine
 
   subroutine open_subscription(self, pattern, subscription, status, group, start_at_latest, &

@@ -93,6 +93,7 @@ typedef struct rostrum_object {
   rostrum_payload payload; /* Empty after rostrum_stat and rostrum_get_next_name. */
   int64_t run;
   rostrum_sequence sequence; /* Of a data event: the event_sequence for its outputs. */
+  const char* pattern; /* Of a rollback event: unless it is "", only these names are affected. */
 } rostrum_object;
 
 typedef struct rostrum_stream_options {

@@ -19,9 +19,9 @@ Info: TypeAlias = tuple[
 # (name, dtype, shape, is_column_major, buffer)
 Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]
 Payload: TypeAlias = Buffer | Array | list[Array]
-# (kind, name, version, last_version, object, step, sequence, epoch)
+# (kind, name, version, last_version, object, step, sequence, epoch, pattern)
 Event: TypeAlias = tuple[
-    int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None, int
+    int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None, int, str
 ]
 _Ranges: TypeAlias = list[tuple[str, range]]
 # The fields of a Backlog.

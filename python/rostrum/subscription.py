@@ -21,7 +21,8 @@ class Event:
     """One version with its `object`, or the retired or lost range `version`..`last_version`.
 
     A "rollback" event has the stream as its `name`: the steps above `step`, or all if that is None,
-    were abandoned. An "incomplete" event is a version whose `step` will never be complete.
+    were abandoned. If it has a `pattern`, that holds only for the matching names. An "incomplete"
+    event is a version whose `step` will never be complete.
     """
 
     kind: EventKind
@@ -33,6 +34,7 @@ class Event:
     sequence: EventSequence | None
     _subscription: _native.Subscription = dataclasses.field(repr=False)
     _epoch: int = dataclasses.field(repr=False)
+    pattern: str | None = None
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Commit the group's acknowledgement of the event. Does nothing without a group."""
@@ -43,7 +45,7 @@ class Event:
 
 
 def _decode_event(fields: _native.Event, subscription: _native.Subscription) -> Event:
-    kind, name, version, last_version, content, step, sequence, epoch = fields
+    kind, name, version, last_version, content, step, sequence, epoch, pattern = fields
     delivered = (
         None
         if content is None
@@ -59,6 +61,7 @@ def _decode_event(fields: _native.Event, subscription: _native.Subscription) -> 
         None if sequence is None else EventSequence(*sequence),
         subscription,
         epoch,
+        pattern or None,
     )
 
 

@@ -153,6 +153,7 @@ OwnedObject::OwnedObject(const Object& object)
 OwnedObject::OwnedObject(Event event) : rostrum_object{.attributes = ""}, event_(std::move(event)) {
   event_kind = static_cast<int64_t>(event_.kind);
   name = event_.name.c_str();
+  pattern = event_.pattern.c_str();
   version = event_.version;
   last_version = event_.last_version;
   step = event_.step.value_or(ROSTRUM_NONE);

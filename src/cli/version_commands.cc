@@ -110,12 +110,14 @@ void PrintEvent(const Event& event, bool json) {
     if (event.step || event.kind == EventKind::kRollback) {
       value["step"] = event.step ? Json(*event.step) : Json();
     }
+    if (!event.pattern.empty()) value["pattern"] = event.pattern;
     if (event.object) value.update(ConvertToJson(event.object->info));
     PrintJson(value);
   } else if (event.object) {
     fmt::print("{} {}\n", kind, DescribeVersion(event.object->info));
   } else if (event.kind == EventKind::kRollback) {
-    fmt::print("{} {} to {}\n", kind, EscapeText(event.name),
+    fmt::print("{} {} to {}\n", kind,
+               EscapeText(event.pattern.empty() ? event.name : event.pattern),
                event.step ? fmt::format("step {}", *event.step) : "the start");
   } else {
     fmt::print("{} {} versions {} to {}\n", kind, EscapeText(event.name), event.version,
