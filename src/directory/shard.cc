@@ -159,9 +159,7 @@ Task<Result<EmptyReply>> Shard::AwaitEpoch(const AwaitEpochRequest& request) {
 Task<Result<RunRecordList>> Shard::ListRunRecords(ListRunRecordsRequest /*request*/) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await group_->AwaitReadBarrier());
   if (!leader_) co_return MakeNotLeaderError(id_);
-  RunRecordList list{state_->map().epoch};
-  for (const auto& [stream, runs] : state_->runs().streams()) list.records[stream] = runs.record;
-  co_return list;
+  co_return MakeRunRecordList(*state_);
 }
 
 Task<Status> Shard::AwaitAppliedEpoch(Epoch epoch) {

@@ -11,7 +11,9 @@ namespace rostrum {
 
 struct RunRecordList {
   Epoch applied_epoch{};
-  std::map<std::string, RunRecord> records;  // By stream.
+  std::map<std::string, RunRecord> records;  // By stream, like the others.
+  std::map<std::string, std::vector<Rollback>> rollbacks;
+  std::map<std::string, std::vector<StreamRuns::StartedRun>> runs;
 };
 
 // A shard answers it even before it opens, because several can be recovered together.
@@ -21,6 +23,8 @@ struct ListRunRecordsRequest {
 
   GroupId shard{};
 };
+
+RunRecordList MakeRunRecordList(const ShardState& state);
 
 // Brings a shard that `rostrum recover` has founded up to date with the rest of the space, and then
 // opens it for requests. Returns at once for any other shard.

@@ -120,6 +120,7 @@ struct StepCount {
   std::set<NodeId> holders;  // Has one for each readable version, if the request `lists_holders`.
   // The former holders of each lost version, if the request `lists_holders`.
   std::map<NodeId, std::vector<ObjectId>> lost_objects;
+  bool precedes_recovery = false;  // A version committed before the space's last recovery.
 
   uint64_t GetTotal() const {
     return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;

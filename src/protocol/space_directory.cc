@@ -289,6 +289,16 @@ Result<RecoveryGeneration> SpaceDirectory::ReserveRecoveryGeneration(
   }
 }
 
+Status SpaceDirectory::ExcludeRecoveryGenerations(RecoveryGeneration last_generation) const {
+  const fs::path directory = path_ / kRecoveriesDirectory;
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  for (uint32_t number = 1; number <= ToInteger(last_generation); ++number) {
+    const Status status = CreateFileExclusively(directory / std::to_string(number), "");
+    if (status.code() != ErrorCode::kAlreadyExists) ROSTRUM_RETURN_IF_ERROR(status);
+  }
+  return {};
+}
+
 Status SpaceDirectory::Remove() const {
   // An interrupted removal must not leave a usable token without the `initialized` file.
   for (const std::string_view name :

@@ -64,6 +64,8 @@ class SpaceDirectory {
   // Returns a generation above `last_generation` that no earlier call has returned, although the
   // nodes of an earlier recovery may all be gone.
   Result<RecoveryGeneration> ReserveRecoveryGeneration(RecoveryGeneration last_generation) const;
+  // Keeps later recoveries above `last_generation`, which imported numbers carry.
+  Status ExcludeRecoveryGenerations(RecoveryGeneration last_generation) const;
   // Deletes the files of the space and no others, so that Create succeeds again.
   Status Remove() const;
 

@@ -30,6 +30,7 @@ class ConnectionManager : public std::enable_shared_from_this<ConnectionManager>
   Result<std::shared_ptr<Connection>> GetConnection(CallContext& call);
   // Requires that GetConnection has succeeded.
   SpaceAccess GetSpaceAccess();
+  const std::filesystem::path& space_path() const { return space_path_; }
   void Close();
 
   // Runs `read`, which uses `connection`. Returns nothing if the client returned from a failover

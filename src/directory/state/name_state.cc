@@ -27,8 +27,8 @@ struct NameHistory {
   SparseField<NumberHistory> valid_steps;
 };
 
-boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog, NameId name) {
-  const NameRow& row = catalog.GetName(name);
+boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog, NameId name,
+                                                          const NameRow& row) {
   boost::container::flat_map<Version, uint64_t> origins;
   for (const auto& [last_version, origin] : row.details->imported_origins) {
     if (!catalog.GetVersions(name, {.last = last_version}).empty()) origins[last_version] = origin;
@@ -37,8 +37,9 @@ boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog
   return origins;
 }
 
-NameState DescribeName(const Catalog& catalog, NameId name) {
-  const NameRow& row = catalog.GetName(name);
+NameState DescribeName(const Catalog& catalog, const RecoveryTable& recovery, NameId name) {
+  NameRow row = catalog.GetName(name);
+  recovery.SkipUnknownVersions(row);
   NameState state{.name = std::string(row.name()),
                   .latest_version = row.latest_version,
                   .acknowledgements = ListConsumedVersions(row)};
@@ -48,7 +49,7 @@ NameState DescribeName(const Catalog& catalog, NameId name) {
   }
   NameHistory history{.sequences = row.sequences,
                       .steps = row.steps,
-                      .origins = ListOrigins(catalog, name),
+                      .origins = ListOrigins(catalog, name, row),
                       .event_sequences = row.details->event_sequences.GetValue()};
   history.rolled_back_versions = row.details->rolled_back_versions;
   history.skipped_versions = row.details->recovery->skipped_versions;
@@ -74,12 +75,12 @@ NameState DescribeName(const Catalog& catalog, NameId name) {
 }  // namespace
 
 NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
-                             const ListNameStatesRequest& request) {
+                             const RecoveryTable& recovery, const ListNameStatesRequest& request) {
   NameStatePage page{.epoch = map.epoch, .stream = map.GetStream(request.pattern)};
   size_t version_count = 0;
   catalog.VisitAllNames(request.pattern, request.start_after, [&](std::string_view text) {
     const NameId name = catalog.ReadName(text).value();
-    page.names.push_back(DescribeName(catalog, name));
+    page.names.push_back(DescribeName(catalog, recovery, name));
     version_count += catalog.GetVersions(name).size();
     page.has_more = page.names.size() == kMaxPageNames || version_count >= kMaxPageVersions;
     return !page.has_more;

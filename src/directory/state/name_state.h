@@ -1,12 +1,13 @@
 #pragma once
 
 #include "directory/state/catalog.h"
+#include "directory/state/recovery_table.h"
 #include "protocol/name_state_messages.h"
 
 namespace rostrum {
 
 NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
-                             const ListNameStatesRequest& request);
+                             const RecoveryTable& recovery, const ListNameStatesRequest& request);
 
 // Changes nothing if it fails.
 Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,

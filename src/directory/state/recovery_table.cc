@@ -6,11 +6,9 @@
 
 namespace rostrum {
 
-void RecoveryTable::SkipUnknownVersions(NameId name) {
-  const std::optional<Version> unknown_latest =
-      FindUnknownLatest(catalog_.GetName(name).name(), &catalog_.GetName(name));
+void RecoveryTable::SkipUnknownVersions(NameRow& row) const {
+  const std::optional<Version> unknown_latest = FindUnknownLatest(row.name(), &row);
   if (!unknown_latest) return;
-  NameRow& row = catalog_.GetMutableName(name);
   NameDetails& details = row.details.GetMutableValue();
   NameRecovery& recovery = details.recovery.GetMutableValue();
   if (header_.is_open || recovery.generation < header_.generation) {
@@ -21,6 +19,11 @@ void RecoveryTable::SkipUnknownVersions(NameId name) {
   }
   recovery.generation = header_.generation;
   recovery.is_latest_unknown = !header_.is_open;
+}
+
+void RecoveryTable::RecordGeneration(NameRow& row) const {
+  if (row.details->recovery->generation == header_.generation) return;
+  row.details.GetMutableValue().recovery.GetMutableValue().generation = header_.generation;
 }
 
 std::optional<Version> RecoveryTable::FindUnknownLatest(std::string_view name,
@@ -41,13 +44,21 @@ std::optional<Version> RecoveryTable::FindUnknownLatest(std::string_view name,
          GetGenerationStart<Version>(recovery.generation);
 }
 
+std::optional<Version> RecoveryTable::FindLostLatest(std::string_view name,
+                                                     const NameRow* row) const {
+  if (const std::optional<Version> version = FindUnknownLatest(name, row)) return version;
+  const bool is_skipped = row != nullptr && row->latest_version > 0 &&
+                          row->details->recovery->skipped_versions.Contains(row->latest_version);
+  return is_skipped ? std::optional(row->latest_version) : std::nullopt;
+}
+
 Status RecoveryTable::CheckIsKnown(std::string_view name, const NameRow* row,
                                    const VersionSelector& selector) const {
   if (row != nullptr && selector.step && row->steps.Contains(*selector.step)) return {};
   const bool is_unknown =
       row != nullptr && selector.version && selector.version <= row->latest_version
           ? row->details->recovery->skipped_versions.Contains(*selector.version)
-          : FindUnknownLatest(name, row).has_value();
+          : FindLostLatest(name, row).has_value();
   if (!is_unknown) return {};
   const std::string selection = selector.step      ? fmt::format("step {}", *selector.step)
                                 : selector.version ? fmt::format("version {}", *selector.version)

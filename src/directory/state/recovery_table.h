@@ -19,24 +19,27 @@ class RecoveryTable {
     bool is_open = true;  // False while the uncommitted entries of the surviving log apply.
   };
 
-  RecoveryTable(const ClusterMap& map, Catalog& catalog) : map_(map), catalog_(catalog) {}
+  explicit RecoveryTable(const ClusterMap& map) : map_(map) {}
 
   const Header& header() const { return header_; }
   void SetHeader(Header header) { header_ = header; }
 
-  // Call before a version is appended to `name`.
-  void SkipUnknownVersions(NameId name);
+  // Records the numbers up to FindUnknownLatest as skipped. Call before a version is appended.
+  void SkipUnknownVersions(NameRow& row) const;
+  // Call afterwards. The map forgets old deletions, which FindUnknownLatest would then miss.
+  void RecordGeneration(NameRow& row) const;
 
   // If the lost entries may have a later version than `row`, returns the highest number that it can
   // have. `row` is null for a name that the shard does not know.
   std::optional<Version> FindUnknownLatest(std::string_view name, const NameRow* row) const;
+  // Like FindUnknownLatest, but also after an acknowledgement or an import has recorded the skip.
+  std::optional<Version> FindLostLatest(std::string_view name, const NameRow* row) const;
   // Fails with kLost if `selector` may select a version of the lost entries.
   Status CheckIsKnown(std::string_view name, const NameRow* row,
                       const VersionSelector& selector) const;
 
  private:
   const ClusterMap& map_;
-  Catalog& catalog_;
   Header header_;
 };
 

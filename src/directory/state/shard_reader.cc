@@ -107,7 +107,7 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
   uint64_t byte_count = 0;
   const auto add_name = [&](NameId name) {
     const NameRow& row = catalog_.GetName(name);
-    if (const auto version = state_.recovery().FindUnknownLatest(row.name(), &row)) {
+    if (const auto version = state_.recovery().FindLostLatest(row.name(), &row)) {
       records.push_back({.object = {.name = std::string(row.name())}, .version = *version});
     } else if (const auto id = catalog_.FindVersion(name, row.FindVersionFromEnd(0))) {
       byte_count += records.emplace_back(MakeRecord(*id)).EstimateSize();
@@ -153,7 +153,7 @@ VersionPage<VersionRecord> ShardReader::Read(const ListVersionsRequest& request)
 }
 
 NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
-  NameStatePage page = ListNameStates(catalog_, state_.map(), request);
+  NameStatePage page = ListNameStates(catalog_, state_.map(), state_.recovery(), request);
   for (const NameState& name : page.names) {
     const std::optional<NameId> name_id = catalog_.FindName(name.name);
     if (!name_id) continue;
@@ -215,7 +215,11 @@ bool ShardReader::HasConsumedName(std::string_view name, std::string_view group)
 
 Version ShardReader::GetLatestVersion(std::string_view name) const {
   const std::optional<NameId> id = catalog_.ReadName(name);
-  return id ? catalog_.GetName(*id).latest_version : 0;
+  return id ? GetHighestNumber(catalog_.GetName(*id)) : 0;
+}
+
+Version ShardReader::GetHighestNumber(const NameRow& name) const {
+  return state_.recovery().FindUnknownLatest(name.name(), &name).value_or(name.latest_version);
 }
 
 std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
@@ -224,12 +228,16 @@ std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
   const std::optional<NameId> name_id = catalog_.ReadName(name);
   if (!name_id) return std::nullopt;
   const NameRow& name_row = catalog_.GetName(*name_id);
-  if (position >= name_row.latest_version) return std::nullopt;
+  const Version highest_number = GetHighestNumber(name_row);
+  if (position >= highest_number) return std::nullopt;
   VersionRange range = name_row.GetAcknowledgements(group).FindNextGap(position + 1);
   const auto returned = catalog_.returned_versions().FindNext(*name_id, group, position);
   if (returned && *returned < range.first) range = {*returned, *returned};
+  if (range.first > highest_number) return std::nullopt;
+  if (range.first > name_row.latest_version) {
+    return VersionEvent{EventKind::kLost, range.first, std::min(range.last, highest_number)};
+  }
   range.last = std::min(range.last, name_row.latest_version);
-  if (range.first > range.last) return std::nullopt;
   const VersionRange known = name_row.details->recovery->skipped_versions.FindNextGap(range.first);
   if (known.first > range.first) {
     return VersionEvent{EventKind::kLost, range.first, std::min(range.last, known.first - 1)};

@@ -44,6 +44,8 @@ class ShardReader : public EventSource {
  private:
   // True if the lookup waits for a step that a restarted stage is expected to put again.
   bool IsAwaitingRepeat(const LookupRequest& request) const;
+  // Includes the numbers that the entries lost in a recovery may have used.
+  Version GetHighestNumber(const NameRow& name) const;
   VersionRecord MakeRecord(VersionId id) const;
   Result<VersionId> SelectPinnedInput(const std::string& name, ObjectId input) const;
   Result<VersionId> SelectVersion(const std::string& name, const VersionSelector& selector) const;

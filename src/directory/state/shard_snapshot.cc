@@ -31,6 +31,7 @@ struct SnapshotHeader {
   ReclaimedNames::Header reclaimed_names;
   RecoveryTable::Header recovery;
   RunTable::RunIdMap last_deleted_runs;
+  Duration recovery_time{};
 };
 
 template <typename Row>
@@ -61,7 +62,7 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* chec
               state.lineage_.recipes(), state.catalog_.ListDeletions(),
               state.retention_.age_check_time(), state.runs_.streams(), state.catalog_.origins(),
               state.puts_.client_horizons().table(), state.catalog_.reclaimed_names().header(),
-              state.recovery_.header(), state.runs_.last_deleted_runs()}))),
+              state.recovery_.header(), state.runs_.last_deleted_runs(), state.recovery_time_}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -170,6 +171,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.memory_budget_bytes_ = header.memory_budget_bytes;
   state.phase_change_time_ = header.phase_change_time;
   state.puts_.RestoreHeader(header.puts, std::move(header.client_horizons));
+  state.recovery_time_ = header.recovery_time;
   state.recovery_.SetHeader(header.recovery);
   state.claims_.RestoreFences(std::move(header.fences));
   state.sweeper_.RestoreCursors(std::move(header.sweep_cursors));

@@ -211,8 +211,10 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   if (rules_ >= ShardRules::kRelease2) {
     catalog_.AssignOrigin(name, Duration(request.put.timestamp) / std::chrono::milliseconds(1));
   }
-  recovery_.SkipUnknownVersions(name);
-  if (NameRow& row = catalog_.GetMutableName(name); rules_ >= ShardRules::kRelease3) {
+  NameRow& row = catalog_.GetMutableName(name);
+  recovery_.SkipUnknownVersions(row);
+  if (rules_ >= ShardRules::kRelease3) {
+    recovery_.RecordGeneration(row);
     RecordStep(row, request);
   } else if (metadata.step) {
     row.steps.Append(*metadata.step);
@@ -264,6 +266,12 @@ Result<NameId> ShardState::FindPublishedName(const std::string& name, Version ve
                      version, name);
   }
   const std::optional<NameId> id = catalog_.FindNameForUpdate(name);
+  // A subscription has delivered these numbers as lost.
+  if (rules_ >= ShardRules::kRelease3 && id && version > catalog_.GetName(*id).latest_version &&
+      recovery_.header().is_open &&
+      version <= recovery_.FindUnknownLatest(name, &catalog_.GetName(*id))) {
+    recovery_.SkipUnknownVersions(catalog_.GetMutableName(*id));
+  }
   if (id && version <= catalog_.GetName(*id).latest_version) return *id;
   ROSTRUM_RETURN_IF_ERROR(
       recovery_.CheckIsKnown(name, id ? &catalog_.GetName(*id) : nullptr, {version}));
@@ -426,6 +434,10 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
     }
   }
   EndIncarnations(command);
+  if (rules_ >= ShardRules::kRelease3 &&
+      GetRecoveryGeneration(command.epoch) > GetRecoveryGeneration(map_.epoch)) {
+    recovery_time_ = time_;
+  }
   if (command.phase_epoch != map_.phase_epoch) {
     phase_change_time_ = time_;
     for (const auto& [node, entry] : map_.nodes) replicas_.InvalidateHealth(node);

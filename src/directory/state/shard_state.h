@@ -32,6 +32,8 @@ class ShardState {
   Duration time() const { return time_; }
   // The log time of the last stop or cold start of the space.
   std::optional<Duration> phase_change_time() const { return phase_change_time_; }
+  // The log time at which the shard learned of the space's last recovery, or 0.
+  Duration recovery_time() const { return recovery_time_; }
   const ClusterMap& map() const { return map_; }
   uint64_t memory_budget_bytes() const { return memory_budget_bytes_; }
   const Catalog& catalog() const { return catalog_; }
@@ -102,9 +104,10 @@ class ShardState {
   ClusterMap map_;
   uint64_t memory_budget_bytes_ = 0;
   std::optional<Duration> phase_change_time_;
+  Duration recovery_time_{};
   Catalog catalog_;
   PutHistory puts_{catalog_, rules_};
-  RecoveryTable recovery_{map_, catalog_};
+  RecoveryTable recovery_{map_};
   ClaimLedger claims_;
   LineageTable lineage_;
   ShardEffects effects_;

@@ -208,5 +208,47 @@ TEST(RecoverySimulationTest, RecoveredShardRefusesARunThatItsLostEntriesFenced) 
   }
 }
 
+TEST(RecoverySimulationTest, RecoveredShardAppliesEveryRollbackThatItMissed) {
+  SimulatedLoop loop;
+  SimulatedSpace space(loop, {.node_count = 15, .rack_count = 15});
+  ASSERT_TRUE(space.Initialize().ok());
+  const ClusterMap map = space.hosts().front().process->node->view().map();
+  const GroupId other_shard{1 - ToInteger(map.GetShard("field"))};
+  std::string name = "field/0";
+  while (map.GetShard(name) != other_shard) name += "0";
+  SimulatedSession session(loop, space.GetHost(map.controller.voters.front()));
+  ASSERT_TRUE(loop.RunTask(session.SendHello()).ok());
+  const auto call = [&](const auto& request) {
+    return loop.RunTask(session.Call(request, request.timeout));
+  };
+  const auto begin_run = [&](RunId previous_run) {
+    const BeginRunRequest request{
+        {}, "field", previous_run == 0 ? 2U : 1U, loop.GenerateRandom(), previous_run, map.epoch};
+    ASSERT_TRUE(call(session::BeginRunRequest{request, 30s}).ok());
+  };
+
+  const auto put_step = [&](const std::string& put_name, RunId run) {
+    const PutId id{ClientId{run}, static_cast<uint64_t>(loop.GetWallTime().count())};
+    const session::PutInlineRequest put{
+        {id, put_name, 0, {.step = 1, .run = run}}, {}, ComputeChecksum({}), 30s};
+    ASSERT_TRUE(call(put)->refusal.ok());
+  };
+
+  begin_run(0);
+  put_step(name, 1);
+  loop.RunFor(1s);
+  const std::vector<NodeId>& voters = map.GetPlacement(other_shard).voters;
+  for (const NodeId node : {voters[3], voters[4]}) space.CrashNode(space.GetHost(node));
+  begin_run(1);  // Rolls back step 1.
+  put_step("field", 2);
+  begin_run(2);  // Resumes from step 1.
+  for (const NodeId node : voters) space.CrashNode(space.GetHost(node));
+  for (const NodeId node : {voters[3], voters[4]}) space.StartNode(space.GetHost(node));
+  ASSERT_EQ(call(session::RecoverRequest{RecoveryGeneration{1}, 60s})->size(), 1);
+
+  const session::StatRequest stat{.name = name, .selector = {1}, .timeout = 30s};
+  EXPECT_EQ(call(stat).code(), ErrorCode::kRetired);
+}
+
 }  // namespace
 }  // namespace rostrum::simulation

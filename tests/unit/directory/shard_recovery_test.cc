@@ -83,6 +83,43 @@ TEST_F(ShardRecoveryTest, DeletedStreamStartsAgainWithNothingLost) {
   EXPECT_EQ(LookUp("s/a")->version, 1);
 }
 
+TEST_F(ShardRecoveryTest, PutAfterADeletionStaysTheLatestOnceTheMapForgetsIt) {
+  Recover();
+  DeleteStream("s");
+  PutVersion("s/a");
+  map.streams.clear();
+  PublishMap();
+  EXPECT_TRUE(LookUp("s/a").ok());
+}
+
+TEST_F(ShardRecoveryTest, UnknownVersionsArriveAsLostBeforeTheNextPut) {
+  PutVersion("s/a");
+  Recover();
+  const std::optional<VersionEvent> event = reader.FindNextEvent("s/a", "g", 1);
+  ASSERT_TRUE(event.has_value());
+  EXPECT_EQ(std::tuple(event->kind, event->version, event->last_version),
+            std::tuple(EventKind::kLost, Version{2}, kSkip));
+  EXPECT_EQ(reader.GetLatestVersion("s/a"), kSkip);
+  EXPECT_EQ(AckVersions("s/a", "g", 2, kSkip), ErrorCode::kOk);
+  EXPECT_FALSE(reader.FindNextEvent("s/a", "g", 1));
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kLost);
+  PutVersion("s/a");
+  EXPECT_EQ(LookUp("s/a")->version, kSkip + 1);
+}
+
+TEST_F(ShardRecoveryTest, CopyOfANameKeepsItsLatestVersionLost) {
+  PutVersion("s/a");
+  Recover();
+  const NameState name = reader.Read(ListNameStatesRequest{.pattern = "s/*"}).names.at(0);
+  ShardStateDriver copy;
+  copy.PutVersion("s/a");
+  ASSERT_TRUE(copy.Apply(RestoreNameRequest{{}, "s/a", 1, name.latest_version, name.history}).ok());
+  EXPECT_EQ(copy.LookUp("s/a").code(), ErrorCode::kLost);
+  EXPECT_EQ(copy.reader.Read(ListRequest{{}, "s/*", "", 1}).at(0).version, kSkip);
+  copy.PutVersion("s/a");
+  EXPECT_EQ(copy.LookUp("s/a")->version, kSkip + 1);
+}
+
 TEST_F(ShardRecoveryTest, StreamThatARecoveredControllerLacksKeepsItsVersions) {
   DeclareStream("s", {.keep_last = 2});
   PutVersion("s/a");

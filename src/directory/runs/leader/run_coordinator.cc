@@ -41,6 +41,9 @@ Status CheckFirstStart(const BeginRunRequest& request, const RunRecord& record,
                      "no complete step of stream {:?} is readable: step {} has a lost version. {}",
                      request.stream, *found.lost_step, kRemedy);
   }
+  if (!found.recovery_error.ok()) {
+    return MakeError(ErrorCode::kLost, "{}. {}", found.recovery_error.message(), kRemedy);
+  }
   if (record.oldest_complete_step) {
     return MakeError(ErrorCode::kRetired,
                      "every complete step of stream {:?}, up to step {}, has a retired version; "
@@ -69,10 +72,15 @@ bool Includes(const Rollback& earlier, const Rollback& rollback) {
 
 // The job of a deleted stream may still be running, so its id is never used again.
 RunId RunCoordinator::Transaction::GetNextRunId() const {
-  RunId last_id = record.run.id;
+  RunId last_id = std::max(record.run.id, GetGenerationStart<RunId>(common_generation));
   for (const SyncRunRecordReply& reply : replies)
     last_id = std::max(last_id, reply.last_deleted_run);
   return last_id + 1;
+}
+
+// A subscription may have received a revision that a recovery has lost.
+Revision RunCoordinator::Transaction::GetNextRevision() const {
+  return std::max(record.revision, GetGenerationStart<Revision>(GetRecoveryGeneration(epoch))) + 1;
 }
 
 RunCoordinator::RunCoordinator(const LeaderContext& context, LeaderClient& leaders,
@@ -114,7 +122,9 @@ Task<Result<Reply>> RunCoordinator::RunTransaction(
 RunCoordinator::Transaction RunCoordinator::ReadRecord(const std::string& stream) const {
   const ShardState& state = context_.state();
   return {stream, state.map().epoch, state.map().GetStream(stream),
-          state.runs().GetStream(stream).decided_record};
+          state.runs().GetStream(stream).decided_record,
+          std::ranges::min_element(context_.view().map().shards, {}, &GroupPlacement::generation)
+              ->generation};
 }
 
 Task<Status> RunCoordinator::SyncShards(Transaction& transaction, int64_t start_after_step) {
@@ -140,7 +150,7 @@ Task<Status> RunCoordinator::SyncShards(Transaction& transaction, int64_t start_
 
 Task<Status> RunCoordinator::CommitRecord(Transaction& transaction, RunRecord record,
                                           bool is_refusal) {
-  record.revision = transaction.record.revision + 1;
+  record.revision = transaction.GetNextRevision();
   auto proposal = context_.Propose(DecideRunRecordCommand{
       transaction.stream, transaction.epoch, transaction.record.revision, record, is_refusal});
   const Result<EmptyReply> result = co_await proposal;
@@ -207,7 +217,7 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
     // Any step of run 0 may have been complete.
     record.oldest_complete_step = plan->lowest_step;
   }
-  const Revision revision = current.revision + 1;
+  const Revision revision = transaction.GetNextRevision();
   record.run = {transaction.GetNextRunId(), revision, request.token, request.name_count, step};
   if (current.run.id != 0 ||
       std::ranges::any_of(transaction.replies, &SyncRunRecordReply::has_versions)) {
@@ -297,7 +307,7 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
                         request.clocks.size(), transaction.replies.size());
   }
   RunRecord record = transaction.record;
-  record.rollback = {record.revision + 1, {request.pattern}, request.step};
+  record.rollback = {transaction.GetNextRevision(), {request.pattern}, request.step};
   Epoch call_epoch{};
   for (const ShardClock& clock : request.clocks) {
     record.rollback.log_times.push_back(clock.log_time);

@@ -30,9 +30,12 @@ class RunCoordinator {
     Epoch epoch{};
     StreamEntry settings;  // At `epoch`.
     RunRecord record;      // Every shard has applied it.
+    // Every shard has been recovered since its start, so all may have lost the same run.
+    RecoveryGeneration common_generation{};
     std::vector<SyncRunRecordReply> replies;
 
     RunId GetNextRunId() const;
+    Revision GetNextRevision() const;
   };
 
   struct RunPlan {

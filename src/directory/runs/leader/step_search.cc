@@ -31,6 +31,7 @@ void AddCount(const StepCount& count, StepCount& total) {
   total.run_name_count = std::max(total.run_name_count, count.run_name_count);
   total.holders.insert(count.holders.begin(), count.holders.end());
   AppendObjects(count.lost_objects, total.lost_objects);
+  total.precedes_recovery |= count.precedes_recovery;
 }
 
 }  // namespace
@@ -58,6 +59,8 @@ Task<> StepSearch::RunSharedSearches(SearchKey key) {
                                 "every step that {} names of {:?} have has a lost version; the "
                                 "newest is step {}",
                                 key.second, key.first, *found->lost_step));
+    } else if (!found->recovery_error.ok()) {
+      result.SetValue(found->recovery_error);
     } else {
       result.SetValue(found->step);
     }
@@ -156,7 +159,30 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
                         "returned before the timeout",
                         outcome->step.value(), query.patterns.front());
   }
-  co_return ResumeStep{outcome->step, outcome->skipped_step};
+  co_return ResumeStep{outcome->step, outcome->skipped_step,
+                       CheckRecoveryLostNoStep(query.patterns.front(), *outcome)};
+}
+
+// A stream without a step or a run from before the recovery counts as new, or no stage could start.
+Status StepSearch::CheckRecoveryLostNoStep(std::string_view pattern, const Outcome& outcome) const {
+  const ClusterMap& map = context_.view().map();
+  RecoveryGeneration generation{};
+  for (GroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
+    if (map.CanMatch(pattern, shard))
+      generation = std::max(generation, map.GetPlacement(shard).generation);
+  }
+  if (outcome.step || GetRecoveryGeneration(map.GetStream(pattern).deletion_epoch) >= generation)
+    return {};
+  const RunRecord& record = context_.state().runs().GetStream(pattern).record;
+  const bool has_earlier_run =
+      record.run.id != 0 &&
+      GetRecoveryGeneration(std::max(record.run.revision, record.rollback.revision)) < generation;
+  if (!has_earlier_run && !outcome.precedes_recovery) return {};
+  return MakeError(
+      ErrorCode::kLost,
+      "the complete steps of {:?} are lost, if any existed: `rostrum recover` continued "
+      "a shard from a log that may be incomplete",
+      pattern);
 }
 
 Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
@@ -243,6 +269,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
     request.limit = std::min(4 * request.limit, kMaxPageSize);
 
     for (const auto& [step, total] : *totals) {
+      outcome.precedes_recovery |= total.precedes_recovery;
       const bool has_run = query.uses_run_name_counts && total.run_name_count != 0;
       const uint64_t name_count = has_run ? total.run_name_count : query.name_count;
       if (total.GetTotal() < name_count) continue;

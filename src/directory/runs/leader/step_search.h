@@ -22,6 +22,7 @@ class StepSearch {
   struct ResumeStep {
     std::optional<int64_t> step;       // The newest one that can be read, or regenerated.
     std::optional<int64_t> lost_step;  // The newest higher one that is complete with lost versions.
+    Status recovery_error;  // kLost if there is no `step`, but a recovery may have lost one.
   };
 
   struct Floor {
@@ -72,6 +73,7 @@ class StepSearch {
     bool has_raced_retention = false;     // A candidate retired between two requests.
     std::set<NodeId> holders;             // The nodes that make `step` readable.
     std::vector<LostStep> lost_steps;     // Those above `step`, newest first.
+    bool precedes_recovery = false;       // See StepCount.
   };
 
   using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.
@@ -79,6 +81,7 @@ class StepSearch {
 
   Task<> RunSharedSearches(SearchKey key);
   Task<Result<ResumeStep>> FindUsableStep(const Query& query);
+  Status CheckRecoveryLostNoStep(std::string_view pattern, const Outcome& outcome) const;
   // Returns a step only if its holders answer now. A failed node is not suspect at once.
   // Skips a lost step only if its former holders have no copies now. One that has returned does not
   // rejoin at once.

@@ -72,6 +72,7 @@ StepCount* StepCounter::FindCount(VersionId id) {
     if (is_lowest) return nullptr;
   }
   if (is_new) entry->second.run_name_count = state_.runs().GetRunOf(id).name_count;
+  entry->second.precedes_recovery |= catalog_.GetVersion(id).commit_time < state_.recovery_time();
   return &entry->second;
 }
 
