@@ -14,6 +14,7 @@
 #include "client/name_states.h"
 #include "protocol/admin_messages.h"
 #include "protocol/names.h"
+#include "protocol/space_directory.h"
 
 namespace rostrum {
 namespace {
@@ -337,6 +338,23 @@ class StreamRestorer {
   std::mutex progress_mutex_;
 };
 
+// A recovery that loses the import must still skip beyond the imported numbers.
+Status ExcludeImportedGenerations(Client& client, std::span<const ArchiveManifest> streams) {
+  uint64_t highest_number = 0;
+  for (const ArchiveManifest& stream : streams) {
+    highest_number =
+        std::max({highest_number, stream.runs.record.run.id, stream.runs.record.revision});
+    for (const ArchivedName& name : stream.names)
+      highest_number = std::max(highest_number, name.state.latest_version);
+  }
+  const RecoveryGeneration generation = GetRecoveryGeneration(highest_number);
+  if (generation == RecoveryGeneration{}) return {};
+  const Result<SpaceDirectory> space = SpaceDirectory::Open(
+      NameStateAccess::GetImpl(client).GetSession()->connections->space_path());
+  ROSTRUM_RETURN_IF_ERROR(space);
+  return space->ExcludeRecoveryGenerations(std::min(generation, kMaxRecoveryGeneration));
+}
+
 }  // namespace
 
 Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveManifest> streams,
@@ -344,6 +362,7 @@ Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveMa
                                        const ArchiveOptions& options) {
   StreamRestorer restorer(client, read_payload, options);
   ROSTRUM_RETURN_IF_ERROR(restorer.CheckStreamsAreEmpty(streams));
+  ROSTRUM_RETURN_IF_ERROR(ExcludeImportedGenerations(client, streams));
   ROSTRUM_RETURN_IF_ERROR(restorer.DeclareStreams(streams));
   const Status status = restorer.RestoreContents(streams);
   if (status.ok()) return restorer.progress();

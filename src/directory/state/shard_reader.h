@@ -37,6 +37,9 @@ class ShardReader : public EventSource {
   std::span<const Rollback> ListRollbacks(std::string_view stream) const override {
     return state_.runs().GetStream(stream).rollbacks;
   }
+  RecoveryGeneration GetShardGeneration() const override {
+    return state_.recovery().header().generation;
+  }
   StepCompleteness GetCompleteness(std::string_view name, int64_t step) const override {
     return state_.runs().GetCompleteness(name, step);
   }

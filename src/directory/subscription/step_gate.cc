@@ -47,7 +47,8 @@ Revision StepGate::GetPosition(std::string_view stream) const {
 bool StepGate::HasSameRollbacks() const {
   const bool is_shard_behind = std::ranges::any_of(spec_.patterns, [&](std::string_view pattern) {
     const std::string_view stream = GetStreamName(pattern);
-    return GetLastRevision(source_.ListRollbacks(stream)) < GetPosition(stream);
+    return GetLastRevision(source_.ListRollbacks(stream)) < GetPosition(stream) &&
+           GetRecoveryGeneration(GetPosition(stream)) >= source_.GetShardGeneration();
   });
   return !is_shard_behind && ListNewRollbacks().empty();
 }

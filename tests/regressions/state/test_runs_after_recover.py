@@ -1,0 +1,59 @@
+"""Runs, rollbacks and imported numbers after a recovery that loses the end of every shard's log."""
+
+import pytest
+
+import rostrum
+from operator_helpers import RECOVERY_OPTIONS, recover_from_survivor, stop_survivor
+
+
+def poll_until_step(subscription, step):
+    """Return the kinds of the events up to the data of `step`."""
+    kinds = []
+    while event := subscription.poll(timeout=60):
+        kinds.append(event.kind)
+        if event.kind == "data" and event.step == step:
+            return kinds
+    pytest.fail(f"step {step} did not follow {kinds}")
+
+
+def test_lost_steps_runs_and_rollbacks(start_cluster):
+    cluster = start_cluster(3, **RECOVERY_OPTIONS)
+    client = cluster.connect("n0")
+    first_run = client.begin_run("field", name_count=2)
+    client.put("field/0", b"state", step=1, run=first_run.id)
+    client = stop_survivor(cluster)
+    client.put("field/1", b"state", step=1, run=first_run.id)
+    lost_run = client.begin_run("field", name_count=2)
+    subscription = cluster.connect().subscribe("frame/*")
+    client.retire_after_step("frame/*", 0)
+    assert subscription.poll(60).kind == "rollback"
+
+    client = recover_from_survivor(cluster)
+    with pytest.raises(rostrum.LostError, match="recover"):
+        client.find_complete_step("field/*", name_count=2)
+    with pytest.raises(rostrum.LostError, match="recover"):
+        client.begin_run("field", name_count=2)
+    client.retire_after_step("field/*", 0)
+    run = client.begin_run("field", name_count=2)
+    assert run.step is None
+    assert run.id > lost_run.id
+    client.put("field/0", b"state", step=1, run=run.id)
+    assert client.begin_run("field", name_count=2).step is None
+
+    client.put("frame/0", b"state", step=1)
+    assert client.find_complete_step("frame/*", name_count=2) is None
+    assert "rollback" not in poll_until_step(subscription, 1)
+    client.retire_after_step("frame/*", 0)
+    client.put("frame/0", b"state", step=2)
+    assert "rollback" in poll_until_step(subscription, 2)
+
+
+def test_recovery_skips_beyond_a_lost_import(start_cluster, disk_directory):
+    archive = disk_directory / "model.archive"
+    source, target = start_cluster(3, **RECOVERY_OPTIONS), start_cluster(3, **RECOVERY_OPTIONS)
+    stop_survivor(source)
+    imported_version = recover_from_survivor(source).put("model/weights", b"first").version
+    source.run_cli("export", "model", archive)
+    stop_survivor(target)
+    target.run_cli("import", archive)
+    assert recover_from_survivor(target).put("model/weights", b"other").version > imported_version
