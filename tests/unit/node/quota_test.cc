@@ -102,6 +102,16 @@ TEST_F(QuotaTest, RenewedChargeCountsOnce) {
   EXPECT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).ok());
 }
 
+TEST_F(QuotaTest, RetryOfACommittedPutNeedsNoQuota) {
+  const session::CommitPutRequest commit = BeginLargePut();
+  ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).ok());
+  const session::BeginPutRequest retry{{commit.put, "limited/large", kQuotaBytes}, kTimeout};
+  const auto reservation = loop_.RunTask(sessions_[1].Call(retry, kTimeout));
+  ASSERT_TRUE(reservation.ok() && reservation->is_decided);
+  const auto reply = loop_.RunTask(sessions_[1].Call(commit, kTimeout));
+  EXPECT_EQ(reply->info.value_or(VersionInfo()).version, 1);
+}
+
 // No node votes in two groups.
 class DisjointShardsQuotaTest : public QuotaTest {
  protected:

@@ -58,6 +58,20 @@ TEST_F(ReplicaQuarantineTest, NodeWithAReadOnlyDiskReportsEveryReplicaAndTakesOn
   EXPECT_TRUE(Call(kFirst, request).ok());
 }
 
+TEST_F(ReplicaQuarantineTest, FileThatIsUnreadableAtTheStartMayHoldAnyCopyForAGracePeriod) {
+  const ObjectDescriptor object = MakeTestObject(77, kMiB);
+  CommitVersion(kThird, object, Durability::kDisk);
+  GetDisk(kThird).conditions.fails_reads = true;
+  RestartAfterPowerLoss(kThird);
+  const ProbeCopiesRequest probe{{object.id}};
+  loop_.RunFor(std::chrono::seconds(15));
+  EXPECT_EQ(*Call(kThird, probe), probe.objects);
+  EXPECT_TRUE(GetProcess(kThird).holder->HasUnreportedCopies());
+  loop_.RunFor(std::chrono::seconds(30));
+  EXPECT_TRUE(Call(kThird, probe)->empty());
+  EXPECT_FALSE(GetProcess(kThird).holder->HasUnreportedCopies());
+}
+
 TEST_F(ReplicaQuarantineTest, FlushToADiskThatFailsReadsIsNotConfirmed) {
   CommitVersion(kFirst, MakeTestObject(2, 100));
   GetDisk(kFirst).conditions.fails_reads = true;

@@ -1,3 +1,4 @@
+#include "store/disk_monitor.h"
 #include "store_fixture.h"
 
 namespace rostrum {
@@ -25,6 +26,18 @@ class DiskFaultTest : public StoreFixture {
     EXPECT_TRUE(VerifyObject(object).ok());
     disk_.conditions = {};
     loop_.RunFor(seconds(2));
+    return object;
+  }
+
+  // Ends the store's process. The older of the object's two files is damaged.
+  ObjectDescriptor PutObjectInDamagedAndIntactFile() {
+    const ObjectDescriptor object = *PutObject(kMiB);
+    EXPECT_TRUE(SyncObject(object).ok());
+    GetNewestFile()[kMiB / 2] ^= std::byte{1};
+    const auto damaged_file = *disk_.files.begin();
+    EXPECT_TRUE(VerifyObject(object).ok());
+    store_.reset();
+    disk_.files[damaged_file.first] = damaged_file.second;
     return object;
   }
 
@@ -278,6 +291,142 @@ TEST_F(DiskFaultTest, RecoveryKeepsFilesThatItCannotRead) {
   disk_.conditions.fails_reads = false;
   EXPECT_EQ(RestartAndRecover(), 1);
   ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, InterruptedFlushLeavesCompleteFiles) {
+  options_.ram_bytes = 160 * kMiB;
+  RestartStore();
+  const ObjectList objects = PutObjects(8 * kMiB, 8);
+  store_->SetDiskLimitEnforced(false);
+  {
+    TaskGroup flushes;
+    for (const ObjectDescriptor& object : objects)
+      flushes.Spawn(ResolveFuture(store_->FlushCopy(FindCopy(object)), Future<Status>(loop_)));
+    while (store_->GetUsage().disk_written_bytes < 48 * kMiB)
+      loop_.RunFor(std::chrono::microseconds(100));
+  }
+  EXPECT_GE(RestartAndRecover(), 4);
+}
+
+TEST_F(DiskFaultTest, FlushDistinguishesFailingStalledAndFullDisks) {
+  const ObjectDescriptor object = *PutObject(kMiB);
+  const std::vector<std::pair<SimulatedDisk::Conditions, ErrorCode>> cases = {
+      {{.fails_writes = true}, ErrorCode::kIoError},
+      {{.is_hung = true}, ErrorCode::kUnavailable},
+      {{.filesystem_bytes = kMiB / 2}, ErrorCode::kBackpressure}};
+  for (const auto& [conditions, expected_code] : cases) {
+    disk_.conditions = conditions;
+    for (int attempt = 0; attempt < 2; ++attempt)
+      EXPECT_EQ(loop_.RunTask(store_->FlushCopy(FindCopy(object))).code(), expected_code);
+    disk_.conditions = {};
+    loop_.RunFor(seconds(5));
+  }
+}
+
+TEST_F(DiskFaultTest, ErrorOfAStalledSyncMakesTheCopyBeWrittenAgain) {
+  const ObjectDescriptor object = *PutObject(options_.ram_bytes + kMiB);
+  const SpillFileId failed_file = disk_.files.begin()->first;
+  disk_.conditions = {.fails_syncs = true, .is_hung = true};
+  EXPECT_EQ(SyncObject(object).code(), ErrorCode::kUnavailable);
+  disk_.conditions.is_hung = false;
+  loop_.RunFor(seconds(1));
+  disk_.conditions = {};
+  for (int attempt = 0; attempt < 3 && !SyncObject(object).ok(); ++attempt)
+    loop_.RunFor(seconds(5));
+  loop_.RunFor(seconds(1));
+  EXPECT_TRUE(store_->IsSynced(*FindCopy(object)));
+  EXPECT_FALSE(disk_.files.contains(failed_file));
+}
+
+TEST_F(DiskFaultTest, ReplicasStayInMemoryWhileTheDiskHasFailed) {
+  const ObjectList objects = PutObjects(kMiB, 6);
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+  disk_.conditions.fails_reads = true;
+  loop_.RunFor(seconds(10));
+  ASSERT_FALSE(store_->GetDiskMonitor().failure().ok());
+  PutObjects(kMiB, 6, "other/0");
+  ExpectIntact(objects);
+}
+
+TEST_F(DiskFaultTest, ReplicaWhoseSyncFailedLeavesMemoryOnlyAfterARewrite) {
+  const ObjectDescriptor object = *PutObject(kMiB);
+  FailSyncOnce(object);
+  std::ranges::fill(GetNewestFile(), std::byte{});
+  PutObjects(kMiB, 20, "other/0");
+  ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, RecoveryKeepsTheIntactOfTwoFilesThroughAStall) {
+  const ObjectDescriptor object = PutObjectInDamagedAndIntactFile();
+  disk_.conditions.min_delay = disk_.conditions.max_delay = seconds(1);
+  RestartStore();
+  loop_.RunFor(std::chrono::milliseconds(1500));  // Both headers have been read.
+  disk_.conditions = {.is_hung = true};
+  loop_.RunFor(seconds(15));
+  disk_.conditions = {};
+  loop_.RunTask(store_->TakeRecoveredCopies());
+  loop_.RunFor(seconds(5));
+  ExpectIntact({object});
+}
+
+TEST_F(DiskFaultTest, RecoveryKeepsTwoUnreadableFilesUntilOneVerifies) {
+  const ObjectDescriptor object = PutObjectInDamagedAndIntactFile();
+  for (auto& [id, file] : disk_.files) file.unreadable_offset = kMiB / 2;
+  RestartAndRecover();
+  loop_.RunFor(seconds(5));
+  for (auto& [id, file] : disk_.files) file.unreadable_offset.reset();
+  loop_.RunTask(store_->RecoverUnreadableFiles());
+  loop_.RunFor(seconds(1));
+  ExpectIntact({object});
+  EXPECT_EQ(disk_.files.size(), 1);
+}
+
+TEST_F(DiskFaultTest, BadSectorHidesOnlyItsBlockOfAPackFile) {
+  const ObjectList objects = PutObjects(10 * kKiB, 10);
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+  ASSERT_EQ(disk_.files.size(), 1);
+  disk_.files.begin()->second.unreadable_offset = 0;
+  RestartAndRecover();
+  ASSERT_EQ(loop_.RunTask(store_->RecoverUnreadableFiles()).size(), 9);
+  EXPECT_THAT(store_->DescribeUnreadableFiles(), HasSubstr("Input/output error"));
+  RemoveObjects({objects.begin() + 1, objects.end()});
+
+  ASSERT_EQ(disk_.files.size(), 1);
+  disk_.files.begin()->second.unreadable_offset.reset();
+  ASSERT_EQ(loop_.RunTask(store_->RecoverUnreadableFiles()).size(), 1);
+  ExpectIntact({objects.front()});
+  EXPECT_EQ(store_->DescribeUnreadableFiles(), "");
+  RemoveObjects(objects);
+  EXPECT_TRUE(disk_.files.empty());
+}
+
+TEST_F(DiskFaultTest, RecoveryPausesAtTheCopyLimit) {
+  const ObjectList objects = PutObjects(300 * kKiB, 40);
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+  options_.max_copy_count = 8;
+  size_t copy_count = RestartAndRecover();
+  EXPECT_EQ(copy_count, 8);
+  EXPECT_EQ(store_->GetScanState(), ScanState::kAtCopyLimit);
+  while (store_->GetScanState() != ScanState::kFinished)
+    copy_count += loop_.RunTask(store_->TakeRecoveredCopies()).size();
+  EXPECT_EQ(copy_count, objects.size());
+}
+
+TEST_F(DiskFaultTest, FullNodeStaysFullDuringAFlushAndAfterItsRestart) {
+  const ObjectList objects = PutObjects(kMiB);
+  store_->SetDiskLimitEnforced(false);
+  EXPECT_EQ(PutObject(kMiB).code(), ErrorCode::kBackpressure);
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+  RestartAndRecover();
+  EXPECT_EQ(PutObject(kMiB).code(), ErrorCode::kBackpressure);
+  EXPECT_TRUE(PutObject(kMiB, "output/0").ok());
+}
+
+TEST_F(DiskFaultTest, RepairLeavesCapacityForTheLargerObjectsOfASmallerStream) {
+  ASSERT_TRUE(PutObject(2 * kMiB, "model").ok());
+  while (PutObject(300 * kKiB, "input/0", CopyPurpose::kRepair).ok()) {
+  }
+  EXPECT_TRUE(PutObject(2 * kMiB, "model").ok());
 }
 
 TEST_F(DiskFaultTest, FlushOfAFullNodeMayExceedTheDiskLimit) {

@@ -1,0 +1,27 @@
+"""A flush onto small disks gains space from redundant replicas that share their blocks."""
+
+from disks_helpers import list_lost_versions, resume_space
+from mounts import start_on_ext4
+from payloads import KIB, MIB, put_payload
+
+
+def test_flush_saves_every_small_version(create_cluster):
+    object_size = 20 * KIB
+    cluster = create_cluster(3, ram="32MiB", shards=1)
+    with start_on_ext4(cluster, "36M", "-O", "^has_journal", "-N", "256"):
+        producers = [node.connect() for node in cluster.nodes]
+        infos = [
+            put_payload(producers[step % 3], f"data/{step % 3}", step, object_size)
+            for step in range(66 * MIB // object_size)
+        ]
+        cluster.wait_for_status(
+            lambda status: all(node["disk_written_bytes"] >= 26 * MIB for node in status["nodes"])
+        )
+        for node in cluster.nodes:
+            node.process.terminate()
+        for node in cluster.nodes:
+            node.wait_for_exit()
+
+        resume_space(cluster)
+        lost_count = len(list_lost_versions(cluster.connect(), infos))
+        assert lost_count == 0
