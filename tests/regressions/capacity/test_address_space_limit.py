@@ -3,12 +3,16 @@
 import concurrent.futures
 import contextlib
 
+import pytest
+
 import rostrum
+from harness import PRESET
 from payloads import MIB, check_payload, put_payload
 
 CLIENT_COUNT = 9
 
 
+@pytest.mark.skipif(PRESET != "release", reason="a sanitizer multiplies memory")
 def test_nodes_keep_running_under_an_address_space_limit(create_cluster):
     address_space_limit = 400 * MIB
     cluster = create_cluster(3, ram="64MiB", disk="512MiB")
