@@ -61,6 +61,7 @@ class Disk {
   // Succeeds if the file does not exist.
   virtual Status RemoveFile(SpillFileId file) = 0;
   virtual Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) = 0;
+  // Fails with kBackpressure without space.
   virtual Status Write(SpillFileId file, uint64_t offset, ByteView data) = 0;
   // Returns the space of `range` to the filesystem. It reads as zeros afterwards.
   virtual Status PunchHole(SpillFileId file, Extent range) = 0;

@@ -127,7 +127,11 @@ class FileDisk final : public Disk {
 
   Status Write(SpillFileId file, uint64_t offset, ByteView data) override {
     const Result<FileDescriptor> descriptor = Open(file, O_WRONLY);
-    return descriptor.ok() ? WriteAt(*descriptor, offset, data) : descriptor.status();
+    ROSTRUM_RETURN_IF_ERROR(descriptor);
+    Status status = WriteAt(*descriptor, offset, data);
+    // A copy-on-write filesystem or a thin volume can refuse a range that it has allocated.
+    if (!status.ok() && IsSpaceShortage(errno)) return {ErrorCode::kBackpressure, status.message()};
+    return status;
   }
 
   Status PunchHole(SpillFileId file, Extent range) override {
