@@ -239,6 +239,8 @@ struct ShardStatus {
   std::vector<NodeId> divergent_voters;  // Their last state checksum differed from the leader's.
   // Only while the space is stopping: the nodes that hold a replica.
   std::optional<std::vector<NodeId>> holders;
+  bool needs_silent_nodes =
+      false;  // A version has live replicas only on the request's `silent_nodes`.
 };
 
 struct ShardStatusRequest {
@@ -247,6 +249,7 @@ struct ShardStatusRequest {
 
   GroupId shard{};
   Epoch epoch{};  // The counts reflect a map at least as new.
+  std::vector<NodeId> silent_nodes;
 };
 
 }  // namespace rostrum
