@@ -86,7 +86,8 @@ class CheckpointWriter : public CutSink {
                                 .omitted_streams = contents->omitted_streams,
                                 .generation = generation_,
                                 .log_position = contents->log_position,
-                                .ancestry = guard_.ancestry};
+                                .ancestry = guard_.ancestry,
+                                .last_deleted_runs = std::move(contents->last_deleted_runs)};
     for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
     VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
     for (auto& [pack, size] : manifest.pack_sizes) {
@@ -184,6 +185,7 @@ Result<CheckpointSummary> RestoreCheckpoint(Client& client, const CheckpointMani
   const Result<ArchiveProgress> progress = RestoreStreams(
       client, manifest.streams, std::bind_front(&PackReader::ReadPayload, &packs), options);
   ROSTRUM_RETURN_IF_ERROR(progress);
+  ROSTRUM_RETURN_IF_ERROR(RestoreDeletedRuns(client, manifest.last_deleted_runs, options));
   return CheckpointSummary{*progress, manifest.streams.size(), manifest.omitted_streams};
 }
 

@@ -154,8 +154,8 @@ Status CheckpointDirectory::AcquireLock() {
   Result<FileDescriptor> file = OpenFile(path_ / kLockName, O_RDWR | O_CREAT);
   ROSTRUM_RETURN_IF_ERROR(file);
   lock_ = *std::move(file);
-  // Lustre returns ENOSYS if it is mounted without locks.
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) == 0 || errno == ENOSYS) return {};
+  // Lustre returns ENOSYS if it is mounted without locks, and NFS ENOLCK without its lock daemon.
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) == 0 || errno == ENOSYS || errno == ENOLCK) return {};
   if (errno != EWOULDBLOCK) return MakeSystemError("lock " + (path_ / kLockName).string());
   return MakeConcurrentWriterError(path_);
 }

@@ -34,6 +34,7 @@ struct CheckpointManifest {
   RecoveryGeneration generation{};        // The highest of the shards.
   uint64_t log_position = 0;              // See CutContents.
   SpaceAncestry ancestry;
+  std::map<std::string, RunId> last_deleted_runs;  // See RunTable.
 };
 
 class CheckpointDirectory {

@@ -118,6 +118,9 @@ class CutCopier {
         stream->is_declared = true;
       }
     }
+    for (const auto& [name, run] : state.runs().last_deleted_runs()) {
+      contents_.last_deleted_runs[name] = std::max(contents_.last_deleted_runs[name], run);
+    }
     for (const auto& [name, runs] : state.runs().streams()) {
       if (OpenStream(name) != nullptr) shard_runs_[name].push_back(runs);
     }

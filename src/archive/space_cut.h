@@ -19,6 +19,7 @@ struct CutContents {
   // The sum of the shards' log times in microseconds. It orders the cuts of one recovery
   // generation.
   uint64_t log_position = 0;
+  std::map<std::string, RunId> last_deleted_runs;  // See RunTable.
 };
 
 // The destination of a cut.

@@ -137,6 +137,7 @@ class StreamRestorer {
     size_t name_count = 0;
     StreamEntry target;
     for (const std::string& pattern : MakeStreamPatterns(stream.stream_name)) {
+      if (pattern.size() > kMaxNameBytes) continue;
       const auto snapshot = NameStateAccess::ListNameStates(client_, pattern, options_.call);
       ROSTRUM_RETURN_IF_ERROR(snapshot);
       name_count += snapshot->names.size();
@@ -370,6 +371,23 @@ Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveMa
   return MakeError(status.code(),
                    "{}\nStream {:?} is incomplete; delete it before the next attempt.",
                    status.message(), streams.front().stream_name);
+}
+
+Status RestoreDeletedRuns(Client& client, const std::map<std::string, RunId>& last_deleted_runs,
+                          const ArchiveOptions& options) {
+  Client::Impl& impl = NameStateAccess::GetImpl(client);
+  const auto clocks = impl.Call(session::ReadClocksRequest(), options.call);
+  ROSTRUM_RETURN_IF_ERROR(clocks);
+  return RunUntilFirstError(clocks->size(), options.thread_count, [&](size_t index) -> Status {
+    for (const auto& [stream, run] : last_deleted_runs) {
+      const RestoreRunsRequest request{.shard = static_cast<GroupId>(index),
+                                       .stream = stream,
+                                       .call_epoch = (*clocks)[index].applied_epoch,
+                                       .last_deleted_run = run};
+      ROSTRUM_RETURN_IF_ERROR(impl.Call(session::RestoreRunsRequest{request}, options.call));
+    }
+    return {};
+  });
 }
 
 }  // namespace rostrum

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <span>
+#include <string>
 
 #include "archive/archive_file.h"
 #include "archive/archive_options.h"
@@ -17,5 +19,9 @@ using PayloadReader = std::function<Result<Payload>(const ArchivedVersion&, Byte
 Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveManifest> streams,
                                        const PayloadReader& read_payload,
                                        const ArchiveOptions& options);
+
+// Makes each stream's next run exceed the given one, which ended with a deletion of the stream.
+Status RestoreDeletedRuns(Client& client, const std::map<std::string, RunId>& last_deleted_runs,
+                          const ArchiveOptions& options);
 
 }  // namespace rostrum

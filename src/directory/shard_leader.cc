@@ -69,6 +69,8 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     subscriptions_->OnMapApplied();
   } else if (const auto* applied = std::get_if<ApplyRunRecordCommand>(&command)) {
     subscriptions_->OnRunRecordApplied(applied->stream);
+  } else if (const auto* retirement = std::get_if<RetireAfterStepRequest>(&command)) {
+    subscriptions_->ExpectRollback({retirement->pattern, retirement->step});
   } else if (const auto* restored = std::get_if<RestoreRunsRequest>(&command)) {
     subscriptions_->OnRunRecordApplied(restored->stream);
   }

@@ -37,6 +37,8 @@ struct RestoreRunsRequest {
   // If not 0, reserves the stream for this import until its deletion. The request fails with
   // kAlreadyExists if another import has done so, or the stream has had a run or a rollback.
   uint64_t import_id = 0;
+  // If not 0, the request only records that this run ended with a deletion of the stream.
+  RunId last_deleted_run = 0;
 };
 
 namespace session {

@@ -17,6 +17,7 @@ struct VersionEvent {
   Version version = 0;
   Version last_version = 0;
   std::optional<VersionRecord> record;  // Set for kData.
+  bool is_returned = false;             // The group has acknowledged the version as lost.
 };
 
 enum class StepCompleteness : uint8_t {

@@ -15,9 +15,11 @@ constexpr uint64_t kMaxBatchCost = kMiB;
 }  // namespace
 
 Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
+                       const PendingRollbacks& pending_rollbacks,
                        const RegisterSubscriberRequest& request)
     : loop_(loop),
       source_(source),
+      pending_rollbacks_(pending_rollbacks),
       spec_(request.spec),
       node_(request.node),
       incarnation_(request.incarnation),
@@ -26,6 +28,7 @@ Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
       last_request_{.other_shards_load = request.other_shards_load},
       changed_(loop) {
   AddPage(request, loop.GetTime());
+  for (const std::string& pattern : spec_.patterns) patterns_.AddPattern(pattern, spec_.id);
   if (!spec_.group.empty()) return;
   for (const std::string& pattern : spec_.patterns) existing_names_.AddPattern(pattern);
 }
@@ -51,8 +54,7 @@ void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
 }
 
 bool Subscriber::MatchesName(std::string_view name) const {
-  return std::ranges::any_of(
-      spec_.patterns, [&](std::string_view pattern) { return MatchesPattern(pattern, name); });
+  return !patterns_.FindMatches(name).empty();
 }
 
 Version Subscriber::GetPosition(std::string_view name) const {
@@ -68,6 +70,23 @@ std::optional<VersionEvent> Subscriber::FindFirstPendingEvent(std::string_view n
   const auto cursor = cursors_.find(name);
   return source_.FindNextEvent(name, spec_.group,
                                cursor == cursors_.end() ? 0 : cursor->second.min_position);
+}
+
+std::optional<Version> Subscriber::FindMissedVersion(std::string_view name) const {
+  constexpr int kMaxInspectedVersionCount = 64;
+  const auto cursor = cursors_.find(name);
+  if (cursor == cursors_.end()) return std::nullopt;
+  std::optional<Version> first_version;
+  Version position = 0;
+  for (int count = 0; count < kMaxInspectedVersionCount; ++count) {
+    const std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, position);
+    if (!event || event->version > cursor->second.position) break;
+    if (!event->is_returned || event->version <= cursor->second.returned_position)
+      return std::nullopt;
+    position = event->version;
+    if (!first_version) first_version = position;
+  }
+  return first_version;
 }
 
 Subscriber::CursorMap::iterator Subscriber::GetCursor(std::string_view name) {
@@ -133,6 +152,17 @@ void Subscriber::OnRunRecordApplied(std::string_view stream) {
   if (std::ranges::any_of(spec_.patterns, is_in_stream)) NotifyChange();
 }
 
+void Subscriber::OnPendingRollbackEnded() {
+  if (!std::exchange(awaits_rollback_, false)) return;
+  ResumeDeferredNames();
+  NotifyChange();
+}
+
+void Subscriber::ResumeDeferredNames() {
+  ready_names_.insert(ready_names_.end(), deferred_names_.begin(), deferred_names_.end());
+  deferred_names_.clear();
+}
+
 void Subscriber::MarkReady(CursorMap::iterator cursor) {
   if (!std::exchange(cursor->second.is_ready, true)) ready_names_.push_back(cursor);
   NotifyChange();
@@ -152,8 +182,7 @@ std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, T
       released_names.push_back(name);
     }
   }
-  ready_names_.insert(ready_names_.end(), deferred_names_.begin(), deferred_names_.end());
-  deferred_names_.clear();
+  ResumeDeferredNames();
   last_request_ = std::move(request);
   last_request_time_ = now;
   NotifyChange();
@@ -219,8 +248,13 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, state.position);
     if (!event) return true;
     const std::optional<int64_t> step = event->record ? event->record->metadata.step : std::nullopt;
+    if (step && pending_rollbacks_.CoversVersion(name, *step)) {
+      awaits_rollback_ = true;
+      return false;
+    }
     if (!step_gate_.AdmitEvent(*event, batch)) return true;
     state.position = event->last_version;
+    if (event->is_returned) state.returned_position = state.position;
     state.is_claimed = state.rate != 0;
     batch.events.push_back({event->kind, name, event->version, event->last_version,
                             std::move(event->record), state.rate, step,

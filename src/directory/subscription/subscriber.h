@@ -10,6 +10,8 @@
 
 #include "base/notifier.h"
 #include "directory/subscription/name_scanner.h"
+#include "directory/subscription/pattern_index.h"
+#include "directory/subscription/pending_rollbacks.h"
 #include "directory/subscription/step_gate.h"
 #include "protocol/subscription_messages.h"
 
@@ -20,7 +22,8 @@ namespace rostrum {
 // never repeats or reorders a version (P3).
 class Subscriber {
  public:
-  Subscriber(EventLoop& loop, const EventSource& source, const RegisterSubscriberRequest& request);
+  Subscriber(EventLoop& loop, const EventSource& source, const PendingRollbacks& pending_rollbacks,
+             const RegisterSubscriberRequest& request);
   Subscriber(const Subscriber&) = delete;
   Subscriber& operator=(const Subscriber&) = delete;
   ~Subscriber();
@@ -44,6 +47,9 @@ class Subscriber {
   std::optional<VersionEvent> FindNextEvent(std::string_view name) const;
   // Also considers the events that have been sent, but that the client may not have received.
   std::optional<VersionEvent> FindFirstPendingEvent(std::string_view name) const;
+  // Returns the first version that has returned behind the subscriber's position, unless the
+  // subscriber may still be processing a version of `name`.
+  std::optional<Version> FindMissedVersion(std::string_view name) const;
 
   // Sends the new events of `name`. `rate` is 0 outside a group.
   void GrantName(std::string_view name, ByteRate rate);
@@ -56,6 +62,7 @@ class Subscriber {
   bool HasClaim(std::string_view name) const;
 
   void OnRunRecordApplied(std::string_view stream);
+  void OnPendingRollbackEnded();
 
   // Returns the names that the node has released since the previous request.
   std::vector<std::string> AcceptRequest(FetchEventsRequest request, TimePoint now);
@@ -83,7 +90,8 @@ class Subscriber {
  private:
   struct Cursor {
     Version position = 0;
-    Version min_position = 0;  // The client is known to have received or skipped this version.
+    Version min_position = 0;       // The client is known to have received or skipped this version.
+    Version returned_position = 0;  // Of the last returned version that has been sent.
     ByteRate rate = 0;
     bool is_granted = false;
     bool is_claimed = false;
@@ -99,13 +107,16 @@ class Subscriber {
   void ContinueRevocation();
   // Erases some cursors of names that the group has finished, and reports them in `batch`.
   void CollectFinishedNames(EventBatch& batch);
+  void ResumeDeferredNames();
   void MarkReady(CursorMap::iterator cursor);
   // Returns true if the name has no further event.
   bool CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
 
   EventLoop& loop_;
   const EventSource& source_;
+  const PendingRollbacks& pending_rollbacks_;
   SubscriptionSpec spec_;
+  PatternIndex patterns_;
   NodeId node_;
   Incarnation incarnation_;
   SubscriberToken token_;
@@ -121,6 +132,7 @@ class Subscriber {
   std::string next_inspected_name_;              // Of CollectFinishedNames.
   std::deque<CursorMap::iterator> ready_names_;  // Served round-robin.
   std::vector<CursorMap::iterator> deferred_names_;  // Ready again with the next request.
+  bool awaits_rollback_ = false;                     // A pending rollback has deferred a name.
   std::map<std::string, Version> pending_releases_;
 
   FetchEventsRequest last_request_;

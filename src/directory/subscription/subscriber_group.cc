@@ -50,15 +50,6 @@ bool ShouldMoveName(ByteRate rate, ByteRate source_load, ByteRate destination_lo
   return destination_load + rate + std::max(rate / 4, source_load / 16) < source_load;
 }
 
-bool HaveOverlappingPatterns(const Subscriber& first, const Subscriber& second) {
-  const auto covers_a_pattern = [](const Subscriber& outer, const Subscriber& inner) {
-    return std::ranges::any_of(inner.spec().patterns, [&](std::string_view pattern) {
-      return outer.MatchesName(GetPatternPrefix(pattern));
-    });
-  };
-  return covers_a_pattern(first, second) || covers_a_pattern(second, first);
-}
-
 }  // namespace
 
 SubscriberGroup::SubscriberGroup(EventLoop& loop, const EventSource& source, GroupId shard,
@@ -77,8 +68,9 @@ SubscriberGroup::~SubscriberGroup() {
 void SubscriberGroup::AddMember(Subscriber& subscriber) {
   members_[subscriber.spec().id] =
       std::make_unique<Member>(Member{subscriber, FindDomain(subscriber.node())});
+  covering_members_.clear();
   for (const std::string& pattern : subscriber.spec().patterns) {
-    if (!patterns_.AddPattern(pattern, subscriber.spec().id)) continue;
+    if (!patterns_.AddPattern(pattern, subscriber.spec().id) && !has_returned_version_) continue;
     existing_names_.AddPattern(pattern);
     ScheduleAssignment();
   }
@@ -184,19 +176,39 @@ void SubscriberGroup::OnVersionCommitted(std::string_view name, uint64_t size, N
 bool SubscriberGroup::OnAcknowledged(std::string_view name) {
   Entry* entry = FindEntry(name);
   if (entry == nullptr) return false;
-  SetUnacknowledged(entry->second, source_.FindNextEvent(name, group_, 0).has_value());
+  SetUnacknowledged(entry->second, InspectBacklog(name));
   const Member* owner = entry->second.owner;
+  ReassignReturnedVersions(*entry);
   TryHandover(*entry, /*may_request_release=*/true);
   return owner != nullptr && owner->unacknowledged_names.size() <= kMaxInspectedNameCount;
 }
 
 void SubscriberGroup::OnVersionReturned(std::string_view name) {
-  if (!source_.FindNextEvent(name, group_, 0)) return;
+  if (!InspectBacklog(name)) return;
   Entry* entry = FindEntry(name);
   if (entry == nullptr) return EnqueueUnassigned(name);
   Assignment& assignment = entry->second;
   SetUnacknowledged(assignment, true);
   if (assignment.owner != nullptr) assignment.owner->subscriber.GrantName(name, assignment.rate);
+  ReassignReturnedVersions(*entry);
+}
+
+bool SubscriberGroup::InspectBacklog(std::string_view name) {
+  const std::optional<VersionEvent> event = source_.FindNextEvent(name, group_, 0);
+  has_returned_version_ |= event && event->is_returned;
+  return event.has_value();
+}
+
+// A member never repeats a version, so one that it has skipped as lost needs another member.
+void SubscriberGroup::ReassignReturnedVersions(Entry& entry) {
+  auto& [name, assignment] = entry;
+  if (!has_returned_version_ || assignment.owner == nullptr) return;
+  const std::optional<Version> version = assignment.owner->subscriber.FindMissedVersion(name);
+  if (!version) return;
+  for (const SubscriptionId id : patterns_.FindMatches(name)) {
+    Member* member = members_.at(id).get();
+    if (member->subscriber.GetPosition(name) < *version) return AssignName(entry, member);
+  }
 }
 
 void SubscriberGroup::OnNameReleased(std::string_view name) {
@@ -226,11 +238,23 @@ bool SubscriberGroup::CanInheritVersions(const Subscriber& subscriber) const {
     const bool is_mutual_wait =
         owner.last_request().is_awaiting_end && subscriber.last_request().is_awaiting_end;
     if (&owner == &subscriber || is_mutual_wait) return false;
-    if (names.size() > kMaxInspectedNameCount) return HaveOverlappingPatterns(owner, subscriber);
+    if (names.size() > kMaxInspectedNameCount) {
+      return CoversAnyPattern(owner, subscriber) || CoversAnyPattern(subscriber, owner);
+    }
     return std::ranges::any_of(names, [&](const Assignment& assignment) {
       return subscriber.MatchesName(assignment.name) && subscriber.FindNextEvent(assignment.name);
     });
   });
+}
+
+bool SubscriberGroup::CoversAnyPattern(const Subscriber& outer, const Subscriber& inner) const {
+  const auto [entry, is_new] = covering_members_.try_emplace(inner.spec().id);
+  if (is_new) {
+    for (const std::string& pattern : inner.spec().patterns) {
+      entry->second.merge(patterns_.FindMatches(GetPatternPrefix(pattern)));
+    }
+  }
+  return entry->second.contains(outer.spec().id);
 }
 
 std::optional<DomainId> SubscriberGroup::FindDomain(NodeId node) const {
@@ -259,7 +283,7 @@ SubscriberGroup::Entry& SubscriberGroup::AddEntry(std::string_view name, ByteRat
   if (is_new) {
     entry->second = {.rate = rate,
                      .last_use_time = loop_.GetTime(),
-                     .is_unacknowledged = source_.FindNextEvent(name, group_, 0).has_value(),
+                     .is_unacknowledged = InspectBacklog(name),
                      .name = entry->first};
   }
   DetachFormerMembers(*entry);
@@ -384,9 +408,10 @@ void SubscriberGroup::AssignQueuedName(const std::string& name) {
     initial_rate = EstimateInitialRate(latest && latest->record ? latest->record->object.size : 0);
   }
   Entry& entry = AddEntry(name, initial_rate);
-  if (entry.second.owner != nullptr) return;
+  if (entry.second.owner != nullptr) return ReassignReturnedVersions(entry);
   if (Member* member = ChooseMember(entry)) {
     AssignName(entry, member);
+    ReassignReturnedVersions(entry);
   } else {
     assignments_.erase(name);
   }

@@ -99,6 +99,11 @@ class SubscriberGroup {
   using Entry = AssignmentMap::value_type;
 
   std::optional<DomainId> FindDomain(NodeId node) const;
+  // True if the patterns of `outer` match the name or prefix of a pattern of `inner`.
+  bool CoversAnyPattern(const Subscriber& outer, const Subscriber& inner) const;
+  // Returns true if `name` has an unacknowledged version. Updates `has_returned_version_`.
+  bool InspectBacklog(std::string_view name);
+  void ReassignReturnedVersions(Entry& entry);
   // An entry may refer to members that have left, until it passes through DetachFormerMembers. So
   // every access uses one of FindEntry, AddEntry and ScanEntries.
   Entry* FindEntry(std::string_view name);
@@ -143,6 +148,9 @@ class SubscriberGroup {
   boost::container::flat_map<SubscriptionId, std::unique_ptr<Member>> members_;
   std::deque<std::unique_ptr<Member>> former_members_;  // Entries may still refer to them.
   PatternIndex patterns_;
+  mutable std::map<SubscriptionId, PatternIndex::Matches>
+      covering_members_;               // Caches CoversAnyPattern.
+  bool has_returned_version_ = false;  // Now or earlier.
   AssignmentMap assignments_;
   NameScanner existing_names_;  // Feeds `unassigned_names_`.
   std::deque<std::string> unassigned_names_;

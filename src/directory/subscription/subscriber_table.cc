@@ -21,7 +21,13 @@ std::strong_ordering CompareRegistrations(const RegisterSubscriberRequest& reque
 
 SubscriberTable::SubscriberTable(EventLoop& loop, ClusterView& view, const EventSource& source,
                                  GroupId shard)
-    : loop_(loop), view_(view), source_(source), shard_(shard) {
+    : loop_(loop),
+      view_(view),
+      source_(source),
+      shard_(shard),
+      pending_rollbacks_(loop, source, view.settings().failure_timeout / 4, [this] {
+        for (auto& [id, subscriber] : subscribers_) subscriber.OnPendingRollbackEnded();
+      }) {
   StartClaimPeriod();
 }
 
@@ -87,6 +93,12 @@ void SubscriberTable::OnMapApplied() {
 
 void SubscriberTable::OnRunRecordApplied(std::string_view stream) {
   for (auto& [id, subscriber] : subscribers_) subscriber.OnRunRecordApplied(stream);
+  pending_rollbacks_.RemoveAppliedRollbacks();
+}
+
+void SubscriberTable::ExpectRollback(const RollbackScope& scope) {
+  if (source_.GetAppliedMap().CanMatch(scope.pattern, shard_))
+    pending_rollbacks_.AddRollback(scope);
 }
 
 std::set<NodeId> SubscriberTable::ListSubscriberNodes() const {
@@ -137,7 +149,8 @@ Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRe
                      "stream has not been deleted; subscribe again",
                      pattern);
   }
-  Subscriber& subscriber = subscribers_.try_emplace(spec.id, loop_, source_, request).first->second;
+  Subscriber& subscriber =
+      subscribers_.try_emplace(spec.id, loop_, source_, pending_rollbacks_, request).first->second;
   if (spec.group.empty()) {
     for (const std::string& pattern : spec.patterns) {
       ungrouped_patterns_.AddPattern(pattern, spec.id);

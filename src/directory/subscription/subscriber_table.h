@@ -22,6 +22,7 @@ class SubscriberTable : public ShardSubscriptions {
   void OnVersionReturned(std::string_view name) override;
   void OnMapApplied() override;
   void OnRunRecordApplied(std::string_view stream) override;
+  void ExpectRollback(const RollbackScope& scope) override;
   std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size, NodeId producer) override;
   std::set<NodeId> ListSubscriberNodes() const override;
 
@@ -59,6 +60,7 @@ class SubscriberTable : public ShardSubscriptions {
   const EventSource& source_;
   GroupId shard_;
   TimePoint claim_start_time_;
+  PendingRollbacks pending_rollbacks_;
   SubscriberMap subscribers_;
   PatternIndex ungrouped_patterns_;
   std::map<std::string, SubscriberGroup, std::less<>> groups_;

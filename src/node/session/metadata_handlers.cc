@@ -77,7 +77,7 @@ Task<Result<std::vector<VersionInfo>>> MetadataHandlers::ListNames(session::List
 Task<Result<std::vector<ShardClock>>> MetadataHandlers::ReadClocks(
     session::ReadClocksRequest request) {
   const TimePoint deadline = loop_.MakeDeadline(request.timeout);
-  ReadClockRequest read{view_.map().GetShard(request.name)};
+  ReadClockRequest read{view_.map().GetShard(request.name), std::move(request.rollback)};
   std::vector<Result<ShardClock>> replies;
   if (request.name.empty()) {
     replies = co_await leaders_.CallAllShards(read, deadline);

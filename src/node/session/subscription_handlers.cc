@@ -1,6 +1,7 @@
 #include "node/session/subscription_handlers.h"
 
 #include "base/errors.h"
+#include "cluster/holder_liveness.h"
 #include "node/subscription/subscription_feed.h"
 
 namespace rostrum {
@@ -14,6 +15,9 @@ ObjectAccess MakeObjectAccess(SessionContext& context) {
   ObjectAccess access;
   access.open = [&context](const VersionRecord& record) {
     return context.reader.Open(record, context.is_local, kNoDeadline, /*ignores_group_loss=*/true);
+  };
+  access.has_responsive_holder = [&context](const VersionRecord& record) {
+    return HasResponsiveHolder(record, context.view);
   };
   if (context.is_local) {
     access.prefetch = [&context](const VersionRecord& record) {

@@ -10,9 +10,7 @@ constexpr uint64_t kWindowBytes = 512 * kKiB;
 
 // A saturated name receives no more events, and counts only in part, so that 128 stalled names
 // still leave credit for the others.
-uint64_t GetUsedCredit(uint64_t queued_cost) {
-  return queued_cost >= kNameWindowBytes ? kWindowBytes / 256 : queued_cost;
-}
+constexpr uint64_t kMaxSaturatedCredit = kWindowBytes / 256;
 
 }  // namespace
 
@@ -64,6 +62,8 @@ Task<> SubscriptionChannel::Run() {
       token_.reset();
     } else {
       context_.on_update();
+      // The client has moved to another node. After its close, this registration would succeed.
+      if (token.code() == ErrorCode::kCancelled) co_return;
       co_await Sleep(context_.rpc.loop(), context_.view.settings().GetSuspicionTimeout());
     }
   }
@@ -174,9 +174,13 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
 }
 
 void SubscriptionChannel::SetQueuedCost(const std::string& name, NameState& state, uint64_t cost) {
-  used_credit_ = used_credit_ - GetUsedCredit(state.queued_cost) + GetUsedCredit(cost);
+  state.is_stalled &= cost >= state.queued_cost;
+  const bool is_saturated = cost >= kNameWindowBytes || state.is_stalled;
+  used_credit_ -= state.used_credit;
+  state.used_credit = is_saturated ? std::min(cost, kMaxSaturatedCredit) : cost;
+  used_credit_ += state.used_credit;
   state.queued_cost = cost;
-  if (cost >= kNameWindowBytes) {
+  if (is_saturated) {
     saturated_names_.insert(name);
   } else {
     saturated_names_.erase(name);
@@ -187,6 +191,13 @@ void SubscriptionChannel::OnDelivered(const ShardEvent& event) {
   NameState& state = names_[event.name];
   state.delivered_position = event.last_version;
   SetQueuedCost(event.name, state, state.queued_cost - event.GetCost());
+  RenewOutdatedRequest();
+}
+
+void SubscriptionChannel::MarkStalled(const std::string& name) {
+  NameState& state = names_[name];
+  state.is_stalled = true;
+  SetQueuedCost(name, state, state.queued_cost);
   RenewOutdatedRequest();
 }
 

@@ -38,6 +38,8 @@ class SubscriptionChannel {
 
   // Returns the flow control credit of an event that the client has received.
   void OnDelivered(const ShardEvent& event);
+  // Treats `name` as saturated until its next delivery.
+  void MarkStalled(const std::string& name);
   void SetTotalLoad(ByteRate total_load);
   void SetAwaitingEnd(bool is_awaiting_end);
 
@@ -59,6 +61,8 @@ class SubscriptionChannel {
     Version delivered_position = 0;
     ByteRate claimed_rate = 0;
     uint64_t queued_cost = 0;
+    uint32_t used_credit = 0;
+    bool is_stalled = false;
   };
 
   Task<> Run();

@@ -213,10 +213,11 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
         ROSTRUM_CO_RETURN_IF_ERROR(channel.summary().refusal);
       }
     }
-    const TimePoint wake_time = std::min(queue_.OpenNextObject(), deadline);
+    const TimePoint wake_time = std::min({queue_.OpenNextObject(), MarkStalledNames(), deadline});
     result.events = TakeEvents();
     UpdateAwaitingEnd(/*is_client_waiting=*/result.events.empty());
     has_ended_ = GetProgress() == ShardProgress::kEnded;
+    if (has_ended_) tasks_.Spawn(UnregisterAfterEnd());
     if (has_ended_ || !result.events.empty() || loop_.HasPassed(deadline)) break;
     co_await changed_.Wait(wake_time);
   }
@@ -234,6 +235,16 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     result.finished_positions.merge(channel.TakeFinishedPositions());
   }
   co_return result;
+}
+
+TimePoint SubscriptionFeed::MarkStalledNames() {
+  if (queue_.IsEmpty()) return kNoDeadline;
+  if (!loop_.HasPassed(next_stall_check_time_)) return next_stall_check_time_;
+  for (const std::string& name : queue_.ListStalledNames()) {
+    channels_.at(context_.view.map().GetShard(name)).MarkStalled(name);
+  }
+  return next_stall_check_time_ =
+             loop_.MakeDeadline(context_.view.settings().GetSuspicionTimeout());
 }
 
 std::vector<OpenedEvent> SubscriptionFeed::TakeEvents() {
@@ -271,11 +282,22 @@ ShardProgress SubscriptionFeed::GetProgress() const {
 }
 
 void SubscriptionFeed::UpdateAwaitingEnd(bool is_client_waiting) {
-  const bool is_awaiting_end = is_client_waiting && GetProgress() != ShardProgress::kOpen &&
-                               std::ranges::any_of(channels_, [](const auto& entry) {
-                                 return entry.second.summary().holds_unacknowledged;
-                               });
+  const bool is_awaiting_end =
+      is_client_waiting && GetProgress() != ShardProgress::kOpen && HoldsUnacknowledged();
   for (auto& [shard, channel] : channels_) channel.SetAwaitingEnd(is_awaiting_end);
+}
+
+// An ended member keeps only the versions that its client is still processing. It could not deliver
+// the names of a reopened stream.
+Task<> SubscriptionFeed::UnregisterAfterEnd() {
+  co_await Sleep(loop_, Duration::zero());  // Poll still reads the channels.
+  while (HoldsUnacknowledged() && queue_.IsEmpty()) co_await changed_.Wait();
+  channels_.clear();
+}
+
+bool SubscriptionFeed::HoldsUnacknowledged() const {
+  return std::ranges::any_of(
+      channels_, [](const auto& entry) { return entry.second.summary().holds_unacknowledged; });
 }
 
 void SubscriptionFeed::Close() {

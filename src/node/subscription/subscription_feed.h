@@ -53,6 +53,10 @@ class SubscriptionFeed {
   Status GetStatus() const;
   ShardProgress GetProgress() const;
   void UpdateAwaitingEnd(bool is_client_waiting);
+  bool HoldsUnacknowledged() const;
+  Task<> UnregisterAfterEnd();
+  // Frees the credit of the names that have no reachable holder. Returns the time of the next call.
+  TimePoint MarkStalledNames();
 
   EventLoop& loop_;
   SubscriptionSpec spec_;
@@ -62,6 +66,7 @@ class SubscriptionFeed {
   bool is_closed_ = false;
   bool has_ended_ = false;
   size_t batch_limit_ = 1;
+  TimePoint next_stall_check_time_;
   TimePoint last_delivery_time_;
   std::vector<RollbackEvent> undelivered_rollbacks_;
   Notifier changed_;

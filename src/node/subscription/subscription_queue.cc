@@ -62,6 +62,12 @@ Task<> SubscriptionQueue::RunUpcomingPrefetch(VersionRecord record) {
 TimePoint SubscriptionQueue::OpenNextObject() {
   while (pinned_entry_ == nullptr && (!openable_heads_.empty() || !unfetched_heads_.empty())) {
     const bool is_unfetched = openable_heads_.empty();
+    NameQueue& queue = is_unfetched ? unfetched_heads_.front() : openable_heads_.front();
+    Entry& entry = queue.entries.front();
+    if (IsStalled(entry)) {  // It transfers nothing, so the next name need not wait.
+      entry.tasks.Spawn(OpenObject(queue, entry));
+      continue;
+    }
     if (opening_entry_ == nullptr || (is_opening_unfetched_ && !is_unfetched)) {
       hedge_delay_ = kMinHedgeDelay;
     } else if (loop_.HasPassed(hedge_time_)) {
@@ -69,8 +75,6 @@ TimePoint SubscriptionQueue::OpenNextObject() {
     } else {
       return hedge_time_;
     }
-    NameQueue& queue = is_unfetched ? unfetched_heads_.front() : openable_heads_.front();
-    Entry& entry = queue.entries.front();
     opening_entry_ = &entry;
     is_opening_unfetched_ = is_unfetched;
     hedge_time_ = loop_.MakeDeadline(hedge_delay_);
@@ -104,6 +108,19 @@ std::optional<OpenedEvent> SubscriptionQueue::TakeEvent(bool is_large_allowed) {
   // Loads start only as the client advances, so a stalled one takes no RAM from the holders.
   if (has_backlog && access_.holder_loader != nullptr) StartHolderLoads(queue);
   return opened;
+}
+
+std::vector<std::string> SubscriptionQueue::ListStalledNames() const {
+  std::vector<std::string> stalled_names;
+  for (const auto& [name, queue] : names_) {
+    if (IsStalled(queue.entries.front())) stalled_names.push_back(name);
+  }
+  return stalled_names;
+}
+
+bool SubscriptionQueue::IsStalled(const Entry& entry) const {
+  return entry.state != State::kReady && entry.event.record &&
+         !access_.has_responsive_holder(*entry.event.record);
 }
 
 uint64_t SubscriptionQueue::GetPrefetchCost(const Entry& entry) const {

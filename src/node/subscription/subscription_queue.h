@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/notifier.h"
 #include "base/task.h"
@@ -22,6 +23,9 @@ struct ObjectAccess {
   std::function<Task<>(const VersionRecord&)> prefetch;  // Null for a client on another host.
   uint64_t prefetch_budget_bytes = 0;
   HolderLoader* holder_loader = nullptr;  // Null without `prefetch`.
+  std::function<bool(const VersionRecord&)> has_responsive_holder = [](const VersionRecord&) {
+    return true;
+  };
 };
 
 struct OpenedEvent {
@@ -41,6 +45,8 @@ class SubscriptionQueue {
   // Starts the transfer of a version whose event has not arrived, if the budget allows it.
   void PrefetchUpcomingVersion(VersionRecord record);
   bool IsEmpty() const { return names_.empty(); }
+  // Returns the names whose next event waits for a regeneration, or for a holder to return.
+  std::vector<std::string> ListStalledNames() const;
 
   // Opening a large object pins its memory, so that happens only while the client waits. Returns
   // the time at which to call again, to open another name's object beside a slow one.
@@ -81,6 +87,7 @@ class SubscriptionQueue {
       boost::intrusive::list<NameQueue, boost::intrusive::member_hook<NameQueue, Hook, kHook>,
                              boost::intrusive::constant_time_size<false>>;
 
+  bool IsStalled(const Entry& entry) const;
   uint64_t GetPrefetchCost(const Entry& entry) const;
   void StartPrefetches();
   void StartHolderLoads(NameQueue& queue);

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <algorithm>
+
+#include "cluster/cluster_view.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+inline bool HasResponsiveHolder(const VersionRecord& record, const ClusterView& view) {
+  return std::ranges::any_of(record.replicas, [&](const ReplicaId& replica) {
+    return view.map().IsLive(replica.node, replica.incarnation) && view.IsResponsive(replica.node);
+  });
+}
+
+}  // namespace rostrum
