@@ -57,6 +57,11 @@ Status Connection::StartCall(MessageType type, ByteView payload, ReplyHandler on
   }
   const std::lock_guard lock(mutex_);
   ROSTRUM_RETURN_IF_ERROR(GetFailure());
+  // An isolated node answers short polls too, so they never leave the connection silent.
+  if (type.id == session::PollRequest::kType.id &&
+      Clock::now() >= last_ping_time_ + liveness_.silence_timeout) {
+    SendPing();
+  }
   SendRequest(type, payload, std::move(on_reply));
   return {};
 }
@@ -197,14 +202,19 @@ void Connection::HandleSilence() {
     }
     MarkFailed(fmt::format("no reply for {} s", ToSeconds(liveness_.silence_timeout)));
   } else if (action == SilenceDetector::Action::kSendPing) {
-    SendRequest(session::PingRequest::kType, Encode(session::PingRequest{}),
-                [](Connection& connection, ByteView payload) {
-                  const Result<EmptyReply> reply = DecodeResult<EmptyReply>(payload);
-                  if (!reply.ok() && connection.liveness_.requires_space_contact) {
-                    connection.Fail(reply.status().message());
-                  }
-                });
+    SendPing();
   }
+}
+
+void Connection::SendPing() {
+  last_ping_time_ = Clock::now();
+  SendRequest(session::PingRequest::kType, Encode(session::PingRequest{}),
+              [](Connection& connection, ByteView payload) {
+                const Result<EmptyReply> reply = DecodeResult<EmptyReply>(payload);
+                if (!reply.ok() && connection.liveness_.requires_space_contact) {
+                  connection.Fail(reply.status().message());
+                }
+              });
 }
 
 void Connection::WakeWaiters() {

@@ -101,6 +101,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void SendRequest(MessageType type, ByteView payload, ReplyHandler on_reply);
   void SendQueuedBytes();
   void HandleSilence();
+  void SendPing();
   void MarkFailed(std::string_view cause);
   void NotifyWaiters();
   void InterruptReader();
@@ -123,6 +124,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_reader_ = false;
   std::vector<Waiter*> waiters_;  // Excludes the reader.
   SilenceDetector silence_detector_;
+  TimePoint last_ping_time_ = Clock::now();
   uint64_t last_call_id_ = 0;
   boost::unordered_flat_map<uint64_t, ReplyHandler> reply_handlers_;
 

@@ -36,9 +36,24 @@ def test_frozen_member_loses_its_names_and_rejoins_when_it_resumes(start_cluster
             member.kill()
 
 
-@pytest.mark.parametrize(("size", "length"), [(1000, None), (3_000_000, None), (1_000_000, 10)])
+@pytest.mark.parametrize(
+    ("size", "length"),
+    [
+        (1000, None),
+        (3_000_000, None),
+        (1_000_000, 10),
+        pytest.param(
+            40_000_000,
+            None,
+            marks=pytest.mark.xfail(
+                reason="an object that exceeds the node's RAM is read only from its holders",
+                strict=True,
+            ),
+        ),
+    ],
+)
 def test_get_on_a_node_that_reaches_no_holder(create_cluster, shape_network, size, length):
-    cluster = create_cluster(14, rack_count=7, shards=1)
+    cluster = create_cluster(14, rack_count=7, shards=1, ram="32MiB")
     network = shape_network(cluster)
     status = cluster.start().wait_for_status(lambda status: status["survivable_failures"] == 1)
     nodes = [node for node in cluster.nodes if node.name not in status["shards"][0]["voters"]]
@@ -47,7 +62,18 @@ def test_get_on_a_node_that_reaches_no_holder(create_cluster, shape_network, siz
     reader = next(node for node in nodes if node not in holders)
     client = network.connect(reader)
     block_both_directions(network, [reader], holders)
-    assert client.get("model", length=length, timeout=30).data == data[:length]
+    with network.enter_host(reader):
+        assert client.get("model", length=length, timeout=30).data == data[:length]
+
+
+def test_client_with_short_polls_leaves_an_isolated_node(create_cluster, shape_network):
+    cluster = create_cluster(3)
+    network = shape_network(cluster)
+    isolated_node, *other_nodes = cluster.start().nodes
+    subscription = isolated_node.connect(shared_memory=False).subscribe("data")
+    block_both_directions(network, [isolated_node], other_nodes)
+    network.connect(other_nodes[0]).put("data", b"")
+    cluster.wait_until(lambda: subscription.poll(0), 30, "the event")
 
 
 def list_local_ports():
