@@ -118,7 +118,7 @@ class RoundPlanner:
         self._unconfirmed_keys: list[SampleKey] = []
 
     def create_process_group(self) -> None:
-        """Keep a prefetching thread's collectives apart from the model's. All ranks must call it."""
+        """Keep a prefetching thread's collectives apart from the model's. All ranks call it."""
         if not self._uses_all_ranks or not torch.distributed.is_available():
             return
         world = torch.distributed.group.WORLD if torch.distributed.is_initialized() else None
