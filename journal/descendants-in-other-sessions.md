@@ -11,3 +11,7 @@ It spares nodes, since killing those that a stage has started would lose their d
 **Cost.** A daemon that the command starts ends with its run.
 
 **Test.** `tests/regressions/launch/test_run_descendants.py`
+
+**Correction.** The first version also killed children that `run` had inherited through `exec`. Their sessions
+are now spared. An independent tester (a model) found that;
+`tests/regressions/launch/test_run_spares_inherited_children.py` shows it.

@@ -13,3 +13,7 @@ timeouts after I/O errors, and not at all if the disk is full.
 minutes later.
 
 **Test.** `tests/regressions/launch/test_last_flush_retries.py`
+
+**Correction.** The first version also retried into a deleted directory, and kept the arena for two minutes
+after `rm -r`. It now exits at once in that case. An independent tester (a model) found that;
+`tests/regressions/launch/test_deleted_data_directory.py` shows it.

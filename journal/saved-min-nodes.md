@@ -10,3 +10,7 @@ Found by an independent tester (a model). A space that ran with `--min-nodes` fa
 **Cost.** None.
 
 **Test.** `tests/regressions/launch/test_saved_min_nodes.py`
+
+**Correction.** The saved value at first made `up` fail after drains. It is now limited to the nodes that
+remain. An independent tester (a model) found that; `tests/regressions/launch/test_min_nodes_after_drain.py`
+shows it.

@@ -7,6 +7,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <tuple>
 #include <vector>
 
@@ -32,6 +33,9 @@ Status CheckIsOwned(const fs::path& path) {
 
 Result<fs::path> FollowSymbolicLinks(fs::path path, bool stops_at_descriptor) {
   constexpr int kMaxLinkCount = 40;  // As in Linux.
+  // The kernel can refuse to follow the link of another user (fs.protected_symlinks).
+  if (access(path.c_str(), F_OK) != 0 && errno == EACCES)
+    return MakeSystemError("open " + path.string());
   for (int link_count = 0; link_count <= kMaxLinkCount; ++link_count) {
     std::error_code error;
     const fs::path target = fs::read_symlink(path, error);

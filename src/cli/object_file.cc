@@ -58,7 +58,7 @@ Status WriteFile(const FileParts& parts, const std::string& path) {
       target->parent_path() / fmt::format(".rostrum.tmp-{:08x}", std::random_device()());
   FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
                            fs::exists(type) ? S_IRUSR | S_IWUSR : DEFFILEMODE));
-  if (!file.IsOpen()) return MakeSystemError("create " + path);
+  if (!file.IsOpen()) return MakeSystemError("create a temporary file beside " + target->string());
   // Advisory: one allocation is cheaper than a reservation for each page.
   fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, std::ssize(parts[0]) + std::ssize(parts[1]));
   Status status = WriteParts(file.get(), parts, path);

@@ -135,30 +135,32 @@ Result<SpaceStatus> StartNodes(const UpArguments& arguments, const SpaceDirector
   return StartRemoteSpace(space, options, call);
 }
 
-// Returns the name and the start stamp of each node process that has recorded no exit.
-std::set<std::pair<std::string, std::string>> ListNodeProcesses(const SpaceDirectory& space) {
-  std::set<std::pair<std::string, std::string>> processes;
+std::set<std::string> ListNodeDirectories(const SpaceDirectory& space, bool omits_exited_nodes) {
+  std::set<std::string> directories;
   for (const ProcessRecord& record : ListProcessRecords(space.path())) {
-    if (record.pid != 0) processes.emplace(record.name, record.start_stamp);
+    if (record.pid != 0 || !omits_exited_nodes) directories.insert(record.node_directory);
   }
-  return processes;
+  return directories;
 }
 
 // The nodes of a command that fails or is killed keep running and take replicas, so the next `up`
-// must start them too. Options that start no node are not kept.
+// must start them too. Its options are not kept if it has added no node or data directory.
 Result<SpaceStatus> SaveOptionsAndStartNodes(const UpArguments& arguments,
                                              const SpaceDirectory& space) {
   const fs::path path = space.path() / kSavedOptionsFile;
   const auto previous_values = ReadJsonFile<OptionValues>(path);
   OptionValues values = GetPortableValues(*arguments.placement_group);
   values.merge(GetPortableValues(*arguments.node_group));
+  if (std::error_code error; fs::is_other(arguments.hostfile, error))
+    values.erase("--hostfile");  // A pipe cannot be read again.
   if (previous_values.ok() && *previous_values == values) return StartNodes(arguments, space);
-  const auto previous_processes = ListNodeProcesses(space);
+  const auto previous_directories = ListNodeDirectories(space, /*omits_exited_nodes=*/false);
   ROSTRUM_RETURN_IF_ERROR(WriteJsonFile(path, values));
   Result<SpaceStatus> status = StartNodes(arguments, space);
   if (status.ok() || !previous_values.ok()) return status;
   std::this_thread::sleep_for(kProcessRecordDelay);
-  if (std::ranges::includes(previous_processes, ListNodeProcesses(space)))
+  if (std::ranges::includes(previous_directories,
+                            ListNodeDirectories(space, /*omits_exited_nodes=*/true)))
     std::ignore = WriteJsonFile(path, *previous_values);
   return status;
 }

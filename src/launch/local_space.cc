@@ -40,7 +40,9 @@ Result<SpaceStatus> LocalSpace::Start(const CallOptions& call) {
   }
   std::set<std::string> names;
   for (const auto& [name, index] : indexes) names.insert(name);
-  StartupMonitor monitor(space_, std::move(names), options_.min_node_count, call);
+  StartupMonitor monitor(
+      space_, std::move(names),
+      LimitMinNodeCount(options_.min_node_count, options_.node_count, indexes.size()), call);
   for (const auto& [name, index] : indexes) {
     if (IsRunningLocally(space_.path(), name)) {
       monitor.AddRunningNode(name);
@@ -52,7 +54,9 @@ Result<SpaceStatus> LocalSpace::Start(const CallOptions& call) {
   const auto check_exit = [&](const std::string& name) {
     if (FindProcess(name) != nullptr) return processes_.CheckRunning(name);
     // The node was running, but possibly only to finish its flush.
-    return IsRunningLocally(space_.path(), name) ? Status() : StartNode(indexes.at(name));
+    if (IsRunningLocally(space_.path(), name)) return Status();
+    if (space_.IsNodeRemoved(name)) return Status(ErrorCode::kUnavailable, "it was drained");
+    return StartNode(indexes.at(name));
   };
   return monitor.WaitUntilReady(check_exit, [this] { processes_.KillAll(); });
 }

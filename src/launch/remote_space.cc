@@ -138,7 +138,9 @@ Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSp
       ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, *previous_names, hosts));
     std::erase_if(hosts, [&](const Host& host) { return running_names.contains(host.name); });
   }
-  StartupMonitor monitor(space, std::move(names), options.min_node_count, call);
+  const uint32_t min_node_count =
+      LimitMinNodeCount(options.min_node_count, options.hosts.size(), names.size());
+  StartupMonitor monitor(space, std::move(names), min_node_count, call);
   return RemoteLaunch(space, options).StartNodes(std::move(hosts), monitor);
 }
 

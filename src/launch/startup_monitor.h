@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -25,6 +26,14 @@ std::string ReadSocketName(const SpaceDirectory& space, std::string_view node_na
 // space is ready.
 Result<SpaceStatus> InitializeSpace(const std::filesystem::path& space_path,
                                     uint32_t expected_node_count, const CallOptions& call);
+
+// Drains must not make a saved --min-nodes unattainable. They have left `remaining_count` of the
+// `placement_count` nodes.
+inline uint32_t LimitMinNodeCount(uint32_t min_node_count, uint32_t placement_count,
+                                  uint32_t remaining_count) {
+  return min_node_count <= placement_count ? std::min(min_node_count, remaining_count)
+                                           : min_node_count;
+}
 
 // Follows the nodes that one `up` starts, with any launcher, until the space is ready.
 class StartupMonitor {

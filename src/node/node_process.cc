@@ -1,5 +1,8 @@
 #include "node/node_process.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <chrono>
 #include <ctime>
@@ -78,6 +81,7 @@ class NodeProcess {
     stop_requests_.PushRequest({Cause::kFailure, std::move(status)});
   };
   MemoryBudget memory_budget_;
+  FileDescriptor directory_;
   std::unique_ptr<NodeNetwork> network_;
   std::unique_ptr<SeedSource> seeds_;
   std::unique_ptr<raft::Storage> raft_storage_;
@@ -87,6 +91,7 @@ class NodeProcess {
   std::optional<Node> node_;
   Bytes shutdown_record_;
   ThreadPool contact_writer_{"contact", /*max_thread_count=*/1};
+  ThreadPool file_worker_{"data-directory", /*max_thread_count=*/1};
   TaskGroup data_tasks_;
   TaskGroup consensus_tasks_;
   std::jthread space_watcher_;
@@ -94,6 +99,7 @@ class NodeProcess {
 
 Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   const SpaceSettings& settings = space_.settings();
+  ROSTRUM_RETURN_IF_ERROR(Assign(directory_, OpenFile(directory, O_RDONLY | O_DIRECTORY)));
   ROSTRUM_RETURN_IF_ERROR(RaiseFeatureLevelMarker(directory));
   const NetworkOptions network_options{.local_node = MakeNodeId(options_.name),
                                        .token = space_.token(),
@@ -240,11 +246,17 @@ Task<> NodeProcess::SyncReplicas() {
   node_->BeginExit();
   EventLoop& loop = network_->GetRpc(Plane::kData).loop();
   const SpaceSettings& settings = space_.settings();
+  const auto is_directory_deleted = [this] {
+    struct stat attributes {};
+    return fstat(directory_.get(), &attributes) == 0 && attributes.st_nlink == 0;
+  };
   Status status = co_await node_->SyncAllReplicas();
   const TimePoint deadline = loop.MakeDeadline(kFlushRetryFactor * settings.failure_timeout);
   // A stalled disk is awaited without a limit, and a full one is not awaited.
   while (status.code() == ErrorCode::kUnavailable ||
          (!status.ok() && status.code() != ErrorCode::kBackpressure && !loop.HasPassed(deadline))) {
+    const bool is_deleted = co_await file_worker_.Run(loop, is_directory_deleted);
+    if (is_deleted) break;
     Log(LogLevel::kWarning, "repeating the flush after: {}", status.message());
     co_await Sleep(loop, settings.GetSuspicionTimeout());
     status = co_await node_->SyncAllReplicas();

@@ -36,9 +36,24 @@ std::set<pid_t> ListChildren() {
   return children;
 }
 
+// After `program & exec rostrum run`, this process has children that belong to no command. The
+// first call must precede the first command.
+const std::set<pid_t>& GetInheritedSessions() {
+  static const std::set<pid_t> kSessions = [] {
+    std::set<pid_t> sessions = {getsid(0)};
+    // A child that has yet to call setsid(2) will get its own id as that of its session.
+    for (const pid_t pid : ListChildren()) sessions.insert({pid, getsid(pid)});
+    return sessions;
+  }();
+  return kSessions;
+}
+
 }  // namespace
 
-void AdoptOrphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+void AdoptOrphans() {
+  GetInheritedSessions();
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
 
 void ReapOrphans(pid_t command_pid) {
   while (true) {
@@ -52,9 +67,9 @@ void ReapOrphans(pid_t command_pid) {
 void KillOrphans() {
   const auto kill_children = [] {
     std::set<pid_t> children = ListChildren();
-    // After `program & exec rostrum run`, a child in this session does not belong to the command.
-    std::erase_if(children,
-                  [](pid_t pid) { return getsid(pid) == getsid(0) || IsNodeProcess(pid); });
+    std::erase_if(children, [](pid_t pid) {
+      return GetInheritedSessions().contains(getsid(pid)) || IsNodeProcess(pid);
+    });
     for (const pid_t pid : children) {
       kill(pid, SIGKILL);
       waitpid(pid, nullptr, WNOHANG);

@@ -15,6 +15,7 @@ TEST(MpirunArgumentsTest, FindsTheHostOptionsOfMpirun) {
 TEST(MpirunArgumentsTest, IgnoresTheArgumentsOfTheProgram) {
   EXPECT_FALSE(SelectsMpiHosts({"mpirun", "-n", "3", "./absent", "-f", "input"}));
   EXPECT_FALSE(SelectsMpiHosts({"mpirun", "--oversubscribe", "sh", "--db-host", "h1"}));
+  EXPECT_FALSE(SelectsMpiHosts({"mpirun", "-wdir", "/bin", "--oversubscribe", "./sh", "-f", "x"}));
   EXPECT_FALSE(SelectsMpiHosts({"mpirun", "/bin/sh", "-H", "1"}));
 }
 
