@@ -43,7 +43,8 @@ def test_put_waits_until_a_full_shard_has_room(start_cluster):
     future = client.put_async("frame/waiting", b"x")
     with pytest.raises(rostrum.BackpressureError):
         client.put("frame/refused", b"x", timeout=2)
-    client.create_stream("frame", min_age=0.001)
+    client.create_stream("frame")
+    client.update_stream("frame", min_age=0.001, force=True)
     assert future.result().version == 1
 
 
