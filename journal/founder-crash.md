@@ -8,8 +8,6 @@ killed between its election and its first commit. It continued from its old log,
 **Fix.** They are the first command of the generation, before its configuration, and the state keeps them until the map
 enters that generation.
 
-**Not fixed.** If every group is lost, no surviving log may have the latest stream change. The plan now says so.
-
 **Cost.** One stored field in commands and snapshots.
 
 **Test.** `test_founder_crash.py`.

@@ -122,6 +122,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
       if (is_cold_start) {
         map.phase = SpacePhase::kRestarting;
         map.phase_epoch = map.epoch;  // Also if it interrupts an earlier cold start.
+        map.interrupted_restart_epoch = {};
       }
       return Status();
     };
@@ -234,8 +235,11 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   ChangeTask HandleSetStopping(SetStoppingRequest request) {
     if (supervisor_) supervisor_->RenewStoppingLease();
     return CommitChange([request](ClusterMap& map) {
-      if (request.is_stopping || map.phase == SpacePhase::kStopping) {
-        SetPhase(map, request.is_stopping ? SpacePhase::kStopping : SpacePhase::kRunning);
+      if (request.is_stopping) {
+        SetPhase(map, SpacePhase::kStopping);
+      } else if (map.phase == SpacePhase::kStopping) {
+        SetPhase(map, map.interrupted_restart_epoch == Epoch{} ? SpacePhase::kRunning
+                                                               : SpacePhase::kRestarting);
       }
       return Status();
     });

@@ -97,6 +97,11 @@ Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
   return map;
 }
 
+Incarnation GetFirstIncarnation(RecoveryGeneration generation) {
+  constexpr int kIncarnationShift = 19;
+  return Incarnation{ToInteger(generation) << kIncarnationShift};
+}
+
 Status JoinNode(ClusterMap& map, const JoinRequest& request) {
   const NodeContact& contact = request.contact;
   ROSTRUM_RETURN_IF_ERROR(ValidateContact(contact));
@@ -114,9 +119,11 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request) {
   }
   const Incarnation current = entry == nullptr ? Incarnation{} : entry->incarnation;
   if (request.previous_incarnation != current) return {};
+  const Incarnation incarnation =
+      std::max(GetSuccessor(current), GetFirstIncarnation(GetRecoveryGeneration(map.epoch)));
   map.nodes[contact.GetId()] = {.contact = contact,
                                 .domain = DomainId{HashText(domain_name)},
-                                .incarnation = GetSuccessor(current),
+                                .incarnation = incarnation,
                                 .process = request.process,
                                 .join_epoch = map.epoch,
                                 .directory_memory_bytes = request.directory_memory_bytes};
@@ -154,6 +161,12 @@ Status RemoveDeadNode(ClusterMap& map, const std::string& node_name) {
 }
 
 void SetPhase(ClusterMap& map, SpacePhase phase) {
+  if (phase == SpacePhase::kRunning) {
+    map.interrupted_restart_epoch = {};
+  } else if (map.phase == SpacePhase::kRestarting && phase == SpacePhase::kStopping &&
+             map.interrupted_restart_epoch == Epoch{}) {
+    map.interrupted_restart_epoch = map.phase_epoch;
+  }
   if (std::exchange(map.phase, phase) != phase) map.phase_epoch = map.epoch;
 }
 

@@ -15,6 +15,8 @@ Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
                                     const std::vector<NodeDescription>& nodes, NodeId first_voter);
 
 // Succeeds without a change if the request is a duplicate or is out of date.
+// Lost log entries may have used any lower one.
+Incarnation GetFirstIncarnation(RecoveryGeneration generation);
 Status JoinNode(ClusterMap& map, const JoinRequest& request);
 Status MakeDuplicateNameError(const NodeContact& running_process);
 

@@ -45,6 +45,10 @@ class MembershipImpl final : public Membership {
         initializer_(rpc, seeds, view_, discovery_) {
     tasks_.Spawn(MaintainMembership());
     tasks_.Spawn(RecordGenerations());
+    tasks_.Spawn(SaveStreamTables());
+    tasks_.Spawn(ContactAbandonedNodes());
+    handlers_.Register<LoadStreamTableRequest>(
+        [this](LoadStreamTableRequest /*request*/) { return seeds_.LoadStreamTable(); });
   }
 
   void AnnounceLeader(GroupId group, raft::Term term) override {
@@ -67,6 +71,9 @@ class MembershipImpl final : public Membership {
   Task<> DiscoverVoters();
   Task<> MarkInitialized();
   Task<> RecordGenerations();
+  bool LeadsController() const { return view_.FindLeader(kControllerGroup) == rpc_.local_node(); }
+  Task<> SaveStreamTables();
+  Task<> ContactAbandonedNodes();
 
   Rpc& rpc_;
   EventLoop& loop_;
@@ -81,6 +88,7 @@ class MembershipImpl final : public Membership {
   std::set<NodeId> responsive_seeds_;
   TaskGroup discovery_tasks_;  // These run while the process has not joined.
   TaskGroup tasks_;
+  RpcHandlers handlers_{rpc_.dispatcher()};
 };
 
 // I8 and I9: each process start, and each declared death of a running process, leads to a new
@@ -146,6 +154,45 @@ Task<> MembershipImpl::RecordGenerations() {
     if (!std::exchange(has_failed, true))
       Log(LogLevel::kWarning, "cannot record the recovery, and retries: {}", status.message());
     co_await Sleep(loop_, options_.settings.failure_timeout);
+  }
+}
+
+// If every group is lost, no surviving log may have the latest stream changes (P4).
+Task<> MembershipImpl::SaveStreamTables() {
+  StreamTable saved;
+  while (true) {
+    const ClusterMap& map = view_.map();
+    if (!LeadsController() || map.epoch == saved.epoch) {
+      co_await view_.WaitForChange();
+      continue;
+    }
+    StreamTable table{map.epoch, map.streams, map.forgotten_deletion_epoch};
+    Status status;
+    if (table.streams != saved.streams) {
+      auto write = seeds_.SaveStreamTable(table);
+      status = co_await write;
+    }
+    if (status.ok()) {
+      saved = std::move(table);
+    } else {
+      co_await Sleep(loop_, options_.settings.failure_timeout);
+    }
+  }
+}
+
+// Nodes that were only cut off during a recovery may have declared this side dead too. A sync gives
+// them the map of the new generation.
+Task<> MembershipImpl::ContactAbandonedNodes() {
+  while (GetRecoveryGeneration(view_.map().epoch) == RecoveryGeneration{})
+    co_await view_.WaitForChange();
+  while (true) {
+    while (!LeadsController()) co_await view_.WaitForChange();
+    co_await Sleep(loop_, options_.settings.failure_timeout);
+    const std::shared_ptr<const ClusterMap> map = view_.snapshot().map;
+    for (const auto& node : map->nodes) {
+      if (!node.second.was_abandoned || node.second.was_drained) continue;
+      co_await gossip_.SyncWithNode(node.first, options_.settings.GetSuspicionTimeout());
+    }
   }
 }
 

@@ -9,15 +9,13 @@
 namespace rostrum {
 namespace {
 
-constexpr int kIncarnationShift = 19;
-
 // New incarnations void every listed replica, and make the holders offer their copies under new
 // claims. An absent node cannot rejoin without this map, because a join names the last incarnation.
 void EnterGeneration(ClusterMap& map, RecoveryGeneration generation) {
   if (GetRecoveryGeneration(map.epoch) >= generation) return;
   map.epoch = GetGenerationStart<Epoch>(generation);
   SetPhase(map, SpacePhase::kRestarting);
-  const Incarnation first_incarnation{ToInteger(generation) << kIncarnationShift};
+  const Incarnation first_incarnation = GetFirstIncarnation(generation);
   for (auto& [node, entry] : map.nodes) {
     entry.incarnation = std::max(GetSuccessor(entry.incarnation), first_incarnation);
     entry.join_epoch = map.epoch;

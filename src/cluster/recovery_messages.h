@@ -41,6 +41,12 @@ struct FetchStreamTableRequest {
   Epoch known_epoch{};
 };
 
+// Returns the table that a leader of the controller last saved in the space directory.
+struct LoadStreamTableRequest {
+  static constexpr MessageType kType{Plane::kControl, "recovery.LoadStreamTable"};
+  using Reply = StreamTable;
+};
+
 // Makes the recipient the only voter of the controller in `generation`.
 struct RefoundControllerRequest {
   static constexpr MessageType kType{Plane::kConsensus, "recovery.RefoundController"};

@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 #include "base/thread_pool.h"
-#include "cluster/generation_markers.h"
+#include "cluster/recovery_records.h"
 #include "protocol/cluster_map.h"
 
 namespace rostrum {
@@ -23,7 +23,7 @@ class SpaceSeedSource final : public SeedSource {
     marker_directories_ = {node_directory / kRecoveriesDirectory,
                            space_.path() / kRecoveriesDirectory};
     for (const std::filesystem::path& directory : marker_directories_)
-      ROSTRUM_RETURN_IF_ERROR(ReadGenerationMarkers(directory, generations_));
+      ROSTRUM_RETURN_IF_ERROR(ReadGenerationMarkers(directory, space_.GetId(), generations_));
     return {};
   }
 
@@ -54,14 +54,33 @@ class SpaceSeedSource final : public SeedSource {
     return marker_worker_.Run(loop_, [this, generations = std::move(generations)] {
       Status result;
       for (const std::filesystem::path& directory : marker_directories_) {
-        const Status status = WriteGenerationMarkers(directory, generations);
+        const Status status = WriteGenerationMarkers(directory, space_.GetId(), generations);
         if (!status.ok()) result = status;
       }
       return result;
     });
   }
 
+  Task<Status> SaveStreamTable(StreamTable table) override {
+    return marker_worker_.Run(loop_, [this, table = std::move(table)] {
+      if (!HasSpaceDirectory()) return Status(ErrorCode::kNotFound, "the space directory is gone");
+      return WriteStreamTable(space_.path() / kRecoveriesDirectory, space_.GetId(), table);
+    });
+  }
+
+  Task<Result<StreamTable>> LoadStreamTable() override {
+    return worker_.Run(loop_, [this] {
+      return ReadStreamTable(space_.path() / kRecoveriesDirectory, space_.GetId());
+    });
+  }
+
  private:
+  // A file in a removed or replaced space directory would obstruct the next space.
+  bool HasSpaceDirectory() const {
+    const Result<SpaceDirectory> current = SpaceDirectory::Open(space_.path());
+    return current.ok() && current->token() == space_.token();
+  }
+
   struct Sample {
     std::vector<Endpoint> endpoints;
     int64_t contact_count = 0;  // In the space directory.

@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "base/task.h"
+#include "cluster/recovery_messages.h"
 #include "protocol/space_directory.h"
 
 namespace rostrum {
@@ -29,6 +30,10 @@ class SeedSource {
   virtual GroupGenerations GetRecordedGenerations() const = 0;
   // Durably stores the generations of a committed map.
   virtual Task<Status> RecordGenerations(GroupGenerations generations) = 0;
+
+  // These keep a copy of the committed streams outside every node's data directory.
+  virtual Task<Status> SaveStreamTable(StreamTable table) = 0;
+  virtual Task<Result<StreamTable>> LoadStreamTable() = 0;
 };
 
 // `loop` must outlive the result.

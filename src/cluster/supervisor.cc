@@ -5,7 +5,9 @@
 #include "base/errors.h"
 #include "base/log.h"
 #include "cluster/map_changes.h"
+#include "cluster/recovery_messages.h"
 #include "protocol/directory_messages.h"
+#include "raft/quorum.h"
 
 namespace rostrum {
 namespace {
@@ -76,11 +78,13 @@ void StoreObservation(const GroupPlacement& observed, GroupPlacement& placement)
   placement.founding_state = observed.founding_state;
 }
 
-// True if most of the controller's voters have run since before the current phase. A partition then
+// True if most of the controller's voters have run since before the cold start. A partition then
 // made a restarted leader assume a cold start, and waiting would only delay repair.
 bool HasSurvivingMajority(const ClusterMap& map, const std::vector<NodeId>& absent_nodes) {
+  const Epoch restart_epoch =
+      map.interrupted_restart_epoch == Epoch{} ? map.phase_epoch : map.interrupted_restart_epoch;
   const auto survivor_count = std::ranges::count_if(map.controller.voters, [&](NodeId voter) {
-    return !map.IsDead(voter) && map.nodes.at(voter).join_epoch < map.phase_epoch &&
+    return !map.IsDead(voter) && map.nodes.at(voter).join_epoch < restart_epoch &&
            std::ranges::count(absent_nodes, voter) == 0;
   });
   return 2 * survivor_count > std::ssize(map.controller.voters);
@@ -195,10 +199,10 @@ Task<> Supervisor::SupervisePhase() {
 
 Task<std::vector<NodeEntry>> Supervisor::AwaitRestartedNodes() {
   std::vector<NodeEntry> silent_entries;
+  const Epoch phase_epoch = map().phase_epoch;
   std::vector<NodeId> absent_nodes = map().ListLiveNodes();
   TimePoint deadline = loop_.MakeDeadline(kRestartGraceTimeouts * failure_timeout_);
-  while (!absent_nodes.empty() && !loop_.HasPassed(deadline) &&
-         map().phase == SpacePhase::kRestarting) {
+  while (!absent_nodes.empty() && !loop_.HasPassed(deadline) && map().phase_epoch == phase_epoch) {
     co_await Sleep(loop_, suspicion_timeout_ / 4);
     const size_t previous_count = absent_nodes.size();
     auto probe = FindSilentNodes(rpc_, map(), std::exchange(absent_nodes, {}), suspicion_timeout_);
@@ -229,7 +233,10 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
       if (voters.ok()) {
         placement = RecordVoters(map(), group, *voters);
       } else if (loop_.HasPassed(silence_start_time + kRecoveryGraceTimeouts * failure_timeout_)) {
+        const bool can_recover = co_await CanVotersElectLeader(group);
+        if (map().GetPlacement(group) != placement) continue;
         placement = RecordSilence(map(), group);
+        if (can_recover) placement.has_failed_recovery = false;
       }
       if (placement != map().GetPlacement(group)) {
         auto commit = writer_.CommitChange([group, placement](ClusterMap& map) {
@@ -243,6 +250,23 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
       co_await Sleep(loop_, poll_interval);
     }
   }
+}
+
+// Voters that are still restoring or replaying their logs have no leader, but have lost nothing.
+Task<bool> Supervisor::CanVotersElectLeader(GroupId group) {
+  const InspectNodeRequest request;
+  std::vector<Task<Result<NodeInspection>>> calls;
+  for (const auto& [node, incarnation] : map().GetPlacement(group).active_voters) {
+    if (!map().IsDead(node))
+      calls.push_back(rpc_.Call(node, request, loop_.MakeDeadline(failure_timeout_)));
+  }
+  const std::vector<Result<NodeInspection>> replies = co_await RunAll(loop_, std::move(calls));
+  std::vector<raft::MemberSummary> members;
+  for (const Result<NodeInspection>& reply : replies) {
+    if (reply.ok() && !reply->has_storage_fault && reply->members.contains(group))
+      members.push_back(reply->members.at(group));
+  }
+  co_return raft::CanElectLeader(members, map().tolerated_failures);
 }
 
 // The group tries such a node again only if that spreads its voters over more domains.

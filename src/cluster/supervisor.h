@@ -29,6 +29,7 @@ class Supervisor {
   // Returns the nodes that have stayed silent for the whole grace period.
   Task<std::vector<NodeEntry>> AwaitRestartedNodes();
   Task<> SuperviseGroup(GroupId group);
+  Task<bool> CanVotersElectLeader(GroupId group);
   Task<> ReadmitStalledLearners(GroupId group);
   Task<Result<ControllerStatus>> QueryVoters(GroupId group);
 

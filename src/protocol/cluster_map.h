@@ -117,6 +117,8 @@ struct ClusterMap {
   Epoch phase_epoch{};               // The epoch at which `phase` last changed; 0 if it never has.
   uint32_t feature_level = 1;        // Of the latest release that has led the controller.
   Epoch forgotten_deletion_epoch{};  // Of the latest deletion whose entry has left `streams`.
+  // The `phase_epoch` of a cold start that a shutdown has interrupted. 0 in kRunning.
+  Epoch interrupted_restart_epoch{};
 
   bool operator==(const ClusterMap&) const = default;
 

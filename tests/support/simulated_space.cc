@@ -106,6 +106,11 @@ Task<Status> SimulatedSpace::RecordGenerations(GroupGenerations generations) {
   co_return Status();
 }
 
+Task<Status> SimulatedSpace::SaveStreamTable(StreamTable table) {
+  stream_table_ = std::move(table);
+  co_return Status();
+}
+
 Task<> SimulatedSpace::ShutDownProcess(SimulatedHost& host) {
   Log(LogLevel::kInfo, "{} shuts down", host.contact.name);
   SimulatedProcess& process = *host.process;

@@ -78,6 +78,8 @@ class SimulatedSpace : private SeedSource {
   Task<Status> MarkInitialized() override;
   GroupGenerations GetRecordedGenerations() const override { return generations_; }
   Task<Status> RecordGenerations(GroupGenerations generations) override;
+  Task<Status> SaveStreamTable(StreamTable table) override;
+  Task<Result<StreamTable>> LoadStreamTable() override { co_return stream_table_; }
 
   Task<> ShutDownProcess(SimulatedHost& host);
   // Ends the current process in a later callback.
@@ -89,6 +91,7 @@ class SimulatedSpace : private SeedSource {
   SimulatedBulkPlane bulk_plane_{network_};
   bool is_initialized_ = false;
   GroupGenerations generations_;
+  StreamTable stream_table_;
   std::deque<SimulatedHost> hosts_;
   std::map<NodeId, SimulatedHost*> hosts_by_id_;
 };

@@ -41,6 +41,9 @@ Task<Status> ChangeNodeState(AdminContext context, const Request& request, TimeP
   const Result<MapChangeReply> reply =
       co_await context.leaders.Call(kControllerGroup, request, deadline);
   if (reply.ok()) co_await context.AwaitLocalMap(reply->epoch, deadline);
+  // The requests can be repeated, and only a put has an unknown outcome.
+  if (reply.code() == ErrorCode::kOutcomeUnknown)
+    co_return Status(ErrorCode::kUnavailable, reply.status().message());
   co_return reply.status();
 }
 

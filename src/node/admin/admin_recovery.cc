@@ -84,15 +84,44 @@ class Recovery {
     ROSTRUM_CO_RETURN_IF_ERROR(stream_table);
     const RefoundControllerRequest request{generation_, newest->map.value_or(ClusterMap()),
                                            *stream_table};
-    ROSTRUM_CO_RETURN_IF_ERROR(
-        co_await context_.rpc.Call(MakeNodeId(controller.founder), request, deadline_));
-    co_return co_await AwaitEpoch(GetGenerationStart<Epoch>(generation_));
+    const NodeId founder = MakeNodeId(controller.founder);
+    const ProbeRequest probe;
+    const Result<ProcessId> process = co_await context_.rpc.Call(founder, probe, deadline_);
+    ROSTRUM_CO_RETURN_IF_ERROR(process);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(founder, request, deadline_));
+    co_return co_await AwaitFounding(controller.founder, *process);
+  }
+
+  // A founder that restarts before its election has forgotten the request.
+  Task<Status> AwaitFounding(const std::string& founder, ProcessId process) {
+    const Duration failure_timeout = context_.view.settings().failure_timeout;
+    const auto epoch = GetGenerationStart<Epoch>(generation_);
+    const ProbeRequest probe;
+    for (int failure_count = 0; !context_.loop.HasPassed(deadline_);) {
+      const bool has_map = co_await context_.AwaitLocalMap(
+          epoch, std::min(deadline_, context_.loop.MakeDeadline(failure_timeout)));
+      if (has_map) break;
+      const Result<ProcessId> reply = co_await context_.rpc.Call(
+          MakeNodeId(founder), probe,
+          std::min(deadline_, context_.loop.MakeDeadline(failure_timeout)));
+      failure_count = reply.ok() && *reply == process ? 0 : failure_count + 1;
+      if (failure_count == 2) {
+        co_return MakeError(
+            ErrorCode::kUnavailable,
+            "node {:?} failed while it founded the controller; run `rostrum recover` again",
+            founder);
+      }
+    }
+    co_return co_await AwaitEpoch(epoch);
   }
 
   // The shards may have applied stream changes that the controller's log lacks. Reverting one that
   // extended retention would retire retained versions (P4).
   Task<Result<StreamTable>> FetchNewestStreamTable(const SpaceInspection& inspection) {
-    StreamTable newest;
+    const LoadStreamTableRequest load;
+    const Result<StreamTable> saved =
+        co_await context_.rpc.Call(context_.rpc.local_node(), load, deadline_);
+    StreamTable newest = saved.ok() ? *saved : StreamTable();
     const std::set<NodeId> nodes = inspection.ListNodes();
     for (const NodeId node : nodes) {
       const FetchStreamTableRequest request{newest.epoch};

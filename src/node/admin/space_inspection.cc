@@ -16,6 +16,13 @@ raft::LogPosition GetLastPosition(const NodeInspection& state, GroupId group) {
   return member == state.members.end() ? raft::LogPosition{} : member->second.last;
 }
 
+bool IsVoterOfFencedShard(const ClusterMap& map, NodeId node) {
+  return std::ranges::any_of(map.shards, [node](const GroupPlacement& shard) {
+    return shard.founding_state == FoundingState::kFenced &&
+           (shard.active_voters.contains(node) || std::ranges::count(shard.voters, node) > 0);
+  });
+}
+
 }  // namespace
 
 Task<Result<SpaceInspection>> SpaceInspection::Collect(AdminContext context) {
@@ -117,6 +124,10 @@ Status SpaceInspection::CheckAdoption(const ClusterMap& map, Epoch epoch) const 
   for (const NodeId node : map.ListLiveNodes()) nodes.insert(node);
   for (const NodeId node : nodes) {
     const auto process = processes_.find(node);
+    // A node that joins after `epoch` has the map, even if this node cannot reach it.
+    if (process == processes_.end() && map.nodes.at(node).join_epoch > epoch &&
+        !IsVoterOfFencedShard(map, node))
+      continue;
     if (process == processes_.end() || process->second.state.epoch < epoch ||
         !process->second.state.has_joined) {
       return MakeError(ErrorCode::kUnavailable, "node {:?} has not joined the recovered space",

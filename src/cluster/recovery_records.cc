@@ -1,0 +1,89 @@
+#include "cluster/recovery_records.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <string_view>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/errors.h"
+#include "base/file.h"
+#include "protocol/codec.h"
+#include "raft/record_file.h"
+
+namespace rostrum {
+namespace {
+
+// A marker is an empty file, so concurrent writers and torn writes cannot damage it. The number in
+// its name is `generation * kGenerationFactor + group`.
+constexpr uint64_t kGenerationFactor = 100'000;
+static_assert(ToInteger(kControllerGroup) < kGenerationFactor);
+
+struct StreamTableFile {
+  Bytes table;
+  uint64_t checksum = 0;
+};
+
+std::string MakeMarkerPrefix(std::string_view space_id) {
+  return fmt::format("founding-{}-", space_id);
+}
+
+std::string MakeStreamTableName(std::string_view space_id) {
+  return fmt::format("streams-{}", space_id);
+}
+
+// Unlike CreatePrivateDirectory, it does not restore a parent that has been removed.
+Status CreateSubdirectory(const std::filesystem::path& directory) {
+  if (mkdir(directory.c_str(), S_IRWXU) == 0) return SyncDirectory(directory.parent_path());
+  return errno == EEXIST ? Status() : MakeSystemError("create " + directory.string());
+}
+
+}  // namespace
+
+Status ReadGenerationMarkers(const std::filesystem::path& directory, std::string_view space_id,
+                             GroupGenerations& generations) {
+  // Opening the directory also makes an NFS client revalidate its cached entries.
+  if (OpenFile(directory, O_RDONLY).code() == ErrorCode::kNotFound) return {};
+  const Result<std::vector<uint64_t>> numbers =
+      raft::ListNumberedFiles(directory, MakeMarkerPrefix(space_id));
+  ROSTRUM_RETURN_IF_ERROR(numbers);
+  for (const uint64_t number : *numbers) {
+    RecoveryGeneration& generation = generations[static_cast<GroupId>(number % kGenerationFactor)];
+    generation = std::max(generation, static_cast<RecoveryGeneration>(number / kGenerationFactor));
+  }
+  return {};
+}
+
+Status WriteGenerationMarkers(const std::filesystem::path& directory, std::string_view space_id,
+                              const GroupGenerations& generations) {
+  ROSTRUM_RETURN_IF_ERROR(CreateSubdirectory(directory));
+  for (const auto& [group, generation] : generations) {
+    const uint64_t number = ToInteger(generation) * kGenerationFactor + ToInteger(group);
+    ROSTRUM_RETURN_IF_ERROR(OpenFile(
+        directory / fmt::format("{}{}", MakeMarkerPrefix(space_id), number), O_WRONLY | O_CREAT));
+  }
+  return SyncDirectory(directory);
+}
+
+Status WriteStreamTable(const std::filesystem::path& directory, std::string_view space_id,
+                        const StreamTable& table) {
+  ROSTRUM_RETURN_IF_ERROR(CreateSubdirectory(directory));
+  StreamTableFile file{Encode(table)};
+  file.checksum = ComputeChecksum(file.table);
+  return WriteFileAtomically(directory / MakeStreamTableName(space_id), Encode(file));
+}
+
+Result<StreamTable> ReadStreamTable(const std::filesystem::path& directory,
+                                    std::string_view space_id) {
+  const Result<Bytes> bytes = ReadFile(directory / MakeStreamTableName(space_id), kGiB);
+  ROSTRUM_RETURN_IF_ERROR(bytes);
+  const Result<StreamTableFile> file = Decode<StreamTableFile>(*bytes);
+  if (!file.ok() || ComputeChecksum(file->table) != file->checksum)
+    return Status(ErrorCode::kCorruption, "the saved stream table is damaged");
+  return Decode<StreamTable>(file->table);
+}
+
+}  // namespace rostrum

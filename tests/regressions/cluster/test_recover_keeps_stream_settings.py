@@ -1,0 +1,21 @@
+"""A stream change survives a recovery from logs that all lack it."""
+
+from operator_helpers import (
+    RECOVERY_OPTIONS,
+    recover_from_survivor,
+    stop_survivor,
+)
+
+
+def test_recover_keeps_an_added_group(start_cluster):
+    cluster = start_cluster(3, **RECOVERY_OPTIONS)
+    cluster.connect("n0").create_stream("frame", until_consumed=["analysis"])
+    stop_survivor(cluster).update_stream("frame", add_groups=["archive"])
+
+    def is_change_saved():
+        paths = cluster.space.glob("recoveries/streams-" + "?" * 16)
+        return any(b"archive" in path.read_bytes() for path in paths)
+
+    cluster.wait_until(is_change_saved)
+    client = recover_from_survivor(cluster)
+    assert list(client.get_stream("frame").until_consumed) == ["analysis", "archive"]
