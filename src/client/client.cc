@@ -233,7 +233,8 @@ Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const Cal
   const auto is_matching = [&](std::string_view name) { return MatchesPattern(pattern, name); };
   ROSTRUM_RETURN_IF_ERROR(WaitForEarlierPuts(*impl_, is_matching, context));
   auto& connections = *impl_->GetSession()->connections;
-  const auto clocks = connections.Call(session::ReadClocksRequest(), context);
+  const auto clocks = connections.Call(
+      session::ReadClocksRequest{.rollback = {{std::string(pattern), step}}}, context);
   ROSTRUM_RETURN_IF_ERROR(clocks);
   const session::RetireAfterStepRequest request{std::string(pattern), step, clocks->message};
   return connections.Call(request, context).status();
