@@ -113,6 +113,10 @@ Task<Result<Reply>> RunCoordinator::RunTransaction(
     locked_streams_.erase(stream);
     unlocked_.NotifyAll();
   });
+  // A restarted node can lead a shard before it has the map, which has the recovery generations.
+  if (context_.view().map().epoch < std::max(context_.state().map().epoch, Epoch{1})) {
+    co_return Status(ErrorCode::kUnavailable, "the shard's leader has not received the map");
+  }
   Transaction transaction = ReadRecord(stream);
   ROSTRUM_CO_RETURN_IF_ERROR(co_await SyncShards(transaction));
   auto task = (this->*operation)(transaction, std::move(request));

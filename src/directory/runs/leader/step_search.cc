@@ -166,6 +166,9 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
 // A stream without a step or a run from before the recovery counts as new, or no stage could start.
 Status StepSearch::CheckRecoveryLostNoStep(std::string_view pattern, const Outcome& outcome) const {
   const ClusterMap& map = context_.view().map();
+  if (map.epoch < context_.state().map().epoch) {
+    return {ErrorCode::kUnavailable, "the shard's leader has not received the map"};
+  }
   RecoveryGeneration generation{};
   for (GroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
     if (map.CanMatch(pattern, shard))
