@@ -251,7 +251,8 @@ std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
     return VersionEvent{EventKind::kRetired, range.first, first_row.version - 1};
   }
   if (!first_row.IsLossCurrent(state_.map())) {
-    return VersionEvent{EventKind::kData, range.first, range.first, MakeRecord(ids.front())};
+    return VersionEvent{EventKind::kData, range.first, range.first, MakeRecord(ids.front()),
+                        returned == range.first};
   }
   VersionEvent event{EventKind::kLost, range.first, range.first};
   for (const VersionId id : ids.subspan(1, std::min(ids.size(), kScanStepSize) - 1)) {

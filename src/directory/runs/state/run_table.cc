@@ -80,11 +80,14 @@ void RunTable::UpdateStream(std::string_view stream, Function update) {
 void RunTable::DeleteStream(const std::string& stream) {
   const auto entry = streams_.find(stream);
   if (entry == streams_.end()) return;
-  const RunId run = entry->second.record.run.id;
-  if (run > GetLastDeletedRun(stream) && last_deleted_runs_.insert_or_assign(stream, run).second)
-    memory_bytes_ += EstimateEntryMemory(stream);
+  RecordDeletedRun(stream, entry->second.record.run.id);
   memory_bytes_ -= EstimateMemory(*entry);
   streams_.erase(entry);
+}
+
+void RunTable::RecordDeletedRun(const std::string& stream, RunId run) {
+  if (run > GetLastDeletedRun(stream) && last_deleted_runs_.insert_or_assign(stream, run).second)
+    memory_bytes_ += EstimateEntryMemory(stream);
 }
 
 void RunTable::RestoreStreams(StreamMap streams, RunIdMap last_deleted_runs) {
@@ -211,6 +214,10 @@ void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
 
 Result<EmptyReply> RunTable::Apply(const RestoreRunsRequest& request) {
   ROSTRUM_RETURN_IF_ERROR(CheckNotDeleted(request.stream, request.call_epoch));
+  if (request.last_deleted_run != 0) {
+    RecordDeletedRun(request.stream, request.last_deleted_run);
+    return EmptyReply{};
+  }
   if (const StreamRuns& current = GetStream(request.stream);
       request.import_id != 0 && request.import_id != current.import_id) {
     if (current.import_id != 0 || current.decided_record.revision != 0) {

@@ -100,6 +100,7 @@ class RunTable {
   // Every change of a stream goes through this, which keeps `memory_bytes_` up to date.
   template <typename Function>
   void UpdateStream(std::string_view stream, Function update);
+  void RecordDeletedRun(const std::string& stream, RunId run);
   Status CheckNotDeleted(const std::string& stream, Epoch call_epoch) const;
   bool HasLiveVersion(const std::string& stream, int64_t step) const;
   bool HasLiveVersion(NameId name, int64_t step) const;
