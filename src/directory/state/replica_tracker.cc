@@ -42,6 +42,23 @@ std::vector<VersionId> ReplicaTracker::ScanDegradedVersions(
   return ids;
 }
 
+bool ReplicaTracker::HasVersionOnlyOn(const std::vector<NodeId>& nodes) const {
+  const auto is_elsewhere = [&](const Replica& replica) {
+    return map_.IsLive(replica.node, replica.incarnation) &&
+           std::ranges::count(nodes, replica.node) == 0;
+  };
+  bool is_found = false;
+  for (const NodeId node : nodes) {
+    const auto entry = versions_by_node_.find(node);
+    if (is_found || entry == versions_by_node_.end()) continue;
+    entry->second.VisitIds(VersionId{}, [&](VersionId id) {
+      is_found = std::ranges::none_of(catalog_.GetVersion(id).replicas, is_elsewhere);
+      return !is_found;
+    });
+  }
+  return is_found;
+}
+
 size_t ReplicaTracker::CountReplicas(NodeId node) const {
   const auto entry = versions_by_node_.find(node);
   if (entry == versions_by_node_.end()) return 0;

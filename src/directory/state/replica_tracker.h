@@ -45,6 +45,8 @@ class ReplicaTracker {
   std::vector<VersionId> ScanDegradedVersions(std::optional<VersionId>& cursor) const;
   // Omits lost versions, which list their former holders although those have nothing to move.
   size_t CountReplicas(NodeId node) const;
+  // True if some version has a replica on one of `nodes`, and no live replica elsewhere.
+  bool HasVersionOnlyOn(const std::vector<NodeId>& nodes) const;
   bool HasReplicas(NodeId node) const { return versions_by_node_.contains(node); }
 
   // Returns the claims that a new version may list, at most one per node. A draining node's are not
