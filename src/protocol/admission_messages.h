@@ -24,6 +24,7 @@ struct ReserveForRepairNotice {
 
   GroupId shard{};
   uint64_t byte_count = 0;
+  uint64_t copy_count = 0;
 };
 
 }  // namespace rostrum

@@ -84,7 +84,8 @@ uint64_t ReplicaAdmission::GetCombinedReserve(std::string_view stream) const {
 std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpose purpose) const {
   const uint64_t reserve =
       ClampCopyReserve(GetReserve(&StreamHolding::copy_count, stream, 1, purpose), purpose,
-                       table_.GetStreamHolding(stream).copy_count);
+                       table_.GetStreamHolding(stream).copy_count) +
+      GetReserveForRepair(purpose).copy_count;
   if (table_.replica_count() + reserve < max_copy_count_) return "";
   return fmt::format(
       "refuses stream {:?}: it holds {} of {} copies and reserves {} for other streams and repair; "
@@ -94,16 +95,17 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpos
 
 std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
                                          CopyPurpose purpose) const {
-  const uint64_t repair_bytes = IsRepairPurpose(purpose) ? 0 : repair_reserve_bytes_;
+  const uint64_t repair_bytes = GetReserveForRepair(purpose).capacity_bytes;
   uint64_t reserve = GetReserve(&StreamHolding::byte_count, stream, size, purpose) + repair_bytes;
   const bool is_nearly_full = size + table_.replica_bytes() / 8 + repair_bytes > GetFreeCapacity();
   if (is_nearly_full && !IsRepairPurpose(purpose) && purpose != CopyPurpose::kLaggingPut)
     reserve = std::max(reserve, GetCombinedReserve(stream) + repair_bytes);
-  if (size + reserve <= GetFreeCapacity()) return "";
-  // What the larger streams left free was on the disk (see MayPutInMemory), or the headers that a
-  // flush wrote have taken it.
-  if (IsPutPurpose(purpose) && IsSmallStream(stream, size) &&
-      (HasExcessOfHeaders(size) || !space_.DescribeError().empty())) {
+  if (size + reserve <=
+      (IsPutPurpose(purpose) ? GetFreeCapacityFor(stream, size) : GetFreeCapacity()))
+    return "";
+  // What the larger streams left free was on the disk. See MayPutInMemory.
+  if (IsPutPurpose(purpose) && !space_.DescribeError().empty() &&
+      table_.GetStreamHolding(stream).byte_count + size <= GetNextStageMemoryBytes()) {
     return "";
   }
   return fmt::format(
@@ -128,12 +130,15 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
       std::min(SubtractSaturating(other_bytes, GetUnwrittenBytes()), space_.used_bytes());
   // Admitted durable replicas take their disk space only once they are complete.
   const uint64_t pending_bytes = SubtractSaturating(GetUnwrittenBytes(), other_bytes);
-  const uint64_t excess_bytes = IsSmallStream(stream, length) ? 0 : space_.GetExcessBytes();
+  const bool is_small_stream =
+      table_.GetStreamHolding(stream).byte_count + length <= GetNextStageReserve(length);
+  const uint64_t excess_bytes = is_small_stream ? 0 : space_.GetExcessBytes();
   const uint64_t free_bytes = SubtractSaturating(space_.GetAvailablePackBytes() + movable_bytes,
                                                  pending_bytes + excess_bytes);
   const uint64_t held_bytes = std::min(estimate_length(table_.GetStreamHolding(stream)),
                                        space_.used_bytes() - movable_bytes + pending_bytes);
-  const uint64_t reserve = GetRequiredReserve(purpose, length, held_bytes);
+  const uint64_t reserve =
+      GetRequiredReserve(purpose, length, held_bytes) + GetReserveForRepair(purpose).durable_bytes;
   if (length + reserve <= free_bytes) return "";
   return fmt::format(
       "refuses {} for the durable stream {:?}: its disk has {} free and reserves {} for other "
@@ -141,15 +146,13 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
       FormatSize(length), stream, FormatSize(free_bytes), FormatSize(reserve), DescribeDiskLimit());
 }
 
-bool ReplicaAdmission::IsSmallStream(std::string_view stream, uint64_t added_bytes) const {
-  return table_.GetStreamHolding(stream).byte_count + added_bytes <= GetNextStageMemoryBytes();
-}
-
-bool ReplicaAdmission::HasExcessOfHeaders(uint64_t added_bytes) const {
-  if (space_.GetExcessBytes() == 0) return false;
-  uint64_t byte_count = added_bytes + GetReadReserveBytes();
-  for (const auto& [name, holding] : table_.stream_holdings()) byte_count += holding.byte_count;
-  return byte_count <= arena_.GetCapacity() + space_.capacity();
+uint64_t ReplicaAdmission::GetFreeCapacityFor(std::string_view stream, uint64_t size) const {
+  if (space_.GetExcessBytes() == 0) return GetFreeCapacity();
+  const uint64_t unused_bytes =
+      SubtractSaturating(GetNextStageReserve(size), table_.GetStreamHolding(stream).byte_count);
+  const uint64_t memory_bytes =
+      std::min(unused_bytes, arena_.GetCapacity() - GetReadReserveBytes());
+  return std::max(GetFreeCapacity(), SubtractSaturating(memory_bytes, GetUnwrittenBytes()));
 }
 
 std::string ReplicaAdmission::DescribeDiskLimit() const {
@@ -176,8 +179,7 @@ uint64_t ReplicaAdmission::GetFreeCapacity() const {
 }
 
 uint64_t ReplicaAdmission::GetPinnableBytes(uint64_t size) const {
-  const uint64_t reserve = std::min(
-      GetFreeCapacity(), GetRequiredReserve(CopyPurpose::kPut, size, table_.replica_bytes()));
+  const uint64_t reserve = std::min(GetFreeCapacity(), GetNextStageReserve(size));
   return SubtractSaturating(
       arena_.GetCapacity(),
       GetUnwrittenBytes() + SubtractSaturating(reserve, space_.GetAvailableBytes()));

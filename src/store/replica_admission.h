@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "store/admission.h"
 #include "store/arena.h"
 #include "store/spiller.h"
 #include "store/store.h"
@@ -22,7 +23,7 @@ class ReplicaAdmission {
         spiller_(spiller),
         max_copy_count_(max_copy_count) {}
 
-  void set_repair_reserve_bytes(uint64_t byte_count) { repair_reserve_bytes_ = byte_count; }
+  void set_repair_reserve(const RepairReserve& reserve) { repair_reserve_ = reserve; }
   void set_durable_stream_filter(Store::StreamFilter filter) { is_durable_ = std::move(filter); }
   uint64_t max_copy_count() const { return max_copy_count_; }
 
@@ -64,9 +65,16 @@ class ReplicaAdmission {
   uint64_t GetNextStageMemoryBytes() const { return arena_.GetCapacity() / 16; }
   // Once the disk is full, this part of the arena is all that readers have.
   uint64_t GetReadReserveBytes() const { return arena_.GetCapacity() / 8; }
-  // True if the spill files exceed the disk limit, but the objects alone would fit in the node.
-  bool HasExcessOfHeaders(uint64_t added_bytes) const;
-  bool IsSmallStream(std::string_view stream, uint64_t added_bytes) const;
+  RepairReserve GetReserveForRepair(CopyPurpose purpose) const {
+    return IsRepairPurpose(purpose) ? RepairReserve() : repair_reserve_;
+  }
+  // What all streams together leave to a new one with objects of `size`.
+  uint64_t GetNextStageReserve(uint64_t size) const {
+    return GetRequiredReserve(CopyPurpose::kPut, size, table_.replica_bytes());
+  }
+  // GetFreeCapacity, but the disk's excess never takes what `stream` has left of that reserve. A
+  // node can start with more than fits in it, as after `--ram` or `--disk` was lowered.
+  uint64_t GetFreeCapacityFor(std::string_view stream, uint64_t size) const;
   std::string DescribeDiskLimit() const;
 
   EventLoop& loop_;
@@ -75,7 +83,7 @@ class ReplicaAdmission {
   DiskSpace& space_;
   const Spiller& spiller_;
   const uint64_t max_copy_count_;
-  uint64_t repair_reserve_bytes_ = 0;
+  RepairReserve repair_reserve_;
   Store::StreamFilter is_durable_;
   std::optional<Refusal> last_refusal_;
 };

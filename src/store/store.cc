@@ -104,8 +104,12 @@ class TieredStore final : public Store {
 
   uint64_t GetFreeCapacity() const override { return admission_.GetFreeCapacity(); }
 
+  uint64_t GetFreeCopyCount() const override {
+    return SubtractSaturating(admission_.max_copy_count(), table_.replica_count());
+  }
+
   void SetRepairReserve(const RepairReserve& reserve) override {
-    admission_.set_repair_reserve_bytes(reserve.capacity_bytes);
+    admission_.set_repair_reserve(reserve);
     spiller_.set_reserved_disk_bytes(reserve.disk_bytes);
     space_.SetReusableBytes(reserve.disk_bytes);
     OnCapacityChanged();

@@ -36,6 +36,8 @@ enum class CopyPurpose : uint8_t {
 struct RepairReserve {
   uint64_t capacity_bytes = 0;  // Puts and overflow leave this free, besides their own reserve.
   uint64_t disk_bytes = 0;      // Spill leaves this free.
+  uint64_t copy_count = 0;      // Like `capacity_bytes`, for the limit on copies.
+  uint64_t durable_bytes = 0;   // Like `capacity_bytes`, for the disk space of durable puts.
 };
 
 struct VerificationScope {
@@ -116,6 +118,7 @@ class Store {
   virtual Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) = 0;
   // The capacity of both tiers that is left for replicas, including the RepairReserve.
   virtual uint64_t GetFreeCapacity() const = 0;
+  virtual uint64_t GetFreeCopyCount() const = 0;
   virtual void SetRepairReserve(const RepairReserve& reserve) = 0;
   // The replicas of streams that pass `is_durable`, which may be null, need capacity on the disk.
   virtual void SetDurableStreamFilter(StreamFilter is_durable) = 0;

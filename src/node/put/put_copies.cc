@@ -172,7 +172,7 @@ Task<> PutCopies::UpdateIsLagging() {
 void PutCopies::RecordRefusal(NodeId node, const Status& refusal) {
   last_refusal_ = MakeError(refusal.code(), "on {:?}, {}", services_.view.map().GetNodeName(node),
                             refusal.message());
-  services_.capacity_shortage_end =
+  refusal_expiry_time_ = services_.capacity_shortage_end =
       services_.loop.MakeDeadline(services_.view.settings().failure_timeout);
 }
 
@@ -402,7 +402,9 @@ Status PutCopies::DescribeFailure() const {
                      entry_failure_.message());
   }
   const uint32_t replica_count = GetProtection().replica_count;
-  if (!last_refusal_.ok() && LacksReservations()) {
+  // A full disk refuses a durable replica only after its reservation.
+  if (!services_.loop.HasPassed(refusal_expiry_time_) &&
+      (LacksReservations() || GetProtection().durability == Durability::kDisk)) {
     return MakeError(ErrorCode::kBackpressure,
                      "no capacity for {:?} ({} bytes) in {} failure domains: {}", object_.name,
                      object_.size, replica_count, last_refusal_.message());

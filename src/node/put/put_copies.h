@@ -110,6 +110,7 @@ class PutCopies {
   bool is_lagging_ = false;
   bool has_reserved_ = false;  // AwaitReservations has succeeded.
   Status last_refusal_;
+  TimePoint refusal_expiry_time_;  // An older refusal no longer explains a timeout.
   Status last_failure_;
   Status entry_failure_;  // The only copy that receives the client's bytes is gone.
   Version committed_version_ = 0;

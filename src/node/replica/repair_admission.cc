@@ -44,14 +44,18 @@ Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
   if (request.yields_to_puts) co_return co_await AttemptWithDiskSpace(request, attempt);
   ShardReservation& reservation = reservations_[view_.map().GetShard(request.record.object.name)];
   reservation.share_bytes = request.reserved_bytes;
+  reservation.share_count = request.reserved_copy_count;
+  reservation.has_durable_repair |= request.durability == Durability::kDisk;
   ++reservation.active_count;
   // The store allocates an inline copy only after its bytes have arrived.
   const uint64_t inline_bytes = request.record.object.IsInline() ? request.record.object.size : 0;
   inline_bytes_ += inline_bytes;
+  if (inline_bytes > 0) ++inline_count_;
   const ScopeExit end_repair([&] {
     --reservation.active_count;
     reservation.expiry_time = MakeExpiryTime();
     inline_bytes_ -= inline_bytes;
+    if (inline_bytes > 0) --inline_count_;
     UpdateReserve();
   });
   UpdateReserve();
@@ -70,6 +74,7 @@ void RepairAdmission::HandleReserveNotice(const ReserveForRepairNotice& notice) 
   if (ToInteger(notice.shard) >= view_.map().shards.size()) return;
   ShardReservation& reservation = reservations_[notice.shard];
   reservation.formerly_held_bytes = notice.byte_count;
+  reservation.formerly_held_count = notice.copy_count;
   reservation.notice_expiry_time = MakeExpiryTime();
   UpdateReserve();
   if (expiry_.GetTaskCount() == 0) expiry_.Spawn(ExpireReservations());
@@ -80,10 +85,17 @@ TimePoint RepairAdmission::MakeExpiryTime() const {
 }
 
 void RepairAdmission::UpdateReserve() {
-  RepairReserve reserve{.capacity_bytes = joining_bytes_ + inline_bytes_ + compaction_bytes_,
-                        .disk_bytes = reserved_disk_bytes_};
+  RepairReserve reserve = joining_reserve_;
+  reserve.capacity_bytes += inline_bytes_ + compaction_bytes_;
+  reserve.copy_count += inline_count_;
+  reserve.disk_bytes = reserved_disk_bytes_;
   for (const auto& [shard, reservation] : reservations_) {
-    reserve.capacity_bytes += std::max(reservation.share_bytes, reservation.formerly_held_bytes);
+    const uint64_t byte_count = std::max(reservation.share_bytes, reservation.formerly_held_bytes);
+    if (byte_count == 0) continue;
+    reserve.capacity_bytes += byte_count;
+    reserve.copy_count += byte_count == reservation.share_bytes ? reservation.share_count
+                                                                : reservation.formerly_held_count;
+    if (reservation.has_durable_repair) reserve.durable_bytes += byte_count;
   }
   store_.SetRepairReserve(reserve);
 }
@@ -102,8 +114,12 @@ Task<> RepairAdmission::ReserveAfterJoining() {
     if (!has_empty_disk && (!view_.IsReady() || view_.map().phase != SpacePhase::kRunning))
       continue;
     is_restoring_ = true;
-    const uint64_t free_bytes = store_.GetFreeCapacity();
-    joining_bytes_ = free_bytes - free_bytes / kPutShareDivisor;
+    const auto get_repair_share = [](uint64_t amount) {
+      return amount - amount / kPutShareDivisor;
+    };
+    joining_reserve_ = {.capacity_bytes = get_repair_share(store_.GetFreeCapacity()),
+                        .copy_count = get_repair_share(store_.GetFreeCopyCount()),
+                        .durable_bytes = get_repair_share(store_.GetLoad().available_disk_bytes)};
     UpdateReserve();
     if (has_empty_disk) co_await ReserveDuringColdStart();
     const Duration failure_timeout = view_.settings().failure_timeout;
@@ -115,7 +131,7 @@ Task<> RepairAdmission::ReserveAfterJoining() {
       co_await view_.WaitForChange(end_time);
       if (had_suspect) end_time = std::min(deadline, loop_.MakeDeadline(failure_timeout / 2));
     }
-    joining_bytes_ = 0;
+    joining_reserve_ = {};
     is_restoring_ = !reservations_.empty();
     UpdateReserve();
   }
@@ -129,9 +145,17 @@ Task<> RepairAdmission::ReserveDuringColdStart() {
     co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());
     usage = co_await reader.FetchUsage(kNoDeadline);
   }
-  uint64_t live_bytes = 0;
-  for (const auto& [stream, status] : usage->streams) live_bytes += status.live.byte_count;
-  if (usage->is_complete) joining_bytes_ = std::min(joining_bytes_, live_bytes);
+  StreamUsage live;
+  for (const auto& [stream, status] : usage->streams) {
+    live.byte_count += status.live.byte_count;
+    live.version_count += status.live.version_count;
+  }
+  if (usage->is_complete) {
+    RepairReserve& reserve = joining_reserve_;
+    reserve.capacity_bytes = std::min(reserve.capacity_bytes, live.byte_count);
+    reserve.durable_bytes = std::min(reserve.durable_bytes, live.byte_count);
+    reserve.copy_count = std::min(reserve.copy_count, live.version_count);
+  }
   UpdateReserve();
   while (view_.map().phase != SpacePhase::kRunning) co_await view_.WaitForChange();
 }
@@ -151,7 +175,7 @@ Task<> RepairAdmission::ExpireReservations() {
     UpdateReserve();
   }
   candidates_ = std::vector<ObjectId>();
-  is_restoring_ = joining_bytes_ > 0;
+  is_restoring_ = joining_reserve_.capacity_bytes > 0;
 }
 
 std::shared_ptr<void> RepairAdmission::ReserveDiskSpace(uint64_t byte_count) {

@@ -40,6 +40,9 @@ class RepairAdmission {
   struct ShardReservation {
     uint64_t share_bytes = 0;          // From the last request.
     uint64_t formerly_held_bytes = 0;  // From the last notice.
+    uint64_t share_count = 0;          // The copies in `share_bytes`, unless that is 0.
+    uint64_t formerly_held_count = 0;  // Likewise.
+    bool has_durable_repair = false;
     TimePoint notice_expiry_time;
     size_t active_count = 0;
     TimePoint expiry_time;  // Applies while no repair is active.
@@ -77,8 +80,9 @@ class RepairAdmission {
   ReplicaOverflow& overflow_;
   std::map<GroupId, ShardReservation> reservations_;
   bool is_restoring_ = false;  // From joining until the repairs stop arriving.
-  uint64_t joining_bytes_ = 0;
+  RepairReserve joining_reserve_;
   uint64_t inline_bytes_ = 0;  // Of the active repairs.
+  uint64_t inline_count_ = 0;
   uint64_t reserved_disk_bytes_ = 0;
   uint64_t compaction_bytes_ = 0;  // The size of the repair for which replicas are moving, or 0.
   Duration compaction_backoff_{};

@@ -26,6 +26,12 @@ bool ReplicaClaims::IsCurrent(const HeldReplica& replica) const {
   return CanClaim() && replica.claim.id.incarnation == view_.local_incarnation();
 }
 
+bool ReplicaClaims::CanOffer(const HeldReplica& replica) const {
+  return IsCurrent(replica) ||
+         (replica.version != 0 && replica.claim.condition != CopyCondition::kIntact &&
+          replica.claim.id.incarnation == view_.local_incarnation());
+}
+
 HeldReplica& ReplicaClaims::Add(const std::shared_ptr<Copy>& copy) {
   HeldReplica& replica = replicas_[copy->GetDescriptor().id];
   if (replica.copy != copy) {

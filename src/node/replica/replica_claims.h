@@ -33,6 +33,9 @@ class ReplicaClaims {
 
   // True if the claim is of this node's present incarnation. Any other does not count (I8).
   bool IsCurrent(const HeldReplica& replica) const;
+  // After StopClaiming, the node still reports its listed replicas that are not intact, because its
+  // last flush can wait for a failed disk without a limit (I18).
+  bool CanOffer(const HeldReplica& replica) const;
 
   // Returns the entry of the complete `copy`, which has no claim if it is new.
   HeldReplica& Add(const std::shared_ptr<Copy>& copy);
@@ -51,7 +54,7 @@ class ReplicaClaims {
   bool IsPutActive(ObjectId object) const { return active_puts_.contains(object); }
   void SetPutActive(ObjectId object, bool is_active);
 
-  // Afterwards no claim is current, so none is made, reported to a coordinator or offered.
+  // Afterwards no claim is current, so none is made or reported to a coordinator.
   void StopClaiming() { is_stopped_ = true; }
   bool is_stopped() const { return is_stopped_; }
   // True if Claim yields a current claim.

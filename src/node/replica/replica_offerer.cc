@@ -27,15 +27,28 @@ Task<> ReplicaOfferer::SendOffers(GroupId shard) {
     const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
     const auto decisions = co_await leaders_.Call(shard, request, deadline);
     if (decisions.ok() && decisions->size() == batch.size()) {
+      failure_times_.erase(shard);
       for (size_t index = 0; index < batch.size(); ++index) {
         ApplyDecision(batch[index], (*decisions)[index]);
       }
     } else {
+      failure_times_.try_emplace(shard, loop_.GetTime());
+      if (decisions.code() == ErrorCode::kLost) failure_times_[shard].reset();
       queue.insert(queue.begin(), batch.begin(), batch.end());
       co_await view_.WaitForChange(loop_.MakeDeadline(view_.settings().GetSuspicionTimeout()));
     }
   }
+  failure_times_.erase(shard);
   queues_.erase(shard);
+}
+
+bool ReplicaOfferer::HasAnswerableOffers(Duration timeout) const {
+  return std::ranges::any_of(queues_, [&](const auto& queue) {
+    const auto entry = failure_times_.find(queue.first);
+    if (entry == failure_times_.end()) return true;
+    const std::optional<TimePoint> start_time = entry->second;
+    return start_time && !loop_.HasPassed(*start_time + timeout);
+  });
 }
 
 std::vector<ReplicaOfferer::QueuedOffer> ReplicaOfferer::TakeBatch(std::deque<QueuedOffer>& queue) {
@@ -44,7 +57,7 @@ std::vector<ReplicaOfferer::QueuedOffer> ReplicaOfferer::TakeBatch(std::deque<Qu
   for (; !queue.empty() && batch.size() < kMaxBatchSize; queue.pop_front()) {
     const ReplicaOffer& offer = queue.front().offer;
     const HeldReplica* replica = claims_.Find(offer.object, offer.claim.id);
-    if (replica != nullptr && claims_.IsCurrent(*replica)) {
+    if (replica != nullptr && claims_.CanOffer(*replica)) {
       batch.push_back(queue.front());
     } else {
       queue.front().is_listed.SetValue(false);

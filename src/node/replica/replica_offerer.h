@@ -22,6 +22,8 @@ class ReplicaOfferer {
   // whether the shard lists the replica.
   Future<bool> Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces = std::nullopt);
 
+  // Ignores the shards that are lost, or have not answered for `timeout`.
+  bool HasAnswerableOffers(Duration timeout) const;
   bool HasPendingOffers() const { return !queues_.empty(); }
 
   // The copies that this node keeps although their recovered shards do not know them.
@@ -44,6 +46,8 @@ class ReplicaOfferer {
   LeaderClient& leaders_;
   ReplicaClaims& claims_;
   std::map<GroupId, std::deque<QueuedOffer>> queues_;  // Each has one SendOffers task.
+  // Since when each shard has failed every request. Empty if it is lost.
+  std::map<GroupId, std::optional<TimePoint>> failure_times_;
   std::set<ObjectId> unknown_objects_;
   TaskGroup discard_task_;
   TaskGroup tasks_;

@@ -45,7 +45,7 @@ void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition cond
   }
   replica.claim.condition = condition;
   // The other claims are offered when they are renewed, or when their put ends.
-  if (is_current && !claims_.IsPutActive(object.id)) offerer_.Offer(replica);
+  if (claims_.CanOffer(replica) && !claims_.IsPutActive(object.id)) offerer_.Offer(replica);
 }
 
 void ReplicaQuarantine::RecordError(const HeldReplica& replica, const Status& error) {

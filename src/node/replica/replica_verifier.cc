@@ -153,7 +153,8 @@ Task<> ReplicaVerifier::RecoverCopies() {
   co_await AdoptCopies(store_.TakeRecoveredCopies());
   while (store_.GetScanState() != ScanState::kFinished) {
     // The shards refuse the copies of retired versions, which frees their memory.
-    while (store_.GetScanState() == ScanState::kAtCopyLimit && HasUndecidedCopies())
+    while (store_.GetScanState() == ScanState::kAtCopyLimit &&
+           (HasStaleClaims() || offerer_.HasAnswerableOffers(quarantine_.GetGracePeriod())))
       co_await Sleep(loop_, view_.settings().GetSuspicionTimeout() / 16);
     co_await AdoptCopies(store_.TakeRecoveredCopies());
   }

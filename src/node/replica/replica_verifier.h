@@ -33,14 +33,15 @@ class ReplicaVerifier {
   // unreadable.
   bool MayFindFurtherCopies() const;
   // True until the shards have decided on the copies of earlier incarnations, and on all offers.
-  bool HasUndecidedCopies() const {
-    return listed_incarnation_ != view_.local_incarnation() || renewal_.GetTaskCount() > 0 ||
-           offerer_.HasPendingOffers() || !claims_.CanClaim();
-  }
+  bool HasUndecidedCopies() const { return HasStaleClaims() || offerer_.HasPendingOffers(); }
   // Fails with kAlreadyExists if the disk is still being scanned after failure_timeout.
   Task<Status> AwaitRecovery();
 
  private:
+  bool HasStaleClaims() const {
+    return listed_incarnation_ != view_.local_incarnation() || renewal_.GetTaskCount() > 0 ||
+           !claims_.CanClaim();
+  }
   Task<> RunVerification(ObjectId object);
   void DeleteBadCopy(const ObjectDescriptor& object, const Status& error);
   Task<> ReportBadReplica(ReportBadReplicaRequest request);

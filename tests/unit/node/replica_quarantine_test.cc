@@ -72,6 +72,16 @@ TEST_F(ReplicaQuarantineTest, FileThatIsUnreadableAtTheStartMayHoldAnyCopyForAGr
   EXPECT_FALSE(GetProcess(kThird).holder->HasUnreportedCopies());
 }
 
+TEST_F(ReplicaQuarantineTest, StoppingNodeReportsTheReplicasOnItsHungDisk) {
+  CommitVersion(kThird, MakeTestObject(77, kMiB), Durability::kDisk);
+  GetProcess(kThird).holder->StopClaiming();
+  GetDisk(kThird).conditions.is_hung = true;
+  offers_.clear();
+  loop_.RunFor(std::chrono::seconds(30));
+  ASSERT_FALSE(offers_.empty());
+  EXPECT_NE(offers_.back().claim.condition, CopyCondition::kIntact);
+}
+
 TEST_F(ReplicaQuarantineTest, FlushToADiskThatFailsReadsIsNotConfirmed) {
   CommitVersion(kFirst, MakeTestObject(2, 100));
   GetDisk(kFirst).conditions.fails_reads = true;

@@ -422,6 +422,28 @@ TEST_F(DiskFaultTest, FullNodeStaysFullDuringAFlushAndAfterItsRestart) {
   EXPECT_TRUE(PutObject(kMiB, "output/0").ok());
 }
 
+TEST_F(DiskFaultTest, FullNodeAcceptsTheNextStageAfterARestartWithALowerDiskLimit) {
+  const ObjectList objects = PutObjects(kMiB);
+  store_->SetDiskLimitEnforced(false);
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+  options_.disk_bytes /= 2;
+  RestartAndRecover();
+  EXPECT_EQ(PutObject(kMiB).code(), ErrorCode::kBackpressure);
+  EXPECT_TRUE(PutObject(2 * kMiB, "output/0").ok());
+}
+
+TEST_F(DiskFaultTest, PutsLeaveTheCopiesAndTheDiskSpaceThatRepairHasReserved) {
+  options_.max_copy_count = 100;
+  RestartAndRecover();
+  store_->SetDurableStreamFilter([](std::string_view /*stream*/) { return true; });
+  for (const RepairReserve& reserve :
+       {RepairReserve{.copy_count = 100}, RepairReserve{.durable_bytes = options_.disk_bytes}}) {
+    store_->SetRepairReserve(reserve);
+    EXPECT_EQ(PutObject(kKiB).code(), ErrorCode::kBackpressure);
+    EXPECT_TRUE(PutObject(kKiB, "stream/0", CopyPurpose::kRepair).ok());
+  }
+}
+
 TEST_F(DiskFaultTest, RepairLeavesCapacityForTheLargerObjectsOfASmallerStream) {
   ASSERT_TRUE(PutObject(2 * kMiB, "model").ok());
   while (PutObject(300 * kKiB, "input/0", CopyPurpose::kRepair).ok()) {
