@@ -7,7 +7,8 @@ Found by an independent tester (a model). `create_stream(keep_last=1)` after ten
 
 **Fixes.** A first creation with a condition asks every shard for the versions that would retire without a further put
 or acknowledgement. The stricter rule of updates would refuse a consumer that declares its group just after the
-producer's first put. `min_age` counts as elapsed, and `keep_steps`, which has no floor yet, as `keep_last`. A closure's
+producer's first put. `min_age` counts as elapsed, and `keep_steps` counts the steps of all shards.
+My first version counted them per name, and a second tester (a model) showed that it missed streams with one name per step. A closure's
 entry is marked as implicit, and the first creation sets its options.
 
 **Cost.** One stored field, and a read of the controller and of every shard per first creation. A lost shard is not

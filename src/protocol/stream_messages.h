@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +29,15 @@ struct ReadStreamRequest {
 struct ReleasedVersionCount {
   uint64_t version_count = 0;
   std::optional<ScanCursor> next_cursor;
+  // For a creation with keep_steps: the lowest step of a counted version, and the highest
+  // keep_steps steps of all visited ones.
+  int64_t min_counted_step = INT64_MAX;
+  std::set<int64_t> newest_steps;
+
+  void AddStep(int64_t step, uint64_t max_count) {
+    newest_steps.insert(step);
+    if (newest_steps.size() > max_count) newest_steps.erase(newest_steps.begin());
+  }
 };
 
 // Counts, among a bounded number of versions, those that a retention condition of `stream` holds

@@ -1,7 +1,6 @@
 #include "directory/state/released_versions.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "directory/state/version_scan.h"
 
@@ -11,11 +10,9 @@ namespace {
 // True if `options` may retire the version without a further put or acknowledgement.
 bool MayRetireAfterCreation(const ShardState& state, VersionId id, StreamOptions options) {
   const VersionRow& row = state.catalog().GetVersion(id);
-  // The stream has no floor yet. It will be among the steps that follow this version.
-  if (const auto step_count = std::exchange(options.keep_steps, std::nullopt)) {
-    if (row.step_state == StepState::kAbsent) return false;
-    options.keep_last = std::max<uint64_t>(options.keep_last.value_or(0), *step_count);
-  }
+  // The stream has no floor yet, so the caller compares the steps of all shards.
+  if (options.keep_steps && row.step_state == StepState::kAbsent) return false;
+  options.keep_steps.reset();
   options.min_age.reset();
   return !HasRetentionCondition(options) ||
          state.retention().AllowsRetirement(id, options, state.time());
@@ -48,6 +45,12 @@ ReleasedVersionCount CountReleasedVersions(const ShardState& state,
                                  ? MayRetireAfterCreation(state, id, request.new_options)
                                  : !state.retention().AllowsRetirement(id, *removed, state.time());
     if (is_released) ++reply.version_count;
+    const VersionRow& row = state.catalog().GetVersion(id);
+    if (!request.is_creation || !request.new_options.keep_steps ||
+        row.step_state == StepState::kAbsent)
+      return;
+    reply.AddStep(row.step, *request.new_options.keep_steps);
+    if (is_released) reply.min_counted_step = std::min(reply.min_counted_step, row.step);
   };
   if (ScanVersions(state.catalog(), request.stream + "/*", *reply.next_cursor, budget,
                    count_version)) {

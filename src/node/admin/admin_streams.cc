@@ -76,24 +76,30 @@ Task<Result<StreamEntry>> ReadStream(AdminContext context, std::string stream, T
   co_return status;
 }
 
-Task<Result<uint64_t>> CountReleasedInShard(AdminContext context,
-                                            CountReleasedVersionsRequest request,
-                                            TimePoint deadline) {
-  uint64_t version_count = 0;
+void AddCount(const ReleasedVersionCount& part, const StreamOptions& options,
+              ReleasedVersionCount& total) {
+  total.version_count += part.version_count;
+  total.min_counted_step = std::min(total.min_counted_step, part.min_counted_step);
+  for (const int64_t step : part.newest_steps) total.AddStep(step, options.keep_steps.value_or(0));
+}
+
+Task<Result<ReleasedVersionCount>> CountReleasedInShard(AdminContext context,
+                                                        CountReleasedVersionsRequest request,
+                                                        TimePoint deadline) {
+  ReleasedVersionCount total;
   while (true) {
     auto reply = co_await context.leaders.Call(request.shard, request, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(reply);
-    version_count += reply->version_count;
-    if (!reply->next_cursor) co_return version_count;
+    AddCount(*reply, request.new_options, total);
+    if (!reply->next_cursor) co_return total;
     request.cursor = std::move(*reply->next_cursor);
   }
 }
 
 // The results are indexed by GroupId.
-Task<std::vector<Result<uint64_t>>> CountReleasedInShards(const AdminContext& context,
-                                                          CountReleasedVersionsRequest request,
-                                                          TimePoint deadline) {
-  std::vector<Task<Result<uint64_t>>> calls;
+Task<std::vector<Result<ReleasedVersionCount>>> CountReleasedInShards(
+    const AdminContext& context, CountReleasedVersionsRequest request, TimePoint deadline) {
+  std::vector<Task<Result<ReleasedVersionCount>>> calls;
   request.cursor = {.name = request.stream};
   for (uint32_t index = 0; index < context.view.map().shards.size(); ++index) {
     request.shard = GroupId{index};
@@ -120,26 +126,29 @@ Task<Status> CheckCreation(AdminContext context, const std::string& stream,
 
   auto count_calls = CountReleasedInShards(
       context, {.stream = stream, .new_options = options, .is_creation = true}, deadline);
-  const std::vector<Result<uint64_t>> counts = co_await count_calls;
-  uint64_t version_count = 0;
-  for (const Result<uint64_t>& count : counts) {
+  const std::vector<Result<ReleasedVersionCount>> counts = co_await count_calls;
+  ReleasedVersionCount total;
+  for (const Result<ReleasedVersionCount>& count : counts) {
     if (count.code() == ErrorCode::kLost) {
       // A stream with names in other shards probably has versions in this one too.
       const Result<StreamEntry> entry = co_await ReadStream(context, stream, deadline);
       if (!entry.ok()) continue;
     }
     if (!count.ok()) co_return ConvertControllerError(count.status());
-    version_count += *count;
+    AddCount(*count, options, total);
   }
-  if (version_count == 0) co_return Status();
+  const bool keeps_every_step =
+      options.keep_steps && (total.newest_steps.size() < *options.keep_steps ||
+                             *total.newest_steps.begin() <= total.min_counted_step);
+  if (total.version_count == 0 || keeps_every_step) co_return Status();
   // Another rank may have created the stream, and put these versions, since the first read.
   is_created = co_await IsStreamCreated(context, stream, deadline);
   if (!is_created.ok() || *is_created) co_return is_created.status();
   co_return MakeError(
       ErrorCode::kInvalidArgument,
-      "creating stream {:?} with {} would retire {} versions that were put earlier; create it "
+      "creating stream {:?} with {} would retire up to {} earlier versions; create it "
       "without retention conditions, and add them by an update with force",
-      stream, FormatRetention(options), version_count);
+      stream, FormatRetention(options), total.version_count);
 }
 
 Task<Status> CheckUpdate(AdminContext context, const std::string& stream,
@@ -156,11 +165,11 @@ Task<Status> CheckUpdate(AdminContext context, const std::string& stream,
 
   auto all_calls = CountReleasedInShards(
       context, {.stream = stream, .options = options, .new_options = *new_options}, deadline);
-  const std::vector<Result<uint64_t>> counts = co_await all_calls;
+  const std::vector<Result<ReleasedVersionCount>> counts = co_await all_calls;
   uint64_t version_count = 0;
-  for (const Result<uint64_t>& count : counts) {
+  for (const Result<ReleasedVersionCount>& count : counts) {
     if (!count.ok()) co_return ConvertControllerError(count.status());
-    version_count += *count;
+    version_count += count->version_count;
   }
   if (version_count == 0) co_return Status();
   co_return MakeError(
