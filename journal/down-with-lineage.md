@@ -5,8 +5,13 @@ other nodes had saved its versions. Those with lineage had no other replica.
 
 **Cause.** It took each stream's replica count for all of its versions.
 
-**Fix.** While any version relies on lineage, every node that holds a replica must confirm its flush.
+**Fix.** The shards report whether any version has all its live replicas on the silent nodes. If so, none of them
+is tolerated.
 
-**Cost.** With lineage, `down` exits with 7 for a silent holder even if that holds only replicated versions.
+**Cost.** A scan of the versions of those nodes during `down`.
 
 **Test.** `tests/regressions/launch/test_down_with_lineage.py`
+
+**Correction.** The first fix required every holder to confirm while any version had lineage, which failed
+`down` needlessly. An independent tester (a model) found that;
+`tests/regressions/launch/test_down_with_unrelated_lineage.py` shows it.

@@ -128,23 +128,28 @@ struct Redundancy {
 };
 
 // Requires that the shards have refused commits since `stopping_epoch`.
-Task<Redundancy> QueryRedundancy(AdminContext context, Epoch stopping_epoch) {
+Task<Redundancy> QueryRedundancy(AdminContext context, Epoch stopping_epoch,
+                                 std::vector<Participant> flushed) {
   ShardStatusRequest request{.epoch = std::max(stopping_epoch, context.view.map().epoch)};
+  std::set<NodeId> flushed_nodes;
+  for (const Participant& participant : flushed) flushed_nodes.insert(participant.contact.GetId());
+  request.silent_nodes = context.view.map().ListLiveNodes();
+  std::erase_if(request.silent_nodes, [&](NodeId node) { return flushed_nodes.contains(node); });
   const auto shards = co_await context.leaders.CallAllShards(request, MakeStepDeadline(context));
   const ClusterMap& map = context.view.map();
   if (map.phase_epoch != stopping_epoch) co_return Redundancy();
   std::map<std::string, StreamStatus> streams;
-  bool has_lineage_versions = false;  // These have one replica, whatever their stream tolerates.
+  // A version with lineage has one replica, whatever its stream tolerates.
+  bool needs_silent_nodes = false;
   std::optional<std::set<NodeId>> holders(std::in_place);
   for (const Result<ShardStatus>& shard : shards) {
     if (!shard.ok()) co_return Redundancy();
     if (!shard->holders) holders.reset();
     if (holders) holders->insert(shard->holders->begin(), shard->holders->end());
     AddStreamStatuses(*shard, streams);
-    for (const auto& [name, recipe] : shard->recipes)
-      has_lineage_versions |= recipe.dependent_count > 0;
+    needs_silent_nodes |= shard->needs_silent_nodes;
   }
-  Redundancy redundancy{.tolerated_domain_count = has_lineage_versions ? 0 : map.tolerated_failures,
+  Redundancy redundancy{.tolerated_domain_count = needs_silent_nodes ? 0 : map.tolerated_failures,
                         .needs_dead_nodes = false,
                         .holders = std::move(holders)};
   for (const auto& [name, stream] : streams) {
@@ -199,7 +204,7 @@ Task<Result<ShutdownReport>> ShutDownSpace(AdminContext context, session::Shutdo
   }
   Redundancy redundancy;
   if (stopping.ok() && !request.discard)
-    redundancy = co_await QueryRedundancy(context, stopping->phase_epoch);
+    redundancy = co_await QueryRedundancy(context, stopping->phase_epoch, *flushed);
   lease_task.CancelAll();
   const auto stopped_names = co_await StopNodes(context, *flushed, request.discard);
   co_return MakeReport(context.view.map(), redundancy, stopped_names);
