@@ -8,7 +8,10 @@ a limit.
 **Fix.** The scan pauses at `--max-copies` until the shards have refused copies or decided on all. Dead blocks are also
 punched once they hold 16,384 objects. That alone would not help existing files, or blocks with one live object.
 
-**Cost.** The scan can exceed the limit by the objects of about one pack file, and waits for an unavailable shard while
-it is at the limit.
+**Cost.** The scan can exceed the limit by the objects of about one pack file.
 
 **Test.** `DiskFaultTest.RecoveryPausesAtTheCopyLimit`.
+
+**A regression of the first fix.** A tester (a model) found that the scan waited for a lost shard for ever. It now
+ignores a shard that is lost, or silent for 8 times `failure_timeout`, whose copies can then exceed the limit.
+`tests/regressions/capacity/test_scan_beside_lost_shard.py` shows it.

@@ -13,3 +13,7 @@ to it, so the files never grow but need not shrink first.
 
 **Test.** `tests/regressions/capacity/test_durable_output_after_resume.py`,
 `DiskFaultTest.FullNodeStaysFullDuringAFlushAndAfterItsRestart`.
+
+**A regression of the first fix.** A tester (a model) resumed a full space with a lower `--disk`, and the excess took
+the next stage's reserve too. A stream now always gets what it has left of that reserve.
+`DiskFaultTest.FullNodeAcceptsTheNextStageAfterARestartWithALowerDiskLimit` shows it.

@@ -93,7 +93,8 @@ class FileDisk final : public Disk {
     const AlignedMemory read_back(kSectorBytes);
     // The pattern changes, because the filesystem may reuse the block of the previous probe.
     std::ranges::fill(written.bytes(), static_cast<std::byte>(1 + probe_count_++ % 255));
-    if (!WriteAt(file, 0, written.bytes()).ok()) return make_error("write");
+    if (!RunTransfer(file, [&] { return WriteAt(file, 0, written.bytes()); }).ok())
+      return make_error("write");
     if (fdatasync(file.get()) != 0) return make_error("fdatasync");
     const Status read_status = ReadAt(file, 0, read_back.bytes());
     if (!read_status.ok() && read_status.code() != ErrorCode::kCorruption)
@@ -122,13 +123,14 @@ class FileDisk final : public Disk {
 
   Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) override {
     const Result<FileDescriptor> descriptor = Open(file, O_RDONLY);
-    return descriptor.ok() ? ReadAt(*descriptor, offset, buffer) : descriptor.status();
+    ROSTRUM_RETURN_IF_ERROR(descriptor);
+    return RunTransfer(*descriptor, [&] { return ReadAt(*descriptor, offset, buffer); });
   }
 
   Status Write(SpillFileId file, uint64_t offset, ByteView data) override {
     const Result<FileDescriptor> descriptor = Open(file, O_WRONLY);
     ROSTRUM_RETURN_IF_ERROR(descriptor);
-    Status status = WriteAt(*descriptor, offset, data);
+    Status status = RunTransfer(*descriptor, [&] { return WriteAt(*descriptor, offset, data); });
     // A copy-on-write filesystem or a thin volume can refuse a range that it has allocated.
     if (!status.ok() && IsSpaceShortage(errno)) return {ErrorCode::kBackpressure, status.message()};
     return status;
@@ -170,6 +172,15 @@ class FileDisk final : public Disk {
     return Status(code, MakeSystemError("open " + path).message());
   }
 
+  // A device with sectors above kSectorBytes opens a file for direct I/O, but refuses the transfer.
+  Status RunTransfer(const FileDescriptor& descriptor, const std::function<Status()>& transfer) {
+    Status status = transfer();
+    if (status.code() != ErrorCode::kIoError || errno != EINVAL) return status;
+    open_flags_ = 0;
+    fcntl(descriptor.get(), F_SETFL, 0);
+    return transfer();
+  }
+
   Status CallOnFile(std::string_view operation, SpillFileId file, int flags,
                     const std::function<int(int descriptor)>& system_call) const {
     const Result<FileDescriptor> descriptor = Open(file, flags);
@@ -185,7 +196,7 @@ class FileDisk final : public Disk {
   const FileDescriptor parent_;
   const std::string name_ = directory_.filename();
   const std::shared_ptr<LogReserve> log_reserve_;
-  const int open_flags_;
+  std::atomic<int> open_flags_;
   const Result<std::string> disk_number_ = FindDiskNumber(directory_);
   std::atomic<uint64_t> probe_count_ = 0;
   ThreadPool thread_pool_{"disk", /*max_thread_count=*/24};

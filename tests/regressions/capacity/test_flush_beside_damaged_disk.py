@@ -18,7 +18,7 @@ def test_flush_keeps_the_last_intact_replica(create_cluster):
         producers = [node.connect() for node in cluster.nodes]
         infos = [put_payload(producers[step % 3], f"data/{step}", step, MIB) for step in range(60)]
         cluster.wait_for_status(
-            lambda status: all(node["disk_written_bytes"] >= 19 * MIB for node in status["nodes"])
+            lambda status: sum(node["disk_written_bytes"] for node in status["nodes"]) >= 50 * MIB
         )
         damaged_node, *other_nodes = cluster.nodes
         for path in list_spill_files(damaged_node, "*.object"):

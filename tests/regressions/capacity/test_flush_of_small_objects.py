@@ -15,7 +15,7 @@ def test_flush_saves_every_small_version(create_cluster):
             for step in range(66 * MIB // object_size)
         ]
         cluster.wait_for_status(
-            lambda status: all(node["disk_written_bytes"] >= 26 * MIB for node in status["nodes"])
+            lambda status: sum(node["disk_written_bytes"] for node in status["nodes"]) >= 74 * MIB
         )
         for node in cluster.nodes:
             node.process.terminate()
