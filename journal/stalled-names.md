@@ -1,13 +1,12 @@
-# A stalled download in a subscription
+# Unavailable names delayed healthy ones
 
-**Problem.** A TCP subscriber downloaded events in one queue, so a silent holder delayed every name.
+Found by an independent tester (a model). While outputs awaited regeneration, a readable version arrived after 22 s, or
+not within 40 s.
 
-Median time of `poll` for 200 kB objects, in three alternating runs on a loaded machine, with the new code at `-O1`:
+**Cause.** They took the shard's credit, and each took a turn of one second to open.
 
-| Design | Before | After |
-| --- | --- | --- |
-| Every download on a thread of its own | 153 to 277 µs | 577 to 824 µs |
-| On the polling thread if a connection is open; in the background after 50 ms without a byte | 113 to 152 µs | 147 to 170 µs |
+**Fix.** A name without a responsive holder counts as saturated, and opens without a turn.
 
-I had guessed 50 µs for the thread. The second design is kept. Connecting cannot be interrupted, so a
-holder's first download still runs in the background.
+**Cost.** About 190 such names with a backlog in one shard still take its credit.
+
+**Test.** `test_unavailable_names.py`.

@@ -216,5 +216,32 @@ TEST_F(SubscriptionTest, KeepsOrderThroughMessageFaultsLeaderChangesAndFailover)
   for (const TestConsumer& consumer : consumers_) EXPECT_TRUE(consumer.has_ended);
 }
 
+TEST_F(SubscriptionTest, LeaderSendsNothingBeforeItHasAppliedTheStartEpoch) {
+  TestConsumer& consumer = Subscribe(0, {"a/*"});
+  consumer.request.start_epoch = GetSuccessor(consumer.request.start_epoch);
+  ResumeOnNode(consumer, 1);
+  StartPolling(consumer);
+  CommitVersion("a/0");
+  loop_.RunFor(1s);
+  EXPECT_TRUE(consumer.events.empty());
+  CloseStream("other");
+  loop_.RunFor(5s);
+  EXPECT_EQ(consumer.events.size(), 1);
+}
+
+TEST_F(SubscriptionTest, PreviousNodeDoesNotRegisterAClosedMemberAgain) {
+  TestConsumer& moved = Subscribe(0, {"a/*"}, "g");
+  TestConsumer& remaining = Subscribe(2, {"a/*"}, "g");
+  const std::unique_ptr<SubscriptionFeed> previous_feed = std::move(moved.feed);
+  ResumeOnNode(moved, 1);
+  loop_.RunFor(1s);
+  Unsubscribe(moved);
+  loop_.RunFor(1s);
+  StartPolling(remaining);
+  CommitBurst("a", 20);
+  loop_.RunFor(5s);
+  EXPECT_EQ(remaining.events.size(), 20);
+}
+
 }  // namespace
 }  // namespace rostrum

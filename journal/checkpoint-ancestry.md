@@ -1,0 +1,15 @@
+# An unrestored space replaced the campaign's checkpoint
+
+Found by an independent tester (a model). A job without `--restore` put as many versions, or deleted the empty stream,
+and `checkpoint` deleted the only copy.
+
+**Cause.** The guard compared only latest version numbers.
+
+**Fix.** A restore records the checkpoints from which the space descends. Those and older ones may be replaced; any
+other only if the space has all its versions with equal checksums. Recording one checkpoint's id would have refused
+campaigns that alternate between two directories.
+
+**Cost.** One file in the space directory. A space that 0.2 restored, and that has retired a version without taking a
+checkpoint since, needs a new directory.
+
+**Test.** `test_checkpoint_ancestry.py`.
