@@ -33,6 +33,12 @@ std::string DescribeStreamUsage(std::string_view stream, const StreamStatus& sta
   return text;
 }
 
+std::string DescribeRetiredInputs(uint64_t byte_count) {
+  return fmt::format(
+      "lineage pins {} of retired inputs until their outputs have replicas or retire",
+      FormatSize(byte_count));
+}
+
 Task<std::shared_ptr<SpaceUsage>> SpaceUsageReader::FetchUsage(TimePoint deadline) {
   if (!next_usage_) next_usage_.emplace(loop_);
   const Future<std::shared_ptr<SpaceUsage>> usage = *next_usage_;
@@ -50,6 +56,7 @@ Task<> SpaceUsageReader::RunQueries() {
     for (const Result<ShardStatus>& reply : replies) {
       if (reply.ok()) {
         AddStreamStatuses(*reply, usage->streams);
+        usage->retired_input_bytes += reply->usage.retired_input_bytes;
       } else {
         usage->is_complete = false;  // Even a lost shard can return with its versions.
       }

@@ -17,9 +17,13 @@ void AddStreamStatuses(const ShardStatus& shard, std::map<std::string, StreamSta
 // Names the size of the stream and the groups that lag, for a kBackpressure error.
 std::string DescribeStreamUsage(std::string_view stream, const StreamStatus& status);
 
+// Explains the sum of ShardUsage::retired_input_bytes, which no stream counts.
+std::string DescribeRetiredInputs(uint64_t byte_count);
+
 struct SpaceUsage {
   std::map<std::string, StreamStatus> streams;
   bool is_complete = true;  // Every shard has answered.
+  uint64_t retired_input_bytes = 0;
 };
 
 class SpaceUsageReader {

@@ -85,6 +85,8 @@ struct LookupRequest {
   std::optional<Epoch> start_epoch;
   // An unreachable shard gives kUnavailable, so that kLost is always the shard's own verdict.
   bool ignores_group_loss = false;
+  // No reader waits: a regeneration gains no priority, and the pins of a cut do not count.
+  bool is_background = false;
 };
 
 // A linearizable read.
@@ -217,6 +219,8 @@ struct ShardUsage {
   uint64_t snapshot_count = 0;  // Started by this process.
   bool is_taking_snapshot = false;
   uint64_t memory_budget_bytes = 0;
+  uint64_t retired_input_bytes =
+      0;  // Of the retired versions that lineage pins, each counted once.
 };
 
 // Completes the list of voters that a group's leader reports. See raft::GroupStatus.

@@ -369,6 +369,17 @@ Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest
   return decisions;
 }
 
+// Every waiting put may hold pins, so they stay out of the reserve of HasMemoryFor. The put takes
+// replicas instead.
+Result<PinInputReply> ShardState::Apply(const PinInputRequest& request) {
+  if (rules_ >= ShardRules::kRelease3 &&
+      GetMemoryBytes() >= memory_budget_bytes_ - memory_budget_bytes_ / 16) {
+    return MakeError(ErrorCode::kBackpressure, "the directory shard of name {:?} is full",
+                     request.input.name);
+  }
+  return lineage_machine_.Apply(request, map_);
+}
+
 Result<EmptyReply> ShardState::Apply(const ReportBadReplicaRequest& request) {
   replicas_.RemoveBadReplica(request.object, request.replica);
   return EmptyReply{};

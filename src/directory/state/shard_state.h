@@ -75,9 +75,7 @@ class ShardState {
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command) { return runs_.Apply(command); }
   Result<EmptyReply> Apply(const RestoreRunsRequest& request) { return runs_.Apply(request); }
   Result<EmptyReply> Apply(const CheckRetentionCommand& command);
-  Result<PinInputReply> Apply(const PinInputRequest& request) {
-    return lineage_machine_.Apply(request, map_);
-  }
+  Result<PinInputReply> Apply(const PinInputRequest& request);
   template <typename LineageCommand>
   Result<typename LineageCommand::Reply> Apply(const LineageCommand& command) {
     return lineage_machine_.Apply(command);

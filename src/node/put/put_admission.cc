@@ -35,6 +35,8 @@ Task<Status> PutAdmission::ExplainBackpressure(Status error) {
     if (message.find(fmt::format("stream {:?} holds", stream)) == std::string::npos)
       message += "; " + DescribeStreamUsage(stream, status);
   }
+  if (usage->retired_input_bytes > 0)
+    message += "; " + DescribeRetiredInputs(usage->retired_input_bytes);
   co_return Status(error.code(), std::move(message));
 }
 

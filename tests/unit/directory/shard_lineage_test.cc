@@ -89,6 +89,17 @@ TEST_F(ShardLineageTest, PinIsRefusedBeforeTheSweepFindsItsInputUnderProtected) 
   EXPECT_FALSE(Apply(PinInputRequest{.input = {"in/b", 1}, .owner = owner_}).ok());
 }
 
+TEST_F(ShardLineageTest, PinsLeaveTheReserveOfTheShardToTheNextStage) {
+  memory_budget_bytes = 100'000;
+  DeclareStream("model", {});
+  for (int index = 0; index < 1000; ++index) {
+    ++owner_.output.counter;
+    std::ignore = Apply(PinInputRequest{.input = {"in/a", 1}, .owner = owner_});
+  }
+  EXPECT_LT(state.GetMemoryBytes(), 95'000);
+  EXPECT_TRUE(Apply(MakeCommit("model")).ok());
+}
+
 TEST_F(ShardLineageTest, PinsDoNotStandForARaisedProtection) {
   ASSERT_EQ(Apply(output_)->version, 1);
   DeclareStream("out", {.tolerated_failures = 2});

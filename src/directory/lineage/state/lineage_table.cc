@@ -87,6 +87,7 @@ void LineageTable::EraseOutput(ObjectId object) {
   for (const ObjectId former_object : row.former_objects) output_ids_.erase(former_object);
   memory_bytes_ -= EstimateMemory(row);
   if (!ReliesOnWorkers(row)) return;
+  regenerated_outputs_.erase({row.commit_time, row.object});
   OutputGroups& groups = dependents_[row.lineage.recipe];
   const auto group = groups.find({row.stream, row.pins.replica_count, row.state});
   group->second.erase({row.commit_time, row.object});
@@ -128,6 +129,8 @@ void LineageTable::IndexOutput(RowId id) {
   if (ReliesOnWorkers(row)) {
     dependents_[row.lineage.recipe][{row.stream, row.pins.replica_count, row.state}].insert(
         {row.commit_time, row.object});
+    if (row.object != row.original_object)
+      regenerated_outputs_.insert({row.commit_time, row.object});
   }
 }
 

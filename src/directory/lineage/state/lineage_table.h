@@ -112,6 +112,8 @@ class LineageTable {
   const std::map<PinKey, RowId>& pin_index() const { return pin_index_; }
   // By recipe. Omits independent outputs, and those whose regeneration has failed.
   const std::map<std::string, OutputGroups>& dependents() const { return dependents_; }
+  // The dependents whose current object a worker has computed.
+  const std::set<Dependent>& regenerated_outputs() const { return regenerated_outputs_; }
   const OutputGroups& GetDependents(const std::string& recipe) const;
   const RecipeMap& recipes() const { return recipes_; }
   RecipeMap& recipes() { return recipes_; }
@@ -158,6 +160,7 @@ class LineageTable {
   boost::unordered_flat_map<ObjectId, RowId> output_ids_;
   std::map<PinKey, RowId> pin_index_;
   std::map<std::string, OutputGroups> dependents_;
+  std::set<Dependent> regenerated_outputs_;
   uint64_t memory_bytes_ = 0;
 };
 
