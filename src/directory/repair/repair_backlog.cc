@@ -37,12 +37,14 @@ void RepairBacklog::RemoveRepair(VersionId id) {
 void RepairBacklog::AddWaitingBytes(const Repair& repair) {
   if (repair.is_active) return;
   waiting_bytes_ += repair.size;
+  if (repair.size > 0) ++waiting_count_;
   for (const NodeId node : repair.former_holders) bytes_by_former_holder_[node] += repair.size;
 }
 
 void RepairBacklog::SubtractWaitingBytes(const Repair& repair) {
   if (repair.is_active) return;
   waiting_bytes_ -= repair.size;
+  if (repair.size > 0) --waiting_count_;
   for (const NodeId node : repair.former_holders) bytes_by_former_holder_[node] -= repair.size;
 }
 
@@ -69,6 +71,10 @@ uint64_t RepairBacklog::GetBytesPerTarget(const ClusterMap& map,
   size_t target_count = target_count_;
   for (const DomainId domain : covered_domains) target_count -= target_counts_by_domain_[domain];
   return waiting_bytes_ / std::max<size_t>(target_count, 1);
+}
+
+uint64_t RepairBacklog::EstimateRepairCount(uint64_t byte_count) const {
+  return waiting_count_ == 0 ? 0 : byte_count / (waiting_bytes_ / waiting_count_);
 }
 
 void RepairBacklog::CountTargets(const ClusterMap& map) {

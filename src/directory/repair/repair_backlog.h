@@ -48,6 +48,8 @@ class RepairBacklog {
   // Returns the bytes that each target has to reserve: those of the repairs that are not active,
   // divided among the accepting targets outside `covered_domains`.
   uint64_t GetBytesPerTarget(const ClusterMap& map, const DomainList& covered_domains);
+  // Returns how many of those repairs have `byte_count` bytes, at their mean size.
+  uint64_t EstimateRepairCount(uint64_t byte_count) const;
 
  private:
   void AddWaitingBytes(const Repair& repair);
@@ -56,6 +58,7 @@ class RepairBacklog {
 
   PartitionedMap<VersionId, Repair> repairs_;
   uint64_t waiting_bytes_ = 0;
+  uint64_t waiting_count_ = 0;  // Of the repairs that add to `waiting_bytes_`.
   std::map<NodeId, uint64_t> bytes_by_former_holder_;
   std::map<NodeId, Incarnation> failed_targets_;
   Epoch counted_epoch_{};  // Of the following counts. 0 if they are outdated.

@@ -246,6 +246,7 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   request.yields_to_puts = state_.lineage().YieldsToPuts(request.record.object.id);
   request.reserved_bytes =
       backlog_.GetBytesPerTarget(state_.map(), ListProtectingDomains(transfer.version));
+  request.reserved_copy_count = backlog_.EstimateRepairCount(request.reserved_bytes);
   // A drain lowers no version's protection, so it is never overdue.
   if (state_.replicas().GetHealth(transfer.version) == Health::kUnderProtected) {
     request.time_until_overdue = context_.loop().GetTimeUntil(repair.overdue_time);
@@ -391,7 +392,8 @@ Task<> RepairScheduler::ReserveOnFormerHolders() {
     co_await Sleep(context_.loop(), context_.view().settings().GetSuspicionTimeout() / 2);
     for (const auto& [node, byte_count] : backlog_.bytes_by_former_holder()) {
       if (byte_count == 0 || !backlog_.IsAcceptingTarget(state_.map(), node)) continue;
-      context_.rpc().Send(node, ReserveForRepairNotice{context_.shard(), byte_count});
+      context_.rpc().Send(node, ReserveForRepairNotice{context_.shard(), byte_count,
+                                                       backlog_.EstimateRepairCount(byte_count)});
     }
   }
 }
