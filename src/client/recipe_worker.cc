@@ -191,7 +191,7 @@ Status RecipeWorker::Impl::StoreOutput(const RecipeJob& job,
   ROSTRUM_RETURN_IF_ERROR(put);
   (*put)->SetRegeneratedObject(job.output.id, job.regeneration);
   (*put)->EnterOrder();
-  client::CallContext call = MakeCallContext();
+  client::CallContext call({kDefaultTimeout, [this] { return is_stopped_.load(); }});
   call.ExemptTransfers();
   return (*put)->Finish(call).status();
 }

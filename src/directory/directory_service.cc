@@ -49,6 +49,8 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeCutRequest<ReadCutRequest>);
     AddRoute(&Shard::ServeCutRequest<RenewCutRequest>);
     AddRoute(&Shard::ResolvePins);
+    AddRoute(&Shard::ServeEvictionRequest<EvictOutputsRequest>);
+    AddRoute(&Shard::ServeEvictionRequest<CheckRegenerableRequest>);
     AddRoute(&Shard::ServeRecipeRequest<AssessRecipeRequest>);
     AddRoute(&Shard::ServeRecipeRequest<ReportDependentsRequest>);
     AddRoute(&Shard::ServeRecipeRequest<RecipeStatusRequest>);

@@ -85,12 +85,14 @@ Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
     // The state is at least as new as at the read barrier, so it needs no second one.
     record = ShardReader(*state_).Read(request);
   }
-  if (record.code() == ErrorCode::kRetired && request.pinned_input && leader_) {
+  if (record.code() == ErrorCode::kRetired && request.pinned_input && !request.is_background &&
+      leader_) {
     if (auto pinned = leader_->cuts().FindPinnedRecord(request.name, *request.pinned_input)) {
       record = *std::move(pinned);
     }
   }
-  if (record.ok() && record->relies_on_lineage && leader_) {
+  if (record.ok() && record->relies_on_lineage && leader_ && !request.is_background) {
+    leader_->output_evictor().RecordLookup(record->object, request.pinned_input.has_value());
     leader_->regenerator().PrioritizeObject(record->object.id);
   }
   co_return record;
@@ -144,6 +146,7 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
     if (leader_) status->problems = ListRunProblems(*state_, leader_->context().GetLogTime());
     status->usage = {state_->GetMemoryBytes(), snapshot_count_, is_taking_snapshot_,
                      state_->memory_budget_bytes()};
+    if (leader_) status->usage.retired_input_bytes = leader_->pin_resolver().SumRetiredInputBytes();
   }
   co_return status;
 }

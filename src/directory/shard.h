@@ -74,6 +74,13 @@ class Shard : public raft::StateMachine {
     co_return co_await AwaitValue(reply);
   }
 
+  template <typename Request>
+  Task<Result<typename Request::Reply>> ServeEvictionRequest(Request request) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitWritableState(GetRequiredEpoch(request)));
+    const auto reply = leader_->RunDuringTerm(leader_->output_evictor().Serve(request));
+    co_return co_await AwaitValue(reply);
+  }
+
   void OfferSample(const SampleNotice& notice) {
     if (leader_) leader_->recipes().OfferSample(notice);
   }

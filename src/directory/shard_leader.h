@@ -6,6 +6,7 @@
 #include "base/scope_exit.h"
 #include "directory/cut/cut_table.h"
 #include "directory/drop_sender.h"
+#include "directory/lineage/leader/output_evictor.h"
 #include "directory/lineage/leader/pin_resolver.h"
 #include "directory/lineage/leader/recipe_monitor.h"
 #include "directory/lineage/leader/recipe_registry.h"
@@ -30,6 +31,8 @@ class ShardLeader {
   RecipeRegistry& recipes() { return recipes_; }
   const ChecksumMonitor& checksums() const { return checksums_; }
   Regenerator& regenerator() { return regenerator_; }
+  OutputEvictor& output_evictor() { return output_evictor_; }
+  const PinResolver& pin_resolver() const { return pin_resolver_; }
   CutTable& cuts() { return cuts_; }
   QuotaLedger& quotas() { return quotas_; }
   RunService& runs() { return runs_; }
@@ -71,6 +74,7 @@ class ShardLeader {
   PinResolver pin_resolver_{context_, leaders_};
   RecipeMonitor recipe_monitor_{context_, leaders_};
   Regenerator regenerator_{context_, leaders_};
+  OutputEvictor output_evictor_{context_, leaders_};
   RecipeRegistry recipes_{context_, regenerator_};
   QuotaLedger quotas_{context_, leaders_};
   ChecksumMonitor checksums_{context_};

@@ -143,6 +143,28 @@ struct RegenerateRequest {
   std::optional<uint64_t> attempt_id;
 };
 
+// Deletes about `byte_count` bytes of regenerated replicas, and returns their size. A repetition
+// deletes more, which costs only their regeneration.
+struct EvictOutputsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "EvictOutputs"};
+  using Reply = uint64_t;
+
+  GroupId shard{};
+  uint64_t byte_count = 0;
+  // If set, the inputs of awaited regenerations may be deleted too, except these.
+  std::optional<std::vector<ObjectId>> retained_inputs;
+};
+
+// Returns whether the version of `object` has a worker, and inputs that are readable or pass this
+// check themselves.
+struct CheckRegenerableRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "CheckRegenerable"};
+  using Reply = bool;
+
+  GroupId shard{};
+  ObjectId object;
+};
+
 // Offers a committed output as a sample, which a worker on another node may recompute.
 struct SampleNotice {
   static constexpr MessageType kType{Plane::kConsensus, "Sample"};
@@ -178,7 +200,7 @@ struct WorkerInstruction {
   std::optional<RecipeJob> job;
   Duration report_interval{};  // The longest pause between the reports of a busy worker.
   bool may_exit = false;       // No output relies on this leaving worker.
-  // A regeneration waits for this worker, so it aborts its sample if that still waits for an input.
+  // A regeneration waits for this worker, so it aborts its job if that still waits for an input.
   bool should_abort_sample = false;
 };
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "directory/stream_usage.h"
 
 namespace rostrum {
 namespace {
@@ -56,6 +57,11 @@ void AddLimitProblems(SpaceStatus& status, const SpaceSettings& settings) {
         fmt::format("{} more nodes are at a limit; see their `limits` in `rostrum status --json`",
                     node_count - kMaxListedNodeCount));
   }
+  uint64_t retired_input_bytes = 0;
+  for (const GroupSummary& shard : status.shards)
+    retired_input_bytes += shard.usage.retired_input_bytes;
+  if (node_count > 0 && retired_input_bytes > 0)
+    status.problems.push_back(DescribeRetiredInputs(retired_input_bytes));
   for (size_t index = 0; index < status.shards.size(); ++index) {
     const ShardUsage& usage = status.shards[index].usage;
     if (usage.memory_bytes <= usage.memory_budget_bytes * 9 / 10) continue;

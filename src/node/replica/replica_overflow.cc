@@ -65,11 +65,16 @@ Task<> ReplicaOverflow::RunMove(std::shared_ptr<Copy> copy) {
 Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow) {
   const ObjectDescriptor& object = copy.GetDescriptor();
   const ReplicaId replica = claims_.Find(object.id)->claim.id;
+  // The id also finds a retired version that lineage pins.
   LookupRequest lookup{.name = object.name,
-                       .selector = {.version = claims_.Find(object.id)->version}};
+                       .selector = {.version = claims_.Find(object.id)->version},
+                       .pinned_input = object.id,
+                       .is_background = true};
   const Duration failure_timeout = view_.settings().failure_timeout;
   const auto record = co_await leaders_.CallShard(lookup, loop_.MakeDeadline(failure_timeout));
   ROSTRUM_CO_RETURN_IF_ERROR(record);
+  if (std::ranges::count(record->replicas, replica) == 0)
+    co_return Status(ErrorCode::kNotFound, "the version no longer lists the replica");
 
   std::set<DomainId> covered_domains;
   RackSpread::NodeList other_holders;

@@ -43,8 +43,11 @@ void ReplicaFixture::RegisterShardHandlers() {
     bad_replicas_.push_back(request.replica);
     return EmptyReply{};
   });
-  shard_.Register<LookupRequest>(
-      [this](const LookupRequest& request) { return records_.at(*request.selector.version); });
+  shard_.Register<LookupRequest>([this](const LookupRequest& request) -> Result<VersionRecord> {
+    if (are_versions_detached_ && !request.pinned_input)
+      return Status(ErrorCode::kRetired, "the version has retired");
+    return records_.at(*request.selector.version);
+  });
 }
 
 void ReplicaFixture::StartProcess(NodeId node) {

@@ -64,6 +64,7 @@ class ReplicaFixture : public testing::Test {
 
   // The shard accepts the offers of these versions, and refuses all others.
   std::map<Version, VersionRecord> records_;
+  bool are_versions_detached_ = false;  // They have retired, but lineage pins them.
   std::vector<ReplicaOffer> offers_;
   size_t offer_request_count_ = 0;
   std::vector<ReplicaId> bad_replicas_;

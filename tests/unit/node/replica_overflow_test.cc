@@ -33,6 +33,12 @@ TEST_F(ReplicaOverflowTest, MovesToAnUncoveredDomainAndKeepsItsCopyUntilTheDrop)
   EXPECT_EQ(offers_.size(), 1);
 }
 
+TEST_F(ReplicaOverflowTest, MovesARetiredInputThatLineagePins) {
+  are_versions_detached_ = true;
+  loop_.RunFor(seconds(2));
+  EXPECT_EQ(offers_.size(), 1);
+}
+
 TEST_F(ReplicaOverflowTest, BacksOffWhileTheOnlyTargetIsAsFull) {
   GetDisk(kThird).conditions.filesystem_bytes = 0;
   const ObjectDescriptor filler = MakeTestObject(kVersionCount + 1, 5 * kMiB);

@@ -27,10 +27,24 @@ void PinResolver::OnStateChanged() {
   if (table_.pin_index().empty()) return;
   const std::vector<ObjectId>& inputs = context_.state().effects().retired_inputs;
   retired_inputs_.insert(inputs.begin(), inputs.end());
+  WatchRetiredInputs();
+  if (scan_task_.GetTaskCount() == 0) scan_task_.Spawn(ScanAllPins());
+}
+
+void PinResolver::WatchRetiredInputs() {
   if (!retired_inputs_.empty() && retirement_task_.GetTaskCount() == 0) {
     retirement_task_.Spawn(ResolveRetiredInputs());
   }
-  if (scan_task_.GetTaskCount() == 0) scan_task_.Spawn(ScanAllPins());
+}
+
+uint64_t PinResolver::SumRetiredInputBytes() const {
+  const Catalog& catalog = context_.state().catalog();
+  uint64_t byte_count = 0;
+  for (const ObjectId input : retired_inputs_) {
+    if (const std::optional<VersionId> id = catalog.FindObject(table_.GetCurrentId(input)))
+      byte_count += catalog.GetVersion(*id).size;
+  }
+  return byte_count;
 }
 
 // A retired input occupies its holders until its last pin is released, so this does not wait for
@@ -52,6 +66,7 @@ Task<> PinResolver::ScanAllPins() {
     co_await Sleep(context_.loop(),
                    context_.GetFailureTimeout() + std::ssize(table_.pin_index()) * kDelayPerPin);
     co_await ResolvePins(nullptr);
+    WatchRetiredInputs();
   }
 }
 
@@ -80,6 +95,7 @@ Task<> PinResolver::ResolveBatch(const std::vector<PinRow>& pins) {
   std::map<GroupId, ResolvePinsRequest> requests;
   for (const PinRow& pin : pins) {
     const VersionId id = state.catalog().FindObject(table_.GetCurrentId(pin.input)).value();
+    if (state.catalog().IsDetached(id)) retired_inputs_.insert(pin.input);
     const bool requires_release =
         state.catalog().IsDetached(id) || state.replicas().GetHealth(id) == Health::kLost;
     // A query would fence the put if it is still committing.

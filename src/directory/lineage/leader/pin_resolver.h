@@ -20,8 +20,11 @@ class PinResolver {
 
   // Call after every log entry.
   void OnStateChanged();
+  // A new leader counts the inputs that retired before its term only after a scan.
+  uint64_t SumRetiredInputBytes() const;
 
  private:
+  void WatchRetiredInputs();
   Task<> ResolveRetiredInputs();
   Task<> ScanAllPins();
   // Resolves the pins on `inputs`, or every pin if it is null.

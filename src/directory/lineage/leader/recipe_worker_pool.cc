@@ -70,13 +70,26 @@ Result<bool> RecipeWorkerPool::AcceptReport(const WorkerReport& report,
   return is_known && !report.IsBusy() && !worker.is_leaving;
 }
 
+// The output's shard stops polling a job whose input was evicted or lost its holder. Workers that
+// all waited for such inputs would never regenerate them.
+bool RecipeWorkerPool::MayLackInput(const Regeneration& job) const {
+  const std::optional<InputPins>& pins = job.description.pins;
+  const TimePoint poll_time = job.expiry - context_.GetFailureTimeout();
+  return pins && pins->depth > 1 &&
+         context_.loop().HasPassed(poll_time + GetReportLifetime(context_));
+}
+
 WorkerInstruction RecipeWorkerPool::InstructWorker(const WorkerReport& report) {
   WorkerInstruction instruction{.report_interval = GetReportInterval(context_)};
   WorkerEntry* worker = workers_.FindLiveWorker(report.worker);
   if (worker == nullptr) return instruction;
+  if (report.IsBusy() && !report.last_assignment.is_sample) {
+    const auto job = FindRegeneration(report.last_assignment.output);
+    instruction.should_abort_sample = job != regenerations_.end() && MayLackInput(**job);
+    return instruction;
+  }
   if (report.IsBusy()) {
-    instruction.should_abort_sample =
-        report.last_assignment.is_sample && ChooseRegeneration(report.worker) != nullptr;
+    instruction.should_abort_sample = ChooseRegeneration(report.worker) != nullptr;
     if (!instruction.should_abort_sample) return instruction;
     // The sample runs again after the regenerations.
     for (Sample& sample : samples_) sample.tried_workers.erase(report.worker);
@@ -234,7 +247,7 @@ bool RecipeWorkerPool::IsReservedForAnotherWorker(const Regeneration& job,
 
 RecipeWorkerPool::Regeneration* RecipeWorkerPool::ChooseRegeneration(WorkerId worker_id) {
   for (const std::shared_ptr<Regeneration>& job : regenerations_) {
-    if (IsFinal(job->result.outcome) || IsProgressing(*job, false) ||
+    if (IsFinal(job->result.outcome) || IsProgressing(*job, false) || MayLackInput(*job) ||
         !IsCandidate(*job, worker_id) || IsReservedForAnotherWorker(*job, worker_id)) {
       continue;
     }

@@ -81,6 +81,7 @@ class RecipeWorkerPool {
   RegenerationList::iterator FindRegeneration(ObjectId output);
   // Returns null at the limit of jobs.
   std::shared_ptr<Regeneration> OpenRegeneration(const RegenerateRequest& request);
+  bool MayLackInput(const Regeneration& job) const;
   // Removes `job` if it has its result, or if no worker is left to try it.
   void ConcludeRegeneration(Regeneration& job);
   // Records in `job` that `worker` runs or has finished it, whichever leader assigned it.

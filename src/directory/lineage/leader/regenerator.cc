@@ -3,18 +3,12 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "cluster/holder_liveness.h"
+#include "directory/lineage/leader/input_lookup.h"
+#include "directory/lineage/leader/output_evictor.h"
 #include "directory/lineage/leader/worker_table.h"
 
 namespace rostrum {
-namespace {
-
-bool HasResponsiveHolder(const VersionRecord& record, const ClusterView& view) {
-  return std::ranges::any_of(record.replicas, [&](const ReplicaId& replica) {
-    return view.map().IsLive(replica.node, replica.incarnation) && view.IsResponsive(replica.node);
-  });
-}
-
-}  // namespace
 
 void Regenerator::EnqueueVersion(VersionId id) {
   const ObjectId object = context_.state().catalog().GetVersion(id).object;
@@ -128,8 +122,11 @@ Task<Duration> Regenerator::AttemptRegeneration(Backlog& backlog, ObjectId objec
         request.shard, request, context_.loop().MakeDeadline(context_.GetFailureTimeout()));
     if (!result.ok()) break;
     if (result->outcome != JobOutcome::kPending) {
+      const bool needs_eviction = is_awaited && result->outcome == JobOutcome::kNoCapacity;
       auto handling = HandleResult(backlog, object, std::move(*result));
-      co_return co_await handling;
+      const Duration delay = co_await handling;
+      if (needs_eviction) co_await FreeCapacity(backlog, request.job);
+      co_return delay;
     }
   }
   co_return context_.GetRetryDelay();
@@ -172,9 +169,8 @@ Task<bool> Regenerator::MayRecoverCopy(ObjectId object) {
 Task<Status> Regenerator::CheckInputs(const RecipeJob& job) {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
   for (size_t index = 0; index < job.lineage.inputs.size(); ++index) {
-    LookupRequest lookup{.name = job.lineage.inputs[index].name,
-                         .pinned_input = job.pins.value().inputs[index],
-                         .ignores_group_loss = true};
+    LookupRequest lookup =
+        MakeInputLookup(job.lineage, job.pins.value(), index, job.regeneration.is_awaited);
     const Result<VersionRecord> record = co_await leaders_.CallShard(lookup, deadline);
     if (!record.ok()) co_return MakeError(record.code(), "input {}", record.status().message());
     if (!HasResponsiveHolder(*record, context_.view())) {
@@ -211,6 +207,28 @@ Task<Duration> Regenerator::HandleResult(Backlog& backlog, ObjectId object, JobR
     co_await Sleep(loop, GetReportInterval(context_));
   }
   co_return GetReportInterval(context_);
+}
+
+// The inputs of many awaited versions can take all the capacity, so that none of these fits. After
+// a random delay, one of them evicts an input of another.
+Task<> Regenerator::FreeCapacity(Backlog& backlog, const RecipeJob& job) {
+  EventLoop& loop = context_.loop();
+  auto output = backlog.outputs.find(job.output.id);
+  if (output == backlog.outputs.end() || !NeedsRegeneration(job.output.id)) co_return;
+  EvictOutputsRequest request{.byte_count = std::max<uint64_t>(job.output.size, 1)};
+  const InputPins& pins = job.pins.value();
+  if (pins.depth > 1 && loop.HasPassed(output->second.input_eviction_time))
+    request.retained_inputs = pins.inputs;
+  auto eviction = RequestEviction(context_, leaders_, std::move(request));
+  const bool has_freed = co_await eviction;
+  output = backlog.outputs.find(job.output.id);
+  if (output == backlog.outputs.end()) co_return;
+  const Duration jitter(loop.GenerateRandom() % GetReportLifetime(context_).count());
+  TimePoint& eviction_time = output->second.input_eviction_time;
+  eviction_time =
+      has_freed
+          ? kNoDeadline
+          : std::min(eviction_time, loop.MakeDeadline(context_.GetFailureTimeout() / 4 + jitter));
 }
 
 Task<> Regenerator::RecordFailure(ObjectId object, std::string reason) {

@@ -1,0 +1,148 @@
+"""Versions that rely on lineage, in a space that is too small for their replicas."""
+
+import collections
+import concurrent.futures
+import contextlib
+import hashlib
+import itertools
+
+import pytest
+
+import rostrum
+
+MIB = 1 << 20
+
+
+def expand_input(inputs, parameters):
+    digest = hashlib.sha256(bytes(inputs[0].data[:32]) + b"%d" % parameters["index"]).digest()
+    return digest * (parameters["size"] // len(digest))
+
+
+def put_output(client, name, inputs, index, size=MIB, **options):
+    parameters = {"index": index, "size": size}
+    lineage = rostrum.Lineage("expand", [(item.name, item.version) for item in inputs], parameters)
+    return client.put(name, expand_input(inputs, parameters), lineage=lineage, **options)
+
+
+def start_space(start_cluster, tier_size):
+    """Return a cluster, a client with a trusted worker on each node, and a retained input."""
+    cluster = start_cluster(3, rack_count=3, ram=tier_size, disk=tier_size)
+    clients = [node.connect() for node in cluster.nodes]
+    for client in clients:
+        client.register_recipe("expand", expand_input)
+    clients[0].put("input", b"seed")
+    source = clients[0].get("input")
+    clients[0].create_stream("warmup", keep_last=1)
+    cluster.wait_until(
+        lambda: put_output(clients[0], "warmup", [source], 0, 32).protection == "lineage"
+    )
+    return cluster, clients, source
+
+
+def fill_space(clients, source, streams, size):
+    """Put a chain of `streams` for each client and step, and return the completed steps' infos."""
+    steps = []
+    with contextlib.suppress(rostrum.BackpressureError):
+        while True:
+            infos = []
+            for rank, client in enumerate(clients):
+                parent = source
+                for stream in streams:
+                    name = f"{stream}/{rank}"
+                    infos.append(put_output(client, name, [parent], len(steps), size, timeout=5))
+                    parent = client.get(name, copy=True)
+            steps.append(infos)
+    return steps
+
+
+def kill_last_node(cluster):
+    """Return once the node is dead and the regeneration count has stopped increasing."""
+    cluster.nodes[2].kill()
+    counts = collections.deque(maxlen=10)
+
+    def is_settled(status):
+        counts.append(status["recipes"].get("expand", {}).get("regenerations", 0))
+        return counts.count(counts[-1]) == counts.maxlen
+
+    cluster.wait_for_status(lambda status: status["versions"]["under_protected"] > 0, timeout=60)
+    cluster.wait_for_status(is_settled, timeout=60)
+
+
+@pytest.mark.parametrize("depth", [1, 3])
+def test_versions_stay_readable_if_the_live_nodes_cannot_hold_them_all(start_cluster, depth):
+    def read_version(info):
+        assert clients[0].get(info.name, info.version, timeout=150).checksum == info.checksum
+
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    steps = fill_space(clients, source, [f"stage{index}" for index in range(depth)], MIB)
+    kill_last_node(cluster)
+    with concurrent.futures.ThreadPoolExecutor(len(steps)) as executor:
+        list(executor.map(read_version, [infos[-1] for infos in steps]))
+    assert cluster.get_status()["versions"]["lost"] == 0
+
+
+def test_consumer_drains_a_chain_after_a_failure(start_cluster):
+    streams = ["first", "second"]
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    for stream in streams:
+        clients[0].create_stream(stream, until_consumed=["training"])
+    steps = fill_space(clients, source, streams, MIB // 2)
+    kill_last_node(cluster)
+    event_counts = collections.Counter()
+    with clients[0].subscribe("second/*", group="training") as subscription:
+        for version, infos in enumerate(steps, start=1):
+            while event_counts[version] < len(clients):
+                event = subscription.poll(60)
+                assert event is not None and event.kind == "data"
+                event_counts[event.version] += 1
+            for info in infos:
+                clients[0].ack(info.name, info.version, group="training")
+
+
+def delete_shared_inputs(start_cluster):
+    """Leave outputs whose second replicas fit only without their deleted inputs."""
+    cluster, clients, _ = start_space(start_cluster, "32MiB")
+    names = [f"snapshot/{index}" for index in range(45)]
+    for name, client in zip(names, itertools.cycle(clients)):
+        client.put(name, bytes(MIB))
+    inputs = [clients[0].get(name, copy=True) for name in names]
+    infos = []
+    with contextlib.suppress(rostrum.BackpressureError):
+        while True:
+            info = put_output(clients[len(infos) % 3], "output", inputs, len(infos), timeout=5)
+            if info.protection == "lineage":
+                infos.append(info)
+            else:  # A slow shard makes a put take replicas.
+                clients[0].retire(info.name, info.version)
+    clients[0].delete_stream("snapshot")
+    return cluster, clients[0], infos
+
+
+def is_replicated(status):
+    return status["recipes"]["expand"]["dependent_versions"] <= 1  # That of "warmup".
+
+
+def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
+    cluster, client, infos = delete_shared_inputs(start_cluster)
+    cluster.wait_for_status(
+        lambda status: "lineage pins 47.2 MB" in str(status["problems"]), timeout=60
+    )
+    for info in infos[:-15]:
+        client.retire(info.name, info.version)
+    cluster.wait_for_status(is_replicated, timeout=60)
+    client.put("output", bytes(16 * MIB))
+
+
+@pytest.mark.xfail(reason="a put with lineage reserves no capacity for its replicas", strict=False)
+def test_outputs_take_replicas_when_their_shared_inputs_are_deleted(start_cluster):
+    cluster, _, _ = delete_shared_inputs(start_cluster)
+    cluster.wait_for_status(is_replicated, timeout=10)
+
+
+@pytest.mark.xfail(reason="a put with lineage reserves no capacity for its replicas", strict=False)
+def test_outputs_take_replicas_when_their_workers_close(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    fill_space(clients, source, ["output"], MIB)
+    for client in clients:
+        client.close(timeout=1)
+    cluster.wait_for_status(is_replicated, timeout=5)
