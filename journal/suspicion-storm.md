@@ -16,3 +16,7 @@ poll the other voters at intervals that grow with the node count.
 a silent failure is detected by heartbeats, after 400 ms.
 
 **Test.** `PeerProberTest.TheLoadOnTheVotersOfALeaderlessShardIsBounded`.
+
+**At scale.** In one run with 1,000 nodes, the suspicions ended 12 s after the freeze, and the space recovered. Afterwards,
+while the nodes were killed one after another, 15 to 30 healthy ones stayed suspect, and the load reached 1,700 for three
+minutes. That was not traced. Each report is still flooded to every node, with only 10 ms of batching.
