@@ -18,3 +18,6 @@ for that, but nothing else did.
 
 **What remains.** Nothing records a name or a stream that only the lost entries had. It gets no event, a copy of the space reports it as not found, and
 `begin_run` takes such a stream for a new one.
+
+The first fix read the generations from the node's map, and crashed a restarted node that led a shard before it had one.
+`test_runs_survive_a_restart_of_the_space` showed that. Such a leader now answers *unavailable*.

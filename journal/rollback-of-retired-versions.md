@@ -16,3 +16,9 @@ fallback for integers that the progressions no longer cover, or that an earlier 
 
 **Cost.** A name whose puts have both a sequence and a step keeps 48 bytes per progression, at most 128 of them. Beyond 256
 versions that retired out of order, `keep_last` can retain too much after a rollback.
+
+**Faults of the first fix,** which an independent tester (a model) found. The fallback ran only at the name's first put, so a put without a sequence disabled it; the rollback's step
+now stays pending. Lowering the counts visited every name in one log entry, which took 1.2 s for 600,000 names. After about 4,000 names it now
+counts the live versions instead, which is exact for a whole stream and otherwise errs toward an incomplete step.
+
+**What remains.** An integer that committed without a step survives a rollback, so the lower ones stay stale.

@@ -52,12 +52,13 @@ class Subscription::Impl {
 
   Status Ack(const Event& event, const CallOptions& call) {
     if (options_.group.empty() || event.kind == EventKind::kRollback) return {};
-    const session::AckRequest request{event.name,
-                                      options_.group,
-                                      event.version,
-                                      event.last_version,
-                                      event.epoch == 0 ? start_epoch_ : Epoch{event.epoch},
-                                      event.kind == EventKind::kLost};
+    session::AckRequest request{event.name,
+                                options_.group,
+                                event.version,
+                                event.last_version,
+                                event.epoch == 0 ? start_epoch_ : Epoch{event.epoch},
+                                event.kind == EventKind::kLost};
+    request.is_data_event = event.kind == EventKind::kData;
     return client_->Call(request, call).status();
   }
 

@@ -22,8 +22,10 @@ Duration GetNextTickTime(const ShardState& state) {
   if (state.IsSweeping() || NeedsReclamation(state) || !state.replicas().surplus_versions().empty())
     return state.time();
   const std::optional<Duration> deadline = state.GetNextDeadline();
-  if (!deadline) return Duration::max();
-  return std::clamp(*deadline, state.time() + kMinTickInterval, state.time() + kMaxTickInterval);
+  // A live version ages even if its stream gets a min_age only later.
+  if (!deadline && state.catalog().versions().GetRowCount() == 0) return Duration::max();
+  return std::clamp(deadline.value_or(Duration::max()), state.time() + kMinTickInterval,
+                    state.time() + kMaxTickInterval);
 }
 
 TickCommand MakeTick(const ShardState& state) {

@@ -50,7 +50,7 @@ Task<> ChecksumMonitor::ComparePeriodically() {
     const Duration interval = std::max(kFailureTimeoutsPerInterval * context_.GetFailureTimeout(),
                                        kDutyCycleDivisor * check_duration);
     co_await Sleep(loop, interval);
-    if (context_.state().time() == checked_log_time) continue;
+    if (context_.state().GetActivityTime() == checked_log_time) continue;
     auto proposal = context_.Propose(ChecksumCommand());
     const Result<Duration> log_time = co_await proposal;
     if (!log_time.ok()) continue;

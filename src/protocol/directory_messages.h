@@ -112,6 +112,7 @@ struct AckRequest {
   Epoch call_epoch{};
   bool is_lost_event = false;  // The group skips the versions, but has not consumed them.
   bool is_restored = false;    // By an import, so the limit of groups per name does not apply.
+  bool is_data_event = false;  // The group has consumed the version, even if it is lost now.
 };
 
 struct RetireRequest {

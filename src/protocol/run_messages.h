@@ -121,6 +121,8 @@ struct StepCount {
   // The former holders of each lost version, if the request `lists_holders`.
   std::map<NodeId, std::vector<ObjectId>> lost_objects;
   bool precedes_recovery = false;  // A version committed before the space's last recovery.
+  // The names of the regenerable versions' pinned inputs, if the request `lists_holders`.
+  std::map<ObjectId, std::string> inputs;
 
   uint64_t GetTotal() const {
     return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;

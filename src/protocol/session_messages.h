@@ -236,6 +236,7 @@ struct AckRequest {
   bool is_lost_event = false;
   Duration timeout{};
   bool is_restored = false;
+  bool is_data_event = false;
 };
 
 struct RetireRequest {

@@ -7,9 +7,11 @@
 namespace rostrum {
 namespace {
 
-// A group that samples a stream leaves a gap for each version that retires unacknowledged. Closing
-// the oldest of those gaps bounds memory, and omits only their `retired` events for that group.
-void CompactAcknowledgements(const Catalog& catalog, NameId name, VersionSet& acknowledged) {
+// A group that samples a stream leaves a gap for each version that retires unacknowledged.
+// Forgetting its oldest acknowledgements of retired versions bounds memory, and only extends the
+// `retired` events of those gaps. Earlier rules close the gaps instead, which omits their events.
+void CompactAcknowledgements(const Catalog& catalog, NameId name, VersionSet& acknowledged,
+                             ShardRules rules) {
   const size_t range_count = acknowledged.ranges.size();
   if (range_count <= kMaxRetiredAckRangeCount + 2 * catalog.GetVersions(name).size()) return;
   VersionSet compacted{.floor = acknowledged.floor};
@@ -17,7 +19,9 @@ void CompactAcknowledgements(const Catalog& catalog, NameId name, VersionSet& ac
   for (size_t index = 0; index < range_count; ++index) {
     VersionRange range = acknowledged.ranges[index];
     const bool is_old = index < range_count - kMaxRetiredAckRangeCount / 2;
-    if (is_old && catalog.GetVersions(name, {gap_start, range.first - 1}).empty()) {
+    if (rules >= ShardRules::kRelease3) {
+      if (is_old && catalog.GetVersions(name, range).empty()) continue;
+    } else if (is_old && catalog.GetVersions(name, {gap_start, range.first - 1}).empty()) {
       range.first = gap_start;
     }
     compacted.InsertRange(range);
@@ -29,7 +33,7 @@ void CompactAcknowledgements(const Catalog& catalog, NameId name, VersionSet& ac
 }  // namespace
 
 Status RecordAcknowledgement(Catalog& catalog, StreamCounters& counters, const ClusterMap& map,
-                             NameId name, const AckRequest& request) {
+                             NameId name, const AckRequest& request, ShardRules rules) {
   NameRow& row = catalog.GetMutableName(name);
   auto& acknowledgements = row.details.GetMutableValue().acknowledgements;
   if (!request.is_restored && acknowledgements.size() >= kMaxGroupsPerName &&
@@ -44,13 +48,13 @@ Status RecordAcknowledgement(Catalog& catalog, StreamCounters& counters, const C
   for (const VersionId id : catalog.GetVersions(name, range)) {
     // Skipping a lost version must not retire it, because a returning holder makes it readable.
     const VersionRow& version = catalog.GetVersion(id);
-    const bool is_skipped = (request.is_lost_event || version.is_lost) &&
+    const bool is_skipped = (request.is_lost_event || version.is_lost) && !request.is_data_event &&
                             !row.HasConsumed(request.group, version.version);
     catalog.SetAcknowledgedAsLost(id, request.group, is_skipped);
   }
   VersionSet& acknowledged = acknowledgements[request.group];
   acknowledged.InsertRange(range);
-  CompactAcknowledgements(catalog, name, acknowledged);
+  CompactAcknowledgements(catalog, name, acknowledged, rules);
   return {};
 }
 

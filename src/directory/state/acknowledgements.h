@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "directory/state/shard_commands.h"
 #include "directory/state/stream_counters.h"
 
 namespace rostrum {
@@ -13,7 +14,7 @@ inline constexpr size_t kMaxRetiredAckRangeCount = 1024;
 
 // Changes nothing if it fails.
 Status RecordAcknowledgement(Catalog& catalog, StreamCounters& counters, const ClusterMap& map,
-                             NameId name, const AckRequest& request);
+                             NameId name, const AckRequest& request, ShardRules rules);
 
 // Returns each group's acknowledgements, without the live versions that it skipped as lost.
 std::map<std::string, VersionSet> ListConsumedVersions(const NameRow& name);

@@ -5,16 +5,22 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "directory/state/name_origin.h"
 #include "protocol/names.h"
 
 namespace rostrum {
 namespace {
 
 // Constants instead of sizeof, so that every build makes the same backpressure decisions.
-uint64_t EstimateMemory(const NameRow& row) {
-  return 400 + row.name().size() + 128 * row.details->event_sequences->entries.size();
+int64_t EstimateMemory(const NameRow& row) {
+  return 400 + std::ssize(row.name()) + 128 * std::ssize(row.details->event_sequences->entries);
 }
-uint64_t EstimateMemory(const VersionRow& row) { return 250 + row.attributes->size(); }
+int64_t EstimateMemory(const VersionRow& row) {
+  return 250 + std::ssize(row.attributes.GetValue());
+}
+
+// Returns a name of the same stream that a StepIndex does not omit.
+std::string MakeIndexedName(const NameRow& row) { return std::string(row.name()) + '/'; }
 
 }  // namespace
 
@@ -137,6 +143,15 @@ std::optional<VersionId> Catalog::FindVersion(NameId name, Version version) cons
   return ids.empty() ? std::nullopt : std::optional(ids.front());
 }
 
+bool Catalog::HistoryContains(NameId name, const NumberHistory& history, int64_t step) const {
+  if (!history.IsSummarized(step)) return history.Contains(step);
+  // No version has retired between two live ones with consecutive numbers.
+  const std::span<const VersionId> ids = GetVersionsByStep(name, kMaxStep);
+  const size_t index = GetVersionsByStep(name, step).size();
+  return index == 0 || index == ids.size() ||
+         GetVersion(ids[index]).version != GetVersion(ids[index - 1]).version + 1;
+}
+
 NameId Catalog::AddName(std::string_view name) {
   return AddNameRow({.text = {name.data(), name.size()}});
 }
@@ -155,9 +170,14 @@ NameId Catalog::AddNameRow(NameRow row) {
   return id;
 }
 
-void Catalog::AssignOrigin(NameId id, uint64_t time_ms) {
+void Catalog::AssignOrigin(NameId id, uint64_t time_ms, std::optional<GroupId> issuer) {
   const NameRow& row = GetName(id);
   if (row.latest_version > 0 && !row.details->imported_origins.contains(row.latest_version)) return;
+  if (issuer) {
+    origins_.highest = std::max(GetOriginCounter(time_ms), origins_.highest + 1);
+    GetMutableName(id).origin = MakeOrigin(*issuer, origins_.highest);
+    return;
+  }
   const uint64_t origin =
       std::max({time_ms, origins_.highest_deleted + 1, row.GetOrigin(row.latest_version) + 1});
   GetMutableName(id).origin = origin;
@@ -168,7 +188,7 @@ void Catalog::ImportOrigins(NameId id,
                             const boost::container::flat_map<Version, uint64_t>& origins) {
   GetMutableName(id).details.GetMutableValue().imported_origins = origins;
   for (const auto& [version, origin] : origins)
-    origins_.highest = std::max(origins_.highest, origin);
+    origins_.highest = std::max(origins_.highest, GetOriginCounter(origin));
 }
 
 void Catalog::ReclaimName(NameId id) {
@@ -184,13 +204,17 @@ void Catalog::ReclaimName(NameId id) {
 }
 
 void Catalog::MarkIfIdle(NameId id) {
-  // A row with many sources would hardly shrink, and would slow every access to its block.
-  constexpr size_t kMaxSourceCount = 64;
-  const NameDetails& details = GetName(id).details.GetValue();
-  if (GetVersions(id).empty() && !details.is_detached &&
-      details.event_sequences->entries.size() <= kMaxSourceCount) {
-    idle_names_.InsertId(id);
+  if (GetVersions(id).empty() && !GetName(id).details->is_detached && idle_names_.InsertId(id)) {
+    idle_name_bytes_ += EstimateMemory(GetName(id));
   }
+}
+
+bool Catalog::UnmarkIdle(NameId id) {
+  const size_t name_count = idle_names_.size();
+  idle_names_.EraseId(id);
+  if (idle_names_.size() == name_count) return false;
+  idle_name_bytes_ -= EstimateMemory(GetName(id));
+  return true;
 }
 
 bool Catalog::DeleteNames(const std::string& stream, Epoch epoch) {
@@ -204,6 +228,7 @@ bool Catalog::DeleteNames(const std::string& stream, Epoch epoch) {
   }
   if (names.size() == 0) return false;
   step_index_.DeleteStream(stream);
+  superseded_index_.DeleteStream(stream);
   deleted_names_.emplace(StreamDeletion{stream, epoch}, std::move(names));
   return true;
 }
@@ -235,8 +260,9 @@ std::optional<StreamDeletion> Catalog::FindDeletion(NameId id) const {
 
 void Catalog::EraseName(NameId id) {
   version_index_.EraseName(id);
-  idle_names_.EraseId(id);
-  memory_bytes_ -= EstimateMemory(names_.EraseRow(id));
+  UnmarkIdle(id);
+  const NameRow row = names_.EraseRow(id);
+  ChargeRow(row.name(), -EstimateMemory(row));
 }
 
 VersionId Catalog::AppendVersion(VersionRow row) {
@@ -247,6 +273,7 @@ VersionId Catalog::AppendVersion(VersionRow row) {
   if (const std::optional<VersionId> superseded = version_index_.AppendVersion(id)) {
     UnindexStep(*superseded);
     GetMutableVersion(*superseded).step_state = StepState::kSuperseded;
+    IndexStep(*superseded);
   }
   IndexStep(id);
   return id;
@@ -256,7 +283,7 @@ void Catalog::RemoveVersion(VersionId id) {
   RemoveFromName(id);
   objects_.EraseId(id);
   const VersionRow row = versions_.EraseRow(id);
-  memory_bytes_ -= EstimateMemory(row);
+  ChargeRow(GetName(row.name).name(), -EstimateMemory(row));
   if (GetName(row.name).details->is_detached) EraseName(row.name);
 }
 
@@ -266,6 +293,7 @@ void Catalog::SupersedeStep(VersionId id) {
   version_index_.RemoveStep(id);
   UnindexStep(id);
   row.step_state = StepState::kSuperseded;
+  IndexStep(id);
 }
 
 void Catalog::DetachVersion(VersionId id) {
@@ -347,9 +375,11 @@ void Catalog::ForgetSequence(VersionId id) {
 void Catalog::UpdateEventSequences(NameId id,
                                    const std::function<void(EventSequenceSet&)>& update) {
   NameRow& row = GetMutableName(id);
-  memory_bytes_ -= EstimateMemory(row);
+  const bool was_idle = UnmarkIdle(id);
+  const int64_t previous_bytes = EstimateMemory(row);
   update(row.details.GetMutableValue().event_sequences.GetMutableValue());
-  memory_bytes_ += EstimateMemory(row);
+  ChargeRow(row.name(), EstimateMemory(row) - previous_bytes);
+  if (was_idle) MarkIfIdle(id);
 }
 
 void Catalog::RemoveFromName(VersionId id) {
@@ -391,7 +421,7 @@ bool Catalog::RestoreVersion(VersionId id, VersionRow row) {
 bool Catalog::IndexName(NameId id) {
   version_index_.AddName(id);
   MarkIfIdle(id);
-  memory_bytes_ += EstimateMemory(GetName(id));
+  ChargeRow(GetName(id).name(), EstimateMemory(GetName(id)));
   if (GetName(id).details->is_detached) return true;
   if (const auto deletion = FindDeletion(id)) return deleted_names_.at(*deletion).InsertId(id);
   return hashed_names_.InsertId(id) && sorted_names_.InsertId(id);
@@ -399,35 +429,54 @@ bool Catalog::IndexName(NameId id) {
 
 void Catalog::IndexStep(VersionId id) {
   const VersionRow& row = GetVersion(id);
-  if (row.step_state != StepState::kCurrent) return;
-  step_index_.AddVersion(GetName(row.name).name(), row.step, id);
+  if (row.step_state == StepState::kCurrent) {
+    step_index_.AddVersion(GetName(row.name).name(), row.step, id);
+  } else if (row.step_state == StepState::kSuperseded && !IsDetached(id)) {
+    superseded_index_.AddVersion(MakeIndexedName(GetName(row.name)), row.step, id);
+  }
 }
 
 void Catalog::UnindexStep(VersionId id) {
   const VersionRow& row = GetVersion(id);
-  if (row.step_state != StepState::kCurrent) return;
-  step_index_.RemoveVersion(GetName(row.name).name(), row.step, id);
+  if (row.step_state == StepState::kCurrent) {
+    step_index_.RemoveVersion(GetName(row.name).name(), row.step, id);
+  } else if (row.step_state == StepState::kSuperseded && !IsDetached(id)) {
+    superseded_index_.RemoveVersion(MakeIndexedName(GetName(row.name)), row.step, id);
+  }
 }
 
 bool Catalog::IndexObject(VersionId id) {
-  memory_bytes_ += EstimateMemory(GetVersion(id));
+  ChargeRow(GetNameOf(id).name(), EstimateMemory(GetVersion(id)));
   CountVersion(id, 1);
-  idle_names_.EraseId(GetVersion(id).name);
+  UnmarkIdle(GetVersion(id).name);
   IndexReturnedVersion(id, !GetVersion(id).is_lost);
   return objects_.InsertId(id);
 }
 
-uint64_t Catalog::CountVersions(std::string_view stream) const {
-  const uint64_t* count = version_counts_.FindValue(HashText(stream));
-  return count == nullptr ? 0 : *count;
+Catalog::Usage Catalog::GetUsage(std::string_view stream) const {
+  const Usage* usage = usages_.FindValue(HashText(stream));
+  return usage == nullptr ? Usage() : *usage;
 }
 
 void Catalog::CountVersion(VersionId id, int64_t delta) {
-  if (IsDetached(id)) return;
-  const uint64_t key = HashText(GetStreamName(GetNameOf(id).name()));
-  uint64_t& count = version_counts_[key];
-  count += delta;
-  if (count == 0) version_counts_.EraseKey(key);
+  if (!IsDetached(id)) UpdateUsage(GetNameOf(id).name(), &Usage::version_count, delta);
+}
+
+void Catalog::ChargeRow(std::string_view name, int64_t byte_count) {
+  memory_bytes_ += byte_count;
+  ChargeStream(name, byte_count);
+}
+
+void Catalog::ChargeStream(std::string_view name, int64_t byte_count) {
+  stream_bytes_ += byte_count;
+  UpdateUsage(name, &Usage::byte_count, byte_count);
+}
+
+void Catalog::UpdateUsage(std::string_view name, uint64_t Usage::*part, int64_t delta) {
+  const uint64_t key = HashText(GetStreamName(name));
+  Usage& usage = usages_[key];
+  usage.*part += delta;
+  if (usage.version_count == 0 && usage.byte_count == 0) usages_.EraseKey(key);
 }
 
 }  // namespace rostrum

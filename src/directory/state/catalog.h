@@ -32,6 +32,12 @@ struct StreamDeletion {
 // retired, so retired versions take no memory.
 class Catalog {
  public:
+  struct Usage {
+    uint64_t version_count = 0;
+    uint64_t byte_count = 0;  // Of the rows and their lineage.
+  };
+
+  // Counters of origins.
   struct Origins {
     uint64_t highest = 0;
     uint64_t highest_deleted = 0;  // `highest` at the last deletion of names.
@@ -44,16 +50,23 @@ class Catalog {
   const NameTable& names() const { return names_; }
   const VersionTable& versions() const { return versions_; }
   const StepIndex& steps() const { return step_index_; }
+  // Also has those of a name that equals its stream.
+  const StepIndex& superseded_steps() const { return superseded_index_; }
   // A deterministic estimate that includes the indexes.
   uint64_t memory_bytes() const { return memory_bytes_ + reclaimed_names_.header().charged_bytes; }
   const ReclaimedNames& reclaimed_names() const { return reclaimed_names_; }
   ReclaimedNames& reclaimed_names() { return reclaimed_names_; }
-  // The names without live versions that are worth reclaiming. The set differs between replicas.
+  // The names without live versions. The set differs between replicas.
   const SortedIdSet<NameId>& idle_names() const { return idle_names_; }
+  uint64_t idle_name_bytes() const { return idle_name_bytes_; }
   const ReturnedVersions& returned_versions() const { return returned_versions_; }
   ReturnedVersions& returned_versions() { return returned_versions_; }
   // Includes the versions of the stream's deleted names, but no detached version.
-  uint64_t CountVersions(std::string_view stream) const;
+  uint64_t CountVersions(std::string_view stream) const { return GetUsage(stream).version_count; }
+  Usage GetUsage(std::string_view stream) const;
+  Usage GetTotalUsage() const { return {versions_.GetRowCount(), stream_bytes_}; }
+  // Attributes memory to the stream of `name`. It does not change `memory_bytes`.
+  void ChargeStream(std::string_view name, int64_t byte_count);
 
   const NameRow& GetName(NameId id) const {
     return id == kReclaimedName ? reclaimed_row_ : names_.GetRow(id);
@@ -94,11 +107,14 @@ class Catalog {
     if (name == kReclaimedName) return {};
     return version_index_.GetVersionsByStep(name, max_step);
   }
+  // `history` is that of `name`, which has no live version of `step`. Unlike its Contains, this is
+  // false for a summarized step that the live versions rule out.
+  bool HistoryContains(NameId name, const NumberHistory& history, int64_t step) const;
 
   NameId AddName(std::string_view name);
-  // Call before each put. A name that is new, or has only imported versions, gets the origin
-  // `time_ms`, or the lowest higher one that it cannot have had.
-  void AssignOrigin(NameId id, uint64_t time_ms);
+  // Call before each put. A name that is new, or has only imported versions, gets an origin. See
+  // name_origin.h. ShardRules::kRelease2 has no `issuer`, and its counters need not increase.
+  void AssignOrigin(NameId id, uint64_t time_ms, std::optional<GroupId> issuer);
   void ImportOrigins(NameId id, const boost::container::flat_map<Version, uint64_t>& origins);
   // Moves the row, without its `put_horizon`, to the reclaimed names, unless it has a live version.
   void ReclaimName(NameId id);
@@ -161,6 +177,10 @@ class Catalog {
   NameId AddNameRow(NameRow row);
   void EraseName(NameId id);
   void MarkIfIdle(NameId id);
+  // Returns true if the name was idle.
+  bool UnmarkIdle(NameId id);
+  void ChargeRow(std::string_view name, int64_t byte_count);
+  void UpdateUsage(std::string_view name, uint64_t Usage::*part, int64_t delta);
   bool IndexName(NameId id);
   bool IndexObject(VersionId id);
   void IndexStep(VersionId id);
@@ -176,12 +196,15 @@ class Catalog {
   std::map<StreamDeletion, SortedNameSet> deleted_names_;      // No set is empty.
   VersionIndex version_index_{versions_};
   StepIndex step_index_;
+  StepIndex superseded_index_;
   HashIndex<VersionId, ObjectKey> objects_{ObjectKey{&versions_}};
   SortedIdSet<NameId> idle_names_;
+  uint64_t idle_name_bytes_ = 0;
   ReclaimedNames reclaimed_names_;
   mutable NameRow reclaimed_row_;  // The row of kReclaimedName.
   ReturnedVersions returned_versions_;
-  PartitionedMap<uint64_t, uint64_t> version_counts_;  // By the hash of the stream.
+  PartitionedMap<uint64_t, Usage> usages_;  // By the hash of the stream.
+  uint64_t stream_bytes_ = 0;               // Their sum.
   Origins origins_;
   uint64_t memory_bytes_ = 0;
 };

@@ -72,9 +72,7 @@ struct NameRow {
   NumberHistory sequences;
   NumberHistory steps;
   SparseField<NameDetails> details;
-  // About the time of the name's first put, in milliseconds since 1970. It exceeds the origin of
-  // every name that had been deleted by then.
-  uint64_t origin = 0;
+  uint64_t origin = 0;  // See name_origin.h.
   // ReclaimedNames::Header::reclaim_count when the row was added, so it differs from that of a
   // reclaimed row with the same id.
   uint32_t reclaim_count = 0;

@@ -191,14 +191,15 @@ std::optional<std::string> DeltaCodedMap::FindValue(std::string_view key) const 
   return iterator.entry().value;
 }
 
-void DeltaCodedMap::InsertEntry(const Entry& entry) {
+void DeltaCodedMap::InsertEntry(const Entry& entry, uint32_t max_entry_count) {
   BlockEditor editor(index_.empty() ? Block() : TakeBlock(FindBlock(entry.key)));
   while (editor.IsBefore(entry.key)) editor.CopyEntry();
   editor.AddEntry(entry);
   Block block = editor.Finish();
-  if (block.entry_count <= kMaxBlockEntryCount) return AddBlock(std::move(block));
+  if (block.entry_count <= max_entry_count) return AddBlock(std::move(block));
+  const uint32_t first_count = block.entry_count / 2;
   BlockEditor splitter(std::move(block));
-  for (uint32_t count = 0; count < kMaxBlockEntryCount / 2; ++count) splitter.CopyEntry();
+  for (uint32_t count = 0; count < first_count; ++count) splitter.CopyEntry();
   AddBlock(splitter.TakeOutput());
   AddBlock(splitter.Finish());
 }

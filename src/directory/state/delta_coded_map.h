@@ -60,8 +60,9 @@ class DeltaCodedMap {
   Iterator FindLowerBound(std::string_view key) const;
   std::optional<std::string> FindValue(std::string_view key) const;
 
-  // Requires that the key is absent.
-  void InsertEntry(const Entry& entry);
+  // Requires that the key is absent. Halves the entry's block if that then exceeds
+  // `max_entry_count`.
+  void InsertEntry(const Entry& entry, uint32_t max_entry_count = kMaxBlockEntryCount);
   // Erases the keys from `min_key` up to, but excluding, `end_key` that share a block with the
   // lowest of them. Returns false if the range had no key.
   bool EraseFromFirstBlock(std::string_view min_key, std::string_view end_key);

@@ -4,6 +4,8 @@
 #include <span>
 #include <utility>
 
+#include "directory/state/name_origin.h"
+
 namespace rostrum {
 namespace {
 
@@ -27,10 +29,12 @@ void EvictSources(EventSequenceSet& set) {
   };
   const std::span<Entry> unused =
       select_lower_half(set.entries, [](const Entry& entry) { return entry.last_output; });
-  const std::span<Entry> evicted =
-      select_lower_half(unused, [](const Entry& entry) { return entry.source.origin; });
+  const std::span<Entry> evicted = select_lower_half(
+      unused, [](const Entry& entry) { return GetOriginCounter(entry.source.origin); });
   for (const Entry& entry : evicted) {
-    set.min_new_origin = std::max(set.min_new_origin, entry.source.origin + 1);
+    const uint64_t issuer = GetOriginIssuer(entry.source.origin);
+    uint64_t& min_origin = issuer == 0 ? set.min_new_origin : set.min_new_origins[issuer];
+    min_origin = std::max(min_origin, entry.source.origin + 1);
   }
   set.entries.erase(set.entries.begin(), set.entries.begin() + std::ssize(evicted));
   std::ranges::sort(set.entries, {}, GetSourceId);
@@ -41,7 +45,10 @@ void EvictSources(EventSequenceSet& set) {
 EventSequenceSet::Membership EventSequenceSet::GetMembership(const Sequence& sequence) const {
   const Entry* entry = FindEntry(entries, sequence.source);
   if (entry == nullptr) {
-    return sequence.source.origin < min_new_origin ? Membership::kForgotten : Membership::kAbsent;
+    const uint64_t issuer = GetOriginIssuer(sequence.source.origin);
+    if (issuer != 0 && !min_new_origins.contains(issuer)) return Membership::kAbsent;
+    const uint64_t min_origin = issuer == 0 ? min_new_origin : min_new_origins.at(issuer);
+    return sequence.source.origin < min_origin ? Membership::kForgotten : Membership::kAbsent;
   }
   if (entry->numbers.Contains(sequence.number)) return Membership::kPresent;
   return sequence.number <= entry->forgotten_floor ? Membership::kForgotten : Membership::kAbsent;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "protocol/version_set.h"
@@ -27,6 +28,8 @@ struct EventSequenceSet {
 
   std::vector<Entry> entries;   // Sorted by `source.id`.
   uint64_t min_new_origin = 0;  // An absent source with a lower origin may have been evicted.
+  // The same, for the origins that have an issuer. Only those of one issuer are in order.
+  std::map<uint64_t, uint64_t> min_new_origins;
 
   Membership GetMembership(const Sequence& sequence) const;
   // Checks a set from outside the shard.

@@ -15,8 +15,11 @@ constexpr uint64_t MakeOrigin(GroupId shard, uint64_t counter) {
   return ((uint64_t{ToInteger(shard)} + 1) << kOriginCounterBitCount) + counter;
 }
 
-// Returns 0 for an origin of releases 0.1 and 0.2.
-constexpr uint64_t GetOriginIssuer(uint64_t origin) { return origin >> kOriginCounterBitCount; }
+// Returns 0 for an origin of releases 0.1 and 0.2. A client can pass any origin, so the number of
+// results is bounded.
+constexpr uint64_t GetOriginIssuer(uint64_t origin) {
+  return (origin >> kOriginCounterBitCount) % 512;
+}
 
 constexpr uint64_t GetOriginCounter(uint64_t origin) {
   return origin % (uint64_t{1} << kOriginCounterBitCount);

@@ -39,19 +39,6 @@ void EraseIntegers(NameRow& name, uint64_t first, uint64_t last) {
   name.sequences.EraseRange(first, last);
 }
 
-// Integers increase, so the first put above the rollback's `step` shows where the untracked ones
-// that were rolled back begin.
-void EraseUntrackedIntegers(Catalog& catalog, NameId name, int64_t step, const CommitRequest& put) {
-  if (!put.sequence || put.sequence_source.id != 0 || put.metadata.step <= step) return;
-  const std::span<const VersionId> ids = catalog.GetVersions(name);
-  if (!ids.empty() && GetInteger(catalog.GetVersion(ids.back())) >= put.sequence) return;
-  NameRow& row = catalog.GetMutableName(name);
-  SequenceSteps& steps = PrepareSequenceSteps(row);
-  if (steps.max_untracked_step <= step && GetHighestInteger(row)) return;
-  steps.max_untracked_step = std::min(steps.max_untracked_step, std::optional(step));
-  EraseIntegers(row, *put.sequence, UINT64_MAX);
-}
-
 // `spared_ids` committed after the call of the rollback.
 void EraseTrackedSequences(Catalog& catalog, NameId name, int64_t step,
                            std::span<const VersionId> spared_ids) {
@@ -154,7 +141,7 @@ void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterSte
   std::erase_if(details.retired_ranges, is_covered);
 }
 
-void RollBackHistory(Catalog& catalog, NameId name, int64_t step, const CommitRequest& next_put) {
+void RollBackHistory(Catalog& catalog, NameId name, int64_t step) {
   if (catalog.GetName(name).GetValidSteps().GetStepBounds().second <= step &&
       catalog.GetName(name).details->sequence_steps->max_untracked_step <= step) {
     return;
@@ -167,9 +154,28 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, const CommitRe
   valid_steps.EraseStepsAfter(step);
   for (const VersionId id : spared_ids) valid_steps.AppendStep(catalog.GetVersion(id).step);
   row.details.GetMutableValue().valid_steps.GetMutableValue() = std::move(valid_steps);
-  if (row.details->sequence_steps.size() > 0 || GetHighestInteger(row))
-    EraseTrackedSequences(catalog, name, step, spared_ids);
-  EraseUntrackedIntegers(catalog, name, step, next_put);
+  if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row)) return;
+  EraseTrackedSequences(catalog, name, step, spared_ids);
+  SequenceSteps& steps = PrepareSequenceSteps(row);
+  steps.pending_rollback_step = std::min(step, steps.pending_rollback_step.value_or(step));
+}
+
+void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put) {
+  const std::optional<int64_t> step =
+      catalog.GetName(name).details->sequence_steps->pending_rollback_step;
+  if (!step || !put.sequence || put.sequence_source.id != 0 || put.metadata.step <= step) return;
+  NameRow& row = catalog.GetMutableName(name);
+  SequenceSteps& steps = PrepareSequenceSteps(row);
+  steps.pending_rollback_step.reset();
+  if (steps.max_untracked_step <= step && GetHighestInteger(row)) return;
+  steps.max_untracked_step = std::min(steps.max_untracked_step, step);
+  const std::span<const VersionId> ids = catalog.GetVersions(name);
+  const bool has_survived =
+      (!ids.empty() && GetInteger(catalog.GetVersion(ids.back())) >= put.sequence) ||
+      std::ranges::any_of(steps.runs, [&](const SequenceSteps::Run& run) {
+        return run.source_id == 0 && run.GetNumber(run.count - 1) >= put.sequence;
+      });
+  if (!has_survived) EraseIntegers(row, *put.sequence, UINT64_MAX);
 }
 
 }  // namespace rostrum

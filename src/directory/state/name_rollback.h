@@ -18,8 +18,11 @@ void TrackRollback(Catalog& catalog, VersionId id);
 
 // Stops the retired versions that `request` covers from counting as newer than the live ones.
 void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterStepRequest& request);
-// Forgets the retired steps above `step`, and their sequences. It runs when `next_put` is the
-// name's first since the rollback, so that a rollback visits no reclaimed name. Idempotent.
-void RollBackHistory(Catalog& catalog, NameId name, int64_t step, const CommitRequest& next_put);
+// Forgets the retired steps above `step`, and their sequences. It runs before the name's first put
+// since the rollback, so that a rollback visits no reclaimed name. Idempotent.
+void RollBackHistory(Catalog& catalog, NameId name, int64_t step);
+// Call before every put. Integers increase, so the first one above the step of a rollback shows
+// where the rolled-back ones begin that SequenceSteps does not track.
+void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put);
 
 }  // namespace rostrum

@@ -6,6 +6,46 @@
 #include "protocol/names.h"
 
 namespace rostrum {
+namespace {
+
+// A NameRow with only the fields of release 0.2.
+struct Release2NameRow {
+  struct EventSequences {
+    decltype(EventSequenceSet::entries) entries;
+    uint64_t min_new_origin = 0;
+  };
+  struct Details {
+    decltype(NameDetails::acknowledgements) acknowledgements;
+    decltype(NameDetails::lost_acknowledgements) lost_acknowledgements;
+    Epoch previous_deletion_epoch{};
+    bool is_detached = false;
+    VersionSet rolled_back_versions;
+    Revision record_revision = 0;
+    SparseField<EventSequences> event_sequences;
+    decltype(NameDetails::imported_origins) imported_origins;
+    SparseField<NameRecovery> recovery;
+  };
+
+  std::string text;
+  Version latest_version = 0;
+  uint64_t put_horizon = 0;
+  NumberHistory sequences;
+  NumberHistory steps;
+  SparseField<Details> details;
+  uint64_t origin = 0;
+  uint32_t reclaim_count = 0;
+};
+
+// Omits the later fields if they have their default values. A replica that replays an entry of
+// release 0.2 must store the same bytes as one that has its result in a snapshot.
+Bytes EncodeRow(const NameRow& row) {
+  Bytes value = Encode(row);
+  if (row.details.size() == 0) return value;
+  Bytes shortened = Encode(*Decode<Release2NameRow>(value));
+  return Encode(*Decode<NameRow>(shortened)) == value ? shortened : value;
+}
+
+}  // namespace
 
 std::optional<NameRow> ReclaimedNames::FindRow(std::string_view name) const {
   if (IsBeingDeleted(name)) return std::nullopt;
@@ -34,8 +74,13 @@ bool ReclaimedNames::IsBeingDeleted(std::string_view name) const {
 void ReclaimedNames::AddRow(NameRow row) {
   std::string name(row.name());
   row.text.clear();
-  const Bytes value = Encode(row);
-  rows_.InsertEntry({std::move(name), {reinterpret_cast<const char*>(value.data()), value.size()}});
+  const Bytes value = EncodeRow(row);
+  // An access decodes half a block, so rows with many sources get smaller blocks.
+  constexpr size_t kMaxBlockSourceCount = 2 * EventSequenceSet::kMaxSourceCount;
+  const size_t source_count = std::max<size_t>(row.details->event_sequences->entries.size(), 1);
+  rows_.InsertEntry(
+      {std::move(name), {reinterpret_cast<const char*>(value.data()), value.size()}},
+      std::min<uint32_t>(DeltaCodedMap::kMaxBlockEntryCount, kMaxBlockSourceCount / source_count));
   ++header_.reclaim_count;
 }
 

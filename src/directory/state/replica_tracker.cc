@@ -88,6 +88,7 @@ void ReplicaTracker::AddVersion(VersionId id) {
     versions_by_node_[replica.node].InsertId(id);
   }
   counters_.AddVersion(id, Health::kProtected);
+  ChargeLineage(id, 1);
   UpdateHealth(id);
 }
 
@@ -99,6 +100,7 @@ void ReplicaTracker::RemoveVersion(VersionId id) {
   // No fence is needed: an offer finds no record, and PutHistory stops a repeated commit.
   for (const Replica& replica : catalog_.GetVersion(id).replicas) DropReplica(id, replica);
   surplus_versions_.erase(id);
+  ChargeLineage(id, -1);
   counters_.SubtractVersion(id, std::exchange(health_[ToInteger(id)], Health::kProtected));
 }
 
@@ -229,6 +231,13 @@ void ReplicaTracker::DropReplica(VersionId id, const Replica& replica) {
     claims_.AddDrop(effects_.drops.back());
   } else if (indexed_ids.size() == 0) {
     versions_by_node_.erase(replica.node);
+  }
+}
+
+void ReplicaTracker::ChargeLineage(VersionId id, int64_t sign) {
+  if (const OutputRow* output = lineage_.FindOutput(catalog_.GetVersion(id).object)) {
+    catalog_.ChargeStream(catalog_.GetNameOf(id).name(),
+                          sign * static_cast<int64_t>(EstimateMemory(output->lineage)));
   }
 }
 

@@ -85,6 +85,7 @@ class ReplicaTracker {
   void AcceptClaim(VersionId id, const ReplicaClaim& claim);
   void RemoveReplica(VersionId id, size_t index);
   void DropReplica(VersionId id, const Replica& replica);
+  void ChargeLineage(VersionId id, int64_t sign);
   void UpdateLineage(VersionId id);
   void UpdateHealth(VersionId id);
 

@@ -34,6 +34,8 @@ struct SequenceSteps {
   std::optional<int64_t> max_untracked_step;
   // A lower integer sequence may have left NameRow::sequences.
   uint64_t min_checkable_number = 0;
+  // Of a rollback, until a put with an integer sequence exceeds it.
+  std::optional<int64_t> pending_rollback_step;
 
   // `previous_number` is the name's highest integer sequence before `sequence`. A run of integers
   // spans no other committed integer.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "directory/state/name_lag.h"
 #include "directory/state/name_state.h"
 #include "directory/state/released_versions.h"
 #include "directory/state/version_scan.h"
@@ -82,18 +83,9 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
   const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, step);
   if (!ids.empty() && catalog_.GetVersion(ids.back()).step == step) return ids.back();
   const NameRow& row = catalog_.GetName(name);
-  if (row.steps.IsSummarized(step)) {
-    // No version has retired between two live ones with consecutive numbers.
-    const std::span<const VersionId> all_ids = catalog_.GetVersionsByStep(name, kMaxStep);
-    if (ids.empty() || ids.size() == all_ids.size() ||
-        catalog_.GetVersion(all_ids[ids.size()]).version !=
-            catalog_.GetVersion(ids.back()).version + 1) {
-      return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired, if it existed",
-                       step, row.name());
-    }
-  } else if (row.steps.Contains(step)) {
-    return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired", step,
-                     row.name());
+  if (catalog_.HistoryContains(name, row.steps, step)) {
+    return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired{}", step,
+                     row.name(), row.steps.IsSummarized(step) ? ", if it existed" : "");
   }
   return MakeError(ErrorCode::kNotFound, "step {} of name {:?} has not been published{}", step,
                    row.name(), row.steps.IsFull() ? ", or retired too long ago to check" : "");
@@ -184,9 +176,7 @@ std::vector<std::string> ShardReader::Read(const SampleNamesRequest& request) co
 }
 
 bool ShardReader::Read(const IsNameLaggingRequest& request) const {
-  return std::ranges::any_of(
-      state_.map().GetStream(request.name).options.until_consumed,
-      [&](const std::string& group) { return !FindNextEvent(request.name, group, 0); });
+  return IsNameLagging(state_, request.name);
 }
 
 ShardStatus ShardReader::Read(const ShardStatusRequest& request) const {

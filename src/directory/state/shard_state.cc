@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "directory/state/acknowledgements.h"
 #include "directory/state/map_update.h"
+#include "directory/state/name_lag.h"
 #include "directory/state/name_rollback.h"
 #include "directory/state/name_state.h"
 #include "directory/state/sequences.h"
@@ -28,6 +29,16 @@ bool WasStreamDeleted(const ClusterMap& applied_map, Epoch epoch, const std::str
          GetRecoveryGeneration(epoch) == GetRecoveryGeneration(applied_map.epoch);
 }
 
+// Returns the `part` of the usage that the stream of `name` has. All undeclared streams count as
+// one, since every name without '/' is a stream of its own.
+uint64_t GetStreamShare(const Catalog& catalog, const ClusterMap& map, std::string_view name,
+                        uint64_t Catalog::Usage::*part) {
+  if (map.streams.contains(GetStreamName(name))) return catalog.GetUsage(GetStreamName(name)).*part;
+  uint64_t share = catalog.GetTotalUsage().*part;
+  for (const auto& [stream, entry] : map.streams) share -= catalog.GetUsage(stream).*part;
+  return share;
+}
+
 Status MakeConcurrentPutError(const std::string& name) {
   return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import", name);
 }
@@ -45,6 +56,10 @@ Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
   Bytes reply = std::visit([this](const auto& command) { return Encode(this->Apply(command)); },
                            entry.command);
   effects_.returned_names = catalog_.returned_versions().TakeChangedNames();
+  const auto* tick = std::get_if<TickCommand>(&entry.command);
+  const bool is_idle = tick != nullptr && tick->idle_names.empty() &&
+                       tick->surplus_objects.empty() && effects_.removed_versions.empty();
+  if (!is_idle || !activity_time_) activity_time_ = time_;
   return reply;
 }
 
@@ -105,7 +120,8 @@ void ShardState::ForgetRolledBackSteps(const CommitRequest& request, NameId name
   if (rules_ >= ShardRules::kRelease3) {
     const NameRow& row = catalog_.GetName(name);
     const int64_t step = runs_.GetRollbackStep(row.name(), row.details->record_revision);
-    if (step != kMaxStep) RollBackHistory(catalog_, name, step, request);
+    if (step != kMaxStep) RollBackHistory(catalog_, name, step);
+    EraseUntrackedIntegers(catalog_, name, request);
     return;
   }
   // A sequence that equals its step shows that a retired version was rolled back.
@@ -177,25 +193,20 @@ Status ShardState::CheckAdmission(const CommitRequest& request) const {
   return runs_.CheckPendingStepLimit(request, memory_budget_bytes_);
 }
 
-// All undeclared streams count as one, since every name without '/' is a stream of its own.
-uint64_t ShardState::CountStreamVersions(std::string_view name) const {
-  if (map_.streams.contains(GetStreamName(name)))
-    return catalog_.CountVersions(GetStreamName(name));
-  uint64_t version_count = catalog_.versions().GetRowCount();
-  for (const auto& [stream, entry] : map_.streams) version_count -= catalog_.CountVersions(stream);
-  return version_count;
-}
-
 // A consumer puts its output before it acknowledges its input, so a full shard can drain only if no
 // stream takes the last of the budget. Within the reserve, a stream may grow until it has as large
-// a share of the live versions as the reserve has free.
+// a share of the memory as the reserve has free, or twice that for a lagging name.
 bool ShardState::HasMemoryFor(std::string_view name) const {
   const uint64_t used_bytes = GetMemoryBytes();
   if (used_bytes >= memory_budget_bytes_) return false;
   const uint64_t free_bytes = memory_budget_bytes_ - used_bytes;
   const uint64_t reserve_bytes = memory_budget_bytes_ / 16;
-  return free_bytes >= reserve_bytes || CountStreamVersions(name) * reserve_bytes <=
-                                            catalog_.versions().GetRowCount() * free_bytes;
+  if (free_bytes >= reserve_bytes) return true;
+  const bool counts_bytes = rules_ >= ShardRules::kRelease3;
+  const auto part = counts_bytes ? &Catalog::Usage::byte_count : &Catalog::Usage::version_count;
+  const __uint128_t factor = counts_bytes && IsNameLagging(*this, name) ? 2 : 1;
+  return __uint128_t{GetStreamShare(catalog_, map_, name, part)} * reserve_bytes <=
+         factor * (catalog_.GetTotalUsage().*part) * free_bytes;
 }
 
 // The copy of a full shard must fit in an equal one, although its streams arrive in another order.
@@ -209,7 +220,11 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   SparseField<std::string> attributes;
   if (!metadata.attributes.empty()) attributes.GetMutableValue() = metadata.attributes;
   if (rules_ >= ShardRules::kRelease2) {
-    catalog_.AssignOrigin(name, Duration(request.put.timestamp) / std::chrono::milliseconds(1));
+    const auto issuer = rules_ >= ShardRules::kRelease3
+                            ? std::optional(map_.GetShard(request.object.name))
+                            : std::nullopt;
+    catalog_.AssignOrigin(name, Duration(request.put.timestamp) / std::chrono::milliseconds(1),
+                          issuer);
   }
   NameRow& row = catalog_.GetMutableName(name);
   recovery_.SkipUnknownVersions(row);
@@ -254,6 +269,9 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   const std::optional<uint64_t> keep_last = map_.GetStream(request.object.name).options.keep_last;
   const Version expired = keep_last ? catalog_.GetName(name).FindVersionFromEnd(*keep_last) : 0;
   if (expired != 0) retention_.RetireAllowedVersions(name, {expired, expired}, time_);
+  // Nothing would check it later if its min_age is 0, or its step is already below the floor.
+  if (rules_ >= ShardRules::kRelease3)
+    retention_.RetireAllowedVersions(name, {reply.version, reply.version}, time_);
   return reply;
 }
 
@@ -283,7 +301,7 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
   const Result<NameId> name =
       FindPublishedName(request.name, request.last_version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
-  ROSTRUM_RETURN_IF_ERROR(RecordAcknowledgement(catalog_, counters_, map_, *name, request));
+  ROSTRUM_RETURN_IF_ERROR(RecordAcknowledgement(catalog_, counters_, map_, *name, request, rules_));
   retention_.RetireAllowedVersions(*name, {request.first_version, request.last_version}, time_);
   return EmptyReply{};
 }

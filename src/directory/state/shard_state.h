@@ -30,6 +30,8 @@ class ShardState {
   const ShardEffects& effects() const { return effects_; }
 
   Duration time() const { return time_; }
+  // The log time of the last entry that did more than advance the time. It is not replicated.
+  Duration GetActivityTime() const { return activity_time_.value_or(time_); }
   // The log time of the last stop or cold start of the space.
   std::optional<Duration> phase_change_time() const { return phase_change_time_; }
   // The log time at which the shard learned of the space's last recovery, or 0.
@@ -86,7 +88,6 @@ class ShardState {
   // An error of this check is final for the put. After one of CheckAdmission, a retry can commit.
   Status CheckSequenceAndStream(const CommitRequest& request, std::optional<NameId> name) const;
   Status CheckAdmission(const CommitRequest& request) const;
-  uint64_t CountStreamVersions(std::string_view name) const;
   bool HasMemoryFor(std::string_view name) const;
   bool HasMemoryForRestore(std::string_view name) const;
   void ForgetRolledBackSteps(const CommitRequest& request, NameId name);
@@ -99,6 +100,7 @@ class ShardState {
 
   ShardRules rules_{};  // Of the entry that is being applied.
   Duration time_{};
+  std::optional<Duration> activity_time_;
   ClusterMap map_;
   uint64_t memory_budget_bytes_ = 0;
   std::optional<Duration> phase_change_time_;

@@ -75,9 +75,13 @@ void StreamCounters::CountAcknowledgement(NameId name, const std::string& group,
   }
 }
 
+std::string_view StreamCounters::GetStreamKey(VersionId id) const {
+  return has_own_entry_[ToInteger(id)] ? GetStreamName(catalog_.GetNameOf(id).name())
+                                       : kOtherStreams;
+}
+
 StreamCounters::Totals& StreamCounters::GetStreamTotals(VersionId id) {
-  const std::string_view key =
-      has_own_entry_[ToInteger(id)] ? GetStreamName(catalog_.GetNameOf(id).name()) : kOtherStreams;
+  const std::string_view key = GetStreamKey(id);
   const auto entry = totals_.find(key);
   return entry != totals_.end() ? entry->second : totals_[std::string(key)];
 }
@@ -92,6 +96,7 @@ void StreamCounters::CountVersion(VersionId id, Health health, int64_t delta) {
   for (const auto& [group, acknowledged] : name.details->acknowledgements) {
     if (acknowledged.Contains(row.version)) CountUsage(totals.acknowledged[group], row, delta);
   }
+  if (totals.status.live.version_count == 0) totals_.erase(totals_.find(GetStreamKey(id)));
 }
 
 }  // namespace rostrum

@@ -39,6 +39,7 @@ class StreamCounters {
     std::map<std::string, StreamUsage> acknowledged;  // Live versions, by group.
   };
 
+  std::string_view GetStreamKey(VersionId id) const;
   Totals& GetStreamTotals(VersionId id);
   void CountVersion(VersionId id, Health health, int64_t delta);
 

@@ -9,7 +9,8 @@
 namespace rostrum {
 
 Task<bool> PutAdmission::IsNameLagging(const std::string& name) {
-  if (view_.map().GetStream(name).options.until_consumed.empty()) co_return false;
+  const StreamOptions& options = view_.map().GetStream(name).options;
+  if (options.until_consumed.empty() && !options.keep_steps) co_return false;
   IsNameLaggingRequest request{.name = name};
   const TimePoint deadline = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 4);
   const Result<bool> is_lagging = co_await leaders_.CallShard(request, deadline);

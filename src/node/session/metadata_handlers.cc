@@ -120,7 +120,8 @@ Task<Result<EmptyReply>> MetadataHandlers::AckVersions(session::AckRequest reque
                  .last_version = request.last_version,
                  .call_epoch = request.call_epoch,
                  .is_lost_event = request.is_lost_event,
-                 .is_restored = request.is_restored};
+                 .is_restored = request.is_restored,
+                 .is_data_event = request.is_data_event};
   return leaders_.CallShard(ack, loop_.MakeDeadline(request.timeout));
 }
 

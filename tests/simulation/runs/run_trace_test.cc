@@ -144,6 +144,17 @@ TEST_F(RunTraceTest, BeginRunWaitsForAHolderThatHasReturnedButNotRejoined) {
   EXPECT_THAT(*BeginRun(), IsRun(2, 2));
 }
 
+TEST_F(RunTraceTest, KeepStepsRetiresSupersededAndLateVersions) {
+  CreateStream({.keep_steps = 1});
+  for (const int64_t step : {1, 1}) PutStep(step, 0);
+  ASSERT_TRUE(BeginRun().ok());
+  for (const int64_t step : {2, 3}) PutStep(step, 1);
+  loop.RunFor(1s);
+  EXPECT_EQ(Call(session::StatRequest{GetName(0), {.version = 1}}).code(), ErrorCode::kRetired);
+  ASSERT_EQ(Put(2, 2, 1), ErrorCode::kOk);
+  EXPECT_EQ(StatStep(2, 2).code(), ErrorCode::kRetired);
+}
+
 TEST_F(RunTraceTest, LateAcknowledgementDoesNotRetireTheResumeStep) {
   CreateStream({.until_consumed = {"g"}, .keep_steps = 1});
   ASSERT_TRUE(BeginRun().ok());

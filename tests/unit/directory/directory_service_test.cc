@@ -81,6 +81,16 @@ TEST_F(DirectoryServiceTest, AwaitEpochReturnsOnceAStreamChangeHasReachedEveryVe
   EXPECT_EQ(GetHolder(5).copies.size(), 2);
 }
 
+TEST_F(DirectoryServiceTest, VersionWithoutMinAgeKeepsItsAgeAcrossALeaderFailure) {
+  PutVersion("s/a", {5, 6});
+  loop_.RunFor(seconds(42));
+  KillNode(1);
+  map_.streams["s"].options.min_age = seconds(35);
+  PublishMap();
+  loop_.RunFor(seconds(5));
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kRetired);
+}
+
 TEST_F(DirectoryServiceTest, IdleShardEnforcesMinAgeAcrossALeaderFailure) {
   map_.streams["s"].options.min_age = seconds(60);
   PublishMap();

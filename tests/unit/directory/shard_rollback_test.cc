@@ -84,6 +84,7 @@ TEST_F(ShardRollbackTest, SequenceOfTheSecondReleaseCommitsAgain) {
   rules = kCurrentShardRules;
   RollBack(100);
   EXPECT_EQ(PutStep(100, 1), kAlreadyExists);
+  EXPECT_EQ(PutStep(100), kOk);
   for (const int64_t number : {2, 3}) EXPECT_EQ(PutStep(100 * number, number), kOk);
 }
 
@@ -138,6 +139,17 @@ TEST_F(ShardRollbackTest, RetiredVersionLeavesThePendingCountOnce) {
   EXPECT_THAT(state.runs().GetStream("s").pending_steps, ElementsAre(Pair(20, 1)));
 }
 
+TEST_F(ShardRollbackTest, RollbackOfManyNamesRecountsFromTheLiveVersions) {
+  BeginRun();
+  for (int index = 0; index < 5'000; ++index) {
+    const std::string name = "s/" + std::to_string(index);
+    PutStep(20, {}, name);
+    RetireVersion(name, 1);
+  }
+  RollBack(10);
+  EXPECT_THAT(state.runs().GetStream("s").pending_steps, IsEmpty());
+}
+
 TEST_F(ShardRollbackTest, OldRollbacksAreMergedOnlyWithinTheirPattern) {
   RollBack(1, "s/a");
   for (size_t index = 0; index < 2 * RunTable::kMaxRollbackCount; ++index) RollBack(5, "s/b");
@@ -151,6 +163,8 @@ TEST_F(ShardRollbackTest, OldRollbacksAreMergedOnlyWithinTheirPattern) {
 TEST_F(ShardRollbackTest, StepBeyondTheHistoryStaysPublished) {
   for (int64_t index = 1; index <= 400; ++index) PutStep(index * index);
   EXPECT_EQ(LookUp("s/a", {.step = 2}).code(), kNotFound);
+  EXPECT_THAT(state.runs().SelectPublishedSteps(state.catalog().FindName("s/a").value(), {2}),
+              IsEmpty());
   RetireAllVersions();
   for (int64_t index = 1; index <= 400; ++index) {
     ASSERT_EQ(LookUp("s/a", {.step = index * index}).code(), kRetired);

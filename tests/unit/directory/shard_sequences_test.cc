@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "directory/state/name_origin.h"
 #include "support/shard_state_driver.h"
 
 namespace rostrum {
@@ -62,6 +63,16 @@ TEST_F(ShardSequencesTest, EvictionSparesActiveAndNewSources) {
   }
   EXPECT_EQ(PutWithSequence({{10, 10}, 1}), ErrorCode::kStaleSequence);
   EXPECT_EQ(PutWithSequence({long_lived, 1}), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(ShardSequencesTest, FastClockMakesNoLaterSourceStale) {
+  PutAsClient(7, 3'600'000'000'000);
+  DeleteStream("s");
+  for (uint64_t index = 1; index < 2 * EventSequenceSet::kMaxSourceCount; ++index) {
+    const uint64_t origin = LookUp(PutVersion("task/" + std::to_string(index)).object.name)->origin;
+    ASSERT_EQ(PutWithSequence({{2 * index, origin}, 1}), ErrorCode::kOk);
+    ASSERT_EQ(PutWithSequence({{2 * index + 1, MakeOrigin(GroupId{1}, index)}, 1}), ErrorCode::kOk);
+  }
 }
 
 TEST_F(ShardSequencesTest, RecreatedNameHasAHigherOriginWhateverTheClock) {

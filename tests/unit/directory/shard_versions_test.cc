@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "directory/state/acknowledgements.h"
+#include "directory/state/name_origin.h"
 #include "support/shard_state_driver.h"
 
 namespace rostrum {
@@ -54,7 +55,7 @@ TEST_F(ShardVersionsTest, LookupReturnsTheCommittedRecord) {
                          request.checksum,
                          request.metadata,
                          {request.claims[0].id, request.claims[1].id}};
-  expected.origin = 1;
+  expected.origin = MakeOrigin(GroupId{}, 1);
   EXPECT_EQ(Encode(*LookUp("s/a")), Encode(expected));
 }
 
@@ -308,6 +309,34 @@ TEST_F(ShardVersionsTest, SparseAcknowledgementsOfRetiredVersionsStayBounded) {
   const NameRow& name = state.catalog().GetName(state.catalog().FindName("s/a").value());
   EXPECT_LE(name.GetAcknowledgements("g").ranges.size(), kMaxRetiredAckRangeCount + 2);
   EXPECT_EQ(ListEvents("g").front(), EventSummary(EventKind::kData, 1, 1));
+  for (Version version = 3; version <= name.latest_version; version += 2) {
+    ASSERT_EQ(reader.FindNextEvent("s/a", "g", version - 1)->version, version);
+  }
+}
+
+TEST_F(ShardVersionsTest, ZeroMinAgeRetiresAVersionAtItsCommit) {
+  DeclareStream("s", {.min_age = Duration::zero()});
+  PutVersion("s/a");
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kRetired);
+}
+
+TEST_F(ShardVersionsTest, AcknowledgedDataRetiresAlthoughItWasLostMeanwhile) {
+  DeclareStream("s", {.until_consumed = {"g"}});
+  const CommitRequest put = PutVersion("s/a");
+  for (const uint64_t node : {0, 1}) SetNodeState(node, NodeState::kDead);
+  ASSERT_TRUE(Apply(MarkLostCommand{{put.object.id}, map.epoch}).ok());
+  AckRequest request{{}, "s/a", "g", 1, 1, map.epoch};
+  request.is_data_event = true;
+  ASSERT_TRUE(Apply(request).ok());
+  EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kRetired);
+}
+
+TEST_F(ShardVersionsTest, StreamsWithoutVersionsDoNotCountTowardTheLimitOfStatus) {
+  for (size_t index = 0; index < StreamCounters::kMaxStreamCount; ++index) {
+    RetireVersion(PutVersion("key" + std::to_string(index)).object.name, 1);
+  }
+  PutVersion("s/a");
+  EXPECT_EQ(GetTotals("s").live.version_count, 1);
 }
 
 TEST_F(ShardVersionsTest, FullShardRefusesItsLargestStreamFirstAndRecovers) {

@@ -78,10 +78,15 @@ using ChecksumClusterTest = DirectoryClusterTest;
 
 TEST_F(ChecksumClusterTest, VotersAgreeAndAnIdleShardIsCheckedOnce) {
   PutVersion("s/a", {4, 5});
-  loop_.RunFor(2min);
-  const ReadChecksumRequest request{.log_time = CallShard(ReadClockRequest())->log_time};
-  loop_.RunFor(10min);
-  EXPECT_TRUE(CallShard(request)->has_value());
+  std::set<Duration> checked_times;
+  for (Duration time{}; time < 12min; time += 500ms) {
+    loop_.RunFor(500ms);
+    const ReadChecksumRequest request{.log_time = CallShard(ReadClockRequest())->log_time};
+    const auto checksum = CallShard(request);
+    if (checksum.ok() && checksum->has_value()) checked_times.insert(request.log_time);
+  }
+  ASSERT_EQ(checked_times.size(), 1);
+  EXPECT_TRUE(CallShard(ReadChecksumRequest{.log_time = *checked_times.begin()})->has_value());
   EXPECT_THAT(GetShardStatus().divergent_voters, testing::IsEmpty());
 }
 

@@ -10,9 +10,7 @@ namespace {
 constexpr uint64_t kPinMemoryBytes = 200;
 
 uint64_t EstimateMemory(const OutputRow& row) {
-  uint64_t byte_count = 350 + row.lineage.recipe.size() + row.lineage.parameters.size();
-  for (const VersionReference& input : row.lineage.inputs) byte_count += 60 + input.name.size();
-  return byte_count + 48 * row.former_objects.size();
+  return EstimateMemory(row.lineage) + 48 * row.former_objects.size();
 }
 
 bool ReliesOnWorkers(const OutputRow& row) {
@@ -20,6 +18,12 @@ bool ReliesOnWorkers(const OutputRow& row) {
 }
 
 }  // namespace
+
+uint64_t EstimateMemory(const Lineage& lineage) {
+  uint64_t byte_count = 350 + lineage.recipe.size() + lineage.parameters.size();
+  for (const VersionReference& input : lineage.inputs) byte_count += 60 + input.name.size();
+  return byte_count;
+}
 
 const LineageTable::OutputGroups& LineageTable::GetDependents(const std::string& recipe) const {
   static const OutputGroups kNoGroups;

@@ -15,6 +15,9 @@
 
 namespace rostrum {
 
+// Returns the same number in every build.
+uint64_t EstimateMemory(const Lineage& lineage);
+
 enum class OutputState : uint8_t {
   kIndependent,  // It has no pins, so its lineage is only descriptive.
   kDependent,    // It needs one replica.

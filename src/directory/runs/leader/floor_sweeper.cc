@@ -16,8 +16,10 @@ constexpr size_t kSliceSize = 512;
 // Lists the versions of a stream's steps in [first_step, end_step), while log entries apply.
 class StepScan {
  public:
-  StepScan(const Catalog& catalog, const std::string& stream, int64_t first_step, int64_t end_step)
+  StepScan(const Catalog& catalog, const StepIndex& index, const std::string& stream,
+           int64_t first_step, int64_t end_step)
       : catalog_(catalog),
+        index_(index),
         stream_(stream),
         first_step_(first_step),
         end_step_(end_step),
@@ -27,8 +29,8 @@ class StepScan {
   // Returns no version at the end.
   std::vector<VersionId> ListNextVersions() {
     std::vector<VersionId> ids;
-    AppendUnindexedVersions(ids);
-    const StepIndex::StepMap& steps = catalog_.steps().GetSteps(stream_);
+    if (&index_ == &catalog_.steps()) AppendUnindexedVersions(ids);
+    const StepIndex::StepMap& steps = index_.GetSteps(stream_);
     for (auto entry = steps.lower_bound(next_step_); entry != steps.lower_bound(end_step_);
          ++entry) {
       const auto& [step, list] = *entry;
@@ -55,6 +57,7 @@ class StepScan {
   }
 
   const Catalog& catalog_;
+  const StepIndex& index_;
   const std::string& stream_;
   int64_t first_step_;
   int64_t end_step_;
@@ -74,7 +77,8 @@ void FloorSweeper::OnRecordApplied(const std::string& stream) {
   if (floor == RetentionFloor() && !streams_.contains(stream)) return;
   Progress& progress = streams_[stream];
   // The previous floor stopped applying, so versions below it may have met their other conditions.
-  if (std::exchange(progress.floor, floor).keep_steps != floor.keep_steps) {
+  const RetentionFloor previous = std::exchange(progress.floor, floor);
+  if (previous.keep_steps != floor.keep_steps || previous.step > floor.step) {
     progress.unswept_step = kMinStep;
   }
   if (progress.unswept_step < floor.step && !std::exchange(progress.is_running, true)) {
@@ -86,7 +90,11 @@ Task<> FloorSweeper::SweepStream(std::string stream) {
   Progress& progress = streams_.at(stream);
   while (progress.unswept_step < progress.floor.step) {
     const int64_t first_step = std::exchange(progress.unswept_step, progress.floor.step);
-    const Status status = co_await SweepSteps(stream, first_step, progress.floor.step);
+    const int64_t end_step = progress.floor.step;
+    const Catalog& catalog = context_.state().catalog();
+    Status status = co_await SweepSteps(catalog.steps(), stream, first_step, end_step);
+    if (status.ok())
+      status = co_await SweepSteps(catalog.superseded_steps(), stream, first_step, end_step);
     if (status.ok()) continue;
     progress.unswept_step = std::min(progress.unswept_step, first_step);
     co_await Sleep(context_.loop(), context_.GetRetryDelay());
@@ -94,10 +102,10 @@ Task<> FloorSweeper::SweepStream(std::string stream) {
   progress.is_running = false;
 }
 
-Task<Status> FloorSweeper::SweepSteps(const std::string& stream, int64_t first_step,
-                                      int64_t end_step) {
+Task<Status> FloorSweeper::SweepSteps(const StepIndex& index, const std::string& stream,
+                                      int64_t first_step, int64_t end_step) {
   const ShardState& state = context_.state();
-  StepScan scan(state.catalog(), stream, first_step, end_step);
+  StepScan scan(state.catalog(), index, stream, first_step, end_step);
   while (true) {
     co_await Sleep(context_.loop(), Duration::zero());
     const std::vector<VersionId> ids = scan.ListNextVersions();

@@ -23,7 +23,8 @@ class FloorSweeper {
   };
 
   Task<> SweepStream(std::string stream);
-  Task<Status> SweepSteps(const std::string& stream, int64_t first_step, int64_t end_step);
+  Task<Status> SweepSteps(const StepIndex& index, const std::string& stream, int64_t first_step,
+                          int64_t end_step);
 
   const LeaderContext& context_;
   std::map<std::string, Progress> streams_;

@@ -31,6 +31,7 @@ void AddCount(const StepCount& count, StepCount& total) {
   total.run_name_count = std::max(total.run_name_count, count.run_name_count);
   total.holders.insert(count.holders.begin(), count.holders.end());
   AppendObjects(count.lost_objects, total.lost_objects);
+  total.inputs.insert(count.inputs.begin(), count.inputs.end());
   total.precedes_recovery |= count.precedes_recovery;
 }
 
@@ -191,7 +192,9 @@ Status StepSearch::CheckRecoveryLostNoStep(std::string_view pattern, const Outco
 Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
   while (true) {
     Result<Outcome> outcome = co_await SearchSteps(query);
-    if (!outcome.ok() || !outcome->is_decided) co_return outcome;
+    ROSTRUM_CO_RETURN_IF_ERROR(outcome);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AddInputHolders(query, *outcome));
+    if (!outcome->is_decided) co_return outcome;
     const std::optional<int64_t> returning_step = co_await FindReturningStep(outcome->lost_steps);
     if (returning_step) co_return Outcome{.step = returning_step, .is_decided = false};
     if (outcome->holders.empty()) co_return outcome;
@@ -199,6 +202,33 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
     if (nodes.empty()) co_return outcome;
     query.unresponsive_nodes.merge(nodes);
   }
+}
+
+Task<Status> StepSearch::AddInputHolders(const Query& query, Outcome& outcome) {
+  for (auto input = outcome.inputs.begin(); outcome.is_decided && input != outcome.inputs.end();
+       ++input) {
+    LookupRequest lookup{.name = input->second,
+                         .pinned_input = input->first,
+                         .ignores_group_loss = true,
+                         .is_background = true};
+    const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+    const Result<VersionRecord> record = co_await leaders_.CallShard(lookup, deadline);
+    if (record.code() == ErrorCode::kLost || record.code() == ErrorCode::kRetired) {
+      outcome.is_decided = false;  // The output is about to be lost, or has been regenerated.
+      break;
+    }
+    ROSTRUM_CO_RETURN_IF_ERROR(record);
+    const auto holder = std::ranges::find_if(record->replicas, [&](const ReplicaId& replica) {
+      return context_.view().map().IsLive(replica.node, replica.incarnation) &&
+             !query.unresponsive_nodes.contains(replica.node);
+    });
+    if (holder != record->replicas.end()) {
+      outcome.holders.insert(holder->node);
+    } else {
+      outcome.is_decided = record->relies_on_lineage;
+    }
+  }
+  co_return Status();
 }
 
 Task<std::optional<int64_t>> StepSearch::FindReturningStep(const std::vector<LostStep>& steps) {
@@ -291,6 +321,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
       } else if (--remaining_count == 0) {
         outcome.step = step;
         outcome.holders = total.holders;
+        if (total.readable_count < name_count) outcome.inputs = total.inputs;
         outcome.is_decided = total.readable_count + total.regenerable_count >= name_count;
         co_return outcome;
       }

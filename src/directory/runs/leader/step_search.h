@@ -74,6 +74,7 @@ class StepSearch {
     std::set<NodeId> holders;             // The nodes that make `step` readable.
     std::vector<LostStep> lost_steps;     // Those above `step`, newest first.
     bool precedes_recovery = false;       // See StepCount.
+    std::map<ObjectId, std::string> inputs;  // Those that `step` needs for regeneration.
   };
 
   using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.
@@ -87,6 +88,8 @@ class StepSearch {
   // rejoin at once.
   Task<Result<Outcome>> SearchVerifiedSteps(Query query);
   Task<std::set<NodeId>> FindUnresponsiveNodes(const std::set<NodeId>& nodes);
+  // Adds a holder of each of the outcome's inputs, or makes it undecided.
+  Task<Status> AddInputHolders(const Query& query, Outcome& outcome);
   // Returns the newest of `steps` whose missing versions have copies on their former holders.
   Task<std::optional<int64_t>> FindReturningStep(const std::vector<LostStep>& steps);
   Task<std::vector<ObjectId>> ProbeCopies(NodeId node, std::vector<ObjectId> objects);

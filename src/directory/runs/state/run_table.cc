@@ -165,25 +165,36 @@ void RunTable::AppendRollback(const std::string& stream, const Rollback& rollbac
 void RunTable::UncountRetiredVersions(const std::string& stream, const Rollback& rollback,
                                       StreamRuns& runs) const {
   PendingSteps& pending = runs.pending_steps;
-  const StepIndex::StepMap& live_steps = catalog_.steps().GetSteps(stream);
+  const auto count_live_versions = [&](int64_t step) {
+    const StepIndex::StepMap& live_steps = catalog_.steps().GetSteps(stream);
+    const auto live = live_steps.find(step);
+    const std::optional<NameId> name = catalog_.FindName(stream);
+    return (live == live_steps.end() ? 0 : live->second.size()) +
+           (name && HasLiveVersion(*name, step) ? 1 : 0);
+  };
   std::vector<int64_t> steps;
   for (auto entry = pending.upper_bound(rollback.step.value_or(kMinStep)); entry != pending.end();
        ++entry) {
-    const auto live = live_steps.find(entry->first);
-    if (live == live_steps.end() || live->second.size() < entry->second)
-      steps.push_back(entry->first);
+    if (count_live_versions(entry->first) < entry->second) steps.push_back(entry->first);
   }
   if (steps.empty()) return;
+  constexpr size_t kMaxVisitCost = 65536;
+  constexpr size_t kNameVisitCost = 16;  // A reclaimed name must be decoded. A step costs 1.
+  size_t cost = 0;
   for (const std::string& pattern : rollback.patterns) {
     catalog_.VisitAllNames(pattern, "", [&](std::string_view text) {
       const NameId name = catalog_.ReadName(text).value();
       for (const int64_t step : SelectPublishedSteps(name, steps)) {
-        const auto entry = pending.find(step);
-        if (entry != pending.end() && !HasLiveVersion(name, step) && --entry->second == 0)
-          pending.erase(entry);
+        if (!HasLiveVersion(name, step) && pending[step] > 0) --pending[step];
       }
-      return true;
+      cost += kNameVisitCost + steps.size();
+      return cost <= kMaxVisitCost;
     });
+  }
+  for (const int64_t step : steps) {
+    // This is exact for a whole stream. Otherwise it can leave a step incomplete.
+    if (cost > kMaxVisitCost) pending[step] = count_live_versions(step);
+    if (pending[step] == 0) pending.erase(step);
   }
 }
 
@@ -428,7 +439,8 @@ std::vector<int64_t> RunTable::SelectPublishedSteps(NameId name, std::vector<int
   const NameRow& row = catalog_.GetName(name);
   const int64_t max_step = GetRollbackStep(row.name(), row.details->record_revision);
   std::erase_if(steps, [&](int64_t step) {
-    return (step > max_step || !row.GetValidSteps().Contains(step)) && !HasLiveVersion(name, step);
+    return (step > max_step || !catalog_.HistoryContains(name, row.GetValidSteps(), step)) &&
+           !HasLiveVersion(name, step);
   });
   return steps;
 }

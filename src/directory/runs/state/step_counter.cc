@@ -95,6 +95,9 @@ void StepCounter::AssessVersion(VersionId id, StepCount& count) {
   } else if (const OutputRow* output = state_.lineage().FindRegenerableOutput(row.object);
              output != nullptr && output->failure.empty()) {
     ++count.regenerable_count;
+    for (size_t index = 0; request_.lists_holders && index < output->pins.inputs.size(); ++index) {
+      count.inputs.try_emplace(output->pins.inputs[index], output->lineage.inputs[index].name);
+    }
   } else {
     ++count.undecided_count;
   }

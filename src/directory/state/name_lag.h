@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string_view>
+
+#include "directory/state/shard_state.h"
+
+namespace rostrum {
+
+// True if the versions of other names may be unable to retire until `name` has another one: it has
+// no live version of a pending step, and one of the stream's groups has acknowledged all its live
+// versions. Without groups, keep_steps takes their role.
+bool IsNameLagging(const ShardState& state, std::string_view name);
+
+}  // namespace rostrum

@@ -1,0 +1,33 @@
+"""A step search skips a step that cannot be regenerated, because its input is lost."""
+
+import rostrum
+
+
+def copy_input(inputs, _parameters):
+    return bytes(inputs[0].data)
+
+
+def test_resume_step_is_readable(start_cluster):
+    cluster = start_cluster(5, rack_count=5, tolerated_failures=2)
+    for node in cluster.nodes:
+        node.connect().register_recipe("copy", copy_input)
+    producer = cluster.nodes[4].connect()
+    for stream in ("input", "field"):
+        producer.create_stream(stream, tolerated_failures=1)
+    input_holders = cluster.get_holders(producer.put("input", b"seed"))
+    client = next(node for node in cluster.nodes if node not in input_holders).connect()
+    cluster.wait_until(
+        lambda: set(cluster.get_holders(client.put("field/0", b"", step=1))) - set(input_holders)
+    )
+    lineage = rostrum.Lineage("copy", [("input", 1)], {})
+
+    def put_output():
+        info = producer.put("field/0", b"seed", step=2, lineage=lineage)
+        return info.protection == "lineage" and set(cluster.get_holders(info)) <= set(input_holders)
+
+    cluster.wait_until(put_output)
+    for node in input_holders:
+        node.kill()
+
+    step = client.begin_run("field", name_count=1).step
+    assert client.get("field/0", step=step).step == step
