@@ -167,6 +167,22 @@ TEST_F(ShardLineageTest, OriginalCopyOnAFailingDiskIsKeptIfItIsTheLast) {
   EXPECT_EQ(state.catalog().GetVersion(id).replicas[0].condition, claim.condition);
 }
 
+TEST_F(ShardLineageTest, UnreadableOriginalIsKeptUntilARegeneratedCopyReturns) {
+  ASSERT_EQ(Apply(output_)->version, 1);
+  CommitRequest regeneration = MakeCommit("out/a", {4, 5});
+  regeneration.regenerated_object = output_.object.id;
+  regeneration.checksum = output_.checksum;
+  SetNodeState(2, NodeState::kDead);
+  ASSERT_EQ(Apply(regeneration)->version, 1);
+  for (const int node : {4, 5}) SetNodeState(node, NodeState::kDead);
+  ReplicaClaim claim = MakeClaim(3);
+  claim.condition = CopyCondition::kUnreadable;
+  ASSERT_EQ(OfferReplica(output_, claim), 1);
+  EXPECT_THAT(ListHolders("out/a"), ElementsAre(3, 4, 5));
+  ASSERT_EQ(OfferReplica(regeneration, MakeClaim(1)), 1);
+  EXPECT_EQ(LookUp("out/a")->object.id, regeneration.object.id);
+}
+
 TEST_F(ShardLineageTest, StreamMismatchesOnlyIfOneWorkerBothReproducesAndDiffers) {
   const auto record_trust = [&](uint64_t worker, const char* stream, RecipeTrust trust) {
     EXPECT_TRUE(Apply(RecordTrustCommand{"recipe", trust, {}, WorkerId{worker}, stream}).ok());

@@ -159,8 +159,15 @@ void LineageMachine::RestoreOriginalObject(const ReplicaOffer& offer) {
   if (rules_ >= ShardRules::kRelease3 || claim.condition == CopyCondition::kOnFailingDisk) {
     claim.condition = CopyCondition::kIntact;
   }
-  const ReplicaList replicas = replicas_.FilterClaims({claim});
+  ReplicaList replicas = replicas_.FilterClaims({claim});
   if (replicas.empty()) return;
+  // The absent holders stay listed, so that no loss is declared while one of them scans its disk.
+  if (offer.claim.condition == CopyCondition::kUnreadable) {
+    for (Replica replica : catalog_.GetVersion(*id).replicas) {
+      replica.condition = CopyCondition::kUnreadable;
+      if (replica.node != claim.id.node) replicas.push_back(replica);
+    }
+  }
   ObjectDescriptor object = catalog_.MakeRecord(*id).object;
   object.id = offer.object;
   replicas_.RemoveVersion(*id);
