@@ -30,7 +30,8 @@ bool FetchSlots::HasFreeSlot(const Request& request) const {
     ++total_count;
     if (other.source == request.source) ++source_count;
   }
-  return total_count < kMaxCount && source_count < kMaxCountPerSource;
+  // The first read from a source has further slots, so that a few slow sources block no other.
+  return total_count < (source_count == 0 ? 2 : 1) * kMaxCount && source_count < kMaxCountPerSource;
 }
 
 void FetchSlots::GrantIfPossible(std::list<Request>::iterator request) {

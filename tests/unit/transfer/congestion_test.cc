@@ -43,6 +43,18 @@ TEST(FetchSlotsTest, AReadWaitsOnlyForSimilarReadsFromItsSource) {
   EXPECT_FALSE(newer->is_granted.GetValue());
 }
 
+TEST(FetchSlotsTest, TheFirstReadsFromOtherSourcesHaveFurtherSlots) {
+  SimulatedLoop loop;
+  FetchSlots slots(loop);
+  std::deque<std::shared_ptr<FetchSlots::Request>> requests;
+  for (size_t index = 0; index < FetchSlots::kMaxCount; ++index)
+    requests.push_back(slots.RequestSlot(NodeId{index / FetchSlots::kMaxCountPerSource}, 100));
+  for (size_t index = 0; index <= FetchSlots::kMaxCount; ++index) {
+    requests.push_back(slots.RequestSlot(NodeId{1000 + index}, 100));
+    EXPECT_EQ(requests.back()->is_granted.IsReady(), index < FetchSlots::kMaxCount);
+  }
+}
+
 TEST(OverdueSlotsTest, TheOldestStreamsHaveTheSlots) {
   OverdueSlots slots;
   std::deque<std::shared_ptr<const OverdueSlots::Ticket>> tickets;
