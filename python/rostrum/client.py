@@ -95,6 +95,7 @@ class Client:
     def flush(self, timeout: float | None = None) -> None:
         """Wait for asynchronous puts, and raise the earliest failure that no call has raised yet.
 
+        AlreadyExistsError comes after all other failures, and once for all repeated puts.
         Raises OutcomeUnknownError if one is still running after `timeout` seconds.
         """
         self._native.flush(timeout)

@@ -91,15 +91,20 @@ Status PutLedger::TakeFailure(const void* owner) {
   const auto failures = failures_.find(owner);
   if (failures == failures_.end()) return {};
   uint64_t total_count = 0;
-  const auto [number, earliest] = *failures->second.begin();
-  for (auto& [other_number, other] : failures->second) {
-    total_count += other.count;
-    // A restarted producer repeats many puts. They lose no data, so one report of them suffices.
-    other.should_print &= earliest.status.code() != ErrorCode::kAlreadyExists ||
-                          other.status.code() != ErrorCode::kAlreadyExists;
+  for (const auto& [number, failure] : failures->second) total_count += failure.count;
+  const auto entry = std::ranges::find_if(failures->second, [](const auto& other) {
+    return other.second.status.code() != ErrorCode::kAlreadyExists;
+  });
+  Status status;
+  if (entry != failures->second.end()) {
+    status = entry->second.status;
+    MarkObserved(owner, entry->first, entry->second.count);
+  } else {
+    status = failures->second.begin()->second.status;
+    unobserved_count_ -= total_count;
+    failures_.erase(failures);
   }
-  MarkObserved(owner, number, earliest.count);
-  return AppendOtherCount(earliest.status, total_count - 1);
+  return AppendOtherCount(status, total_count - 1);
 }
 
 void PutLedger::PrintFailures(const void* owner) {
@@ -109,7 +114,6 @@ void PutLedger::PrintFailures(const void* owner) {
   if (!failures) return;
   for (const auto& [number, failure] : failures.mapped()) {
     unobserved_count_ -= failure.count;
-    if (!failure.should_print) continue;
     Failure& total = failures_by_code[failure.status.code()];
     if (total.count == 0) total.status = failure.status;
     total.count += failure.count;

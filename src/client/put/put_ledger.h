@@ -24,7 +24,8 @@ class PutLedger {
   // Returns a function to call, at most once, when a caller has observed `failure`.
   std::function<void()> RecordFailure(const void* owner, Status failure);
   // Returns the earliest unobserved failure, which then counts as observed. Its message has the
-  // number of the others.
+  // number of the others. kAlreadyExists loses no data and callers ignore it, so it is returned
+  // only if no other failure is left, and once for all such puts.
   Status TakeFailure(const void* owner);
   // Prints the earliest unobserved failure of each error code on standard error, with the number of
   // the others. All then count as observed.
@@ -41,7 +42,6 @@ class PutLedger {
   struct Failure {
     Status status;
     uint64_t count = 0;  // Beyond a limit, failures with the same code share an entry.
-    bool should_print = true;
   };
   using Failures = std::map<uint64_t, Failure>;  // In the order of their occurrence.
 

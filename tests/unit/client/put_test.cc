@@ -122,7 +122,8 @@ TEST_F(PutTest, FlushReturnsEachUnreadFailureOnce) {
   };
   std::vector<PutFuture> futures;
   while (futures.size() < 20) futures.push_back(start_refused_put(ErrorCode::kStaleSequence));
-  const std::array codes = {ErrorCode::kAlreadyExists, ErrorCode::kFenced, ErrorCode::kFenced};
+  const std::array codes = {ErrorCode::kFenced, ErrorCode::kFenced, ErrorCode::kAlreadyExists};
+  start_refused_put(ErrorCode::kAlreadyExists);  // Those are returned last, and together.
   for (const ErrorCode code : codes) start_refused_put(code);
   for (const PutFuture& future : futures) EXPECT_FALSE(future.Wait().ok());
   for (const ErrorCode code : codes) EXPECT_EQ(client_.Flush().code(), code);
@@ -138,8 +139,8 @@ TEST(PutLedgerTest, KeepsEveryErrorCodeAmongManyFailures) {
   ledger.RecordFailure(this, {ErrorCode::kBackpressure, "full"});
   observers.pop_back();
   for (const auto& mark_observed : observers) mark_observed();
+  EXPECT_EQ(ledger.TakeFailure(this).message(), "full (and 1 more failed)");
   EXPECT_EQ(ledger.TakeFailure(this).code(), ErrorCode::kAlreadyExists);
-  EXPECT_EQ(ledger.TakeFailure(this).message(), "full");
   EXPECT_TRUE(ledger.TakeFailure(this).ok());
 }
 
