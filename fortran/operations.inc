@@ -74,7 +74,8 @@
   end subroutine
 
   ! With `future`, returns once the arrays are reusable. If `future` is still pending, waits for it
-  ! first, and returns its error unless this put cannot start.
+  ! first, and returns its error. This put then starts only if that error reports a repeated
+  ! sequence: a caller continues after those, and may repeat the call after any other.
   subroutine put_arrays(self, name, values, status, step, attrs, sequence, version, future, &
       timeout, run)
     class(rostrum_client), intent(in) :: self
@@ -93,7 +94,6 @@
     type(c_put_options) :: options
     integer(int64) :: committed_version
     integer :: previous_status
-    character(1024) :: previous_message
 
     call describe_arrays(values, descriptors, payload)
     allocate (attributes, source=to_c_text(attrs))
@@ -106,16 +106,15 @@
     if (status /= rostrum_ok) return
     if (present(future)) then
       call wait_for_future(future, previous_status)
-      previous_message = ""
-      if (previous_status /= rostrum_ok) previous_message = rostrum_get_error_message()
+      if (all(previous_status /= [rostrum_ok, rostrum_already_exists, rostrum_stale_sequence])) then
+        status = previous_status
+        call rostrum_set_error_message(to_c_text("this put has not started, because the "// &
+          "previous put of its future failed: "//rostrum_get_error_message()))
+        return
+      end if
       status = rostrum_put_async(self%handle, to_c_text(name), payload, options, &
         to_c_timeout(timeout), future%handle)
-      if (status == rostrum_ok) then
-        status = previous_status
-      else if (previous_status /= rostrum_ok) then
-        call rostrum_set_error_message(to_c_text(rostrum_get_error_message()// &
-          "; the previous put of the future failed too: "//trim(previous_message)))
-      end if
+      if (status == rostrum_ok) status = previous_status
     else
       status = rostrum_put(self%handle, to_c_text(name), payload, options, to_c_timeout(timeout), &
         committed_version)

@@ -7,9 +7,11 @@ was missing.
 
 **Cause:** The put started only if the future's previous put had succeeded.
 
-**Fix:** It always starts. The status is the previous put's error, unless the start fails.
+**Fix:** It also starts after `already_exists` and `stale_sequence`, which a restarted producer
+ignores. After any other error it does not, and the message says so. Always starting it failed: an
+independent tester (a model) showed that a loop that repeats the call on `backpressure` committed a
+step twice.
 
-**Cost:** A program that repeats the call after the previous put's error now puts twice, unless it
-passes `sequence`.
+**Cost:** One status still covers two puts, so such a loop does not repeat the previous one.
 
 **Test:** `tests/regressions/clients/test_native_call_errors.py`.

@@ -107,6 +107,37 @@ end program
     assert [client.stat(stream, version).step for version in (1, 2, 3)] == [1, 2, 3]
 
 
+def test_fortran_put_that_returns_backpressure_has_not_started(shared_cluster, stream, tmp_path):
+    source = """
+program producer
+  use, intrinsic :: iso_fortran_env
+  use rostrum
+  implicit none
+  type(rostrum_client) :: client
+  type(rostrum_future) :: future
+  character(200) :: name
+  integer(int64) :: values(1000) = 0
+  integer :: status
+
+  call get_command_argument(1, name)
+  call client%connect(status)
+  call client%put(name, values, status, step=1_int64, timeout=3.0_real64, future=future)
+  if (status /= rostrum_ok) error stop 1
+  call client%put(name, values(:1), status, step=2_int64, future=future)
+  if (status /= rostrum_backpressure) error stop 2
+  call client%put(name, values(:1), status, step=2_int64, future=future)
+  if (status /= rostrum_ok) error stop 3
+  call client%close(status)
+  if (status /= rostrum_ok) error stop 4
+end program
+"""
+    client = shared_cluster.connect()
+    client.create_stream(stream, max_bytes=20_000)
+    client.put(stream, bytes(15_000))
+    run_source(shared_cluster, tmp_path, stream, source, "main.f90")
+    assert client.stat(stream).version == 2
+
+
 def test_fortran_reads_a_number_as_one_element(shared_cluster, stream, tmp_path):
     source = """
 program reader
