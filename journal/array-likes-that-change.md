@@ -12,6 +12,9 @@ subclasses.
 with attributes or slots. Tried with pandas, Polars, Arrow, xarray and pint. Refusing all tables was
 rejected, because homogeneous ones keep their elements.
 
+An independent tester (a model) found three needless refusals, which are gone: a tensor subclass as
+`out`, categories of floats, and a record with a field named `unit`.
+
 **Cost:** Programs that put such values must convert them first. Row and column labels are still not
 stored.
 

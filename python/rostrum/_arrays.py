@@ -106,7 +106,7 @@ def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
                 "it has no memory of its own; for a DTensor, use full_tensor() or to_local()"
             )
         _check_storage_size(tensor)
-    if type(tensor) not in (torch.Tensor, torch.nn.Parameter):
+    if not is_output and type(tensor) not in (torch.Tensor, torch.nn.Parameter):
         _check_attributes(tensor, "as_subclass(torch.Tensor)")
     tensor = tensor.detach()
     if tensor.is_conj() or tensor.is_neg():
@@ -149,7 +149,12 @@ def _list_element_types(data: Any) -> list[Any]:
 def _convert_array_like(data: Any) -> NDArray[Any]:
     """Apply `__array__`, which can drop a unit, or round integers to a common type."""
     array = _convert_subclass(np.asanyarray(data))
-    element_types = _list_element_types(data)
+    if isinstance(data, np.void):  # The attributes of a record are its fields.
+        return array
+    element_types = [
+        getattr(getattr(element_type, "categories", None), "dtype", element_type)
+        for element_type in _list_element_types(data)
+    ]
     # The attributes of a pandas object include its labels. A datetime's unit is in its dtype.
     has_labels = hasattr(type(data), "iloc")
     for owner in element_types if has_labels else [data]:

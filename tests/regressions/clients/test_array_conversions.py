@@ -22,6 +22,18 @@ def test_table_whose_integers_would_be_rounded_is_refused(shared_cluster):
     assert output.splitlines() == ["refused", str([[2**53 + 1, 1]])]
 
 
+def test_categories_are_refused_only_if_they_would_be_rounded(shared_cluster):
+    values = 'pandas.Series(items, dtype="category") for items in ([1.5], [2**53 + 1, None])'
+    output = run_system_script(shared_cluster, "pandas", PUT_SCRIPT.format(values=values))
+    assert output.splitlines() == ["[1.5]", "refused"]
+
+
+def test_record_can_have_a_field_named_unit(shared_cluster, stream):
+    client = shared_cluster.connect()
+    client.put(stream, np.rec.array(np.ones(2, [("unit", "i4")]))[0])
+    assert client.get(stream).data["unit"] == 1
+
+
 class Quantity:
     units = "nm"
 
