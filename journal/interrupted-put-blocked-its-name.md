@@ -6,7 +6,9 @@
 
 **Cause:** The client aborted a reservation only after the node's reply.
 
-**Fix:** It aborts at once, and the node cancels a pending reservation.
+**Fix:** It aborts at once, and the node cancels a pending reservation. A put that has sent its
+commit, as one of up to 64 KiB does at once, sends `CancelCapacityWait` instead. It can still commit
+if it needs no further wait.
 
 **Cost:** None known.
 

@@ -10,6 +10,10 @@
 `timeout=0` can read a small object. `poll`, archives and recipe workers are exempt, because their
 timeouts do not depend on the object's size.
 
+An independent tester (a model) found that `StreamDataset`, whose timeout is fixed, could no longer
+read 68 MB at 1 MB/s. It is exempt too. A short stall after the deadline no longer ends the transfer
+of a dataset, an archive or a worker; a silent node still does.
+
 **Cost:** A put or get over TCP that takes longer than its timeout (default 60 s, also `--timeout`)
 now fails; raise it for large objects.
 

@@ -18,6 +18,10 @@ Client RecreateClient(const ConnectOptions& options, uint64_t space_id);
 // The part of Client::Close that waits until no version relies on the client's recipe workers.
 Status StopWorkers(Client& client, const CallOptions& call);
 
+// Like Client::Get, but a TCP transfer continues past the timeout while it makes progress.
+Result<Object> GetSample(Client& client, std::string_view name, const GetOptions& options,
+                         const CallOptions& call);
+
 // Like Client::AckInEpoch, for a version that was skipped as lost, and therefore must not retire.
 Status AckLostVersion(Client& client, std::string_view name, Version version,
                       std::string_view group, uint64_t epoch, const CallOptions& call);

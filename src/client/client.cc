@@ -35,7 +35,7 @@ Result<session::AckRequest> MakeAckRequest(std::string_view name, Version versio
 }
 
 // Keeps a call that refuses or removes versions from overtaking the client's earlier puts.
-Status WaitForEarlierPuts(Client::Impl& impl, const client::AsyncPutQueue::NameFilter& is_affected,
+Status WaitForEarlierPuts(Client::Impl& impl, const client::AsyncPutQueue::PutFilter& is_affected,
                           client::CallContext& context) {
   Status status = impl.GetAsyncPuts().WaitForSubmittedPuts(context, is_affected);
   if (status.code() != ErrorCode::kOutcomeUnknown) return status;
@@ -44,15 +44,19 @@ Status WaitForEarlierPuts(Client::Impl& impl, const client::AsyncPutQueue::NameF
                    status.message());
 }
 
-Status ChangeStream(Client::Impl& impl, std::string_view stream, session::StreamChange change,
-                    const CallOptions& call) {
-  ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
-  client::CallContext context(call);
-  if (std::holds_alternative<session::StreamClosure>(change) ||
-      std::holds_alternative<session::StreamDeletion>(change)) {
-    const auto is_in_stream = [&](std::string_view name) { return GetStreamName(name) == stream; };
-    ROSTRUM_RETURN_IF_ERROR(WaitForEarlierPuts(impl, is_in_stream, context));
-  }
+// Runs `remove_versions` after the client's earlier puts whose versions it removes.
+Status RemoveAfterEarlierPuts(Client::Impl& impl,
+                              const client::AsyncPutQueue::PutFilter& is_removed,
+                              client::CallContext& context,
+                              const std::function<Status()>& remove_versions) {
+  return impl.GetAsyncPuts().RunRemoval(is_removed, [&]() -> Status {
+    ROSTRUM_RETURN_IF_ERROR(WaitForEarlierPuts(impl, is_removed, context));
+    return remove_versions();
+  });
+}
+
+Status SendStreamChange(Client::Impl& impl, std::string_view stream, session::StreamChange change,
+                        client::CallContext& context) {
   session::ChangeStreamRequest request{.id = impl.GetSession()->put_sequencer.CreateId(),
                                        .stream = std::string(stream),
                                        .change = std::move(change)};
@@ -63,6 +67,23 @@ Status ChangeStream(Client::Impl& impl, std::string_view stream, session::Stream
   }
 }
 
+Status ChangeStream(Client::Impl& impl, std::string_view stream,
+                    const session::StreamChange& change, const CallOptions& call) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
+  client::CallContext context(call);
+  const auto is_in_stream = [&](std::string_view name, std::optional<int64_t> /*step*/) {
+    return GetStreamName(name) == stream;
+  };
+  const auto send_change = [&] { return SendStreamChange(impl, stream, change, context); };
+  if (std::holds_alternative<session::StreamDeletion>(change)) {
+    return RemoveAfterEarlierPuts(impl, is_in_stream, context, send_change);
+  }
+  if (std::holds_alternative<session::StreamClosure>(change)) {
+    ROSTRUM_RETURN_IF_ERROR(WaitForEarlierPuts(impl, is_in_stream, context));
+  }
+  return send_change();
+}
+
 Result<std::unique_ptr<client::PutOperation>> CreatePut(Client::Impl& impl, std::string_view name,
                                                         const Payload& payload,
                                                         const PutOptions& options) {
@@ -71,6 +92,13 @@ Result<std::unique_ptr<client::PutOperation>> CreatePut(Client::Impl& impl, std:
   auto put = client::PutOperation::Create(impl.GetSession(), name, *encoded, options);
   if (put.ok()) (*put)->EnterOrder();
   return put;
+}
+
+Result<Object> ValidateAndGet(Client::Impl& impl, std::string_view name, const GetOptions& options,
+                              client::CallContext& context) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
+  ROSTRUM_RETURN_IF_ERROR(ValidateSelector(options.selector));
+  return client::GetObject(*impl.GetSession(), name, options, context);
 }
 
 }  // namespace
@@ -173,10 +201,15 @@ Result<PutFuture> client::NameStateAccess::RestoreVersion(Client& client, std::s
 
 Result<Object> Client::Get(std::string_view name, const GetOptions& options,
                            const CallOptions& call) {
-  ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
-  ROSTRUM_RETURN_IF_ERROR(ValidateSelector(options.selector));
   client::CallContext context(call);
-  return client::GetObject(*impl_->GetSession(), name, options, context);
+  return ValidateAndGet(*impl_, name, options, context);
+}
+
+Result<Object> client::GetSample(Client& client, std::string_view name, const GetOptions& options,
+                                 const CallOptions& call) {
+  CallContext context(call);
+  context.ExemptTransfers();
+  return ValidateAndGet(NameStateAccess::GetImpl(client), name, options, context);
 }
 
 Result<VersionInfo> Client::Stat(std::string_view name, const VersionSelector& selector,
@@ -230,14 +263,17 @@ Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern
 Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call) {
   client::CallContext context(call);
   ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*impl_, pattern, context));
-  const auto is_matching = [&](std::string_view name) { return MatchesPattern(pattern, name); };
-  ROSTRUM_RETURN_IF_ERROR(WaitForEarlierPuts(*impl_, is_matching, context));
-  auto& connections = *impl_->GetSession()->connections;
-  const auto clocks = connections.Call(
-      session::ReadClocksRequest{.rollback = {{std::string(pattern), step}}}, context);
-  ROSTRUM_RETURN_IF_ERROR(clocks);
-  const session::RetireAfterStepRequest request{std::string(pattern), step, clocks->message};
-  return connections.Call(request, context).status();
+  const auto is_removed = [&](std::string_view name, std::optional<int64_t> put_step) {
+    return put_step > step && MatchesPattern(pattern, name);
+  };
+  return RemoveAfterEarlierPuts(*impl_, is_removed, context, [&]() -> Status {
+    auto& connections = *impl_->GetSession()->connections;
+    const auto clocks = connections.Call(
+        session::ReadClocksRequest{.rollback = {{std::string(pattern), step}}}, context);
+    ROSTRUM_RETURN_IF_ERROR(clocks);
+    const session::RetireAfterStepRequest request{std::string(pattern), step, clocks->message};
+    return connections.Call(request, context).status();
+  });
 }
 
 }  // namespace rostrum

@@ -42,7 +42,8 @@ Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const Object
     Result<std::unique_ptr<BulkConnection>> connection =
         AcquireConnection(transfer, check_deadline);
     ROSTRUM_RETURN_IF_ERROR(connection);
-    const BulkConnection::StallCheck check_stall = MakeStallCheck(transfer, stream_call);
+    const BulkConnection::StallCheck check_stall =
+        MakeStallCheck(transfer, call.GetTransferDeadline(), stream_call);
     Bytes staging_buffer(object.chunk_size);
     for (uint32_t index = next_index++; index < checksums.size(); index = next_index++) {
       ROSTRUM_RETURN_IF_ERROR(check_deadline());
@@ -112,18 +113,19 @@ Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& ran
     parent_call.AddProgress(object.GetChunkLength(index), object.size);
     return range.begin == range.end ? Status() : check_deadline();
   };
-  ROSTRUM_RETURN_IF_ERROR((*connection)
-                              ->DownloadChunks(object, range.begin, range.end - range.begin,
-                                               receiver, MakeStallCheck(transfer, call)));
+  ROSTRUM_RETURN_IF_ERROR(
+      (*connection)
+          ->DownloadChunks(object, range.begin, range.end - range.begin, receiver,
+                           MakeStallCheck(transfer, parent_call.GetTransferDeadline(), call)));
   ReleaseConnection(transfer.node, std::move(*connection));
   return {};
 }
 
 BulkConnection::StallCheck BulkClient::MakeStallCheck(const RemoteTransfer& transfer,
-                                                      CallContext& call) {
+                                                      TimePoint deadline, CallContext& call) {
   const Duration stall_timeout =
       connections_.GetSpaceAccess().suspicion_timeout * transfer.stall_factor;
-  return [this, &transfer, &call, stall_timeout](Duration stall_time) -> Status {
+  return [this, &transfer, &call, deadline, stall_timeout](Duration stall_time) -> Status {
     ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
     // Pings tell a slow node from a silent one.
     bool is_answering = false;
@@ -133,7 +135,7 @@ BulkConnection::StallCheck BulkClient::MakeStallCheck(const RemoteTransfer& tran
     }
     const bool is_silent =
         stall_time >= stall_timeout * (is_answering ? kAnsweringNodeStallFactor : 1);
-    if (!is_silent && !call.HasExpired()) return {};
+    if (!is_silent && Clock::now() < deadline) return {};
     // The cause, such as a firewall's idle timeout, may have silenced the pooled connections too.
     if (is_silent) CloseIdleConnections();
     return MakeError(ErrorCode::kUnavailable,

@@ -65,7 +65,8 @@ class BulkClient {
   Result<std::unique_ptr<BulkConnection>> AcquireConnection(
       const RemoteTransfer& transfer, const std::function<Status()>& check_deadline);
   void ReleaseConnection(const NodeContact& node, std::unique_ptr<BulkConnection> connection);
-  BulkConnection::StallCheck MakeStallCheck(const RemoteTransfer& transfer, CallContext& call);
+  BulkConnection::StallCheck MakeStallCheck(const RemoteTransfer& transfer, TimePoint deadline,
+                                            CallContext& call);
 
   ConnectionManager& connections_;
   WorkerPool& workers_;

@@ -45,7 +45,8 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
   const PendingReply<session::PutReply> commit = operation->commit().value();
   {
     const std::lock_guard lock(mutex_);
-    running_names_.emplace_hint(running_names_.end(), ++submitted_count_, operation->name());
+    running_puts_.emplace_hint(running_puts_.end(), ++submitted_count_,
+                               RunningPut{operation->name(), operation->step()});
     submitted_puts_.push_back(
         {std::move(operation), CallContext(call.deadline(), {}), future, submitted_count_});
     ledger_.RecordStart(call.deadline());
@@ -57,18 +58,50 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
   return PutFuture(std::move(future));
 }
 
-Status AsyncPutQueue::WaitForSubmittedPuts(CallContext& call, const NameFilter& filter) {
+Status AsyncPutQueue::WaitForSubmittedPuts(CallContext& call, const PutFilter& filter) {
   std::unique_lock lock(mutex_);
   const auto is_awaited = [&filter, last_number = submitted_count_](const auto& entry) {
-    return entry.first <= last_number && (!filter || filter(entry.second));
+    return entry.first <= last_number && (!filter || filter(entry.second.name, entry.second.step));
   };
   const Result<bool> have_ended = call.WaitUntil(
-      lock, slot_released_, [&] { return std::ranges::none_of(running_names_, is_awaited); });
+      lock, slot_released_, [&] { return std::ranges::none_of(running_puts_, is_awaited); });
   ROSTRUM_RETURN_IF_ERROR(have_ended);
   if (*have_ended) return {};
   return MakeError(ErrorCode::kOutcomeUnknown,
                    "{} asynchronous puts were still running at the timeout",
-                   std::ranges::count_if(running_names_, is_awaited));
+                   std::ranges::count_if(running_puts_, is_awaited));
+}
+
+Status AsyncPutQueue::RunRemoval(const PutFilter& filter,
+                                 const std::function<Status()>& remove_versions) {
+  std::unique_lock lock(mutex_);
+  const auto removal = removals_.emplace(removals_.end());
+  for (const auto& [number, put] : running_puts_) {
+    if (filter(put.name, put.step)) removal->put_numbers.insert(number);
+  }
+  lock.unlock();
+  const ScopeExit erase_removal([&] {
+    const std::lock_guard erase_lock(mutex_);
+    removals_.erase(removal);
+  });
+  ROSTRUM_RETURN_IF_ERROR(remove_versions());
+  lock.lock();
+  const std::vector<PutFuture> refused_puts = std::move(removal->refused_puts);
+  lock.unlock();
+  for (const PutFuture& future : refused_puts) std::ignore = future.Wait();  // Marks it observed.
+  return {};
+}
+
+void AsyncPutQueue::CancelCapacityWaits(const std::list<Put>& puts) {
+  std::set<uint64_t> put_numbers;
+  std::unique_lock lock(mutex_);
+  for (const Removal& removal : removals_) {
+    put_numbers.insert(removal.put_numbers.begin(), removal.put_numbers.end());
+  }
+  lock.unlock();
+  for (const Put& put : puts) {
+    if (put_numbers.contains(put.number)) put.operation->CancelCapacityWait();
+  }
 }
 
 void AsyncPutQueue::Close() {
@@ -126,16 +159,23 @@ void AsyncPutQueue::ResolveFuture(PutFuture::Impl& future, std::string_view name
 
 void AsyncPutQueue::EndPut(Put& put, Result<VersionInfo> result) {
   const std::string name = std::exchange(put.operation, nullptr)->name();
+  const bool lacks_capacity = result.code() == ErrorCode::kBackpressure;
   ResolveFuture(*put.future, name, std::move(result));
   ledger_.RecordEnd();
   const std::lock_guard lock(mutex_);
-  running_names_.erase(put.number);
+  for (Removal& removal : removals_) {
+    if (lacks_capacity && removal.put_numbers.contains(put.number)) {
+      removal.refused_puts.emplace_back(put.future);
+    }
+  }
+  running_puts_.erase(put.number);
   ReleaseSlot(GetStreamName(name));
 }
 
 void AsyncPutQueue::RunThread() {
   std::list<Put> puts;
   TimePoint next_check_time;
+  TimePoint next_cancellation_time;
   while (true) {
     {
       std::unique_lock lock(mutex_);
@@ -149,6 +189,10 @@ void AsyncPutQueue::RunThread() {
       }
       puts.splice(puts.end(), submitted_puts_);
       has_submitted_puts_ = false;
+    }
+    if (Clock::now() >= next_cancellation_time) {  // Each new attempt needs another notice.
+      next_cancellation_time = Clock::now() + kCheckInterval;
+      CancelCapacityWaits(puts);
     }
     const bool should_check_timeouts = Clock::now() >= next_check_time;
     if (should_check_timeouts) next_check_time = Clock::now() + kFailoverPollInterval;

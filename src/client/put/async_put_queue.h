@@ -7,8 +7,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "client/put/put_future.h"
 #include "client/put/put_ledger.h"
@@ -26,15 +29,19 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
   // A stream can have this many in any case, so that a full stream does not block the next stage.
   static constexpr size_t kReservedPutCount = 16;
 
-  using NameFilter = std::function<bool(std::string_view name)>;
+  using PutFilter = std::function<bool(std::string_view name, std::optional<int64_t> step)>;
 
   // Sends the put's first attempt on the calling thread, and returns once the memory of its payload
   // is reusable.
   Result<PutFuture> Submit(std::unique_ptr<PutOperation> operation, CallContext& call);
-  // Waits for the puts whose Submit has returned, and whose name passes `filter` if that is set.
+  // Waits for the puts whose Submit has returned, and that pass `filter` if that is set.
   // Fails with kOutcomeUnknown at the deadline.
-  Status WaitForSubmittedPuts(CallContext& call, const NameFilter& filter = {});
-  // Returns the earliest failure that neither its future nor this method has returned.
+  Status WaitForSubmittedPuts(CallContext& call, const PutFilter& filter = {});
+  // Runs `remove_versions`, which waits for the submitted puts that pass `filter`, and then removes
+  // their versions. Meanwhile those puts fail with kBackpressure instead of waiting for capacity,
+  // which may depend on the removal. If that succeeds, only their futures report this failure.
+  Status RunRemoval(const PutFilter& filter, const std::function<Status()>& remove_versions);
+  // Returns a failure that neither its future nor this method has returned.
   Status TakeFailure() { return ledger_.TakeFailure(this); }
   // Prints those failures, and lets the thread exit. Requires that the connections are closed.
   void Close();
@@ -47,6 +54,17 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
     uint64_t number = 0;
   };
 
+  struct RunningPut {
+    std::string name;
+    std::optional<int64_t> step;
+  };
+
+  struct Removal {
+    std::set<uint64_t> put_numbers;
+    std::vector<PutFuture> refused_puts;
+  };
+
+  void CancelCapacityWaits(const std::list<Put>& puts);
   Status AcquireSlot(std::string_view stream, CallContext& call);
   void ReleaseSlot(std::string_view stream);  // Requires `mutex_`.
   void ResolveFuture(PutFuture::Impl& future, std::string_view name, Result<VersionInfo> result);
@@ -61,8 +79,9 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
   size_t used_slot_count_ = 0;
   std::map<std::string, size_t, std::less<>> slot_counts_by_stream_;
   uint64_t submitted_count_ = 0;
-  std::map<uint64_t, std::string> running_names_;  // By Put::number.
-  std::list<Put> submitted_puts_;                  // Those that the thread has not taken yet.
+  std::list<Removal> removals_;
+  std::map<uint64_t, RunningPut> running_puts_;  // By Put::number.
+  std::list<Put> submitted_puts_;                // Those that the thread has not taken yet.
   std::atomic<bool> has_submitted_puts_ = false;
   bool is_thread_running_ = false;
   bool is_closed_ = false;

@@ -8,6 +8,7 @@
 #include "client/runs.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/names.h"
+#include "protocol/put_messages.h"
 
 namespace rostrum::client {
 namespace {
@@ -184,6 +185,12 @@ PutOperation::Outcome PutOperation::Advance(CallContext& call) {
   return MakeFinalError(status);
 }
 
+void PutOperation::CancelCapacityWait() const {
+  const session::CancelCapacityWaitNotice notice{header_.id};
+  if (commit_) commit_->connection()->Send(notice);
+  if (reservation_) reservation_->connection()->Send(notice);
+}
+
 Status PutOperation::AdvanceAttempt(const std::shared_ptr<Connection>& connection,
                                     CallContext& call) {
   if (!reservation_) {
@@ -318,6 +325,9 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
   MarkAttemptEnded();
   if (!commit.HasReply()) {
     may_have_committed_ = true;
+    if (wait_status.code() == ErrorCode::kCancelled) {  // Later puts to the name wait for this one.
+      commit.connection()->Send(session::CancelCapacityWaitNotice{header_.id});
+    }
     if (IsConnectionFailure(wait_status, *commit.connection())) return std::nullopt;
     return MakeFinalError(wait_status);
   }

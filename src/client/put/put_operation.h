@@ -61,7 +61,11 @@ class PutOperation {
   // Like Finish, but waits neither for a connection or a reply nor for other puts.
   Outcome Advance(CallContext& call);
 
+  // Has the node refuse the outstanding request, if there is one, instead of waiting for capacity.
+  void CancelCapacityWait() const;
+
   const std::string& name() const { return header_.name; }
+  std::optional<int64_t> step() const { return header_.metadata.step; }
   bool HasOutcome() const { return outcome_.has_value(); }
   // The outstanding commit, if there is one.
   const std::optional<PendingReply<session::PutReply>>& commit() const { return commit_; }

@@ -61,6 +61,7 @@ Task<Status> PutOperation::RetryWhileRefused(Task<Status> (PutOperation::*attemp
     // An attempt that the deadline cut short says less than the refusals before it.
     if (failure.ok() || !loop.HasPassed(deadline)) failure = status;
     if (ticket_) ticket_->MarkRefused(failure);
+    if (IsWaitCancelled(failure)) deadline = loop.MakeDeadline(Duration::zero());
 
     const Duration jitter(loop.GenerateRandom() % delay.count());
     co_await Sleep(loop, std::min(delay / 2 + jitter, loop.GetTimeUntil(deadline)));
@@ -79,9 +80,11 @@ Task<Status> PutOperation::AttemptReservation(TimePoint deadline) {
   Status order_error;
   while (ticket_ && !ticket_->CanReserve(object_.IsInline())) {
     quota_charge_.reset();
-    co_await ticket_->WaitForPredecessor(deadline);
+    // The limit lets it notice CancelCapacityWait.
+    const TimePoint check_time = std::min(deadline, loop.MakeDeadline(kMaxRetryDelay));
+    co_await ticket_->WaitForPredecessor(check_time);
     order_error = MakeOrderError();
-    if (loop.HasPassed(deadline)) co_return order_error;
+    if (loop.HasPassed(deadline) || IsWaitCancelled(order_error)) co_return order_error;
   }
   Status status = co_await AttemptQuotaCharge(deadline);
   if (status.ok()) status = co_await AttemptCopyReservation(deadline);

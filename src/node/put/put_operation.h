@@ -27,6 +27,9 @@ class PutOperation {
     header_.predecessor_timestamp = predecessor_timestamp;
   }
 
+  // Makes a refusal with kBackpressure final, as if the deadline had passed.
+  void CancelCapacityWait() { may_wait_for_capacity_ = false; }
+
   // Reserves the copies and starts their replication. Must succeed before the calls below.
   Task<Status> Reserve(TimePoint deadline);
 
@@ -51,6 +54,9 @@ class PutOperation {
   // Waits until the put may send its commit.
   Task<Status> AwaitPredecessors(TimePoint deadline);
   Status MakeOrderError() const;
+  bool IsWaitCancelled(const Status& refusal) const {
+    return !may_wait_for_capacity_ && refusal.code() == ErrorCode::kBackpressure;
+  }
   CommitRequest MakeCommitRequest(uint64_t checksum) const;
   Task<Result<CommitReply>> CommitClaims(uint64_t checksum, TimePoint deadline);
   Status TranslateCommitError(const Status& error) const;
@@ -61,6 +67,7 @@ class PutOperation {
   ObjectDescriptor object_;
   bool relies_on_lineage_ = false;
   bool may_forward_ = true;
+  bool may_wait_for_capacity_ = true;
   std::optional<CommitOrder::Ticket> ticket_;
   std::optional<QuotaCharge> quota_charge_;
   std::optional<PutCopies> copies_;

@@ -12,6 +12,7 @@ PutHandlers::PutHandlers(SessionContext& context, PutServices& services)
   handlers_.Register(this, &PutHandlers::MarkChunksWritten);
   handlers_.Register(this, &PutHandlers::CommitPut);
   handlers_.Register(this, &PutHandlers::AbortPut);
+  handlers_.Register(this, &PutHandlers::CancelCapacityWait);
 }
 
 Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest request) {
@@ -23,7 +24,10 @@ Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
   if (context_.is_local)
     services_.local_writers.RecordPut(request.header.name, request.header.metadata.run);
+  const PutId id = request.header.id;
   OpenPut put(*this, std::move(request.header), std::move(request.data));
+  const auto running = running_operations_.emplace(id, &put.operation);
+  const ScopeExit erase_running([&] { running_operations_.erase(running); });
   ROSTRUM_CO_RETURN_IF_ERROR(co_await put.operation.Reserve(deadline));
   co_return co_await put.operation.Commit(request.checksum, deadline);
 }
@@ -68,6 +72,8 @@ Task<Status> PutHandlers::ReserveUnlessAborted(PutId id, PutOperation& operation
   const Future<Status> result(context_.loop);
   const auto entry = pending_reservations_.emplace(id, PendingReservation{result});
   const ScopeExit erase_entry([&] { pending_reservations_.erase(entry); });
+  const auto running = running_operations_.emplace(id, &operation);
+  const ScopeExit erase_running([&] { running_operations_.erase(running); });
   TaskGroup reservation;
   reservation.Spawn(ResolveFuture(operation.Reserve(deadline), result));
   co_await result.Wait();
@@ -92,6 +98,8 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   PutOperation& operation = entry.mapped()->operation;
   operation.EnterOrder(order_);
   operation.SetId(request.final_id, request.predecessor_timestamp);
+  const auto running = running_operations_.emplace(request.final_id, &operation);
+  const ScopeExit erase_running([&] { running_operations_.erase(running); });
   co_return co_await operation.Commit(request.checksum, deadline);
 }
 
@@ -100,6 +108,12 @@ void PutHandlers::AbortPut(const session::AbortPutNotice& notice) {
   for (auto [entry, end] = pending_reservations_.equal_range(notice.put); entry != end; ++entry) {
     entry->second.is_aborted = true;
     entry->second.result.SetValue(Status());
+  }
+}
+
+void PutHandlers::CancelCapacityWait(const session::CancelCapacityWaitNotice& notice) {
+  for (auto [entry, end] = running_operations_.equal_range(notice.put); entry != end; ++entry) {
+    entry->second->CancelCapacityWait();
   }
 }
 

@@ -8,6 +8,7 @@
 #include "node/put/commit_order.h"
 #include "node/put/put_operation.h"
 #include "node/session/session_context.h"
+#include "protocol/put_messages.h"
 
 namespace rostrum {
 
@@ -40,12 +41,14 @@ class PutHandlers {
   void MarkChunksWritten(const session::ChunksWrittenNotice& notice);
   Task<Result<session::PutReply>> CommitPut(session::CommitPutRequest request);
   void AbortPut(const session::AbortPutNotice& notice);
+  void CancelCapacityWait(const session::CancelCapacityWaitNotice& notice);
 
   SessionContext& context_;
   PutServices& services_;
   CommitOrder order_;
   std::map<PutId, std::unique_ptr<OpenPut>> open_puts_;  // Between BeginPut and CommitPut.
   std::multimap<PutId, PendingReservation> pending_reservations_;
+  std::multimap<PutId, PutOperation*> running_operations_;  // Those with an unanswered request.
   RpcHandlers handlers_;
 };
 

@@ -12,21 +12,58 @@ STREAM_CALLS = {
 }
 
 
-@pytest.mark.parametrize("call", STREAM_CALLS)
-def test_stream_call_follows_earlier_asynchronous_puts(shared_cluster, stream, call):
+def test_closure_follows_an_earlier_put_that_waits_for_capacity(shared_cluster, stream):
     client = shared_cluster.connect()
     client.create_stream(stream, max_bytes=100)
     client.put(stream, bytes(100), step=1)
     future = client.put_async(stream, bytes(100), step=2)
     with pytest.raises(rostrum.UnavailableError, match="earlier puts"):
-        STREAM_CALLS[call](client, stream, timeout=0.5)
+        client.close_stream(stream, timeout=0.5)
     client.create_stream(f"{stream}_other")
-    STREAM_CALLS[call](client, f"{stream}_other")
+    client.close_stream(f"{stream}_other")
     client.update_stream(stream, max_bytes=None)
-    STREAM_CALLS[call](client, stream)
+    client.close_stream(stream)
     assert future.result(timeout=0).version == 2
-    expected_steps = {"close": [2], "delete": [], "rollback": [1]}[call]
+
+
+@pytest.mark.parametrize("call", STREAM_CALLS)
+def test_stream_call_follows_earlier_asynchronous_puts(shared_cluster, stream, call):
+    client = shared_cluster.connect()
+    client.create_stream(stream, durability="disk")
+    futures = [client.put_async(stream, bytes(100_000), step=step) for step in range(100)]
+    STREAM_CALLS[call](client, stream)
+    assert all(future.done() for future in futures)
+    client.flush()
+    expected_steps = {"close": [99], "delete": [], "rollback": [1]}[call]
     assert [info.step for info in client.list(stream)] == expected_steps
+
+
+@pytest.mark.parametrize("call", ["delete", "rollback"])
+def test_removal_refuses_the_puts_that_wait_for_capacity(shared_cluster, stream, call):
+    client = shared_cluster.connect()
+    client.create_stream(stream, max_bytes=2000)
+    for step in (1, 2):
+        client.put(stream, bytes(1000), step=step)
+    futures = [
+        client.put_async(stream, bytes(1000), step=step, timeout=None) for step in range(3, 40)
+    ]
+    STREAM_CALLS[call](client, stream)
+    client.flush()
+    for future in futures:
+        with pytest.raises(rostrum.BackpressureError):
+            future.result(timeout=0)
+    assert [info.step for info in client.list(stream)] == ([] if call == "delete" else [1])
+
+
+def test_rollback_unblocks_a_put_whose_step_it_keeps(shared_cluster, stream):
+    client = shared_cluster.connect()
+    client.create_stream(stream, max_bytes=1000)
+    client.put(f"{stream}/0", bytes(1000), step=2)
+    for step in (1, 2):
+        client.put_async(f"{stream}/1", bytes(400), step=step, timeout=None)
+    client.retire_after_step(f"{stream}/*", 1)
+    client.flush(timeout=60)
+    assert [(info.name, info.step) for info in client.list(f"{stream}/*")] == [(f"{stream}/1", 1)]
 
 
 HANDLER_SCRIPT = """
@@ -75,19 +112,21 @@ def test_handler_put_times_out_without_ending_the_interrupted_put(shared_cluster
     assert result == [["UnavailableError"], [None, 1]]
 
 
-def test_interrupted_put_does_not_block_its_name(shared_cluster, stream):
+@pytest.mark.parametrize("size", [100, 100_000])
+def test_interrupted_put_does_not_block_its_name(shared_cluster, size):
     script = """
 import contextlib, json, signal, sys
 import rostrum
 
-name = json.loads(sys.argv[1])["stream"]
+size = json.loads(sys.argv[1])["size"]
+name = f"interrupted_{size}"
 client = rostrum.connect()
-client.create_stream(name, max_bytes=1_000_000)
-client.put(name, bytes(600_000))
+client.create_stream(name, max_bytes=10 * size)
+client.put(name, bytes(6 * size))
 signal.signal(signal.SIGALRM, signal.default_int_handler)
 with contextlib.suppress(KeyboardInterrupt):
     signal.alarm(1)
-    client.put(name, bytes(600_000), timeout=None)
-print(client.put(name, bytes(100_000), timeout=20).version)
+    client.put(name, bytes(6 * size), timeout=None)
+print(client.put(name, bytes(size), timeout=20).version)
 """
-    assert run_script(shared_cluster, script, stream=stream) == 2
+    assert run_script(shared_cluster, script, size=size) == 2

@@ -18,6 +18,8 @@ def test_transfer_over_a_slow_link_ends_at_the_timeout(create_cluster, shape_net
         with pytest.raises(rostrum.UnavailableError):
             client.put("data", data, timeout=1)
     assert client.stat("data").version == 1
+    # StreamDataset reads this way, because its callers cannot choose a timeout.
+    client._native.get_sample("data", (1, None, None), None, 5)
 
 
 def test_connection_to_a_paused_holder_ends_at_the_timeout(start_cluster):
