@@ -13,4 +13,5 @@ thread. In that case the executors still stop first.
 
 **Cost:** It uses `threading._register_atexit`, as `concurrent.futures` does.
 
-**Test:** `tests/regressions/clients/test_python_workers.py`.
+**Test:** `tests/regressions/clients/test_python_workers.py`, where the case with another thread is an
+expected failure.

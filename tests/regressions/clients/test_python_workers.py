@@ -6,6 +6,8 @@ import subprocess
 import sys
 from unittest import mock
 
+import pytest
+
 import rostrum
 from harness import make_environment, spawn_process, wait_until
 from rostrum.recipes import start_recipe_thread
@@ -23,7 +25,7 @@ def test_worker_continues_after_a_base_exception():
 
 
 EXECUTOR_WORKER = """
-import concurrent.futures, sys
+import concurrent.futures, sys, threading
 import rostrum
 
 def repeat_input(inputs, parameters):
@@ -32,11 +34,20 @@ def repeat_input(inputs, parameters):
 
 client = rostrum.connect(node=sys.argv[1])
 client.register_recipe("repeat", repeat_input)
+if sys.argv[2] == "True":
+    threading.Thread(target=threading.main_thread().join).start()
 sys.stdin.read()
 """
 
 
-def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster):
+EXECUTORS_STOP_FIRST = pytest.mark.xfail(
+    reason="Python stops the executors before it joins a thread that outlives the main thread",
+    strict=False,  # The regeneration can precede the exit.
+)
+
+
+@pytest.mark.parametrize("has_thread", [False, pytest.param(True, marks=EXECUTORS_STOP_FIRST)])
+def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster, has_thread):
     cluster = start_cluster(5)
     options = {"stdin": subprocess.PIPE, "env": make_environment(cluster.space)}
     command = [sys.executable, "-c", EXECUTOR_WORKER]
@@ -45,12 +56,20 @@ def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster):
     client.put("input", data)
     lineage = rostrum.Lineage("repeat", [("input", 1)])
     with (
-        spawn_process([*command, "n1"], **options) as first,
-        spawn_process([*command, "n2"], **options),
+        spawn_process([*command, "n1", str(has_thread)], **options) as first,
+        spawn_process([*command, "n2", str(has_thread)], **options) as second,
     ):
         cluster.wait_until(
             lambda: producer.put("output", data * 3, lineage=lineage).protection == "lineage"
         )
         cluster.get_node("n4").kill()
         first.stdin.close()  # Both exit together.
+        second.stdin.close()
+        if has_thread:
+            try:  # A worker whose recipe fails delays its exit by a minute.
+                client.get("output", timeout=15)
+            except rostrum.Error:
+                first.kill()
+                second.kill()
+                raise
     assert client.get("output", timeout=30).data == data * 3
