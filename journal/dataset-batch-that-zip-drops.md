@@ -13,7 +13,14 @@ item, the last batch counts only for a commit from the loop's body, and is other
 Applying that rule to every loop was rejected: `islice` with a commit after the loop would repeat a
 batch.
 
-**Cost:** One or a few scans of the Python heap per `for` statement. Wrappers from other C
+An independent tester (a model) then reused one `enumerate`, `map` or generator in the `zip` of each
+epoch. That hides the call of `__iter__`, so each dropped batch retired untrained. The search now
+also starts from a generator, and the iterator holds such a `zip`: once it has the only reference,
+that loop has ended. A `zip` supports no weak reference, and the next one can have its address.
+
+**Cost:** Behind a generator, all uncommitted batches are yielded again. The end of a loop is missed
+if the program keeps its `zip` alive while the next loop reuses the inner wrapper.
+One or a few scans of the Python heap per `for` statement. Wrappers from other C
 extensions are not recognized.
 
 **Test:** `tests/cluster/programs/torch_cases.py`, `test_batch_that_zip_drops_*`.

@@ -5,9 +5,6 @@ from __future__ import annotations
 import collections
 import dis
 import functools
-import gc
-import inspect
-import itertools
 import sys
 import threading
 import traceback
@@ -15,6 +12,15 @@ import types
 import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any
+
+from rostrum._iterator_wrappers import (
+    IndirectLoop,
+    find_dropping_wrapper,
+    find_iterator,
+    is_argument,
+    is_generator,
+    is_iterator_frame,
+)
 
 
 def _refer_weakly(batch: Any) -> weakref.ref[Any] | None:
@@ -28,35 +34,11 @@ def _refer_weakly(batch: Any) -> weakref.ref[Any] | None:
         return None
 
 
-def _is_generator(frame: types.FrameType) -> bool:
-    return bool(frame.f_code.co_flags & inspect.CO_GENERATOR)
-
-
 def _is_creating_iterator(receiver: types.FrameType) -> bool:
     return any(
-        frame.f_code.co_name == "__iter__" and not _is_generator(frame)
+        frame.f_code.co_name == "__iter__" and not is_generator(frame)
         for frame, _ in traceback.walk_stack(receiver)
     )
-
-
-def _can_wrapper_drop_item(iterator: object) -> bool:
-    """Whether a built-in iterator around `iterator` can take an item and then end, as zip can.
-
-    Such a wrapper has no frame, so only the garbage collector can find it.
-    """
-    for referrer in gc.get_referrers(iterator):
-        if type(referrer) is tuple and all(isinstance(item, Iterator) for item in referrer):
-            wrappers = [owner for owner in gc.get_referrers(referrer) if type(owner) in (zip, map)]
-            if wrappers and referrer[-1] is not iterator:
-                return True
-        elif type(referrer) in (itertools.takewhile, itertools.compress):
-            return True
-        else:
-            is_wrapper = type(referrer) in (enumerate, filter, itertools.islice, itertools.chain)
-            wrappers = [referrer] if is_wrapper else []
-        if any(_can_wrapper_drop_item(wrapper) for wrapper in wrappers):
-            return True
-    return False
 
 
 @functools.lru_cache(maxsize=64)
@@ -73,6 +55,14 @@ def _find_loop_body(code: types.CodeType, offset: int) -> range:
     ]
     is_comprehension = body[-1] in ("LIST_APPEND", "SET_ADD", "MAP_ADD")
     return range(0) if is_comprehension else range(following[0].offset, first.argval)
+
+
+def _list_receivers(receiver: types.FrameType) -> list[types.FrameType]:
+    """Return the frames of the iterators that pass a batch on, and then the frame that takes it."""
+    frames = [receiver]
+    while is_iterator_frame(frames[-1]) and (caller := frames[-1].f_back) is not None:
+        frames.append(caller)
+    return frames
 
 
 class _TrainingLoop:
@@ -123,24 +113,53 @@ class BatchCounter:
         self._last_batches: collections.deque[weakref.ref[Any] | None] = collections.deque(maxlen=2)
         self._count_at_last_commit = 0
         self.has_dropping_wrapper = False
+        self.indirect_loop = IndirectLoop()
+        # The statements that have taken batches without a dropping wrapper.
+        self._lossless_statements: set[tuple[types.CodeType, int]] = set()
         self.has_unfinished_commit = False
         self.max_prefetch_count = 0
 
     def record_batch(self, batch: Any, receiver: types.FrameType) -> None:
-        self.yielded_count += 1
         self._last_batches.append(_refer_weakly(batch))
         self._loop = self._loop or _TrainingLoop(receiver)
         self._loop.record_receiver(receiver)
         self._thread_ids.add(threading.get_ident())
-        self.is_wrapped |= _is_generator(receiver) or receiver.f_code.co_name == "__next__"
-        if self.yielded_count == self.max_prefetch_count + 1 and _is_creating_iterator(receiver):
+        self.is_wrapped |= is_iterator_frame(receiver)
+        if self.yielded_count == self.max_prefetch_count and _is_creating_iterator(receiver):
             self.is_wrapped = True
             self.max_prefetch_count += 1
+        self.yielded_count += 1  # Last, so that a commit on another thread knows the receiver.
 
     def inspect_wrappers(self, iterator: Iterator[Any], receiver: types.FrameType) -> None:
         """Record what lies between `iterator` and the statement that begins to take its batches."""
-        is_loop = _find_loop_body(receiver.f_code, receiver.f_lasti) and not _is_generator(receiver)
-        self.has_dropping_wrapper = bool(is_loop) and _can_wrapper_drop_item(iterator)
+        *iterator_frames, frame = _list_receivers(receiver)
+        self.indirect_loop = IndirectLoop()
+        wrapper = None
+        if _find_loop_body(frame.f_code, frame.f_lasti):
+            outermost = find_iterator(iterator_frames[-1]) if iterator_frames else iterator
+            wrapper = None if outermost is None else find_dropping_wrapper(outermost)
+        if wrapper is None:
+            self._lossless_statements.add((frame.f_code, frame.f_lasti))
+        self.has_dropping_wrapper = wrapper is not None and not iterator_frames
+        if wrapper is not None and not is_argument(iterator, wrapper):
+            self.indirect_loop = IndirectLoop(wrapper)
+
+    def is_new_loop(self, receiver: types.FrameType) -> bool:
+        """Whether another loop takes the next batch, although __iter__ was not called."""
+        if self.indirect_loop.has_ended():
+            return True
+        if self.has_dropping_wrapper:
+            return self.may_have_dropped_batch() and not self.is_same_loop(receiver)
+        frame = _list_receivers(receiver)[-1]
+        return (
+            not self.indirect_loop.has_wrapper
+            and (frame.f_code, frame.f_lasti) not in self._lossless_statements
+        )
+
+    def skip_dropped_batch(self) -> None:
+        """Keep a dropped batch from counting as a prefetched one, which would delay each commit."""
+        if self.max_prefetch_count == 0 and 0 < self.trained_count == self.yielded_count - 1:
+            self.trained_count = self._count_at_last_commit = self.yielded_count
 
     def is_same_loop(self, receiver: types.FrameType) -> bool:
         return self._loop is not None and self._loop.is_advanced_by(receiver)

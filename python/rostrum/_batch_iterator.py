@@ -59,12 +59,9 @@ class _Epoch:
             raise StopIteration
         if self._ledger.counter is not counter:
             self._ledger.switch_iteration(counter)
-        if self._has_new_receiver or (
-            counter.may_have_dropped_batch() and not counter.is_same_loop(receiver)
-        ):
+        if self._has_new_receiver or counter.is_new_loop(receiver):
             self._has_new_receiver = False
-            if counter.has_dropping_wrapper:
-                self._ledger.return_last_batch()
+            self._ledger.return_dropped_batch()
             counter.inspect_wrappers(self, receiver)
         try:
             batch = next(self.batches)

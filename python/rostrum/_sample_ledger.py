@@ -19,6 +19,7 @@ class SampleLedger:
         self.consumed_keys: set[SampleKey] = set()  # The next commit acknowledges them.
         # The new samples of each batch of this iteration that no commit has covered.
         self._yielded_batches: collections.deque[list[SampleKey]] = collections.deque()
+        self._first_batch_index = 0  # Of `_yielded_batches`, in its iteration.
         # Those that the for statements of earlier iterations have received.
         self._received_keys: list[SampleKey] = []
         self._window: list[SampleKey] = []  # The last committed samples.
@@ -31,7 +32,7 @@ class SampleLedger:
     def copy_window(self) -> collections.deque[SampleKey]:
         """Return the last samples that were yielded."""
         window = collections.deque(self._window + self._received_keys, self._window_size)
-        for keys in self._yielded_batches:
+        for keys in self._yielded_batches.copy():  # Another thread can commit meanwhile.
             window.extend(keys)
         return window
 
@@ -44,7 +45,8 @@ class SampleLedger:
         destination = self._window if covers_earlier_iterations else self._returned_keys.unconfirmed
         destination += self._received_keys
         self._received_keys.clear()
-        while len(self._yielded_batches) > self.counter.yielded_count - self.counter.trained_count:
+        while self._yielded_batches and self._first_batch_index < self.counter.trained_count:
+            self._first_batch_index += 1
             self._window += self._yielded_batches.popleft()
         kept_count = 0 if self.has_stream_ended else self._window_size
         leaving_count = max(len(self._window) - kept_count, 0)
@@ -54,6 +56,8 @@ class SampleLedger:
     def switch_iteration(self, counter: BatchCounter) -> None:
         """Settle the uncommitted batches of the current iteration, which `counter` replaces."""
         previous, self.counter = self.counter, counter
+        self._first_batch_index = counter.yielded_count
+        previous.indirect_loop.release_discarded_wrapper()
         if len(self._yielded_batches) == 1 and previous.has_stopped_after_fetch():
             self.return_last_batch()
         if previous.may_have_dropped_batch():
@@ -62,6 +66,18 @@ class SampleLedger:
         destination = self._received_keys if is_received else self._returned_keys.unconfirmed
         while self._yielded_batches:
             destination += self._yielded_batches.popleft()
+
+    def return_dropped_batch(self) -> None:
+        """Return each batch that the wrapper of the previous loop may have dropped."""
+        if self.counter.has_dropping_wrapper:
+            self.return_last_batch()
+        elif self.counter.indirect_loop.has_wrapper:
+            # A generator can prefetch, so the dropped batch need not be the last.
+            for keys in self._yielded_batches.copy():
+                self._returned_keys.untrained.extend(keys)
+                keys.clear()
+        if self.counter.indirect_loop.has_wrapper:
+            self.counter.skip_dropped_batch()
 
     def return_last_batch(self) -> None:
         if self._yielded_batches:

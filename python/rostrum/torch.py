@@ -16,12 +16,13 @@ import torch.utils.data
 
 from rostrum._arrays import find_extension_name
 from rostrum._batch_iterator import BatchIterator
+from rostrum._payload import decode_payload
 from rostrum._round_planner import RoundPlanner, SampleKey, is_in_backlog
 from rostrum._sample_ledger import SampleLedger
 from rostrum._training_state import convert_to_tensor, get_state, put_state
 from rostrum.client import Client
 from rostrum.errors import Error, InvalidArgumentError, LostError, NotFoundError, RetiredError
-from rostrum.objects import Object
+from rostrum.objects import DEFAULT_TIMEOUT, Object, decode_info_fields
 
 __all__ = ["StreamDataset", "get_state", "put_state"]
 
@@ -137,6 +138,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         """
         ledger = self._ledger
         counter = ledger.counter
+        counter.indirect_loop.release_discarded_wrapper()
         if batch_count is None:
             counter.record_commit()
         elif 0 <= batch_count <= counter.yielded_count:
@@ -250,10 +252,12 @@ class _SampleReader:
 
     def __getitem__(self, key: SampleKey) -> Any:
         try:
-            version = self._client.get(key.name, key.version, epoch=key.epoch)
+            info, payload = self._client._native.get_sample(
+                key.name, (key.version, None, None), key.epoch, DEFAULT_TIMEOUT
+            )
         except self._skipped_errors as error:
             return _LostSample() if isinstance(error, LostError) else None
-        return self._transform(version)
+        return self._transform(Object(*decode_info_fields(info), decode_payload(payload)))
 
 
 def _get_arrays(version: Object) -> Any:

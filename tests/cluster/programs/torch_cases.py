@@ -58,6 +58,16 @@ class TensorTest(ClientTestCase):
             with self.assertRaisesRegex(rostrum.InvalidArgumentError, "'weight'"):
                 self.client.get(self.name, out={"weight": tensor})
 
+    def test_out_can_be_a_subclass_with_attributes(self):
+        class ShardedParameter(torch.nn.Parameter):
+            pass
+
+        parameter = ShardedParameter(torch.zeros(3))
+        parameter.shard_index = 1
+        self.client.put(self.name, torch.ones(3))
+        self.client.get(self.name, out=parameter)
+        assert parameter.tolist() == [1, 1, 1]
+
     def test_out_fills_parameters(self):
         for dtype in (torch.float32, torch.bfloat16):
             source, target = (torch.nn.Linear(3, 2).to(dtype) for _ in range(2))
@@ -356,6 +366,48 @@ class DatasetTest(ClientTestCase):
 
     def test_batch_that_zip_drops_returns_in_the_same_iteration(self):
         self.check_zip(reuses_iterator=True)
+
+    def check_zip_over_reused_wrapper(self, wrap):
+        dataset = self.create_dataset()
+        batches = wrap(dataset.load_batches(1))
+        self.train_and_commit(dataset, next(batches))
+        for _ in range(3):
+            for batch, _ in zip(batches, range(3), strict=False):
+                self.trained_steps += batch.tolist()
+                dataset.commit()
+                assert {*self.trained_steps, *self.list_unacknowledged()} == set(range(24))
+        return dataset
+
+    def test_batch_that_zip_drops_from_a_reused_map_returns(self):
+        dataset = self.check_zip_over_reused_wrapper(lambda items: map(torch.Tensor.cpu, items))
+        self.check_rest_is_trained_once(dataset)
+
+    def test_batch_that_zip_drops_from_a_reused_starmap_returns(self):
+        dataset = self.check_zip_over_reused_wrapper(
+            lambda items: itertools.starmap(lambda _, item: item, enumerate(items))
+        )
+        self.check_rest_is_trained_once(dataset)
+
+    def test_batch_that_zip_drops_from_a_reused_generator_returns(self):
+        dataset = self.check_zip_over_reused_wrapper(lambda items: (item.cpu() for item in items))
+        self.check_rest_is_trained_once(dataset)
+
+    def test_batch_that_zip_drops_from_a_prefetching_generator_stays(self):
+        self.check_zip_over_reused_wrapper(
+            lambda items: (item for item, _ in itertools.pairwise(items))
+        )
+
+    def test_commit_during_the_fetch_of_a_batch_counts_no_further_batch(self):
+        dataset = self.create_dataset()
+        batches = dataset.load_batches(2)
+        batch, _ = next(batches), next(batches)
+        # Another thread can commit when the ledger has the next batch, but the counter has not.
+        with mock.patch.object(
+            dataset._ledger.counter,
+            "record_batch",
+            lambda *_: self.train_and_commit(dataset, batch, batch_count=1),
+        ):
+            next(batches)
 
     def test_zip_drops_no_batch_of_its_last_argument(self):
         dataset = self.create_dataset()

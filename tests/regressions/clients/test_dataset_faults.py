@@ -145,3 +145,20 @@ print(json.dumps(sums))
 """
     put_samples(shared_cluster.connect(), stream, 140)
     assert run_two_ranks(shared_cluster, script, stream=stream) == [list(range(3, 280, 4))] * 2
+
+
+@pytest.mark.xfail(reason="a loop's end is detected only when its zip is discarded", strict=True)
+def test_batch_that_a_retained_zip_drops_stays_unacknowledged(shared_cluster, stream):
+    script = """
+dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
+batches = map(lambda batch: batch, dataset.load_batches(1))
+for epoch in [zip(batches, range(3)) for _ in range(2)]:
+    for batch, _ in epoch:
+        dataset.commit()
+print("null")
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 10)
+    run_torch_script(shared_cluster, script, stream=stream)
+    ranges = client.list_unacknowledged(f"{stream}/*", "training").ranges
+    assert sum(len(versions) for _, versions in ranges) >= 4
