@@ -11,3 +11,8 @@ of names is unknown, and nothing is reserved.
 **Cost.** A rank runs less far ahead, and a put near the quota needs one more lookup.
 
 **Test.** `tests/regressions/capacity/test_slow_rank_under_quota.py`.
+
+**A regression of the first fix.** A tester (a model) showed that the reserve could be the whole quota, so names with
+different periods, or one omitted step, blocked a nearly empty stream. It is now at most half, and applies only to a
+name that exceeds an equal share of the quota and its retained versions plus two. The largest size is also kept across
+runs. `tests/regressions/capacity/test_uneven_run_under_quota.py` shows these.

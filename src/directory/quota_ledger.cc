@@ -9,6 +9,16 @@ namespace {
 
 constexpr size_t kMaxChargeCount = 100'000;
 
+uint64_t GetRetainedStepCount(const StreamOptions& options) {
+  return std::min<uint64_t>(std::max(options.keep_steps.value_or(0), options.keep_last.value_or(0)),
+                            UINT32_MAX);
+}
+
+bool MayBeLive(const Result<VersionRecord>& record) {
+  const ErrorCode code = record.code();
+  return code != ErrorCode::kNotFound && code != ErrorCode::kRetired && code != ErrorCode::kLost;
+}
+
 }  // namespace
 
 Task<Result<EmptyReply>> QuotaLedger::AddCharge(ChargeQuotaRequest request) {
@@ -32,8 +42,6 @@ Task<Result<EmptyReply>> QuotaLedger::AddCharge(ChargeQuotaRequest request) {
   entry.expiry_time = context_.loop().MakeDeadline(2 * context_.GetFailureTimeout());
   if (entry.granted_bytes > 0) co_return EmptyReply{};
   const uint64_t name_hash = entry.name_hash = HashText(request.name);
-  const RunId run = context_.state().runs().GetStream(stream).record.run.id;
-  if (std::exchange(stream_bytes.run, run) != run) stream_bytes.max_size = 0;
   stream_bytes.max_size = std::max(stream_bytes.max_size, request.size);
 
   // A put that commits during the query may be missing from its result, so it still counts.
@@ -47,7 +55,7 @@ Task<Result<EmptyReply>> QuotaLedger::AddCharge(ChargeQuotaRequest request) {
   uint64_t reserve = GetRunReserve(stream, *max_bytes);
   if (leaves_free(0) && !leaves_free(reserve) &&
       !stream_bytes.granted_name_hashes.contains(name_hash)) {
-    const bool is_ahead = co_await IsNameAhead(request.name);
+    const bool is_ahead = co_await IsNameAhead(request, *max_bytes);
     if (!is_ahead && !stream_bytes.granted_name_hashes.contains(name_hash)) reserve = 0;
   }
   const auto charge = charges_.find(request.charge_id);
@@ -75,25 +83,33 @@ uint64_t QuotaLedger::GetRunReserve(const std::string& stream, uint64_t max_byte
   if (run.id == 0 || run.name_count < 2) return 0;
   const StreamOptions& options = context_.state().map().GetStream(stream).options;
   // The slower names put one step more than the stream keeps before a version retires.
-  const double step_count = 1 + static_cast<double>(std::max(options.keep_steps.value_or(0),
-                                                             options.keep_last.value_or(0)));
+  const auto step_count = static_cast<double>(GetRetainedStepCount(options) + 1);
   const double byte_count = step_count * static_cast<double>(run.name_count - 1) *
                             static_cast<double>(streams_.at(stream).max_size);
-  if (byte_count >= static_cast<double>(max_bytes)) return max_bytes;
+  // The estimate is far too high if one name has much larger objects than the others.
+  if (2 * byte_count >= static_cast<double>(max_bytes)) return max_bytes / 2;
   // Their objects may be larger than any so far.
   return std::max(static_cast<uint64_t>(byte_count), max_bytes / 8);
 }
 
-Task<bool> QuotaLedger::IsNameAhead(const std::string& name) {
-  LookupRequest lookup{.name = name};
-  const Result<VersionRecord> latest = co_await leaders_.CallShard(
-      lookup, context_.loop().MakeDeadline(context_.GetFailureTimeout() / 8));
-  if (!latest.ok()) {
-    co_return latest.code() != ErrorCode::kNotFound&& latest.code() !=
-        ErrorCode::kRetired&& latest.code() != ErrorCode::kLost;
+Task<bool> QuotaLedger::IsNameAhead(const ChargeQuotaRequest& request, uint64_t max_bytes) {
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
+  LookupRequest lookup{.name = request.name};
+  const Result<VersionRecord> latest = co_await leaders_.CallShard(lookup, deadline);
+  if (!latest.ok()) co_return MayBeLive(latest);
+  const RunRecord& record = context_.state().runs().GetStream(request.name).record;
+  if (record.run.name_count == 0 || request.size == 0 ||
+      latest->metadata.step <= record.newest_complete_step) {
+    co_return false;
   }
-  co_return latest->metadata.step >
-      context_.state().runs().GetStream(name).record.newest_complete_step;
+  // The next complete step may need further puts of this name, because others can omit steps.
+  const StreamOptions& options = context_.state().map().GetStream(request.name).options;
+  const uint64_t allowed_count =
+      std::max(max_bytes / record.run.name_count / request.size, GetRetainedStepCount(options) + 2);
+  if (latest->version < allowed_count) co_return false;
+  lookup.selector.version = latest->version - allowed_count + 1;
+  const Result<VersionRecord> oldest = co_await leaders_.CallShard(lookup, deadline);
+  co_return MayBeLive(oldest);
 }
 
 void QuotaLedger::ReleaseCharge(ObjectId charge_id) {

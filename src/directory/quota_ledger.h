@@ -27,8 +27,7 @@ class QuotaLedger {
   struct ChargedBytes {
     uint64_t granted = 0;  // This and the next two only grow.
     uint64_t released = 0;
-    uint64_t max_size = 0;  // Of the requests in `run`.
-    RunId run = 0;
+    uint64_t max_size = 0;  // Of the requests.
     std::multiset<uint64_t> granted_name_hashes;
   };
 
@@ -42,8 +41,10 @@ class QuotaLedger {
   void ExpireCharges();
   // Returns what the put of a name that is ahead in its run leaves to the other names (I19).
   uint64_t GetRunReserve(const std::string& stream, uint64_t max_bytes) const;
-  // True if `name` has a version above the newest complete step, or if that is unknown.
-  Task<bool> IsNameAhead(const std::string& name);
+  // True if the name has a version above the newest complete step, and the put would take it beyond
+  // an equal share of `max_bytes` and beyond what its retention needs. Also true if that is
+  // unknown.
+  Task<bool> IsNameAhead(const ChargeQuotaRequest& request, uint64_t max_bytes);
 
   const LeaderContext& context_;
   LeaderClient& leaders_;
