@@ -21,3 +21,5 @@ for that, but nothing else did.
 
 The first fix read the generations from the node's map, and crashed a restarted node that led a shard before it had one.
 `test_runs_survive_a_restart_of_the_space` showed that. Such a leader now answers *unavailable*.
+It also missed an imported copy, whose map has no generation. A step whose name has skipped numbers above it now counts too
+(`test_copy_reports_a_lost_step`).

@@ -123,6 +123,8 @@ struct StepCount {
   bool precedes_recovery = false;  // A version committed before the space's last recovery.
   // The names of the regenerable versions' pinned inputs, if the request `lists_holders`.
   std::map<ObjectId, std::string> inputs;
+  // A recovery, possibly of an exporting space, skipped higher numbers of a version's name.
+  bool precedes_skipped_versions = false;
 
   uint64_t GetTotal() const {
     return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;

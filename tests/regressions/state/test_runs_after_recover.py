@@ -57,3 +57,27 @@ def test_recovery_skips_beyond_a_lost_import(start_cluster, disk_directory):
     stop_survivor(target)
     target.run_cli("import", archive)
     assert recover_from_survivor(target).put("model/weights", b"other").version > imported_version
+
+
+def lose_second_name(start_cluster):
+    """Return a recovered cluster whose log has only the first name of step 1, and a client."""
+    cluster = start_cluster(3, **RECOVERY_OPTIONS)
+    cluster.connect("n0").put("field/0", b"state", step=1)
+    stop_survivor(cluster).put("field/1", b"state", step=1)
+    return cluster, recover_from_survivor(cluster)
+
+
+def test_copy_reports_a_lost_step(start_cluster, disk_directory):
+    cluster, _ = lose_second_name(start_cluster)
+    cluster.run_cli("export", "field", disk_directory / "archive")
+    copy = start_cluster(3)
+    copy.run_cli("import", disk_directory / "archive")
+    with pytest.raises(rostrum.LostError, match="recover"):
+        copy.connect().find_complete_step("field/*", name_count=2)
+
+
+@pytest.mark.xfail(reason="nothing records a name that only the lost entries had", strict=True)
+def test_subscription_reports_a_name_that_the_log_lacks(start_cluster):
+    _, client = lose_second_name(start_cluster)
+    client.close_stream("field")
+    assert [event.kind for event in client.subscribe("field/1")] == ["lost"]

@@ -32,6 +32,7 @@ void AddCount(const StepCount& count, StepCount& total) {
   total.holders.insert(count.holders.begin(), count.holders.end());
   AppendObjects(count.lost_objects, total.lost_objects);
   total.inputs.insert(count.inputs.begin(), count.inputs.end());
+  total.precedes_skipped_versions |= count.precedes_skipped_versions;
   total.precedes_recovery |= count.precedes_recovery;
 }
 
@@ -175,13 +176,15 @@ Status StepSearch::CheckRecoveryLostNoStep(std::string_view pattern, const Outco
     if (map.CanMatch(pattern, shard))
       generation = std::max(generation, map.GetPlacement(shard).generation);
   }
-  if (outcome.step || GetRecoveryGeneration(map.GetStream(pattern).deletion_epoch) >= generation)
-    return {};
+  const bool was_recovered =
+      GetRecoveryGeneration(map.GetStream(pattern).deletion_epoch) < generation;
   const RunRecord& record = context_.state().runs().GetStream(pattern).record;
   const bool has_earlier_run =
       record.run.id != 0 &&
       GetRecoveryGeneration(std::max(record.run.revision, record.rollback.revision)) < generation;
-  if (!has_earlier_run && !outcome.precedes_recovery) return {};
+  const bool may_lack_steps = outcome.precedes_skipped_versions ||
+                              (was_recovered && (has_earlier_run || outcome.precedes_recovery));
+  if (outcome.step || !may_lack_steps) return {};
   return MakeError(
       ErrorCode::kLost,
       "the complete steps of {:?} are lost, if any existed: `rostrum recover` continued "
@@ -302,6 +305,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
     request.limit = std::min(4 * request.limit, kMaxPageSize);
 
     for (const auto& [step, total] : *totals) {
+      outcome.precedes_skipped_versions |= total.precedes_skipped_versions;
       outcome.precedes_recovery |= total.precedes_recovery;
       const bool has_run = query.uses_run_name_counts && total.run_name_count != 0;
       const uint64_t name_count = has_run ? total.run_name_count : query.name_count;

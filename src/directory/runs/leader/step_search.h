@@ -75,6 +75,7 @@ class StepSearch {
     std::vector<LostStep> lost_steps;     // Those above `step`, newest first.
     bool precedes_recovery = false;       // See StepCount.
     std::map<ObjectId, std::string> inputs;  // Those that `step` needs for regeneration.
+    bool precedes_skipped_versions = false;  // See StepCount.
   };
 
   using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.

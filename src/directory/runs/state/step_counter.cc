@@ -73,6 +73,9 @@ StepCount* StepCounter::FindCount(VersionId id) {
   }
   if (is_new) entry->second.run_name_count = state_.runs().GetRunOf(id).name_count;
   entry->second.precedes_recovery |= catalog_.GetVersion(id).commit_time < state_.recovery_time();
+  const VersionSet& skipped = catalog_.GetNameOf(id).details->recovery->skipped_versions;
+  entry->second.precedes_skipped_versions |=
+      skipped.FindNextGap(catalog_.GetVersion(id).version).last != kMaxVersion;
   return &entry->second;
 }
 
