@@ -8,6 +8,7 @@ and `checkpoint` deleted the only copy.
 **Fix.** A restore records the checkpoints from which the space descends. Those and older ones may be replaced; any
 other only if the space has all its versions with equal checksums. Recording one checkpoint's id would have refused
 campaigns that alternate between two directories.
+Checkpoints of 0.2 have no order, and a tester replaced a newer one; they are now compared by checksum.
 
 **Cost.** One file in the space directory. A space that 0.2 restored, and that has retired a version without taking a
 checkpoint since, needs a new directory.

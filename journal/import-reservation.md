@@ -7,6 +7,7 @@ After `retire_after_step`, it dropped the archive's runs or silenced a subscript
 
 **Fix.** The home shard reserves the stream for one import, and refuses one that has had a run or a rollback. A version
 commits only at its number. A name does not skip over a live version.
+Reserving before the settings were compared let a refused import block the next one, so it now follows that check.
 
 **Cost.** Appended fields. A stream must be deleted before a second import, even of an empty archive, and after a
 rollback.

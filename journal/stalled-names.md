@@ -6,6 +6,7 @@ not within 40 s.
 **Cause.** They took the shard's credit, and each took a turn of one second to open.
 
 **Fix.** A name without a responsive holder counts as saturated, and opens without a turn.
+Comparing only the number of saturated names then delayed a healthy one by 3.7 s, so the sets are compared.
 
 **Cost.** About 190 such names with a backlog in one shard still take its credit.
 

@@ -31,8 +31,8 @@ struct ArchiveOptions {
   CallOptions call;                                         // Bounds each request.
   std::function<void(const ArchiveProgress&)> on_progress;  // Calls do not overlap.
   std::function<void(const std::string&)> on_warning;
-  // If true, a restored stream that followed its space's tolerated_failures may take a lower one.
-  bool may_lower_protection = false;
+  // The space was created for this restore, with the tolerated_failures that the user chose.
+  bool is_new_space = false;
 
   // Small objects are limited by the latency of requests, and need little memory.
   uint32_t GetSmallObjectThreadCount() const { return std::min(16 * thread_count, 256U); }

@@ -21,6 +21,7 @@ struct RestoredCheckpoint {
   RecoveryGeneration generation{};
   uint64_t log_position = 0;
   std::set<std::string> omitted_streams;  // Also those that a later restore omitted.
+  uint64_t manifest_checksum = 0;  // Only for a checkpoint of release 0.2, which has no position.
 };
 
 // By the id of the space that wrote the checkpoint.

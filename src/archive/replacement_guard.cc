@@ -2,8 +2,10 @@
 
 #include <optional>
 
+#include "base/checksum.h"
 #include "base/errors.h"
 #include "directory/state/shard_state.h"
+#include "protocol/codec.h"
 
 namespace rostrum {
 namespace {
@@ -13,6 +15,8 @@ bool InheritsStream(const ReplacementGuard& guard, const std::string& stream) {
   const auto entry = guard.ancestry.find(guard.previous.space_id);
   return entry != guard.ancestry.end() && entry->second.generation == guard.previous.generation &&
          entry->second.log_position >= guard.previous.log_position &&
+         (guard.previous.log_position != 0 || entry->second.log_position != 0 ||
+          entry->second.manifest_checksum == guard.previous_checksum) &&
          !entry->second.omitted_streams.contains(stream);
 }
 
@@ -98,9 +102,14 @@ Status ReplacementGuard::CheckShard(GroupId shard, const ShardState& state) cons
   return {};
 }
 
+uint64_t ComputeLegacyChecksum(const CheckpointManifest& manifest) {
+  return manifest.log_position == 0 ? ComputeChecksum(Encode(manifest)) : 0;
+}
+
 SpaceAncestry ExtendAncestry(const CheckpointManifest& manifest) {
   SpaceAncestry ancestry = manifest.ancestry;
-  ancestry[manifest.space_id] = {manifest.generation, manifest.log_position};
+  ancestry[manifest.space_id] = {
+      manifest.generation, manifest.log_position, {}, ComputeLegacyChecksum(manifest)};
   for (auto& [space_id, checkpoint] : ancestry) {
     checkpoint.omitted_streams.insert(manifest.omitted_streams.begin(),
                                       manifest.omitted_streams.end());

@@ -9,6 +9,9 @@ namespace rostrum {
 
 class ShardState;
 
+// Returns RestoredCheckpoint::manifest_checksum.
+uint64_t ComputeLegacyChecksum(const CheckpointManifest& manifest);
+
 // Decides whether a space's new checkpoint may replace `previous`, which it must not if that has
 // the only copy of a version that nobody has retired.
 struct ReplacementGuard {
@@ -20,6 +23,7 @@ struct ReplacementGuard {
   const std::string& space_id;
   const SpaceAncestry& ancestry;
   const std::set<std::string>& selected_streams;  // Empty means all.
+  const uint64_t previous_checksum = ComputeLegacyChecksum(previous);
 };
 
 // Returns the ancestry of a space that is restored from `manifest`.

@@ -98,8 +98,7 @@ class StreamRestorer {
         NameStateAccess::GetImpl(client_).Call(session::StatusRequest(), options_.call);
     ROSTRUM_RETURN_IF_ERROR(status);
     map_.tolerated_failures = status->tolerated_failures;
-    ROSTRUM_RETURN_IF_ERROR(RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty));
-    return RunForEachStream(streams, &StreamRestorer::ReserveStream);
+    return RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty);
   }
 
   Status DeclareStreams(std::span<const ArchiveManifest> streams) {
@@ -179,7 +178,7 @@ class StreamRestorer {
         "stream {:?} had tolerated_failures={}, but this space has {}", stream.stream_name,
         stream.space_tolerated_failures.value_or(0), map_.tolerated_failures);
     // Whoever has created the stream in this space has chosen its protection.
-    const Status creation = options_.may_lower_protection || !stream.HasSettings()
+    const Status creation = options_.is_new_space || !stream.HasSettings()
                                 ? Status()
                                 : client_.GetStream(stream.stream_name, options_.call).status();
     if (creation.code() == ErrorCode::kNotFound) {
@@ -193,6 +192,7 @@ class StreamRestorer {
 
   // Two imports can both find the stream empty, so its home shard admits one.
   Status ReserveStream(const ArchiveManifest& stream) {
+    if (options_.is_new_space) return {};
     return SendRuns({.shard = map_.GetShard(stream.stream_name),
                      .stream = stream.stream_name,
                      .call_epoch = map_.epoch,
@@ -200,7 +200,7 @@ class StreamRestorer {
   }
 
   Status DeclareStream(const ArchiveManifest& stream) {
-    if (!stream.HasSettings()) return {};
+    if (!stream.HasSettings()) return ReserveStream(stream);
     const StreamEntry& entry = stream.stream;
     Status status = client_.CreateStream(
         stream.stream_name, entry.initial_options.value_or(entry.options), options_.call);
@@ -208,6 +208,7 @@ class StreamRestorer {
       status = client_.CreateStream(stream.stream_name, entry.options, options_.call);
     }
     ROSTRUM_RETURN_IF_ERROR(status);
+    ROSTRUM_RETURN_IF_ERROR(ReserveStream(stream));
     return client_.UpdateStream(stream.stream_name,
                                 MakeForcedUpdate(GetOptionsDuringRestore(entry.options)),
                                 options_.call);

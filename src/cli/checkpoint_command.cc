@@ -122,7 +122,7 @@ Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& ch
   Result<Client> client = Client::Connect({.space = space.path()}, {request_timeout});
   ROSTRUM_RETURN_IF_ERROR(client);
   // The space has the checkpoint's tolerated_failures, unless the user has chosen another value.
-  const ArchiveOptions options{.path = checkpoint_path, .may_lower_protection = true};
+  const ArchiveOptions options{.path = checkpoint_path, .is_new_space = true};
   const Result<CheckpointSummary> summary =
       RestoreCheckpoint(*client, manifest, AttachToConsole(options, request_timeout));
   if (!summary.ok()) {

@@ -134,7 +134,7 @@ uint64_t SubscriptionChannel::GetCredit() const {
 
 bool SubscriptionChannel::IsRequestOutdated() const {
   return is_registration_outdated_ || (request_.credit_bytes == 0 && GetCredit() > 0) ||
-         request_.saturated_names.size() > saturated_names_.size() ||
+         !std::ranges::includes(saturated_names_, request_.saturated_names) ||
          request_.is_awaiting_end != is_awaiting_end_ ||
          IsSignificantChange(request_.other_shards_load, other_shards_load_,
                              other_shards_load_ + summary_.shard_load);

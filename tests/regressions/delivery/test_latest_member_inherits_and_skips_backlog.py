@@ -1,0 +1,36 @@
+"""A closed member's backlog goes to a member that does not skip it."""
+
+import time
+
+import pytest
+
+
+def drain_events(subscription):
+    while (event := subscription.poll(1.5)) is not None:
+        event.ack()
+
+
+def check_backlog_is_delivered(start_cluster, start):
+    cluster = start_cluster(3)
+    producer = cluster.connect("n0")
+    producer.create_stream("frame", until_consumed=["analysis"])
+    for _ in range(20):
+        for index in range(12):
+            producer.put(f"frame/{index}", bytes(1000))
+    first = cluster.connect("n0").subscribe("frame/*", group="analysis")
+    first.poll(30).ack()
+    second = cluster.connect("n1").subscribe("frame/*", group="analysis")
+    third = cluster.connect("n2").subscribe("frame/*", group="analysis", start=start)
+    time.sleep(1)
+    first.close()
+    for _ in range(3):
+        for member in (second, third):
+            drain_events(member)
+    assert producer.list_unacknowledged("frame/*", group="analysis").ranges == []
+
+
+@pytest.mark.xfail(
+    reason="a member that started at the latest versions inherits names", strict=False
+)
+def test_backlog_of_closed_member_is_delivered(start_cluster):
+    check_backlog_is_delivered(start_cluster, "latest")
