@@ -59,8 +59,8 @@ Status ChargeDescriptor(FileDescriptor& descriptor, DescriptorUse use) {
   return {ErrorCode::kUnavailable, "the node " + description};
 }
 
-bool IsShortOfDescriptors() {
-  return !Duplicate(STDERR_FILENO, min_numbers[ToInteger(DescriptorUse::kIncomingRpc)]).IsOpen();
+bool IsShortOfDescriptors(DescriptorUse use) {
+  return !Duplicate(STDERR_FILENO, min_numbers[ToInteger(use)]).IsOpen();
 }
 
 }  // namespace rostrum

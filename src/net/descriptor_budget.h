@@ -27,7 +27,7 @@ Status InitializeDescriptorBudget();
 // leaves it unchanged. Always succeeds in a process without a budget. Thread-safe.
 Status ChargeDescriptor(FileDescriptor& descriptor, DescriptorUse use);
 
-// True if no descriptor is left for DescriptorUse::kIncomingRpc. Thread-safe.
-bool IsShortOfDescriptors();
+// True if no descriptor is left for `use`. Thread-safe.
+bool IsShortOfDescriptors(DescriptorUse use = DescriptorUse::kIncomingRpc);
 
 }  // namespace rostrum

@@ -61,6 +61,7 @@ Task<Result<NodeId>> TcpRpc::IdentifyNode(Endpoint endpoint, TimePoint deadline)
   auto connect = connector_.ConnectToEndpoint(epoll_loop_, std::move(endpoint), Plane::kControl,
                                               std::nullopt, deadline);
   const Result<Connector::Connection> connection = co_await connect;
+  if (!connection.ok()) FreeDescriptorsForRetry();
   ROSTRUM_CO_RETURN_IF_ERROR(connection);
   co_return connection->node;
 }
@@ -92,6 +93,17 @@ void TcpRpc::DisplaceIncomingConnection() {
   }
   connections.front()->Close();
   connections.pop_front();
+}
+
+// Otherwise a repeated broadcast would keep the links that it has, and never reach the other peers.
+void TcpRpc::FreeDescriptorsForRetry() {
+  if (!IsShortOfDescriptors(DescriptorUse::kOutgoingConnection)) return;
+  for (const std::unique_ptr<TcpRpc>& rpc : local_planes_) {
+    rpc->loop().Post([rpc = rpc.get()] {
+      if (rpc->incoming_connections_.size() > kMinIncomingConnectionCount)
+        rpc->DisplaceIncomingConnection();
+    });
+  }
 }
 
 void TcpRpc::CheckForShortage() {
@@ -222,6 +234,7 @@ Task<> TcpRpc::ConnectLink(LinkKey key, Link& link) {
       epoll_loop_, key.first, key.second, loop().MakeDeadline(kHandshakeTimeout));
   CheckForShortage();
   if (!socket.ok()) {
+    FreeDescriptorsForRetry();
     // Posted, because the link owns this task.
     loop().Post([this, key, weak_link = link.weak_from_this(), reason = socket.status()] {
       if (!weak_link.expired()) CloseLink(key, reason);

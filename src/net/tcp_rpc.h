@@ -71,6 +71,8 @@ class TcpRpc : public Rpc {
   // Has every plane close its idle links soon, if the process is short of descriptors.
   void CheckForShortage();
   void DisplaceIncomingConnection();
+  // Call it after a failed attempt to connect.
+  void FreeDescriptorsForRetry();
 
   EpollLoop& epoll_loop_;
   Connector& connector_;
