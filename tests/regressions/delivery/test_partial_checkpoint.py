@@ -3,7 +3,7 @@
 import os
 
 import rostrum
-from commands_helpers import open_local_space, read_or_get_error
+from operator_helpers import open_local_space, read_or_get_error
 
 WEIGHTS = os.urandom(1_000_000)
 

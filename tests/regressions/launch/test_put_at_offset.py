@@ -6,8 +6,8 @@ import subprocess
 from pathlib import Path
 
 import rostrum
-from commands_helpers import read_or_get_error
 from harness import EXECUTABLE, spawn_process
+from operator_helpers import read_or_get_error
 
 FILE_SIZE = 200_000_000
 

@@ -1,6 +1,6 @@
 """`up` keeps the previous value of --min-nodes."""
 
-from commands_helpers import open_local_space
+from operator_helpers import open_local_space
 
 
 def check_resume_succeeds(disk_directory, *options):
