@@ -69,8 +69,9 @@ def _list_other_threads() -> list[threading.Thread]:
 
 def finish_puts_at_exit() -> None:
     """Cover a multiprocessing child, whose os._exit skips the library's own exit handler."""
-    multiprocessing = sys.modules.get("multiprocessing")
-    if multiprocessing is not None and multiprocessing.parent_process() is not None:
+    # The module lacks the function while another thread imports it, which is never so in a child.
+    get_parent = getattr(sys.modules.get("multiprocessing"), "parent_process", None)
+    if get_parent is not None and get_parent() is not None:
         _register_child_finalizer(os.getpid())
 
 
