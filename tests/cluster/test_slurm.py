@@ -32,6 +32,14 @@ def reboot_host(site, crashed_host):
     return host
 
 
+def resume_host(site, name):
+    """Return whether the host is idle. Slurm rounds boot times, and can see one reboot twice."""
+    state = site.login.run("sinfo", "-h", "-n", name, "-o", "%t").stdout.strip()
+    if state.startswith("down"):
+        site.login.run("scontrol", "update", f"NodeName={name}", "State=RESUME")
+    return state == "idle"
+
+
 def test_slurm_space_leaves_the_allocation_usable_and_survives_a_node(site):
     run_in_job = allocate_job(site)
     assert "4 nodes in 3 racks" in run_in_job(f"rostrum up --slurm {NODE_OPTIONS}").stdout
@@ -82,7 +90,8 @@ def test_the_nodes_outlive_the_batch_host_and_flush_when_its_reboot_ends_the_job
     site.check_objects()
     reboot_host(site, site.hosts[0])
     wait_until(lambda: site.count_nodes() == [0, 0, 0, 0])
-    site.login.run_script("scancel 1; scontrol update NodeName=h1 State=RESUME")
+    site.login.run("scancel", "1")
+    wait_until(lambda: resume_host(site, "h1"))
     site.allocate_job()("rostrum up")
     site.check_objects()
 
