@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from history_checker.backlog_checks import BacklogChecker
+from history_checker.creation_checks import check_refused_creations
 from history_checker.listing_checks import (
     can_have_lost_step,
     check_complete_step,
@@ -47,7 +48,7 @@ _RESULTS_BY_OPERATION = {
     "begin_run": _COMMON_RESULTS | {"lost", "retired", "fenced"},
     "find_complete_step": _COMMON_RESULTS | {"lost"},
     "retire_after_step": _COMMON_RESULTS | {"lost"},
-    "create_stream": _COMMON_RESULTS | {"already_exists"},
+    "create_stream": _COMMON_RESULTS | {"already_exists", "invalid_argument"},
     "update_stream": _COMMON_RESULTS,
     "close_stream": _COMMON_RESULTS,
     "delete_stream": _COMMON_RESULTS,
@@ -93,6 +94,7 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
     for calls in group_records(records, lambda record: get_stream(record.name)).values():
         stream_histories = _build_name_histories(calls, options)
         yield from _check_stream(calls, stream_histories, loss_checker, tolerance_ns)
+        yield from check_refused_creations(calls, tolerance_ns)
         unexplained_searches = (
             call
             for call in calls

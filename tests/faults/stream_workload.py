@@ -48,12 +48,22 @@ def read_stream(role, stream, highest_step):
     role.random.choice([role.client.get, role.client.stat])(name, **selector)
 
 
+def create_stream(role, stopped, stream, settings):
+    """A concurrent put can come first. If the creation would retire it, delete it and repeat."""
+    for _ in role.iterate_until(stopped):
+        result = role.client.create_stream(stream, **settings)["result"]
+        if result == "ok":
+            return
+        if result == "invalid_argument":
+            repeat_until_success(role, stopped, role.client.delete_stream, stream)
+
+
 def run_stream_lifetimes(role, stopped):
     """Create the stream, use it for a few seconds, and delete it. The last one is audited."""
     stream = get_stream_name(role.config["index"])
     while not stopped.is_set():
         settings = choose_settings(role, 3)
-        repeat_until_success(role, stopped, role.client.create_stream, stream, **settings)
+        create_stream(role, stopped, stream, settings)
         put_step(role, f"{stream}/sequenced", 1, has_sequence=True)
         run_steps(role, stopped, stream)
         if role.random.random() < 0.3:
