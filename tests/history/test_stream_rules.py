@@ -182,7 +182,7 @@ def test_call_does_not_find_a_committed_version(operation):
 def test_only_a_first_creation_that_can_retire_a_put_is_refused():
     history = History(1)
     history.change_stream("delete")
-    put = history.put(1, checksum=7)
+    put = history.put(1, step=2, checksum=7)
     refusal = history.change_stream("create", "invalid_argument", min_age_ns=1)
     assert not history.check()
     put.result = "backpressure"
