@@ -1,5 +1,6 @@
 """Spaces and archives of each earlier release open whole, and those of a later one are refused."""
 
+import contextlib
 import json
 import random
 import shutil
@@ -120,10 +121,17 @@ def test_crashes_during_the_upgrade_lose_nothing(stopped_cluster, seed):
     cluster = stopped_cluster
     generator = random.Random(seed)
 
+    # The logs of 0.1 have another format, so they are continued in new segments.
+    appends_to_logs = any(cluster.directory.glob("data/*/*/feature-level-2"))
+
     def list_files():
         patterns = ["*/*/feature-level-*", "*/*/raft/*/log-*"]
         paths = [path for pattern in patterns for path in cluster.directory.glob(f"data/{pattern}")]
-        return {(path, path.stat().st_mtime_ns) for path in paths}
+        files = set()
+        for path in paths:
+            with contextlib.suppress(FileNotFoundError):
+                files.add((path, appends_to_logs and path.stat().st_mtime_ns))
+        return files
 
     # The first files to be written are the feature level markers, and the next ones log segments.
     old_files = list_files()

@@ -151,7 +151,8 @@ void InvariantChecker::CheckRestoredOriginal(Group& group, const VersionRow& row
   const ObjectId original = group.state.lineage().GetOriginalId(row.object);
   const auto entry = group.current_objects.try_emplace(original, row.object).first;
   const ObjectId previous = std::exchange(entry->second, row.object);
-  if (row.object == previous || !group.replicas.contains(row.object)) return;
+  const bool is_earlier_object = row.object == original || group.replicas.contains(row.object);
+  if (row.object == previous || !is_earlier_object) return;
   const auto is_live = [&](const Replica& replica) { return replica.IsLive(group.state.map()); };
   const auto is_readable = [&](const Replica& replica) {
     return IsReadable(replica, group.state.map());
