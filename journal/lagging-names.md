@@ -14,3 +14,5 @@ group, the first condition suffices. A lagging name may use twice its stream's s
 **Cost.** A refused put to a stream with `keep_steps` asks its shard once more.
 
 **Tests.** `ShardCapacityTest`.
+
+This rule caused two regressions. [Its correction](lagging-name-with-a-pending-step.md) replaces it for the nodes' reserves.

@@ -176,7 +176,11 @@ std::vector<std::string> ShardReader::Read(const SampleNamesRequest& request) co
 }
 
 bool ShardReader::Read(const IsNameLaggingRequest& request) const {
-  return IsNameLagging(state_, request.name);
+  // A pending step does not exclude the name: it never completes if the other names omit it.
+  return IsNameLagging(state_, request.name) ||
+         std::ranges::any_of(
+             state_.map().GetStream(request.name).options.until_consumed,
+             [&](const std::string& group) { return !FindNextEvent(request.name, group, 0); });
 }
 
 ShardStatus ShardReader::Read(const ShardStatusRequest& request) const {
