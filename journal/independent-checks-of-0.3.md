@@ -1,0 +1,29 @@
+# Independent checks of 0.3
+
+Each tester was a model that had not written the code, and worked on unchanged programs.
+
+| Code | Part | Coverage | Finds |
+| --- | --- | --- | --- |
+| 0.2 | Core | 13 campaigns with 417,410 records and 191 faults, with its own checker; about 110,000 calls against an exact model. No safety violation. | 8, from reading and directed tests |
+| 0.2 | Clients | 10,178 puts under faults; 26,100 with short timeouts | 10 |
+| 0.2 | Operator's tools | About 60 rounds with `tolerated_failures=2`; 18 checkpoints restored; malformed frames | 10 |
+| Fixes | Launch and clients | Variants, and comparison with 0.2 | 14, of which 12 regressions |
+| Fixes | Shards, cluster and disks | The same; 78 rollback histories against a model | 11, of which 8 |
+| Fixes | Archives, lineage and delivery | The same; 9,154 versions under faults | 10, of which 6 |
+| Fixes | Capacity, recovery and transfers | 5 campaigns with 57,790 calls and 57 faults, without a violation | 8, of which 4 |
+| Fixes | The later ones, and the changed tests | Directed tests | 4, of which 2 |
+
+Two finds were made twice. The worst regression crashed shard leaders at the resume of any space with a run. The corrections
+that followed these checks have not been tested independently, and the check of every promise has not been repeated on them.
+
+## Changed tests
+
+No limit, timeout or seed of a fault test changed.
+
+| Test | Change |
+| --- | --- |
+| `InvariantChecker::CheckRestoredOriginal` | It required that a restored object be readable, which was the bug of deleting an unreadable last copy. It now accepts a quarantined replica if no other is live, and covers every earlier object. The review called that part weaker. It also found a skipped case, which is checked again. |
+| `ChecksumClusterTest` | It allows the log entries with which an idle shard keeps ages, and still requires exactly one comparison. |
+| The stream workload and the history checker | A first `create_stream` can be refused, but only if it has a retention condition and a put can have preceded it. The workload then deletes the stream and repeats. |
+| `test_crashes_during_the_upgrade_lose_nothing` | For a space of 0.2, whose logs are continued, a changed file counts as progress. |
+| The batch host's reboot in `test_slurm.py` | Slurm once saw one reboot twice, so the next allocation waited for ever. The test resumes the host until it is idle. |
