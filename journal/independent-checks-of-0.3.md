@@ -27,3 +27,13 @@ No limit, timeout or seed of a fault test changed.
 | The stream workload and the history checker | A first `create_stream` can be refused, but only if it has a retention condition and a put can have preceded it. The workload then deletes the stream and repeats. |
 | `test_crashes_during_the_upgrade_lose_nothing` | For a space of 0.2, whose logs are continued, a changed file counts as progress. |
 | The batch host's reboot in `test_slurm.py` | Slurm once saw one reboot twice, so the next allocation waited for ever. The test resumes the host until it is idle. |
+
+A review found the first version of the rule for refused creations too lenient. It now requires that each condition can be met.
+
+## SIGHUP from the kernel
+
+Two fault tests failed at the same millisecond because their nodes got SIGHUP from pid 0. The shell that had started pytest in the
+background had just exited. That orphaned its process group while a test had a node stopped, so the kernel sent the group SIGHUP.
+Two reproductions that were started in the same way had waited in vain for a paused node; their logs were not kept, and about 1,090
+repetitions passed. This may also explain the client that [once died of SIGHUP](independent-check.md). Run the tests in the
+foreground, or with `setsid`.

@@ -189,8 +189,9 @@ def test_only_a_first_creation_that_can_retire_a_put_is_refused():
     put.version = 0
     assert history.check() == {Rule.UNEXPECTED_ERROR}
     put.result = "outcome_unknown"
-    refusal.details = {}
-    assert history.check() == {Rule.UNEXPECTED_ERROR}
+    for settings in ({}, {"keep_last": 1}, {"keep_steps": 1}, {"until_consumed": ["g"]}):
+        refusal.details = settings
+        assert history.check() == {Rule.UNEXPECTED_ERROR}
 
     history = History(1)
     history.change_stream("create", "invalid_argument", min_age_ns=1)
