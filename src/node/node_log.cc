@@ -51,6 +51,8 @@ NodeLog::NodeLog(const std::string& node_name) {
 
 NodeLog::~NodeLog() {
   log_sink = nullptr;
+  // The logger must outlive the thread: ThreadSanitizer cannot see libspdlog's reference counts.
+  const auto logger = spdlog::default_logger();
   spdlog::shutdown();
 }
 
