@@ -12,14 +12,15 @@ namespace rostrum {
 // What the components of a shard's leader share during one term.
 class LeaderContext {
  public:
+  // `idle_time` is how long the previous leader is known to have led after the last entry.
   LeaderContext(GroupId shard, Rpc& rpc, ClusterView& view, raft::Group& group,
-                const ShardState& state)
+                const ShardState& state, Duration idle_time = {})
       : shard_(shard),
         rpc_(rpc),
         view_(view),
         group_(group),
         state_(state),
-        log_time_origin_(rpc.loop().GetTime() - state.time()) {}
+        log_time_origin_(rpc.loop().GetTime() - state.time() - idle_time) {}
 
   GroupId shard() const { return shard_; }
   Rpc& rpc() const { return rpc_; }

@@ -275,8 +275,9 @@ std::unique_ptr<raft::SnapshotSink> Shard::BeginRestore() {
 
 void Shard::OnLeadershipStarted(raft::Term term) {
   leadership_epoch_ = view_.map().epoch;
-  leader_ = std::make_unique<ShardLeader>(LeaderContext(id_, rpc_, view_, *group_, *state_),
-                                          subscription_service_);
+  leader_ = std::make_unique<ShardLeader>(
+      LeaderContext(id_, rpc_, view_, *group_, *state_, group_->GetStatus().inherited_idle_time),
+      subscription_service_);
   ScheduleHealthRefresh();
   announce_leader_(id_, term);
 }

@@ -14,18 +14,21 @@ namespace rostrum {
 namespace {
 
 constexpr Duration kMinTickInterval = std::chrono::milliseconds(50);
-// A change of leader loses the time since the last entry, which delays min_age by at most this.
+// A restart of all voters loses the time since the last entry, so it delays min_age by at most
+// this.
 constexpr Duration kMaxTickInterval = std::chrono::seconds(5);
+// The same bound for versions whose stream gets a min_age only later.
+constexpr Duration kIdleTickInterval = std::chrono::seconds(30);
 
 // Returns the log time at which an otherwise idle shard needs an entry, or Duration::max().
 Duration GetNextTickTime(const ShardState& state) {
   if (state.IsSweeping() || NeedsReclamation(state) || !state.replicas().surplus_versions().empty())
     return state.time();
   const std::optional<Duration> deadline = state.GetNextDeadline();
-  // A live version ages even if its stream gets a min_age only later.
-  if (!deadline && state.catalog().versions().GetRowCount() == 0) return Duration::max();
-  return std::clamp(deadline.value_or(Duration::max()), state.time() + kMinTickInterval,
-                    state.time() + kMaxTickInterval);
+  if (deadline)
+    return std::clamp(*deadline, state.time() + kMinTickInterval, state.time() + kMaxTickInterval);
+  return state.catalog().versions().GetRowCount() == 0 ? Duration::max()
+                                                       : state.time() + kIdleTickInterval;
 }
 
 TickCommand MakeTick(const ShardState& state) {
@@ -132,8 +135,11 @@ Task<Status> ShardLeader::ProposeMapUpdate() {
 
 Task<> ShardLeader::ProposeTicks() {
   EventLoop& loop = context_.loop();
+  const Duration start_time = context_.GetLogTime();
   while (true) {
-    next_tick_time_ = GetNextTickTime(context_.state());
+    // The next leader inherits only the time since this term's last entry.
+    const bool has_unlogged_time = start_time - context_.state().time() >= kMaxTickInterval;
+    next_tick_time_ = has_unlogged_time ? start_time : GetNextTickTime(context_.state());
     const Duration remaining_time = next_tick_time_ - context_.GetLogTime();
     if (next_tick_time_ == Duration::max()) {
       co_await deadline_changed_.Wait();

@@ -206,8 +206,8 @@ void Core::HandleMessage(MemberId sender, const VoteRequest& request) {
     pre_votes_.reset();
     ResetElectionTimer();
   }
-  state_.Send(sender,
-              VoteReply{false, is_granted, position == LogPosition{}, GetKnownCommitIndex()});
+  state_.Send(sender, VoteReply{false, is_granted, position == LogPosition{}, GetKnownCommitIndex(),
+                                GetIdleTime(request.last)});
 }
 
 void Core::HandleMessage(MemberId sender, const VoteReply& reply) {
@@ -215,6 +215,7 @@ void Core::HandleMessage(MemberId sender, const VoteReply& reply) {
   if (!tally || !reply.is_granted) return;
   tally->AddVote(sender, reply.has_empty_disk);
   voters_commit_index_ = std::max(voters_commit_index_, reply.commit_index);
+  inherited_idle_time_ = std::max(inherited_idle_time_, reply.idle_time);
   CountVotes();
 }
 
@@ -231,6 +232,8 @@ void Core::HandleMessage(MemberId sender, AppendRequest& request) {
   refounding_payload_.reset();
   leader_node_ = sender.node;
   leader_contact_time_ = now_;
+  const std::pair position(term(), log().GetLastPosition());
+  if (std::exchange(contact_position_, position) != position) idle_start_time_ = now_;
   attempt_count_ = 0;
   has_postponed_attempt_ = false;
   ResetElectionTimer();
@@ -345,6 +348,7 @@ void Core::StartPreVote() {
 void Core::StartElection(ElectionKind kind) {
   election_kind_ = kind;
   voters_commit_index_ = LogIndex{};
+  inherited_idle_time_ = GetIdleTime(log().GetLastPosition());
   EnterTerm(GetSuccessor(term()));
   state_.hard_state.vote = self();
   deadline_ = now_ + GetHeartbeatInterval() + GetCandidacyDelay();
@@ -423,6 +427,10 @@ LogPosition Core::GetVotingPosition() const {
     return log().GetLastPosition();
   }
   return std::max(log().GetLastPosition(), state_.hard_state.vote_floor);
+}
+
+Duration Core::GetIdleTime(LogPosition last) const {
+  return contact_position_.second == last ? leader_contact_time_ - idle_start_time_ : Duration{};
 }
 
 bool Core::SuspectsLeader() const {

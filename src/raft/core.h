@@ -31,6 +31,7 @@ class Core {
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
   std::optional<NodeId> leader_node() const { return leader_node_; }
+  Duration inherited_idle_time() const { return inherited_idle_time_; }  // See GroupStatus.
   bool LacksCommittedEntries() const { return log().commit_index() < leader_commit_index_; }
   // When Tick is due.
   TimePoint deadline() const { return std::min(deadline_, deferral_deadline_); }
@@ -112,6 +113,8 @@ class Core {
   bool IsHardStateDurable() const { return !is_hard_state_dirty_ && !is_writing_hard_state_; }
   // The silence of the leader after which this member supports an election.
   Duration GetContactTimeout() const;
+  // Returns for how long this member heard from one leader while its log ended at `last`.
+  Duration GetIdleTime(LogPosition last) const;
   Duration GetHeartbeatInterval() const;
   Duration GetCandidacyDelay();
   void ResetElectionTimer();
@@ -133,6 +136,10 @@ class Core {
   // What a follower knows about the leader of the current term.
   std::optional<NodeId> leader_node_;
   TimePoint leader_contact_time_;
+  // The term and the end of the log at the last contact, and the first contact with both.
+  std::pair<Term, LogPosition> contact_position_;
+  TimePoint idle_start_time_;
+  Duration inherited_idle_time_{};
   LogIndex matched_index_{};
   LogIndex leader_commit_index_{};  // In the latest AppendRequest.
   LogIndex acknowledged_index_{};

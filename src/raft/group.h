@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/ids.h"
 #include "base/task.h"
 #include "protocol/recovery_generation.h"
@@ -115,6 +116,8 @@ struct GroupStatus {
   // On the leader: the voters and learners that have stored nothing of what they lack, or have been
   // silent, for 25 election timeouts.
   std::vector<NodeId> stalled_nodes;
+  // On the leader: a lower bound of the time for which its predecessor led after its last entry.
+  Duration inherited_idle_time{};
 };
 
 // This node's member of one group. StateMachine methods never run inside a call to this class.

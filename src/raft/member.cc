@@ -122,6 +122,7 @@ GroupStatus Member::GetStatus() const {
     ++status.voter_count;
   }
   if (core_.leader() != nullptr) status.stalled_nodes = core_.leader()->ListStalledNodes();
+  status.inherited_idle_time = core_.inherited_idle_time();
   return status;
 }
 

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/clock.h"
 #include "protocol/message.h"
 #include "raft/types.h"
 
@@ -21,6 +22,7 @@ struct VoteReply {
   bool is_granted = false;
   bool has_empty_disk = false;  // The voter has neither a log nor a vote floor.
   LogIndex commit_index{};
+  Duration idle_time{};  // For how long the voter had a leader after the candidate's last entry.
 };
 
 // Without entries, it is a heartbeat or a probe for the end of the common prefix.

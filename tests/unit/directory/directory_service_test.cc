@@ -91,6 +91,18 @@ TEST_F(DirectoryServiceTest, VersionWithoutMinAgeKeepsItsAgeAcrossALeaderFailure
   EXPECT_EQ(LookUp("s/a").code(), ErrorCode::kRetired);
 }
 
+TEST_F(DirectoryServiceTest, IdleTimeNeedsNoEntriesAndIsCountedOnce) {
+  PutVersion("s/a", {5, 6});
+  loop_.RunFor(seconds(1));
+  const Duration start_time = CallShard(ReadClockRequest())->log_time;
+  loop_.RunFor(seconds(24));
+  EXPECT_EQ(CallShard(ReadClockRequest())->log_time, start_time);
+  KillNode(1);
+  PutVersion("s/b", {5, 6});
+  EXPECT_THAT(CallShard(ReadClockRequest())->log_time - start_time,
+              testing::AllOf(testing::Ge(seconds(24)), testing::Le(seconds(27))));
+}
+
 TEST_F(DirectoryServiceTest, IdleShardEnforcesMinAgeAcrossALeaderFailure) {
   map_.streams["s"].options.min_age = seconds(60);
   PublishMap();
