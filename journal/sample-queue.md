@@ -4,11 +4,9 @@ Found by an independent tester (a model). Of ranks that put together, one had ot
 
 **Cause.** A sample was dropped while another ran, and the producer stayed trusted.
 
-**Fix.** Each unverified producer has a pending sample. Provisional trust expires, and is given only if the sample can
-run by then. Replicas until verification would be safer, but `rostrum put`, a new producer each time, would never get
-lineage.
+**Fix.** Each unverified producer has a pending sample. A first fix also trusted it for a limited time, which
+[still lost outputs](unverified-producers.md).
 
-**Cost.** With many new producers, most take replicas until they are verified. A failure before the first sample ends
-can still lose the outputs of a producer with other code.
+**Cost.** With many new producers, most take replicas until they are verified.
 
 **Test.** `test_producer_trust.py`.

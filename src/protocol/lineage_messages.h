@@ -74,17 +74,6 @@ struct RecipeStatusRequest {
   std::string recipe;
 };
 
-// Returns the number of replicas for which `recipe` can substitute in a put by `producer`.
-struct AssessRecipeRequest {
-  static constexpr MessageType kType{Plane::kConsensus, "AssessRecipe"};
-  using Reply = uint32_t;
-
-  GroupId shard{};
-  std::string recipe;
-  std::string stream;
-  ClientId producer{};
-};
-
 // Both are random.
 enum class WorkerId : uint64_t {};
 enum class AssignmentId : uint64_t {};
@@ -143,16 +132,22 @@ struct RegenerateRequest {
   std::optional<uint64_t> attempt_id;
 };
 
-// Deletes about `byte_count` bytes of regenerated replicas, and returns their size. A repetition
-// deletes more, which costs only their regeneration.
+struct EvictOutputsReply {
+  uint64_t freed_bytes = 0;
+  bool has_exempt_replica = false;  // A later request may delete it.
+};
+
+// Deletes about `byte_count` bytes of regenerated replicas. A repetition deletes more, which costs
+// only their regeneration.
 struct EvictOutputsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "EvictOutputs"};
-  using Reply = uint64_t;
+  using Reply = EvictOutputsReply;
 
   GroupId shard{};
   uint64_t byte_count = 0;
-  // If set, the inputs of awaited regenerations may be deleted too, except these.
-  std::optional<std::vector<ObjectId>> retained_inputs;
+  std::vector<ObjectId> retained_inputs;
+  bool includes_awaited_inputs =
+      false;  // The inputs of other awaited regenerations may be deleted.
 };
 
 // Returns whether the version of `object` has a worker, and inputs that are readable or pass this
@@ -165,7 +160,7 @@ struct CheckRegenerableRequest {
   ObjectId object;
 };
 
-// Offers a committed output as a sample, which a worker on another node may recompute.
+// Offers an output as a sample, which a worker on another node may recompute.
 struct SampleNotice {
   static constexpr MessageType kType{Plane::kConsensus, "Sample"};
 
@@ -173,6 +168,26 @@ struct SampleNotice {
   RecipeJob job;
   NodeId producer_node{};
   ClientId producer{};
+};
+
+enum class RecipeAssessment : uint8_t {
+  kInsufficient,  // The put takes replicas.
+  kAwaitsSample,  // Enough workers count, and one of them can verify the producer soon.
+  kSufficient,
+};
+
+// Returns whether `recipe` can substitute for `replica_count` replicas in a put by `producer`.
+struct AssessRecipeRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "AssessRecipe"};
+  using Reply = RecipeAssessment;
+
+  GroupId shard{};
+  std::string recipe;
+  std::string stream;
+  ClientId producer{};
+  uint32_t replica_count = 0;
+  // The put's output. With it, kAwaitsSample is delayed by up to the suspicion timeout.
+  std::optional<SampleNotice> sample;
 };
 
 // One execution of a job by one worker.

@@ -16,6 +16,7 @@ void RecipeStatus::MergeShard(const RecipeStatus& other) {
     RecipeStreamStatus& total = streams[name];
     total.trust = std::max(total.trust, part.trust);
     total.worker_domain_count += part.worker_domain_count;
+    total.has_trusted_worker |= part.has_trusted_worker;
     total.dependent_count += part.dependent_count;
     total.required_domain_count = std::max(total.required_domain_count, part.required_domain_count);
     total.regenerating_count += part.regenerating_count;

@@ -31,6 +31,8 @@ struct RecipeStreamStatus {
   uint32_t required_domain_count = 0;  // The most worker domains that one of them needs.
   uint64_t regenerating_count = 0;     // Versions that have no replica.
   std::string worker_error;            // Set while no worker can regenerate them.
+  // From the recipe's shard. Unlike `worker_domain_count`, it includes the workers that use TCP.
+  bool has_trusted_worker = false;
 
   bool LacksWorkers() const { return worker_domain_count < required_domain_count; }
 };

@@ -10,6 +10,7 @@ namespace {
 uint64_t GetMinRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
                              const StreamShare& other) {
   using enum CopyPurpose;
+  if (purpose == kForcedRegeneration) return 0;
   if (purpose == kRestoration)
     return GetRequiredReserve(purpose, size, SubtractSaturating(other.byte_count, size));
   const uint64_t output_size = std::max(size, other.object_size);
@@ -31,6 +32,8 @@ uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_
   const uint64_t repair_reserve = std::midpoint(min_reserve, reserve);
   const uint64_t next_stage_reserve = min_reserve / 2;
   switch (purpose) {
+    case CopyPurpose::kForcedRegeneration:
+      return 0;
     case CopyPurpose::kAwaitedRegeneration:
       // The next stage's earlier outputs may have taken part of its reserve.
       return std::max(stream_bytes / 64, std::min(size, stream_bytes / 8));

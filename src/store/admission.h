@@ -20,7 +20,8 @@ constexpr bool IsPutPurpose(CopyPurpose purpose) {
 constexpr bool IsRepairPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kLaggingRepair ||
          purpose == CopyPurpose::kRestoration || purpose == CopyPurpose::kRegeneration ||
-         purpose == CopyPurpose::kAwaitedRegeneration;
+         purpose == CopyPurpose::kAwaitedRegeneration ||
+         purpose == CopyPurpose::kForcedRegeneration;
 }
 
 // Returns the capacity that must remain free after a replica of `size` bytes is admitted for a

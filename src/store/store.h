@@ -26,6 +26,7 @@ enum class CopyPurpose : uint8_t {
   kLaggingRepair,        // kRepair of a version that kLaggingPut may have admitted.
   kRegeneration,         // The recomputed copy of a version that has no replica.
   kAwaitedRegeneration,  // kRegeneration of a version that a reader waits for.
+  kForcedRegeneration,   // kAwaitedRegeneration that fits only if it leaves no reserve.
   kConversion,           // A further replica of a version that its lineage still protects.
   kRestoration,          // kRepair on a node that has just joined, and may replace a full one.
   kOverflow,             // A replica that another node has no RAM for.

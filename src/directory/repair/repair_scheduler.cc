@@ -244,6 +244,8 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   const RepairBacklog::Repair& repair = *backlog_.FindRepair(transfer.version);
   request.may_compact = repair.refusal_count >= kRefusalCountBeforeCompaction;
   request.yields_to_puts = state_.lineage().YieldsToPuts(request.record.object.id);
+  request.record.relies_on_lineage =
+      state_.lineage().FindRegenerableOutput(request.record.object.id) != nullptr;
   request.reserved_bytes =
       backlog_.GetBytesPerTarget(state_.map(), ListProtectingDomains(transfer.version));
   request.reserved_copy_count = backlog_.EstimateRepairCount(request.reserved_bytes);

@@ -8,7 +8,8 @@ namespace rostrum {
 void AddRecipeProblems(SpaceStatus& status, const SpaceSettings& settings) {
   for (const auto& [recipe_name, recipe] : status.recipes) {
     for (const auto& [stream_name, stream] : recipe.streams) {
-      if (!stream.worker_error.empty() && stream.regenerating_count > 0) {
+      if (!stream.worker_error.empty() && stream.regenerating_count > 0 &&
+          !stream.has_trusted_worker) {
         status.problems.push_back(fmt::format(
             "{} versions of stream {:?} have no replica and await a worker of recipe {:?}: start "
             "one with the code that computed them; reads report them as lost after worker_timeout "

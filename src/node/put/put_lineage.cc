@@ -12,17 +12,44 @@ TimePoint MakeFallbackDeadline(const PutServices& services) {
   return services.loop.MakeDeadline(services.view.settings().GetSuspicionTimeout());
 }
 
+AssessRecipeRequest MakeAssessmentRequest(const ClusterMap& map, const std::string& name,
+                                          const std::string& recipe, ClientId producer) {
+  return {map.GetShard(recipe), recipe, std::string(GetStreamName(name)), producer,
+          map.GetProtection(name).replica_count};
+}
+
 }  // namespace
 
-Task<bool> CanRelyOnRecipe(PutServices& services, const std::string& name,
-                           const std::string& recipe, ClientId producer) {
+Task<RecipeAssessment> AssessRecipe(PutServices& services, const std::string& name,
+                                    const std::string& recipe, ClientId producer) {
   const Protection protection = services.view.map().GetProtection(name);
-  if (protection.replica_count == 1 || protection.durability == Durability::kDisk) co_return false;
-  const AssessRecipeRequest request{services.view.map().GetShard(recipe), recipe,
-                                    std::string(GetStreamName(name)), producer};
-  const Result<uint32_t> replica_count =
+  if (protection.replica_count == 1 || protection.durability == Durability::kDisk)
+    co_return RecipeAssessment::kInsufficient;
+  const AssessRecipeRequest request =
+      MakeAssessmentRequest(services.view.map(), name, recipe, producer);
+  const Result<RecipeAssessment> assessment =
       co_await services.leaders.Call(request.shard, request, MakeFallbackDeadline(services));
-  co_return replica_count.ok() && *replica_count >= protection.replica_count;
+  co_return assessment.ok() ? *assessment : RecipeAssessment::kInsufficient;
+}
+
+Task<bool> VerifyProducer(PutServices& services, SampleNotice sample, TimePoint deadline) {
+  const SpaceSettings& settings = services.view.settings();
+  const Duration request_timeout = 2 * settings.GetSuspicionTimeout();
+  const TimePoint end_time = services.loop.MakeDeadline(
+      std::min<Duration>(services.loop.GetTimeUntil(deadline) / 2, settings.failure_timeout));
+  AssessRecipeRequest request = MakeAssessmentRequest(services.view.map(), sample.job.output.name,
+                                                      sample.job.lineage.recipe, sample.producer);
+  request.sample = std::move(sample);
+  while (!services.loop.HasPassed(end_time)) {
+    const TimePoint request_deadline =
+        std::min(end_time, services.loop.MakeDeadline(request_timeout));
+    const Result<RecipeAssessment> assessment =
+        co_await services.leaders.Call(request.shard, request, request_deadline);
+    if (!assessment.ok()) break;
+    if (*assessment != RecipeAssessment::kAwaitsSample)
+      co_return *assessment == RecipeAssessment::kSufficient;
+  }
+  co_return false;
 }
 
 Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequest& request,
@@ -48,18 +75,21 @@ Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequ
   co_return pins;
 }
 
-void OfferSample(PutServices& services, const VersionRecord& record, ClientId producer,
-                 const InputChecksums& input_checksums) {
-  if (!record.lineage) return;
-  const SampleNotice notice{services.view.map().GetShard(record.lineage->recipe),
-                            {.lineage = *record.lineage,
-                             .output = record.object,
-                             .checksum = record.checksum,
-                             .input_checksums = input_checksums},
-                            services.view.local_node(),
-                            producer};
-  if (const auto leader = services.view.FindLeader(notice.shard))
-    services.rpc.Send(*leader, notice);
+SampleNotice MakeSample(const PutServices& services, const session::PutHeader& header,
+                        const ObjectDescriptor& output, uint64_t checksum) {
+  const Lineage& lineage = header.lineage.value();
+  return {services.view.map().GetShard(lineage.recipe),
+          {.lineage = lineage,
+           .output = output,
+           .checksum = checksum,
+           .input_checksums = header.input_checksums},
+          services.view.local_node(),
+          header.id.client};
+}
+
+void OfferSample(PutServices& services, const SampleNotice& sample) {
+  if (const auto leader = services.view.FindLeader(sample.shard))
+    services.rpc.Send(*leader, sample);
 }
 
 }  // namespace rostrum

@@ -6,12 +6,18 @@
 
 #include "node/put/put_services.h"
 #include "protocol/lineage_messages.h"
+#include "protocol/session_messages.h"
 
 namespace rostrum {
 
-// True if `recipe` has verified workers in as many domains as `name` needs replicas.
-Task<bool> CanRelyOnRecipe(PutServices& services, const std::string& name,
-                           const std::string& recipe, ClientId producer);
+// Returns whether `recipe` has verified workers in as many domains as `name` needs replicas, and
+// has reproduced an output of `producer`.
+Task<RecipeAssessment> AssessRecipe(PutServices& services, const std::string& name,
+                                    const std::string& recipe, ClientId producer);
+
+// Has a worker recompute the output of an unverified producer. Returns true if the put can then
+// rely on the recipe. Leaves half of the time until `deadline` for the replicas.
+Task<bool> VerifyProducer(PutServices& services, SampleNotice sample, TimePoint deadline);
 
 // Pins the inputs of `request.lineage` for the copy with `claim`. The shards of the inputs release
 // the pins of a put that does not use them.
@@ -19,8 +25,11 @@ Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequ
                                          const ReplicaId& claim,
                                          const InputChecksums& input_checksums);
 
-// If `record` has lineage, lets its recipe's shard check it.
-void OfferSample(PutServices& services, const VersionRecord& record, ClientId producer,
-                 const InputChecksums& input_checksums);
+// Requires `header.lineage`.
+SampleNotice MakeSample(const PutServices& services, const session::PutHeader& header,
+                        const ObjectDescriptor& output, uint64_t checksum);
+
+// Lets the recipe's shard check a committed output.
+void OfferSample(PutServices& services, const SampleNotice& sample);
 
 }  // namespace rostrum

@@ -35,8 +35,10 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateStoredAttributes(header_.metadata.attributes));
   if (header_.lineage) {
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
-    relies_on_lineage_ = co_await CanRelyOnRecipe(services_, header_.name, header_.lineage->recipe,
-                                                  header_.id.client);
+    const RecipeAssessment assessment =
+        co_await AssessRecipe(services_, header_.name, header_.lineage->recipe, header_.id.client);
+    relies_on_lineage_ = assessment != RecipeAssessment::kInsufficient;
+    awaits_sample_ = assessment == RecipeAssessment::kAwaitsSample;
   } else if (header_.regenerated_object) {
     relies_on_lineage_ = header_.regeneration.pinned_replica_count > 0;
   }
@@ -172,6 +174,12 @@ Task<Status> PutOperation::AwaitPredecessors(TimePoint deadline) {
 
 Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitPredecessors(deadline));
+  if (awaits_sample_ && !decision_) {
+    auto verification =
+        VerifyProducer(services_, MakeSample(services_, header_, object_, checksum), deadline);
+    const bool is_verified = co_await verification;
+    copies_->SetReliesOnLineage(is_verified);
+  }
   Result<CommitReply> reply = co_await CommitClaims(checksum, deadline);
   if (quota_charge_) {
     quota_charge_->SetCommitPending(!reply.ok() && !is_refused_ && has_unanswered_commit_);
@@ -195,7 +203,7 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
                              .replicas = std::move(reply->replicas),
                              .lineage = header_.lineage,
                              .relies_on_lineage = reply->relies_on_lineage};
-  OfferSample(services_, record, header_.id.client, header_.input_checksums);
+  if (header_.lineage) OfferSample(services_, MakeSample(services_, header_, object_, checksum));
   co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record)};
 }
 
@@ -243,10 +251,10 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       request.pins = {.replica_count = header_.regeneration.pinned_replica_count};
     } else if (copies_->relies_on_lineage()) {
       // The workers may have left since the reservation.
-      const bool has_workers = co_await CanRelyOnRecipe(
+      const RecipeAssessment assessment = co_await AssessRecipe(
           services_, header_.name, header_.lineage.value().recipe, header_.id.client);
-      copies_->SetReliesOnLineage(has_workers);
-      if (!has_workers) continue;
+      copies_->SetReliesOnLineage(assessment == RecipeAssessment::kSufficient);
+      if (!copies_->relies_on_lineage()) continue;
       pinning_claim = claims->front().id;
       request.pins =
           co_await PinInputs(services_, request, claims->front().id, header_.input_checksums);

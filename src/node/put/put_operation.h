@@ -65,6 +65,7 @@ class PutOperation {
   session::PutHeader header_;
   const Bytes inline_data_;
   ObjectDescriptor object_;
+  bool awaits_sample_ = false;  // The producer was unverified at the reservation.
   bool relies_on_lineage_ = false;
   bool may_forward_ = true;
   bool may_wait_for_capacity_ = true;

@@ -15,6 +15,7 @@ inline CopyPurpose GetPutPurpose(bool is_lagging,
   // order.
   if (is_restored) return CopyPurpose::kRestoration;
   if (!regeneration) return is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+  if (regeneration->ignores_reserve) return CopyPurpose::kForcedRegeneration;
   return regeneration->is_awaited ? CopyPurpose::kAwaitedRegeneration : CopyPurpose::kRegeneration;
 }
 

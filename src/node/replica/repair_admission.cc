@@ -25,6 +25,8 @@ RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, LeaderClien
 CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) const {
   if (request.is_overflow) return CopyPurpose::kOverflow;
   if (request.yields_to_puts) return CopyPurpose::kConversion;
+  // The lower reserves below would leave no capacity to regenerate the stream's other versions.
+  if (request.record.relies_on_lineage) return CopyPurpose::kRepair;
   // Every node joins at a cold start, so only the shards know which of them lack their replicas.
   const bool is_former_holder = std::ranges::any_of(
       reservations_, [](const auto& entry) { return entry.second.formerly_held_bytes > 0; });

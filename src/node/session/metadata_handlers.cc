@@ -40,6 +40,7 @@ MetadataHandlers::MetadataHandlers(SessionContext& context)
 
 Task<Result<VersionInfo>> MetadataHandlers::StatVersion(session::StatRequest request) {
   LookupRequest lookup{.name = std::move(request.name), .selector = request.selector};
+  lookup.is_background = true;
   const auto record = co_await polls_.LookUpVersion(lookup, loop_.MakeDeadline(request.timeout));
   ROSTRUM_CO_RETURN_IF_ERROR(record);
   co_return MakeVersionInfo(view_.map(), *record);

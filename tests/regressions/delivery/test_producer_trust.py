@@ -3,6 +3,8 @@
 import os
 import threading
 
+import pytest
+
 import rostrum
 from steps_helpers import put_until_lineage, repeat_bytes
 
@@ -33,6 +35,32 @@ def test_producer_that_puts_during_another_sample_is_sampled(start_cluster):
     finally:
         may_finish.set()
     cluster.wait_until(lambda: len(client.stat("output/2").replicas) == 2, timeout=45)
+
+
+def test_first_output_of_other_code_survives_an_immediate_failure(start_cluster):
+    cluster = start_cluster(4, worker_timeout="5s")
+    for node in ("n1", "n2"):
+        cluster.connect(node).register_recipe("expand", repeat_bytes)
+    client, producer = cluster.connect("n0"), cluster.connect("n3")
+    client.put("input/0", b"a")
+    put_until_lineage(cluster, client, "output/0", b"aaa", LINEAGE)
+    info = producer.put("output/1", b"other code", lineage=LINEAGE)
+    cluster.get_node("n3").kill()
+    assert client.get("output/1").data == b"other code"
+    assert info.protection == "replicas"
+
+
+@pytest.mark.xfail(reason="only samples of a verified producer are recomputed", strict=False)
+def test_rarely_differing_output_survives_a_failure(start_cluster):
+    cluster = start_cluster(4, worker_timeout="5s", failure_timeout="2s")
+    for node in ("n1", "n2"):
+        cluster.connect(node).register_recipe("expand", repeat_bytes)
+    client, producer = cluster.connect("n0"), cluster.connect("n3")
+    client.put("input/0", b"a")
+    put_until_lineage(cluster, producer, "output/0", b"aaa", LINEAGE)
+    producer.put("output/1", b"aab", lineage=LINEAGE)
+    cluster.get_node("n3").kill()
+    assert client.get("output/1").data == b"aab"
 
 
 def test_output_of_a_recreated_input_takes_replicas(start_cluster):

@@ -81,6 +81,22 @@ def test_versions_stay_readable_if_the_live_nodes_cannot_hold_them_all(start_clu
     assert cluster.get_status()["versions"]["lost"] == 0
 
 
+def test_polling_stat_keeps_no_version_from_being_read(start_cluster):
+    def read_versions():
+        for info in infos:
+            assert clients[0].get(info.name, info.version).checksum == info.checksum
+
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    infos = [step[-1] for step in fill_space(clients, source, ["output"], MIB)]
+    kill_last_node(cluster)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        reader = executor.submit(read_versions)
+        while concurrent.futures.wait([reader], timeout=0.1).not_done:
+            for info in infos:
+                clients[1].stat(info.name, info.version)
+        reader.result()
+
+
 def test_consumer_drains_a_chain_after_a_failure(start_cluster):
     streams = ["first", "second"]
     cluster, clients, source = start_space(start_cluster, "16MiB")

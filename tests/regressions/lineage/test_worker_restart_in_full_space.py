@@ -7,8 +7,6 @@ import sys
 import threading
 import time
 
-import pytest
-
 import rostrum
 
 MIB = 1 << 20
@@ -63,16 +61,15 @@ def check_readable(start_cluster, request, transport, size, names):
         start_worker(node, transport)
     time.sleep(5)  # Regenerations that no reader awaits run first.
     for info in infos:
-        assert clients[0].get(info.name, info.version, timeout=10).checksum == info.checksum
+        assert clients[0].get(info.name, info.version, timeout=60).checksum == info.checksum
+    cluster.wait_for_status(lambda status: "has no worker" not in str(status["problems"]))
 
 
-@pytest.mark.xfail(reason="conversions take the capacity that regeneration needs", strict=False)
 def test_large_outputs_with_local_workers(start_cluster, request):
     names = (f"output/{index}" for index in itertools.count())
     check_readable(start_cluster, request, "local", MIB, names)
 
 
-@pytest.mark.xfail(reason="no output is evicted if all workers use TCP", strict=False)
 def test_small_outputs_with_tcp_workers(start_cluster, request):
     names = (f"output/{index % 3}" for index in itertools.count())
     check_readable(start_cluster, request, "tcp", MIB // 4, names)

@@ -9,20 +9,23 @@
 
 namespace rostrum {
 
-Task<bool> RequestEviction(const LeaderContext& context, LeaderClient& leaders,
-                           EvictOutputsRequest request) {
+Task<EvictOutputsReply> RequestEviction(const LeaderContext& context, LeaderClient& leaders,
+                                        EvictOutputsRequest request) {
   constexpr size_t kMaxShardCount = 64;  // The next refusal asks other shards.
   const size_t shard_count = context.state().map().shards.size();
   const size_t first_index = context.loop().GenerateRandom() % shard_count;
   const TimePoint deadline = context.loop().MakeDeadline(context.GetFailureTimeout() / 4);
-  const uint64_t requested_bytes = request.byte_count;
+  EvictOutputsReply total;
   for (size_t offset = 0; offset < std::min(shard_count, kMaxShardCount); ++offset) {
     request.shard = static_cast<GroupId>((first_index + offset) % shard_count);
-    const Result<uint64_t> freed_bytes = co_await leaders.Call(request.shard, request, deadline);
-    if (freed_bytes.ok()) request.byte_count -= std::min(request.byte_count, *freed_bytes);
+    const Result<EvictOutputsReply> reply = co_await leaders.Call(request.shard, request, deadline);
+    total.has_exempt_replica |= !reply.ok() || reply->has_exempt_replica;
+    const uint64_t freed_bytes = reply.ok() ? reply->freed_bytes : 0;
+    total.freed_bytes += freed_bytes;
+    request.byte_count -= std::min(request.byte_count, freed_bytes);
     if (request.byte_count == 0 || context.loop().HasPassed(deadline)) break;
   }
-  co_return request.byte_count < requested_bytes;
+  co_return total;
 }
 
 void OutputEvictor::RecordLookup(const ObjectDescriptor& object, bool is_input) {
@@ -43,36 +46,37 @@ void OutputEvictor::RecordLookup(const ObjectDescriptor& object, bool is_input) 
 TimePoint OutputEvictor::GetExemptionEnd(ObjectId object,
                                          const EvictOutputsRequest& request) const {
   const ObjectId original_object = table_.GetOriginalId(object);
-  if (request.retained_inputs && std::ranges::count(*request.retained_inputs, original_object) > 0)
-    return kNoDeadline;
+  if (std::ranges::count(request.retained_inputs, original_object) > 0) return kNoDeadline;
   const auto entry = exemptions_.find(original_object);
   if (entry == exemptions_.end()) return {};
-  return request.retained_inputs ? entry->second.read_end_time : entry->second.end_time;
+  return request.includes_awaited_inputs ? entry->second.read_end_time : entry->second.end_time;
 }
 
-Task<Result<uint64_t>> OutputEvictor::Serve(EvictOutputsRequest request) {
+Task<Result<EvictOutputsReply>> OutputEvictor::Serve(EvictOutputsRequest request) {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 8);
-  uint64_t freed_bytes = 0;
+  EvictOutputsReply reply;
   LineageTable::Dependent cursor{.commit_time = Duration::max()};
-  while (freed_bytes < request.byte_count && !context_.loop().HasPassed(deadline)) {
-    const std::optional<LineageTable::Dependent> candidate = FindCandidate(cursor, request);
+  while (reply.freed_bytes < request.byte_count && !context_.loop().HasPassed(deadline)) {
+    const std::optional<LineageTable::Dependent> candidate = FindCandidate(cursor, request, reply);
     if (!candidate) break;
     cursor = *candidate;
     const uint64_t byte_count = co_await EvictReplica(cursor.object, request);
-    freed_bytes += byte_count;
+    reply.freed_bytes += byte_count;
+    reply.has_exempt_replica |= byte_count == 0;
   }
-  co_return freed_bytes;
+  co_return reply;
 }
 
 std::optional<LineageTable::Dependent> OutputEvictor::FindCandidate(
-    const LineageTable::Dependent& cursor, const EvictOutputsRequest& request) const {
+    const LineageTable::Dependent& cursor, const EvictOutputsRequest& request,
+    EvictOutputsReply& reply) const {
   const std::set<LineageTable::Dependent>& outputs = table_.regenerated_outputs();
   for (auto entry = outputs.lower_bound(cursor); entry != outputs.begin();) {
     --entry;
-    if (context_.loop().HasPassed(GetExemptionEnd(entry->object, request)) &&
-        FindEvictableRecord(entry->object)) {
-      return *entry;
-    }
+    const TimePoint exemption_end = GetExemptionEnd(entry->object, request);
+    if (exemption_end == kNoDeadline || !FindEvictableRecord(entry->object)) continue;
+    if (context_.loop().HasPassed(exemption_end)) return *entry;
+    reply.has_exempt_replica = true;
   }
   return std::nullopt;
 }
@@ -119,7 +123,7 @@ Task<bool> OutputEvictor::CanRegenerate(OutputRow output, TimePoint deadline) {
   const std::string& recipe = output.lineage.recipe;
   const RecipeStatusRequest request{context_.state().map().GetShard(recipe), recipe};
   Result<RecipeStatus> status = co_await leaders_.Call(request.shard, request, deadline);
-  if (!status.ok() || status->streams[output.stream].worker_domain_count == 0) co_return false;
+  if (!status.ok() || !status->streams[output.stream].has_trusted_worker) co_return false;
   for (size_t index = 0; index < output.lineage.inputs.size(); ++index) {
     LookupRequest lookup =
         MakeInputLookup(output.lineage, output.pins, index, /*is_awaited=*/false);

@@ -37,12 +37,12 @@ Task<Result<RecipeStatus>> RecipeRegistry::Serve(ReportDependentsRequest request
   return Serve(RecipeStatusRequest{request.shard, std::move(request.recipe)});
 }
 
-Task<Result<uint32_t>> RecipeRegistry::Serve(AssessRecipeRequest request) {
+Task<Result<RecipeAssessment>> RecipeRegistry::Serve(AssessRecipeRequest request) {
   const Status status = co_await context_.group().AwaitReadBarrier();
   ROSTRUM_CO_RETURN_IF_ERROR(status);
   const auto pool = OpenPool(request.recipe);
   ROSTRUM_CO_RETURN_IF_ERROR(pool);
-  co_return (*pool)->verifier().GetProvidedReplicaCount(request.stream, request.producer);
+  co_return co_await (*pool)->AssessRecipe(request);
 }
 
 Task<Result<WorkerInstruction>> RecipeRegistry::Serve(ReportWorkerRequest request) {

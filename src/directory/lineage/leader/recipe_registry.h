@@ -19,7 +19,7 @@ class RecipeRegistry {
 
   Task<Result<RecipeStatus>> Serve(RecipeStatusRequest request);
   Task<Result<RecipeStatus>> Serve(ReportDependentsRequest request);
-  Task<Result<uint32_t>> Serve(AssessRecipeRequest request);
+  Task<Result<RecipeAssessment>> Serve(AssessRecipeRequest request);
   Task<Result<WorkerInstruction>> Serve(ReportWorkerRequest request);
   Task<Result<JobResult>> Serve(RegenerateRequest request);
   void OfferSample(const SampleNotice& notice);

@@ -14,7 +14,7 @@ constexpr size_t kMaxRegenerationCount = 1024;
 constexpr size_t kMaxMismatchCount = 4;
 // Samples of verified producers take 5% of one worker's time.
 constexpr int kSamplePauseFactor = 19;
-constexpr size_t kMaxSampleCount = 2 * WorkerVerifier::kMaxProvisionalProducerCount;
+constexpr size_t kMaxSampleCount = 2 * WorkerVerifier::kMaxAwaitedProducerCount;
 // A sample that no worker can run is discarded after this many times the limit on one execution.
 constexpr int kSampleLifetimeFactor = 15;
 
@@ -154,7 +154,7 @@ void RecipeWorkerPool::OfferSample(const SampleNotice& notice) {
 
   const auto pending = std::ranges::find_if(samples_, [&](const Sample& other) {
     if (is_verified) return other.priority == trust;
-    return other.producer == notice.producer && other.description.GetStream() == stream;
+    return other.HasProducer(notice.producer, stream);
   });
   if (pending != samples_.end()) {
     if (IsProgressing(*pending, true)) return;
@@ -171,6 +171,25 @@ void RecipeWorkerPool::OfferSample(const SampleNotice& notice) {
   // No version relies on the last one, and its producer's next put offers another.
   if (samples_.size() > kMaxSampleCount) samples_.pop_back();
   job_added_.NotifyAll();
+}
+
+Task<RecipeAssessment> RecipeWorkerPool::AssessRecipe(const AssessRecipeRequest& request) {
+  using enum RecipeAssessment;
+  RecipeAssessment assessment = verifier_.AssessRecipe(request);
+  if (assessment != kAwaitsSample || !request.sample) co_return assessment;
+  OfferSample(*request.sample);
+  const auto is_own_sample = [&](const Sample& sample) {
+    return sample.HasProducer(request.producer, request.stream);
+  };
+  const TimePoint deadline =
+      context_.loop().MakeDeadline(context_.view().settings().GetSuspicionTimeout());
+  while (assessment == kAwaitsSample && !context_.loop().HasPassed(deadline)) {
+    // The sample has ended without a result, as when an input has retired.
+    if (std::ranges::none_of(samples_, is_own_sample)) co_return kInsufficient;
+    co_await sample_ended_.Wait(deadline);
+    assessment = verifier_.AssessRecipe(request);
+  }
+  co_return assessment;
 }
 
 const WorkerEntry* RecipeWorkerPool::FindExecutor(const Job& job, bool is_sample) const {
@@ -374,6 +393,7 @@ void RecipeWorkerPool::FinishAssignment(WorkerEntry& worker, const JobResult& re
     if (job != regenerations_.end()) RecordExecution(**job, worker.id, result);
   } else {
     FinishSample(worker, assignment.output, result.outcome);
+    sample_ended_.NotifyAll();
   }
   // Another worker can try the job, or the next sample.
   if (!IsFinal(result.outcome) || (assignment.is_sample && !samples_.empty()))

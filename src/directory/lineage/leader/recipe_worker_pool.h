@@ -40,6 +40,7 @@ class RecipeWorkerPool {
   Task<JobResult> AwaitRegeneration(const RegenerateRequest& request);
   void OfferDependent(const RecipeJob& job, GroupId output_shard);
   void OfferSample(const SampleNotice& notice);
+  Task<RecipeAssessment> AssessRecipe(const AssessRecipeRequest& request);
 
  private:
   struct Job {
@@ -53,6 +54,10 @@ class RecipeWorkerPool {
     NodeId producer_node{};  // The sample must run on another.
     ClientId producer{};
     ProducerTrust priority{};  // The lowest value runs first.
+
+    bool HasProducer(ClientId client, const std::string& stream) const {
+      return producer == client && description.GetStream() == stream;
+    }
   };
 
   struct Regeneration : Job {
@@ -101,6 +106,7 @@ class RecipeWorkerPool {
   // By stream: its output did not fit, so until then only awaited versions are regenerated.
   std::map<std::string, TimePoint> backpressure_end_times_;
   Notifier job_added_;
+  Notifier sample_ended_{context_.loop()};
 };
 
 }  // namespace rostrum

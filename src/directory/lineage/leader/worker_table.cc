@@ -81,10 +81,12 @@ Duration WorkerTable::GetRunTimeLimit() const {
   return context_.GetFailureTimeout() + kOverdueFactor * GetLongestRunTime();
 }
 
+bool WorkerTable::IsServing(const WorkerEntry& worker) const {
+  return !worker.is_leaving && IsAlive(worker) && !IsOverdue(worker);
+}
+
 std::optional<DomainId> WorkerTable::FindServedDomain(const WorkerEntry& worker) const {
-  if (!worker.node || worker.is_leaving || !IsAlive(worker) || IsOverdue(worker)) {
-    return std::nullopt;
-  }
+  if (!worker.node || !IsServing(worker)) return std::nullopt;
   return context_.view().map().FindNode(*worker.node)->domain;
 }
 

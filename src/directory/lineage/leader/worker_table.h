@@ -57,7 +57,9 @@ class WorkerTable {
 
   bool IsAlive(const WorkerEntry& worker) const;
   bool IsOverdue(const WorkerEntry& worker) const;
-  // Returns no value if the worker is dead, leaving, overdue, or on a host without a node.
+  // False if the worker is dead, leaving or overdue.
+  bool IsServing(const WorkerEntry& worker) const;
+  // Returns no value unless the worker is serving on a host with a node.
   std::optional<DomainId> FindServedDomain(const WorkerEntry& worker) const;
 
   Duration GetLongestRunTime() const;

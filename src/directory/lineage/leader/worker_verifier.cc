@@ -22,29 +22,27 @@ RecipeTrust WorkerVerifier::GetWorkerTrust(WorkerId worker, const std::string& s
   return trust == streams->second.end() ? RecipeTrust::kUnverified : trust->second;
 }
 
-uint32_t WorkerVerifier::GetProvidedReplicaCount(const std::string& stream, ClientId producer) {
-  Stream* entry = OpenStream(stream);
-  const uint32_t domain_count = entry == nullptr ? 0 : CountDomains(stream);
-  if (domain_count == 0 || entry->verified_producers.contains(producer)) return domain_count;
-  if (workers_.GetRecipeRow().trust != RecipeTrust::kVerified) return 0;
-  // With too few domains the put takes replicas, and the producer's time does not start.
-  const bool is_sufficient =
-      domain_count >= context_.view().map().GetProtection(stream).replica_count;
-  return !is_sufficient || GrantProvisionalTrust(*entry, producer) ? domain_count : 0;
+RecipeAssessment WorkerVerifier::AssessRecipe(const AssessRecipeRequest& request) {
+  using enum RecipeAssessment;
+  Stream* stream = OpenStream(request.stream);
+  if (stream == nullptr || CountDomains(request.stream) < request.replica_count)
+    return kInsufficient;
+  if (stream->verified_producers.contains(request.producer)) return kSufficient;
+  return AdmitWaitingProducer(*stream, request.producer) ? kAwaitsSample : kInsufficient;
 }
 
-bool WorkerVerifier::GrantProvisionalTrust(Stream& stream, ClientId producer) {
+bool WorkerVerifier::AdmitWaitingProducer(Stream& stream, ClientId producer) {
   const EventLoop& loop = context_.loop();
-  std::map<ClientId, TimePoint>& end_times = stream.provisional_end_times;
+  std::map<ClientId, TimePoint>& end_times = stream.wait_end_times;
   if (end_times.contains(producer)) return !loop.HasPassed(end_times.at(producer));
-  const Duration period = workers_.GetRunTimeLimit();
+  const Duration timeout = context_.GetFailureTimeout();
   const TimePoint sample_end_time =
       std::max(sampling_end_time_, loop.GetTime()) +
-      std::max(workers_.GetLongestRunTime(), period / kMaxProvisionalProducerCount);
-  if (sample_end_time > loop.MakeDeadline(period)) return false;
+      std::max(workers_.GetLongestRunTime(), timeout / kMaxAwaitedProducerCount);
+  if (sample_end_time > loop.MakeDeadline(timeout)) return false;
   sampling_end_time_ = sample_end_time;
   if (end_times.size() >= kMaxProducerCount) end_times.clear();  // Most of them have exited.
-  end_times[producer] = loop.MakeDeadline(period);
+  end_times[producer] = loop.MakeDeadline(timeout);
   return true;
 }
 
@@ -61,9 +59,14 @@ void WorkerVerifier::DescribeWorkers(RecipeStatus& status) const {
     }
   }
   status.worker_domain_count = domains.size();
-  for (const auto& [name, stream] : streams_) {
+  for (const auto& stream : streams_) {
+    const std::string& name = stream.first;
     RecipeStreamStatus& stream_status = status.streams[name];
     stream_status.worker_domain_count = CountDomains(name);
+    stream_status.has_trusted_worker =
+        std::ranges::any_of(workers_.entries(), [&](const auto& entry) {
+          return workers_.IsServing(entry.second) && IsTrusted(entry.first, name);
+        });
     stream_status.trust = GetStreamTrust(name);
     // Another campaign's mismatch says nothing about this stream.
     if (stream_status.trust == RecipeTrust::kVerified) status.trust = RecipeTrust::kVerified;
@@ -125,8 +128,10 @@ ProducerTrust WorkerVerifier::GetProducerTrust(const std::string& stream, Client
   const auto entry = streams_.find(stream);
   if (entry == streams_.end()) return ProducerTrust::kUnverified;
   if (entry->second.verified_producers.contains(producer)) return ProducerTrust::kVerified;
-  return entry->second.provisional_end_times.contains(producer) ? ProducerTrust::kProvisional
-                                                                : ProducerTrust::kUnverified;
+  const auto wait = entry->second.wait_end_times.find(producer);
+  const bool is_waiting =
+      wait != entry->second.wait_end_times.end() && !context_.loop().HasPassed(wait->second);
+  return is_waiting ? ProducerTrust::kAwaited : ProducerTrust::kUnverified;
 }
 
 void WorkerVerifier::MarkProducerVerified(const std::string& stream, ClientId producer) {
@@ -135,7 +140,7 @@ void WorkerVerifier::MarkProducerVerified(const std::string& stream, ClientId pr
   std::set<ClientId>& producers = entry->second.verified_producers;
   if (producers.size() >= kMaxProducerCount) producers.clear();  // Most of them have exited.
   producers.insert(producer);
-  entry->second.provisional_end_times.erase(producer);
+  entry->second.wait_end_times.erase(producer);
 }
 
 std::optional<RecordTrustCommand> WorkerVerifier::AssessReport(const WorkerReport& report) const {

@@ -10,7 +10,7 @@
 namespace rostrum {
 
 enum class ProducerTrust : uint8_t {
-  kProvisional,  // It is unverified, but some of its outputs may rely on the recipe.
+  kAwaited,  // It is unverified, and its puts wait for its sample.
   kUnverified,
   kVerified,  // A worker that counts has reproduced one of its outputs.
 };
@@ -23,11 +23,11 @@ enum class ProducerTrust : uint8_t {
 // in each of as many domains as the stream needs, and a spare.
 //
 // Until the first mismatch, a recipe is taken to have one implementation: a verified worker also
-// counts for a new stream or producer, while their first output is being checked. A producer has
-// that trust once, for a limited time, and only if its sample can run within that time.
+// counts for a new stream. No output relies on the recipe before its producer is verified for that
+// stream. A producer's puts wait for that once, and only if its sample can end soon.
 class WorkerVerifier {
  public:
-  static constexpr int kMaxProvisionalProducerCount = 128;
+  static constexpr int kMaxAwaitedProducerCount = 128;
 
   WorkerVerifier(const LeaderContext& context, const WorkerTable& workers)
       : context_(context),
@@ -35,8 +35,7 @@ class WorkerVerifier {
         is_inherited_(workers.GetRecipeRow().trust != RecipeTrust::kUnverified) {}
 
   RecipeTrust GetWorkerTrust(WorkerId worker, const std::string& stream) const;
-  // Returns the number of replicas for which the recipe can substitute in a put by `producer`.
-  uint32_t GetProvidedReplicaCount(const std::string& stream, ClientId producer);
+  RecipeAssessment AssessRecipe(const AssessRecipeRequest& request);
   void DescribeWorkers(RecipeStatus& status) const;
 
   // These return true if the stream had no reference, so that idle workers may now have a check.
@@ -77,13 +76,13 @@ class WorkerVerifier {
     std::map<WorkerId, CheckState> checks;
     std::map<DomainId, WorkerId> auditors;
     std::set<ClientId> verified_producers;
-    std::map<ClientId, TimePoint> provisional_end_times;
+    std::map<ClientId, TimePoint> wait_end_times;  // Of the unverified producers.
   };
 
   // Returns null at the limit of streams, and for a stream that has mismatched.
   Stream* OpenStream(const std::string& name);
-  // Returns true if `producer` has provisional trust, or receives it now.
-  bool GrantProvisionalTrust(Stream& stream, ClientId producer);
+  // Returns true if the puts of `producer` wait for its sample, or begin to wait now.
+  bool AdmitWaitingProducer(Stream& stream, ClientId producer);
   uint32_t GetAuditorLimit(const std::string& stream) const;
   TimePoint MakeAuditTime() const;
   bool HasFailed(WorkerId worker, const std::string& stream) const;
@@ -99,7 +98,7 @@ class WorkerVerifier {
   const WorkerTable& workers_;
   const bool is_inherited_;  // Versions may have come to rely on the recipe before this object.
   std::map<std::string, Stream> streams_;
-  TimePoint sampling_end_time_;  // The estimate for the samples of all provisional producers.
+  TimePoint sampling_end_time_;  // The estimate for the samples of all waiting producers.
 };
 
 }  // namespace rostrum
