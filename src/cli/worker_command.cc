@@ -10,6 +10,8 @@
 #include "base/scope_exit.h"
 #include "cli/object_file.h"
 #include "cli/options.h"
+#include "client/client_impl.h"
+#include "client/name_states.h"
 #include "console/interrupt.h"
 #include "console/text.h"
 #include "launch/process.h"
@@ -57,6 +59,19 @@ Status RunProgram(std::vector<std::string> command, const RecipeTask& task,
   return submit_output(output->bytes);
 }
 
+// Fails if the space is deleted first. A stopped space can resume, and then needs its workers.
+Status WaitForInterrupt(Client& client) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+  const auto session = client::NameStateAccess::GetImpl(client).GetSession();
+  while (!IsInterrupted()) {
+    client::CallContext call({kPollInterval});
+    const Status status = session->connections->GetConnection(call).status();
+    if (status.code() == ErrorCode::kCancelled) return {ErrorCode::kNotFound, status.message()};
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
+}
+
 }  // namespace
 
 void AddWorkerCommand(CLI::App& app) {
@@ -80,9 +95,9 @@ void AddWorkerCommand(CLI::App& app) {
     };
     ROSTRUM_RETURN_IF_ERROR(client.RegisterRecipe(arguments->recipe, run_task, call));
     fmt::print(stderr, "Serving recipe {:?}\n", arguments->recipe);
-    while (!IsInterrupted()) std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    Status status = WaitForInterrupt(client);
     client.Close(call);
-    return {};
+    return status;
   });
 }
 

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxMessageBytes = 1024;
 // Bound the time that Close takes after the space has stopped, and while replication is stuck.
 constexpr Duration kLeavingReportTimeout = std::chrono::seconds(3);
+constexpr Duration kConnectionProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxLeavingTime = std::chrono::seconds(60);
 
 uint64_t ComputePayloadChecksum(const client::EncodedPayload& payload) {
@@ -84,16 +85,25 @@ void RecipeWorker::Impl::SendReports() {
     client::CallContext call({is_leaving ? kLeavingReportTimeout : kDefaultTimeout,
                               [&] { return is_leaving != is_leaving_; }});
     auto reply = session_->connections->Call(request, call);
+    // While a node answers, the shard may only be electing a leader.
+    const bool has_space_ended =
+        !reply.ok() &&
+        (is_leaving ? !ProbeConnection().ok() : ProbeConnection().code() == ErrorCode::kCancelled);
     lock.lock();
     if (reply.ok()) {
       FollowInstruction(lock, std::move(reply->message));
-    } else if (is_leaving) {
+    } else if (has_space_ended) {
       is_stopped_ = true;
     } else {
-      changed_.wait_for(lock, client::kCheckInterval, [this] { return is_leaving_.load(); });
+      changed_.wait_for(lock, client::kCheckInterval, [&] { return is_leaving != is_leaving_; });
     }
   }
   changed_.notify_all();
+}
+
+Status RecipeWorker::Impl::ProbeConnection() const {
+  client::CallContext call({kConnectionProbeTimeout});
+  return session_->connections->GetConnection(call).status();
 }
 
 void RecipeWorker::Impl::FollowInstruction(std::unique_lock<std::mutex>& lock,
@@ -119,7 +129,8 @@ Result<RecipeTask> RecipeWorker::Impl::TakeTask() {
   while (true) {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [this] { return assigned_job_ || is_stopped_; });
-    if (is_stopped_) return Status(ErrorCode::kCancelled, "the client is closed");
+    if (is_stopped_)
+      return Status(ErrorCode::kCancelled, "the client is closed, or its space was deleted");
     const RecipeJob job = std::exchange(assigned_job_, std::nullopt).value();
     running_job_ = job;
     lock.unlock();

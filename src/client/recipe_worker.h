@@ -32,6 +32,8 @@ class RecipeWorker::Impl : public std::enable_shared_from_this<Impl> {
 
  private:
   void SendReports();
+  // Fails with kCancelled if the space was deleted, and with another code if no node answers.
+  Status ProbeConnection() const;
   // Waits for as long as the worker has nothing new to report.
   void FollowInstruction(std::unique_lock<std::mutex>& lock, WorkerInstruction instruction);
   Result<RecipeTask> LoadInputs(const RecipeJob& job);
