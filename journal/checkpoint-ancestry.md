@@ -9,8 +9,10 @@ and `checkpoint` deleted the only copy.
 other only if the space has all its versions with equal checksums. Recording one checkpoint's id would have refused
 campaigns that alternate between two directories.
 Checkpoints of 0.2 have no order, and a tester replaced a newer one; they are now compared by checksum.
+A tester also found that a space which 0.2 had restored was refused once a restored version retired. Its state can equal
+that of an unrestored space, so no comparison can decide. Such a space now replaces a checkpoint of 0.2 as that release
+did, but keeps its files in a subdirectory.
 
-**Cost.** One file in the space directory. A space that 0.2 restored, and that has retired a version without taking a
-checkpoint since, needs a new directory.
+**Cost.** One file in the space directory. Kept files stay until the user deletes them, and need hard links.
 
 **Test.** `test_checkpoint_ancestry.py`.

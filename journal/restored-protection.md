@@ -6,9 +6,10 @@ Found by an independent tester (a model). A stream created with 2 in a space wit
 
 **Fix.** Manifests have it. `up --restore` defaults to the declared streams' highest value, and `import` refuses a lower
 space unless the stream was created there. Taking the old space's value for undeclared streams too kept a checkpoint
-from restoring on three nodes, so those follow the new space, with a warning.
+from restoring on three nodes, so for those it counts only as far as the new space has the failure domains. Beyond that
+they follow the new space, with a warning.
 
 **Cost.** A restore on fewer domains needs `--tolerated-failures`, and an import there needs `stream create` first.
 Copies from 0.2 lack the value.
 
-**Test.** `test_restored_state.py`.
+**Test.** `test_restored_state.py`, `test_restore_lowers_protection_of_undeclared_streams.py`.

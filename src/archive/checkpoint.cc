@@ -68,8 +68,12 @@ class CheckpointWriter : public CutSink {
 
   Status CheckShard(GroupId shard, const ShardState& state) override {
     generation_ = std::max(generation_, state.recovery().header().generation);
-    return guard_.CheckShard(shard, state);
+    const Result<bool> must_keep_files = guard_.CheckShard(shard, state);
+    must_keep_previous_ |= must_keep_files.ok() && *must_keep_files;
+    return must_keep_files.status();
   }
+
+  bool must_keep_previous() const { return must_keep_previous_; }
 
   Status WriteObject(const Object& object, ArchivedVersion& version) override {
     return packs_.AppendObject(object, version);
@@ -86,7 +90,7 @@ class CheckpointWriter : public CutSink {
                                 .omitted_streams = contents->omitted_streams,
                                 .generation = generation_,
                                 .log_position = contents->log_position,
-                                .ancestry = guard_.ancestry,
+                                .ancestry = guard_.ancestry.value_or(SpaceAncestry()),
                                 .last_deleted_runs = std::move(contents->last_deleted_runs)};
     for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
     VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
@@ -132,12 +136,13 @@ class CheckpointWriter : public CutSink {
   const ArchiveOptions& options_;
   PackWriter packs_{directory_};
   RecoveryGeneration generation_{};
+  bool must_keep_previous_ = false;
 };
 
 }  // namespace
 
 Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& space_id,
-                                          const SpaceAncestry& ancestry,
+                                          const std::optional<SpaceAncestry>& ancestry,
                                           const std::set<std::string>& streams,
                                           const ArchiveOptions& options) {
   CheckpointDirectory directory(options.path);
@@ -146,11 +151,14 @@ Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& spa
 
   CheckpointSummary summary;
   const ReplacementGuard guard{options.path, *previous, space_id, ancestry, streams};
-  const Result<CheckpointManifest> manifest =
-      CheckpointWriter(directory, guard, options).WritePacks(client, streams, summary.progress);
-  if (!manifest.ok()) {
+  CheckpointWriter writer(directory, guard, options);
+  const Result<CheckpointManifest> manifest = writer.WritePacks(client, streams, summary.progress);
+  const Status status = manifest.ok() && writer.must_keep_previous()
+                            ? directory.KeepCheckpoint(*previous, options)
+                            : manifest.status();
+  if (!status.ok()) {
     directory.AbortWrite();
-    return manifest.status();
+    return status;
   }
   ROSTRUM_RETURN_IF_ERROR(directory.CommitWrite(*manifest));
   summary.stream_count = manifest->streams.size();
@@ -168,11 +176,11 @@ Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path) {
   return manifest;
 }
 
-uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest) {
+uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t undeclared_limit) {
   uint32_t max_value = 0;
   for (const ArchiveManifest& stream : manifest.streams) {
-    if (!stream.HasSettings()) continue;
-    const uint32_t space_value = stream.space_tolerated_failures.value_or(0);
+    uint32_t space_value = stream.space_tolerated_failures.value_or(0);
+    if (!stream.HasSettings()) space_value = std::min(space_value, undeclared_limit);
     max_value = std::max(max_value, stream.stream.options.tolerated_failures.value_or(space_value));
   }
   return max_value;

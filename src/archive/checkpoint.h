@@ -18,15 +18,16 @@ struct CheckpointSummary {
 // Saves `streams`, or all streams if that is empty, to the directory `options.path`. After any
 // failure or crash, the directory has either its previous checkpoint or the new one.
 Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& space_id,
-                                          const SpaceAncestry& ancestry,
+                                          const std::optional<SpaceAncestry>& ancestry,
                                           const std::set<std::string>& streams,
                                           const ArchiveOptions& options);
 
 // Reads the manifest, and checks that every file that it names has the right size.
 Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path);
 
-// Returns the highest tolerated_failures of the declared streams.
-uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest);
+// Returns the highest tolerated_failures of the streams. That of an undeclared stream counts only
+// up to `undeclared_limit`.
+uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t undeclared_limit);
 
 Result<CheckpointSummary> RestoreCheckpoint(Client& client, const CheckpointManifest& manifest,
                                             const ArchiveOptions& options);

@@ -23,6 +23,7 @@ constexpr const char* kManifestName = "rostrum-manifest";
 constexpr const char* kPendingManifestPrefix = "rostrum-manifest.tmp-";
 constexpr const char* kPackPrefix = "rostrum-pack-";
 constexpr const char* kDamagedPrefix = "rostrum-damaged-";
+constexpr const char* kPreviousPrefix = "rostrum-previous-";
 constexpr const char* kLockName = "rostrum-lock";
 constexpr std::array<char, 4> kMagic = {'R', 'S', 'T', 'C'};
 constexpr uint32_t kFormatVersion = 1;
@@ -124,6 +125,29 @@ Status CheckpointDirectory::MoveCheckpoint(const std::filesystem::path& destinat
   ROSTRUM_RETURN_IF_ERROR(SyncDirectory(destination));
   ROSTRUM_RETURN_IF_ERROR(SyncDirectory(path_));
   return move_file(path_ / kManifestName);
+}
+
+Status CheckpointDirectory::KeepCheckpoint(const CheckpointManifest& previous,
+                                           const ArchiveOptions& options) const {
+  const std::filesystem::path destination =
+      path_ / fmt::format("{}{:016x}", kPreviousPrefix, client::GenerateRandomId());
+  const auto link_file = [&](const std::filesystem::path& path) {
+    const bool is_linked = link(path.c_str(), (destination / path.filename()).c_str()) == 0;
+    return is_linked ? Status()
+                     : MakeSystemError("keep another space's checkpoint file " + path.string());
+  };
+  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(destination));
+  for (const auto& [pack, size] : previous.pack_sizes)
+    ROSTRUM_RETURN_IF_ERROR(link_file(GetPackPath(pack)));
+  ROSTRUM_RETURN_IF_ERROR(link_file(path_ / kManifestName));
+  ROSTRUM_RETURN_IF_ERROR(SyncDirectory(destination));
+  if (options.on_warning) {
+    options.on_warning(
+        fmt::format("this space may not have been restored from the previous checkpoint, so that "
+                    "one is kept in {:?}",
+                    destination.string()));
+  }
+  return SyncDirectory(path_);
 }
 
 Status CheckpointDirectory::CommitWrite(const CheckpointManifest& manifest) const {

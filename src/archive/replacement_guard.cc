@@ -12,8 +12,9 @@ namespace {
 
 // True if the space began with `stream` as the previous checkpoint has it, or as it was later.
 bool InheritsStream(const ReplacementGuard& guard, const std::string& stream) {
-  const auto entry = guard.ancestry.find(guard.previous.space_id);
-  return entry != guard.ancestry.end() && entry->second.generation == guard.previous.generation &&
+  if (!guard.ancestry) return false;
+  const auto entry = guard.ancestry->find(guard.previous.space_id);
+  return entry != guard.ancestry->end() && entry->second.generation == guard.previous.generation &&
          entry->second.log_position >= guard.previous.log_position &&
          (guard.previous.log_position != 0 || entry->second.log_position != 0 ||
           entry->second.manifest_checksum == guard.previous_checksum) &&
@@ -58,7 +59,7 @@ std::optional<Version> FindUnreadableVersion(const ShardState& state, const Arch
 }
 
 Status CheckName(const ReplacementGuard& guard, const ShardState& state, const std::string& stream,
-                 const ArchivedName& name) {
+                 const ArchivedName& name, bool is_inherited) {
   const bool is_same_space = guard.previous.space_id == guard.space_id;
   const bool was_recovered = state.recovery().header().generation >
                              (is_same_space ? guard.previous.generation : RecoveryGeneration{});
@@ -69,9 +70,8 @@ Status CheckName(const ReplacementGuard& guard, const ShardState& state, const s
                      "delete the stream",
                      guard.directory.string(), *version, name.state.name);
   }
-  if (const auto version = is_same_space
-                               ? std::nullopt
-                               : FindMissingVersion(state, name, InheritsStream(guard, stream))) {
+  if (const auto version =
+          is_same_space ? std::nullopt : FindMissingVersion(state, name, is_inherited)) {
     return MakeError(ErrorCode::kAlreadyExists,
                      "{:?} holds a checkpoint of another space, with version {} of {:?}, which "
                      "this space lacks; start with `rostrum up --restore`, or choose another "
@@ -92,14 +92,22 @@ Status CheckName(const ReplacementGuard& guard, const ShardState& state, const s
 
 }  // namespace
 
-Status ReplacementGuard::CheckShard(GroupId shard, const ShardState& state) const {
+Result<bool> ReplacementGuard::CheckShard(GroupId shard, const ShardState& state) const {
+  const bool is_ancestry_unknown = !ancestry && previous.log_position == 0;
+  bool must_keep_files = false;
   for (const ArchiveManifest& stream : previous.streams) {
     for (const ArchivedName& name : stream.names) {
       if (state.map().GetShard(name.state.name) != shard) continue;
-      ROSTRUM_RETURN_IF_ERROR(CheckName(*this, state, stream.stream_name, name));
+      Status status = CheckName(*this, state, stream.stream_name, name,
+                                InheritsStream(*this, stream.stream_name));
+      if (!status.ok() && is_ancestry_unknown) {
+        must_keep_files = true;
+        status = CheckName(*this, state, stream.stream_name, name, /*is_inherited=*/true);
+      }
+      ROSTRUM_RETURN_IF_ERROR(status);
     }
   }
-  return {};
+  return must_keep_files;
 }
 
 uint64_t ComputeLegacyChecksum(const CheckpointManifest& manifest) {

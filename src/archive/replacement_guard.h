@@ -15,13 +15,14 @@ uint64_t ComputeLegacyChecksum(const CheckpointManifest& manifest);
 // Decides whether a space's new checkpoint may replace `previous`, which it must not if that has
 // the only copy of a version that nobody has retired.
 struct ReplacementGuard {
-  // Checks the names of `previous` that belong to `shard`.
-  Status CheckShard(GroupId shard, const ShardState& state) const;
+  // Checks the names of `previous` that belong to `shard`. Returns true if its files must be kept,
+  // because it is unknown whether release 0.2 restored the space from it.
+  Result<bool> CheckShard(GroupId shard, const ShardState& state) const;
 
   const std::filesystem::path& directory;
   const CheckpointManifest& previous;
   const std::string& space_id;
-  const SpaceAncestry& ancestry;
+  const std::optional<SpaceAncestry>& ancestry;   // Release 0.2 recorded none.
   const std::set<std::string>& selected_streams;  // Empty means all.
   const uint64_t previous_checksum = ComputeLegacyChecksum(previous);
 };

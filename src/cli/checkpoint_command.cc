@@ -42,19 +42,20 @@ struct AncestryRecord {
   SpaceAncestry ancestry;
 };
 
-Result<SpaceAncestry> ReadAncestry(const SpaceDirectory& space) {
+Result<std::optional<SpaceAncestry>> ReadAncestry(const SpaceDirectory& space) {
   const Result<Bytes> contents = ReadFile(space.path() / kAncestryFile, kGiB);
-  if (contents.code() == ErrorCode::kNotFound) return SpaceAncestry();
+  if (contents.code() == ErrorCode::kNotFound) return std::optional<SpaceAncestry>();
   ROSTRUM_RETURN_IF_ERROR(contents);
-  // Without an ancestry, a space replaces only the checkpoints whose versions it has.
+  // With an empty ancestry, a space replaces only the checkpoints whose versions it has.
   const Result<AncestryRecord> record = Decode<AncestryRecord>(*contents);
-  return record.ok() && record->space_id == space.GetId() ? record->ancestry : SpaceAncestry();
+  return std::optional(record.ok() && record->space_id == space.GetId() ? record->ancestry
+                                                                        : SpaceAncestry());
 }
 
 Status WriteAndReport(Client& client, const SpaceDirectory& space,
                       const CheckpointArguments& arguments) {
   ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space));
-  const Result<SpaceAncestry> ancestry = ReadAncestry(space);
+  const auto ancestry = ReadAncestry(space);
   ROSTRUM_RETURN_IF_ERROR(ancestry);
   const Result<CheckpointSummary> summary = WriteCheckpoint(
       client, space.GetId(), *ancestry, {arguments.streams.begin(), arguments.streams.end()},
@@ -103,6 +104,11 @@ void AddCheckpointCommand(CLI::App& app) {
   SetAction(command, [arguments] { return RunCheckpoints(*arguments); });
 }
 
+Status WriteAncestry(const SpaceDirectory& space, const SpaceAncestry& ancestry) {
+  return WriteFileAtomically(space.path() / kAncestryFile,
+                             Encode(AncestryRecord{space.GetId(), ancestry}));
+}
+
 Status MarkRestoreStarted(const SpaceDirectory& space) {
   return WriteFileAtomically(space.path() / kUnfinishedRestoreFile, {});
 }
@@ -129,8 +135,7 @@ Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& ch
     return MakeError(summary.code(), "{}\nRun `rostrum down --discard` before the next restore.",
                      summary.status().message());
   }
-  const AncestryRecord record{space.GetId(), ExtendAncestry(manifest)};
-  ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(space.path() / kAncestryFile, Encode(record)));
+  ROSTRUM_RETURN_IF_ERROR(WriteAncestry(space, ExtendAncestry(manifest)));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kUnfinishedRestoreFile));
   PrintSummary(
       fmt::format("Restored {} streams with {} versions ({}).", summary->stream_count,

@@ -11,6 +11,7 @@ namespace rostrum {
 
 void AddCheckpointCommand(CLI::App& app);
 
+Status WriteAncestry(const SpaceDirectory& space, const SpaceAncestry& ancestry);
 // From this call until RestoreSpace succeeds, CheckRestoreIsFinished fails. A partly restored space
 // can therefore neither be resumed nor replace its checkpoint.
 Status MarkRestoreStarted(const SpaceDirectory& space);

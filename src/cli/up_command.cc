@@ -39,6 +39,8 @@ struct UpArguments {
   uint32_t rack_count = 0;
   bool use_slurm = false;
   std::string hostfile;
+  std::vector<Host>
+      hosts;  // If not empty, they have been read already. A pipe cannot be read again.
   std::string ssh_command = "ssh -oBatchMode=yes -oConnectTimeout=20";
   bool list_hosts = false;
   std::optional<std::string> checkpoint_directory;
@@ -95,6 +97,7 @@ LocalSpaceOptions MakeLocalOptions(const UpArguments& arguments) {
 }
 
 Result<std::vector<Host>> ListHosts(const UpArguments& arguments) {
+  if (!arguments.hosts.empty()) return arguments.hosts;
   if (arguments.use_slurm) {
     Result<std::vector<Host>> hosts = ListSlurmHosts();
     ROSTRUM_RETURN_IF_ERROR(hosts);
@@ -192,11 +195,25 @@ Result<SpaceStatus> StartNewSpace(const UpArguments& arguments, const fs::path& 
   }
   const Result<SpaceDirectory> space = SpaceDirectory::Create(path, settings);
   ROSTRUM_RETURN_IF_ERROR(space);
-  if (arguments.checkpoint_directory) ROSTRUM_RETURN_IF_ERROR(MarkRestoreStarted(*space));
+  ROSTRUM_RETURN_IF_ERROR(arguments.checkpoint_directory ? MarkRestoreStarted(*space)
+                                                         : WriteAncestry(*space, {}));
   Result<SpaceStatus> status = SaveOptionsAndStartNodes(arguments, *space);
   // The next attempt may have other settings. The logs stay.
   if (!status.ok() && !space->IsInitialized()) std::ignore = DeleteSpace(*space);
   return status;
+}
+
+// Returns the highest tolerated_failures for which the new space has enough failure domains.
+uint32_t GetToleratedFailuresLimit(const UpArguments& arguments) {
+  size_t domain_count = std::max<size_t>(arguments.node_count, arguments.hosts.size());
+  if (arguments.min_node_count > 0)
+    domain_count = std::min<size_t>(domain_count, arguments.min_node_count);
+  if (arguments.settings.failure_domain == FailureDomain::kRack) {
+    std::set<std::string> racks;
+    for (const Host& host : arguments.hosts) racks.insert(host.rack);
+    domain_count = std::min(domain_count, std::max<size_t>(arguments.rack_count, racks.size()));
+  }
+  return SubtractSaturating(domain_count, 1) / 2;
 }
 
 Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::path& path) {
@@ -205,8 +222,14 @@ Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::p
   ROSTRUM_RETURN_IF_ERROR(manifest);
   UpArguments restore_arguments = arguments;
   if (arguments.settings_group->count("--tolerated-failures") == 0) {
+    if (arguments.node_count == 0) {
+      const Result<std::vector<Host>> hosts = ListHosts(arguments);
+      ROSTRUM_RETURN_IF_ERROR(hosts);
+      restore_arguments.hosts = *hosts;
+    }
     restore_arguments.settings.tolerated_failures =
-        std::max(GetMaxToleratedFailures(*manifest), arguments.settings.tolerated_failures);
+        std::max(GetMaxToleratedFailures(*manifest, GetToleratedFailuresLimit(restore_arguments)),
+                 arguments.settings.tolerated_failures);
   }
   Result<SpaceStatus> status = StartNewSpace(restore_arguments, path);
   ROSTRUM_RETURN_IF_ERROR(status);

@@ -1,0 +1,55 @@
+"""Which spaces replace a checkpoint of release 0.2, which has neither a position nor an ancestry."""
+
+import contextlib
+import tarfile
+from pathlib import Path
+
+import pytest
+
+import rostrum
+from test_up_down import LocalSpace
+from test_upgrade import check_contents, remove_owner
+
+
+@pytest.fixture
+def checkpoint(disk_directory):
+    directory = disk_directory / "golden"
+    with tarfile.open(Path(__file__).with_name("0.2.tar.xz")) as archive:
+        archive.extractall(directory, members=map(remove_owner, archive))
+    return directory / "checkpoint"
+
+
+@pytest.fixture
+def space(disk_directory, checkpoint):
+    """A restored space in which a version of the checkpoint has retired."""
+    with contextlib.closing(LocalSpace(disk_directory)) as space:
+        space.start("--restore", checkpoint, node_count=3)
+        space.run("put", "model/in-log", "-", input="newer")
+        yield space
+
+
+def test_space_that_the_release_restored_keeps_the_old_files(space, checkpoint):
+    (space.path / "restored-from").unlink()
+    result = space.run("checkpoint", checkpoint)
+    space.run("checkpoint", checkpoint)
+    [previous] = checkpoint.glob("rostrum-previous-*")
+    assert previous.name in result.stderr
+
+    space.run("down", "--discard")
+    space.start("--restore", previous, node_count=3)
+    with rostrum.connect(space.path) as client:
+        check_contents(checkpoint.parent, client)
+
+
+def test_space_replaces_only_the_checkpoint_that_it_was_restored_from(space, checkpoint):
+    path = checkpoint / "rostrum-manifest"
+    original = path.read_bytes()
+    other_body = original[16:].replace(b'"step"', b'"stop"', 1)
+    with rostrum.connect(space.path) as client:
+        checksum = client.put("manifest", other_body).checksum
+    path.write_bytes(original[:8] + checksum.to_bytes(8, "little") + other_body)
+    assert space.run("checkpoint", checkpoint, check=False).returncode == 9
+
+    path.write_bytes(original)
+    space.run("checkpoint", checkpoint)
+    assert not any(checkpoint.glob("rostrum-previous-*"))
