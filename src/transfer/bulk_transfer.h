@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/task.h"
@@ -10,6 +11,12 @@
 #include "transfer/chunk_queue.h"
 
 namespace rostrum {
+
+// Chunk i of a copy is chunk `first_chunk_index` + i of the sources' copies of `object`.
+struct SourceOffset {
+  ObjectId object;
+  uint32_t first_chunk_index = 0;
+};
 
 struct FetchOptions {
   std::vector<NodeId> sources;  // In order of preference. Their copies may still be incomplete.
@@ -24,7 +31,11 @@ struct FetchOptions {
   // If set, a source that has sent its share of an incomplete copy keeps serving the object, also
   // after its retirement, until the handles that are added here are destroyed.
   std::vector<std::shared_ptr<void>>* open_reads = nullptr;
+  std::optional<SourceOffset> source_offset;  // Set if the copy is a segment of the sources'.
 
+  SourceOffset GetSourceOffset(const Copy& copy) const {
+    return source_offset.value_or(SourceOffset{copy.GetDescriptor().id});
+  }
   bool IsPartial() const { return !chunk_indexes.empty() || shared_queue; }
   size_t GetNodeCount() const { return sources.size() + holders.size(); }
   bool IsHolder(size_t position) const { return position >= sources.size(); }

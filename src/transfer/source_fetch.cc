@@ -73,8 +73,12 @@ Task<Status> SourceFetch::ReceiveChunks(BulkStream& stream,
     ROSTRUM_CO_RETURN_IF_ERROR(co_await SendRequests(stream, requested_chunks, sent_count));
     co_await Sleep(stream.loop(), Duration::zero());  // The thread's streams alternate by chunk.
 
-    const Result<BulkHeader> header = co_await stream.ReceiveHeader();
+    Result<BulkHeader> header = co_await stream.ReceiveHeader();
     ROSTRUM_CO_RETURN_IF_ERROR(header);
+    if (header->object == source_offset_.object) {
+      header->object = copy_->GetDescriptor().id;
+      header->chunk_index -= source_offset_.first_chunk_index;
+    }
     ROSTRUM_CO_RETURN_IF_ERROR(
         ValidateChunkHeader(*header, copy_->GetDescriptor(), requested_chunks.front()));
     // One of a broadcast's many streams receives slowly, and each wakeup finds the caches cold.
@@ -131,13 +135,14 @@ Task<Status> SourceFetch::SendRequests(BulkStream& stream, const std::deque<uint
     BulkHeader request{.type = BulkFrameType::kReadChunks,
                        .traffic_class = traffic_class_,
                        .requires_complete_copy = is_holder_,
-                       .object = copy_->GetDescriptor().id,
+                       .object = source_offset_.object,
                        .chunk_index = chunks[position]};
     while (position < chunks.size() &&
            chunks[position] == request.chunk_index + request.chunk_count) {
       ++request.chunk_count;
       ++position;
     }
+    request.chunk_index += source_offset_.first_chunk_index;
     ROSTRUM_CO_RETURN_IF_ERROR(co_await stream.SendFrame(request));
   }
   co_return Status();

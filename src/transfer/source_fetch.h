@@ -17,8 +17,8 @@ class SourceFetch {
  public:
   SourceFetch(const Connector& connector, ChunkWriter& writer, TrafficGate& gate,
               ReceiveWindow& window, NodeId source, bool is_holder, std::shared_ptr<Copy> copy,
-              std::shared_ptr<ChunkQueue> queue, TrafficClass traffic_class,
-              Duration silence_timeout, PeerActivity& peer)
+              SourceOffset source_offset, std::shared_ptr<ChunkQueue> queue,
+              TrafficClass traffic_class, Duration silence_timeout, PeerActivity& peer)
       : connector_(connector),
         writer_(writer),
         gate_(gate),
@@ -26,6 +26,7 @@ class SourceFetch {
         source_(source),
         is_holder_(is_holder),
         copy_(std::move(copy)),
+        source_offset_(source_offset),
         queue_(std::move(queue)),
         traffic_class_(traffic_class),
         silence_timeout_(silence_timeout),
@@ -68,6 +69,7 @@ class SourceFetch {
   const NodeId source_;
   const bool is_holder_;
   const std::shared_ptr<Copy> copy_;
+  const SourceOffset source_offset_;
   const std::shared_ptr<ChunkQueue> queue_;
   const TrafficClass traffic_class_;
   const Duration silence_timeout_;

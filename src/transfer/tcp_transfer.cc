@@ -124,12 +124,12 @@ Task<Status> ThreadedTcpTransfer::FetchFromSource(const std::shared_ptr<Copy>& c
   const TimePoint start_time = rpc_.loop().GetTime();
   const auto fetch = std::make_shared<SourceFetch>(
       connector_, writer_, receive_gate_, receive_window_, source, options.IsHolder(position), copy,
-      queue, options.traffic_class, options_.silence_timeout, peer);
+      options.GetSourceOffset(*copy), queue, options.traffic_class, options_.silence_timeout, peer);
   if (options.open_reads != nullptr) fetch->KeepReadsOpen();
   const Status status = co_await RunStreams(fetch, options);
   if (!status.ok() && peer.last_timeout_time() > start_time) fetch_slots_.RefuseWaiters(source);
   if (status.code() == ErrorCode::kCorruption) {
-    rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
+    rpc_.Send(source, VerifyCopyNotice{options.GetSourceOffset(*copy).object});
   }
   co_return status;
 }

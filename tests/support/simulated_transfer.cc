@@ -43,9 +43,10 @@ Task<Status> SimulatedTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions o
     const NodeId source = options.GetNode(i);
     ChunkQueue private_queue(ListMissingChunks(*copy, options));
     ChunkQueue& queue = options.shared_queue ? *options.shared_queue : private_queue;
-    status = co_await FetchFromSource(source, options.IsHolder(i), *copy, queue);
+    status = co_await FetchFromSource(source, options.IsHolder(i), *copy,
+                                      options.GetSourceOffset(*copy), queue);
     if (status.code() == ErrorCode::kCorruption) {
-      rpc_.Send(source, VerifyCopyNotice{copy->GetDescriptor().id});
+      rpc_.Send(source, VerifyCopyNotice{options.GetSourceOffset(*copy).object});
     }
   }
   if (!status.ok() || options.IsPartial()) co_return status;
@@ -56,30 +57,32 @@ Task<Status> SimulatedTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions o
 }
 
 Task<Status> SimulatedTransfer::FetchFromSource(NodeId source, bool is_holder, Copy& copy,
-                                                ChunkQueue& queue) {
+                                                SourceOffset offset, ChunkQueue& queue) {
   if (is_holder) {
     const Result<SimulatedTransfer*> peer = co_await WaitForSource(source);
     ROSTRUM_CO_RETURN_IF_ERROR(peer);
-    const std::shared_ptr<Copy> replica = (*peer)->copies_.FindCopy(copy.GetDescriptor().id);
+    const std::shared_ptr<Copy> replica = (*peer)->copies_.FindCopy(offset.object);
     if (!replica || !replica->GetChecksum()) {
       co_return Status(ErrorCode::kNotFound, "the holder has no complete copy");
     }
   }
   for (auto indexes = queue.TakeChunks(1); !indexes.empty(); indexes = queue.TakeChunks(1)) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchChunk(source, copy, indexes.front()));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchChunk(source, copy, offset, indexes.front()));
   }
   co_return Status();
 }
 
-Task<Status> SimulatedTransfer::FetchChunk(NodeId source, Copy& copy, uint32_t index) {
+Task<Status> SimulatedTransfer::FetchChunk(NodeId source, Copy& copy, SourceOffset offset,
+                                           uint32_t index) {
   const Future<Result<SentChunk>> sent(loop_);
   for (std::weak_ptr<Copy> awaited_copy; !sent.IsReady();) {
     const Result<SimulatedTransfer*> peer = co_await WaitForSource(source);
     ROSTRUM_CO_RETURN_IF_ERROR(peer);
     if (awaited_copy.expired()) {
-      const std::shared_ptr<Copy> source_copy = (*peer)->copies_.FindCopy(copy.GetDescriptor().id);
+      const std::shared_ptr<Copy> source_copy = (*peer)->copies_.FindCopy(offset.object);
       if (!source_copy) co_return Status(ErrorCode::kNotFound, "the source has no copy");
-      source_copy->ReadChunk(index, [sent](const auto& chunk) { sent.SetValue(CopyChunk(chunk)); });
+      source_copy->ReadChunk(offset.first_chunk_index + index,
+                             [sent](const auto& chunk) { sent.SetValue(CopyChunk(chunk)); });
       awaited_copy = source_copy;
     }
     co_await sent.Wait(loop_.MakeDeadline(plane_.silence_timeout / kChecksPerSilenceTimeout));

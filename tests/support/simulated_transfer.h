@@ -38,8 +38,9 @@ class SimulatedTransfer : public BulkTransfer {
   void SetLinkRate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
 
  private:
-  Task<Status> FetchFromSource(NodeId source, bool is_holder, Copy& copy, ChunkQueue& queue);
-  Task<Status> FetchChunk(NodeId source, Copy& copy, uint32_t index);
+  Task<Status> FetchFromSource(NodeId source, bool is_holder, Copy& copy, SourceOffset offset,
+                               ChunkQueue& queue);
+  Task<Status> FetchChunk(NodeId source, Copy& copy, SourceOffset offset, uint32_t index);
   // Waits for up to the silence timeout. The result is valid until the next suspension.
   Task<Result<SimulatedTransfer*>> WaitForSource(NodeId source);
   Task<Status> WaitForTransmission(NodeId source, uint64_t size);

@@ -76,8 +76,11 @@ std::vector<ChunkRange> BulkClient::PlanDownload(ChunkRange chunks, uint32_t chu
 Status BulkClient::Download(const RemoteTransfer& transfer, std::vector<ChunkRange>& ranges,
                             const ObjectMemory& destination, std::span<uint64_t> checksums,
                             CallContext& call) {
+  const uint32_t stream_count = std::min<size_t>(
+      ranges.size(), WorkerPool::ChooseThreadCount(
+                         transfer.object.GetChunkOffset(transfer.object.GetChunkCount())));
   return workers_.ForEachIndex(
-      ranges.size(), ranges.size(), call, [&](uint32_t index, CallContext& stream_call) {
+      ranges.size(), stream_count, call, [&](uint32_t index, CallContext& stream_call) {
         return DownloadRange(transfer, ranges[index], destination, checksums, stream_call, call);
       });
 }
@@ -97,7 +100,10 @@ Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& ran
   Bytes staging_buffer;  // For a chunk whose destination is not contiguous.
   bool is_staged = false;
   BulkConnection::ChunkReceiver receiver;
+  const uint32_t index_offset =
+      transfer.segment == nullptr ? 0 : transfer.segment->first_chunk_index;
   receiver.get_buffer = [&](uint32_t index) {
+    index += index_offset;
     const uint32_t length = object.GetChunkLength(index);
     const MutableByteView chunk =
         destination.FindContiguousRange(object.GetChunkOffset(index), length);
@@ -107,6 +113,7 @@ Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& ran
     return MutableByteView(staging_buffer);
   };
   receiver.on_verified = [&](uint32_t index, uint64_t checksum) {
+    index += index_offset;
     if (is_staged) destination.Write(object.GetChunkOffset(index), staging_buffer);
     checksums[index] = checksum;
     ++range.begin;
@@ -115,7 +122,8 @@ Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& ran
   };
   ROSTRUM_RETURN_IF_ERROR(
       (*connection)
-          ->DownloadChunks(object, range.begin, range.end - range.begin, receiver,
+          ->DownloadChunks(transfer.segment == nullptr ? object : transfer.segment->descriptor,
+                           range.begin - index_offset, range.end - range.begin, receiver,
                            MakeStallCheck(transfer, parent_call.GetTransferDeadline(), call)));
   ReleaseConnection(transfer.node, std::move(*connection));
   return {};

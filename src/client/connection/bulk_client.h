@@ -10,6 +10,7 @@
 #include "client/connection/connection_manager.h"
 #include "client/memory/object_memory.h"
 #include "client/worker_pool.h"
+#include "protocol/segment_messages.h"
 
 namespace rostrum::client {
 
@@ -21,12 +22,14 @@ struct RemoteTransfer {
   // A node other than the session's is abandoned after this many suspicion timeouts without
   // progress. Callers raise it with each attempt, so that a slow node costs only time.
   uint32_t stall_factor = 1;
+  const ObjectSegment* segment = nullptr;  // Set if `node` has only this part of `object`.
 };
 
 struct ChunkRange {
   uint32_t begin = 0;
   uint32_t end = 0;
 
+  bool IsEmpty() const { return begin == end; }
   bool operator==(const ChunkRange&) const = default;
 };
 
@@ -48,6 +51,11 @@ class BulkClient {
   Status Download(const RemoteTransfer& transfer, std::vector<ChunkRange>& ranges,
                   const ObjectMemory& destination, std::span<uint64_t> checksums,
                   CallContext& call);
+  // One stream of Download. `call` belongs to the calling thread, and `parent_call` supplies the
+  // deadline and receives the progress.
+  Status DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
+                       const ObjectMemory& destination, std::span<uint64_t> checksums,
+                       CallContext& call, const CallContext& parent_call);
 
   // True if the idle connections to `node` suffice for a transfer of `size` bytes.
   bool IsConnected(const NodeContact& node, uint64_t size);
@@ -59,9 +67,6 @@ class BulkClient {
     std::unique_ptr<BulkConnection> connection;
   };
 
-  Status DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
-                       const ObjectMemory& destination, std::span<uint64_t> checksums,
-                       CallContext& call, const CallContext& parent_call);
   Result<std::unique_ptr<BulkConnection>> AcquireConnection(
       const RemoteTransfer& transfer, const std::function<Status()>& check_deadline);
   void ReleaseConnection(const NodeContact& node, std::unique_ptr<BulkConnection> connection);

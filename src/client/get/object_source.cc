@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "client/get/segment_download.h"
 
 namespace rostrum::client {
 namespace {
@@ -140,21 +141,40 @@ Result<std::vector<uint64_t>> ObjectSource::DownloadChunks(ChunkRange chunks,
                                                            const ObjectMemory& destination) {
   const ObjectDescriptor& object = reply_.message.object;
   std::vector<uint64_t> checksums(object.GetChunkCount());
-  std::vector<ChunkRange> ranges = BulkClient::PlanDownload(chunks, object.chunk_size);
+  Result<std::vector<ChunkRange>> ranges =
+      chunks == ChunkRange{0, object.GetChunkCount()} && object.size >= kMinRelayedBytes
+          ? DownloadSegments(session_, reply_, attempt_number_, destination, checksums, call_)
+          : BulkClient::PlanDownload(chunks, object.chunk_size);
+  ROSTRUM_RETURN_IF_ERROR(ranges);
+  // The next attempt would discard the chunks, so the holders are tried until a round brings none.
+  for (uint32_t stall_factor = attempt_number_;; ++stall_factor) {
+    const std::vector<ChunkRange> previous_ranges = *ranges;
+    const Status status = DownloadFromHolders(*ranges, destination, checksums, stall_factor);
+    if (status.ok()) return checksums;
+    if (status.code() == ErrorCode::kCancelled) return status;
+    if (*ranges == previous_ranges || Clock::now() >= call_.GetTransferDeadline()) {
+      return MakeError(ErrorCode::kUnavailable, "cannot download {:?}: {}", object.name,
+                       status.message());
+    }
+  }
+}
+
+Status ObjectSource::DownloadFromHolders(std::vector<ChunkRange>& ranges,
+                                         const ObjectMemory& destination,
+                                         std::span<uint64_t> checksums, uint32_t stall_factor) {
   Status status(ErrorCode::kUnavailable, "the reply names no node");
   for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
     const std::vector<ChunkRange> previous_ranges = ranges;
-    status = session_.bulk_client.Download({object, node, *reply_.connection, attempt_number_},
-                                           ranges, destination, checksums, call_);
+    status = session_.bulk_client.Download(
+        {reply_.message.object, node, *reply_.connection, stall_factor}, ranges, destination,
+        checksums, call_);
     if (ranges != previous_ranges) source_nodes_.push_back(node.GetId());
-    if (status.ok()) return checksums;
-    if (status.code() == ErrorCode::kCancelled) return status;
+    if (status.ok() || status.code() == ErrorCode::kCancelled) break;
     if (status.code() == ErrorCode::kCorruption) {
       ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node.GetId()));
     }
   }
-  return MakeError(ErrorCode::kUnavailable, "cannot download {:?}: {}", object.name,
-                   status.message());
+  return status;
 }
 
 Status ObjectSource::ReportCorruption(NodeId source) {

@@ -35,6 +35,9 @@ class ObjectSource {
   Result<std::vector<uint64_t>> CopyChunks(const ObjectMemory& source,
                                            const ObjectMemory& destination);
   Result<std::vector<uint64_t>> DownloadChunks(ChunkRange chunks, const ObjectMemory& destination);
+  // Tries each holder once. See BulkClient::Download.
+  Status DownloadFromHolders(std::vector<ChunkRange>& ranges, const ObjectMemory& destination,
+                             std::span<uint64_t> checksums, uint32_t stall_factor);
   // Sets `chunk_checksums_` from the first holder whose list combines to the record's checksum.
   Status LoadChunkChecksums();
   Status VerifyChecksums(std::span<const uint64_t> checksums);

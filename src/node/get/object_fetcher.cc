@@ -8,12 +8,6 @@
 #include "store/copy_completion.h"
 
 namespace rostrum {
-namespace {
-
-// A smaller object takes less time than the round trips that relaying it would add.
-constexpr uint64_t kMinRelayedBytes = 2 * kMiB;
-
-}  // namespace
 
 struct ObjectFetcher::SharedFetch {
   SharedFetch(ObjectFetcher& fetcher, ObjectId object) : fetcher(fetcher), object(object) {}
@@ -116,11 +110,26 @@ Task<> ObjectFetcher::KeepUntilFinished(std::shared_ptr<SharedFetch> fetch) {
 Task<> ObjectFetcher::FetchIfPopular(const VersionRecord& record) {
   if (record.object.size < kMinRelayedBytes) co_return;
   if (!store_.FindCopy(record.object.id)) {
-    const Result<ReaderList> list = co_await RegisterReader(record.object, /*sample_size=*/0);
-    // A tracker that does not answer may be flooded by readers.
-    if (list.ok() && list->reader_count <= record.replicas.size()) co_return;
+    const bool is_popular = co_await HasMoreReadersThan(record.object, record.replicas.size());
+    if (!is_popular) co_return;
   }
   std::ignore = co_await Fetch(record, CopyPurpose::kRead, loop_.GetTime());
+}
+
+Task<Result<session::LocateSegmentsRequest::Reply>> ObjectFetcher::LocateSegments(
+    session::LocateSegmentsRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
+  if (request.retry_count == 0) {
+    const bool is_popular = co_await HasMoreReadersThan(request.object, request.holders.size());
+    if (!is_popular) co_return session::LocateSegmentsRequest::Reply();
+  }
+  co_return co_await segment_relay_.LocateSegments(std::move(request));
+}
+
+Task<bool> ObjectFetcher::HasMoreReadersThan(const ObjectDescriptor& object, size_t holder_count) {
+  const Result<ReaderList> list = co_await RegisterReader(object, /*sample_size=*/0);
+  // A tracker that does not answer may be flooded by readers.
+  co_return !list.ok() || list->reader_count > holder_count;
 }
 
 Task<Status> ObjectFetcher::FetchChunks(const std::shared_ptr<Copy>& copy,

@@ -8,6 +8,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/peer_watcher.h"
 #include "net/rpc.h"
+#include "node/get/segment_relay.h"
 #include "node/put/hedge_timeout.h"
 #include "store/store.h"
 #include "transfer/bulk_transfer.h"
@@ -35,6 +36,10 @@ class ObjectFetcher {
   // fetch it, so that the client can use this node's copy and leave the holders to the relays.
   Task<> FetchIfPopular(const VersionRecord& record);
 
+  // For a client that downloads an object of which this node has no copy.
+  Task<Result<session::LocateSegmentsRequest::Reply>> LocateSegments(
+      session::LocateSegmentsRequest request);
+
   bool IsFetching(ObjectId object) const { return fetches_.contains(object); }
 
   // Returns the verified bytes of an inline object from another holder, without storing them.
@@ -59,6 +64,7 @@ class ObjectFetcher {
                            CopyPurpose purpose, TimePoint overdue_time);
   Task<Status> FetchInBackground(std::shared_ptr<Copy> copy, std::vector<NodeId> holders,
                                  TimePoint overdue_time);
+  Task<bool> HasMoreReadersThan(const ObjectDescriptor& object, size_t holder_count);
   Task<Result<ReaderList>> FailAtSuspicion(NodeId tracker);
   Task<Result<ReaderList>> RegisterReader(const ObjectDescriptor& object, uint32_t sample_size);
   Task<> ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read);
@@ -73,6 +79,7 @@ class ObjectFetcher {
   PeerWatcher watcher_;
   ReaderTracker tracker_;
   std::unique_ptr<Relay> relay_;
+  SegmentRelay segment_relay_{rpc_, view_, store_, transfer_};
   std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
   TaskGroup relayed_fetches_;
 };

@@ -32,6 +32,7 @@ class ObjectReader {
         indirect_fetcher_(rpc, view, fetcher),
         polls_(rpc, view, leaders) {}
 
+  ObjectFetcher& fetcher() { return fetcher_; }
   PollAggregator& polls() { return polls_; }
 
   // Tries the holders, and looks up the record again, until `deadline`. Fails with kRetired, kLost,

@@ -10,6 +10,7 @@ namespace rostrum {
 GetHandlers::GetHandlers(SessionContext& context, ReplicaHolder& holder)
     : context_(context), holder_(holder), handlers_(context.dispatcher) {
   handlers_.Register(this, &GetHandlers::GetObject);
+  handlers_.Register(&context.reader.fetcher(), &ObjectFetcher::LocateSegments);
   handlers_.Register(this, &GetHandlers::ListChunkChecksums);
   handlers_.Register(this, &GetHandlers::ReportCorruption);
 }

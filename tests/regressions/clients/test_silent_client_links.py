@@ -42,14 +42,7 @@ def test_frozen_member_loses_its_names_and_rejoins_when_it_resumes(start_cluster
         (1000, None),
         (3_000_000, None),
         (1_000_000, 10),
-        pytest.param(
-            40_000_000,
-            None,
-            marks=pytest.mark.xfail(
-                reason="an object that exceeds the node's RAM is read only from its holders",
-                strict=True,
-            ),
-        ),
+        (40_000_000, None),
     ],
 )
 def test_get_on_a_node_that_reaches_no_holder(create_cluster, shape_network, size, length):
