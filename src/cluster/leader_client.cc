@@ -217,6 +217,7 @@ Task<> LeaderCall::RunAttempt(NodeId node) {
 
 Task<> LeaderCall::ForwardThroughFollowers() {
   EventLoop& loop = rpc_.loop();
+  bool has_tried_followers = false;
   // The first delay lets the failure detector report a leader that has failed for everyone.
   for (Duration delay = suspicion_timeout_;; delay = std::min(2 * delay, 8 * suspicion_timeout_)) {
     co_await Sleep(loop, delay);
@@ -229,8 +230,8 @@ Task<> LeaderCall::ForwardThroughFollowers() {
         attempts.Spawn(ForwardAttempt({*leader, target.node}, 2 * delay));
       }
     }
-    // This node may reach no voter at all.
-    if (attempts.GetTaskCount() == 0) {
+    // This node may reach no voter at all, or only those that are cut off from the leader too.
+    if (std::exchange(has_tried_followers, true) || attempts.GetTaskCount() == 0) {
       for (const NodeId node : SampleRelays(view_, group_, loop.GenerateRandom()))
         attempts.Spawn(ForwardAttempt({*leader, node}, 2 * delay));
     }
@@ -270,6 +271,19 @@ Task<> LeaderCall::WatchView() {
 
 LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view)
     : rpc_(rpc), view_(view), watcher_(rpc, view.settings()) {}
+
+void LeaderClient::SendEncodedNotice(GroupId group, MessageType type, Bytes payload) {
+  const std::optional<NodeId> leader = view_.FindLeader(group);
+  if (!leader) return;
+  if (const auto route = routes_.find(group); route != routes_.end() &&
+                                              route->second.leader == leader &&
+                                              view_.IsResponsive(route->second.follower)) {
+    rpc_.Send(route->second.follower,
+              ForwardNotice{*leader, std::string(type.name), std::move(payload)});
+  } else {
+    rpc_.SendEncoded(*leader, type, std::move(payload));
+  }
+}
 
 Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, Bytes payload,
                                               LeaderCallOptions options, TimePoint deadline,

@@ -54,6 +54,13 @@ class LeaderClient {
         group, Request::kType, Encode(request), options, deadline, had_unknown_outcome));
   }
 
+  // Sends `notice` to the announced leader, on the route by which that last answered a call.
+  template <typename Notice>
+  void SendNotice(GroupId group, const Notice& notice) {
+    static_assert(Notice::kType.plane == Plane::kConsensus);
+    SendEncodedNotice(group, Notice::kType, Encode(notice));
+  }
+
   // Sets `request.shard` to the shard of `request.name`, and calls it.
   template <RequestMessage Request>
   Task<Result<typename Request::Reply>> CallShard(Request& request, TimePoint deadline) {
@@ -87,6 +94,7 @@ class LeaderClient {
   }
 
  private:
+  void SendEncodedNotice(GroupId group, MessageType type, Bytes payload);
   Task<Result<Bytes>> CallEncoded(GroupId group, MessageType type, Bytes payload,
                                   LeaderCallOptions options, TimePoint deadline,
                                   bool* had_unknown_outcome);

@@ -19,12 +19,25 @@ struct ForwardRequest {
   Plane plane = Plane::kConsensus;
 };
 
+// ForwardRequest for a notification to the consensus plane.
+struct ForwardNotice {
+  static constexpr MessageType kType{Plane::kConsensus, "ForwardNotice"};
+
+  NodeId destination{};
+  std::string type_name;
+  Bytes payload;
+};
+
 // Keeps a group usable from a node that cannot reach its leader. The failure detector does not
 // notice such a fault, because the leader still reaches its observers and its followers.
 class RequestForwarder {
  public:
   explicit RequestForwarder(Rpc& rpc) : rpc_(rpc), handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &RequestForwarder::ForwardCall);
+    handlers_.Register<ForwardNotice>([this](ForwardNotice notice) {
+      rpc_.SendEncoded(notice.destination, MessageType(Plane::kConsensus, notice.type_name),
+                       std::move(notice.payload));
+    });
   }
 
  private:

@@ -52,6 +52,7 @@ class Rpc {
   void Send(NodeId node, const Notification& notification) {
     SendEncoded(node, Notification::kType, Encode(notification));
   }
+  virtual void SendEncoded(NodeId node, MessageType type, Bytes payload) = 0;
 
   // Sets the address of `node` for every Rpc of this process.
   virtual void SetEndpoint(NodeId node, const Endpoint& endpoint) = 0;
@@ -62,7 +63,6 @@ class Rpc {
   enum class CallId : uint64_t {};
   using ReplyCallback = std::function<void(Result<Bytes>)>;
 
-  virtual void SendEncoded(NodeId node, MessageType type, Bytes payload) = 0;
   // Runs `on_reply` at most once, with the reply or with the connection's failure.
   virtual CallId StartCall(NodeId node, MessageType type, Bytes payload,
                            ReplyCallback on_reply) = 0;

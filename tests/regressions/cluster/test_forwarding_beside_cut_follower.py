@@ -2,12 +2,9 @@
 
 import time
 
-import pytest
-
 from network_helpers import block_both_directions, capture_error
 
 
-@pytest.mark.xfail(reason="other nodes are tried only if no follower answers", strict=False)
 def test_calls_continue(create_cluster, shape_network):
     cluster = create_cluster(9, shards=1, ram="16MB")
     network = shape_network(cluster)
