@@ -8,7 +8,7 @@
 
 namespace rostrum {
 
-enum class Resource : uint8_t { kDescriptors, kThreads, kEpollWatches };
+enum class Resource : uint8_t { kDescriptors, kThreads, kEpollWatches, kPacketSize };
 
 // `description` follows the node's name in a sentence, and names the limit.
 void RecordShortage(Resource resource, std::string description);

@@ -30,6 +30,8 @@ class SocketNetwork : public NodeNetwork {
   std::string GetSocketName() const override { return socket_name_; }
   Rpc& GetRpc(Plane plane) override { return *rpcs_.at(ToInteger(plane)); }
   const Connector& GetConnector() const override { return connector_; }
+  void SetQuarantined(bool is_quarantined) override;
+  Rpc& GetProbeRpc() override { return *probe_rpc_; }
   Status Start(ConnectionHandlers handlers) override;
   void Stop() override;
 
@@ -45,6 +47,7 @@ class SocketNetwork : public NodeNetwork {
   ConnectionHandlers handlers_;
   std::array<std::shared_ptr<EpollLoop>, kThreadNames.size()> loops_;
   TcpRpc::PlaneArray rpcs_;
+  std::unique_ptr<TcpRpc> probe_rpc_;
   FileDescriptor tcp_listener_;
   FileDescriptor unix_listener_;
   std::optional<PipeRetainer> pipe_retainer_;
@@ -60,6 +63,8 @@ Status SocketNetwork::Open() {
     rpcs_[i] = std::make_unique<TcpRpc>(*loops_[i], options_.local_node, connector_, rpcs_,
                                         options_.acknowledgement_timeout);
   }
+  probe_rpc_ = std::make_unique<TcpRpc>(GetLoop(Plane::kData), options_.local_node, connector_,
+                                        rpcs_, options_.acknowledgement_timeout);
   pipe_retainer_.emplace(GetLoop(Plane::kData));
 
   Result<FileDescriptor> tcp_listener = ListenOnTcp(endpoint_);
@@ -90,6 +95,11 @@ Status SocketNetwork::Start(ConnectionHandlers handlers) {
   for (size_t i = 0; i < loops_.size(); ++i)
     ROSTRUM_RETURN_IF_ERROR(loops_[i]->Start(kThreadNames[i]));
   return {};
+}
+
+void SocketNetwork::SetQuarantined(bool is_quarantined) {
+  for (const std::unique_ptr<TcpRpc>& rpc : rpcs_)
+    rpc->loop().Post([rpc = rpc.get(), is_quarantined] { rpc->SetQuarantined(is_quarantined); });
 }
 
 void SocketNetwork::Stop() {

@@ -63,6 +63,12 @@ class NodeNetwork {
   virtual Rpc& GetRpc(Plane plane) = 0;
   virtual const Connector& GetConnector() const = 0;
 
+  // While quarantined, the node refuses the calls of other nodes, and its calls to them fail.
+  // Thread-safe.
+  virtual void SetQuarantined(bool is_quarantined) = 0;
+  // Makes calls from the data plane's loop over connections of its own, also during a quarantine.
+  virtual Rpc& GetProbeRpc() = 0;
+
   // Starts one thread per loop, and accepts connections.
   virtual Status Start(ConnectionHandlers handlers) = 0;
   // Joins the threads. Callbacks that are posted later never run.

@@ -19,6 +19,10 @@ Status MakeQueueFullError() {
                    kMaxQueuedBytes);
 }
 
+Status MakeQuarantineError() {
+  return {ErrorCode::kUnavailable, "this node has left the space because its link is faulty"};
+}
+
 }  // namespace
 
 // The path to one plane of one node. It ends with its connection; the next message creates another.
@@ -66,7 +70,15 @@ Task<Result<NodeId>> TcpRpc::IdentifyNode(Endpoint endpoint, TimePoint deadline)
   co_return connection->node;
 }
 
+void TcpRpc::SetQuarantined(bool is_quarantined) {
+  is_quarantined_ = is_quarantined;
+  if (!is_quarantined) return;
+  while (!links_.empty()) CloseLink(links_.begin()->first, MakeQuarantineError());
+  for (const auto& connection : std::exchange(incoming_connections_, {})) connection->Close();
+}
+
 void TcpRpc::ServeConnection(FileDescriptor socket) {
+  if (is_quarantined_) return;
   // Displacing another connection lets every peer make progress, where a refusal would not.
   if (!ChargeDescriptor(socket, DescriptorUse::kIncomingRpc).ok() &&
       incoming_connections_.size() >= kMinIncomingConnectionCount) {
@@ -191,6 +203,7 @@ void TcpRpc::FlushToPlane(TcpRpc& receiver) {
 }
 
 Status TcpRpc::SendRemotely(LinkKey destination, OutgoingMessage message, PendingCall& call) {
+  if (is_quarantined_) return MakeQuarantineError();
   std::shared_ptr<Link>& link = links_[destination];
   if (!link) {
     link = std::make_shared<Link>();

@@ -30,6 +30,8 @@ class TcpRpc : public Rpc {
 
   // Answers the requests that arrive on an authenticated connection.
   void ServeConnection(FileDescriptor socket);
+  // See NodeNetwork::SetQuarantined.
+  void SetQuarantined(bool is_quarantined);
 
  private:
   using LinkKey = std::pair<NodeId, Plane>;
@@ -80,6 +82,7 @@ class TcpRpc : public Rpc {
   Duration acknowledgement_timeout_;
   std::atomic<uint64_t> queued_local_bytes_ = 0;  // Posted to this loop and not yet dispatched.
   boost::unordered_flat_map<const TcpRpc*, std::vector<EventLoop::Callback>> local_batches_;
+  bool is_quarantined_ = false;
   uint64_t call_count_ = 0;
   boost::unordered_flat_map<CallId, PendingCall> calls_;
   boost::unordered_flat_map<LinkKey, std::shared_ptr<Link>> links_;

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "net/node_network.h"
+
+namespace rostrum {
+
+struct MtuProbeReply {
+  Bytes padding;  // That of the request.
+  // Since the receiver's own latest padded probe that was answered.
+  std::optional<Duration> time_since_success;
+};
+
+struct MtuProbeRequest {
+  static constexpr MessageType kType{Plane::kData, "MtuProbe"};
+  using Reply = MtuProbeReply;
+
+  Bytes padding;
+};
+
+// Heartbeats pass a port that drops only large packets, so its node would keep its roles although
+// it can move no data. This quarantines such a node, so that the others replace it like a failed
+// one, until the port works again. It runs on the data plane's loop. See docs/membership.md.
+class MtuMonitor {
+ public:
+  MtuMonitor(NodeNetwork& network, const ClusterView& view);
+
+ private:
+  // Of the results for several peers, the last in this order counts.
+  enum class ProbeResult : uint8_t {
+    kUnreachable,
+    kDropped,          // The peer answered a small probe, and then not a padded one.
+    kDroppedOnlyHere,  // Likewise, although the peer's own padded probes are answered.
+    kAnswered,
+  };
+
+  Task<> RunProbes();
+  std::vector<NodeId> SelectPeers() const;
+  // Evidence from before `fault_time` does not show that the peer's link works.
+  Task<ProbeResult> ProbePeer(NodeId peer, TimePoint fault_time);
+  void SetQuarantined(bool is_quarantined);
+  Result<MtuProbeReply> HandleProbe(MtuProbeRequest request);
+
+  NodeNetwork& network_;
+  Rpc& rpc_;
+  EventLoop& loop_;
+  const ClusterView& view_;
+  const Duration probe_interval_;
+  const Duration probe_timeout_ = probe_interval_ / 2;
+  std::optional<NodeId> working_peer_;
+  std::optional<TimePoint> success_time_;
+  bool is_quarantined_ = false;
+  TaskGroup task_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum
