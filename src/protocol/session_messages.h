@@ -335,6 +335,7 @@ struct SubscribeRequest {
   bool complete_steps = false;
   bool has_more_positions = false;  // The resumption continues with AddPositionsRequest.
   std::vector<std::string> deleted_streams;
+  bool has_started_at_latest = false;  // To resume.
 };
 
 // The next page of a resumed subscription's positions. Events flow after the last page.

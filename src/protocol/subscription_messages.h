@@ -61,6 +61,7 @@ struct SubscriptionSpec {
   // subscription. After a further one, the node registers again.
   RollbackPositions rollback_positions;
   bool complete_steps = false;
+  bool has_started_at_latest = false;
 };
 
 // Bounds the time for which one RegisterSubscriberRequest occupies the leader's consensus loop.
@@ -87,6 +88,8 @@ struct RegisterSubscriberRequest {
   uint64_t page_index = 0;
   // The highest version that the client has received, where that is below the node's position.
   std::map<std::string, Version> delivered_positions;
+  // For a group member with `has_started_at_latest`, the highest version that it may have skipped.
+  std::map<std::string, Version> skipped_positions;
 };
 
 struct UnregisterSubscriberNotice {
@@ -162,6 +165,10 @@ struct FetchEventsRequest {
   // wait for each other's versions, which would be a deadlock.
   bool is_awaiting_end = false;
   Duration wait_time{};
+  // Like `released_positions`, for the names whose release the node has refused.
+  std::map<std::string, Version> retained_positions;
+  uint64_t poll_count = 0;  // Of the client.
+  bool has_ended = false;   // The client takes no further event.
 };
 
 // Returns the nodes whose subscribers will read the next version of `name`. It is a hint for

@@ -49,6 +49,9 @@ void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
         delivered == page.delivered_positions.end() ? position : delivered->second;
     cursor.is_claimed = page.claims.contains(name);
   }
+  for (const auto& [name, position] : page.skipped_positions) {
+    GetCursor(name)->second.skipped_position = position;
+  }
   ++page_count_;
   last_request_time_ = now;
 }
@@ -60,6 +63,12 @@ bool Subscriber::MatchesName(std::string_view name) const {
 Version Subscriber::GetPosition(std::string_view name) const {
   const auto cursor = cursors_.find(name);
   return cursor == cursors_.end() ? 0 : cursor->second.position;
+}
+
+Version Subscriber::GetSkippedPosition(std::string_view name) const {
+  if (!spec_.has_started_at_latest) return 0;
+  const auto cursor = cursors_.find(name);
+  return cursor == cursors_.end() ? 0 : cursor->second.skipped_position;
 }
 
 std::optional<VersionEvent> Subscriber::FindNextEvent(std::string_view name) const {

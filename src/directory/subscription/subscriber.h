@@ -43,9 +43,16 @@ class Subscriber {
   bool MatchesName(std::string_view name) const;
   // Returns the highest version of `name` that the node may have.
   Version GetPosition(std::string_view name) const;
+  // Returns the highest version of `name` that a group member has skipped at its start.
+  Version GetSkippedPosition(std::string_view name) const;
   // Returns the event that this subscriber would receive next for `name`.
   std::optional<VersionEvent> FindNextEvent(std::string_view name) const;
-  // Also considers the events that have been sent, but that the client may not have received.
+  // Returns the group's first unacknowledged event after those that this member has skipped.
+  std::optional<VersionEvent> FindFirstUnskippedEvent(std::string_view name) const {
+    return source_.FindNextEvent(name, spec_.group, GetSkippedPosition(name));
+  }
+  // Like FindNextEvent, but also considers the events that have been sent, but that the client may
+  // not have received.
   std::optional<VersionEvent> FindFirstPendingEvent(std::string_view name) const;
   // Returns the first version that has returned behind the subscriber's position, unless the
   // subscriber may still be processing a version of `name`.
@@ -92,6 +99,7 @@ class Subscriber {
     Version position = 0;
     Version min_position = 0;       // The client is known to have received or skipped this version.
     Version returned_position = 0;  // Of the last returned version that has been sent.
+    Version skipped_position = 0;
     ByteRate rate = 0;
     bool is_granted = false;
     bool is_claimed = false;

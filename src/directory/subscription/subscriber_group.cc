@@ -32,6 +32,10 @@ constexpr size_t kMaxNamesPerRebalancingRound = 16 * kMaxNamesPerStep;
 constexpr size_t kMaxInspectedNameCount = 16;
 // A fully acknowledged name stops counting as load after one or two of these.
 constexpr Duration kIdleTimeout = 60s;
+// An owner that refuses this many handovers in a row may acknowledge a version only after the next.
+constexpr int kMaxRefusalCount = 4;
+constexpr Duration kMinPauseTime = 10s;
+constexpr Duration kPauseCheckInterval = 1s;
 
 ByteRate EstimateInitialRate(uint64_t size) {
   return static_cast<ByteRate>(static_cast<double>(size + kVersionOverheadBytes) /
@@ -69,12 +73,25 @@ void SubscriberGroup::AddMember(Subscriber& subscriber) {
   members_[subscriber.spec().id] =
       std::make_unique<Member>(Member{subscriber, FindDomain(subscriber.node())});
   covering_members_.clear();
+  has_unsuitable_member_ |= subscriber.spec().has_started_at_latest;
+  const bool needs_rescan = has_returned_version_ || has_unsuitable_member_;
   for (const std::string& pattern : subscriber.spec().patterns) {
-    if (!patterns_.AddPattern(pattern, subscriber.spec().id) && !has_returned_version_) continue;
+    if (!patterns_.AddPattern(pattern, subscriber.spec().id) && !needs_rescan) continue;
     existing_names_.AddPattern(pattern);
     ScheduleAssignment();
   }
   RestartRebalancing();
+}
+
+void SubscriberGroup::RescanNames(const Subscriber& subscriber) {
+  for (const std::string& pattern : subscriber.spec().patterns) existing_names_.AddPattern(pattern);
+  ScheduleAssignment();
+}
+
+void SubscriberGroup::OnMemberEnded(const Subscriber& subscriber) {
+  if (std::exchange(members_.at(subscriber.spec().id)->has_ended, true)) return;
+  has_unsuitable_member_ = true;
+  RescanNames(subscriber);
 }
 
 void SubscriberGroup::ClaimName(Subscriber& subscriber, std::string_view name, ByteRate rate) {
@@ -125,12 +142,15 @@ void SubscriberGroup::DetachFormerMembers(Entry& entry) {
   const bool has_owner_left = assignment.owner != nullptr && assignment.owner->has_left;
   const bool has_target_left = assignment.target != nullptr && assignment.target->has_left;
   if (!has_owner_left && !has_target_left) return;
-  if (has_owner_left) assignment.owner = nullptr;  // Nothing reads its list any more.
+  if (has_owner_left) {
+    assignment.owner = nullptr;  // Nothing reads its list any more.
+    assignment.refused_handover.reset();
+  }
   if (has_target_left) assignment.target = nullptr;
   // During the claim period, the owner may register again.
   Member* successor = loop_.HasPassed(claim_deadline_) ? assignment.target : nullptr;
   AssignName(entry, has_owner_left ? successor : assignment.owner);
-  if (assignment.owner == nullptr) EnqueueUnassigned(entry.first);
+  if (assignment.owner == nullptr || has_unsuitable_member_) EnqueueUnassigned(entry.first);
 }
 
 SubscriberGroup::Entry* SubscriberGroup::FindEntry(std::string_view name) {
@@ -169,8 +189,16 @@ void SubscriberGroup::OnVersionCommitted(std::string_view name, uint64_t size, N
   if (std::exchange(assignment.has_rate_sample, true)) {
     SetTarget(assignment, assignment.target, UpdateRate(assignment.rate, size, interval));
   }
+  GrantNewEvents(*entry);
+}
+
+void SubscriberGroup::GrantNewEvents(Entry& entry) {
+  auto& [name, assignment] = entry;
   SetUnacknowledged(assignment, true);
-  if (assignment.owner != nullptr) assignment.owner->subscriber.GrantName(name, assignment.rate);
+  if (assignment.owner == nullptr) return;
+  if (assignment.owner->has_ended) return ReleaseFromEndedOwner(entry);
+  if (assignment.IsPaused()) return;
+  assignment.owner->subscriber.GrantName(name, assignment.rate);
 }
 
 bool SubscriberGroup::OnAcknowledged(std::string_view name) {
@@ -187,9 +215,7 @@ void SubscriberGroup::OnVersionReturned(std::string_view name) {
   if (!InspectBacklog(name)) return;
   Entry* entry = FindEntry(name);
   if (entry == nullptr) return EnqueueUnassigned(name);
-  Assignment& assignment = entry->second;
-  SetUnacknowledged(assignment, true);
-  if (assignment.owner != nullptr) assignment.owner->subscriber.GrantName(name, assignment.rate);
+  GrantNewEvents(*entry);
   ReassignReturnedVersions(*entry);
 }
 
@@ -207,12 +233,67 @@ void SubscriberGroup::ReassignReturnedVersions(Entry& entry) {
   if (!version) return;
   for (const SubscriptionId id : patterns_.FindMatches(name)) {
     Member* member = members_.at(id).get();
-    if (member->subscriber.GetPosition(name) < *version) return AssignName(entry, member);
+    if (!member->has_ended && member->subscriber.GetPosition(name) < *version) {
+      return AssignName(entry, member);
+    }
   }
 }
 
-void SubscriberGroup::OnNameReleased(std::string_view name) {
-  if (Entry* entry = FindEntry(name)) TryHandover(*entry, /*may_request_release=*/false);
+bool SubscriberGroup::SkipsBacklog(const Member& member, std::string_view name) const {
+  const Version skipped_position = member.subscriber.GetSkippedPosition(name);
+  if (skipped_position == 0) return false;
+  const std::optional<VersionEvent> event = source_.FindNextEvent(name, group_, 0);
+  return event && event->version <= skipped_position;
+}
+
+void SubscriberGroup::ReplaceUnsuitableTarget(Entry& entry) {
+  auto& [name, assignment] = entry;
+  const bool has_target_ended = assignment.target->has_ended;
+  if (has_target_ended || SkipsBacklog(*assignment.target, name)) {
+    Member* member = ChooseMember(entry);
+    if (member != nullptr && (has_target_ended || !SkipsBacklog(*member, name))) {
+      SetTarget(assignment, member, assignment.rate);
+    }
+  }
+  TryHandover(entry, /*may_request_release=*/true);
+}
+
+void SubscriberGroup::OnNameReleased(const Subscriber& subscriber, std::string_view name) {
+  Entry* entry = FindEntry(name);
+  if (entry == nullptr) return;
+  RefusedHandover* handover = entry->second.refused_handover.get();
+  if (handover != nullptr && handover->is_paused &&
+      &entry->second.owner->subscriber == &subscriber) {
+    handover->paused_poll_count = subscriber.last_request().poll_count;
+  }
+  TryHandover(*entry, /*may_request_release=*/false);
+}
+
+void SubscriberGroup::OnReleaseRefused(const Subscriber& subscriber, std::string_view name,
+                                       Version position) {
+  Entry* entry = FindEntry(name);
+  if (entry == nullptr) return;
+  Assignment& assignment = entry->second;
+  if (assignment.owner == assignment.target || &assignment.owner->subscriber != &subscriber) return;
+  if (assignment.owner->has_ended) return;
+  if (!assignment.refused_handover)
+    assignment.refused_handover = std::make_unique<RefusedHandover>();
+  RefusedHandover& handover = *assignment.refused_handover;
+  const auto first_event = subscriber.FindFirstUnskippedEvent(name);
+  if (handover.is_paused || !first_event || first_event->version <= handover.held_position) return;
+  const TimePoint now = loop_.GetTime();
+  const TimePoint previous_time = std::exchange(handover.refusal_time, now);
+  handover.held_position = position;
+  if (++handover.refusal_count > 1) {
+    handover.max_ack_delay = std::max(handover.max_ack_delay, now - previous_time);
+  }
+  if (handover.refusal_count < kMaxRefusalCount) return;
+  handover.is_paused = true;
+  ++assignment.owner->paused_name_count;
+  handover.pause_deadline = now + std::max(kMinPauseTime, 4 * handover.max_ack_delay);
+  assignment.owner->subscriber.RevokeName(name);
+  has_paused_name_ = true;
+  if (pause_monitor_.GetTaskCount() == 0) pause_monitor_.Spawn(MonitorPausedNames());
 }
 
 std::optional<NodeId> SubscriberGroup::FindConsumer(std::string_view name, uint64_t size,
@@ -232,6 +313,7 @@ bool SubscriberGroup::HoldsUnacknowledged(const Subscriber& subscriber) const {
 
 bool SubscriberGroup::CanInheritVersions(const Subscriber& subscriber) const {
   if (HasUnassignedNames() || !former_members_.empty()) return true;
+  if (members_.at(subscriber.spec().id)->paused_name_count > 0) return true;
   return std::ranges::any_of(members_, [&](const auto& entry) {
     const Subscriber& owner = entry.second->subscriber;
     const AssignmentList& names = entry.second->unacknowledged_names;
@@ -294,9 +376,13 @@ SubscriberGroup::Entry& SubscriberGroup::AddEntry(std::string_view name, ByteRat
 SubscriberGroup::Member* SubscriberGroup::ChooseMember(const Entry& entry) const {
   std::vector<Member*> candidates;
   for (const SubscriptionId id : patterns_.FindMatches(entry.first)) {
-    candidates.push_back(members_.at(id).get());
+    if (Member* member = members_.at(id).get(); !member->has_ended) candidates.push_back(member);
   }
   if (candidates.empty()) return nullptr;
+  const auto skips_backlog = [&](const Member* member) {
+    return SkipsBacklog(*member, entry.first);
+  };
+  if (!std::ranges::all_of(candidates, skips_backlog)) std::erase_if(candidates, skips_backlog);
   // In a burst, the shards assign before any load report arrives. Breaking ties from a different
   // offset in each shard keeps them from choosing the same members.
   const size_t offset =
@@ -314,6 +400,9 @@ SubscriberGroup::Member* SubscriberGroup::ChooseMember(const Entry& entry) const
 }
 
 void SubscriberGroup::SetTarget(Assignment& assignment, Member* target, ByteRate rate) {
+  if (target != nullptr && target == assignment.owner && ResetRefusedHandover(assignment)) {
+    target->subscriber.GrantName(assignment.name, rate);
+  }
   if (assignment.target != nullptr) {
     assignment.target->shard_load -= assignment.rate;
     assignment.target->subscriber.NotifyChange();
@@ -333,6 +422,7 @@ void SubscriberGroup::SetOwner(Entry& entry, Member* owner) {
   const bool is_unacknowledged = assignment.is_unacknowledged;
   SetUnacknowledged(assignment, false);
   if (assignment.owner != nullptr) assignment.owner->subscriber.RevokeName(name);
+  ResetRefusedHandover(assignment);
   assignment.owner = owner;
   if (owner != nullptr && is_unacknowledged) owner->subscriber.GrantName(name, assignment.rate);
   SetUnacknowledged(assignment, is_unacknowledged);
@@ -354,23 +444,80 @@ void SubscriberGroup::AssignName(Entry& entry, Member* member) {
   SetOwner(entry, member);
 }
 
-// The owner keeps receiving events until the handover succeeds. Pausing the name instead would
-// deadlock a member that acknowledges only after it has received further versions.
+// The owner keeps receiving events at first. Pausing the name at once would stall a member that
+// acknowledges several versions together.
 void SubscriberGroup::TryHandover(Entry& entry, bool may_request_release) {
   auto& [name, assignment] = entry;
+  if (assignment.owner != nullptr && assignment.owner->has_ended) {
+    return ReleaseFromEndedOwner(entry);
+  }
   if (assignment.owner == assignment.target) return;
+  if (assignment.target->has_ended) return SetTarget(assignment, assignment.owner, assignment.rate);
   Subscriber& owner = assignment.owner->subscriber;
   // A target that started at the latest version would skip the owner's backlog.
   if (const Version position = assignment.target->subscriber.GetPosition(name); position > 0) {
     const std::optional<VersionEvent> pending_event = owner.FindFirstPendingEvent(name);
     if (pending_event && pending_event->version <= position) return;
   }
-  const std::optional<VersionEvent> first_event = assignment.target->subscriber.FindNextEvent(name);
+  const std::optional<VersionEvent> first_event = source_.FindNextEvent(
+      name, group_,
+      std::max(assignment.target->subscriber.GetPosition(name), owner.GetSkippedPosition(name)));
   if (!first_event || first_event->version > owner.GetPosition(name)) {
     SetOwner(entry, assignment.target);
   } else if (may_request_release) {
     owner.RequestRelease(name, first_event->version - 1);
   }
+}
+
+bool SubscriberGroup::ResetRefusedHandover(Assignment& assignment) {
+  const std::unique_ptr<RefusedHandover> handover = std::move(assignment.refused_handover);
+  if (!handover || !handover->is_paused) return false;
+  --assignment.owner->paused_name_count;
+  assignment.owner->subscriber.NotifyChange();
+  return true;
+}
+
+void SubscriberGroup::ReleaseFromEndedOwner(Entry& entry) {
+  auto& [name, assignment] = entry;
+  Subscriber& owner = assignment.owner->subscriber;
+  const std::optional<VersionEvent> first_event = owner.FindFirstUnskippedEvent(name);
+  if (first_event && first_event->version <= owner.GetPosition(name) &&
+      !owner.FindMissedVersion(name)) {
+    return owner.RequestRelease(name, first_event->version - 1);
+  }
+  AssignName(entry, nullptr);
+  EnqueueUnassigned(name);
+}
+
+Task<> SubscriberGroup::MonitorPausedNames() {
+  const std::function<bool(Entry&)> check_entry = [this](Entry& entry) {
+    if (entry.second.IsPaused()) EndPauseIfDue(entry);
+    has_paused_name_ |= entry.second.IsPaused();
+    return true;
+  };
+  while (std::exchange(has_paused_name_, false)) {
+    co_await Sleep(loop_, kPauseCheckInterval);
+    co_await ScanEntries(check_entry);
+  }
+}
+
+// An owner that still polls, but does not finish a paused name, needs further versions to do so. It
+// would keep the name for ever, so the target repeats its unacknowledged versions.
+void SubscriberGroup::EndPauseIfDue(Entry& entry) {
+  auto& [name, assignment] = entry;
+  const RefusedHandover& handover = *assignment.refused_handover;
+  const Subscriber& owner = assignment.owner->subscriber;
+  const bool has_next_event = owner.FindNextEvent(name).has_value();
+  const bool is_finished =
+      !has_next_event && source_.GetAppliedMap().GetStream(name).state == StreamState::kClosed;
+  if (!is_finished && !loop_.HasPassed(handover.pause_deadline)) return;
+  const uint64_t poll_count = owner.last_request().poll_count;
+  const bool has_polled = poll_count > handover.paused_poll_count.value_or(poll_count);
+  const std::optional<VersionEvent> first_event = owner.FindFirstUnskippedEvent(name);
+  const bool can_repeat = !assignment.target->has_ended && first_event &&
+                          assignment.target->subscriber.GetPosition(name) < first_event->version;
+  AssignName(entry,
+             has_next_event && has_polled && can_repeat ? assignment.target : assignment.owner);
 }
 
 void SubscriberGroup::EnqueueUnassigned(std::string_view name) {
@@ -408,8 +555,10 @@ void SubscriberGroup::AssignQueuedName(const std::string& name) {
     initial_rate = EstimateInitialRate(latest && latest->record ? latest->record->object.size : 0);
   }
   Entry& entry = AddEntry(name, initial_rate);
-  if (entry.second.owner != nullptr) return ReassignReturnedVersions(entry);
-  if (Member* member = ChooseMember(entry)) {
+  if (entry.second.owner != nullptr) {
+    ReassignReturnedVersions(entry);
+    ReplaceUnsuitableTarget(entry);
+  } else if (Member* member = ChooseMember(entry)) {
     AssignName(entry, member);
     ReassignReturnedVersions(entry);
   } else {
@@ -485,6 +634,7 @@ bool SubscriberGroup::MoveNames(std::vector<std::string>& names) {
     if (!ShouldMoveName(assignment.rate, assignment.target->GetLoad(), min_load)) continue;
     Member* target = ChooseMember(*entry);
     count += GetChoiceCost() - 1;
+    if (target == nullptr) continue;
     if (!ShouldMoveName(assignment.rate, assignment.target->GetLoad(), target->GetLoad())) continue;
     SetTarget(assignment, target, assignment.rate);
     TryHandover(*entry, /*may_request_release=*/true);

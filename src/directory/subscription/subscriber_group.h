@@ -52,7 +52,13 @@ class SubscriberGroup {
   bool OnAcknowledged(std::string_view name);
   void OnVersionReturned(std::string_view name);
   // A member's node has discarded its queued events of `name`.
-  void OnNameReleased(std::string_view name);
+  void OnNameReleased(const Subscriber& subscriber, std::string_view name);
+  // It has kept them, because its client has received the versions up to `position`.
+  void OnReleaseRefused(const Subscriber& subscriber, std::string_view name, Version position);
+  // The member keeps each name only until what its client has received is acknowledged.
+  void OnMemberEnded(const Subscriber& subscriber);
+  // Checks the assignment of every name that `subscriber` matches.
+  void RescanNames(const Subscriber& subscriber);
   void ScheduleRebalancing();
   void NotifyMembers();
 
@@ -69,9 +75,24 @@ class SubscriberGroup {
  private:
   struct Member;
 
+  // A handover that the owner has refused because it held unacknowledged versions.
+  struct RefusedHandover {
+    // A refusal counts only if the versions that caused the previous one are acknowledged.
+    int refusal_count = 0;
+    Version held_position = 0;
+    TimePoint refusal_time;
+    Duration max_ack_delay{};                   // The longest time between two refusals.
+    bool is_paused = false;                     // The owner receives no further version.
+    std::optional<uint64_t> paused_poll_count;  // The owner's, when its node confirmed the pause.
+    TimePoint pause_deadline;
+  };
+
   struct Assignment {
+    bool IsPaused() const { return refused_handover && refused_handover->is_paused; }
+
     Member* owner = nullptr;   // Receives the name's events.
     Member* target = nullptr;  // Becomes the owner once it would not repeat the owner's work.
+    std::unique_ptr<RefusedHandover> refused_handover;
     ByteRate rate = 0;
     std::optional<DomainId> producer_domain;
     TimePoint last_use_time;
@@ -92,7 +113,9 @@ class SubscriberGroup {
     std::optional<DomainId> domain;
     ByteRate shard_load = 0;                // Over the names whose `target` it is.
     AssignmentList unacknowledged_names{};  // Among the names whose `owner` it is.
+    size_t paused_name_count = 0;           // Likewise.
     bool has_left = false;
+    bool has_ended = false;
   };
 
   using AssignmentMap = std::map<std::string, Assignment, std::less<>>;
@@ -104,6 +127,12 @@ class SubscriberGroup {
   // Returns true if `name` has an unacknowledged version. Updates `has_returned_version_`.
   bool InspectBacklog(std::string_view name);
   void ReassignReturnedVersions(Entry& entry);
+  // True if `member` has started after an unacknowledged version of `name`.
+  bool SkipsBacklog(const Member& member, std::string_view name) const;
+  // Replaces a target that has ended or that skips the backlog, if another member can take over.
+  void ReplaceUnsuitableTarget(Entry& entry);
+  // Lets the owner receive the new events of the name, unless it has to hand the name over first.
+  void GrantNewEvents(Entry& entry);
   // An entry may refer to members that have left, until it passes through DetachFormerMembers. So
   // every access uses one of FindEntry, AddEntry and ScanEntries.
   Entry* FindEntry(std::string_view name);
@@ -115,7 +144,7 @@ class SubscriberGroup {
   Entry* ActivateName(std::string_view name, uint64_t size, NodeId producer);
   Entry& AddEntry(std::string_view name, ByteRate rate);
 
-  // Returns null if no member matches the name.
+  // Returns null if no member that still takes events matches the name.
   Member* ChooseMember(const Entry& entry) const;
   // The cost of ChooseMember, as a number of visited names.
   size_t GetChoiceCost() const { return 1 + members_.size() / 32; }
@@ -123,7 +152,12 @@ class SubscriberGroup {
   static void SetOwner(Entry& entry, Member* owner);
   static void SetUnacknowledged(Assignment& assignment, bool is_unacknowledged);
   void AssignName(Entry& entry, Member* member);
-  static void TryHandover(Entry& entry, bool may_request_release);
+  void TryHandover(Entry& entry, bool may_request_release);
+  // Returns true if the name was paused.
+  static bool ResetRefusedHandover(Assignment& assignment);
+  void ReleaseFromEndedOwner(Entry& entry);
+  Task<> MonitorPausedNames();
+  void EndPauseIfDue(Entry& entry);
 
   bool HasUnassignedNames() const {
     return !unassigned_names_.empty() || !existing_names_.IsFinished();
@@ -149,17 +183,20 @@ class SubscriberGroup {
   std::deque<std::unique_ptr<Member>> former_members_;  // Entries may still refer to them.
   PatternIndex patterns_;
   mutable std::map<SubscriptionId, PatternIndex::Matches>
-      covering_members_;               // Caches CoversAnyPattern.
-  bool has_returned_version_ = false;  // Now or earlier.
+      covering_members_;                // Caches CoversAnyPattern.
+  bool has_returned_version_ = false;   // Now or earlier.
+  bool has_unsuitable_member_ = false;  // One has ended or started at the latest, now or earlier.
   AssignmentMap assignments_;
   NameScanner existing_names_;  // Feeds `unassigned_names_`.
   std::deque<std::string> unassigned_names_;
   bool has_load_changed_ = false;
+  bool has_paused_name_ = false;
   int backoff_exponent_ = 0;
   TaskGroup releaser_;
   TaskGroup assigner_;
   TaskGroup rebalancer_;
   TaskGroup expirer_;
+  TaskGroup pause_monitor_;
 };
 
 }  // namespace rostrum

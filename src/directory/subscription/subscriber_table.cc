@@ -222,6 +222,7 @@ void SubscriberTable::ClaimNames(Subscriber& subscriber, const RegisterSubscribe
       group->ClaimName(subscriber, name, rate);
     }
   }
+  if (group != nullptr && !page.skipped_positions.empty()) group->RescanNames(subscriber);
 }
 
 void SubscriberTable::LeaveGroup(Subscriber& subscriber) {
@@ -275,11 +276,19 @@ void SubscriberTable::AcceptRequest(Subscriber& subscriber, const FetchEventsReq
   const FetchEventsRequest& previous = subscriber.last_request();
   const bool has_load_changed = previous.other_shards_load != request.other_shards_load;
   const bool has_begun_awaiting_end = !previous.is_awaiting_end && request.is_awaiting_end;
+  const bool is_confirmation = subscriber.unconfirmed_batch() &&
+                               subscriber.unconfirmed_batch()->number == request.received_batch;
   const std::vector<std::string> released_names =
       subscriber.AcceptRequest(request, loop_.GetTime());
   SubscriberGroup* group = FindGroup(subscriber);
   if (group == nullptr) return;
-  for (const std::string& name : released_names) group->OnNameReleased(name);
+  for (const std::string& name : released_names) group->OnNameReleased(subscriber, name);
+  if (is_confirmation) {
+    for (const auto& [name, position] : request.retained_positions) {
+      group->OnReleaseRefused(subscriber, name, position);
+    }
+  }
+  if (request.has_ended) group->OnMemberEnded(subscriber);
   if (has_load_changed) group->ScheduleRebalancing();
   if (has_begun_awaiting_end) group->NotifyMembers();
 }

@@ -8,9 +8,13 @@ namespace {
 // About 1,800 queued events with short names and no attributes.
 constexpr uint64_t kWindowBytes = 512 * kKiB;
 
-// A saturated name receives no more events, and counts only in part, so that 128 stalled names
+// A saturated name receives no more events, and counts only in part, so that 128 slow names
 // still leave credit for the others.
 constexpr uint64_t kMaxSaturatedCredit = kWindowBytes / 256;
+
+// The shard's own records bound the events of stalled names, so their credit only bounds the list
+// of saturated names in each request: about 11,000 short ones.
+uint64_t GetStalledCredit(const std::string& name) { return 32 + name.size() / 8; }
 
 }  // namespace
 
@@ -27,7 +31,8 @@ SubscriptionChannel::~SubscriptionChannel() {
 }
 
 void SubscriptionChannel::SetInitialPosition(const std::string& name, Version position) {
-  names_.emplace_hint(names_.end(), name, NameState{position, position});
+  const bool is_skipped = context_.spec.has_started_at_latest && !context_.spec.group.empty();
+  names_.emplace_hint(names_.end(), name, NameState{position, position, is_skipped ? position : 0});
 }
 
 void SubscriptionChannel::Start() { tasks_.Spawn(Run()); }
@@ -81,12 +86,14 @@ Task<Result<SubscriberToken>> SubscriptionChannel::SendRegistration() {
     page.positions.clear();
     page.claims.clear();
     page.delivered_positions.clear();
+    page.skipped_positions.clear();
     for (; entry != names_.end() && page.positions.size() < kMaxNamesPerRegistrationPage; ++entry) {
       const auto& [name, state] = *entry;
       page.positions.emplace_hint(page.positions.end(), name, state.received_position);
       if (state.delivered_position != state.received_position) {
         page.delivered_positions.emplace(name, state.delivered_position);
       }
+      if (state.skipped_position != 0) page.skipped_positions.emplace(name, state.skipped_position);
       if (state.claimed_rate != 0) {
         page.claims.emplace_hint(page.claims.end(), name, state.claimed_rate);
       }
@@ -99,6 +106,7 @@ Task<Result<SubscriberToken>> SubscriptionChannel::SendRegistration() {
 Task<> SubscriptionChannel::FetchBatches() {
   summary_.number = 0;
   released_positions_.clear();
+  retained_positions_.clear();
   while (!is_registration_outdated_) {
     std::optional<Result<EventBatch>> reply;
     TaskGroup call;
@@ -121,7 +129,10 @@ Task<> SubscriptionChannel::SendRequest(std::optional<Result<EventBatch>>& reply
               .saturated_names = {saturated_names_.begin(), saturated_names_.end()},
               .other_shards_load = other_shards_load_,
               .is_awaiting_end = is_awaiting_end_,
-              .wait_time = context_.view.settings().failure_timeout};
+              .wait_time = context_.view.settings().failure_timeout,
+              .retained_positions = retained_positions_,
+              .poll_count = context_.poll_count,
+              .has_ended = has_ended_};
   Result<EventBatch> batch = co_await context_.leaders.Call(shard_, request_, kNoDeadline);
   reply = std::move(batch);
   changed_.NotifyAll();
@@ -129,13 +140,14 @@ Task<> SubscriptionChannel::SendRequest(std::optional<Result<EventBatch>>& reply
 
 // Credit is granted in large steps, so that a lagging subscriber fetches large batches.
 uint64_t SubscriptionChannel::GetCredit() const {
+  if (has_ended_) return 0;
   return used_credit_ <= kWindowBytes * 3 / 4 ? kWindowBytes - used_credit_ : 0;
 }
 
 bool SubscriptionChannel::IsRequestOutdated() const {
   return is_registration_outdated_ || (request_.credit_bytes == 0 && GetCredit() > 0) ||
          !std::ranges::includes(saturated_names_, request_.saturated_names) ||
-         request_.is_awaiting_end != is_awaiting_end_ ||
+         request_.is_awaiting_end != is_awaiting_end_ || request_.has_ended != has_ended_ ||
          IsSignificantChange(request_.other_shards_load, other_shards_load_,
                              other_shards_load_ + summary_.shard_load);
 }
@@ -153,9 +165,13 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
     context_.queue.PushEvent(std::move(event));
   }
   released_positions_.clear();
+  retained_positions_.clear();
   for (const auto& [name, max_position] : std::exchange(batch.releases, {})) {
     NameState& state = names_[name];
-    if (state.delivered_position > max_position) continue;
+    if (state.delivered_position > max_position) {
+      retained_positions_[name] = state.delivered_position;
+      continue;
+    }
     DiscardEvents(name, state);
     state.claimed_rate = 0;
     released_positions_[name] = state.delivered_position;
@@ -178,6 +194,7 @@ void SubscriptionChannel::SetQueuedCost(const std::string& name, NameState& stat
   const bool is_saturated = cost >= kNameWindowBytes || state.is_stalled;
   used_credit_ -= state.used_credit;
   state.used_credit = is_saturated ? std::min(cost, kMaxSaturatedCredit) : cost;
+  if (state.is_stalled) state.used_credit = GetStalledCredit(name);
   used_credit_ += state.used_credit;
   state.queued_cost = cost;
   if (is_saturated) {
@@ -196,7 +213,7 @@ void SubscriptionChannel::OnDelivered(const ShardEvent& event) {
 
 void SubscriptionChannel::MarkStalled(const std::string& name) {
   NameState& state = names_[name];
-  state.is_stalled = true;
+  if (std::exchange(state.is_stalled, true)) return;
   SetQueuedCost(name, state, state.queued_cost);
   RenewOutdatedRequest();
 }
@@ -208,6 +225,11 @@ void SubscriptionChannel::SetTotalLoad(ByteRate total_load) {
 
 void SubscriptionChannel::SetAwaitingEnd(bool is_awaiting_end) {
   is_awaiting_end_ = is_awaiting_end;
+  RenewOutdatedRequest();
+}
+
+void SubscriptionChannel::MarkEnded() {
+  has_ended_ = true;
   RenewOutdatedRequest();
 }
 

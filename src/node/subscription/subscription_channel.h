@@ -20,6 +20,7 @@ struct ChannelContext {
   const SubscriptionSpec& spec;
   SubscriptionQueue& queue;
   std::function<void()> on_update;  // A channel has received a batch or changed its status.
+  uint64_t poll_count = 0;
 };
 
 // Fetches one subscription's events from one shard, through any change of its leader.
@@ -42,6 +43,7 @@ class SubscriptionChannel {
   void MarkStalled(const std::string& name);
   void SetTotalLoad(ByteRate total_load);
   void SetAwaitingEnd(bool is_awaiting_end);
+  void MarkEnded();
 
   // Returns the positions that the client can forget since the last call.
   std::map<std::string, Version> TakeFinishedPositions() {
@@ -59,6 +61,7 @@ class SubscriptionChannel {
   struct NameState {
     Version received_position = 0;
     Version delivered_position = 0;
+    Version skipped_position = 0;
     ByteRate claimed_rate = 0;
     uint64_t queued_cost = 0;
     uint32_t used_credit = 0;
@@ -87,6 +90,7 @@ class SubscriptionChannel {
   uint64_t used_credit_ = 0;
   ByteRate other_shards_load_ = 0;
   bool is_awaiting_end_ = false;
+  bool has_ended_ = false;
   bool is_registration_outdated_ = false;
 
   Status status_;
@@ -95,6 +99,7 @@ class SubscriptionChannel {
   FetchEventsRequest request_;
   EventBatch summary_;
   std::map<std::string, Version> released_positions_;
+  std::map<std::string, Version> retained_positions_;
   std::map<std::string, Version> finished_positions_;
   Notifier changed_;
   TaskGroup tasks_;

@@ -55,6 +55,8 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateRequest(request));
   spec_ = {request.subscription, request.attempt, request.patterns, request.group};
   spec_.complete_steps = request.complete_steps;
+  spec_.has_started_at_latest =
+      request.has_started_at_latest || request.start == StartPosition::kLatest;
   const TimePoint deadline = loop_.MakeDeadline(request.timeout);
   const bool is_new = request.start_epoch == Epoch{};
   Result<session::SubscribeReply> reply =
@@ -203,6 +205,7 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
   const bool is_prompt = !loop_.HasPassed(last_delivery_time_ + kMaxBatchConsumptionTime);
   batch_limit_ = std::clamp<size_t>(is_prompt ? 2 * batch_limit_ : batch_limit_ / 2,
                                     spec_.group.empty() ? kMaxEventsPerPoll : 1, kMaxEventsPerPoll);
+  ++context_.poll_count;
   PollResult result;
   while (!has_ended_) {
     result.rollbacks = std::exchange(undelivered_rollbacks_, {});
@@ -216,8 +219,7 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     const TimePoint wake_time = std::min({queue_.OpenNextObject(), MarkStalledNames(), deadline});
     result.events = TakeEvents();
     UpdateAwaitingEnd(/*is_client_waiting=*/result.events.empty());
-    has_ended_ = GetProgress() == ShardProgress::kEnded;
-    if (has_ended_) tasks_.Spawn(UnregisterAfterEnd());
+    if (GetProgress() == ShardProgress::kEnded) EndSubscription();
     if (has_ended_ || !result.events.empty() || loop_.HasPassed(deadline)) break;
     co_await changed_.Wait(wake_time);
   }
@@ -287,11 +289,15 @@ void SubscriptionFeed::UpdateAwaitingEnd(bool is_client_waiting) {
   for (auto& [shard, channel] : channels_) channel.SetAwaitingEnd(is_awaiting_end);
 }
 
-// An ended member keeps only the versions that its client is still processing. It could not deliver
-// the names of a reopened stream.
+// A member stays registered if its client may still be processing versions.
+void SubscriptionFeed::EndSubscription() {
+  has_ended_ = true;
+  if (!HoldsUnacknowledged()) return tasks_.Spawn(UnregisterAfterEnd());
+  for (auto& [shard, channel] : channels_) channel.MarkEnded();
+}
+
 Task<> SubscriptionFeed::UnregisterAfterEnd() {
   co_await Sleep(loop_, Duration::zero());  // Poll still reads the channels.
-  while (HoldsUnacknowledged() && queue_.IsEmpty()) co_await changed_.Wait();
   channels_.clear();
 }
 

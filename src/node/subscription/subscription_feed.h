@@ -54,6 +54,7 @@ class SubscriptionFeed {
   ShardProgress GetProgress() const;
   void UpdateAwaitingEnd(bool is_client_waiting);
   bool HoldsUnacknowledged() const;
+  void EndSubscription();
   Task<> UnregisterAfterEnd();
   // Frees the credit of the names that have no reachable holder. Returns the time of the next call.
   TimePoint MarkStalledNames();

@@ -2,11 +2,9 @@
 
 import time
 
-import pytest
-
 
 def drain_events(subscription):
-    while (event := subscription.poll(1.5)) is not None:
+    while (event := subscription.poll(0.2)) is not None:
         event.ack()
 
 
@@ -23,14 +21,14 @@ def check_backlog_is_delivered(start_cluster, start):
     third = cluster.connect("n2").subscribe("frame/*", group="analysis", start=start)
     time.sleep(1)
     first.close()
-    for _ in range(3):
+
+    def consume_backlog():
         for member in (second, third):
             drain_events(member)
-    assert producer.list_unacknowledged("frame/*", group="analysis").ranges == []
+        return producer.list_unacknowledged("frame/*", group="analysis").ranges == []
+
+    cluster.wait_until(consume_backlog)
 
 
-@pytest.mark.xfail(
-    reason="a member that started at the latest versions inherits names", strict=False
-)
 def test_backlog_of_closed_member_is_delivered(start_cluster):
     check_backlog_is_delivered(start_cluster, "latest")

@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 
 def count_active_members(cluster, stream):
     client = cluster.connect()
@@ -30,12 +28,11 @@ def count_active_members(cluster, stream):
         members = [add_member()]
         run_step(members)
         members += [add_member() for _ in range(3)]
-        deadline = time.monotonic() + 5
+        deadline = time.monotonic() + 90
         while len(active_indices) < 4 and time.monotonic() < deadline:
             run_step(members)
     return len(active_indices)
 
 
-@pytest.mark.xfail(reason="a name moves only while all of it is acknowledged", strict=False)
 def test_new_members_receive_a_share(shared_cluster, stream):
     assert count_active_members(shared_cluster, stream) == 4

@@ -7,7 +7,7 @@ import pytest
 
 import rostrum
 
-CASES = {"open_queue": (90, 1, 400_000), "credit": (16, 150, 100)}
+CASES = {"open_queue": (90, 1, 400_000), "credit": (16, 150, 100), "many_names": (600, 8, 100)}
 
 
 @pytest.mark.parametrize("case", CASES)

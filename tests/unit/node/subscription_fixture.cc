@@ -191,6 +191,7 @@ void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index
       std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders, std::move(access));
   const auto reply = loop_.RunTask(consumer.feed->Subscribe(consumer.request));
   ASSERT_TRUE(reply.ok()) << reply.status().message();
+  consumer.request.has_started_at_latest |= consumer.request.start == StartPosition::kLatest;
   consumer.request.start = StartPosition::kEarliest;
   consumer.request.positions = reply->positions;
   for (bool has_more = reply->has_more_positions; has_more;) {

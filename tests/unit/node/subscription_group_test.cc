@@ -241,6 +241,63 @@ TEST_F(SubscriptionGroupTest, VoluntaryHandoverWaitsForAcknowledgementsWithoutPa
   EXPECT_THAT(GetEventCounts(), ElementsAre(2, 2));
 }
 
+TEST_F(SubscriptionGroupTest, NewMemberTakesNamesFromOneThatAcknowledgesAfterTheNextVersion) {
+  StartCluster(8);
+  StartMembers(1, "a/*");
+  consumers_[0].acknowledges = false;
+  RunPeriod(4);
+  StartPolling(Subscribe(5, {"a/*"}, "g"));
+  size_t event_count = 0;
+  for (int period = 0; period < 20; ++period) {
+    ClearEvents();
+    CommitBurst("a", 4, kSnapshotBytes);
+    loop_.RunFor(5s);
+    for (const ReceivedEvent& event : consumers_[0].events)
+      Acknowledge({event.name, event.version - 1});
+    event_count += GetTotalEventCount();
+  }
+  EXPECT_THAT(GetEventCounts(), ElementsAre(2, 2));
+  EXPECT_EQ(event_count, 20 * 4 + 2);
+}
+
+TEST_F(SubscriptionGroupTest, HandoverFromAMemberThatProcessesConcurrentlyRepeatsNothing) {
+  StartCluster(8);
+  StartMembers(1, "a/*");
+  consumers_[0].acknowledges = false;
+  std::deque<std::vector<ReceivedEvent>> events_in_progress(6);  // Each takes 30 s.
+  size_t event_count = 0;
+  for (int period = 0; period < 60; ++period) {
+    if (period == 10) StartPolling(Subscribe(5, {"a/*"}, "g"));
+    ClearEvents();
+    CommitBurst("a", 4, kSnapshotBytes);
+    loop_.RunFor(5s);
+    events_in_progress.push_back(consumers_[0].events);
+    for (const ReceivedEvent& event : events_in_progress.front()) Acknowledge(event);
+    events_in_progress.pop_front();
+    loop_.RunFor(100ms);
+    event_count += GetTotalEventCount();
+  }
+  EXPECT_THAT(GetEventCounts(), ElementsAre(2, 2));
+  EXPECT_EQ(event_count, 60 * 4);
+}
+
+TEST_F(SubscriptionGroupTest, NewMemberTakesTheBacklogThatTheOwnerHasSkipped) {
+  StartCluster(8);
+  for (int count = 0; count < 5; ++count) CommitBurst("a", 8);
+  StartPolling(Subscribe(4, {"a/*"}, "g", StartPosition::kLatest));
+  loop_.RunFor(1s);
+  ResumeOnNode(consumers_[0], 6);
+  StartPolling(consumers_[0]);
+  ChangeLeader(0, 7);
+  loop_.RunFor(1s);
+  StartPolling(Subscribe(5, {"a/*"}, "g"));
+  loop_.RunFor(5s);
+  EXPECT_THAT(GetEventCounts(), ElementsAre(8, 32));
+  RunPeriod(8);
+  RunPeriod(8);
+  EXPECT_THAT(GetEventCounts(), ElementsAre(4, 4));
+}
+
 TEST_F(SubscriptionGroupTest, LateMembersShareABacklogWithoutDuplicates) {
   StartCluster(8);
   for (int count = 0; count < 25; ++count) CommitBurst("a", 16);
