@@ -9,9 +9,9 @@ lost.
 
 **Fix:** It leaves in a `threading` shutdown hook that precedes theirs, unless other threads of the
 application still run. Joining those in the hook was rejected, because one may wait for the main
-thread. In that case the executors still stop first.
+thread. In that case, an exit thread joins them, stops the workers, and then runs the executors' hooks.
 
-**Cost:** It uses `threading._register_atexit`, as `concurrent.futures` does.
+**Cost:** It uses `threading._register_atexit`, as `concurrent.futures` does, and edits that list of hooks.
+In a process with a recipe, executors accept work until the application's threads have ended.
 
-**Test:** `tests/regressions/clients/test_python_workers.py`, where the case with another thread is an
-expected failure.
+**Test:** `tests/regressions/clients/test_python_workers.py`.

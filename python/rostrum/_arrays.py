@@ -131,7 +131,8 @@ def _view_memory(data: Any) -> Any:
 
 
 def _convert_subclass(array: NDArray[Any]) -> NDArray[Any]:
-    if isinstance(array, np.ma.MaskedArray):
+    # NumPy imports np.ma lazily, which can raise RecursionError if another thread does so too.
+    if isinstance(array, getattr(sys.modules.get("numpy.ma"), "MaskedArray", ())):
         raise TypeError("it is a masked array; pass its data and mask as two named arrays")
     if type(array) not in (np.ndarray, np.matrix, np.memmap, np.recarray):
         _check_attributes(array, "np.asarray()")

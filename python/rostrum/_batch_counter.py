@@ -15,12 +15,13 @@ from typing import Any
 
 from rostrum._iterator_wrappers import (
     IndirectLoop,
-    find_dropping_wrapper,
     find_iterator,
     is_argument,
     is_generator,
     is_iterator_frame,
+    list_dropping_wrappers,
 )
+from rostrum._lightning_epoch import LightningEpoch
 
 
 def _refer_weakly(batch: Any) -> weakref.ref[Any] | None:
@@ -116,6 +117,8 @@ class BatchCounter:
         self.indirect_loop = IndirectLoop()
         # The statements that have taken batches without a dropping wrapper.
         self._lossless_statements: set[tuple[types.CodeType, int]] = set()
+        self._has_commit_after_loop = False  # The next loop may reuse the exhausted wrapper.
+        self.lightning_epoch = LightningEpoch()
         self.has_unfinished_commit = False
         self.max_prefetch_count = 0
 
@@ -134,19 +137,20 @@ class BatchCounter:
         """Record what lies between `iterator` and the statement that begins to take its batches."""
         *iterator_frames, frame = _list_receivers(receiver)
         self.indirect_loop = IndirectLoop()
-        wrapper = None
+        self._has_commit_after_loop = False
+        wrappers = []
         if _find_loop_body(frame.f_code, frame.f_lasti):
             outermost = find_iterator(iterator_frames[-1]) if iterator_frames else iterator
-            wrapper = None if outermost is None else find_dropping_wrapper(outermost)
-        if wrapper is None:
+            wrappers = [] if outermost is None else list_dropping_wrappers(outermost)
+        if not wrappers:
             self._lossless_statements.add((frame.f_code, frame.f_lasti))
-        self.has_dropping_wrapper = wrapper is not None and not iterator_frames
-        if wrapper is not None and not is_argument(iterator, wrapper):
-            self.indirect_loop = IndirectLoop(wrapper)
+        self.has_dropping_wrapper = bool(wrappers) and not iterator_frames
+        if len(wrappers) > 1 or (wrappers and not is_argument(iterator, wrappers[0])):
+            self.indirect_loop = IndirectLoop(wrappers)
 
     def is_new_loop(self, receiver: types.FrameType) -> bool:
         """Whether another loop takes the next batch, although __iter__ was not called."""
-        if self.indirect_loop.has_ended():
+        if self.indirect_loop.has_ended() or self._has_commit_after_loop:
             return True
         if self.has_dropping_wrapper:
             return self.may_have_dropped_batch() and not self.is_same_loop(receiver)
@@ -190,7 +194,8 @@ class BatchCounter:
         new_count = self.yielded_count - self._count_at_last_commit
         self._count_at_last_commit = self.yielded_count
         self.max_prefetch_count = max(self.max_prefetch_count, new_count - 1)
-        received_count = self.yielded_count - self.may_have_dropped_batch()
+        self._has_commit_after_loop = self.may_have_dropped_batch()
+        received_count = self.yielded_count - self._has_commit_after_loop
         if self.is_plain_loop():
             self.trained_count = max(self.trained_count, received_count)
             return

@@ -63,6 +63,8 @@ class _Epoch:
             self._has_new_receiver = False
             self._ledger.return_dropped_batch()
             counter.inspect_wrappers(self, receiver)
+            counter.indirect_loop.record_reference_counts()
+        counter.lightning_epoch.record_fetch(receiver)
         try:
             batch = next(self.batches)
         except StopIteration:

@@ -6,11 +6,13 @@ import atexit
 import contextlib
 import functools
 import importlib
+import inspect
+import itertools
 import os
 import sys
 import threading
 import weakref
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from rostrum import _native
 
@@ -41,17 +43,55 @@ def _register_shutdown_hook() -> None:
     with contextlib.suppress(RuntimeError):  # The hooks have run already.
         for module in ("thread", "process"):
             importlib.import_module(f"concurrent.futures.{module}")
-        threading._register_atexit(_stop_workers_unless_threads_run)  # type: ignore[attr-defined]
+        threading._register_atexit(_stop_workers_before_executors)  # type: ignore[attr-defined]
 
 
-def _stop_workers_unless_threads_run() -> None:
-    if all(map(_is_executor_thread, _list_other_threads())):
-        for client in tuple(_recipe_clients):
-            client._native.stop_workers(None)
+def _stop_workers_before_executors() -> None:
+    """A thread may wait for the main thread, so another joins it and then runs the executors' hooks."""
+    if not _recipe_clients or _stop_workers_unless_threads_run():
+        return
+    hooks = threading._threading_atexits  # type: ignore[attr-defined]
+    deferred_hooks = {index: hook for index, hook in enumerate(hooks) if _is_executor_hook(hook)}
+
+    def stop_after_other_threads() -> None:
+        try:
+            while not _stop_workers_unless_threads_run():
+                for thread in itertools.filterfalse(_is_executor_thread, _list_other_threads()):
+                    thread.join()
+        finally:
+            for hook in reversed(deferred_hooks.values()):
+                hook()
+
+    with contextlib.suppress(RuntimeError):  # Python 3.12.0 to 3.12.2 start no thread at exit.
+        threading.Thread(
+            target=stop_after_other_threads, name=_EXIT_THREAD_NAME, daemon=False
+        ).start()
+        for index in deferred_hooks:
+            hooks[index] = lambda: None
+
+
+def _is_executor_hook(hook: Any) -> bool:
+    """threading wraps a hook in a functools.partial, or since Python 3.12 in a lambda."""
+    is_partial = isinstance(hook, functools.partial)
+    return _is_executor_code(
+        hook.func if is_partial else inspect.getclosurevars(hook).nonlocals.get("func")
+    )
+
+
+def _stop_workers_unless_threads_run() -> bool:
+    """Return whether the workers have stopped."""
+    if not all(map(_is_executor_thread, _list_other_threads())):
+        return False
+    for client in tuple(_recipe_clients):
+        client._native.stop_workers(None)
+    return True
 
 
 def _is_executor_thread(thread: threading.Thread) -> bool:
-    code = getattr(thread, "_target", None) or thread
+    return _is_executor_code(getattr(thread, "_target", None) or thread)
+
+
+def _is_executor_code(code: object) -> bool:
     return str(getattr(code, "__module__", "")).startswith("concurrent.futures.")
 
 

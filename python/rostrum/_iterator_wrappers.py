@@ -7,7 +7,7 @@ import inspect
 import itertools
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 
 def is_generator(frame: types.FrameType) -> bool:
@@ -27,26 +27,36 @@ def find_iterator(frame: types.FrameType) -> object:
     return frame.f_locals.get("self")
 
 
-def find_dropping_wrapper(iterator: object) -> object:
-    """Return a built-in iterator around `iterator` that can take an item and then end, or None.
+def _is_builtin_wrapper(value: object) -> bool:
+    return type(value) in (enumerate, filter, map, zip) or type(value).__module__ == "itertools"
+
+
+def list_dropping_wrappers(iterator: object) -> list[object]:
+    """Return the built-in iterators around `iterator` that can take an item and then end.
 
     Such a wrapper has no frame, so only the garbage collector can find it.
     """
+    dropping_wrappers: list[object] = []
     for referrer in gc.get_referrers(iterator):
         kind = type(referrer)
         if kind is tuple and all(isinstance(item, Iterator) for item in referrer):
             wrappers = [owner for owner in gc.get_referrers(referrer) if type(owner) in (zip, map)]
-            if wrappers and referrer[-1] is not iterator:
-                return wrappers[0]
-        elif kind in (itertools.takewhile, itertools.compress):
-            return referrer
+            can_drop = referrer[-1] is not iterator
         else:
-            is_wrapper = kind in (enumerate, filter) or kind.__module__ == "itertools"
-            wrappers = [referrer] if is_wrapper else []
+            wrappers = [referrer] if _is_builtin_wrapper(referrer) else []
+            can_drop = kind in (itertools.takewhile, itertools.compress)
         for wrapper in wrappers:
-            if (dropping_wrapper := find_dropping_wrapper(wrapper)) is not None:
-                return dropping_wrapper
-    return None
+            dropping_wrappers += [wrapper] if can_drop else list_dropping_wrappers(wrapper)
+    return dropping_wrappers
+
+
+def _list_outer_wrappers(iterators: list[object]) -> list[object]:
+    """Return the built-in iterators that take items from `iterators`, directly or not."""
+    referrers = gc.get_referrers(*iterators) if iterators else []
+    tuples = [referrer for referrer in referrers if type(referrer) is tuple]
+    referrers += gc.get_referrers(*tuples) if tuples else []
+    wrappers = [referrer for referrer in referrers if _is_builtin_wrapper(referrer)]
+    return wrappers and wrappers + _list_outer_wrappers(wrappers)
 
 
 def is_argument(iterator: object, wrapper: object) -> bool:
@@ -57,21 +67,28 @@ def is_argument(iterator: object, wrapper: object) -> bool:
 
 
 class IndirectLoop:
-    """Detects the end of a loop whose dropping wrapper takes the batches through another iterator.
+    """Detects the end of a loop with a dropping wrapper, if the next loop does not call __iter__.
 
-    The next loop can reuse that iterator, which hides the call of __iter__. A wrapper supports no
-    weak reference, and its address is reused, so this class holds it and reads its reference count.
+    That loop can reuse an iterator between the wrapper and the batches, or have an older wrapper. A
+    wrapper supports no weak reference, and its address is reused, so this class holds the wrappers
+    and reads their reference counts: a for statement refers to its iterator until it ends.
     """
 
-    def __init__(self, wrapper: object = None) -> None:
-        self._wrapper = wrapper
-        self._unshared_object = object()
-        self.has_wrapper = wrapper is not None
+    def __init__(self, wrappers: Sequence[object] = ()) -> None:
+        self._wrappers = [*wrappers, *_list_outer_wrappers(list(wrappers))]
+        self._reference_counts: list[int] | None = None
+        self._has_ended = False
+        self.has_wrapper = bool(wrappers)
+
+    def record_reference_counts(self) -> None:
+        """Call it within the loop, once the search for wrappers holds no reference."""
+        self._reference_counts = list(map(sys.getrefcount, self._wrappers))
 
     def release_discarded_wrapper(self) -> None:
-        if sys.getrefcount(self._wrapper) <= sys.getrefcount(self._unshared_object):
-            self._wrapper = None
+        if self._reference_counts not in (None, list(map(sys.getrefcount, self._wrappers))):
+            self._has_ended = True
+            self._wrappers.clear()
 
     def has_ended(self) -> bool:
         self.release_discarded_wrapper()
-        return self.has_wrapper and self._wrapper is None
+        return self._has_ended

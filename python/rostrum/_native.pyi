@@ -130,6 +130,9 @@ class Client:
     def ack_in_epoch(
         self, name: str, version: int, group: str, epoch: int, timeout: _Timeout, /
     ) -> None: ...
+    def ack_consumed_version(
+        self, name: str, version: int, group: str, epoch: int, timeout: _Timeout, /
+    ) -> None: ...
     def ack_lost_version(
         self, name: str, version: int, group: str, epoch: int, timeout: _Timeout, /
     ) -> None: ...

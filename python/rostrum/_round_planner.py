@@ -169,7 +169,7 @@ class RoundPlanner:
 
     def acknowledge_samples(self, keys: Iterable[SampleKey], are_lost: bool = False) -> None:
         native = self._client._native
-        acknowledge = native.ack_lost_version if are_lost else native.ack_in_epoch
+        acknowledge = native.ack_lost_version if are_lost else native.ack_consumed_version
 
         def acknowledge_sample(key: SampleKey) -> None:
             with contextlib.suppress(NotFoundError):  # The stream was deleted.

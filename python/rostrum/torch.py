@@ -139,6 +139,8 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         ledger = self._ledger
         counter = ledger.counter
         counter.indirect_loop.release_discarded_wrapper()
+        if batch_count is not None:
+            batch_count = counter.lightning_epoch.convert_batch_count(batch_count)
         if batch_count is None:
             counter.record_commit()
         elif 0 <= batch_count <= counter.yielded_count:

@@ -216,13 +216,18 @@ Result<VersionInfo> Client::Stat(std::string_view name, const VersionSelector& s
                                  const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
   ROSTRUM_RETURN_IF_ERROR(ValidateSelector(selector));
-  return impl_->Call(session::StatRequest{std::string(name), selector}, call);
+  Result<VersionInfo> info = impl_->Call(session::StatRequest{std::string(name), selector}, call);
+  if (info.code() == ErrorCode::kLost) {
+    impl_->GetSession()->read_versions.ForgetSelection(name, selector);
+  }
+  return info;
 }
 
 Status Client::Ack(std::string_view name, Version version, std::string_view group,
                    const CallOptions& call) {
-  const Result<session::AckRequest> request = MakeAckRequest(name, version, group);
+  Result<session::AckRequest> request = MakeAckRequest(name, version, group);
   ROSTRUM_RETURN_IF_ERROR(request);
+  request->is_data_event = impl_->GetSession()->read_versions.HasVersion(name, version);
   return impl_->CallInCurrentEpoch(*request, call);
 }
 
@@ -231,15 +236,18 @@ Status Client::AckInEpoch(std::string_view name, Version version, std::string_vi
   Result<session::AckRequest> request = MakeAckRequest(name, version, group);
   ROSTRUM_RETURN_IF_ERROR(request);
   request->call_epoch = Epoch{epoch};
+  request->is_data_event = impl_->GetSession()->read_versions.HasVersion(name, version);
   return impl_->Call(*request, call).status();
 }
 
-Status client::AckLostVersion(Client& client, std::string_view name, Version version,
-                              std::string_view group, uint64_t epoch, const CallOptions& call) {
+Status client::AckSample(Client& client, std::string_view name, Version version,
+                         std::string_view group, uint64_t epoch, bool is_lost,
+                         const CallOptions& call) {
   Result<session::AckRequest> request = MakeAckRequest(name, version, group);
   ROSTRUM_RETURN_IF_ERROR(request);
   request->call_epoch = Epoch{epoch};
-  request->is_lost_event = true;
+  request->is_lost_event = is_lost;
+  request->is_data_event = !is_lost;
   return NameStateAccess::GetImpl(client).Call(*request, call).status();
 }
 

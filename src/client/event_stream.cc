@@ -71,6 +71,7 @@ Status EventStream::Subscribe(CallContext& call) {
     ROSTRUM_RETURN_IF_ERROR(reply);
     if (request_.start != StartPosition::kEarliest) request_.positions = reply->message.positions;
     if (request_.start_epoch == Epoch{}) request_.start_epoch = reply->message.start_epoch;
+    request_.has_started_at_latest |= request_.start == StartPosition::kLatest;
     request_.start = StartPosition::kEarliest;
     request_.rollback_positions = reply->message.rollback_positions;
     is_subscribed_ = true;
@@ -158,6 +159,10 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
     if (const auto* shared = std::get_if<session::SharedLocation>(&location.message.location)) {
       location.pins.insert(reply.pins.extract(shared->pin));
     }
+    const auto* remote = std::get_if<session::RemoteLocation>(&location.message.location);
+    if (remote != nullptr && !remote->nodes.empty()) {
+      buffered.source_node = remote->nodes.front().GetId();
+    }
     if (arrivals_) location.known_checksums = arrivals_->TakeChecksums(location.message);
     buffered.location = std::move(location);
   }
@@ -189,6 +194,9 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
       repeated_error = is_loaded.status();
     } else if (*is_loaded) {
       std::optional<Event> event = std::move(buffered->event);
+      if (event->kind == EventKind::kLost) {
+        session_->read_versions.ForgetVersions(event->name, event->version, event->last_version);
+      }
       events_.erase(buffered);
       return event;
     }
@@ -209,10 +217,12 @@ Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& 
     Result<bool> has_ended = buffered.load->WaitWhileProgressing(call);
     if (!has_ended.ok() || !*has_ended) return has_ended;
     object = std::exchange(buffered.load, nullptr)->TakeResult();
+    load_sources_.extract(buffered.source_node);
   }
 
   if (object.ok()) {
     session_->version_checksums.RecordVersion(object->info);
+    session_->read_versions.RecordRead(event.name, event.version);
     event.sequence = MakeSequence(object->info, request_.group);
     event.object = std::move(*object);
   } else if (object.code() == ErrorCode::kLost) {
@@ -267,11 +277,12 @@ std::optional<Result<Object>> EventStream::LoadUnlessStalled(BufferedEvent& buff
 bool EventStream::StartLoad(BufferedEvent& buffered) {
   // Retries leave half of the threads to objects that have not failed yet.
   const ptrdiff_t max_load_count = buffered.attempt_count == 0 ? kMaxLoadCount : kMaxLoadCount / 2;
-  const auto is_loading = [](const BufferedEvent& other) { return other.load != nullptr; };
-  if (Clock::now() < buffered.retry_time ||
-      std::ranges::count_if(events_, is_loading) >= max_load_count) {
+  // Each source can always have one load, so that silent ones do not block the others.
+  if (Clock::now() < buffered.retry_time || (std::ssize(load_sources_) >= max_load_count &&
+                                             load_sources_.contains(buffered.source_node))) {
     return false;
   }
+  load_sources_.insert(buffered.source_node);
   const Event& event = buffered.event;
   const session::GetRequest request{.name = event.name,
                                     .selector = {event.version},
@@ -287,6 +298,7 @@ bool EventStream::StartLoad(BufferedEvent& buffered) {
         ROSTRUM_RETURN_IF_ERROR(reply);
         return LoadObject(*session, *reply, {.copy = copy}, attempt_number, call);
       });
+  if (load_sources_.count(buffered.source_node) > 1) buffered.load->AssumeStalled();
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/get/arrival_checksummer.h"
 #include "client/get/background_load.h"
@@ -40,6 +41,7 @@ class EventStream {
     Event event;
     std::optional<ReceivedObject> location;  // Empty after a failed attempt to load the object.
     std::unique_ptr<BackgroundLoad> load;    // Takes over a location that may stall.
+    NodeId source_node{};                    // The first of a remote `location`.
     uint32_t attempt_count = 0;
     TimePoint retry_time;
     bool has_reported_error = false;
@@ -67,7 +69,8 @@ class EventStream {
   bool is_subscribed_ = false;
   std::optional<PendingReply<session::PollReply>> poll_;
   TimePoint poll_deadline_;
-  std::deque<BufferedEvent> events_;  // Those of one PollReply, and those of stalled names.
+  std::deque<BufferedEvent> events_;    // Those of one PollReply, and those of stalled names.
+  std::multiset<NodeId> load_sources_;  // Of the events that have a `load`.
   bool has_received_all_ = false;
   std::deque<RollbackEvent>
       rollbacks_;  // They follow `events_`, and precede all that is unreceived.

@@ -5,6 +5,7 @@
 #include "client/connection/bulk_client.h"
 #include "client/connection/connection_manager.h"
 #include "client/put/put_sequencer.h"
+#include "client/read_versions.h"
 #include "client/version_checksums.h"
 #include "client/worker_pool.h"
 
@@ -23,6 +24,7 @@ struct Session {
   // A regeneration creates no version, so it must not wait for the puts of its name.
   PutSequencer regeneration_sequencer;
   VersionChecksums version_checksums;
+  ReadVersions read_versions;
 };
 
 }  // namespace rostrum::client

@@ -22,6 +22,8 @@ class BackgroundLoad {
   // Waits while bytes arrive, also beyond the deadline of `call`. Returns whether the load has
   // ended.
   Result<bool> WaitWhileProgressing(CallContext& call);
+  // Makes WaitWhileProgressing return at once until the first bytes have arrived.
+  void AssumeStalled() { progress_time_ = {}; }
   // Requires that the load has ended, and may be called once.
   Result<Object> TakeResult();
 

@@ -95,7 +95,12 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
                          CallContext& call) {
   Result<Object> object = GetObject(session, name, options, call, std::nullopt);
-  if (object.ok()) session.version_checksums.RecordVersion(object->info);
+  if (object.ok()) {
+    session.version_checksums.RecordVersion(object->info);
+    session.read_versions.RecordRead(name, object->info.version);
+  } else if (object.code() == ErrorCode::kLost) {
+    session.read_versions.ForgetSelection(name, options.selector);
+  }
   return object;
 }
 

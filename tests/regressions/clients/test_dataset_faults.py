@@ -147,13 +147,24 @@ print(json.dumps(sums))
     assert run_two_ranks(shared_cluster, script, stream=stream) == [list(range(3, 280, 4))] * 2
 
 
-@pytest.mark.xfail(reason="a loop's end is detected only when its zip is discarded", strict=True)
-def test_batch_that_a_retained_zip_drops_stays_unacknowledged(shared_cluster, stream):
-    script = """
+RETAINED_ZIPS = {
+    "shared_wrapper": "[zip(wrapper, range(3)) for _ in range(2)]",
+    "no_wrapper": "[zip(batches, range(3)) for _ in range(2)]",
+    "outer_wrapper": "[enumerate(zip(wrapper, range(3))) for _ in range(2)]",
+    "exhausted_zip": "[zip(batches, range(6))] * 3",
+}
+
+
+@pytest.mark.parametrize("case", RETAINED_ZIPS)
+def test_batch_that_a_retained_zip_drops_stays_unacknowledged(shared_cluster, stream, case):
+    script = f"""
 dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
-batches = map(lambda batch: batch, dataset.load_batches(1))
-for epoch in [zip(batches, range(3)) for _ in range(2)]:
-    for batch, _ in epoch:
+batches = dataset.load_batches(1)
+wrapper = map(lambda batch: batch, batches)
+for epoch in {RETAINED_ZIPS[case]}:
+    for _ in epoch:
+        dataset.commit()
+    if {case == "exhausted_zip"}:
         dataset.commit()
 print("null")
 """
@@ -161,4 +172,37 @@ print("null")
     put_samples(client, stream, 10)
     run_torch_script(shared_cluster, script, stream=stream)
     ranges = client.list_unacknowledged(f"{stream}/*", "training").ranges
-    assert sum(len(versions) for _, versions in ranges) >= 4
+    assert sum(len(versions) for _, versions in ranges) == 4
+
+
+FIT_LOOP = """
+def run_epoch(self, batches, on_batch_end):
+    iterator = iter(batches)
+    next(iterator)
+    progress = self.epoch_loop.batch_progress.current
+    progress.ready -= 1  # The checkpoint was saved before its batch completed.
+    for _ in range(3):
+        next(iterator)
+        progress.ready += 1
+        on_batch_end(progress.ready - 1)
+"""
+
+
+@pytest.mark.parametrize(("first_index", "has_own_counter"), [(1, False), (5, False), (1, True)])
+def test_batch_count_after_a_lightning_resume(shared_cluster, stream, first_index, has_own_counter):
+    """FIT_LOOP stands in for Lightning's loop, which prefetches one batch."""
+    script = f"""
+from types import SimpleNamespace as Fields
+module = dict(__name__="pytorch_lightning.loops.fit_loop")
+exec({FIT_LOOP!r}, module)
+loop = Fields(epoch_loop=Fields(batch_progress=Fields(current=Fields(ready={first_index + 1}))))
+dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
+offset = {first_index * has_own_counter}
+module["run_epoch"](loop, dataset.load_batches(1), lambda index: dataset.commit(index + 1 - offset))
+print("null")
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 10)
+    run_torch_script(shared_cluster, script, stream=stream)
+    [(_, versions)] = client.list_unacknowledged(f"{stream}/*", "training").ranges
+    assert versions == range(4, 11)

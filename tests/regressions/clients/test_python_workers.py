@@ -40,13 +40,7 @@ sys.stdin.read()
 """
 
 
-EXECUTORS_STOP_FIRST = pytest.mark.xfail(
-    reason="Python stops the executors before it joins a thread that outlives the main thread",
-    strict=False,  # The regeneration can precede the exit.
-)
-
-
-@pytest.mark.parametrize("has_thread", [False, pytest.param(True, marks=EXECUTORS_STOP_FIRST)])
+@pytest.mark.parametrize("has_thread", [False, True])
 def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster, has_thread):
     cluster = start_cluster(5)
     options = {"stdin": subprocess.PIPE, "env": make_environment(cluster.space)}
@@ -65,11 +59,4 @@ def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster, has_t
         cluster.get_node("n4").kill()
         first.stdin.close()  # Both exit together.
         second.stdin.close()
-        if has_thread:
-            try:  # A worker whose recipe fails delays its exit by a minute.
-                client.get("output", timeout=15)
-            except rostrum.Error:
-                first.kill()
-                second.kill()
-                raise
     assert client.get("output", timeout=30).data == data * 3

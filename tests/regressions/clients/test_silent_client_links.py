@@ -1,5 +1,6 @@
 """Calls and groups make progress although one process, link or connection is silent."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -67,6 +68,26 @@ def test_client_with_short_polls_leaves_an_isolated_node(create_cluster, shape_n
     block_both_directions(network, [isolated_node], other_nodes)
     network.connect(other_nodes[0]).put("data", b"")
     cluster.wait_until(lambda: subscription.poll(0), 30, "the event")
+
+
+def test_unreachable_holder_delays_no_other_name_of_a_tcp_subscription(
+    create_cluster, shape_network
+):
+    cluster = create_cluster(4, tolerated_failures=0, ram="160MB")
+    network = shape_network(cluster)
+    client_host = remove_last_node(cluster)
+    _, silent_holder, holder = cluster.start().nodes
+    producer = network.connect(silent_holder)
+    for index in range(1000):
+        producer.put(f"data/{index}", bytes(70_000))
+    block_both_directions(network, [client_host], [silent_holder])
+    with network.enter_host(client_host):
+        subscription = cluster.connect("n0", shared_memory=False).subscribe("data/*")
+        subscription.poll(3)
+    network.connect(holder).put("data/reachable", bytes(70_000))
+    with network.enter_host(client_host):
+        names = (event.name for event in iter(lambda: subscription.poll(30), None))
+        assert "data/reachable" in itertools.islice(names, 100)
 
 
 def list_local_ports():

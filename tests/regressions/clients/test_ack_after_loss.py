@@ -1,0 +1,59 @@
+"""A version that was read counts as consumed, although it is lost before its acknowledgement."""
+
+import pytest
+
+import rostrum
+from clients_helpers import run_torch_script
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(3)
+    cluster.connect().create_stream("field", until_consumed=["analysis"], tolerated_failures=0)
+    cluster.connect("n2").put("field/0", bytes(1000))
+    return cluster
+
+
+def count_retained_versions(cluster):
+    cluster.nodes[2].start()
+    cluster.wait_for_status(lambda status: status["versions"]["lost"] == 0)
+    return len(list(cluster.connect("n0").list("field/*")))
+
+
+@pytest.mark.parametrize("method", ["get", "poll"])
+@pytest.mark.parametrize("sees_loss", [False, True])
+def test_client_ack_follows_the_last_read(cluster, method, sees_loss):
+    client = cluster.connect("n0")
+
+    def can_read_version():
+        try:
+            if method == "poll":
+                return client.subscribe("field/*").poll(30).kind == "data"
+            return client.get("field/0").version == 1
+        except rostrum.LostError:
+            return False
+
+    assert can_read_version()
+    cluster.nodes[2].terminate()
+    cluster.wait_for_status(lambda status: status["versions"]["lost"] == 1)
+    assert not (sees_loss and can_read_version())
+    client.ack("field/0", 1, "analysis")
+    assert count_retained_versions(cluster) == sees_loss
+
+
+def test_commit_consumes_a_sample_that_was_lost_after_its_batch(cluster):
+    script = """
+import contextlib
+dataset = StreamDataset(client, "field/*", "analysis")
+for batch in dataset.load_batches(1, num_workers=1):
+    os.kill(arguments["holder_pid"], signal.SIGTERM)
+    with contextlib.suppress(rostrum.LostError):
+        while client.stat("field/0"):
+            time.sleep(0.1)
+    dataset.commit()
+    break
+print("null")
+"""
+    run_torch_script(cluster, script, holder_pid=cluster.nodes[2].pid)
+    cluster.nodes[2].wait_for_exit()
+    assert count_retained_versions(cluster) == 0
