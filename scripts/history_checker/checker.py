@@ -26,8 +26,10 @@ from history_checker.records import (
     index_subscribe_calls,
     match_names,
 )
+from history_checker.recovery_checks import check_recovered_history
 from history_checker.rules import RULES_FOR_COMPLETE_HISTORIES, Rule, Violation
 from history_checker.run_checks import RunChecker, expand_runs
+from history_checker.sequence_checks import check_sequences
 from history_checker.stream_lifetimes import check_deletions, split_lifetimes
 from history_checker.stream_policy import PolicyTimeline, StreamPolicy
 from history_checker.subscription_checks import SubscriptionChecker
@@ -82,6 +84,9 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
         yield from _check_result(record)
 
     tolerance_ns = options.clock_tolerance_ns
+    if any(record.operation == "accept_loss" for record in records):
+        yield from check_recovered_history(records, tolerance_ns)
+        return
     loss_checker = LossChecker(find_outages(records), index_subscribe_calls(records), tolerance_ns)
     other_calls = (record for record in records if record.operation not in _STEP_SEARCHES)
     yield from loss_checker.check_directory_losses(other_calls, options.tolerated_failures)
@@ -141,6 +146,7 @@ def _check_stream(
     closures = [call for call in calls if call.operation == "close_stream"]
     for history in histories.values():
         yield from check_puts(history)
+        yield from check_sequences(history)
         yield from check_closure(history, closures)
         yield from check_reads(history)
         yield from check_parts(history)

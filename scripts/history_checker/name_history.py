@@ -96,6 +96,25 @@ class NameHistory:
         end_ns = time_ns - self.tolerance_ns
         return next((proof for proof in proofs if proof.return_ns < end_ns), None)
 
+    def must_be_rolled_back(self, version: int, time_ns: int) -> bool:
+        proofs = self._find_rollback_proofs(version)
+        return any(proof.return_ns + self.tolerance_ns < time_ns for proof in proofs)
+
+    @functools.cached_property
+    def _has_ordered_steps(self) -> bool:
+        """Whether one process put increasing steps, and went back only after its own rollbacks."""
+        calls = [*self.puts, *self._rollbacks]
+        if self._unseen_versions or len({call.process for call in calls}) > 1:
+            return False
+        current_versions: list[Record] = []
+        for version, record in sorted(self.first_by_version.items()):
+            while current_versions and current_versions[-1].step >= record.step:
+                commit_ns = self.get_earliest_commit(version)
+                if not self.must_be_rolled_back(current_versions.pop().version, commit_ns):
+                    return False
+            current_versions.append(record)
+        return True
+
     def _find_rollback_proofs(self, version: int) -> Iterator[Record]:
         if description := self.first_by_version.get(version):
             yield from (
@@ -208,17 +227,18 @@ class NameHistory:
     def _find_keep_last_expiry(self, version: int, keep_last: int) -> int:
         """Return when `keep_last` newer versions that are not rolled back can first have existed.
 
-        A version that had retired before its rollback still counts, and a change of the policy can
-        have retired any.
+        Unless the steps are ordered, a version that had retired before its rollback can still
+        count, and a change of the policy can have retired any.
         """
         commit_ns = self.get_earliest_commit(version)
-        if not self._rollbacks or len(self.policies.find_policies(commit_ns, NEVER)) > 1:
+        has_policy_change = len(self.policies.find_policies(commit_ns, NEVER)) > 1
+        if not self._rollbacks or (has_policy_change and not self._has_ordered_steps):
             return self.get_earliest_commit(version + keep_last)
         rollback_times: list[int] = []  # The latest possible, of the versions that still count.
         for newer in self.get_possible_versions()[version:]:
             commit_ns = self.get_earliest_commit(newer)
             rollback_times = [time for time in rollback_times if time >= commit_ns]
-            may_be_retired = newer in self._earliest_retire_calls
+            may_be_retired = newer in self._earliest_retire_calls and not self._has_ordered_steps
             proofs = () if may_be_retired else self._find_rollback_proofs(newer)
             times = (proof.return_ns + self.tolerance_ns for proof in proofs)
             rollback_times.append(min(times, default=NEVER))

@@ -73,6 +73,8 @@ def _check_sequence_errors(history: NameHistory) -> Iterator[Violation]:
     earliest_commit_by_step = {step: time_ns for time_ns, step in reversed(commits)}
     highest_steps = [-NEVER, *itertools.accumulate((step for _, step in commits), max)]
     for put in history.puts:
+        if "sequence" in put.details:
+            continue  # See check_sequences.
         if put.result == "already_exists":
             is_explained = earliest_commit_by_step.get(put.step, NEVER) <= put.return_ns
         elif put.result == "stale_sequence":

@@ -35,19 +35,11 @@ def expand_runs(records: list[Record]) -> Iterator[Record]:
             )
 
 
-class RunChecker:
-    """`calls` are those of one stream, and `histories` those of its names."""
+class RunOrderChecker:
+    """The rules that need only the `calls` of one stream."""
 
-    def __init__(
-        self,
-        calls: list[Record],
-        histories: dict[str, NameHistory],
-        loss_checker: LossChecker,
-        tolerance_ns: int,
-    ) -> None:
+    def __init__(self, calls: list[Record], tolerance_ns: int) -> None:
         self._calls = group_records(calls, lambda call: call.operation)
-        self._histories = histories
-        self._loss_checker = loss_checker
         self._tolerance_ns = tolerance_ns
         self._begins = [call for call in self._calls["begin_run"] if call.result == "ok"]
         self._runs = {_get_run(call): call for call in self._begins}
@@ -56,7 +48,7 @@ class RunChecker:
             lambda put: (_get_run(put), put.step),
         )
 
-    def check_runs(self) -> Iterator[Violation]:
+    def check_order(self) -> Iterator[Violation]:
         for call in self._begins:
             for other in self._begins:
                 is_same_run = other is not call and _get_run(other) == _get_run(call)
@@ -64,35 +56,21 @@ class RunChecker:
                     _get_run(other) > _get_run(call) and self._precedes(other, call)
                 ):
                     yield Violation(Rule.RUN_ORDER, call, other)
-            yield from self._check_resume_step(call)
-        for call in self._calls["begin_run"]:
-            if call.result in ("lost", "retired"):
-                yield from self._check_refusal(call)
         for put in self._calls["put"]:
             yield from self._check_fence(put)
 
-    def check_events(self, subscribe_calls: dict[tuple[str, int], Record]) -> Iterator[Violation]:
-        polls = group_records(self._calls["poll"], lambda poll: (poll.process, poll.subscription))
-        for key in polls.keys() & subscribe_calls.keys():
-            call = subscribe_calls[key]
-            yield from self._check_rollback_order(call, polls[key])
-            for poll in polls[key]:
-                if poll.kind == "data" and call.details.get("complete_steps"):
-                    if not self._can_be_complete(_get_run(poll), poll.step, poll):
-                        yield Violation(Rule.ABANDONED_STEP, poll)
-                elif poll.kind == "incomplete":
-                    put = self._histories[poll.name].first_by_version.get(poll.version)
-                    if put and self._list_completing_puts(_get_run(put), put.step):
-                        yield Violation(Rule.ABANDONED_STEP, poll, put)
+    def check_first_starts(self) -> Iterator[Violation]:
+        """After a complete step, only retire_after_step permits a first start."""
+        for call in self._begins:
+            if _get_step(call) != _BEFORE_FIRST_STEP or self._calls["retire_after_step"]:
+                continue
+            for run, step in self._puts:
+                puts = self._list_completing_puts(run, step)
+                if puts and all(self._precedes(put, call) for put in puts):
+                    yield Violation(Rule.WRONG_RESUME_STEP, call, puts[0])
 
     def _precedes(self, first: Record, second: Record) -> bool:
         return first.return_ns + self._tolerance_ns < second.call_ns
-
-    def _can_be_complete(self, run: int, step: int, call: Record) -> bool:
-        if run not in self._runs:
-            return True  # Its name_count is unknown.
-        names = {put.name for put in self._puts[run, step] if not self._precedes(call, put)}
-        return len(names) >= int(self._runs[run].details["name_count"])
 
     def _list_completing_puts(self, run: int, step: int) -> list[Record]:
         """Return the acknowledged puts of the step if they complete it."""
@@ -113,6 +91,49 @@ class RunChecker:
             )
             if not has_successor:
                 yield Violation(Rule.WRONG_FENCE, put)
+
+
+class RunChecker(RunOrderChecker):
+    """`calls` are those of one stream, and `histories` those of its names."""
+
+    def __init__(
+        self,
+        calls: list[Record],
+        histories: dict[str, NameHistory],
+        loss_checker: LossChecker,
+        tolerance_ns: int,
+    ) -> None:
+        super().__init__(calls, tolerance_ns)
+        self._histories = histories
+        self._loss_checker = loss_checker
+
+    def check_runs(self) -> Iterator[Violation]:
+        yield from self.check_order()
+        for call in self._begins:
+            yield from self._check_resume_step(call)
+        for call in self._calls["begin_run"]:
+            if call.result in ("lost", "retired"):
+                yield from self._check_refusal(call)
+
+    def check_events(self, subscribe_calls: dict[tuple[str, int], Record]) -> Iterator[Violation]:
+        polls = group_records(self._calls["poll"], lambda poll: (poll.process, poll.subscription))
+        for key in polls.keys() & subscribe_calls.keys():
+            call = subscribe_calls[key]
+            yield from self._check_rollback_order(call, polls[key])
+            for poll in polls[key]:
+                if poll.kind == "data" and call.details.get("complete_steps"):
+                    if not self._can_be_complete(_get_run(poll), poll.step, poll):
+                        yield Violation(Rule.ABANDONED_STEP, poll)
+                elif poll.kind == "incomplete":
+                    put = self._histories[poll.name].first_by_version.get(poll.version)
+                    if put and self._list_completing_puts(_get_run(put), put.step):
+                        yield Violation(Rule.ABANDONED_STEP, poll, put)
+
+    def _can_be_complete(self, run: int, step: int, call: Record) -> bool:
+        if run not in self._runs:
+            return True  # Its name_count is unknown.
+        names = {put.name for put in self._puts[run, step] if not self._precedes(call, put)}
+        return len(names) >= int(self._runs[run].details["name_count"])
 
     def _check_resume_step(self, call: Record) -> Iterator[Violation]:
         resume_step = _get_step(call)

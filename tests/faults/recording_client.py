@@ -8,6 +8,7 @@ import time
 import zlib
 
 import numpy as np
+from numpy.random import default_rng  # The lazy import of np.random is not thread-safe.
 
 import rostrum
 
@@ -27,7 +28,7 @@ _SIZE_CLASSES = [
 
 def generate_payload(name, step, tag=0):
     """Return the incompressible bytes of one put. `tag` distinguishes the puts of one step."""
-    generator = np.random.default_rng([zlib.crc32(name.encode()), step, tag])
+    generator = default_rng([zlib.crc32(name.encode()), step, tag])
     _, low, high = generator.choice(_SIZE_CLASSES, p=[row[0] for row in _SIZE_CLASSES])
     size = LARGE_SIZE if name == LARGE_NAME else generator.integers(low, high)
     return generator.bit_generator.random_raw(size // 8 + 1).view(np.uint8)[:size]
@@ -139,10 +140,21 @@ class RecordingClient:
             self.client.close_stream(stream, timeout=self.timeout)
         return record
 
-    def start_put(self, name, step, method="bytes", has_sequence=False, lineage=None, tag=0, run=0):
+    def start_put(
+        self,
+        name,
+        step,
+        method="bytes",
+        has_sequence=False,
+        lineage=None,
+        tag=0,
+        run=0,
+        sequence=None,
+    ):
         """Return a function that completes the put.
 
         Until then, method "async" runs in the background, and "allocate" holds its filled memory.
+        `has_sequence` makes `step` the sequence. A put with another `sequence` needs a unique `tag`.
         """
         payload = generate_payload(name, step, tag)
         labels = {"step": step} | describe_tag(tag)
@@ -150,6 +162,8 @@ class RecordingClient:
         options |= {"sequence": step if has_sequence else None, "lineage": lineage, "run": run}
         details = self._add_timeout({"method": method, "has_sequence": has_sequence})
         details |= {"client": self._client_index, "layout": PUT_LAYOUTS[method], "run": run}
+        if sequence is not None:
+            options["sequence"] = details["sequence"] = sequence
         record = self.history.record_call("put", name=name, **labels, details=details)
         with self.history.record_error(record):
             wait_for_commit = self._submit_put(name, payload, method, options)
