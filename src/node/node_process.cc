@@ -17,6 +17,7 @@
 #include "base/start_thread.h"
 #include "base/thread_pool.h"
 #include "base/tuning.h"
+#include "cluster/mtu_monitor.h"
 #include "net/descriptor_budget.h"
 #include "node/code_locking.h"
 #include "node/feature_level_marker.h"
@@ -89,6 +90,7 @@ class NodeProcess {
   std::unique_ptr<Store> store_;
   std::unique_ptr<TcpTransfer> transfer_;
   std::optional<Node> node_;
+  std::optional<MtuMonitor> mtu_monitor_;
   Bytes shutdown_record_;
   ThreadPool contact_writer_{"contact", /*max_thread_count=*/1};
   ThreadPool file_worker_{"data-directory", /*max_thread_count=*/1};
@@ -177,6 +179,7 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
                                 .on_failure = on_failure_,
                                 .use_idle_peer_placement = options_.use_idle_peer_placement,
                                 .directory_memory_bytes = memory_budget_.directory_bytes});
+  mtu_monitor_.emplace(*network_, node_->view());
   ROSTRUM_RETURN_IF_ERROR(network_->Start(
       {.arena_descriptor = store_->GetArenaDescriptor(),
        .on_session = std::bind_front(&Node::AcceptSession, &*node_),

@@ -1,34 +1,49 @@
-"""Calls continue although the port of a shard's leader drops packets over 1,500 bytes."""
+"""A node whose port drops packets over 1,500 bytes leaves the space until the port works."""
 
 import shutil
-import time
 
 import pytest
 
-from network_helpers import capture_error, drop_large_packets
+from harness import run_program
+from network_helpers import drop_large_packets
+
+pytestmark = pytest.mark.skipif(shutil.which("nft") is None, reason="needs nft")
 
 
-def start_space(create_cluster, shape_network):
-    """Return the cluster, its network, the shard's leader, and the nodes that do not vote in it."""
-    cluster = create_cluster(10, rack_count=5, shards=1)
-    network = shape_network(cluster)
-    cluster.start().wait_for_status(lambda status: status["survivable_failures"] == 1)
-    time.sleep(2)  # Leadership moves to the preferred voter.
-    (shard,) = cluster.get_status()["shards"]
-    data_nodes = [node for node in cluster.nodes if node.name not in shard["voters"]]
-    return cluster, network, cluster.get_node(shard["leader"]), data_nodes
-
-
-@pytest.mark.skipif(shutil.which("nft") is None, reason="needs nft")
-@pytest.mark.xfail(reason="only small packets decide suspicion", strict=False)
 def test_calls_continue_with_faulty_leader_port(create_cluster, shape_network):
-    _, network, leader, data_nodes = start_space(create_cluster, shape_network)
-    client = network.connect(data_nodes[0])
+    cluster = create_cluster(6, shards=1)
+    network = shape_network(cluster)
+    status = cluster.start().wait_for_status(lambda status: status["survivable_failures"] == 1)
+    leader = cluster.get_node(status["shards"][0]["leader"])
+    healthy_node = next(node for node in cluster.nodes if node != leader)
+    client = network.connect(healthy_node)
     for index in range(100):
         client.put(f"frame/{index}", b"x")
+
+    def list_absent_nodes():
+        nodes = cluster.get_status(node=healthy_node.name)["nodes"]
+        return [(node["name"], node["state"]) for node in nodes if node["state"] != "up"]
+
     drop_large_packets(leader)
-    with network.enter_host(data_nodes[0]):
-        errors = [
-            capture_error(lambda: list(client.list("frame/*", timeout=30))),
-        ]
-    assert errors == [None], errors
+    with network.enter_host(healthy_node):
+        assert len(list(client.list("frame/*", timeout=60))) == 100
+        cluster.wait_until(lambda: list_absent_nodes() == [(leader.name, "dead")], 60, "the death")
+    run_program("nft", "delete", "table", "ip", "mtu_fault")
+    cluster.wait_until(lambda: not list_absent_nodes(), 60, "the node's return")
+
+
+def test_fault_of_every_port_is_reported(create_cluster, shape_network):
+    cluster = create_cluster(3, shards=1)
+    network = shape_network(cluster)
+    node = cluster.start().nodes[0]
+    client = network.connect(node)
+    client.put("frame", b"x")
+    for faulty_node in cluster.nodes:
+        drop_large_packets(faulty_node)
+
+    def is_reported():
+        return "MTU" in str(cluster.get_status(node=node.name)["problems"])
+
+    with network.enter_host(node):
+        cluster.wait_until(is_reported, 60, "a problem that names the MTU")
+        assert client.get("frame", timeout=30).data == b"x"
