@@ -57,9 +57,11 @@ int RunCommandLine(int argument_count, char** arguments) {
 }  // namespace rostrum
 
 // jemalloc reads this symbol. Free pages return to the kernel after 1 s instead of 10 s, because
-// the node shares its host's memory with the application.
+// the node shares its host's memory with the application. jemalloc crashes if it has no memory for
+// a new thread's arena, so there are no more arenas than a node's permanent threads create.
 // NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" [[gnu::visibility("default")]] const char* const malloc_conf = "dirty_decay_ms:1000";
+extern "C" [[gnu::visibility("default")]] const char* const malloc_conf =
+    "dirty_decay_ms:1000,narenas:8";
 
 int main(int argc, char** argv) {
   rostrum::ReserveStandardDescriptors();

@@ -21,6 +21,7 @@
 #include "net/descriptor_budget.h"
 #include "node/code_locking.h"
 #include "node/feature_level_marker.h"
+#include "node/memory_reserve.h"
 #include "node/node.h"
 #include "node/node_log.h"
 #include "node/space_watcher.h"
@@ -303,6 +304,7 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
   ROSTRUM_RETURN_IF_ERROR(InitializeDescriptorBudget());
   LimitThreadAddressSpace();
   LockCodeInMemory();
+  InstallMemoryReserve();
   const NodeLog log(options.name);
 
   const std::filesystem::path directory =
@@ -316,6 +318,11 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
     ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(directory));
     // Nodes that share the space directory race to remove it.
     std::ignore = space.Remove();
+  }
+  if (request.status.ok() && IsOutOfMemory()) {
+    return {ErrorCode::kUnavailable,
+            "the node has flushed and stopped because it could not allocate memory; check "
+            "vm.overcommit_memory and ulimit, or lower --ram"};
   }
   return request.status;
 }
