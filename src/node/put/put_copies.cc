@@ -97,6 +97,7 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
       if (target.state().claim && target.state().checksum != checksum) {
         target.MarkFailed(Status(ErrorCode::kCorruption, "the copy has another checksum"));
       }
+      target.RequireDurability(GetProtection().durability);
     }
     if (CoversEnoughDomains(&PutTarget::IsClaimed)) {
       std::vector<ReplicaClaim> claims = SubmitTargetClaims();

@@ -23,7 +23,7 @@ PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
       request_(std::move(request)),
       progress_deadline_(services.loop.MakeDeadline(GetProgressTimeout())) {
   polling_.Spawn(PollUntilClaimed());
-  polling_.Spawn(services.leaders.watcher().WatchPeer(node));
+  peer_watch_.Spawn(services.leaders.watcher().WatchPeer(node));
 }
 
 bool PutTarget::IsActive() const {
@@ -38,6 +38,18 @@ TimePoint PutTarget::GetNextCheckTime() const {
 
 void PutTarget::MarkFailed(Status failure) {
   failure_ = std::move(failure);
+  put_.target_changed.NotifyAll();
+}
+
+void PutTarget::RequireDurability(Durability durability) {
+  if (!state_.claim || state_.claim->durability >= durability || !failure_.ok()) return;
+  request_.durability = durability;
+  state_.claim.reset();
+  state_.received_bytes = 0;  // The next reply then counts as progress, and allows for the sync.
+  is_submitted_ = false;
+  progress_deadline_ = services_.loop.MakeDeadline(GetProgressTimeout());
+  polling_.CancelAll();
+  polling_.Spawn(PollUntilClaimed());
   put_.target_changed.NotifyAll();
 }
 

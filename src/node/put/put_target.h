@@ -43,6 +43,8 @@ class PutTarget {
   TimePoint GetNextCheckTime() const;
 
   void MarkFailed(Status failure);
+  // Discards a claim that is less durable, and asks the node for another.
+  void RequireDurability(Durability durability);
 
  private:
   Task<> PollUntilClaimed();
@@ -66,6 +68,7 @@ class PutTarget {
   TimePoint stall_time_;  // Without a reply or progress by then, the target is hedged.
   Status failure_;
   TaskGroup polling_;
+  TaskGroup peer_watch_;
 };
 
 }  // namespace rostrum
