@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -81,6 +82,13 @@ struct DropReplicasRequest {
   using Reply = DropReplicasReply;
 
   std::vector<DroppedReplica> replicas;
+  // For each live version that the drops leave with a single replica: that replica.
+  std::map<ObjectId, ReplicaId> sole_replicas;
+};
+
+struct GetIncarnationRequest {
+  static constexpr MessageType kType{Plane::kData, "GetIncarnation"};
+  using Reply = Incarnation;
 };
 
 // Has the node copy a committed version in the background and offer the copy to its shard. The

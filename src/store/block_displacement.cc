@@ -15,7 +15,7 @@ CopyList ListCopiesInBlock(const CopyTable& table, const DiskBlock& block) {
   return copies;
 }
 
-Task<Result<uint64_t>> MoveBlockToMemory(EventLoop& loop, Store& store, CopyTable& table,
+Task<Result<uint64_t>> MoveBlockToMemory(CopyLoader load_copy, CopyTable& table,
                                          std::shared_ptr<DiskBlock> block,
                                          Store::CopyFilter is_movable) {
   if (!block) co_return uint64_t{0};
@@ -27,7 +27,7 @@ Task<Result<uint64_t>> MoveBlockToMemory(EventLoop& loop, Store& store, CopyTabl
 
   std::vector<std::shared_ptr<ArenaBuffer>> pins;
   for (const std::shared_ptr<StoredCopy>& copy : copies) {
-    auto memory = co_await store.LoadCopy(copy, CopyPurpose::kPrefetch, loop.GetTime());
+    auto memory = co_await load_copy(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(memory);
     pins.push_back(std::move(*memory));
   }

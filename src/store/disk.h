@@ -22,6 +22,7 @@ struct SpillFileId {
 struct SpillFileInfo {
   SpillFileId id;
   uint64_t size = 0;
+  bool is_size_known = true;
 };
 
 // What new spill files may take from the filesystem.
@@ -44,6 +45,7 @@ class Disk {
   virtual void RunInBackground(std::function<void()> job) = 0;
 
   virtual Result<std::vector<SpillFileInfo>> ListFiles() = 0;
+  virtual Result<uint64_t> ReadFileSize(SpillFileId file) = 0;
   virtual Result<FreeSpace> GetFreeSpace() = 0;
   // See NodeUsage::filesystem_id.
   virtual uint64_t ReadFilesystemId() { return 0; }

@@ -20,7 +20,7 @@ DiskQueue::DiskQueue(std::shared_ptr<LoopHandle> handle, std::unique_ptr<Disk> d
 void DiskQueue::Submit(DiskJob job, Callback on_done) {
   if (stalled_job_count_ > 0) return FailWithStall(std::move(on_done));
   Lane& lane = lanes_[ToInteger(job.io_class)];
-  lane.waiting.push_back({std::move(job), std::move(on_done)});
+  lane.waiting.push_back({std::move(job), std::move(on_done), loop_.GetTime()});
   StartJobs(lane);
 }
 
@@ -63,7 +63,7 @@ bool DiskQueue::AdmitWrite(const Lane& lane) {
   // Credit for a deferral and a late timer, which is well below the period of a rate limiter.
   constexpr Duration kMaxCreditTime = SpillDemand::kMaxDeferral + std::chrono::milliseconds(5);
   constexpr double kMaxDelaySeconds = 0.02;  // The rate can rise meanwhile.
-  if (!get_demand_) return true;
+  if (!IsPaced()) return true;
   RefreshWriteLimit();
   const bool has_only_spills = std::ranges::all_of(
       lane.waiting, [](const Request& request) { return request.job.is_spill; });
@@ -118,6 +118,8 @@ Task<> DiskQueue::ResumeWrites(Duration delay) {
 void DiskQueue::FinishJob(Lane& lane, std::list<Request>::iterator request, const Status& status) {
   const Callback on_done = std::move(request->on_done);
   lane.running_bytes -= request->job.byte_count;
+  lane.last_finish_time = loop_.GetTime();
+  if (on_done) RecordLatency(lane.last_finish_time - request->submit_time);
   if (request->job.io_class == IoClass::kWrite) {
     pacer_.RecordWrite(request->job.byte_count, request->start_time);
   }
@@ -128,6 +130,26 @@ void DiskQueue::FinishJob(Lane& lane, std::list<Request>::iterator request, cons
   } else {
     --stalled_job_count_;
   }
+}
+
+void DiskQueue::RecordLatency(Duration latency) {
+  if (latency < max_latency_ && !loop_.HasPassed(max_latency_expiry_time_)) return;
+  max_latency_ = latency;
+  max_latency_expiry_time_ = loop_.MakeDeadline(std::chrono::minutes(1));
+}
+
+TimePoint DiskQueue::GetFailoverTime(IoClass io_class, TimePoint start_time,
+                                     uint64_t object_size) const {
+  constexpr Duration kMinTimeout = std::chrono::seconds(1);
+  constexpr uint64_t kRestartBytesPerSecond = 100 * kMiB;  // A failover may repeat the transfer.
+  // The timeout follows the latency, so a retry succeeds on a disk that is only slow.
+  const Duration timeout = std::max(kMinTimeout, 4 * max_latency_) +
+                           std::chrono::seconds(object_size / kRestartBytesPerSecond);
+  // Without a running job, the caller waits for something else, such as a buffer.
+  if (GetStallTime() == kNoDeadline) return loop_.MakeDeadline(timeout);
+  const Lane& lane = lanes_[ToInteger(io_class)];
+  if (!lane.running.empty()) start_time = std::min(start_time, lane.running.front().start_time);
+  return std::max({start_time, lane.last_finish_time, GetStallTime() - kStallTimeout}) + timeout;
 }
 
 Task<> DiskQueue::DetectStalls() {

@@ -5,7 +5,7 @@
 #include <list>
 #include <memory>
 
-#include "base/task.h"
+#include "base/future.h"
 #include "protocol/records.h"
 #include "store/disk.h"
 #include "store/loop_handle.h"
@@ -49,9 +49,13 @@ class DiskQueue {
     get_demand_ = std::move(get_demand);
   }
 
+  // For a flush. The pacer would take a disk with a high latency for a rate-limited one, and slow
+  // it further with small writes.
+  void set_is_pacing_suspended(bool is_suspended) { is_pacing_suspended_ = is_suspended; }
+
   // Larger spill writes are to be split.
   uint64_t GetSpillWriteSize() const {
-    return get_demand_ ? pacer_.ChooseWriteSize(get_demand_().rate) : UINT64_MAX;
+    return IsPaced() ? pacer_.ChooseWriteSize(get_demand_().rate) : UINT64_MAX;
   }
 
   // `on_done` runs on the loop, never inside this call.
@@ -61,10 +65,29 @@ class DiskQueue {
   // Fails the waiting jobs whose `spilled_object` is `object` with kCancelled.
   void CancelSpill(ObjectId object);
 
+  // Runs `task`, which waits for jobs of `io_class` on behalf of a caller that can use another
+  // node. Cancels it and fails with kUnavailable once the disk seems hung, well before
+  // kStallTimeout.
+  template <typename T>
+  Task<T> RunUnlessHung(Task<T> task, IoClass io_class, uint64_t object_size) {
+    const TimePoint start_time = loop_.GetTime();
+    const Future<T> result(loop_);
+    TaskGroup group;
+    for (bool is_started = false; !result.IsReady(); is_started = true) {
+      const TimePoint deadline = GetFailoverTime(io_class, start_time, object_size);
+      if (loop_.HasPassed(deadline))
+        co_return Status(ErrorCode::kUnavailable, "a disk operation has not finished in time");
+      if (!is_started) group.Spawn(ResolveFuture(std::move(task), result));
+      co_await result.Wait(deadline);
+    }
+    co_return std::move(result.GetValue());
+  }
+
  private:
   struct Request {
     DiskJob job;
     Callback on_done;  // Null once the request has failed because of a stall.
+    TimePoint submit_time;
     TimePoint start_time;
   };
 
@@ -74,8 +97,12 @@ class DiskQueue {
     uint64_t running_bytes = 0;
     std::list<Request> waiting;
     std::list<Request> running;
+    TimePoint last_finish_time;
   };
 
+  bool IsPaced() const { return get_demand_ && !is_pacing_suspended_; }
+  TimePoint GetFailoverTime(IoClass io_class, TimePoint start_time, uint64_t object_size) const;
+  void RecordLatency(Duration latency);
   void StartJobs(Lane& lane);
   bool AdmitWrite(const Lane& lane);
   void RefreshWriteLimit();
@@ -89,7 +116,10 @@ class DiskQueue {
   EventLoop& loop_;
   std::array<Lane, 4> lanes_;  // Indexed by IoClass.
   size_t stalled_job_count_ = 0;
+  Duration max_latency_{};  // Of the recent jobs.
+  TimePoint max_latency_expiry_time_;
   WritePacer pacer_;
+  bool is_pacing_suspended_ = false;
   TimePoint next_limit_refresh_time_;
   std::function<SpillDemand()> get_demand_;
   // A token bucket. A write may start while it is not negative, or during a burst of commits,

@@ -38,11 +38,16 @@ void DiskSpace::AddExistingFiles(std::span<const SpillFileInfo> files,
   const Future<Status> creation(loop_);
   creation.SetValue({});
   for (const SpillFileInfo& file : files) {
-    files_.emplace(file.id, File{creation, file.size, /*block_count=*/1});
-    used_bytes_ += file.size;
-    extended_capacity_ = std::max(extended_capacity_, used_bytes_);
+    files_.emplace(file.id, File{.creation = creation, .block_count = 1});
+    AddExistingBytes(file);
     next_file_number_ = std::max(next_file_number_, file.id.number + 1);
   }
+}
+
+void DiskSpace::AddExistingBytes(const SpillFileInfo& file) {
+  files_.at(file.id).allocated_bytes = file.size;
+  used_bytes_ += file.size;
+  extended_capacity_ = std::max(extended_capacity_, used_bytes_);
 }
 
 std::shared_ptr<DiskBlock> DiskSpace::AdoptBlock(SpillFileId id, Extent range) {

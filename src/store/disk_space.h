@@ -41,6 +41,8 @@ class DiskSpace {
 
   // Accounts for the files of an earlier process. Call it before any allocation.
   void AddExistingFiles(std::span<const SpillFileInfo> files, const FreeSpace& free_space);
+  // Accounts for one of those files once its size is known.
+  void AddExistingBytes(const SpillFileInfo& file);
   // Returns the block at `range` of an existing file.
   std::shared_ptr<DiskBlock> AdoptBlock(SpillFileId id, Extent range);
   // Reclaims all of an existing file but the adopted `ranges`, which are in order.

@@ -198,6 +198,10 @@ Task<Status> DiskTier::VerifyHeader(std::shared_ptr<DiskBlock> block) {
 }
 
 Task<Status> DiskTier::WriteInlineData(const StoredCopy& copy, ByteView data) {
+  return RunDirectWrite(StageAndWriteData(copy, data), data.size());
+}
+
+Task<Status> DiskTier::StageAndWriteData(const StoredCopy& copy, ByteView data) {
   const DiskLocation location = copy.GetDiskLocation();
   const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
   const MutableByteView staged_data = buffer->bytes().first(data.size());
@@ -262,12 +266,29 @@ Task<Result<ChunkBuffer>> DiskTier::ReadChunk(const StoredCopy& copy, const Disk
 
 Task<> DiskTier::ServeChunkRead(std::shared_ptr<StoredCopy> copy, DiskLocation location,
                                 uint32_t index, Copy::ChunkCallback on_chunk) {
-  // A load that is in progress will have the chunk.
-  if (copy->disk_operation) co_await copy->disk_operation->Wait();
-  if (copy->IsInMemory()) co_return copy->ReadChunk(index, std::move(on_chunk));
-  const StagingPool::Buffer buffer = co_await send_buffers_.Acquire();
-  auto chunk = co_await ReadChunk(*copy, location, index, buffer->bytes().data(), buffer);
+  auto read = queue_.RunUnlessHung(ReadChunkToSend(*copy, location, index), IoClass::kRead,
+                                   copy->GetDescriptor().size);
+  auto chunk = co_await read;
+  if (chunk.code() == ErrorCode::kAlreadyExists)
+    co_return copy->ReadChunk(index, std::move(on_chunk));
   on_chunk(std::move(chunk));
+}
+
+Task<Result<ChunkBuffer>> DiskTier::ReadChunkToSend(const StoredCopy& copy,
+                                                    const DiskLocation& location, uint32_t index) {
+  // A load that is in progress will have the chunk.
+  if (copy.disk_operation) co_await copy.disk_operation->Wait();
+  if (copy.IsInMemory()) co_return Status(ErrorCode::kAlreadyExists, "the copy is in RAM");
+  const StagingPool::Buffer buffer = co_await send_buffers_.Acquire();
+  co_return co_await ReadChunk(copy, location, index, buffer->bytes().data(), buffer);
+}
+
+Task<Status> DiskTier::RunDirectWrite(Task<Status> write, uint64_t object_size) {
+  auto guarded_write = queue_.RunUnlessHung(std::move(write), IoClass::kWrite, object_size);
+  const Status status = co_await guarded_write;
+  // The put's next attempt must go elsewhere.
+  if (status.code() == ErrorCode::kUnavailable) space_.RecordWriteError(status);
+  co_return status;
 }
 
 Task<> DiskTier::ServeWriteBuffer(uint32_t length, Copy::ChunkCallback on_buffer) {
@@ -280,7 +301,9 @@ Task<> DiskTier::ServeChunkWrite(std::shared_ptr<StoredCopy> copy, uint32_t inde
   if (copy->IsChunkReady(index)) co_return;
   const DiskLocation location = copy->GetDiskLocation();
   const uint64_t offset = location.offset + copy->GetDescriptor().GetChunkOffset(index);
-  const Status status = co_await WriteSectors(location.block, offset, buffer.data, buffer.pin);
+  auto write = RunDirectWrite(WriteSectors(location.block, offset, buffer.data, buffer.pin),
+                              copy->GetDescriptor().size);
+  const Status status = co_await write;
   if (status.ok()) {
     copy->MarkChunkReady(index, buffer.checksum);
   } else {
@@ -291,7 +314,7 @@ Task<> DiskTier::ServeChunkWrite(std::shared_ptr<StoredCopy> copy, uint32_t inde
 std::vector<SpillFileInfo> DiskTier::ListUnreadableFiles() const {
   std::vector<SpillFileInfo> files;
   files.reserve(unreadable_files_.size());
-  for (const auto& [id, file] : unreadable_files_) files.push_back({id, file.size});
+  for (const auto& [id, file] : unreadable_files_) files.push_back(file.info);
   return files;
 }
 
@@ -304,11 +327,27 @@ std::string DiskTier::DescribeUnreadableFiles() const {
   return "";
 }
 
+Task<Status> DiskTier::ReadFileSize(SpillFileInfo& file) {
+  const auto size = std::make_shared<Result<uint64_t>>(uint64_t{0});
+  const DiskJob job{.io_class = IoClass::kMetadata, .run = [size, id = file.id](Disk& disk) {
+                      *size = disk.ReadFileSize(id);
+                      return size->status();
+                    }};
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await queue_.Run(job));
+  file = {file.id, **size};
+  space_.AddExistingBytes(file);
+  co_return Status();
+}
+
 Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
   // The first scan must reach the other files quickly.
   const bool is_retry = unreadable_files_.contains(file.id);
-  FileScan scan = co_await ScanFile(loop_, queue_, file, /*skips_bad_sectors=*/is_retry);
-  ScannedFile& scanned_file = unreadable_files_.try_emplace(file.id, file.size).first->second;
+  FileScan scan;
+  if (!file.is_size_known) scan.status = co_await ReadFileSize(file);
+  if (scan.status.ok())
+    scan = co_await ScanFile(loop_, queue_, file, /*skips_bad_sectors=*/is_retry);
+  ScannedFile& scanned_file = unreadable_files_[file.id];
+  scanned_file.info = file;
   scanned_file.error = scan.status;
   std::vector<Extent>& ranges = scanned_file.adopted_ranges;
   std::vector<BlockHeader> headers;

@@ -62,7 +62,7 @@ class DiskTier {
   class Stager;
 
   struct ScannedFile {
-    uint64_t size = 0;
+    SpillFileInfo info;
     std::vector<Extent> adopted_ranges;  // In order.
     Status error;
   };
@@ -83,6 +83,13 @@ class DiskTier {
 
   Task<> ServeChunkRead(std::shared_ptr<StoredCopy> copy, DiskLocation location, uint32_t index,
                         Copy::ChunkCallback on_chunk);
+  // Fails with kAlreadyExists if the copy has been loaded into RAM meanwhile.
+  Task<Result<ChunkBuffer>> ReadChunkToSend(const StoredCopy& copy, const DiskLocation& location,
+                                            uint32_t index);
+  // Runs a `write` of a copy that is filled on disk, unless the disk hangs.
+  Task<Status> RunDirectWrite(Task<Status> write, uint64_t object_size);
+  Task<Status> StageAndWriteData(const StoredCopy& copy, ByteView data);
+  Task<Status> ReadFileSize(SpillFileInfo& file);
   Task<> ServeWriteBuffer(uint32_t length, Copy::ChunkCallback on_buffer);
   Task<> ServeChunkWrite(std::shared_ptr<StoredCopy> copy, uint32_t index, ChunkBuffer buffer);
 

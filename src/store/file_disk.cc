@@ -56,12 +56,23 @@ class FileDisk final : public Disk {
     try {
       for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
         const std::optional<SpillFileId> file = ParseFileName(entry.path().filename());
-        if (file) files.push_back({*file, entry.file_size()});
+        if (!file) continue;
+        const Result<uint64_t> size = ReadFileSize(*file);
+        files.push_back({*file, size.ok() ? *size : 0, size.ok()});
       }
     } catch (const std::filesystem::filesystem_error& error) {
       return Status(ErrorCode::kIoError, error.what());
     }
     return files;
+  }
+
+  Result<uint64_t> ReadFileSize(SpillFileId file) override {
+    struct stat attributes {};
+    const std::string operation = "stat " + GetPath(file);
+    if (fstatat(parent_.get(), GetRelativePath(file).c_str(), &attributes, 0) == 0)
+      return static_cast<uint64_t>(attributes.st_size);
+    const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError;
+    return Status(code, MakeSystemError(operation).message());
   }
 
   Result<FreeSpace> GetFreeSpace() override { return log_reserve_->ReadFreeSpace(); }
@@ -82,6 +93,9 @@ class FileDisk final : public Disk {
       if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
       return Status(code, MakeSystemError(fmt::format("{} {}", operation, path)).message());
     };
+    // A cleaner may have removed the directory. The checks of the files report their loss.
+    if (mkdirat(parent_.get(), name_.c_str(), S_IRWXU) == 0 && fsync(parent_.get()) != 0)
+      return make_error("sync the directory of");
     const std::string relative_path = name_ + "/probe";
     const FileDescriptor file(openat(parent_.get(), relative_path.c_str(),
                                      O_RDWR | O_CREAT | open_flags_ | O_CLOEXEC,

@@ -58,8 +58,11 @@ Task<Status> PackCompactor::CompactBlock(std::shared_ptr<DiskBlock> block) {
     const Store::CopyFilter is_movable = [](const Copy& copy) {
       return !static_cast<const StoredCopy&>(copy).is_recovered;
     };
+    const CopyLoader load_copy = [this](std::shared_ptr<StoredCopy> copy) {
+      return store_.LoadCopy(std::move(copy), CopyPurpose::kPrefetch, loop_.GetTime());
+    };
     const Result<uint64_t> freed_bytes =
-        co_await MoveBlockToMemory(loop_, store_, table_, block, is_movable);
+        co_await MoveBlockToMemory(load_copy, table_, block, is_movable);
     if (!freed_bytes.ok() || *freed_bytes > 0) co_return freed_bytes.status();
   }
   co_return co_await RewriteBlock(block);

@@ -81,11 +81,31 @@ uint64_t ReplicaAdmission::GetCombinedReserve(std::string_view stream) const {
   return byte_count / 8;
 }
 
+// A stream's allowance counts as taken whether or not the stream holds it yet, so the order in
+// which replicas arrive does not matter.
+uint64_t ReplicaAdmission::GetRetentionReserve(std::string_view stream) const {
+  constexpr uint64_t kMaxRetainedCount = 16;
+  constexpr size_t kMaxStreamCount = 64;  // I13.
+  uint64_t reserve = 0;
+  for (size_t count = 0; const auto& [name, retained_count] : retained_counts_) {
+    if (name == stream) continue;
+    // After failures, every put and repair of a stream may need this node. So the allowance has the
+    // versions of a name until its first one retires, and as many that other nodes held.
+    const uint64_t allowance = 2 * (std::min(retained_count, kMaxRetainedCount) + 1);
+    reserve += SubtractSaturating(allowance, table_.GetStreamHolding(name).copy_count);
+    if (++count == kMaxStreamCount) break;
+  }
+  // The limit vanishes for a small stream, which may itself be the next stage's output.
+  return std::min(reserve, table_.GetStreamHolding(stream).copy_count / 3);
+}
+
 std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpose purpose) const {
-  const uint64_t reserve =
-      ClampCopyReserve(GetReserve(&StreamHolding::copy_count, stream, 1, purpose), purpose,
-                       table_.GetStreamHolding(stream).copy_count) +
-      GetReserveForRepair(purpose).copy_count;
+  uint64_t reserve = ClampCopyReserve(GetReserve(&StreamHolding::copy_count, stream, 1, purpose),
+                                      purpose, table_.GetStreamHolding(stream).copy_count) +
+                     GetReserveForRepair(purpose).copy_count;
+  const bool is_half_full = reserve + 2 * table_.replica_count() >= max_copy_count_;
+  if (is_half_full && purpose != CopyPurpose::kAwaitedRegeneration)
+    reserve += GetRetentionReserve(stream);
   if (table_.replica_count() + reserve < max_copy_count_) return "";
   return fmt::format(
       "refuses stream {:?}: it holds {} of {} copies and reserves {} for other streams and repair; "
@@ -118,6 +138,10 @@ std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
 // Other replicas can move to RAM, so a durable stream competes only with durable ones.
 std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t length,
                                              CopyPurpose purpose) const {
+  if (const Status& failure = space_.disk_failure(); !failure.ok() && IsPutPurpose(purpose)) {
+    return fmt::format("refuses the durable stream {:?}: its disk failed: {}", stream,
+                       failure.message());
+  }
   // A copy that is synced alone takes a header and whole sectors.
   const auto estimate_length = [](const StreamHolding& holding) {
     return holding.byte_count + holding.copy_count * 2 * kSectorBytes;

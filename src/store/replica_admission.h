@@ -25,6 +25,7 @@ class ReplicaAdmission {
 
   void set_repair_reserve(const RepairReserve& reserve) { repair_reserve_ = reserve; }
   void set_durable_stream_filter(Store::StreamFilter filter) { is_durable_ = std::move(filter); }
+  void set_retained_counts(Store::RetainedCounts counts) { retained_counts_ = std::move(counts); }
   uint64_t max_copy_count() const { return max_copy_count_; }
 
   // Fails with kBackpressure.
@@ -61,6 +62,8 @@ class ReplicaAdmission {
   // Streams of similar size would all count the same free bytes as their reserve. So a put leaves
   // an eighth of every stream, each up to the size of its own.
   uint64_t GetCombinedReserve(std::string_view stream) const;
+  // The copies that `stream` leaves to the other streams of `retained_counts_`.
+  uint64_t GetRetentionReserve(std::string_view stream) const;
   uint64_t GetUnwrittenBytes() const;
   uint64_t GetNextStageMemoryBytes() const { return arena_.GetCapacity() / 16; }
   // Once the disk is full, this part of the arena is all that readers have.
@@ -85,6 +88,7 @@ class ReplicaAdmission {
   const uint64_t max_copy_count_;
   RepairReserve repair_reserve_;
   Store::StreamFilter is_durable_;
+  Store::RetainedCounts retained_counts_;
   std::optional<Refusal> last_refusal_;
 };
 

@@ -78,15 +78,22 @@ void Spiller::StartSpills() {
   }
 }
 
+void Spiller::RecordDisplacement() {
+  // The unspilled copies stay in the eighth of the arena that admission leaves to readers.
+  min_pack_space_bytes_ = std::min(64 * kKiB, ram_bytes_ / 10);
+}
+
 uint64_t Spiller::GetSpillableBytes(bool is_pack) const {
-  return SubtractSaturating(is_pack ? space_.GetAvailablePackBytes() : space_.GetAvailableBytes(),
-                            reserved_disk_bytes_);
+  if (!is_pack) return SubtractSaturating(space_.GetAvailableBytes(), reserved_disk_bytes_);
+  const uint64_t byte_count =
+      SubtractSaturating(space_.GetAvailablePackBytes(), reserved_disk_bytes_);
+  return byte_count < min_pack_space_bytes_ ? 0 : byte_count;
 }
 
 std::vector<StoredCopy*> Spiller::SampleVictims() {
   // A flush chooses which replicas get the remaining space.
   if (!space_.is_capacity_enforced()) return {};
-  if (GetSpillableBytes(/*is_pack=*/true) < kSectorBytes) return {};
+  if (space_.GetAvailablePackBytes() < reserved_disk_bytes_ + kSectorBytes) return {};
   return table_.SampleVictims({Residency::kDirty}, [this](const StoredCopy& copy) {
     // Spill does not sync, so it must not replace the suspect block of a durable copy.
     if (copy.is_durable) return false;

@@ -48,6 +48,9 @@ class Spiller {
 
   // Spreading a burst over time leaves the disk unsaturated for syncs of the consensus log.
   SpillDemand GetDemand() const;
+  // Call it when a block has moved to RAM. Spill then waits for the space of a whole pack block:
+  // each small one would lose capacity to its header and padding.
+  void RecordDisplacement();
 
  private:
   uint64_t GetSpillableBytes(bool is_pack) const;
@@ -69,6 +72,7 @@ class Spiller {
   // Moves keep the excess low, which must not slow the spill that they only supplement.
   TimePoint overflow_end_time_;
   std::atomic<TimePoint> burst_end_time_;
+  uint64_t min_pack_space_bytes_ = 0;
   uint64_t reserved_disk_bytes_ = 0;
   size_t write_count_ = 0;
   size_t waiter_count_ = 0;  // Of WriteCopy.

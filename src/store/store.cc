@@ -119,6 +119,10 @@ class TieredStore final : public Store {
     admission_.set_durable_stream_filter(std::move(is_durable));
   }
 
+  void SetRetainedCounts(RetainedCounts counts) override {
+    admission_.set_retained_counts(std::move(counts));
+  }
+
   std::shared_ptr<Copy> FindCopy(ObjectId object) const override { return table_.Find(object); }
 
   void RemoveCopy(ObjectId object) override {
@@ -136,10 +140,10 @@ class TieredStore final : public Store {
   Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> base_copy) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
     table_.RecordRead(*copy);
-    // Joins a prefetch.
-    if (copy->disk_operation && !copy->IsInMemory()) co_await copy->disk_operation->Wait();
     if (const auto memory = copy->PinMemory()) co_return CopyBytes(memory->GetChunk(0));
-    co_return co_await disk_.ReadInlineData(*copy);
+    auto read = queue_.RunUnlessHung(ReadSpilledInlineCopy(copy), IoClass::kRead,
+                                     copy->GetDescriptor().size);
+    co_return co_await read;
   }
 
   Task<Result<std::shared_ptr<ArenaBuffer>>> LoadCopy(std::shared_ptr<Copy> base_copy,
@@ -152,22 +156,8 @@ class TieredStore final : public Store {
     } else {
       table_.RecordRead(*copy);
     }
-    std::shared_ptr<ArenaBuffer> memory;  // Keeps the loaded copy from being evicted at once.
-    while (!copy->IsInMemory()) {
-      if (!copy->disk_operation) {
-        memory = capacity_.AllocateMemory(object, purpose);
-        if (memory) tasks_.Spawn(RunLoad(copy, memory, purpose));
-      }
-      if (copy->disk_operation) {
-        ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(*copy->disk_operation));
-      } else if (!memory) {
-        if (!capacity_.MayGainMemory(object) || loop_.HasPassed(deadline)) {
-          co_return MakeError(ErrorCode::kBackpressure, "the node has no RAM for {}",
-                              FormatSize(object.size));
-        }
-        co_await WaitForCapacity(deadline);
-      }
-    }
+    const auto memory = co_await LoadIntoMemory(copy, purpose, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(memory);
     if (purpose == CopyPurpose::kRead &&
         !reader_pins_.AdmitPin(copy, admission_.GetPinnableBytes(object.size))) {
       co_return Status(ErrorCode::kBackpressure, "readers would pin the RAM that puts need");
@@ -212,9 +202,16 @@ class TieredStore final : public Store {
   }
 
   Task<Result<uint64_t>> MoveToMemory(std::shared_ptr<Copy> copy, CopyFilter is_movable) override {
-    return MoveBlockToMemory(loop_, *this, table_,
-                             AsStoredCopy(std::move(copy))->GetDiskLocation().block,
-                             std::move(is_movable));
+    // It evicts as a read does. Unread prefetches must not keep a durable put from the disk (I19).
+    const CopyLoader load_copy = [this](std::shared_ptr<StoredCopy> stored_copy) {
+      return LoadIntoMemory(std::move(stored_copy), CopyPurpose::kRead, loop_.GetTime());
+    };
+    auto move =
+        MoveBlockToMemory(load_copy, table_, AsStoredCopy(std::move(copy))->GetDiskLocation().block,
+                          std::move(is_movable));
+    const Result<uint64_t> byte_count = co_await move;
+    if (byte_count.ok() && *byte_count > 0) spiller_.RecordDisplacement();
+    co_return byte_count;
   }
 
   Task<Status> VerifyCopy(std::shared_ptr<Copy> copy, VerificationScope scope) override {
@@ -240,7 +237,10 @@ class TieredStore final : public Store {
     co_return admission_.GetFlushSpace();
   }
 
-  void SetDiskLimitEnforced(bool is_enforced) override { space_.SetCapacityEnforced(is_enforced); }
+  void SetDiskLimitEnforced(bool is_enforced) override {
+    space_.SetCapacityEnforced(is_enforced);
+    queue_.set_is_pacing_suspended(!is_enforced);
+  }
 
   void SetCompactionReserve(uint64_t byte_count) override {
     space_.set_compaction_reserve_bytes(byte_count);
@@ -321,6 +321,37 @@ class TieredStore final : public Store {
   }
 
  private:
+  Task<Result<std::shared_ptr<ArenaBuffer>>> LoadIntoMemory(std::shared_ptr<StoredCopy> copy,
+                                                            CopyPurpose purpose,
+                                                            TimePoint deadline) {
+    const ObjectDescriptor& object = copy->GetDescriptor();
+    std::shared_ptr<ArenaBuffer> memory;  // Keeps the loaded copy from being evicted at once.
+    while (!copy->IsInMemory()) {
+      if (!copy->disk_operation) {
+        memory = capacity_.AllocateMemory(object, purpose);
+        if (memory) tasks_.Spawn(RunLoad(copy, memory, purpose));
+      }
+      if (copy->disk_operation) {
+        auto load =
+            queue_.RunUnlessHung(AwaitValue(*copy->disk_operation), IoClass::kRead, object.size);
+        ROSTRUM_CO_RETURN_IF_ERROR(co_await load);
+      } else if (!memory) {
+        if (!capacity_.MayGainMemory(object) || loop_.HasPassed(deadline)) {
+          co_return MakeError(ErrorCode::kBackpressure, "the node has no RAM for {}",
+                              FormatSize(object.size));
+        }
+        co_await WaitForCapacity(deadline);
+      }
+    }
+    co_return copy->PinMemory();
+  }
+
+  Task<Result<Bytes>> ReadSpilledInlineCopy(std::shared_ptr<StoredCopy> copy) {
+    if (copy->disk_operation) co_await copy->disk_operation->Wait();  // Joins a prefetch.
+    if (const auto memory = copy->PinMemory()) co_return CopyBytes(memory->GetChunk(0));
+    co_return co_await disk_.ReadInlineData(*copy);
+  }
+
   Task<Status> WriteAndSyncCopy(std::shared_ptr<StoredCopy> copy,
                                 Task<Status> (Spiller::*write_copy)(std::shared_ptr<StoredCopy>)) {
     copy->is_sync_requested = true;

@@ -96,6 +96,8 @@ class Store {
  public:
   using CopyFilter = std::function<bool(const Copy&)>;
   using StreamFilter = std::function<bool(std::string_view stream)>;
+  // The open streams with `keep_last` or `keep_steps`, and that value.
+  using RetainedCounts = std::vector<std::pair<std::string, uint64_t>>;
 
   static Result<std::unique_ptr<Store>> Open(EventLoop& loop, const StoreOptions& options);
   // For the simulator: the arena is private memory, and `disk` replaces `options.directory`.
@@ -123,6 +125,8 @@ class Store {
   virtual void SetRepairReserve(const RepairReserve& reserve) = 0;
   // The replicas of streams that pass `is_durable`, which may be null, need capacity on the disk.
   virtual void SetDurableStreamFilter(StreamFilter is_durable) = 0;
+  // Other streams leave these enough of `max_copy_count` to reach their first retirement (I19).
+  virtual void SetRetainedCounts(RetainedCounts counts) = 0;
 
   // Returns a complete or incomplete copy, or null. Thread-safe.
   virtual std::shared_ptr<Copy> FindCopy(ObjectId object) const = 0;

@@ -20,6 +20,10 @@ class SimulatedDisk::Handle final : public Disk {
     return infos;
   }
 
+  Result<uint64_t> ReadFileSize(SpillFileId file) override {
+    return disk_.files.at(file).contents.size();
+  }
+
   Result<FreeSpace> GetFreeSpace() override {
     return FreeSpace{
         SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes())};

@@ -16,6 +16,7 @@ struct HeldReplica {
   ReplicaClaim claim;       // Its incarnation is 0 for a copy that was recovered from disk.
   Version version = 0;      // Set once the shard is known to list the claim.
   bool is_renewed = false;  // An earlier incarnation held the copy.
+  bool is_retired = false;  // A lookup has said so, and a checkpoint may delay the drop.
   FlushRole flush_role;
 };
 

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "node/replica/repair_admission.h"
+#include "node/replica/replica_dropper.h"
 #include "node/replica/replica_flusher.h"
 #include "node/replica/replica_overflow.h"
 #include "node/replica/replica_receiver.h"
@@ -34,11 +35,12 @@ class ReplicaService final : public ReplicaHolder {
         receiver_(rpc, view, store, transfer, claims_, verifier_, repair_admission_,
                   inline_counters),
         flusher_(rpc, view, store, claims_),
+        dropper_(rpc, view, claims_, offerer_),
         handlers_(rpc.dispatcher()) {
     store_.SetDurableStreamFilter([this](std::string_view stream) {
       return view_.map().GetProtection(stream).durability == Durability::kDisk;
     });
-    handlers_.Register(this, &ReplicaService::HandleDropReplicas);
+    retention_follower_.Spawn(FollowRetentions());
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleGetRepairProgress);
     handlers_.Register(this, &ReplicaService::HandleCancelRepair);
@@ -84,7 +86,7 @@ class ReplicaService final : public ReplicaHolder {
 
   bool HasUnreportedCopies() const override {
     return verifier_.MayFindFurtherCopies() || verifier_.HasUndecidedCopies() ||
-           scrubber_.HasUncheckedFault();
+           scrubber_.HasUncheckedFault() || dropper_.HasDeferredOffers();
   }
 
   size_t CountUnknownCopies() const override { return offerer_.CountUnknownCopies(); }
@@ -127,13 +129,18 @@ class ReplicaService final : public ReplicaHolder {
     });
   }
 
-  Result<DropReplicasReply> HandleDropReplicas(const DropReplicasRequest& request) {
-    for (const auto& [object, replica] : request.replicas) {
-      // A recovered log may hold a drop that never committed. The copy is offered again instead.
-      if (replica.incarnation != view_.local_incarnation()) continue;
-      if (claims_.Find(object, replica) != nullptr) claims_.Delete(object);
+  Task<> FollowRetentions() {
+    for (Epoch epoch{};;) {
+      while (view_.map().epoch == epoch) co_await view_.WaitForChange();
+      epoch = view_.map().epoch;
+      Store::RetainedCounts counts;
+      for (const auto& [name, stream] : view_.map().streams) {
+        const uint64_t count =
+            std::max(stream.options.keep_last.value_or(0), stream.options.keep_steps.value_or(0));
+        if (count > 0 && stream.state == StreamState::kOpen) counts.emplace_back(name, count);
+      }
+      store_.SetRetainedCounts(std::move(counts));
     }
-    return DropReplicasReply{view_.local_incarnation(), claims_.GetDecidedBound()};
   }
 
   Task<Result<LoadReport>> HandleReplicateVersion(ReplicateVersionRequest request) {
@@ -189,7 +196,9 @@ class ReplicaService final : public ReplicaHolder {
     if (replica == nullptr || replica->claim.condition == CopyCondition::kIntact) {
       return std::shared_ptr<Copy>();
     }
-    if (replica->claim.condition != CopyCondition::kUnreadable || replica->version == 0) {
+    // The renewal of an earlier incarnation's claim may find the copy readable again.
+    if (replica->claim.condition != CopyCondition::kUnreadable || replica->version == 0 ||
+        !claims_.IsCurrent(*replica)) {
       return Status(ErrorCode::kUnavailable, "the node's copy is on a failing disk");
     }
     if (store_.FindCopy(object) == replica->copy) store_.RemoveCopy(object);
@@ -286,6 +295,8 @@ class ReplicaService final : public ReplicaHolder {
   RepairAdmission repair_admission_;
   ReplicaReceiver receiver_;
   ReplicaFlusher flusher_;
+  ReplicaDropper dropper_;
+  TaskGroup retention_follower_;
   TaskGroup cleanups_;
   RpcHandlers handlers_;
 };

@@ -72,6 +72,8 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow) {
                        .is_background = true};
   const Duration failure_timeout = view_.settings().failure_timeout;
   const auto record = co_await leaders_.CallShard(lookup, loop_.MakeDeadline(failure_timeout));
+  if (HeldReplica* held_replica = claims_.Find(object.id, replica))
+    held_replica->is_retired = record.code() == ErrorCode::kRetired;
   ROSTRUM_CO_RETURN_IF_ERROR(record);
   if (std::ranges::count(record->replicas, replica) == 0)
     co_return Status(ErrorCode::kNotFound, "the version no longer lists the replica");
@@ -127,7 +129,8 @@ Duration ReplicaOverflow::GetExclusionTime() const {
 
 bool ReplicaOverflow::IsMovable(const Copy& copy) {
   const HeldReplica* replica = claims_.Find(copy.GetDescriptor().id);
-  return replica != nullptr && claims_.IsCurrent(*replica) && replica->version != 0;
+  return replica != nullptr && claims_.IsCurrent(*replica) && replica->version != 0 &&
+         !replica->is_retired;
 }
 
 }  // namespace rostrum

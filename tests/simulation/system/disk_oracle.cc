@@ -107,12 +107,7 @@ bool DiskOracle::HasIntactCopy(const VersionRow& row) {
          std::ranges::any_of(space_.hosts(), is_on_disk);
 }
 
-bool DiskOracle::IsLateEffectOfFault(const ShardState& state, const VersionRow& row) {
-  // A move of the only replica can commit just after its target has failed.
-  if (state.lineage().FindRegenerableOutput(row.object) != nullptr &&
-      !space_.loop().HasPassed(last_fault_time_ + std::chrono::seconds(2))) {
-    return true;
-  }
+bool DiskOracle::IsLateEffectOfFault(const VersionRow& row) {
   // A holder can evict a copy from RAM before it has noticed the damage of its block.
   return std::ranges::any_of(row.replicas, [&](const Replica& replica) {
     const SimulatedHost& host = space_.GetHost(replica.node);
@@ -128,9 +123,8 @@ void DiskOracle::CheckLastCopies() {
           versions_with_copy_.insert(row.checksum);
           memory_holders_[row.checksum] = ListMemoryHolders(space_, row);
         } else if (versions_with_copy_.contains(row.checksum)) {
-          EXPECT_TRUE(IsLateEffectOfFault(state, row))
-              << "I18: the last intact copy of version " << row.version << " of " << name
-              << " was deleted";
+          EXPECT_TRUE(IsLateEffectOfFault(row)) << "I18: the last intact copy of version "
+                                                << row.version << " of " << name << " was deleted";
           RecordDestruction(state, name, row);
         }
       });
@@ -147,7 +141,6 @@ void DiskOracle::RecordDestruction(const ShardState& state, const std::string& n
 void DiskOracle::RunFault(const std::function<void()>& inject_fault) {
   CheckLastCopies();
   inject_fault();
-  last_fault_time_ = space_.loop().GetTime();
   inspections_.clear();
   directory_.VisitVersions(
       [&](const ShardState& state, const std::string& name, const VersionRow& row) {

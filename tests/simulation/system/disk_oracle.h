@@ -48,7 +48,7 @@ class DiskOracle {
   // The bytes of a deleted copy can stay in a pack block that it shares.
   bool HasDeletedCopy(const SimulatedHost& host, ObjectId object) const;
   bool HasIntactCopy(const VersionRow& row);
-  bool IsLateEffectOfFault(const ShardState& state, const VersionRow& row);
+  bool IsLateEffectOfFault(const VersionRow& row);
   void RecordDestruction(const ShardState& state, const std::string& name, const VersionRow& row);
   std::set<std::string> ListRacksWithUsableCopy(const VersionRow& row, Durability durability,
                                                 bool requires_header);
@@ -57,7 +57,6 @@ class DiskOracle {
   SimulatedSpace& space_;
   const InvariantChecker& directory_;
   NameFilter may_lose_;
-  TimePoint last_fault_time_;
   std::map<NodeId, Inspection> inspections_;
   ChecksumSet versions_with_copy_;
   ChecksumSet destroyed_versions_;

@@ -31,8 +31,9 @@ constexpr Duration kProgressTimeout = 6min;
 
 class FaultPairSimulator {
  public:
-  explicit FaultPairSimulator(uint64_t seed)
-      : pair_(FaultPair::FromSeed(seed)), loop_(seed), space_(loop_, DrawOptions()) {}
+  // With `max_copy_count`, that limit is what fills the space.
+  FaultPairSimulator(FaultPair pair, uint64_t seed, std::optional<uint64_t> max_copy_count = {})
+      : pair_(pair), max_copy_count_(max_copy_count), loop_(seed), space_(loop_, DrawOptions()) {}
 
   void Run() {
     using Step = void (FaultPairSimulator::*)();
@@ -57,8 +58,10 @@ class FaultPairSimulator {
     options.node_count = options.rack_count + 2 + DrawBelow(2);
     options.settings.shard_count = 1 + DrawBelow(2);
     options.store = {.ram_bytes = 640 * kKiB, .disk_bytes = 16 * kMiB};
-    if (pair_.phase == Phase::kFull && DrawBelow(3) == 0) {
-      options.store.max_copy_count = 128;  // The next stage's reserve has to hold its outputs.
+    if (max_copy_count_) {
+      options.store.max_copy_count = *max_copy_count_;
+    } else if (pair_.phase == Phase::kFull && DrawBelow(3) == 0) {
+      options.store.max_copy_count = 128;
     } else if (pair_.phase == Phase::kFull) {
       options.store.disk_bytes = options.store.ram_bytes;
     }
@@ -364,6 +367,7 @@ class FaultPairSimulator {
   }
 
   const FaultPair pair_;
+  const std::optional<uint64_t> max_copy_count_;
   SimulatedLoop loop_;
   SimulationLog log_{loop_};
   SimulatedSpace space_;
@@ -389,7 +393,16 @@ class FaultPairSimulator {
 TEST(FaultPairTest, LatentFaultFollowedByAToleratedFailureLosesNothing) {
   ForEachSeed(22, [](uint64_t seed) {
     SCOPED_TRACE(FaultPair::FromSeed(seed).Describe());
-    FaultPairSimulator(seed).Run();
+    FaultPairSimulator(FaultPair::FromSeed(seed), seed).Run();
+  });
+}
+
+TEST(FaultPairTest, FullSpaceDrainsWithFewCopiesPerNode) {
+  ForEachSeed(11, [](uint64_t seed) {
+    FaultPair pair = FaultPair::FromSeed(seed);
+    pair.phase = Phase::kFull;
+    SCOPED_TRACE(pair.Describe());
+    FaultPairSimulator(pair, seed, /*max_copy_count=*/48).Run();
   });
 }
 

@@ -44,7 +44,7 @@ void ReplicaFixture::RegisterShardHandlers() {
     return EmptyReply{};
   });
   shard_.Register<LookupRequest>([this](const LookupRequest& request) -> Result<VersionRecord> {
-    if (are_versions_detached_ && !request.pinned_input)
+    if ((are_versions_detached_ && !request.pinned_input) || records_.empty())
       return Status(ErrorCode::kRetired, "the version has retired");
     return records_.at(*request.selector.version);
   });

@@ -39,6 +39,12 @@ TEST_F(ReplicaOverflowTest, MovesARetiredInputThatLineagePins) {
   EXPECT_EQ(offers_.size(), 1);
 }
 
+TEST_F(ReplicaOverflowTest, AsksOnceAboutARetiredVersionWhoseDropIsDelayed) {
+  records_.clear();
+  loop_.RunFor(seconds(10));
+  EXPECT_LT(network_.GetMessageCount(), 4 * kVersionCount);
+}
+
 TEST_F(ReplicaOverflowTest, BacksOffWhileTheOnlyTargetIsAsFull) {
   GetDisk(kThird).conditions.filesystem_bytes = 0;
   const ObjectDescriptor filler = MakeTestObject(kVersionCount + 1, 5 * kMiB);

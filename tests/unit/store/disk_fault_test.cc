@@ -459,5 +459,27 @@ TEST_F(DiskFaultTest, FlushOfAFullNodeMayExceedTheDiskLimit) {
   EXPECT_EQ(RestartAndRecover(), objects.size());
 }
 
+TEST_F(DiskFaultTest, CopyLimitHasSpaceForRepairedAndNewOutputs) {
+  options_.max_copy_count = 48;
+  RestartStore();
+  store_->SetRetainedCounts({{"output", 4}});
+  for (const auto purpose : {CopyPurpose::kPut, CopyPurpose::kRepair, CopyPurpose::kRestoration}) {
+    while (PutObject(kKiB, "input/0", purpose).ok()) {
+    }
+  }
+  for (int index = 0; index < 4; ++index)
+    ASSERT_TRUE(PutObject(kKiB, "output/0", CopyPurpose::kRepair).ok());
+  EXPECT_EQ(PutObjects(kKiB, 5, "output/1").size(), 5);
+}
+
+TEST_F(DiskFaultTest, RetrySucceedsOnADiskThatIsOnlySlow) {
+  const ObjectDescriptor object = *PutObject(options_.ram_bytes + kMiB);
+  disk_.conditions.min_delay = disk_.conditions.max_delay = std::chrono::seconds(3);
+  EXPECT_EQ(ReadObject(object).code(), ErrorCode::kUnavailable);
+  loop_.RunFor(std::chrono::seconds(3));
+  ExpectIntact({object});
+  EXPECT_TRUE(PutObject(object.size).ok());
+}
+
 }  // namespace
 }  // namespace rostrum

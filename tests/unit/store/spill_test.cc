@@ -132,5 +132,61 @@ TEST_F(SpillTest, ForwardsPutsWhileViewsPinAllReclaimableMemory) {
   EXPECT_FALSE(store_->ShouldForward(object));
 }
 
+TEST_F(SpillTest, DurablePutsOnAFullDiskDoNotFragmentThePackBlocks) {
+  options_ = {.ram_bytes = 640 * kKiB, .disk_bytes = 640 * kKiB};
+  RestartStore();
+  const ObjectList objects = PutObjects(6 * kKiB);
+  const uint64_t initial_free_bytes = store_->GetFreeCapacity();
+  ObjectList outputs;
+  for (int round = 0; round < 40; ++round) {
+    const Result<ObjectDescriptor> output = PutObject(2 * kKiB, "output/0");
+    ASSERT_TRUE(output.ok()) << "round " << round << ": " << output.status().message();
+    store_->SetRepairReserve({.disk_bytes = 8 * kKiB});
+    for (int attempt = 0; attempt < 64 && store_->GetLoad().available_disk_bytes < 8 * kKiB;
+         ++attempt) {
+      const ObjectDescriptor& object = objects[loop_.GenerateRandom() % objects.size()];
+      const auto is_movable = [](const Copy&) { return true; };
+      ASSERT_TRUE(loop_.RunTask(store_->MoveToMemory(FindCopy(object), is_movable)).ok());
+      loop_.RunFor(std::chrono::seconds(1));
+    }
+    ASSERT_TRUE(SyncObject(*output).ok());
+    store_->SetRepairReserve({});
+    loop_.RunFor(std::chrono::seconds(1));
+    outputs.push_back(*output);
+    if (outputs.size() == 2) RemoveObjects(std::exchange(outputs, {}));
+  }
+  EXPECT_GE(store_->GetFreeCapacity() + 8 * kKiB, initial_free_bytes);
+  ExpectIntact(objects);
+}
+
+TEST_F(SpillTest, FlushDoesNotTakeAHighLatencyForARateLimit) {
+  options_ = {.ram_bytes = 64 * kMiB, .disk_bytes = 64 * kMiB};
+  RestartStore();
+  const ObjectList objects = PutObjects(10 * kMiB, 2);
+  disk_.conditions = {.min_delay = std::chrono::milliseconds(50),
+                      .max_delay = std::chrono::milliseconds(51)};
+  store_->SetDiskLimitEnforced(false);
+  const TimePoint start_time = loop_.GetTime();
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+  // Each object needs 5 writes of 2 MiB, or 160 of 64 KiB.
+  EXPECT_LT(ToSeconds(loop_.GetTime() - start_time), 2);
+}
+
+TEST_F(SpillTest, MoveToMemoryEvictsUnreadPrefetches) {
+  const ObjectList objects = PutObjects(kMiB);
+  for (const ObjectDescriptor& object : objects)
+    std::ignore = LoadObject(object, CopyPurpose::kPrefetch);
+  const auto spilled = std::ranges::find_if_not(
+      objects, [this](const ObjectDescriptor& object) { return IsInMemory(object); });
+  const auto is_movable = [](const Copy& /*copy*/) { return true; };
+  EXPECT_TRUE(loop_.RunTask(store_->MoveToMemory(FindCopy(*spilled), is_movable)).ok());
+}
+
+TEST_F(SpillTest, SmallPutsDoNotStarveALargeOneOnASlowDisk) {
+  disk_.conditions.min_delay = disk_.conditions.max_delay = std::chrono::milliseconds(600);
+  ASSERT_EQ(PutObjects(128 * kKiB, 100).size(), 100);
+  EXPECT_TRUE(PutObject(3 * kMiB, "model/0").ok());
+}
+
 }  // namespace
 }  // namespace rostrum

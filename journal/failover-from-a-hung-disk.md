@@ -1,0 +1,17 @@
+# Calls waited 10 s for one hung disk
+
+Found by a code review. A get took 10.06 s in the simulator although another replica was healthy.
+
+**Cause.** The only timeout was the one that declares the disk stalled, and a holder that waits for its disk
+still answers.
+
+**Fix.** A read for a caller, and a write of a copy that is filled on disk, fail once nothing of their kind
+has finished for 1 s. A fixed limit would make a slow disk's only replica unreadable, so it is at least four
+times the worst recent latency, and grows with the object. The sync of a durable put's local copy still waits
+10 s.
+
+**Cost.** A pause of the disk of over 1 s can repeat a transfer, and suspends spill until the next probe.
+
+**Test.** `NodeFaultTest.GetLeavesAHungLocalDiskForAnotherReplica`,
+`DiskFaultTest.RetrySucceedsOnADiskThatIsOnlySlow`,
+`tests/regressions/capacity/test_failover_from_hung_disk.py`.

@@ -1,0 +1,109 @@
+// Faults at one exact step of a put, a get or a move, with whole nodes in simulated time.
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "support/simulated_session.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kObjectBytes = 60 * kKiB;
+constexpr Duration kTimeout = 30s;
+
+// The client uses the last node, which is in a rack with another.
+class NodeFaultTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(space_.Initialize().ok());
+    ASSERT_TRUE(loop_.RunTask(session_.SendHello()).ok());
+    loop_.RunFor(5s);
+  }
+
+  template <typename Request>
+  Result<typename Request::Reply> Call(Request request) {
+    request.timeout = kTimeout;
+    return loop_.RunTask(session_.Call(request, kTimeout));
+  }
+
+  PutId GeneratePutId() { return {ClientId{++call_count_}, 1}; }
+
+  void ChangeStream(const session::StreamChange& change) {
+    session::ChangeStreamRequest request{.id = GeneratePutId(), .stream = "data", .change = change};
+    while (const auto change_count = Call(request)->retry_change_count)
+      request.known_change_count = *change_count;
+  }
+
+  Status PutObject() {
+    const Bytes data(kObjectBytes);
+    return Call(session::PutInlineRequest{
+                    {GeneratePutId(), "data/0", kObjectBytes}, data, ComputeChecksum(data)})
+        .status();
+  }
+
+  Status GetObject(Version version) {
+    return Call(session::GetRequest{.name = "data/0", .selector = {.version = version}}).status();
+  }
+
+  SimulatedLoop loop_;
+  SimulatedSpace space_{loop_, {.store = {.ram_bytes = 2 * kMiB, .disk_bytes = 16 * kMiB}}};
+  SimulatedHost& local_host_ = space_.hosts().back();
+  SimulatedSession session_{loop_, local_host_};
+  uint64_t call_count_ = 0;
+};
+
+// The parameter is true if the target restarts at once.
+class SoleReplicaMoveTest : public NodeFaultTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SoleReplicaMoveTest, SurvivesATargetThatFailsBeforeTheCommit) {
+  constexpr Version kVersionCount = 24;  // One more than Watermark::kOverflow.
+  ChangeStream(StreamOptions{.tolerated_failures = 0});
+  local_host_.object_disk.conditions.filesystem_bytes = 0;
+  for (Version version = 1; version <= kVersionCount; ++version) ASSERT_TRUE(PutObject().ok());
+  space_.network().SetConditions({.min_delay = 10ms, .max_delay = 10ms});
+
+  SimulatedHost* target = nullptr;
+  const auto find_target = [&] {
+    for (SimulatedHost& host : space_.hosts()) {
+      if (&host != &local_host_ && host.process->store->GetUsage().ram_used_bytes > 0)
+        target = &host;
+    }
+    return target != nullptr;
+  };
+  ASSERT_FALSE(find_target());
+  ASSERT_TRUE(loop_.RunUntil(find_target, kTimeout));
+  loop_.RunFor(15ms);  // The offer has arrived, but has not committed.
+  space_.CrashNode(*target, SimulatedNetwork::FailureMode::kSilent);
+  if (GetParam()) space_.StartNode(*target);
+
+  loop_.RunFor(kTimeout);
+  for (Version version = 1; version <= kVersionCount; ++version)
+    EXPECT_EQ(GetObject(version).message(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(DeadAndRestarted, SoleReplicaMoveTest, testing::Bool());
+
+TEST_F(NodeFaultTest, PutSyncsItsReplicasOnceItsStreamBecomesDurable) {
+  ChangeStream(StreamOptions{});
+  const session::BeginPutRequest request{{GeneratePutId(), "data/0", 2 * kObjectBytes}, kTimeout};
+  const session::CommitPutRequest commit = loop_.RunTask(session_.WriteObject(request));
+  ChangeStream(StreamUpdate{.durability = Durability::kDisk});
+  const TimePoint start_time = loop_.GetTime();
+  ASSERT_TRUE(Call(commit).ok());
+  EXPECT_LT(ToSeconds(loop_.GetTime() - start_time), 1);
+}
+
+TEST_F(NodeFaultTest, GetLeavesAHungLocalDiskForAnotherReplica) {
+  for (int count = 0; count < 60; ++count) {
+    ASSERT_TRUE(PutObject().ok());
+    loop_.RunFor(100ms);
+  }
+  local_host_.object_disk.conditions.is_hung = true;
+  const TimePoint start_time = loop_.GetTime();
+  for (Version version = 1; version <= 60; ++version) ASSERT_TRUE(GetObject(version).ok());
+  EXPECT_LT(ToSeconds(loop_.GetTime() - start_time), 2);
+}
+
+}  // namespace
+}  // namespace rostrum
