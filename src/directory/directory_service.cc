@@ -30,7 +30,9 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ReadChecksum);
     AddRoute(&Shard::AwaitEpoch);
     AddRoute(&Shard::ListRunRecords);
-    AddRoute(&Shard::ChargeQuota);
+    AddRoute(&Shard::ServeQuotaRequest<ChargeQuotaRequest>);
+    AddRoute(&Shard::ServeQuotaRequest<ReleaseQuotaRequest>);
+    AddRoute(&Shard::ServeQuotaRequest<RenewQuotaTokenRequest>);
     AddRoute(&Shard::ReadState<ReadClockRequest>);
     AddRoute(&Shard::ReadState<ListRequest>);
     AddRoute(&Shard::ReadState<SampleNamesRequest>);
@@ -66,9 +68,6 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeRunRequest<CountPublishersRequest>);
     handlers_.Register<SampleNotice>([this](const SampleNotice& notice) {
       if (shards_.contains(notice.shard)) shards_.at(notice.shard)->OfferSample(notice);
-    });
-    handlers_.Register<ReleaseQuotaNotice>([this](const ReleaseQuotaNotice& notice) {
-      if (shards_.contains(notice.shard)) shards_.at(notice.shard)->ReleaseQuota(notice);
     });
     handlers_.Register(this, &DirectoryServiceImpl::HandleFetchStreamTable);
     tasks_.Spawn(FollowClusterMap());

@@ -21,16 +21,19 @@ bool MayBeLive(const Result<VersionRecord>& record) {
 
 }  // namespace
 
-Task<Result<EmptyReply>> QuotaLedger::AddCharge(ChargeQuotaRequest request) {
+Task<Result<uint64_t>> QuotaLedger::Serve(ChargeQuotaRequest request) {
   const std::string stream(GetStreamName(request.name));
   const std::optional<uint64_t> max_bytes =
       context_.state().map().GetStream(stream).options.max_bytes;
-  if (!max_bytes) co_return EmptyReply{};
+  if (!max_bytes) co_return uint64_t{0};
   if (request.size > *max_bytes) {
     co_return MakeError(ErrorCode::kInvalidArgument, "size {} exceeds max_bytes {} of stream {:?}",
                         request.size, *max_bytes, stream);
   }
   ExpireCharges();
+  const GroupId name_shard = context_.state().map().GetShard(request.name);
+  if (tokens_.contains(name_shard) && tokens_.at(name_shard) == request.refused_token)
+    tokens_.erase(name_shard);
   if (charges_.size() >= kMaxChargeCount && !charges_.contains(request.charge_id)) {
     co_return MakeError(ErrorCode::kBackpressure,
                         "the shard of stream {:?} is at its limit of {} running puts with a quota",
@@ -40,8 +43,12 @@ Task<Result<EmptyReply>> QuotaLedger::AddCharge(ChargeQuotaRequest request) {
   ChargedBytes& stream_bytes = streams_[stream];
   Charge& entry = charges_.try_emplace(request.charge_id, Charge{&stream_bytes}).first->second;
   entry.expiry_time = context_.loop().MakeDeadline(2 * context_.GetFailureTimeout());
-  if (entry.granted_bytes > 0) co_return EmptyReply{};
+  entry.name_shard = name_shard;
   const uint64_t name_hash = entry.name_hash = HashText(request.name);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitTokens());
+  const uint64_t token = tokens_.at(name_shard);
+  if (charges_.contains(request.charge_id) && charges_.at(request.charge_id).granted_bytes > 0)
+    co_return token;
   stream_bytes.max_size = std::max(stream_bytes.max_size, request.size);
 
   // A put that commits during the query may be missing from its result, so it still counts.
@@ -63,7 +70,7 @@ Task<Result<EmptyReply>> QuotaLedger::AddCharge(ChargeQuotaRequest request) {
     co_return MakeError(ErrorCode::kUnavailable, "a shard did not report the usage of stream {:?}",
                         stream);
   }
-  if (charge->second.granted_bytes > 0) co_return EmptyReply{};  // For a duplicate of the request.
+  if (charge->second.granted_bytes > 0) co_return token;  // For a duplicate of the request.
   if (!leaves_free(reserve)) {
     const std::string detail =
         leaves_free(0) ? fmt::format(", of which {} are reserved for the slower names", reserve)
@@ -75,7 +82,65 @@ Task<Result<EmptyReply>> QuotaLedger::AddCharge(ChargeQuotaRequest request) {
   charge->second.granted_bytes = request.size;
   stream_bytes.granted += request.size;
   if (request.size > 0) stream_bytes.granted_name_hashes.insert(name_hash);
+  co_return token;
+}
+
+Task<Result<EmptyReply>> QuotaLedger::Serve(ReleaseQuotaRequest request) {
+  ReleaseCharge(request.charge_id);
   co_return EmptyReply{};
+}
+
+Task<Result<uint64_t>> QuotaLedger::Serve(RenewQuotaTokenRequest request) {
+  const uint64_t token = context_.loop().GenerateRandom() | 1;
+  issued_tokens_[request.ledger_shard] = token;
+  // It changes nothing, and applies after the commits that have been proposed.
+  auto barrier = context_.Propose(ConfirmDropsCommand());
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await barrier);
+  co_return token;
+}
+
+void QuotaLedger::CheckToken(CommitRequest& request) const {
+  const uint64_t token = std::exchange(request.quota_token, 0);
+  if (!request.charged_max_bytes) return;
+  const auto issued_token =
+      issued_tokens_.find(context_.state().map().GetShard(GetStreamName(request.object.name)));
+  if (issued_token == issued_tokens_.end() || issued_token->second != token)
+    request.charged_max_bytes.reset();
+}
+
+Task<Status> QuotaLedger::AwaitTokens() {
+  while (tokens_.size() < context_.view().map().shards.size()) {
+    if (!renewal_ || renewal_->IsReady())
+      renewal_tasks_.Spawn(ResolveFuture(RenewMissingTokens(), renewal_.emplace(context_.loop())));
+    const Status status = co_await AwaitValue(renewal_.value());
+    if (!status.ok()) co_return Status(ErrorCode::kUnavailable, status.message());
+  }
+  co_return Status();
+}
+
+Task<Status> QuotaLedger::RenewMissingTokens() {
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  std::vector<RenewQuotaTokenRequest> requests;
+  for (uint32_t index = 0; index < context_.view().map().shards.size(); ++index) {
+    if (!tokens_.contains(GroupId{index})) requests.push_back({GroupId{index}, context_.shard()});
+  }
+  std::vector<Task<Result<uint64_t>>> calls;
+  calls.reserve(requests.size());
+  for (const RenewQuotaTokenRequest& request : requests)
+    calls.push_back(leaders_.Call(request.shard, request, deadline));
+  auto all_calls = RunAll(context_.loop(), std::move(calls));
+  const std::vector<Result<uint64_t>> replies = co_await all_calls;
+  // The next leader's renewal then follows this one, and invalidates its tokens.
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
+  Status status;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index].ok()) {
+      tokens_[requests[index].shard] = *replies[index];
+    } else {
+      status = replies[index].status();
+    }
+  }
+  co_return status;
 }
 
 uint64_t QuotaLedger::GetRunReserve(const std::string& stream, uint64_t max_bytes) const {
@@ -126,7 +191,9 @@ void QuotaLedger::ExpireCharges() {
   next_expiry_check_time_ = loop.MakeDeadline(context_.GetFailureTimeout() / 4);
   for (auto next = charges_.begin(); next != charges_.end();) {
     const auto& [charge_id, charge] = *next++;
-    if (loop.HasPassed(charge.expiry_time)) ReleaseCharge(charge_id);
+    if (!loop.HasPassed(charge.expiry_time)) continue;
+    if (charge.granted_bytes > 0) tokens_.erase(charge.name_shard);  // Its commit may be in flight.
+    ReleaseCharge(charge_id);
   }
 }
 

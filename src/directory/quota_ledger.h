@@ -12,7 +12,8 @@ namespace rostrum {
 
 // Admits the puts of every node against the quotas of the streams that hash to this shard. A charge
 // is granted if it fits beside the stream's live versions and its other charges. The charges are
-// soft state of one term. See journal/admission.md.
+// soft state of one term. A commit needs its shard's current token, which the ledger renews
+// whenever it has forgotten a charge. See journal/quota-across-leader-changes.md.
 class QuotaLedger {
  public:
   QuotaLedger(const LeaderContext& context, LeaderClient& leaders)
@@ -20,8 +21,14 @@ class QuotaLedger {
         leaders_(leaders),
         usage_reader_(context.loop(), context.view(), leaders) {}
 
-  Task<Result<EmptyReply>> AddCharge(ChargeQuotaRequest request);
-  void ReleaseCharge(ObjectId charge_id);
+  Task<Result<uint64_t>> Serve(ChargeQuotaRequest request);
+  Task<Result<EmptyReply>> Serve(ReleaseQuotaRequest request);
+
+  // These two concern this shard's commits, for the ledger of any shard.
+  Task<Result<uint64_t>> Serve(RenewQuotaTokenRequest request);
+  // Removes the token from `request`, and also the charge if the token is stale. The caller must
+  // propose it without suspending.
+  void CheckToken(CommitRequest& request) const;
 
  private:
   struct ChargedBytes {
@@ -36,8 +43,13 @@ class QuotaLedger {
     uint64_t granted_bytes = 0;  // 0 until the charge is granted.
     TimePoint expiry_time;
     uint64_t name_hash = 0;
+    GroupId name_shard{};
   };
 
+  void ReleaseCharge(ObjectId charge_id);
+  // On success, `tokens_` has every shard until the caller's next suspension.
+  Task<Status> AwaitTokens();
+  Task<Status> RenewMissingTokens();
   void ExpireCharges();
   // Returns what the put of a name that is ahead in its run leaves to the other names (I19).
   uint64_t GetRunReserve(const std::string& stream, uint64_t max_bytes) const;
@@ -52,6 +64,10 @@ class QuotaLedger {
   std::map<std::string, ChargedBytes> streams_;  // Only declared streams have a quota.
   std::map<ObjectId, Charge> charges_;
   TimePoint next_expiry_check_time_;
+  std::map<GroupId, uint64_t> tokens_;         // By the shard that has issued them.
+  std::map<GroupId, uint64_t> issued_tokens_;  // By the ledger's shard.
+  std::optional<Future<Status>> renewal_;
+  TaskGroup renewal_tasks_;
 };
 
 }  // namespace rostrum

@@ -54,16 +54,12 @@ Shard::Shard(GroupId id, Rpc& rpc, ClusterView& view, raft::Host& host,
       map_applied_(rpc.loop()),
       group_(host.OpenGroup(id, *this)) {}
 
-Task<Result<EmptyReply>> Shard::ChargeQuota(ChargeQuotaRequest request) {
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(request.epoch));
-  const auto reply = leader_->RunDuringTerm(leader_->quotas().AddCharge(std::move(request)));
-  co_return co_await AwaitValue(reply);
-}
-
 Task<Result<CommitReply>> Shard::CommitVersion(CommitRequest request) {
   const ObjectDescriptor object = request.object;
   const NodeId coordinator = request.coordinator;
-  auto proposal = ProposeRequest(std::move(request));
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitWritableState(GetRequiredEpoch(request)));
+  leader_->quotas().CheckToken(request);
+  auto proposal = leader_->context().Propose(std::move(request));
   Result<CommitReply> reply = co_await proposal;
   if (reply.ok() && leader_) {
     reply->consumer_nodes =

@@ -85,11 +85,13 @@ class Shard : public raft::StateMachine {
     if (leader_) leader_->recipes().OfferSample(notice);
   }
 
-  void ReleaseQuota(const ReleaseQuotaNotice& notice) {
-    if (leader_) leader_->quotas().ReleaseCharge(notice.charge_id);
+  template <typename Request>
+  Task<Result<typename Request::Reply>> ServeQuotaRequest(Request request) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(GetRequiredEpoch(request)));
+    const auto reply = leader_->RunDuringTerm(leader_->quotas().Serve(std::move(request)));
+    co_return co_await AwaitValue(reply);
   }
 
-  Task<Result<EmptyReply>> ChargeQuota(ChargeQuotaRequest request);
   Task<Result<CommitReply>> CommitVersion(CommitRequest request);
   Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
   Task<Result<ReadChecksumRequest::Reply>> ReadChecksum(ReadChecksumRequest request);

@@ -69,6 +69,8 @@ struct CommitRequest {
   std::optional<uint64_t> charged_max_bytes;
   // For an import. The request fails with kAlreadyExists unless this is the name's next version.
   std::optional<Version> restored_version;
+  // The leader ignores the charge unless this is its current token. It is 0 in the log.
+  uint64_t quota_token = 0;
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.

@@ -12,20 +12,33 @@ namespace rostrum {
 // Counts `size` against the stream's quota until the charge is released or expires. Repeating the
 // request renews the charge. Fails with kBackpressure if `size` does not fit now, with
 // kInvalidArgument if it never can, and with kUnavailable if the stream's usage is unknown.
+// Returns the CommitRequest::quota_token.
 struct ChargeQuotaRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ChargeQuota"};
-  using Reply = EmptyReply;
+  using Reply = uint64_t;
 
   GroupId shard{};
   Epoch epoch{};
   ObjectId charge_id;
   std::string name;
   uint64_t size = 0;
+  uint64_t refused_token = 0;  // That of a commit which the name's shard did not accept.
+};
+
+// From the leader of `ledger_shard` to that of each shard. It invalidates the earlier token of that
+// ledger, and returns a new one once every commit that has used an earlier one is applied.
+struct RenewQuotaTokenRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RenewQuotaToken"};
+  using Reply = uint64_t;
+
+  GroupId shard{};
+  GroupId ledger_shard{};
 };
 
 // The put has committed, or never will.
-struct ReleaseQuotaNotice {
+struct ReleaseQuotaRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReleaseQuota"};
+  using Reply = EmptyReply;
 
   GroupId shard{};
   ObjectId charge_id;

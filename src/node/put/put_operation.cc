@@ -265,6 +265,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     request.claims = std::move(*claims);
     if (quota_charge_) {
       request.charged_max_bytes = quota_charge_->max_bytes();
+      request.quota_token = quota_charge_->token();
       quota_charge_->SetCommitPending(true);
     }
     ticket_.value().MarkCommitSent();
@@ -280,6 +281,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       continue;
     }
     if (!reply.ok() || reply->outcome != CommitOutcome::kUnprotected) co_return reply;
+    if (quota_charge_) quota_charge_->DiscardToken();
     if (pinning_claim && std::ranges::count(reply->replicas, *pinning_claim) == 0) {
       co_return Status(ErrorCode::kUnavailable, "the release of a pin has fenced the first copy");
     }

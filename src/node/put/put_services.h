@@ -33,6 +33,7 @@ struct PutServices {
   TimePoint capacity_shortage_end{};
   uint32_t transfer_count = 0;  // The targets that are receiving chunks.
   ObjectId last_object_id{.origin = loop.GenerateRandom()};
+  TaskGroup quota_releases{};
 
   ObjectId GenerateObjectId() {
     ++last_object_id.counter;

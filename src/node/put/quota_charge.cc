@@ -4,6 +4,14 @@
 #include "protocol/names.h"
 
 namespace rostrum {
+namespace {
+
+Task<> ReleaseCharge(PutServices& services, ReleaseQuotaRequest request) {
+  const TimePoint deadline = services.loop.MakeDeadline(services.view.settings().failure_timeout);
+  std::ignore = co_await services.leaders.Call(request.shard, request, deadline);
+}
+
+}  // namespace
 
 QuotaCharge::QuotaCharge(PutServices& services, const std::string& name, uint64_t size)
     : services_(services),
@@ -15,17 +23,17 @@ QuotaCharge::QuotaCharge(PutServices& services, const std::string& name, uint64_
       max_bytes_(services.view.map().GetStream(name).options.max_bytes) {}
 
 QuotaCharge::~QuotaCharge() {
-  const std::optional<NodeId> leader = services_.view.FindLeader(request_.shard);
-  if (!leader || is_commit_pending_) return;
-  services_.rpc.Send(*leader, ReleaseQuotaNotice{request_.shard, request_.charge_id});
+  if (is_commit_pending_) return;
+  services_.quota_releases.Spawn(ReleaseCharge(services_, {request_.shard, request_.charge_id}));
 }
 
 Task<Status> QuotaCharge::Acquire(TimePoint deadline) {
   EventLoop& loop = services_.loop;
   if (!loop.HasPassed(renewal_time_)) co_return Status();
-  const Result<EmptyReply> reply =
+  const Result<uint64_t> reply =
       co_await services_.leaders.Call(request_.shard, request_, deadline);
   if (reply.ok()) {
+    token_ = *reply;
     // A put that is shorter than an election needs only one request.
     renewal_time_ = loop.MakeDeadline(services_.view.settings().GetSuspicionTimeout() / 4);
     co_return Status();

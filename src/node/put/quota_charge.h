@@ -20,6 +20,12 @@ class QuotaCharge {
   Task<Status> Acquire(TimePoint deadline);
   // The stream's quota when this instance was created.
   std::optional<uint64_t> max_bytes() const { return max_bytes_; }
+  uint64_t token() const { return token_; }  // See CommitRequest::quota_token.
+  // Call it if a commit was not accepted. The next Acquire then gets a new token.
+  void DiscardToken() {
+    request_.refused_token = token_;
+    renewal_time_ = {};
+  }
 
   // A commit without an answer can still apply, so its charge is left to expire.
   void SetCommitPending(bool is_pending) { is_commit_pending_ = is_pending; }
@@ -28,6 +34,7 @@ class QuotaCharge {
   PutServices& services_;
   ChargeQuotaRequest request_;
   std::optional<uint64_t> max_bytes_;
+  uint64_t token_ = 0;
   TimePoint renewal_time_;
   bool is_commit_pending_ = false;
 };

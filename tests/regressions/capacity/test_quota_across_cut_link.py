@@ -3,12 +3,9 @@
 import threading
 import time
 
-import pytest
-
 from network_helpers import block_both_directions, capture_error
 
 
-@pytest.mark.xfail(reason="the release of a charge is not forwarded", strict=False)
 def test_healthy_node_can_put(create_cluster, shape_network):
     cluster = create_cluster(4, shards=1)
     network = shape_network(cluster)

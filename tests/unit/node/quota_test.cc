@@ -118,6 +118,31 @@ class DisjointShardsQuotaTest : public QuotaTest {
   DisjointShardsQuotaTest() : QuotaTest(/*node_count=*/30) {}
 };
 
+TEST_F(DisjointShardsQuotaTest, CommitInFlightDuringALeaderChangeDoesNotExceedTheQuota) {
+  const ClusterView& view = sessions_[0].host().process->node->view();
+  std::string name = "limited/delayed";
+  while (view.map().GetShard(name) == view.map().GetShard("limited")) name += "x";
+  const NodeId leader = view.FindLeader(view.map().GetShard(name)).value();
+  SimulatedSession& session = sessions_[sessions_[2].host().id == leader ? 3 : 2];
+  const session::BeginPutRequest begin{{GeneratePutId(), name, kQuotaBytes}, kTimeout};
+  const session::CommitPutRequest commit = loop_.RunTask(session.WriteObject(begin));
+  loop_.RunFor(20ms);
+
+  space_.network().SetConditions(
+      {.min_delay = 2500ms, .max_delay = 2500ms, .reordering_probability = 1});
+  TaskGroup tasks;
+  tasks.Spawn(
+      ResolveFuture(session.Call(commit, kTimeout), Future<Result<session::PutReply>>(loop_)));
+  loop_.RunFor(1ms);
+  space_.network().SetConditions({});
+  space_.network().PauseNode(session.host().id);
+  space_.CrashNode(*ledger_host_);
+  ASSERT_EQ(PutOneByte(), ErrorCode::kOk);
+  loop_.RunFor(3s);
+  const session::GetRequest get{.name = name, .timeout = kTimeout};
+  EXPECT_EQ(loop_.RunTask(sessions_[1].Call(get, kTimeout)).code(), ErrorCode::kNotFound);
+}
+
 TEST_F(DisjointShardsQuotaTest, VersionsOfAShardThatHasLostItsVotersStillCount) {
   const ClusterMap map = ledger_host_->process->node->view().map();
   const auto get_next_shard = [&] {
