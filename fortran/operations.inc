@@ -92,7 +92,8 @@
     type(c_array), allocatable, target :: descriptors(:)
     type(c_payload) :: payload
     type(c_put_options) :: options
-    integer(int64) :: committed_version
+    integer(int64) :: committed_version, previous_version
+    type(c_ptr) :: handle
     integer :: previous_status
 
     call describe_arrays(values, descriptors, payload)
@@ -105,16 +106,23 @@
     call validate_arrays(values, .false., status)
     if (status /= rostrum_ok) return
     if (present(future)) then
-      call wait_for_future(future, previous_status)
+      previous_status = rostrum_ok
+      if (c_associated(future%handle)) then
+        previous_status = rostrum_wait_for_future(future%handle, -1.0_c_double, previous_version)
+      end if
       if (all(previous_status /= [rostrum_ok, rostrum_already_exists, rostrum_stale_sequence])) then
-        status = previous_status
+        call wait_for_future(future, status)
         call rostrum_set_error_message(to_c_text("this put has not started, because the "// &
           "previous put of its future failed: "//rostrum_get_error_message()))
         return
       end if
+      handle = c_null_ptr
       status = rostrum_put_async(self%handle, to_c_text(name), payload, options, &
-        to_c_timeout(timeout), future%handle)
-      if (status == rostrum_ok) status = previous_status
+        to_c_timeout(timeout), handle)
+      if (status /= rostrum_ok) return  ! The future keeps the previous put for its next use.
+      call rostrum_free_future(future%handle)
+      future%handle = handle
+      status = previous_status
     else
       status = rostrum_put(self%handle, to_c_text(name), payload, options, to_c_timeout(timeout), &
         committed_version)

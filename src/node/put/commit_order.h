@@ -27,6 +27,7 @@ class CommitOrder {
     std::list<Entry> entries;
     size_t refused_count = 0;
     Status last_refusal;
+    bool has_decision_hint = false;
     // How many puts may reserve at once after a refusal. Each success raises it.
     std::optional<size_t> window_size;
   };
@@ -78,6 +79,12 @@ class CommitOrder {
       if (std::exchange(position_->is_refused, false)) --queue_->second.refused_count;
       if (std::optional<size_t>& window_size = queue_->second.window_size) ++*window_size;
       NotifyAllSuccessors();
+    }
+    // The shard had decided this refused put, so it has probably decided the next one too.
+    void MarkDecided() { queue_->second.has_decision_hint = true; }
+    bool TakeDecisionHint() {
+      return position_ == entries().begin() &&
+             std::exchange(queue_->second.has_decision_hint, false);
     }
     void MarkReleased() { position_->is_reserved = false; }
 

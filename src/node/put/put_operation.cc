@@ -66,10 +66,15 @@ Task<Status> PutOperation::RetryWhileRefused(Task<Status> (PutOperation::*attemp
     if (IsWaitCancelled(failure)) deadline = loop.MakeDeadline(Duration::zero());
 
     const Duration jitter(loop.GenerateRandom() % delay.count());
-    co_await Sleep(loop, std::min(delay / 2 + jitter, loop.GetTimeUntil(deadline)));
+    if (ticket_ && ticket_->TakeDecisionHint()) {
+      query_time = loop.MakeDeadline(Duration::zero());
+    } else {
+      co_await Sleep(loop, std::min(delay / 2 + jitter, loop.GetTimeUntil(deadline)));
+    }
     if (loop.HasPassed(std::min(query_time, deadline)) && !header_.regenerated_object &&
         failure.code() == ErrorCode::kBackpressure) {
       co_await QueryDecision();
+      if (decision_ && ticket_) ticket_->MarkDecided();
       if (decision_) co_return Status();
       query_time = loop.MakeDeadline(kDecisionQueryInterval);
     }
@@ -275,7 +280,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     is_refused_ = IsFinalRefusal(reply.code());
     // A full shard gains room as versions retire and their names are reclaimed (P4).
     if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object &&
-        services_.loop.MakeDeadline(delay) < last_retry_time) {
+        may_wait_for_capacity_ && services_.loop.MakeDeadline(delay) < last_retry_time) {
       co_await Sleep(services_.loop, delay);
       delay = std::min(2 * delay, kMaxRetryDelay);
       continue;
