@@ -34,7 +34,11 @@ void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition cond
     if (error.ok()) ++readable_entry_count_;
     entry->second.error = error.code();
   }
-  if (condition == previous_condition) return;
+  if (condition == previous_condition) {
+    // The shard sends no drop for an unreadable copy that it keeps without listing it.
+    if (replica.version != 0 && IsPresumedLost(object.id)) offerer_.Offer(replica);
+    return;
+  }
   if (!error.ok()) RecordError(replica, error);
 
   const bool is_current = claims_.IsCurrent(replica);
