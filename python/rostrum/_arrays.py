@@ -82,7 +82,7 @@ def _check_storage_size(tensor: Any) -> None:
 
 def _borrow_tensor_memory(tensor: Any) -> NDArray[Any]:
     """Unlike Tensor.numpy, it leaves the storage resizable, so the result is for one call only."""
-    dtype = tensor.new_empty(0).numpy().dtype
+    dtype = sys.modules["torch"].empty(0, dtype=tensor.dtype, device="cpu").numpy().dtype
     if tensor.numel() == 0:
         return np.empty(tuple(tensor.shape), dtype)
     interface = {

@@ -15,6 +15,8 @@ from typing import Any
 
 from rostrum._iterator_wrappers import (
     IndirectLoop,
+    InnerWrappers,
+    OuterIterator,
     find_iterator,
     is_argument,
     is_generator,
@@ -115,6 +117,10 @@ class BatchCounter:
         self._count_at_last_commit = 0
         self.has_dropping_wrapper = False
         self.indirect_loop = IndirectLoop()
+        self.inner_wrappers = InnerWrappers()
+        self._outer_iterator = OuterIterator()
+        # An iterator that has been replaced can have kept any of the batches below this index.
+        self._abandoned_count = 0
         # The statements that have taken batches without a dropping wrapper.
         self._lossless_statements: set[tuple[types.CodeType, int]] = set()
         self._has_commit_after_loop = False  # The next loop may reuse the exhausted wrapper.
@@ -138,27 +144,54 @@ class BatchCounter:
         *iterator_frames, frame = _list_receivers(receiver)
         self.indirect_loop = IndirectLoop()
         self._has_commit_after_loop = False
+        self.inner_wrappers = InnerWrappers()
+        if self._outer_iterator.is_replaced_by(iterator_frames):
+            self._abandoned_count = self.yielded_count
+        iterators = [iterator, *map(find_iterator, iterator_frames)]
+        self._outer_iterator = OuterIterator(iterators[-1] if iterator_frames else None)
         wrappers = []
-        if _find_loop_body(frame.f_code, frame.f_lasti):
-            outermost = find_iterator(iterator_frames[-1]) if iterator_frames else iterator
-            wrappers = [] if outermost is None else list_dropping_wrappers(outermost)
-        if not wrappers:
+        if _find_loop_body(frame.f_code, frame.f_lasti) and iterators[-1] is not None:
+            wrappers = list_dropping_wrappers(iterators.pop())
+        self.inner_wrappers = InnerWrappers(iterators)
+        if not wrappers and not self.inner_wrappers.has_wrapper:
             self._lossless_statements.add((frame.f_code, frame.f_lasti))
         self.has_dropping_wrapper = bool(wrappers) and not iterator_frames
         if len(wrappers) > 1 or (wrappers and not is_argument(iterator, wrappers[0])):
             self.indirect_loop = IndirectLoop(wrappers)
 
-    def is_new_loop(self, receiver: types.FrameType) -> bool:
-        """Whether another loop takes the next batch, although __iter__ was not called."""
-        if self.indirect_loop.has_ended() or self._has_commit_after_loop:
+    def is_new_loop(self, receiver: types.FrameType, has_called_iter: bool) -> bool:
+        """Whether another loop takes the next batch."""
+        *iterator_frames, frame = _list_receivers(receiver)
+        if (
+            self.indirect_loop.has_ended()
+            or self.inner_wrappers.has_ended()
+            or self._has_commit_after_loop
+            or self._outer_iterator.is_replaced_by(iterator_frames)
+        ):
             return True
+        is_lossless = (frame.f_code, frame.f_lasti) in self._lossless_statements
+        # A running generator, or list(islice(...)), can call __iter__ for every batch.
+        if has_called_iter and not self._outer_iterator.is_advanced_by(iterator_frames):
+            return (
+                self.has_dropping_wrapper
+                or not is_lossless
+                or bool(_find_loop_body(frame.f_code, frame.f_lasti))
+            )
         if self.has_dropping_wrapper:
             return self.may_have_dropped_batch() and not self.is_same_loop(receiver)
-        frame = _list_receivers(receiver)[-1]
-        return (
-            not self.indirect_loop.has_wrapper
-            and (frame.f_code, frame.f_lasti) not in self._lossless_statements
+        return not (
+            is_lossless or self.indirect_loop.has_wrapper or self.inner_wrappers.has_wrapper
         )
+
+    def skip_abandoned_batches(self) -> range:
+        """Return the uncommitted batches of replaced iterators, which no commit can confirm."""
+        indexes = range(self.trained_count, self._abandoned_count)
+        if not indexes or self._uses_other_thread():
+            return range(0)
+        if self.trained_count > 0:
+            self._count_at_last_commit = self._abandoned_count
+        self.trained_count = self._abandoned_count
+        return indexes
 
     def skip_dropped_batch(self) -> None:
         """Keep a dropped batch from counting as a prefetched one, which would delay each commit."""

@@ -59,8 +59,8 @@ class _Epoch:
             raise StopIteration
         if self._ledger.counter is not counter:
             self._ledger.switch_iteration(counter)
-        if self._has_new_receiver or counter.is_new_loop(receiver):
-            self._has_new_receiver = False
+        has_called_iter, self._has_new_receiver = self._has_new_receiver, False
+        if counter.is_new_loop(receiver, has_called_iter):
             self._ledger.return_dropped_batch()
             counter.inspect_wrappers(self, receiver)
             counter.indirect_loop.record_reference_counts()

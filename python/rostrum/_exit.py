@@ -133,6 +133,8 @@ def _finalize_child() -> None:
     ):
         _finish_after_other_threads()
     else:
+        # A child that an executor's thread has forked joins no thread.
+        _native.finish_puts_at_exit()
         _stop_workers_unless_threads_run()
         threading.Thread(
             target=_finish_after_other_threads, name=_EXIT_THREAD_NAME, daemon=False

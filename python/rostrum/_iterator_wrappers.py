@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import gc
 import inspect
 import itertools
 import sys
 import types
+import weakref
 from collections.abc import Iterator, Sequence
 
 
@@ -92,3 +94,41 @@ class IndirectLoop:
     def has_ended(self) -> bool:
         self.release_discarded_wrapper()
         return self._has_ended
+
+
+class InnerWrappers:
+    """The dropping wrappers that no for statement advances directly, as in tqdm(zip(...))."""
+
+    def __init__(self, iterators: Sequence[object] = ()) -> None:
+        """`iterators` are the batches' own, and then those that pass them on."""
+        groups = [[] if item is None else list_dropping_wrappers(item) for item in iterators]
+        self.drops_only_last_batch = not any(groups[1:])
+        self._wrappers = list(itertools.chain(*groups))
+        self.has_wrapper = bool(self._wrappers)
+
+    def has_ended(self) -> bool:
+        """Whether the program has discarded one. All are then released."""
+        [unshared_count] = map(sys.getrefcount, [object()])
+        if unshared_count in map(sys.getrefcount, self._wrappers):
+            self._wrappers.clear()
+        return self.has_wrapper and not self._wrappers
+
+
+class OuterIterator:
+    """Recognizes the outermost Python iterator that passes the batches on, if there is one."""
+
+    def __init__(self, iterator: object = None) -> None:
+        self._reference: weakref.ref[object] | None = None
+        with contextlib.suppress(TypeError):
+            self._reference = weakref.ref(iterator)
+
+    def is_advanced_by(self, iterator_frames: list[types.FrameType]) -> bool:
+        iterator = self._reference and self._reference()
+        if iterator is None or not iterator_frames:
+            return False
+        if isinstance(iterator, types.GeneratorType):
+            return iterator.gi_frame in iterator_frames
+        return any(frame.f_locals.get("self") is iterator for frame in reversed(iterator_frames))
+
+    def is_replaced_by(self, iterator_frames: list[types.FrameType]) -> bool:
+        return self._reference is not None and not self.is_advanced_by(iterator_frames)

@@ -90,6 +90,17 @@ def _wait_for_collective_threads() -> None:
         time.sleep(_POLL_INTERVAL)
 
 
+@functools.lru_cache(maxsize=1)
+def _duplicate_group(world: Any) -> Any:
+    """Return a group with the ranks and the timeout of the default group `world`."""
+    options = {}
+    with contextlib.suppress(AttributeError, RuntimeError):  # PyTorch has no public accessor.
+        device_types = getattr(world, "_device_types", None)
+        backend = world._get_backend(device_types[0]) if device_types else world
+        options["timeout"] = backend.options._timeout
+    return torch.distributed.new_group(**options)
+
+
 class RoundPlanner:
     """Rank 0 plans each round, and broadcasts it."""
 
@@ -109,7 +120,6 @@ class RoundPlanner:
         self._complete_steps = complete_steps
         self._process_group = process_group
         self._uses_all_ranks = process_group is None
-        self._world: Any = None  # The default group that `_process_group` duplicates.
         self._random = random.Random(seed)
         self._epoch = 0
         self._listed_versions: dict[str, int] = {}  # The highest of each name.
@@ -122,10 +132,8 @@ class RoundPlanner:
         if not self._uses_all_ranks or not torch.distributed.is_available():
             return
         world = torch.distributed.group.WORLD if torch.distributed.is_initialized() else None
-        if world is not self._world:
-            has_peers = world is not None and torch.distributed.get_world_size() > 1
-            self._process_group = torch.distributed.new_group() if has_peers else None
-            self._world = world
+        has_peers = world is not None and torch.distributed.get_world_size() > 1
+        self._process_group = _duplicate_group(world) if has_peers else None
 
     def count_ranks(self) -> int:
         is_distributed = torch.distributed.is_available() and torch.distributed.is_initialized()

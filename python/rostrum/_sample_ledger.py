@@ -69,15 +69,23 @@ class SampleLedger:
 
     def return_dropped_batch(self) -> None:
         """Return each batch that the wrapper of the previous loop may have dropped."""
-        if self.counter.has_dropping_wrapper:
-            self.return_last_batch()
-        elif self.counter.indirect_loop.has_wrapper:
+        counter = self.counter
+        has_inner_drop = counter.inner_wrappers.has_ended()
+        if (counter.indirect_loop.has_wrapper and not counter.has_dropping_wrapper) or (
+            has_inner_drop and not counter.inner_wrappers.drops_only_last_batch
+        ):
             # A generator can prefetch, so the dropped batch need not be the last.
-            for keys in self._yielded_batches.copy():
+            self.return_batches(range(counter.yielded_count))
+        elif counter.has_dropping_wrapper or has_inner_drop:
+            self.return_last_batch()
+        if counter.indirect_loop.has_wrapper or has_inner_drop:
+            counter.skip_dropped_batch()
+
+    def return_batches(self, indexes: range) -> None:
+        for index, keys in enumerate(self._yielded_batches.copy(), self._first_batch_index):
+            if index in indexes:
                 self._returned_keys.untrained.extend(keys)
                 keys.clear()
-        if self.counter.indirect_loop.has_wrapper:
-            self.counter.skip_dropped_batch()
 
     def return_last_batch(self) -> None:
         if self._yielded_batches:

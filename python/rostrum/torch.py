@@ -113,18 +113,25 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         self._planner.create_process_group()
         loader_options.pop("in_order", None)
         round_batches: list[list[SampleKey]] = []
-        loader = torch.utils.data.DataLoader(
+        create_loader = functools.partial(
+            torch.utils.data.DataLoader,
             self._reader,
             batch_sampler=round_batches,
             collate_fn=functools.partial(_collate_available_samples, collate_fn),
             **{"persistent_workers": bool(loader_options.get("num_workers")), **loader_options},
         )
+        loader = create_loader()
         should_shuffle = self._shuffle if shuffle is None else shuffle
 
         def generate_batches() -> Generator[Any, None, None]:
+            nonlocal loader
             while plan := self._plan_round(batch_size, should_shuffle, idle_timeout):
                 round_batches[:] = [batch.keys for batch in plan]
-                yield from self._load_round(plan, iter(loader))
+                try:
+                    yield from self._load_round(plan, iter(loader))
+                except RuntimeError:
+                    loader = create_loader()  # One of its persistent workers may have died.
+                    raise
 
         return BatchIterator(self._ledger, generate_batches)
 
@@ -142,6 +149,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         if batch_count is not None:
             batch_count = counter.lightning_epoch.convert_batch_count(batch_count)
         if batch_count is None:
+            ledger.return_batches(counter.skip_abandoned_batches())
             counter.record_commit()
         elif 0 <= batch_count <= counter.yielded_count:
             counter.trained_count = max(counter.trained_count, batch_count)

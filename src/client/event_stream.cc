@@ -24,6 +24,7 @@ constexpr Duration kLocateTimeout = std::chrono::seconds(5);
 constexpr Duration kLocalFailureRetryDelay = std::chrono::milliseconds(250);
 constexpr size_t kMaxBufferedEventCount = 16384;
 constexpr ptrdiff_t kMaxLoadCount = 16;
+constexpr uint32_t kMaxDirectAttemptCount = 2;
 // A download that stalls on the polling thread starts again in the background.
 constexpr uint64_t kMaxRestartedBytes = 64 * kMiB;
 
@@ -284,10 +285,12 @@ bool EventStream::StartLoad(BufferedEvent& buffered) {
   }
   load_sources_.insert(buffered.source_node);
   const Event& event = buffered.event;
-  const session::GetRequest request{.name = event.name,
-                                    .selector = {event.version},
-                                    .start_epoch = Epoch{event.epoch},
-                                    .ignores_group_loss = true};
+  const session::GetRequest request{
+      .name = event.name,
+      .selector = {event.version},
+      .start_epoch = Epoch{event.epoch},
+      .ignores_group_loss = true,
+      .needs_node_copy = buffered.attempt_count >= kMaxDirectAttemptCount};
   buffered.load = std::make_unique<BackgroundLoad>(
       [session = session_, request, location = std::exchange(buffered.location, std::nullopt),
        copy = copy_,

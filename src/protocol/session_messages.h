@@ -172,6 +172,7 @@ struct GetRequest {
   bool is_partial = false;
   std::optional<Epoch> start_epoch;  // See LookupRequest.
   bool ignores_group_loss = false;   // See LookupRequest.
+  bool needs_node_copy = false;      // The client may not reach the holders.
 };
 
 // Relays the data plane's request of this name to `holder`.

@@ -112,7 +112,8 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
   std::optional<Version> started_version;
   for (uint32_t attempt_number = 1;; ++attempt_number) {
     // A client that cannot reach the holders has its node fetch the whole object instead.
-    request.is_partial = !options.part.IsWholeObject() && attempt_number <= kMaxPartialAttemptCount;
+    request.needs_node_copy = attempt_number > kMaxPartialAttemptCount;
+    request.is_partial = !options.part.IsWholeObject() && !request.needs_node_copy;
     request.selector = started_version ? VersionSelector{started_version} : options.selector;
     request.wait_time = options.wait && !started_version ? kNoTimeout : Duration::zero();
     const Result<ReceivedObject> reply = session.connections->Call(request, call);

@@ -24,6 +24,11 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
   while (true) {
     Result<VersionRecord> record = co_await AwaitRecord(request, wait_deadline, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(record);
+    if (request.needs_node_copy && !context_.is_local) {
+      auto fetch =
+          context_.reader.fetcher().Fetch(*record, CopyPurpose::kRead, context_.loop.GetTime());
+      std::ignore = co_await RunWithDeadline(context_.loop, std::move(fetch), deadline);
+    }
     Result<OpenedObject> object = co_await context_.reader.Open(
         std::move(*record), context_.is_local && !request.is_partial, deadline);
     if (object.ok()) {

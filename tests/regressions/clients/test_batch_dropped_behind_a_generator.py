@@ -1,0 +1,51 @@
+"""A batch that an inner zip or a discarded generator drops is not acknowledged."""
+
+import pytest
+
+from clients_helpers import list_retired_versions, put_samples, run_torch_script
+
+SCRIPT = """
+from itertools import islice
+
+def tqdm(iterable):  # tqdm.__iter__ is such a generator. The real one gives the same result.
+    for item in iterable:
+        yield item
+
+def prefetch_batches(iterable):
+    iterator = iter(iterable)
+    previous = next(iterator)
+    for batch in iterator:
+        yield previous
+        previous = batch
+    yield previous
+
+dataset = StreamDataset(client, "data/*", "training", get_step)
+batches = iter(dataset.load_batches(1))
+trained_steps = []
+for epoch in range(4):
+    for LOOP:
+        trained_steps += batch.tolist()
+        dataset.commit()
+print(json.dumps(trained_steps))
+"""
+
+
+def check_only_trained_samples_retire(start_cluster, loop):
+    cluster = start_cluster(3)
+    client = cluster.connect()
+    put_samples(client, "data", 30)
+    trained_steps = run_torch_script(cluster, SCRIPT.replace("LOOP", loop))
+    retired_steps = set(list_retired_versions(client, "data/0", range(1, 31)))
+    assert retired_steps and retired_steps <= set(trained_steps)
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "batch, _ in tqdm(zip(batches, range(3)))",
+        "batch, _ in list(zip(batches, range(3)))",
+        "batch in islice(prefetch_batches(batches), 3)",
+    ],
+)
+def test_only_trained_samples_retire(start_cluster, loop):
+    check_only_trained_samples_retire(start_cluster, loop)
