@@ -37,6 +37,11 @@ group still keeps a position for each name that it has seen, in three processes.
 replace those exactly, because a name can be put again while the subscription is disconnected. A watermark over the
 order in which a shard created its names could, but it must survive `recover` and a restore, and was not built.
 
+Instead, `PositionTable` front-codes the positions in blocks of up to 48 names, and only names with events in flight have
+other state. A subscription then grows about as the reclaimed names do in the shards, whose budget limits their number.
+In `test_positions_of_many_names.py`, three subscriptions to 40,000 names of 410 bytes added 136 MB to their node, and now
+add 30 MB, including their queues. Beyond 4,096 names, an event costs the decoding of a block in each process.
+
 ## Checking it
 
 One test applies the same random commands to a shard that reclaims and one that does not, and compares every answer. A

@@ -10,6 +10,7 @@ lost.
 **Fix:** It leaves in a `threading` shutdown hook that precedes theirs, unless other threads of the
 application still run. Joining those in the hook was rejected, because one may wait for the main
 thread. In that case, an exit thread joins them, stops the workers, and then runs the executors' hooks.
+An executor's thread counts as running while it has a task.
 
 **Cost:** It uses `threading._register_atexit`, as `concurrent.futures` does, and edits that list of hooks.
 In a process with a recipe, executors accept work until the application's threads have ended.

@@ -7,10 +7,10 @@ import contextlib
 import functools
 import importlib
 import inspect
-import itertools
 import os
 import sys
 import threading
+import time
 import weakref
 from typing import TYPE_CHECKING, Any
 
@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from rostrum.client import Client
 
 _EXIT_THREAD_NAME = "rostrum-exit"
+_POLL_INTERVAL = 0.05
 
 _recipe_clients: weakref.WeakSet[Client] = weakref.WeakSet()
 
@@ -56,8 +57,7 @@ def _stop_workers_before_executors() -> None:
     def stop_after_other_threads() -> None:
         try:
             while not _stop_workers_unless_threads_run():
-                for thread in itertools.filterfalse(_is_executor_thread, _list_other_threads()):
-                    thread.join()
+                time.sleep(_POLL_INTERVAL)
         finally:
             for hook in reversed(deferred_hooks.values()):
                 hook()
@@ -80,15 +80,19 @@ def _is_executor_hook(hook: Any) -> bool:
 
 def _stop_workers_unless_threads_run() -> bool:
     """Return whether the workers have stopped."""
-    if not all(map(_is_executor_thread, _list_other_threads())):
+    if not all(map(_is_idle_executor_thread, _list_other_threads())):
         return False
     for client in tuple(_recipe_clients):
         client._native.stop_workers(None)
     return True
 
 
-def _is_executor_thread(thread: threading.Thread) -> bool:
-    return _is_executor_code(getattr(thread, "_target", None) or thread)
+def _is_idle_executor_thread(thread: threading.Thread) -> bool:
+    target = getattr(thread, "_target", None)
+    if target is None:
+        return _is_executor_code(thread)  # The manager of a process pool.
+    frame = sys._current_frames().get(thread.ident or 0)
+    return _is_executor_code(target) and (frame is None or frame.f_code is target.__code__)
 
 
 def _is_executor_code(code: object) -> bool:
@@ -133,8 +137,9 @@ def _finalize_child() -> None:
     ):
         _finish_after_other_threads()
     else:
-        # A child that an executor's thread has forked joins no thread.
-        _native.finish_puts_at_exit()
+        # A child that an executor's thread has forked fails to join itself, and then joins no other.
+        executors = sys.modules.get("concurrent.futures.thread")
+        getattr(executors, "_threads_queues", {}).pop(threading.main_thread(), None)
         _stop_workers_unless_threads_run()
         threading.Thread(
             target=_finish_after_other_threads, name=_EXIT_THREAD_NAME, daemon=False

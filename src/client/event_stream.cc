@@ -46,8 +46,11 @@ bool IsTransient(const Status& status) {
 }  // namespace
 
 EventStream::EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request,
-                         bool copy)
-    : session_(std::move(session)), copy_(copy), request_(std::move(request)) {
+                         PositionTable positions, bool copy)
+    : session_(std::move(session)),
+      copy_(copy),
+      request_(std::move(request)),
+      positions_(std::move(positions)) {
   request_.subscription = SubscriptionId{GenerateRandomId()};
 }
 
@@ -63,14 +66,17 @@ Status EventStream::Subscribe(CallContext& call) {
 
     CallContext subscribe_call = ExtendForRecovery(call);
     request_.timeout = subscribe_call.GetRemainingTime();
-    const auto reply = SendSubscription(connection_, request_, subscribe_call);
+    const auto reply = SendSubscription(connection_, request_, positions_, subscribe_call);
     ++request_.attempt;
     if (IsConnectionFailure(reply.status(), *connection_)) continue;
     if (reply.code() == ErrorCode::kOutcomeUnknown) {
       return {ErrorCode::kUnavailable, reply.status().message()};
     }
     ROSTRUM_RETURN_IF_ERROR(reply);
-    if (request_.start != StartPosition::kEarliest) request_.positions = reply->message.positions;
+    if (request_.start != StartPosition::kEarliest) {
+      for (const auto& [name, position] : reply->message.positions)
+        positions_.SetPosition(name, position);
+    }
     if (request_.start_epoch == Epoch{}) request_.start_epoch = reply->message.start_epoch;
     request_.has_started_at_latest |= request_.start == StartPosition::kLatest;
     request_.start = StartPosition::kEarliest;
@@ -143,14 +149,14 @@ Event EventStream::TakeRollbackEvent() {
 }
 
 void EventStream::BufferEvents(Received<session::PollReply> reply) {
-  ForgetPositions(reply.message.finished_positions, request_.positions);
+  ForgetPositions(reply.message.finished_positions, positions_);
   finished_positions_.merge(reply.message.finished_positions);
   has_received_all_ = reply.message.has_ended;
   request_.start_epoch = reply.message.start_epoch;
   request_.deleted_streams = std::move(reply.message.deleted_streams);
   rollbacks_.assign(reply.message.rollbacks.begin(), reply.message.rollbacks.end());
   for (session::EventReply& event : reply.message.events) {
-    request_.positions[event.name] = event.last_version;
+    positions_.SetPosition(event.name, event.last_version);
     BufferedEvent& buffered = events_.emplace_back();
     buffered.event = {event.kind, std::move(event.name), event.version, event.last_version};
     buffered.event.step = event.step;

@@ -9,6 +9,7 @@
 #include "client/get/background_load.h"
 #include "client/get/object_source.h"
 #include "client/session.h"
+#include "protocol/position_table.h"
 #include "rostrum/client.h"
 
 namespace rostrum::client {
@@ -19,7 +20,8 @@ namespace rostrum::client {
 class EventStream {
  public:
   // `request` has the patterns, the group and the start.
-  EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request, bool copy);
+  EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request,
+              PositionTable positions, bool copy);
   EventStream(const EventStream&) = delete;
   EventStream& operator=(const EventStream&) = delete;
   ~EventStream() { Unsubscribe(); }
@@ -29,8 +31,9 @@ class EventStream {
   Result<std::optional<Event>> Poll(CallContext& call);
 
   bool HasEnded() const { return has_received_all_ && events_.empty(); }
-  // Resumes the subscription after every event received, whether or not Poll has returned it.
+  // These resume the subscription after every event received, whether or not Poll has returned it.
   const session::SubscribeRequest& request() const { return request_; }
+  const PositionTable& positions() const { return positions_; }
   // Returns the positions that the stream has forgotten since the last call.
   session::SubscriptionPositions TakeFinishedPositions() {
     return std::exchange(finished_positions_, {});
@@ -63,6 +66,7 @@ class EventStream {
   const std::shared_ptr<Session> session_;
   const bool copy_;
   session::SubscribeRequest request_;
+  PositionTable positions_;
   session::SubscriptionPositions finished_positions_;
   std::shared_ptr<Connection> connection_;      // Where the latest SubscribeRequest was sent.
   std::optional<ArrivalChecksummer> arrivals_;  // For views on that connection.

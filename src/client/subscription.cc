@@ -33,6 +33,7 @@ class Subscription::Impl {
     ROSTRUM_RETURN_IF_ERROR(stream->Subscribe(call));
     const std::lock_guard lock(mutex_);
     request_ = stream->request();
+    positions_ = stream->positions();
     start_epoch_ = request_.start_epoch;
     state_->stream = std::move(stream);
     return {};
@@ -79,7 +80,8 @@ class Subscription::Impl {
   };
 
   std::unique_ptr<client::EventStream> CreateStream() const {
-    return std::make_unique<client::EventStream>(client_->GetSession(), request_, options_.copy);
+    return std::make_unique<client::EventStream>(client_->GetSession(), request_, positions_,
+                                                 options_.copy);
   }
 
   Result<std::optional<Event>> PollExclusively(client::CallContext& call) {
@@ -108,10 +110,10 @@ class Subscription::Impl {
       if (event.kind == EventKind::kRollback) {
         request_.rollback_positions = stream->request().rollback_positions;
       } else {
-        request_.positions[event.name] = event.last_version;
+        positions_.SetPosition(event.name, event.last_version);
       }
     }
-    client::ForgetPositions(stream->TakeFinishedPositions(), request_.positions);
+    client::ForgetPositions(stream->TakeFinishedPositions(), positions_);
     if (stream->HasEnded()) has_ended_ = true;
     if (!is_closed_) state_->stream = std::move(stream);
     return result;
@@ -131,6 +133,7 @@ class Subscription::Impl {
   std::mutex mutex_;
   // Starts after the events that Poll has returned. Only the polling thread modifies it.
   session::SubscribeRequest request_;
+  PositionTable positions_;  // Likewise.
   std::unique_ptr<ProcessState> state_ = std::make_unique<ProcessState>();
   client::ForkGuard fork_guard_{mutex_, {.in_child = [this] { DetachFromParent(); }}};
 };

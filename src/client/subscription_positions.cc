@@ -8,15 +8,16 @@ namespace rostrum::client {
 
 Result<Received<session::SubscribeReply>> SendSubscription(
     const std::shared_ptr<Connection>& connection, session::SubscribeRequest request,
-    CallContext& call) {
-  session::SubscriptionPositions unsent_positions = std::exchange(request.positions, {});
-  request.positions = session::TakePositionPage(unsent_positions);
-  request.has_more_positions = !unsent_positions.empty();
+    const PositionTable& positions, CallContext& call) {
+  request.positions = positions.ReadPage("", session::kMaxPositionsPerPage);
+  request.has_more_positions = request.positions.size() == session::kMaxPositionsPerPage;
   auto reply = CallNode(connection, request, call);
-  while (reply.ok() && !unsent_positions.empty()) {
-    session::AddPositionsRequest page{request.subscription,
-                                      session::TakePositionPage(unsent_positions)};
-    page.has_more_positions = !unsent_positions.empty();
+  for (session::AddPositionsRequest page{request.subscription, std::move(request.positions),
+                                         request.has_more_positions};
+       reply.ok() && page.has_more_positions;) {
+    page.positions =
+        positions.ReadPage(page.positions.rbegin()->first, session::kMaxPositionsPerPage);
+    page.has_more_positions = page.positions.size() == session::kMaxPositionsPerPage;
     CallContext page_call = call.WithDeadline(AddTimeout(Clock::now(), request.timeout));
     ROSTRUM_RETURN_IF_ERROR(CallNode(connection, page, page_call));
   }
@@ -31,10 +32,9 @@ Result<Received<session::SubscribeReply>> SendSubscription(
 }
 
 void ForgetPositions(const session::SubscriptionPositions& finished_positions,
-                     session::SubscriptionPositions& positions) {
+                     PositionTable& positions) {
   for (const auto& [name, finished_position] : finished_positions) {
-    const auto entry = positions.find(name);
-    if (entry != positions.end() && entry->second <= finished_position) positions.erase(entry);
+    if (positions.GetPosition(name) <= finished_position) positions.SetPosition(name, 0);
   }
 }
 

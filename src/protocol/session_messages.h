@@ -298,10 +298,11 @@ struct ChangeStreamRequest {
 // For each name, the highest version that a subscription has delivered or skipped.
 using SubscriptionPositions = std::map<std::string, Version>;
 
-// Removes and returns the first page of `positions`. A page is at most about 4 MB, and occupies the
-// node's loop for a few milliseconds.
+// A page is at most about 4 MB, and occupies the node's loop for a few milliseconds.
+inline constexpr size_t kMaxPositionsPerPage = 4096;
+
+// Removes and returns the first page of `positions`.
 inline SubscriptionPositions TakePositionPage(SubscriptionPositions& positions) {
-  constexpr size_t kMaxPositionsPerPage = 4096;
   SubscriptionPositions page;
   while (!positions.empty() && page.size() < kMaxPositionsPerPage) {
     page.insert(page.end(), positions.extract(positions.begin()));

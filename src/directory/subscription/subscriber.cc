@@ -41,6 +41,10 @@ Subscriber::~Subscriber() {
 
 void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
   for (const auto& [name, position] : page.positions) {
+    if (spec_.group.empty() && !cursors_.contains(name)) {
+      idle_positions_.SetPosition(name, position);
+      continue;
+    }
     // The name may have been granted since the first page, but none of its events has been sent.
     Cursor& cursor = GetCursor(name)->second;
     cursor.position = position;
@@ -62,7 +66,7 @@ bool Subscriber::MatchesName(std::string_view name) const {
 
 Version Subscriber::GetPosition(std::string_view name) const {
   const auto cursor = cursors_.find(name);
-  return cursor == cursors_.end() ? 0 : cursor->second.position;
+  return cursor == cursors_.end() ? idle_positions_.GetPosition(name) : cursor->second.position;
 }
 
 Version Subscriber::GetSkippedPosition(std::string_view name) const {
@@ -101,7 +105,8 @@ std::optional<Version> Subscriber::FindMissedVersion(std::string_view name) cons
 Subscriber::CursorMap::iterator Subscriber::GetCursor(std::string_view name) {
   auto cursor = cursors_.lower_bound(name);
   if (cursor == cursors_.end() || cursor->first != name) {
-    cursor = cursors_.emplace_hint(cursor, name, Cursor());
+    cursor =
+        cursors_.emplace_hint(cursor, name, Cursor{.position = idle_positions_.GetPosition(name)});
   }
   ApplyRevocation(cursor);
   return cursor;
@@ -154,7 +159,11 @@ bool Subscriber::HasClaim(std::string_view name) const {
 }
 
 void Subscriber::OnRunRecordApplied(std::string_view stream) {
-  for (const std::string& name : step_gate_.ReleaseNames(stream)) MarkReady(GetCursor(name));
+  for (const std::string& name : step_gate_.ReleaseNames(stream)) {
+    const auto cursor = GetCursor(name);
+    cursor->second.is_granted |= spec_.group.empty();
+    MarkReady(cursor);
+  }
   const auto is_in_stream = [&](std::string_view pattern) {
     return GetStreamName(pattern) == stream;
   };
@@ -175,6 +184,13 @@ void Subscriber::ResumeDeferredNames() {
 void Subscriber::MarkReady(CursorMap::iterator cursor) {
   if (!std::exchange(cursor->second.is_ready, true)) ready_names_.push_back(cursor);
   NotifyChange();
+}
+
+void Subscriber::MarkIdle(CursorMap::iterator cursor) {
+  cursor->second.is_ready = false;
+  if (!spec_.group.empty()) return;
+  idle_positions_.SetPosition(cursor->first, cursor->second.position);
+  cursors_.erase(cursor);
 }
 
 std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, TimePoint now) {
@@ -215,7 +231,7 @@ EventBatch Subscriber::CollectBatch() {
         pending_releases_.contains(cursor->first) ||
         std::ranges::binary_search(last_request_.saturated_names, cursor->first);
     if (!cursor->second.is_granted || (!is_blocked && CollectEvents(cursor, batch_cost, batch))) {
-      cursor->second.is_ready = false;
+      MarkIdle(cursor);
     } else {
       deferred_names_.push_back(cursor);
     }

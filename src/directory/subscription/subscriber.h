@@ -13,6 +13,7 @@
 #include "directory/subscription/pattern_index.h"
 #include "directory/subscription/pending_rollbacks.h"
 #include "directory/subscription/step_gate.h"
+#include "protocol/position_table.h"
 #include "protocol/subscription_messages.h"
 
 namespace rostrum {
@@ -117,6 +118,8 @@ class Subscriber {
   void CollectFinishedNames(EventBatch& batch);
   void ResumeDeferredNames();
   void MarkReady(CursorMap::iterator cursor);
+  // May erase `cursor`.
+  void MarkIdle(CursorMap::iterator cursor);
   // Returns true if the name has no further event.
   bool CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
 
@@ -134,6 +137,7 @@ class Subscriber {
 
   NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
   CursorMap cursors_;
+  PositionTable idle_positions_;  // Outside a group, only ready names have a cursor.
   uint32_t revocation_count_ = 0;
   std::optional<std::string>
       next_revoked_name_;                        // Set until a revocation has reached every cursor.

@@ -31,7 +31,8 @@ SubscriptionChannel::~SubscriptionChannel() {
 }
 
 void SubscriptionChannel::SetInitialPosition(const std::string& name, Version position) {
-  const bool is_skipped = context_.spec.has_started_at_latest && !context_.spec.group.empty();
+  if (context_.spec.group.empty()) return received_positions_.SetPosition(name, position);
+  const bool is_skipped = context_.spec.has_started_at_latest;
   names_.emplace_hint(names_.end(), name, NameState{position, position, is_skipped ? position : 0});
 }
 
@@ -50,7 +51,7 @@ void SubscriptionChannel::Rewind() {
 void SubscriptionChannel::DiscardEvents(const std::string& name, NameState& state) {
   context_.queue.DiscardEvents(name);
   SetQueuedCost(name, state, 0);
-  state.received_position = state.delivered_position;
+  SetReceivedPosition(name, state, state.delivered_position);
 }
 
 Task<> SubscriptionChannel::Run() {
@@ -82,24 +83,34 @@ Task<Result<SubscriberToken>> SubscriptionChannel::SendRegistration() {
                                  .incarnation = context_.view.local_incarnation(),
                                  .other_shards_load = other_shards_load_};
   // Only a batch adds a name or changes what the pages say, and none is fetched meanwhile.
-  for (auto entry = names_.begin();; ++page.page_index) {
-    page.positions.clear();
-    page.claims.clear();
-    page.delivered_positions.clear();
-    page.skipped_positions.clear();
-    for (; entry != names_.end() && page.positions.size() < kMaxNamesPerRegistrationPage; ++entry) {
-      const auto& [name, state] = *entry;
-      page.positions.emplace_hint(page.positions.end(), name, state.received_position);
-      if (state.delivered_position != state.received_position) {
-        page.delivered_positions.emplace(name, state.delivered_position);
-      }
-      if (state.skipped_position != 0) page.skipped_positions.emplace(name, state.skipped_position);
-      if (state.claimed_rate != 0) {
-        page.claims.emplace_hint(page.claims.end(), name, state.claimed_rate);
-      }
-    }
+  for (;; ++page.page_index) {
+    FillNextPage(page);
     Result<SubscriberToken> token = co_await context_.leaders.Call(shard_, page, kNoDeadline);
-    if (!token.ok() || entry == names_.end()) co_return token;
+    if (!token.ok() || page.positions.size() < kMaxNamesPerRegistrationPage) co_return token;
+  }
+}
+
+void SubscriptionChannel::FillNextPage(RegisterSubscriberRequest& page) const {
+  const std::string last_name = page.positions.empty() ? "" : page.positions.rbegin()->first;
+  if (context_.spec.group.empty()) {
+    page.positions = received_positions_.ReadPage(last_name, kMaxNamesPerRegistrationPage);
+    return;
+  }
+  page.positions.clear();
+  page.claims.clear();
+  page.delivered_positions.clear();
+  page.skipped_positions.clear();
+  for (auto entry = names_.upper_bound(last_name);
+       entry != names_.end() && page.positions.size() < kMaxNamesPerRegistrationPage; ++entry) {
+    const auto& [name, state] = *entry;
+    page.positions.emplace_hint(page.positions.end(), name, state.received_position);
+    if (state.delivered_position != state.received_position) {
+      page.delivered_positions.emplace(name, state.delivered_position);
+    }
+    if (state.skipped_position != 0) page.skipped_positions.emplace(name, state.skipped_position);
+    if (state.claimed_rate != 0) {
+      page.claims.emplace_hint(page.claims.end(), name, state.claimed_rate);
+    }
   }
 }
 
@@ -156,10 +167,25 @@ void SubscriptionChannel::RenewOutdatedRequest() {
   if (IsRequestOutdated()) changed_.NotifyAll();
 }
 
+SubscriptionChannel::NameState& SubscriptionChannel::GetState(const std::string& name) {
+  const auto [entry, is_new] = names_.try_emplace(name);
+  if (is_new) {
+    const Version position = received_positions_.GetPosition(name);
+    entry->second = {position, position};
+  }
+  return entry->second;
+}
+
+void SubscriptionChannel::SetReceivedPosition(const std::string& name, NameState& state,
+                                              Version position) {
+  state.received_position = position;
+  if (context_.spec.group.empty()) received_positions_.SetPosition(name, position);
+}
+
 void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   for (ShardEvent& event : std::exchange(batch.events, {})) {
-    NameState& state = names_[event.name];
-    state.received_position = event.last_version;
+    NameState& state = GetState(event.name);
+    SetReceivedPosition(event.name, state, event.last_version);
     state.claimed_rate = event.rate;
     SetQueuedCost(event.name, state, state.queued_cost + event.GetCost());
     context_.queue.PushEvent(std::move(event));
@@ -208,6 +234,7 @@ void SubscriptionChannel::OnDelivered(const ShardEvent& event) {
   NameState& state = names_[event.name];
   state.delivered_position = event.last_version;
   SetQueuedCost(event.name, state, state.queued_cost - event.GetCost());
+  if (context_.spec.group.empty() && state.queued_cost == 0) names_.erase(event.name);
   RenewOutdatedRequest();
 }
 

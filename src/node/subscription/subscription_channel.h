@@ -8,6 +8,7 @@
 
 #include "cluster/leader_client.h"
 #include "node/subscription/subscription_queue.h"
+#include "protocol/position_table.h"
 #include "protocol/subscription_messages.h"
 
 namespace rostrum {
@@ -71,6 +72,8 @@ class SubscriptionChannel {
   Task<> Run();
   // Fails with kNotFound if the leader has changed between two pages.
   Task<Result<SubscriberToken>> SendRegistration();
+  // Replaces the names of `page` with those that follow them.
+  void FillNextPage(RegisterSubscriberRequest& page) const;
   // Returns once the leader no longer knows the registration.
   Task<> FetchBatches();
   Task<> SendRequest(std::optional<Result<EventBatch>>& reply);
@@ -79,13 +82,16 @@ class SubscriptionChannel {
   bool IsRequestOutdated() const;
   void RenewOutdatedRequest();
 
+  NameState& GetState(const std::string& name);
+  void SetReceivedPosition(const std::string& name, NameState& state, Version position);
   void ApplyBatch(EventBatch batch);
   void DiscardEvents(const std::string& name, NameState& state);
   void SetQueuedCost(const std::string& name, NameState& state, uint64_t cost);
 
   const ChannelContext& context_;
   GroupId shard_;
-  std::map<std::string, NameState> names_;
+  std::map<std::string, NameState> names_;  // Outside a group, only those with queued events.
+  PositionTable received_positions_;        // Of all names, outside a group.
   boost::container::flat_set<std::string> saturated_names_;
   uint64_t used_credit_ = 0;
   ByteRate other_shards_load_ = 0;

@@ -2,7 +2,7 @@
 
 import pytest
 
-from clients_helpers import list_retired_versions, put_samples, run_torch_script
+from clients_helpers import put_samples, run_torch_script
 
 SCRIPT = """
 from itertools import islice
@@ -35,7 +35,8 @@ def check_only_trained_samples_retire(start_cluster, loop):
     client = cluster.connect()
     put_samples(client, "data", 30)
     trained_steps = run_torch_script(cluster, SCRIPT.replace("LOOP", loop))
-    retired_steps = set(list_retired_versions(client, "data/0", range(1, 31)))
+    ranges = client.list_unacknowledged("data/*", "training").ranges
+    retired_steps = set(range(1, 31)).difference(*(versions for _, versions in ranges))
     assert retired_steps and retired_steps <= set(trained_steps)
 
 

@@ -60,3 +60,41 @@ def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster, has_t
         first.stdin.close()  # Both exit together.
         second.stdin.close()
     assert client.get("output", timeout=30).data == data * 3
+
+
+WORKER_WITH_A_LAST_TASK = """
+import concurrent.futures, sys, threading, time
+import rostrum
+
+def run_task():
+    has_started.set()
+    while not threading._SHUTTING_DOWN:
+        time.sleep(0.01)
+    time.sleep(0.5)
+    print(flush=True)
+    sys.stdin.read()
+
+client = rostrum.connect(node=sys.argv[1])
+client.register_recipe("zeros", lambda inputs, parameters: bytes(1000))
+has_started = threading.Event()
+concurrent.futures.ThreadPoolExecutor().submit(run_task)
+has_started.wait()
+"""
+
+
+def test_worker_serves_while_an_executor_task_outlives_the_main_thread(start_cluster):
+    cluster = start_cluster(5)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    options = pipes | {"env": make_environment(cluster.space)}
+    command = [sys.executable, "-c", WORKER_WITH_A_LAST_TASK]
+    client = cluster.connect("n0")
+    client.put("input", b"")
+    producer, lineage = cluster.connect("n4"), rostrum.Lineage("zeros", [("input", 1)])
+    with (
+        spawn_process([*command, "n1"], **options) as first,
+        spawn_process([*command, "n2"], **options) as second,
+    ):
+        assert first.stdout.readline() and second.stdout.readline()
+        cluster.wait_until(
+            lambda: producer.put("output", bytes(1000), lineage=lineage).protection == "lineage"
+        )

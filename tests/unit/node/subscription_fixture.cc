@@ -1,6 +1,5 @@
 #include "subscription_fixture.h"
 
-#include "client/subscription_positions.h"
 #include "directory/subscription/name_scanner.h"
 #include "protocol/names.h"
 
@@ -206,7 +205,9 @@ void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index
 Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
   const auto result = co_await consumer.feed->Poll(loop_.MakeDeadline(1s));
   EXPECT_TRUE(result.ok()) << result.status().message();
-  client::ForgetPositions(result->finished_positions, consumer.request.positions);
+  for (const auto& [name, position] : result->finished_positions) {
+    if (consumer.request.positions[name] <= position) consumer.request.positions.erase(name);
+  }
   consumer.request.start_epoch = result->start_epoch;
   consumer.request.deleted_streams = result->deleted_streams;
   std::vector<ReceivedEvent> events;
