@@ -376,6 +376,11 @@ Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest
     }
   }
   for (const ReplicaOffer& offer : request.offers) {
+    // The holder keeps this copy although it is unlisted, and offers it after each retry (I18).
+    if (const std::optional<Version> version = lineage_machine_.FindRestorableVersion(offer)) {
+      decisions.push_back(version);
+      continue;
+    }
     if (accepts_originals) lineage_machine_.RestoreOriginalObject(offer);
     decisions.push_back(replicas_.DecideOffer(offer));
     if (recovery_.header().generation != RecoveryGeneration{} &&

@@ -145,24 +145,20 @@ std::string InvariantChecker::DescribeUnprotectedVersion() {
   return description;
 }
 
-// A regenerated version takes an earlier object back only if it gains its only readable replica, or
-// its only live one, which is quarantined (I18).
+// A regenerated version takes an earlier object back only if it gains its only readable replica.
 void InvariantChecker::CheckRestoredOriginal(Group& group, const VersionRow& row) {
   const ObjectId original = group.state.lineage().GetOriginalId(row.object);
   const auto entry = group.current_objects.try_emplace(original, row.object).first;
   const ObjectId previous = std::exchange(entry->second, row.object);
   const bool is_earlier_object = row.object == original || group.replicas.contains(row.object);
   if (row.object == previous || !is_earlier_object) return;
-  const auto is_live = [&](const Replica& replica) { return replica.IsLive(group.state.map()); };
   const auto is_readable = [&](const Replica& replica) {
     return IsReadable(replica, group.state.map());
   };
   ASSERT_TRUE(std::ranges::none_of(group.replicas.at(previous), is_readable))
       << "I11: an original object replaced a regenerated one that has a readable replica";
-  ASSERT_TRUE(std::ranges::any_of(row.replicas, is_readable) ||
-              (std::ranges::any_of(row.replicas, is_live) &&
-               std::ranges::none_of(group.replicas.at(previous), is_live)))
-      << "I11: an original object was restored without a better replica";
+  ASSERT_TRUE(std::ranges::any_of(row.replicas, is_readable))
+      << "I11: an original object was restored without a readable replica";
   group.replicas[row.object] = {};  // The regeneration unlisted them, not this command.
 }
 

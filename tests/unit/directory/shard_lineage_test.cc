@@ -178,9 +178,17 @@ TEST_F(ShardLineageTest, UnreadableOriginalIsKeptUntilARegeneratedCopyReturns) {
   ReplicaClaim claim = MakeClaim(3);
   claim.condition = CopyCondition::kUnreadable;
   ASSERT_EQ(OfferReplica(output_, claim), 1);
-  EXPECT_THAT(ListHolders("out/a"), ElementsAre(3, 4, 5));
+  EXPECT_THAT(ListHolders("out/a"), ElementsAre(4, 5));
+
+  // The request succeeds although both objects have only unreadable copies.
+  ReplicaClaim regenerated_claim = MakeClaim(1);
+  regenerated_claim.condition = CopyCondition::kUnreadable;
+  ASSERT_EQ(OfferReplica(regeneration, regenerated_claim), 1);
+  ASSERT_EQ(OfferReplica(output_, claim), 1);
+
   ASSERT_EQ(OfferReplica(regeneration, MakeClaim(1)), 1);
   EXPECT_EQ(LookUp("out/a")->object.id, regeneration.object.id);
+  EXPECT_EQ(OfferReplica(output_, claim), std::nullopt);
 }
 
 TEST_F(ShardLineageTest, StreamMismatchesOnlyIfOneWorkerBothReproducesAndDiffers) {

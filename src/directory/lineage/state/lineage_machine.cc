@@ -139,35 +139,30 @@ std::optional<VersionId> LineageMachine::FindRegeneratedVersion(const ReplicaOff
 
 bool LineageMachine::MustDeferOffer(const ReplicaOffer& offer, const ClusterMap& map) const {
   const std::optional<VersionId> id = FindRegeneratedVersion(offer);
-  if (!id) return false;
+  if (!id || replicas_.GetHealth(*id) >= Health::kUnavailable) return false;
   const ReplicaList& replicas = catalog_.GetVersion(*id).replicas;
-  if (replicas_.GetHealth(*id) >= Health::kUnavailable) {
-    // A version has one object, so either decision would delete a quarantined copy (I18).
-    return rules_ >= ShardRules::kRelease3 && offer.claim.condition == CopyCondition::kUnreadable &&
-           std::ranges::any_of(replicas,
-                               [&](const Replica& replica) { return replica.IsLive(map); });
-  }
   return std::ranges::none_of(
       replicas, [&](const Replica& replica) { return GetPermissions(replica, map).is_readable; });
+}
+
+std::optional<Version> LineageMachine::FindRestorableVersion(const ReplicaOffer& offer) const {
+  if (rules_ < ShardRules::kRelease3 || offer.claim.condition != CopyCondition::kUnreadable)
+    return std::nullopt;
+  const std::optional<VersionId> id = FindRegeneratedVersion(offer);
+  if (!id || replicas_.GetHealth(*id) < Health::kUnavailable) return std::nullopt;
+  return catalog_.GetVersion(*id).version;
 }
 
 void LineageMachine::RestoreOriginalObject(const ReplicaOffer& offer) {
   const std::optional<VersionId> id = FindRegeneratedVersion(offer);
   if (!id || replicas_.GetHealth(*id) < Health::kUnavailable) return;
-  // A read error may pass. The decision on the offer records the copy's condition.
+  // The decision on the offer records the copy's condition.
   ReplicaClaim claim = offer.claim;
-  if (rules_ >= ShardRules::kRelease3 || claim.condition == CopyCondition::kOnFailingDisk) {
+  if (claim.condition == CopyCondition::kOnFailingDisk) {
     claim.condition = CopyCondition::kIntact;
   }
-  ReplicaList replicas = replicas_.FilterClaims({claim});
+  const ReplicaList replicas = replicas_.FilterClaims({claim});
   if (replicas.empty()) return;
-  // The absent holders stay listed, so that no loss is declared while one of them scans its disk.
-  if (offer.claim.condition == CopyCondition::kUnreadable) {
-    for (Replica replica : catalog_.GetVersion(*id).replicas) {
-      replica.condition = CopyCondition::kUnreadable;
-      if (replica.node != claim.id.node) replicas.push_back(replica);
-    }
-  }
   ObjectDescriptor object = catalog_.MakeRecord(*id).object;
   object.id = offer.object;
   replicas_.RemoveVersion(*id);

@@ -34,6 +34,8 @@ class LineageMachine {
   // True while it is not known whether the new copies have survived a cold start, or which of two
   // unreadable copies will recover.
   bool MustDeferOffer(const ReplicaOffer& offer, const ClusterMap& map) const;
+  // Returns the version that an unreadable copy would restore once its read error passes.
+  std::optional<Version> FindRestorableVersion(const ReplicaOffer& offer) const;
   // Gives the version the offered object again, if it has no other replica.
   void RestoreOriginalObject(const ReplicaOffer& offer);
 

@@ -1,0 +1,16 @@
+# One unreadable copy kept a node from offering all others
+
+Found by `FaultPairTest`. In seed 103163 a version stayed under-protected for good. In about one seed of 330,
+a shard listed replicas on dead nodes (I4).
+
+**Cause.** Both came from the first fix for the last copy of a regenerated version. It listed an unreadable
+copy of an earlier object, and moved the absent holders to that object. If both objects had only unreadable
+copies it refused the whole batch of offers, which the holder repeated for ever.
+
+**Fix.** The shard tells the holder to keep that copy, but does not list it. The holder offers a quarantined copy after each
+attempt to read it, so the copy restores the version or is deleted then. The checker again requires a readable replica for every
+restored object, as in 0.2. Leaving the offer undecided failed: a holder never renews an undecided claim.
+
+**Cost.** None.
+
+**Test.** `ShardLineageTest.UnreadableOriginalIsKeptUntilARegeneratedCopyReturns`, and `FaultPairTest`.
