@@ -152,7 +152,7 @@ def _check_stream(
         yield from check_parts(history)
         yield from loss_checker.check_protection(history)
         yield from loss_checker.check_losses(history)
-    yield from check_quota(histories.values(), loss_checker, tolerance_ns)
+    yield from check_quota(histories.values(), tolerance_ns)
     closure_interval = find_closure_interval(closures, tolerance_ns)
     backlog_checker = BacklogChecker(histories, closure_interval, loss_checker)
     names = sorted(histories)

@@ -4,13 +4,9 @@ import dataclasses
 import heapq
 from collections.abc import Iterable, Iterator
 
-from history_checker.loss_checks import LossChecker
 from history_checker.name_history import NameHistory
 from history_checker.records import Record
 from history_checker.rules import Rule, Violation
-
-# A put that lasts longer can have spanned a change of leader without any recorded fault.
-_ELECTION_TIMEOUT_NS = 400_000_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -20,14 +16,11 @@ class _LiveVersion:
     proof: Record
     retirement_ns: int
     max_bytes: int | None = None  # Set if `proof` is a put that had a quota throughout.
-    had_one_leader: bool = False
 
 
-def check_quota(
-    histories: Iterable[NameHistory], loss_checker: LossChecker, tolerance_ns: int
-) -> Iterator[Violation]:
+def check_quota(histories: Iterable[NameHistory], tolerance_ns: int) -> Iterator[Violation]:
     """Check the `histories` of all names of one stream."""
-    versions = (item for history in histories for item in _list_versions(history, loss_checker))
+    versions = (item for history in histories for item in _list_versions(history))
     live_versions: list[tuple[int, int, _LiveVersion]] = []
     live_bytes = 0
     for index, version in enumerate(sorted(versions, key=lambda item: item.proof.return_ns)):
@@ -51,7 +44,7 @@ def check_quota(
             yield Violation(Rule.QUOTA_EXCEEDED, version.proof, explanation=explanation)
 
 
-def _list_versions(history: NameHistory, loss_checker: LossChecker) -> Iterator[_LiveVersion]:
+def _list_versions(history: NameHistory) -> Iterator[_LiveVersion]:
     puts = {put.version: put for put in history.puts if put.result == "ok"}
     for version, proof in (history.first_by_version | puts).items():
         retirement_ns = history.get_earliest_retirement(version)
@@ -59,16 +52,12 @@ def _list_versions(history: NameHistory, loss_checker: LossChecker) -> Iterator[
         if version not in puts or max_bytes is None:
             yield _LiveVersion(proof, retirement_ns)
             continue
-        is_short = proof.return_ns - proof.call_ns < _ELECTION_TIMEOUT_NS
-        had_one_leader = is_short and not loss_checker.find_affected_domains(proof)
-        yield _LiveVersion(proof, retirement_ns, max_bytes, had_one_leader)
+        yield _LiveVersion(proof, retirement_ns, max_bytes)
 
 
 def _must_count(other: _LiveVersion, version: _LiveVersion, tolerance_ns: int) -> bool:
-    """Return whether the quota covers both versions. Two leaders can admit concurrent puts."""
+    """Return whether the quota covers both versions."""
     return other is version or (
         other.proof.return_ns + tolerance_ns < version.proof.call_ns
-        or (
-            other.had_one_leader and version.had_one_leader and other.max_bytes == version.max_bytes
-        )
+        or other.max_bytes == version.max_bytes
     )

@@ -38,12 +38,12 @@ def test_visible_put_with_an_unknown_outcome_counts_against_the_quota():
 
 
 @pytest.mark.parametrize("has_fault", [False, True])
-def test_concurrent_puts_exceed_the_quota_only_during_a_fault(has_fault):
+def test_concurrent_puts_never_exceed_the_quota(has_fault):
     history = History(1, max_bytes=16)
     if has_fault:
         history.fail_domains("r0")
     history.put(1, name="s/b", call_ns=history.put(2).call_ns)
-    assert history.check() == (set() if has_fault else {Rule.QUOTA_EXCEEDED})
+    assert history.check() == {Rule.QUOTA_EXCEEDED}
 
 
 def test_version_that_retires_before_its_put_returns_frees_quota():
