@@ -144,6 +144,8 @@ struct EvictOutputsRequest {
   using Reply = EvictOutputsReply;
 
   GroupId shard{};
+  std::string recipe;  // These two are those of the awaited version.
+  std::string stream;
   uint64_t byte_count = 0;
   std::vector<ObjectId> retained_inputs;
   bool includes_awaited_inputs =

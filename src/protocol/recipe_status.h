@@ -48,6 +48,7 @@ struct RecipeStatus {
   uint64_t dependent_count = 0;
   uint64_t regeneration_count = 0;
   std::map<std::string, RecipeStreamStatus> streams;
+  bool has_mismatched = false;  // From the recipe's shard. Its streams may need different workers.
 
   void MergeShard(const RecipeStatus& other);
 };

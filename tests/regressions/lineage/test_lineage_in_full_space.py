@@ -18,9 +18,9 @@ def expand_input(inputs, parameters):
     return digest * (parameters["size"] // len(digest))
 
 
-def put_output(client, name, inputs, index, size=MIB, **options):
+def put_output(client, name, inputs, index, size=MIB, recipe="expand", **options):
     parameters = {"index": index, "size": size}
-    lineage = rostrum.Lineage("expand", [(item.name, item.version) for item in inputs], parameters)
+    lineage = rostrum.Lineage(recipe, [(item.name, item.version) for item in inputs], parameters)
     return client.put(name, expand_input(inputs, parameters), lineage=lineage, **options)
 
 
@@ -95,6 +95,30 @@ def test_polling_stat_keeps_no_version_from_being_read(start_cluster):
             for info in infos:
                 clients[1].stat(info.name, info.version)
         reader.result()
+
+
+def test_reads_evict_no_output_of_another_recipe(start_cluster):
+    def read_versions(infos):
+        for info in infos:
+            assert clients[0].get(info.name, info.version).checksum == info.checksum
+
+    def list_stored_versions(infos):
+        return {info.version for info in infos if clients[0].stat(info.name, info.version).replicas}
+
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    for client in clients:
+        client.register_recipe("other", expand_input)
+    infos = collections.defaultdict(list)
+    with contextlib.suppress(rostrum.BackpressureError):
+        for recipe, rank in itertools.cycle(itertools.product(["expand", "other"], range(3))):
+            name = f"{recipe}/{rank}"
+            infos[name].append(put_output(clients[rank], name, [source], 0, MIB, recipe, timeout=5))
+    kill_last_node(cluster)
+    read_versions(infos["other/2"])
+    stored_versions = list_stored_versions(infos["other/2"])
+    assert stored_versions
+    read_versions(infos["expand/2"])
+    assert list_stored_versions(infos["other/2"]) >= stored_versions
 
 
 def test_consumer_drains_a_chain_after_a_failure(start_cluster):

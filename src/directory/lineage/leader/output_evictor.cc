@@ -73,6 +73,7 @@ std::optional<LineageTable::Dependent> OutputEvictor::FindCandidate(
   const std::set<LineageTable::Dependent>& outputs = table_.regenerated_outputs();
   for (auto entry = outputs.lower_bound(cursor); entry != outputs.begin();) {
     --entry;
+    if (table_.FindOutput(entry->object)->lineage.recipe != request.recipe) continue;
     const TimePoint exemption_end = GetExemptionEnd(entry->object, request);
     if (exemption_end == kNoDeadline || !FindEvictableRecord(entry->object)) continue;
     if (context_.loop().HasPassed(exemption_end)) return *entry;
@@ -97,7 +98,7 @@ Task<uint64_t> OutputEvictor::EvictReplica(ObjectId object, const EvictOutputsRe
   // Concurrent requests, and those after a failed check, choose other versions.
   RecordLookup(FindEvictableRecord(object).value().object, /*is_input=*/false);
   const TimePoint exemption_end = GetExemptionEnd(object, request);
-  auto check = CanRegenerate(*table_.FindOutput(object), exemption_end);
+  auto check = CanRegenerate(*table_.FindOutput(object), request.stream, exemption_end);
   const bool can_regenerate = co_await check;
   const std::optional<VersionRecord> record = FindEvictableRecord(object);
   if (!can_regenerate || !record || GetExemptionEnd(object, request) != exemption_end) co_return 0;
@@ -114,16 +115,19 @@ Task<uint64_t> OutputEvictor::EvictReplica(ObjectId object, const EvictOutputsRe
 Task<Result<bool>> OutputEvictor::Serve(CheckRegenerableRequest request) {
   const OutputRow* output = table_.FindRegenerableOutput(request.object);
   if (output == nullptr || !output->failure.empty()) co_return false;
-  auto check = CanRegenerate(*output, context_.loop().MakeDeadline(context_.GetFailureTimeout()));
+  auto check = CanRegenerate(*output, output->stream,
+                             context_.loop().MakeDeadline(context_.GetFailureTimeout()));
   const bool can_regenerate = co_await check;
   co_return can_regenerate;
 }
 
-Task<bool> OutputEvictor::CanRegenerate(OutputRow output, TimePoint deadline) {
+Task<bool> OutputEvictor::CanRegenerate(OutputRow output, std::string awaited_stream,
+                                        TimePoint deadline) {
   const std::string& recipe = output.lineage.recipe;
   const RecipeStatusRequest request{context_.state().map().GetShard(recipe), recipe};
   Result<RecipeStatus> status = co_await leaders_.Call(request.shard, request, deadline);
   if (!status.ok() || !status->streams[output.stream].has_trusted_worker) co_return false;
+  if (status->has_mismatched && output.stream != awaited_stream) co_return false;
   for (size_t index = 0; index < output.lineage.inputs.size(); ++index) {
     LookupRequest lookup =
         MakeInputLookup(output.lineage, output.pins, index, /*is_awaited=*/false);

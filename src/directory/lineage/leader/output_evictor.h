@@ -15,6 +15,9 @@ Task<EvictOutputsReply> RequestEviction(const LeaderContext& context, LeaderClie
 // On the leader of an output's shard: deletes replicas of regenerated versions that can be
 // regenerated again. After a failure the live nodes may be too small for one copy of every version,
 // and each must still be readable (P1). It never deletes a copy that a producer has put.
+//
+// It deletes only copies of the workers that the awaited version needs anyway. Other workers may
+// leave once all their versions have a copy.
 class OutputEvictor {
  public:
   OutputEvictor(const LeaderContext& context, LeaderClient& leaders)
@@ -40,7 +43,7 @@ class OutputEvictor {
   std::optional<VersionRecord> FindEvictableRecord(ObjectId object) const;
   // Returns the freed bytes, or 0 if the replica has to stay.
   Task<uint64_t> EvictReplica(ObjectId object, const EvictOutputsRequest& request);
-  Task<bool> CanRegenerate(OutputRow output, TimePoint deadline);
+  Task<bool> CanRegenerate(OutputRow output, std::string awaited_stream, TimePoint deadline);
   TimePoint GetExemptionEnd(ObjectId object, const EvictOutputsRequest& request) const;
 
   const LeaderContext& context_;

@@ -220,7 +220,9 @@ Task<> Regenerator::FreeCapacity(Backlog& backlog, const RecipeJob& job) {
   EventLoop& loop = context_.loop();
   auto output = backlog.outputs.find(job.output.id);
   if (output == backlog.outputs.end() || !NeedsRegeneration(job.output.id)) co_return;
-  EvictOutputsRequest request{.byte_count = std::max<uint64_t>(job.output.size, 1)};
+  EvictOutputsRequest request{.recipe = job.lineage.recipe,
+                              .stream = job.GetStream(),
+                              .byte_count = std::max<uint64_t>(job.output.size, 1)};
   const InputPins& pins = job.pins.value();
   request.retained_inputs = pins.inputs;
   request.includes_awaited_inputs =

@@ -1,0 +1,18 @@
+# Reads of one recipe's outputs evicted the last copies of another's
+
+Found by an independent tester (a model). After one failure, all 60 versions of a first recipe had been
+regenerated. Reads of a second recipe's outputs evicted 6 of them, and these were lost once the first recipe's
+workers had closed.
+
+**Cause.** Eviction chose any version whose recipe had a worker at that moment. It thus created a need for
+workers that nothing else needed.
+
+**Fix.** Only copies of the awaited version's recipe are evicted, and after a mismatch only those of its
+stream. So a copy is evicted only while the departure of the same workers would lose another version anyway.
+Removing eviction would not avoid that loss, and would leave those versions unreadable although their workers
+run.
+
+**Cost.** A recipe without a regenerated copy takes the nodes' reserve instead, and its readers wait if that
+is too small.
+
+**Test.** `test_reads_evict_no_output_of_another_recipe`.
