@@ -153,6 +153,9 @@ struct PublisherCounts {
   std::map<int64_t, uint64_t> name_counts;  // By requested step.
   std::optional<int64_t> lowest_step;       // Whether or not it was requested.
   std::string last_name;                    // Empty on the last page.
+  // The part of `name_counts` that no longer remembers whether it put the step.
+  std::map<int64_t, uint64_t> forgotten_counts;
+  std::optional<int64_t> max_forgotten_step;  // Whether or not it was requested.
 };
 
 // A linearizable read of the steps that one page of the matching names after `start_after` have

@@ -143,8 +143,12 @@ std::optional<VersionId> Catalog::FindVersion(NameId name, Version version) cons
   return ids.empty() ? std::nullopt : std::optional(ids.front());
 }
 
-bool Catalog::HistoryContains(NameId name, const NumberHistory& history, int64_t step) const {
-  if (!history.IsSummarized(step)) return history.Contains(step);
+bool Catalog::IsStepForgotten(NameId name, const StepHistory& history, int64_t step) const {
+  if (!history.GetForgottenRange().Contains(step) || history.Contains(step) ||
+      GetVersions(name).size() == GetName(name).latest_version) {
+    return false;
+  }
+  if (!history.IsOrdered()) return true;
   // No version has retired between two live ones with consecutive numbers.
   const std::span<const VersionId> ids = GetVersionsByStep(name, kMaxStep);
   const size_t index = GetVersionsByStep(name, step).size();

@@ -107,9 +107,9 @@ class Catalog {
     if (name == kReclaimedName) return {};
     return version_index_.GetVersionsByStep(name, max_step);
   }
-  // `history` is that of `name`, which has no live version of `step`. Unlike its Contains, this is
-  // false for a summarized step that the live versions rule out.
-  bool HistoryContains(NameId name, const NumberHistory& history, int64_t step) const;
+  // `history` is that of `name`, which has no live version of `step`. True if neither it nor the
+  // live versions show whether `step` was put.
+  bool IsStepForgotten(NameId name, const StepHistory& history, int64_t step) const;
 
   NameId AddName(std::string_view name);
   // Call before each put. A name that is new, or has only imported versions, gets an origin. See

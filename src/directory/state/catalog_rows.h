@@ -17,6 +17,7 @@
 #include "directory/state/sequence_steps.h"
 #include "directory/state/snapshot_table.h"
 #include "directory/state/sparse_field.h"
+#include "directory/state/step_history.h"
 #include "protocol/recovery_generation.h"
 #include "protocol/run_record.h"
 #include "protocol/version_set.h"
@@ -62,6 +63,8 @@ struct NameDetails {
   std::vector<RetiredRange> retired_ranges;
   SparseField<SequenceSteps> sequence_steps;
   SparseField<NumberHistory> valid_steps;  // See NameRow::GetValidSteps.
+  SparseField<OldSteps> old_steps;         // Of NameRow::steps.
+  SparseField<OldSteps> old_valid_steps;
 };
 
 // What a shard remembers about a name until its stream is deleted.
@@ -81,9 +84,11 @@ struct NameRow {
   // Returns the highest version that was not rolled back and has `newer_count` such versions above
   // it, or 0.
   Version FindVersionFromEnd(uint64_t newer_count) const;
-  // Returns `steps` without those that were rolled back before the name's last put.
-  const NumberHistory& GetValidSteps() const {
-    return details->valid_steps.size() > 0 ? details->valid_steps.GetValue() : steps;
+  StepHistory GetSteps() const { return {steps, details->old_steps.GetValue()}; }
+  // Omits the steps that were rolled back before the name's last put.
+  StepHistory GetValidSteps() const {
+    if (details->valid_steps.size() == 0) return GetSteps();
+    return {details->valid_steps.GetValue(), details->old_valid_steps.GetValue()};
   }
   const VersionSet& GetAcknowledgements(std::string_view group) const;
   uint64_t GetOrigin(Version version) const;

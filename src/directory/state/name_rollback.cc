@@ -27,7 +27,7 @@ SequenceSteps& PrepareSequenceSteps(NameRow& name) {
   SequenceSteps& steps = field.GetMutableValue();
   // An earlier release may have committed those sequences with steps.
   if (is_new && GetHighestInteger(name))
-    steps.max_untracked_step = name.steps.GetStepBounds().second;
+    steps.max_untracked_step = name.GetSteps().GetBounds().highest;
   if (name.sequences.IsFull()) steps.min_checkable_number = name.sequences.GetFirstNumber();
   return steps;
 }
@@ -83,10 +83,13 @@ void RecordStep(NameRow& name, const CommitRequest& request) {
     PrepareSequenceSteps(name).Append({request.sequence_source, *request.sequence}, *step,
                                       GetHighestInteger(name));
   }
-  name.steps.AppendStep(*step);
-  if (name.details->valid_steps.size() > 0) {
-    name.details.GetMutableValue().valid_steps.GetMutableValue().AppendStep(*step);
-  }
+  // Most names need no details.
+  if (name.details.size() == 0 && name.steps.GetRunCount() + 1 < NumberHistory::kMaxRunCount)
+    return name.steps.Append(*step);
+  NameDetails& details = name.details.GetMutableValue();
+  AppendStep(name.steps, details.old_steps, *step);
+  if (details.valid_steps.size() > 0)
+    AppendStep(details.valid_steps.GetMutableValue(), details.old_valid_steps, *step);
 }
 
 void TrackRetirement(Catalog& catalog, VersionId id) {
@@ -142,7 +145,7 @@ void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterSte
 }
 
 void RollBackHistory(Catalog& catalog, NameId name, int64_t step) {
-  if (catalog.GetName(name).GetValidSteps().GetStepBounds().second <= step &&
+  if (catalog.GetName(name).GetValidSteps().GetBounds().highest <= step &&
       catalog.GetName(name).details->sequence_steps->max_untracked_step <= step) {
     return;
   }
@@ -150,10 +153,15 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step) {
   const std::span<const VersionId> spared_ids =
       catalog.GetVersionsByStep(name, kMaxStep)
           .subspan(catalog.GetVersionsByStep(name, step).size());
-  NumberHistory valid_steps = row.GetValidSteps();
-  valid_steps.EraseStepsAfter(step);
-  for (const VersionId id : spared_ids) valid_steps.AppendStep(catalog.GetVersion(id).step);
-  row.details.GetMutableValue().valid_steps.GetMutableValue() = std::move(valid_steps);
+  NameDetails& details = row.details.GetMutableValue();
+  if (details.valid_steps.size() == 0) {
+    details.valid_steps.GetMutableValue() = row.steps;
+    details.old_valid_steps = details.old_steps;
+  }
+  NumberHistory& valid_steps = details.valid_steps.GetMutableValue();
+  EraseStepsAfter(valid_steps, details.old_valid_steps, step);
+  for (const VersionId id : spared_ids)
+    AppendStep(valid_steps, details.old_valid_steps, catalog.GetVersion(id).step);
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row)) return;
   EraseTrackedSequences(catalog, name, step, spared_ids);
   SequenceSteps& steps = PrepareSequenceSteps(row);

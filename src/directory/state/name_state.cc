@@ -25,6 +25,8 @@ struct NameHistory {
   std::vector<RetiredRange> retired_ranges;
   SparseField<SequenceSteps> sequence_steps;
   SparseField<NumberHistory> valid_steps;
+  SparseField<OldSteps> old_steps;
+  SparseField<OldSteps> old_valid_steps;
 };
 
 boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog, NameId name,
@@ -59,6 +61,8 @@ NameState DescribeName(const Catalog& catalog, const RecoveryTable& recovery, Na
   for (RetiredRange& range : history.retired_ranges) range.min_commit_time = {};
   history.sequence_steps = row.details->sequence_steps;
   history.valid_steps = row.details->valid_steps;
+  history.old_steps = row.details->old_steps;
+  history.old_valid_steps = row.details->old_valid_steps;
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
     state.live_versions.InsertRange({version.version, version.version});
@@ -124,12 +128,14 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
     row.details.GetMutableValue().record_revision = history->record_revision;
   }
   if (history->retired_ranges.size() + history->sequence_steps.size() +
-          history->valid_steps.size() >
+          history->valid_steps.size() + history->old_steps.size() >
       0) {
     NameDetails& details = row.details.GetMutableValue();
     details.retired_ranges = history->retired_ranges;
     details.sequence_steps = history->sequence_steps;
     details.valid_steps = history->valid_steps;
+    details.old_steps = history->old_steps;
+    details.old_valid_steps = history->old_valid_steps;
   }
   if (!history->event_sequences.entries.empty()) {
     catalog.UpdateEventSequences(name,

@@ -2,12 +2,27 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
-#include <utility>
+#include <span>
+#include <vector>
 
 #include "directory/state/word_list.h"
 
 namespace rostrum {
+
+// An arithmetic progression.
+struct NumberRun {
+  uint64_t first = 0;
+  uint64_t last = 0;
+  uint64_t stride = 1;
+
+  bool Contains(uint64_t number) const {
+    return first <= number && number <= last && (number - first) % stride == 0;
+  }
+};
+
+// Returns `runs` without the numbers from `first` to `last`.
+std::vector<NumberRun> SubtractRange(const std::vector<NumberRun>& runs, uint64_t first,
+                                     uint64_t last);
 
 // The most recent sequences or steps of one name, as arithmetic progressions. Evenly spaced numbers
 // take constant memory and are never forgotten.
@@ -19,26 +34,24 @@ struct NumberHistory {
   WordList words;
 
   size_t GetRunCount() const;
+  NumberRun GetRun(size_t index) const;
+  std::vector<NumberRun> ListRuns() const;
   // True if older numbers may have been forgotten.
   bool IsFull() const { return GetRunCount() == kMaxRunCount; }
   // These two require a run.
   uint64_t GetFirstNumber() const { return *words.begin(); }
   uint64_t GetLastNumber() const;
   bool Contains(uint64_t number) const;
-  // True if a number, read as signed, is at least `step`.
-  bool HasReached(int64_t step) const;
-  // Returns the lowest and the highest number, read as signed.
-  std::pair<std::optional<int64_t>, std::optional<int64_t>> GetStepBounds() const;
-  // True if Contains may be true for `step` although it was never appended.
-  bool IsSummarized(int64_t step) const;
   // Checks a history from outside the shard.
   bool IsValid() const;
 
   void Append(uint64_t number);
-  // Like Append, but instead of forgetting old steps below all the recent ones, it summarizes them
-  // in the first run, which may then also contain the steps between them.
-  void AppendStep(int64_t step);
-  void EraseStepsAfter(int64_t step);
+  // Adds an absent `number` to a history of increasing numbers, at its position.
+  void InsertNumber(uint64_t number);
+  // Keeps the last kMaxRunCount of `runs`.
+  void AssignRuns(std::span<const NumberRun> runs);
+  // Requires two runs.
+  NumberRun ExtractFirstRun();
   // Erases the numbers from `first` to `last`.
   void EraseRange(uint64_t first, uint64_t last);
 };

@@ -54,7 +54,7 @@ std::optional<Version> RecoveryTable::FindLostLatest(std::string_view name,
 
 Status RecoveryTable::CheckIsKnown(std::string_view name, const NameRow* row,
                                    const VersionSelector& selector) const {
-  if (row != nullptr && selector.step && row->steps.Contains(*selector.step)) return {};
+  if (row != nullptr && selector.step && row->GetSteps().Contains(*selector.step)) return {};
   const bool is_unknown =
       row != nullptr && selector.version && selector.version <= row->latest_version
           ? row->details->recovery->skipped_versions.Contains(*selector.version)

@@ -38,7 +38,7 @@ Status CheckSequence(const NameRow& name, const CommitRequest& request, ShardRul
   }
   // Callers take kAlreadyExists for success, and acknowledge their input.
   const std::optional<int64_t> step = request.metadata.step;
-  if (rules >= ShardRules::kRelease2 && step && !name.steps.HasReached(*step)) {
+  if (rules >= ShardRules::kRelease2 && step && step > name.GetSteps().GetBounds().highest) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "sequence {} of name {:?} has committed, but this put is no repeat: its step "
                      "{} exceeds every step of the name. Version numbers restart when a stream is "

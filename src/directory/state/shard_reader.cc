@@ -83,12 +83,16 @@ Result<VersionId> ShardReader::SelectStep(NameId name, int64_t step) const {
   const std::span<const VersionId> ids = catalog_.GetVersionsByStep(name, step);
   if (!ids.empty() && catalog_.GetVersion(ids.back()).step == step) return ids.back();
   const NameRow& row = catalog_.GetName(name);
-  if (catalog_.HistoryContains(name, row.steps, step)) {
+  const StepHistory steps = row.GetSteps();
+  const bool is_forgotten = catalog_.IsStepForgotten(name, steps, step);
+  // A get must be able to wait for a step that the name may still put.
+  if (is_forgotten ? steps.HasPassedStep(step) : steps.Contains(step)) {
     return MakeError(ErrorCode::kRetired, "step {} of name {:?} has been retired{}", step,
-                     row.name(), row.steps.IsSummarized(step) ? ", if it existed" : "");
+                     row.name(), is_forgotten ? ", if it existed" : "");
   }
   return MakeError(ErrorCode::kNotFound, "step {} of name {:?} has not been published{}", step,
-                   row.name(), row.steps.IsFull() ? ", or retired too long ago to check" : "");
+                   row.name(),
+                   steps.GetForgottenRange().highest ? ", or retired too long ago to check" : "");
 }
 
 // A page that ends early, at the scan or size limit, ends with a cursor: a record with version 0.

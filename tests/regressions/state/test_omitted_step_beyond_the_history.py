@@ -1,9 +1,6 @@
 """With `complete_steps`, a step of run 0 that one name omitted arrives as "incomplete"."""
 
-import pytest
 
-
-@pytest.mark.xfail(reason="a name summarizes its old retired, unevenly spaced steps", strict=True)
 def test_step_between_old_retired_steps_is_incomplete(start_cluster):
     client = start_cluster(3).connect()
     client.put("field/0", b"state", step=2)

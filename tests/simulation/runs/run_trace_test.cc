@@ -80,6 +80,20 @@ TEST_F(RunTraceTest, RetiredStepsOfRunZeroPreventAFirstStartUntilARollback) {
   EXPECT_THAT(*BeginRun(), IsRun(1, std::nullopt));
 }
 
+TEST_F(RunTraceTest, FirstRunIsRefusedWhileAForgottenStepIsLive) {
+  ASSERT_EQ(Put(0, 2, 0), ErrorCode::kOk);
+  for (int64_t index = 0; index < 1'000; ++index) {
+    const int64_t step = index * index << 40;
+    ASSERT_EQ(Put(1, step, 0), ErrorCode::kOk);
+    RetireStep(1, step);
+  }
+  PutStep(kMaxStep - 1, 0);
+  EXPECT_EQ(BeginRun().code(), ErrorCode::kRetired);
+  EXPECT_EQ(Put(2, kMaxStep - 1, 0), ErrorCode::kOk);
+  RetireStep(0, 2);
+  EXPECT_THAT(*BeginRun(), IsRun(1, kMaxStep - 1));
+}
+
 TEST_F(RunTraceTest, RollbackIntoRunZeroIsNoFirstStart) {
   for (const int64_t step : {1, 2}) PutStep(step, 0);
   EXPECT_THAT(*BeginRun(), IsRun(1, 2));

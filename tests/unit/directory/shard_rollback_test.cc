@@ -169,10 +169,44 @@ TEST_F(ShardRollbackTest, StepBeyondTheHistoryStaysPublished) {
   for (int64_t index = 1; index <= 400; ++index) {
     ASSERT_EQ(LookUp("s/a", {.step = index * index}).code(), kRetired);
   }
-  for (const int64_t step : {0, 159'999, 160'001})
+  for (const int64_t step : {0, 2, 159'999, 160'001})
     EXPECT_EQ(LookUp("s/a", {.step = step}).code(), kNotFound);
   EXPECT_THAT(state.runs().SelectPublishedSteps(state.catalog().FindName("s/a").value(), {0, 1}),
               ElementsAre(1));
+}
+
+TEST_F(ShardRollbackTest, OldStepsThatWerePutOutOfOrderStayExact) {
+  const auto get_step = [](int64_t index) { return 2 * (index * index * index % 1'013) - 500; };
+  for (int64_t index = 0; index < 1'000; ++index) PutStep(get_step(index));
+  RetireAllVersions();
+  RollBack(100);
+  PutStep(102);
+  const NameId name = state.catalog().FindName("s/a").value();
+  for (int64_t index = 0; index < 1'000; ++index) {
+    const int64_t step = get_step(index);
+    ASSERT_EQ(LookUp("s/a", {.step = step}).code(), step == 102 ? kOk : kRetired);
+    ASSERT_EQ(LookUp("s/a", {.step = step + 1}).code(), kNotFound);
+    ASSERT_EQ(state.runs().SelectPublishedSteps(name, {step, step + 1}).size(), step <= 102);
+  }
+}
+
+TEST_F(ShardRollbackTest, ForgottenStepIsReportedAsSuch) {
+  for (const ShardRules put_rules : {ShardRules::kRelease2, kCurrentShardRules}) {
+    rules = put_rules;
+    const std::string name = "s/" + std::to_string(ToInteger(rules));
+    for (int64_t index = 1; index <= 3'000; ++index) PutStep(index * index, {}, name);
+    rules = kCurrentShardRules;
+    PutStep(10'000'000, {}, name);
+    RetireAllVersions(name);
+    EXPECT_EQ(LookUp(name, {.step = 4}).code(), kRetired);
+    const NameId id = state.catalog().FindName(name).value();
+    std::vector<int64_t> forgotten_steps;
+    EXPECT_THAT(state.runs().SelectPublishedSteps(id, {4, 8'999'999, 9'000'000}, &forgotten_steps),
+                ElementsAre(4, 9'000'000));
+    EXPECT_THAT(forgotten_steps, ElementsAre(4));
+    EXPECT_LE(state.catalog().GetName(id).details->old_steps->packed_runs.size(),
+              OldSteps::kMaxByteCount);
+  }
 }
 
 }  // namespace

@@ -216,8 +216,9 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
   RunRecord record = current;
   record.is_fenced = false;
   if (current.run.id == 0) {
-    ROSTRUM_CO_RETURN_IF_ERROR(
-        co_await CommitIncompleteSteps(transaction, request.name_count, step));
+    const Status status = co_await CommitIncompleteSteps(transaction, request.name_count, step);
+    if (status.code() == ErrorCode::kRetired) co_return co_await CommitRefusal(transaction, status);
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
     // Any step of run 0 may have been complete.
     record.oldest_complete_step = plan->lowest_step;
   }
@@ -249,9 +250,17 @@ Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction&
   ROSTRUM_CO_RETURN_IF_ERROR(found);
   plan.resume_step = found->step;
   if (transaction.record.run.id == 0) {
-    const auto lowest_step = co_await search_.FindLowestStep(request.stream);
-    ROSTRUM_CO_RETURN_IF_ERROR(lowest_step);
-    plan.lowest_step = *lowest_step;
+    const std::vector<int64_t> no_steps;
+    const auto publishers = co_await search_.CountPublishers(request.stream, no_steps);
+    ROSTRUM_CO_RETURN_IF_ERROR(publishers);
+    plan.lowest_step = publishers->lowest_step;
+    std::optional<int64_t> max_step = std::min(found->step, publishers->max_forgotten_step);
+    while (max_step) {
+      const auto steps =
+          co_await search_.FindIncompleteSteps(request.stream, request.name_count, max_step);
+      if (steps.code() == ErrorCode::kRetired) co_return RunPlan{steps.status()};
+      ROSTRUM_CO_RETURN_IF_ERROR(steps);
+    }
   }
   const bool has_versions =
       plan.lowest_step ||

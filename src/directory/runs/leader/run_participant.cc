@@ -84,12 +84,19 @@ Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
   size_t visit_count = 0;
   state.catalog().VisitAllNames(request.pattern, request.start_after, [&](std::string_view text) {
     const NameId name = state.catalog().ReadName(text).value();
-    for (const int64_t step : state.runs().SelectPublishedSteps(name, request.steps))
+    const NameRow& row = state.catalog().GetName(name);
+    std::vector<int64_t> forgotten_steps;
+    for (const int64_t step :
+         state.runs().SelectPublishedSteps(name, request.steps, &forgotten_steps))
       ++counts.name_counts[step];
+    for (const int64_t step : forgotten_steps) ++counts.forgotten_counts[step];
+    counts.max_forgotten_step =
+        std::max(counts.max_forgotten_step, row.GetValidSteps().GetForgottenRange().highest);
     if (const std::optional<int64_t> step = state.runs().FindLowestPublishedStep(name)) {
       counts.lowest_step = std::min(*step, counts.lowest_step.value_or(kMaxStep));
     }
-    visit_count += kNameVisitCost + request.steps.size();
+    visit_count += (kNameVisitCost + request.steps.size()) *
+                   (1 + row.details->old_steps->run_count / NumberHistory::kMaxRunCount);
     if (visit_count >= StepCounter::kSliceSize) counts.last_name = text;
     return counts.last_name.empty();
   });

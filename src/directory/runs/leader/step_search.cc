@@ -104,15 +104,19 @@ Task<Result<std::vector<int64_t>>> StepSearch::FindIncompleteSteps(
   // The other versions of such a step may have been consumed.
   Result<PublisherCounts> total = co_await CountPublishers(stream, steps);
   ROSTRUM_CO_RETURN_IF_ERROR(total);
+  for (const int64_t step : steps) {
+    const uint64_t count = total->name_counts[step];
+    if (count < name_count || count - total->forgotten_counts[step] >= name_count) continue;
+    co_return MakeError(
+        ErrorCode::kRetired,
+        "step {} of stream {:?} has live versions without a run, but its other "
+        "versions, if it had any, retired too long ago to check that it was complete. "
+        "Nothing was retired. Consume or retire the versions up to that step, and "
+        "repeat the call",
+        step, stream);
+  }
   std::erase_if(steps, [&](int64_t step) { return total->name_counts[step] >= name_count; });
   co_return steps;
-}
-
-Task<Result<std::optional<int64_t>>> StepSearch::FindLowestStep(std::string stream) {
-  const std::vector<int64_t> no_steps;
-  const Result<PublisherCounts> total = co_await CountPublishers(stream, no_steps);
-  ROSTRUM_CO_RETURN_IF_ERROR(total);
-  co_return total->lowest_step;
 }
 
 Task<Result<PublisherCounts>> StepSearch::CountPublishers(std::string stream,
@@ -139,6 +143,8 @@ Task<Status> StepSearch::AddPublishers(CountPublishersRequest request, Publisher
     const Result<PublisherCounts> page = co_await leaders_.Call(request.shard, request, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(page);
     for (const auto& [step, count] : page->name_counts) total.name_counts[step] += count;
+    for (const auto& [step, count] : page->forgotten_counts) total.forgotten_counts[step] += count;
+    total.max_forgotten_step = std::max(total.max_forgotten_step, page->max_forgotten_step);
     if (page->lowest_step)
       total.lowest_step = std::min(*page->lowest_step, total.lowest_step.value_or(kMaxStep));
     request.start_after = page->last_name;

@@ -42,11 +42,11 @@ class StepSearch {
                                 uint64_t keep_steps);
   // Examines one page of the live steps from `max_step` downwards, and returns those that fewer
   // than `name_count` names have put. Sets `max_step` to the start of the next page, if there is
-  // one.
+  // one. Fails with kRetired if that depends on a step which a name has forgotten.
   Task<Result<std::vector<int64_t>>> FindIncompleteSteps(std::string stream, uint64_t name_count,
                                                          std::optional<int64_t>& max_step);
-  // Returns the lowest step that a name of `stream` has put, unless that was rolled back.
-  Task<Result<std::optional<int64_t>>> FindLowestStep(std::string stream);
+  // Sums the counts of all names of `stream`.
+  Task<Result<PublisherCounts>> CountPublishers(std::string stream, std::vector<int64_t> steps);
 
  private:
   struct Query {
@@ -99,7 +99,6 @@ class StepSearch {
   // there may be lower steps.
   Task<Result<StepCounts>> CountSteps(CountStepsRequest request,
                                       std::optional<int64_t>& next_max_step);
-  Task<Result<PublisherCounts>> CountPublishers(std::string stream, std::vector<int64_t> steps);
   // Adds every page of one shard to `total`.
   Task<Status> AddPublishers(CountPublishersRequest request, PublisherCounts& total);
 

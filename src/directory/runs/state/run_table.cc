@@ -435,19 +435,24 @@ int64_t RunTable::GetRollbackStep(std::string_view name, Revision revision) cons
   return step;
 }
 
-std::vector<int64_t> RunTable::SelectPublishedSteps(NameId name, std::vector<int64_t> steps) const {
+std::vector<int64_t> RunTable::SelectPublishedSteps(NameId name, std::vector<int64_t> steps,
+                                                    std::vector<int64_t>* forgotten_steps) const {
   const NameRow& row = catalog_.GetName(name);
   const int64_t max_step = GetRollbackStep(row.name(), row.details->record_revision);
+  const StepHistory history = row.GetValidSteps();
   std::erase_if(steps, [&](int64_t step) {
-    return (step > max_step || !catalog_.HistoryContains(name, row.GetValidSteps(), step)) &&
-           !HasLiveVersion(name, step);
+    if (HasLiveVersion(name, step)) return false;
+    if (step > max_step) return true;
+    if (!catalog_.IsStepForgotten(name, history, step)) return !history.Contains(step);
+    if (forgotten_steps != nullptr) forgotten_steps->push_back(step);
+    return false;
   });
   return steps;
 }
 
 std::optional<int64_t> RunTable::FindLowestPublishedStep(NameId name) const {
   std::vector<int64_t> steps;
-  if (const auto step = catalog_.GetName(name).GetValidSteps().GetStepBounds().first)
+  if (const auto step = catalog_.GetName(name).GetValidSteps().GetBounds().lowest)
     steps.push_back(*step);
   if (const auto ids = catalog_.GetVersionsByStep(name, kMaxStep); !ids.empty()) {
     steps.push_back(catalog_.GetVersion(ids.front()).step);

@@ -89,8 +89,10 @@ class RunTable {
   bool IsAwaitingRepeat(const NameRow& name, int64_t step) const;
   // Returns the lowest step of the rollbacks of `name` after `revision`, or kMaxStep.
   int64_t GetRollbackStep(std::string_view name, Revision revision) const;
-  // These two count retired versions, but no rolled-back ones.
-  std::vector<int64_t> SelectPublishedSteps(NameId name, std::vector<int64_t> steps) const;
+  // These two count retired versions, but no rolled-back ones. A step that the name may have put,
+  // but has forgotten, also counts, and is added to `forgotten_steps`.
+  std::vector<int64_t> SelectPublishedSteps(NameId name, std::vector<int64_t> steps,
+                                            std::vector<int64_t>* forgotten_steps = nullptr) const;
   std::optional<int64_t> FindLowestPublishedStep(NameId name) const;
   StepCompleteness GetCompleteness(std::string_view name, int64_t step) const;
 
