@@ -358,7 +358,7 @@ void Catalog::RecordSequence(VersionId id, const Sequence& sequence) {
   VersionRow& row = GetMutableVersion(id);
   row.sequence.GetMutableValue() = {sequence.number, sequence.source};
   if (sequence.source.id == 0) {
-    GetMutableName(row.name).sequences.Append(sequence.number);
+    GetMutableName(row.name).sequences.InsertNumber(sequence.number);
   } else {
     UpdateEventSequences(row.name,
                          [&](EventSequenceSet& set) { set.Insert(sequence, row.version); });

@@ -15,6 +15,12 @@ std::optional<uint64_t> GetHighestInteger(const NameRow& name) {
   return name.sequences.GetLastNumber();
 }
 
+std::optional<uint64_t> FindLowerInteger(const NameRow& name, uint64_t number) {
+  if (GetHighestInteger(name) < number) return GetHighestInteger(name);
+  const std::vector<NumberRun> runs = SubtractRange(name.sequences.ListRuns(), number, UINT64_MAX);
+  return runs.empty() ? std::nullopt : std::optional(runs.back().last);
+}
+
 std::optional<uint64_t> GetInteger(const VersionRow& row) {
   if (row.sequence.size() == 0 || row.sequence->source.id != 0) return std::nullopt;
   return row.sequence->number;
@@ -28,12 +34,28 @@ SequenceSteps& PrepareSequenceSteps(NameRow& name) {
   // An earlier release may have committed those sequences with steps.
   if (is_new && GetHighestInteger(name))
     steps.max_untracked_step = name.GetSteps().GetBounds().highest;
-  if (name.sequences.IsFull()) steps.min_checkable_number = name.sequences.GetFirstNumber();
+  if (name.sequences.IsFull()) {
+    steps.min_checkable_number = name.sequences.GetFirstNumber();
+    // The change can evict the first run.
+    if (steps.min_repeatable_number)
+      steps.min_repeatable_number =
+          std::max(*steps.min_repeatable_number, name.sequences.GetRun(1).first);
+  }
   return steps;
+}
+
+// Call before `first` and higher integers are erased.
+void AllowRepeats(NameRow& name, uint64_t first) {
+  if (!GetHighestInteger(name)) return;
+  std::optional<uint64_t>& min_number = PrepareSequenceSteps(name).min_repeatable_number;
+  // The name may have forgotten the integers below its first, and the change can evict a run.
+  first = std::max(first, name.sequences.GetRun(name.sequences.IsFull() ? 1 : 0).first);
+  min_number = std::min(first, min_number.value_or(first));
 }
 
 void EraseIntegers(NameRow& name, uint64_t first, uint64_t last) {
   if (first > last) return;
+  AllowRepeats(name, first);
   SequenceSteps& steps = PrepareSequenceSteps(name);
   steps.min_checkable_number = std::min(steps.min_checkable_number, first);
   name.sequences.EraseRange(first, last);
@@ -77,11 +99,17 @@ void EraseTrackedSequences(Catalog& catalog, NameId name, int64_t step,
 }  // namespace
 
 void RecordStep(NameRow& name, const CommitRequest& request) {
+  if (request.sequence && request.sequence_source.id == 0 &&
+      name.details->sequence_steps->min_repeatable_number) {
+    PrepareSequenceSteps(name).min_repeatable_number = request.sequence < GetHighestInteger(name)
+                                                           ? std::optional(*request.sequence + 1)
+                                                           : std::nullopt;
+  }
   const std::optional<int64_t> step = request.metadata.step;
   if (!step) return;
   if (request.sequence) {
     PrepareSequenceSteps(name).Append({request.sequence_source, *request.sequence}, *step,
-                                      GetHighestInteger(name));
+                                      FindLowerInteger(name, *request.sequence));
   }
   // Most names need no details.
   if (name.details.size() == 0 && name.steps.GetRunCount() + 1 < NumberHistory::kMaxRunCount)
@@ -122,10 +150,8 @@ void TrackRetirement(Catalog& catalog, VersionId id) {
 
 void TrackRollback(Catalog& catalog, VersionId id) {
   const VersionRow& row = catalog.GetVersion(id);
-  if (const std::optional<uint64_t> number = GetInteger(row)) {
-    SequenceSteps& steps = PrepareSequenceSteps(catalog.GetMutableName(row.name));
-    steps.min_checkable_number = std::min(steps.min_checkable_number, *number);
-  }
+  if (const std::optional<uint64_t> number = GetInteger(row))
+    AllowRepeats(catalog.GetMutableName(row.name), *number);
 }
 
 void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterStepRequest& request) {

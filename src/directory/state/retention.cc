@@ -92,6 +92,7 @@ RetireAfterStepRequest::Reply Retention::RetireAfterStep(const RetireAfterStepRe
 
 void Retention::RecordRollback(VersionId id) {
   runs_.CountRollback(id);
+  if (rules_ >= ShardRules::kRelease3) TrackRollback(catalog_, id);
   catalog_.ForgetSequence(id);
   const VersionRow& row = catalog_.GetVersion(id);
   const Version lowest_live = catalog_.GetVersion(catalog_.GetVersions(row.name).front()).version;

@@ -36,6 +36,9 @@ struct SequenceSteps {
   uint64_t min_checkable_number = 0;
   // Of a rollback, until a put with an integer sequence exceeds it.
   std::optional<int64_t> pending_rollback_step;
+  // Set by a rollback, until an integer exceeds all that have survived it. From this one upwards,
+  // an integer that NameRow::sequences lacks can commit, although a higher one has.
+  std::optional<uint64_t> min_repeatable_number;
 
   // `previous_number` is the name's highest integer sequence before `sequence`. A run of integers
   // spans no other committed integer.

@@ -31,6 +31,8 @@ Status CheckSequence(const NameRow& name, const CommitRequest& request, ShardRul
   const uint64_t highest_sequence = name.sequences.GetLastNumber();
   if (sequence > highest_sequence) return {};
   if (!name.sequences.Contains(sequence)) {
+    if (sequence >= name.details->sequence_steps->min_repeatable_number.value_or(UINT64_MAX))
+      return {};
     return MakeError(ErrorCode::kStaleSequence,
                      "sequence {} of name {:?} is below the highest committed sequence, {}, and "
                      "either never committed or is too old to check",

@@ -88,6 +88,32 @@ TEST_F(ShardRollbackTest, SequenceOfTheSecondReleaseCommitsAgain) {
   for (const int64_t number : {2, 3}) EXPECT_EQ(PutStep(100 * number, number), kOk);
 }
 
+TEST_F(ShardRollbackTest, SequencesBelowOneWithoutAStepCommitAgainOnce) {
+  for (const std::string name : {"s/live", "s/retired"}) {
+    const auto put_without_step = [&] {
+      CommitRequest request = MakeCommit(name);
+      request.sequence = 3'005;
+      return Apply(request).code();
+    };
+    for (int64_t step = 10; step <= 3'000; step += 10) PutStep(step, step, name);
+    ASSERT_EQ(put_without_step(), kOk);
+    for (int count = 0; count < 2; ++count) {
+      if (name == "s/retired") RetireAllVersions(name);
+      RollBack(20);
+      EXPECT_EQ(PutStep(15, 15, name), kStaleSequence);
+      EXPECT_EQ(PutStep(20, 20, name), kAlreadyExists);
+      for (const ErrorCode expected : {kOk, kAlreadyExists}) {
+        for (int64_t step = 30; step <= 3'000; step += 10)
+          ASSERT_EQ(PutStep(step, step, name), expected);
+        EXPECT_EQ(put_without_step(), kAlreadyExists);
+      }
+      EXPECT_EQ(PutStep(35, 35, name), kStaleSequence);
+    }
+    EXPECT_EQ(PutStep(3'010, 3'010, name), kOk);
+    EXPECT_EQ(PutStep(3'001, 3'001, name), kStaleSequence);
+  }
+}
+
 TEST_F(ShardRollbackTest, SkippedSequenceIsStale) {
   for (const int64_t step : {10, 20}) PutStep(step, step);
   RetireAllVersions();
