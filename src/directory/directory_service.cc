@@ -37,6 +37,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ReadState<ListRequest>);
     AddRoute(&Shard::ReadState<SampleNamesRequest>);
     AddRoute(&Shard::ReadState<CountReleasedVersionsRequest>);
+    AddRoute(&Shard::ReadState<ListPinnedInputsRequest>);
     AddRoute(&Shard::ReadState<IsNameLaggingRequest>);
     AddRoute(&Shard::ReadState<ListNameStatesRequest>);
     AddRoute(&Shard::ProposeRequest<RestoreNameRequest>);

@@ -149,6 +149,16 @@ struct CountStepsRequest {
   bool lists_holders = false;
 };
 
+// A linearizable read of the names of the pinned inputs from which `object` can be regenerated. The
+// reply has no value if it cannot.
+struct ListPinnedInputsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ListPinnedInputs"};
+  using Reply = std::optional<std::map<ObjectId, std::string>>;
+
+  GroupId shard{};
+  ObjectId object;
+};
+
 struct PublisherCounts {
   std::map<int64_t, uint64_t> name_counts;  // By requested step.
   std::optional<int64_t> lowest_step;       // Whether or not it was requested.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "directory/runs/state/step_counter.h"
 #include "directory/state/name_lag.h"
 #include "directory/state/name_state.h"
 #include "directory/state/released_versions.h"
@@ -177,6 +178,12 @@ std::vector<std::string> ShardReader::Read(const SampleNamesRequest& request) co
     return names.size() < SampleNamesRequest::kMaxNameCount;
   });
   return names;
+}
+
+ListPinnedInputsRequest::Reply ShardReader::Read(const ListPinnedInputsRequest& request) const {
+  const OutputRow* output = state_.lineage().FindRegenerableOutput(request.object);
+  if (output == nullptr || !output->failure.empty()) return std::nullopt;
+  return ListPinnedInputs(*output);
 }
 
 bool ShardReader::Read(const IsNameLaggingRequest& request) const {

@@ -1,5 +1,7 @@
 """A step search skips a step that cannot be regenerated, because its input is lost."""
 
+import pytest
+
 import rostrum
 
 
@@ -7,25 +9,29 @@ def copy_input(inputs, _parameters):
     return bytes(inputs[0].data)
 
 
-def test_resume_step_is_readable(start_cluster):
+@pytest.mark.parametrize("outputs", [["field/0"], ["middle", "field/0"]], ids=len)
+def test_resume_step_is_readable(start_cluster, outputs):
     cluster = start_cluster(5, rack_count=5, tolerated_failures=2)
     for node in cluster.nodes:
         node.connect().register_recipe("copy", copy_input)
     producer = cluster.nodes[4].connect()
-    for stream in ("input", "field"):
+    for stream in ("input", "middle", "field"):
         producer.create_stream(stream, tolerated_failures=1)
     input_holders = cluster.get_holders(producer.put("input", b"seed"))
     client = next(node for node in cluster.nodes if node not in input_holders).connect()
     cluster.wait_until(
         lambda: set(cluster.get_holders(client.put("field/0", b"", step=1))) - set(input_holders)
     )
-    lineage = rostrum.Lineage("copy", [("input", 1)], {})
+    chain = [("input", 1)]
 
-    def put_output():
-        info = producer.put("field/0", b"seed", step=2, lineage=lineage)
-        return info.protection == "lineage" and set(cluster.get_holders(info)) <= set(input_holders)
+    def put_next_output():
+        lineage = rostrum.Lineage("copy", chain[-1:], {})
+        info = producer.put(outputs[len(chain) - 1], b"seed", step=2, lineage=lineage)
+        if info.protection == "lineage" and set(cluster.get_holders(info)) <= set(input_holders):
+            chain.append((info.name, info.version))
+        return len(chain) > len(outputs)
 
-    cluster.wait_until(put_output)
+    cluster.wait_until(put_next_output)
     for node in input_holders:
         node.kill()
 

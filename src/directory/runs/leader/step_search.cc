@@ -214,10 +214,11 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
 }
 
 Task<Status> StepSearch::AddInputHolders(const Query& query, Outcome& outcome) {
-  for (auto input = outcome.inputs.begin(); outcome.is_decided && input != outcome.inputs.end();
-       ++input) {
-    LookupRequest lookup{.name = input->second,
-                         .pinned_input = input->first,
+  std::map<ObjectId, std::string> unchecked_inputs = outcome.inputs;
+  while (outcome.is_decided && !unchecked_inputs.empty()) {
+    const auto input = unchecked_inputs.extract(unchecked_inputs.begin());
+    LookupRequest lookup{.name = input.mapped(),
+                         .pinned_input = input.key(),
                          .ignores_group_loss = true,
                          .is_background = true};
     const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
@@ -233,8 +234,15 @@ Task<Status> StepSearch::AddInputHolders(const Query& query, Outcome& outcome) {
     });
     if (holder != record->replicas.end()) {
       outcome.holders.insert(holder->node);
-    } else {
-      outcome.is_decided = record->relies_on_lineage;
+      continue;
+    }
+    const ListPinnedInputsRequest request{lookup.shard, record->object.id};
+    const auto inputs = co_await leaders_.Call(request.shard, request, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(inputs);
+    outcome.is_decided = inputs->has_value();
+    if (!outcome.is_decided) break;
+    for (const auto& entry : inputs->value()) {
+      if (outcome.inputs.insert(entry).second) unchecked_inputs.insert(entry);
     }
   }
   co_return Status();

@@ -89,7 +89,8 @@ class StepSearch {
   // rejoin at once.
   Task<Result<Outcome>> SearchVerifiedSteps(Query query);
   Task<std::set<NodeId>> FindUnresponsiveNodes(const std::set<NodeId>& nodes);
-  // Adds a holder of each of the outcome's inputs, or makes it undecided.
+  // Adds a holder of each of the outcome's inputs, or of that input's own inputs if it awaits
+  // regeneration too. Without one, the outcome becomes undecided.
   Task<Status> AddInputHolders(const Query& query, Outcome& outcome);
   // Returns the newest of `steps` whose missing versions have copies on their former holders.
   Task<std::optional<int64_t>> FindReturningStep(const std::vector<LostStep>& steps);

@@ -8,6 +8,13 @@
 
 namespace rostrum {
 
+std::map<ObjectId, std::string> ListPinnedInputs(const OutputRow& output) {
+  std::map<ObjectId, std::string> inputs;
+  for (size_t index = 0; index < output.pins.inputs.size(); ++index)
+    inputs.try_emplace(output.pins.inputs[index], output.lineage.inputs[index].name);
+  return inputs;
+}
+
 StepCounter::StepCounter(const ShardState& state, CountStepsRequest request)
     : state_(state),
       catalog_(state.catalog()),
@@ -98,9 +105,7 @@ void StepCounter::AssessVersion(VersionId id, StepCount& count) {
   } else if (const OutputRow* output = state_.lineage().FindRegenerableOutput(row.object);
              output != nullptr && output->failure.empty()) {
     ++count.regenerable_count;
-    for (size_t index = 0; request_.lists_holders && index < output->pins.inputs.size(); ++index) {
-      count.inputs.try_emplace(output->pins.inputs[index], output->lineage.inputs[index].name);
-    }
+    if (request_.lists_holders) count.inputs.merge(ListPinnedInputs(*output));
   } else {
     ++count.undecided_count;
   }

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <string>
 
 #include "directory/state/shard_state.h"
 #include "protocol/run_messages.h"
 
 namespace rostrum {
+
+// Returns the names of the inputs, by their pinned objects.
+std::map<ObjectId, std::string> ListPinnedInputs(const OutputRow& output);
 
 // Answers a CountStepsRequest in slices, between which log entries may apply.
 //
