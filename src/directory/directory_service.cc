@@ -38,6 +38,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ReadState<SampleNamesRequest>);
     AddRoute(&Shard::ReadState<CountReleasedVersionsRequest>);
     AddRoute(&Shard::ReadState<ListPinnedInputsRequest>);
+    AddRoute(&Shard::ReadState<SkipOmittedStepsRequest>);
     AddRoute(&Shard::ReadState<IsNameLaggingRequest>);
     AddRoute(&Shard::ReadState<ListNameStatesRequest>);
     AddRoute(&Shard::ProposeRequest<RestoreNameRequest>);

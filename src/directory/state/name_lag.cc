@@ -18,20 +18,46 @@ bool HasAcknowledgedLiveVersions(const Catalog& catalog, NameId name, const std:
 
 }  // namespace
 
-bool IsNameLagging(const ShardState& state, std::string_view name) {
+NameLag GetNameLag(const ShardState& state, std::string_view name) {
   const Catalog& catalog = state.catalog();
   const StreamOptions& options = state.map().GetStream(name).options;
   const RunRecord& record = state.runs().GetStream(name).record;
   const std::optional<NameId> id = catalog.FindName(name);
-  if (id && record.run.id != 0) {
-    const std::span<const VersionId> ids = catalog.GetVersionsByStep(*id, kMaxStep);
-    if (!ids.empty() && catalog.GetVersion(ids.back()).step > record.newest_complete_step)
-      return false;
+  const auto has_acknowledged = [&](const std::string& group) {
+    return !id || HasAcknowledgedLiveVersions(catalog, *id, group);
+  };
+  const auto ids = id ? catalog.GetVersionsByStep(*id, kMaxStep) : std::span<const VersionId>();
+  NameLag lag{.may_lag = options.until_consumed.empty()
+                             ? record.run.id != 0 && options.keep_steps
+                             : std::ranges::any_of(options.until_consumed, has_acknowledged),
+              .has_live_step = !ids.empty()};
+  if (record.run.id == 0 || record.newest_complete_step == kMaxStep) return lag;
+  lag.min_pending_step = record.newest_complete_step.value_or(kMinStep) + 1;
+  if (lag.has_live_step && catalog.GetVersion(ids.back()).step >= lag.min_pending_step)
+    lag.last_pending_step = catalog.GetVersion(ids.back()).step;
+  return lag;
+}
+
+std::optional<int64_t> SkipOmittedSteps(const Catalog& catalog,
+                                        const SkipOmittedStepsRequest& request) {
+  constexpr size_t kMaxNameCount = 8192;
+  std::optional<int64_t> step;
+  size_t name_count = 0;
+  const auto get_step = [&](VersionId id) { return catalog.GetVersion(id).step; };
+  for (const std::string& pattern : MakeStreamPatterns(request.stream)) {
+    catalog.VisitNames(pattern, "", [&](NameId name) {
+      const std::span<const VersionId> ids = catalog.GetVersionsByStep(name, kMaxStep);
+      const auto id = std::ranges::lower_bound(ids, request.min_step, {}, get_step);
+      if (id != ids.end()) step = std::max(step, std::optional(get_step(*id)));
+      return ++name_count <= kMaxNameCount;
+    });
   }
-  if (options.until_consumed.empty()) return record.run.id != 0 && options.keep_steps;
-  return !id || std::ranges::any_of(options.until_consumed, [&](const std::string& group) {
-    return HasAcknowledgedLiveVersions(catalog, *id, group);
-  });
+  return name_count > kMaxNameCount ? kMaxStep : step;
+}
+
+bool IsNameLagging(const ShardState& state, std::string_view name) {
+  const NameLag lag = GetNameLag(state, name);
+  return lag.may_lag && !lag.last_pending_step;
 }
 
 }  // namespace rostrum

@@ -186,12 +186,12 @@ ListPinnedInputsRequest::Reply ShardReader::Read(const ListPinnedInputsRequest& 
   return ListPinnedInputs(*output);
 }
 
-bool ShardReader::Read(const IsNameLaggingRequest& request) const {
-  // A pending step does not exclude the name: it never completes if the other names omit it.
-  return IsNameLagging(state_, request.name) ||
-         std::ranges::any_of(
-             state_.map().GetStream(request.name).options.until_consumed,
-             [&](const std::string& group) { return !FindNextEvent(request.name, group, 0); });
+NameLag ShardReader::Read(const IsNameLaggingRequest& request) const {
+  return GetNameLag(state_, request.name);
+}
+
+std::optional<int64_t> ShardReader::Read(const SkipOmittedStepsRequest& request) const {
+  return SkipOmittedSteps(catalog_, request);
 }
 
 ShardStatus ShardReader::Read(const ShardStatusRequest& request) const {

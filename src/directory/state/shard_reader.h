@@ -24,7 +24,8 @@ class ShardReader : public EventSource {
   ReleasedVersionCount Read(const CountReleasedVersionsRequest& request) const;
   std::vector<std::string> Read(const SampleNamesRequest& request) const;
   ListPinnedInputsRequest::Reply Read(const ListPinnedInputsRequest& request) const;
-  bool Read(const IsNameLaggingRequest& request) const;
+  std::optional<int64_t> Read(const SkipOmittedStepsRequest& request) const;
+  NameLag Read(const IsNameLaggingRequest& request) const;
   // Leaves `leader` and `voters` empty.
   ShardStatus Read(const ShardStatusRequest& request) const;
 

@@ -6,38 +6,21 @@
 
 #include "protocol/admission_messages.h"
 #include "protocol/names.h"
-#include "protocol/run_messages.h"
+#include "protocol/run_record.h"
 
 namespace rostrum {
 namespace {
 
-// True if the stream of `name` has a run, and no name of it has a higher live step than `name`.
-// With `requires_pending_step`, that step must also have fewer live versions than `name_count`.
-Task<Result<bool>> IsNameLeading(const ClusterView& view, LeaderClient& leaders,
-                                 const std::string& name, bool requires_pending_step,
-                                 TimePoint deadline) {
-  const std::string stream(GetStreamName(name));
-  const GetRunRequest run_request{.shard = view.map().GetShard(stream), .stream = stream};
-  const Result<RunState> state = co_await leaders.Call(run_request.shard, run_request, deadline);
-  if (!state.ok()) co_return state.status();
-  if (state->run.id == 0) co_return false;
-
-  CountStepsRequest request{.shard = view.map().GetShard(name), .patterns = {name}, .limit = 1};
-  const Result<StepCounts> steps = co_await leaders.Call(request.shard, request, deadline);
-  if (!steps.ok()) co_return steps.status();
-  if (steps->empty()) co_return false;
-  const int64_t step = steps->begin()->first;
-
-  request.patterns = MakeStreamPatterns(stream);
+// Returns the highest of the shards' replies.
+Task<std::optional<int64_t>> SkipOmittedSteps(LeaderClient& leaders, const std::string& name,
+                                              int64_t min_step, TimePoint deadline) {
+  SkipOmittedStepsRequest request{.stream = std::string(GetStreamName(name)), .min_step = min_step};
   const auto replies = co_await leaders.CallAllShards(request, deadline);
-  uint64_t version_count = 0;
-  for (const Result<StepCounts>& reply : replies) {
-    if (!reply.ok() || reply->empty()) continue;
-    const auto& [highest_step, count] = *reply->begin();
-    if (highest_step > step) co_return false;
-    if (highest_step == step) version_count += count.GetTotal();
+  std::optional<int64_t> step;
+  for (const Result<std::optional<int64_t>>& reply : replies) {
+    if (reply.ok()) step = std::max(step, *reply);
   }
-  co_return !requires_pending_step || version_count < state->run.name_count;
+  co_return step;
 }
 
 }  // namespace
@@ -45,17 +28,24 @@ Task<Result<bool>> IsNameLeading(const ClusterView& view, LeaderClient& leaders,
 Task<bool> PutAdmission::IsNameLagging(const std::string& name) {
   const StreamOptions& options = view_.map().GetStream(name).options;
   if (options.until_consumed.empty() && !options.keep_steps) co_return false;
-  const size_t group_count = options.until_consumed.size();
+  const bool has_groups = !options.until_consumed.empty();
   IsNameLaggingRequest request{.name = name};
   const Duration timeout = view_.settings().GetSuspicionTimeout() / 4;
-  const Result<bool> is_lagging = co_await leaders_.CallShard(request, loop_.MakeDeadline(timeout));
-  if (!is_lagging.ok() || !*is_lagging) co_return false;
-  if (group_count == 1) co_return true;
-  // One shard cannot compare names. Its answer is also true for ranks in lockstep without a group,
-  // and for the fastest rank if one of several groups acknowledges each version on arrival.
-  const Result<bool> is_leading =
-      co_await IsNameLeading(view_, leaders_, name, group_count > 0, loop_.MakeDeadline(timeout));
-  co_return is_leading.ok() && !*is_leading;
+  const Result<NameLag> lag = co_await leaders_.CallShard(request, loop_.MakeDeadline(timeout));
+  if (!lag.ok() || !lag->may_lag) co_return false;
+  if (!lag->last_pending_step && (has_groups || !lag->has_live_step)) co_return true;
+  // The name lags if it lacks the lowest pending step that no other name has omitted. Without
+  // a pending step, the ranks are in lockstep, and keep_steps waits for none of them.
+  constexpr int kMaxRoundCount = 16;
+  int64_t min_step = lag->min_pending_step.value_or(kMaxStep);
+  for (int count = 0; count < kMaxRoundCount; ++count) {
+    const std::optional<int64_t> step =
+        co_await SkipOmittedSteps(leaders_, name, min_step, loop_.MakeDeadline(timeout));
+    if (step > lag->last_pending_step) break;
+    if (!step || step == min_step) co_return false;
+    min_step = *step;
+  }
+  co_return true;
 }
 
 Task<Status> PutAdmission::ExplainBackpressure(Status error) {

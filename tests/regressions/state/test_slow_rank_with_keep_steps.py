@@ -31,18 +31,7 @@ def test_slow_rank_catches_up(start_cluster):
     check_slow_rank_catches_up(start_cluster(ram="32MB", disk="64MB"), keep_steps=2)
 
 
-@pytest.mark.parametrize(
-    "groups",
-    [
-        ["monitor"],
-        ["monitor", "analysis"],
-        pytest.param(
-            [],
-            marks=pytest.mark.xfail(reason="a name with a pending step does not lag", strict=False),
-        ),
-    ],
-    ids=len,
-)
+@pytest.mark.parametrize("groups", [[], ["monitor"], ["monitor", "analysis"]], ids=len)
 def test_slow_rank_puts_one_name_more_often(start_cluster, groups):
     (fast, slow, consumer), run = start_run(start_cluster, 3, until_consumed=groups, keep_steps=2)
     fill_space([fast], "sim/fast", run, step_interval=2)
@@ -63,7 +52,6 @@ def test_run_without_a_slow_rank_leaves_the_next_stages_reserve(start_cluster):
     clients[0].put("output", bytes(4 * MIB), timeout=30)
 
 
-@pytest.mark.xfail(reason="a name lags if a group has acknowledged its versions", strict=False)
 @pytest.mark.parametrize(
     ("groups", "fast_names"),
     [(["archive"], ["sim/fast"]), (["archive", "analysis"], ["sim/fastest", "sim/fast"])],
