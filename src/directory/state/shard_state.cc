@@ -474,6 +474,8 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   }
   if (command.phase_epoch != map_.phase_epoch) {
     phase_change_time_ = time_;
+    if (rules_ >= ShardRules::kRelease3 && map_.phase == SpacePhase::kRunning)
+      last_running_period_ = {map_.phase_epoch, command.phase == SpacePhase::kStopping};
     for (const auto& [node, entry] : map_.nodes) replicas_.InvalidateHealth(node);
   }
   memory_budget_bytes_ = command.memory_budget_bytes;
