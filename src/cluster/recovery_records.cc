@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -31,8 +32,13 @@ std::string MakeMarkerPrefix(std::string_view space_id) {
   return fmt::format("founding-{}-", space_id);
 }
 
-std::string MakeStreamTableName(std::string_view space_id) {
-  return fmt::format("streams-{}", space_id);
+std::string MakeStreamTablePrefix(std::string_view space_id) {
+  return fmt::format("streams-{}-", space_id);
+}
+
+// The name has the epoch, so the late write of a deposed leader cannot replace a newer table.
+std::string MakeStreamTableName(std::string_view space_id, uint64_t epoch) {
+  return MakeStreamTablePrefix(space_id) + std::to_string(epoch);
 }
 
 // Unlike CreatePrivateDirectory, it does not restore a parent that has been removed.
@@ -73,12 +79,24 @@ Status WriteStreamTable(const std::filesystem::path& directory, std::string_view
   ROSTRUM_RETURN_IF_ERROR(CreateSubdirectory(directory));
   StreamTableFile file{Encode(table)};
   file.checksum = ComputeChecksum(file.table);
-  return WriteFileAtomically(directory / MakeStreamTableName(space_id), Encode(file));
+  ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(
+      directory / MakeStreamTableName(space_id, ToInteger(table.epoch)), Encode(file)));
+  const auto epochs = raft::ListNumberedFiles(directory, MakeStreamTablePrefix(space_id));
+  ROSTRUM_RETURN_IF_ERROR(epochs);
+  for (const uint64_t epoch : *epochs) {
+    if (epoch < ToInteger(table.epoch))
+      unlink((directory / MakeStreamTableName(space_id, epoch)).c_str());
+  }
+  return {};
 }
 
 Result<StreamTable> ReadStreamTable(const std::filesystem::path& directory,
                                     std::string_view space_id) {
-  const Result<Bytes> bytes = ReadFile(directory / MakeStreamTableName(space_id), kGiB);
+  const auto epochs = raft::ListNumberedFiles(directory, MakeStreamTablePrefix(space_id));
+  ROSTRUM_RETURN_IF_ERROR(epochs);
+  if (epochs->empty()) return Status(ErrorCode::kNotFound, "no stream table has been saved");
+  const Result<Bytes> bytes =
+      ReadFile(directory / MakeStreamTableName(space_id, epochs->back()), kGiB);
   ROSTRUM_RETURN_IF_ERROR(bytes);
   const Result<StreamTableFile> file = Decode<StreamTableFile>(*bytes);
   if (!file.ok() || ComputeChecksum(file->table) != file->checksum)

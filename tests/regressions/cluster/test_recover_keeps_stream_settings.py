@@ -13,8 +13,11 @@ def test_recover_keeps_an_added_group(start_cluster):
     stop_survivor(cluster).update_stream("frame", add_groups=["archive"])
 
     def is_change_saved():
-        paths = cluster.space.glob("recoveries/streams-" + "?" * 16)
-        return any(b"archive" in path.read_bytes() for path in paths)
+        paths = cluster.space.glob("recoveries/streams-*")
+        try:
+            return any(not path.suffix and b"archive" in path.read_bytes() for path in paths)
+        except FileNotFoundError:  # A newer table has replaced it.
+            return False
 
     cluster.wait_until(is_change_saved)
     client = recover_from_survivor(cluster)
