@@ -51,6 +51,7 @@ struct StreamChangeRequest {
   std::string stream;
   session::StreamChange change;
   uint64_t known_change_count = 0;
+  Epoch applied_epoch{};  // Every shard has applied this map.
 };
 
 // With kDraining, starts a drain. With kDead, ends it, after the process has stopped.

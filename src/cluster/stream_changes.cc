@@ -11,9 +11,6 @@
 namespace rostrum {
 namespace {
 
-// A shard learns of a deletion from its entry, so the newest entries are kept.
-constexpr size_t kMaxDeletedStreamCount = 1024;
-
 // Validates `options`, and returns them in a form in which equivalent options are equal.
 Result<StreamOptions> NormalizeOptions(const ClusterMap& map, StreamOptions options) {
   std::vector<std::string>& groups = options.until_consumed;
@@ -95,14 +92,28 @@ Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdat
   return {};
 }
 
-void DeleteStream(ClusterMap& map, const std::string& stream) {
-  map.streams[stream] = {.state = StreamState::kDeleted, .deletion_epoch = map.epoch};
-  if (CountDeletedStreams(map) <= kMaxDeletedStreamCount) return;
-  const auto oldest = std::ranges::min_element(map.streams, {}, [](const auto& entry) {
-    return std::pair(entry.second.state != StreamState::kDeleted, entry.second.deletion_epoch);
+Status DeleteStream(ClusterMap& map, const std::string& stream, Epoch applied_epoch) {
+  const size_t unapplied_count = std::ranges::count_if(map.streams, [&](const auto& entry) {
+    return entry.second.state == StreamState::kDeleted &&
+           entry.second.deletion_epoch > applied_epoch;
   });
-  map.forgotten_deletion_epoch = oldest->second.deletion_epoch;
-  map.streams.erase(oldest);
+  if (unapplied_count >= kMaxUnappliedDeletionCount) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "cannot delete stream {:?}: a directory shard has not confirmed the last {} deletions",
+        stream, unapplied_count);
+  }
+  map.streams[stream] = {.state = StreamState::kDeleted, .deletion_epoch = map.epoch};
+  // Removing two entries per deletion returns the map to its limit.
+  for (int count = 0; count < 2 && CountDeletedStreams(map) > kMaxDeletedStreamCount; ++count) {
+    const auto oldest = std::ranges::min_element(map.streams, {}, [](const auto& entry) {
+      return std::pair(entry.second.state != StreamState::kDeleted, entry.second.deletion_epoch);
+    });
+    if (oldest->second.deletion_epoch > applied_epoch) break;
+    map.forgotten_deletion_epoch = oldest->second.deletion_epoch;
+    map.streams.erase(oldest);
+  }
+  return {};
 }
 
 }  // namespace
@@ -126,8 +137,8 @@ Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
   return NormalizeOptions(map, MergeUpdate(std::move(options), update));
 }
 
-Status ChangeStream(ClusterMap& map, const std::string& stream,
-                    const session::StreamChange& change) {
+Status ChangeStream(ClusterMap& map, const std::string& stream, const session::StreamChange& change,
+                    std::optional<Epoch> applied_epoch) {
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
   const auto position = map.streams.find(stream);
   const bool is_declared =
@@ -142,8 +153,7 @@ Status ChangeStream(ClusterMap& map, const std::string& stream,
   }
   // A put to an undeclared stream uses the defaults, so that stream can be closed and deleted too.
   if (std::holds_alternative<session::StreamDeletion>(change)) {
-    DeleteStream(map, stream);
-    return {};
+    return DeleteStream(map, stream, applied_epoch.value_or(map.epoch));
   }
   if (std::holds_alternative<session::StreamReopening>(change)) {
     if (is_declared) entry->state = StreamState::kOpen;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 
 #include "protocol/cluster_map.h"
@@ -11,6 +12,10 @@ namespace rostrum {
 // Every node holds every declared stream.
 inline constexpr size_t kMaxStreamCount = 4096;
 inline constexpr size_t kMaxConsumerGroupCount = 64;
+// A shard learns of a deletion from its entry. The map keeps the newest entries, and also older
+// ones until every shard has applied them.
+inline constexpr size_t kMaxDeletedStreamCount = 1024;
+inline constexpr size_t kMaxUnappliedDeletionCount = 4 * kMaxDeletedStreamCount;
 
 StreamOptions MergeUpdate(StreamOptions options, const StreamUpdate& update);
 // Returns the validated result of MergeUpdate.
@@ -18,8 +23,9 @@ Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
                                   const StreamUpdate& update);
 
 // Creates, updates, closes, reopens or deletes `stream`. `map.epoch` is the epoch under which the
-// change will commit. After an error, `map` is unchanged.
-Status ChangeStream(ClusterMap& map, const std::string& stream,
-                    const session::StreamChange& change);
+// change will commit. After an error, `map` is unchanged. Every shard has applied `applied_epoch`,
+// which defaults to `map.epoch`.
+Status ChangeStream(ClusterMap& map, const std::string& stream, const session::StreamChange& change,
+                    std::optional<Epoch> applied_epoch = std::nullopt);
 
 }  // namespace rostrum

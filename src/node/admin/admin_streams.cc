@@ -216,12 +216,30 @@ Task<Status> AwaitEveryShard(AdminContext context, Epoch epoch, TimePoint deadli
   }
 }
 
+// Returns 0 if a shard does not answer.
+Task<Epoch> ReadLowestAppliedEpoch(AdminContext context, TimePoint deadline) {
+  ReadClockRequest request;
+  const Duration timeout =
+      std::min(context.loop.GetTimeUntil(deadline) / 2, context.view.settings().failure_timeout);
+  const auto clocks =
+      co_await context.leaders.CallAllShards(request, context.loop.MakeDeadline(timeout));
+  Epoch epoch = context.view.map().epoch;
+  for (const Result<ShardClock>& clock : clocks)
+    epoch = std::min(epoch, clock.ok() ? clock->applied_epoch : Epoch{});
+  co_return epoch;
+}
+
 Task<Result<session::ChangeStreamReply>> HandleChangeStream(AdminContext context,
                                                             session::ChangeStreamRequest request) {
   const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CheckChange(context, request, deadline));
+  Epoch applied_epoch{};
+  if (std::holds_alternative<session::StreamDeletion>(request.change) &&
+      context.view.map().streams.size() >= kMaxDeletedStreamCount / 2) {
+    applied_epoch = co_await ReadLowestAppliedEpoch(context, deadline);
+  }
   const StreamChangeRequest change{request.id, request.stream, std::move(request.change),
-                                   request.known_change_count};
+                                   request.known_change_count, applied_epoch};
   const Result<MapChangeReply> reply =
       co_await context.leaders.Call(kControllerGroup, change, deadline);
   if (!reply.ok()) co_return ConvertControllerError(reply.status());

@@ -145,5 +145,20 @@ TEST(MapHistoryTest, ANodeCatchesUpByDeltasOrByTheWholeMap) {
   EXPECT_EQ(history.GetChangesSince(Epoch{1}).map, map);
 }
 
+TEST(StreamChangesTest, DeletionIsKeptUntilEveryShardHasAppliedIt) {
+  ClusterMap map = CreateTestMap(6, 3);
+  const Epoch applied_epoch = map.epoch;
+  const auto delete_stream = [&](size_t index, Epoch epoch) {
+    map.epoch = GetSuccessor(map.epoch);
+    return ChangeStream(map, fmt::format("s{}", index), session::StreamDeletion{}, epoch).code();
+  };
+  for (size_t index = 0; index < kMaxUnappliedDeletionCount; ++index)
+    ASSERT_EQ(delete_stream(index, applied_epoch), ErrorCode::kOk);
+  EXPECT_GT(map.GetStream("s0").deletion_epoch, applied_epoch);
+  EXPECT_EQ(delete_stream(kMaxUnappliedDeletionCount, applied_epoch), ErrorCode::kUnavailable);
+  EXPECT_EQ(delete_stream(kMaxUnappliedDeletionCount, map.epoch), ErrorCode::kOk);
+  EXPECT_EQ(map.streams.size(), kMaxUnappliedDeletionCount - 1);
+}
+
 }  // namespace
 }  // namespace rostrum
