@@ -8,6 +8,7 @@
 
 **Fix.** Old rollbacks merge only if they have the same pattern, and each pattern's newest one stays exact.
 
-**What remains.** A stream keeps up to two old rollbacks per pattern, which count toward the shard's memory. At 32,768 it merges as before.
+**Cost.** A stream keeps up to two old rollbacks per pattern, which count toward the shard's memory. At 32,768, the first fix merged
+as before, so consumers of other names discarded valid data. A new pattern is now refused there, unless it is `STREAM/*`.
 
-**Test.** `ShardRollbackTest.OldRollbacksAreMergedOnlyWithinTheirPattern`.
+**Test.** `ShardRollbackTest.OldRollbacksAreMergedOnlyWithinTheirPattern` and `PatternBeyondTheLimitIsRefusedInsteadOfMerged`.

@@ -186,6 +186,22 @@ TEST_F(ShardRollbackTest, OldRollbacksAreMergedOnlyWithinTheirPattern) {
   }
 }
 
+TEST_F(ShardRollbackTest, PatternBeyondTheLimitIsRefusedInsteadOfMerged) {
+  RunHistory history;
+  while (history.rollbacks.size() < RunTable::kMaxStoredRollbackCount) {
+    ++record_.revision;
+    history.rollbacks.push_back({record_.revision, {"s/" + std::to_string(record_.revision)}, 1});
+  }
+  history.record = record_;
+  ASSERT_TRUE(Apply(RestoreRunsRequest{.stream = "s", .history = history}).ok());
+  EXPECT_EQ(state.runs().CheckRollbackLimit("s/new").code(), kInvalidArgument);
+  for (const std::string pattern : {"s/7", "s/*"}) {
+    EXPECT_TRUE(state.runs().CheckRollbackLimit(pattern).ok());
+    RollBack(5, pattern);
+  }
+  EXPECT_THAT(reader.ListRollbacks("s").front().patterns, ElementsAre("s/1"));
+}
+
 TEST_F(ShardRollbackTest, StepBeyondTheHistoryStaysPublished) {
   for (int64_t index = 1; index <= 400; ++index) PutStep(index * index);
   EXPECT_EQ(LookUp("s/a", {.step = 2}).code(), kNotFound);

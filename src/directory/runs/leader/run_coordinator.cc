@@ -337,6 +337,7 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
                         "been deleted",
                         request.pattern);
   }
+  ROSTRUM_CO_RETURN_IF_ERROR(context_.state().runs().CheckRollbackLimit(request.pattern));
 
   ++record.rollback_count;
   record.floor = {};

@@ -139,6 +139,19 @@ Result<EmptyReply> RunTable::Apply(const ApplyRunRecordCommand& command) {
   return EmptyReply{};
 }
 
+Status RunTable::CheckRollbackLimit(const std::string& pattern) const {
+  const std::string stream(GetStreamName(pattern));
+  const std::vector<Rollback>& rollbacks = GetStream(stream).rollbacks;
+  if (rollbacks.size() < kMaxStoredRollbackCount || pattern == stream + "/*" ||
+      std::ranges::count(rollbacks, std::vector{pattern}, &Rollback::patterns) > 0) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "stream {:?} stores its limit of {} rollbacks, none with the pattern {:?}; roll "
+                   "back {:?} or an earlier pattern, or delete the stream",
+                   stream, kMaxStoredRollbackCount, pattern, stream + "/*");
+}
+
 void RunTable::AppendRollback(const std::string& stream, const Rollback& rollback,
                               StreamRuns& runs) const {
   std::vector<Rollback>& rollbacks = runs.rollbacks;
@@ -151,12 +164,9 @@ void RunTable::AppendRollback(const std::string& stream, const Rollback& rollbac
         std::ranges::find(rollbacks.begin(), aged, aged->patterns, &Rollback::patterns);
     const auto second =
         std::ranges::find(std::min(first + 1, aged), aged, aged->patterns, &Rollback::patterns);
-    if (second != aged) {
-      runs.merged_revision = std::max(runs.merged_revision, second->revision);
-      return MergeRollbacks(first, second, runs);
-    }
-    if (rollbacks.size() <= kMaxStoredRollbackCount) return;
-    runs.merged_revision = std::max(runs.merged_revision, rollbacks[1].revision);
+    if (second == aged) return;
+    runs.merged_revision = std::max(runs.merged_revision, second->revision);
+    return MergeRollbacks(first, second, runs);
   }
   rollbacks[1].patterns = MakeStreamPatterns(stream);
   MergeRollbacks(rollbacks.begin(), rollbacks.begin() + 1, runs);

@@ -46,7 +46,7 @@ class RunTable {
  public:
   // Older rollbacks of a stream reach a subscription as one event, if they have the same patterns.
   static constexpr size_t kMaxRollbackCount = 1024;
-  // Beyond this, so do the oldest two whatever their patterns.
+  // From this count, a rollback with a new pattern is refused, unless it covers the stream.
   static constexpr size_t kMaxStoredRollbackCount = 32 * kMaxRollbackCount;
   // A put that lags by more complete steps than this is refused.
   static constexpr size_t kMaxCompleteStepCount = 1024;
@@ -72,6 +72,7 @@ class RunTable {
   Result<EmptyReply> Apply(const RestoreRunsRequest& request);
   void DeleteStream(const std::string& stream);
 
+  Status CheckRollbackLimit(const std::string& pattern) const;
   // Checks a put's run and step. An error is final for the put.
   Status CheckCommit(const CommitRequest& request, std::optional<NameId> name_id) const;
   // Fails with kBackpressure if the put would take the counts of its stream's pending steps beyond
