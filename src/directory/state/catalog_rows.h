@@ -79,6 +79,8 @@ struct NameRow {
   // ReclaimedNames::Header::reclaim_count when the row was added, so it differs from that of a
   // reclaimed row with the same id.
   uint32_t reclaim_count = 0;
+  // Of the shard's map at the name's first put into an undeclared stream, or 0.
+  Epoch creation_epoch{};
 
   std::string_view name() const { return {text.data(), text.size()}; }
   // Returns the highest version that was not rolled back and has `newer_count` such versions above

@@ -40,7 +40,7 @@ struct Release2NameRow {
 // release 0.2 must store the same bytes as one that has its result in a snapshot.
 Bytes EncodeRow(const NameRow& row) {
   Bytes value = Encode(row);
-  if (row.details.size() == 0) return value;
+  if (row.creation_epoch != Epoch{}) return value;
   Bytes shortened = Encode(*Decode<Release2NameRow>(value));
   return Encode(*Decode<NameRow>(shortened)) == value ? shortened : value;
 }

@@ -39,6 +39,18 @@ uint64_t GetStreamShare(const Catalog& catalog, const ClusterMap& map, std::stri
   return share;
 }
 
+bool IsDeclared(const ClusterMap& map, std::string_view name) {
+  return map.streams.contains(GetStreamName(name)) &&
+         map.GetStream(name).state != StreamState::kDeleted;
+}
+
+// True if `name` has existed since `epoch`, so that its stream was not deleted afterwards.
+bool HasExistedSince(const Catalog& catalog, std::string_view name, Epoch epoch) {
+  const std::optional<NameId> id = catalog.ReadName(name);
+  return id && catalog.GetName(*id).creation_epoch != Epoch{} &&
+         catalog.GetName(*id).creation_epoch <= epoch;
+}
+
 Status MakeConcurrentPutError(const std::string& name) {
   return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import", name);
 }
@@ -227,6 +239,10 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
                           issuer);
   }
   NameRow& row = catalog_.GetMutableName(name);
+  // The map can forget the deletions of such a stream.
+  if (rules_ >= ShardRules::kRelease3 && row.creation_epoch == Epoch{} &&
+      !IsDeclared(map_, row.name()))
+    row.creation_epoch = map_.epoch;
   recovery_.SkipUnknownVersions(row);
   if (rules_ >= ShardRules::kRelease3) {
     recovery_.RecordGeneration(row);
@@ -277,7 +293,7 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
 
 Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version,
                                              Epoch call_epoch) {
-  if (map_.MayBeDeletedAfter(name, call_epoch)) {
+  if (map_.MayBeDeletedAfter(name, call_epoch) && !HasExistedSince(catalog_, name, call_epoch)) {
     return MakeError(ErrorCode::kNotFound,
                      "version {} of name {:?} was deleted with its stream, or was read too long "
                      "ago to check that",

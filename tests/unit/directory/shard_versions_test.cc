@@ -361,5 +361,18 @@ TEST_F(ShardVersionsTest, StatusFoldsUndeclaredStreamsBeyondItsLimit) {
   EXPECT_EQ(GetTotals("s").live.version_count, 1);
 }
 
+TEST_F(ShardVersionsTest, OldEventIsAcknowledgedAfterOtherDeletionsAreForgotten) {
+  for (const std::string name : {"kept/a", "deleted/a"}) PutVersion(name);
+  const Epoch event_epoch = map.epoch;
+  DeleteStream("deleted");
+  PutVersion("deleted/a");
+  map.streams.erase("deleted");
+  map.forgotten_deletion_epoch = map.epoch;
+  PublishMap();
+  EXPECT_TRUE(Apply(AckRequest{{}, "kept/a", "g", 1, 1, event_epoch}).ok());
+  EXPECT_EQ(Apply(AckRequest{{}, "deleted/a", "g", 1, 1, event_epoch}).code(),
+            ErrorCode::kNotFound);
+}
+
 }  // namespace
 }  // namespace rostrum
