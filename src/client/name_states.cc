@@ -40,6 +40,7 @@ Result<StreamSnapshot> NameStateAccess::ListNameStates(Client& client, std::stri
     if (!page->has_more) request.shard = GetSuccessor(request.shard);
     snapshot.pending_versions.merge(page->pending_versions);
     snapshot.incomplete_versions.merge(page->incomplete_versions);
+    snapshot.last_skipped_versions.merge(page->last_skipped_versions);
     std::ranges::move(page->names, std::back_inserter(snapshot.names));
   }
   if (snapshot.epoch == Epoch{}) {
@@ -87,6 +88,8 @@ Result<Backlog> Client::ListUnacknowledged(std::string_view pattern, std::string
     for (const VersionRange range : name.skipped_versions[std::string(group)].ListRanges()) {
       acknowledged.InsertRange(range);
     }
+    for (const VersionRange range : snapshot->last_skipped_versions[name.name].ListRanges())
+      name.live_versions.InsertRange(range);
     for (const VersionRange live : name.live_versions.ListRanges()) {
       for (VersionRange gap = acknowledged.FindNextGap(live.first); gap.first <= live.last;
            gap = acknowledged.FindNextGap(std::min(gap.last, live.last) + 1)) {

@@ -19,6 +19,7 @@ struct StreamSnapshot {
   // See NameStatePage.
   std::map<std::string, VersionSet> pending_versions;
   std::map<std::string, VersionSet> incomplete_versions;
+  std::map<std::string, VersionSet> last_skipped_versions;
 };
 
 // Directory access for the library's and the command line's own use.

@@ -122,6 +122,7 @@ Status ValidateRequest(const ReportWorkerRequest& request) {
 
 Status ValidateRequest(const OfferReplicasRequest& request) {
   for (const ReplicaOffer& offer : request.offers) {
+    if (!offer.name.empty()) ROSTRUM_RETURN_IF_ERROR(ValidateName(offer.name));
     const ReplicaId& first_claim = request.offers.front().claim.id;
     if (offer.claim.id.node != first_claim.node ||
         offer.claim.id.incarnation != first_claim.incarnation) {

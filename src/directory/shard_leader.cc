@@ -82,6 +82,8 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
   subscriptions_->SetShardOpen(context_.state().recovery().header().is_open);
   runs_.OnCommandApplied(command);
   for (const std::string& name : effects.returned_names) subscriptions_->OnVersionReturned(name);
+  for (const std::string& name : effects.lost_names)
+    subscriptions_->OnVersionCommitted(name, 0, NodeId{});
   pin_resolver_.OnStateChanged();
   cuts_.OnCommandApplied(command);
   HandleDegradedVersions(effects.degraded_versions);

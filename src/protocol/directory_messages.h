@@ -171,6 +171,8 @@ struct ReplicaOffer {
   uint64_t checksum = 0;
   ReplicaClaim claim;
   std::optional<ReplicaId> replaces;  // For a move: the replica to drop in the same log entry.
+  // Only for a copy whose commit a recovery may have lost. The shard then reports the name as lost.
+  std::string name;
 };
 
 // Has the shard commit a decision on each of one incarnation's claims. The reply has one element

@@ -35,6 +35,8 @@ struct NameStatePage {
   // By name: the live versions whose step is not complete yet, and those whose step never will be.
   std::map<std::string, VersionSet> pending_versions;
   std::map<std::string, VersionSet> incomplete_versions;
+  // By name: the last number of each range that a recovery skipped. It stands for the whole range.
+  std::map<std::string, VersionSet> last_skipped_versions;
 };
 
 // A linearizable read of one shard's next matching names after `start_after`.

@@ -176,7 +176,12 @@ NameId Catalog::AddNameRow(NameRow row) {
 
 void Catalog::AssignOrigin(NameId id, uint64_t time_ms, std::optional<GroupId> issuer) {
   const NameRow& row = GetName(id);
-  if (row.latest_version > 0 && !row.details->imported_origins.contains(row.latest_version)) return;
+  // A recovery can lose the origin together with every version.
+  const Version skipped_count =
+      issuer ? row.details->recovery->skipped_versions.FindNextGap(1).first - 1 : 0;
+  if (row.latest_version > skipped_count &&
+      !row.details->imported_origins.contains(row.latest_version))
+    return;
   if (issuer) {
     origins_.highest = std::max(GetOriginCounter(time_ms), origins_.highest + 1);
     GetMutableName(id).origin = MakeOrigin(*issuer, origins_.highest);

@@ -39,9 +39,7 @@ boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog
   return origins;
 }
 
-NameState DescribeName(const Catalog& catalog, const RecoveryTable& recovery, NameId name) {
-  NameRow row = catalog.GetName(name);
-  recovery.SkipUnknownVersions(row);
+NameState DescribeName(const Catalog& catalog, NameId name, const NameRow& row) {
   NameState state{.name = std::string(row.name()),
                   .latest_version = row.latest_version,
                   .acknowledgements = ListConsumedVersions(row)};
@@ -84,7 +82,11 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
   size_t version_count = 0;
   catalog.VisitAllNames(request.pattern, request.start_after, [&](std::string_view text) {
     const NameId name = catalog.ReadName(text).value();
-    page.names.push_back(DescribeName(catalog, recovery, name));
+    NameRow row = catalog.GetName(name);
+    recovery.SkipUnknownVersions(row);
+    page.names.push_back(DescribeName(catalog, name, row));
+    for (const VersionRange range : row.details->recovery->skipped_versions.ListRanges())
+      page.last_skipped_versions[page.names.back().name].InsertRange({range.last, range.last});
     version_count += catalog.GetVersions(name).size();
     page.has_more = page.names.size() == kMaxPageNames || version_count >= kMaxPageVersions;
     return !page.has_more;

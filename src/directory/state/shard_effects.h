@@ -28,10 +28,12 @@ struct ShardEffects {
   std::vector<VersionId> degraded_versions;  // Not kProtected. They may have retired since.
   std::vector<ObjectId> retired_inputs;      // Pins keep their replicas.
   std::vector<std::string> returned_names;   // See ReturnedVersions.
+  std::vector<std::string> lost_names;       // New, and only entries that a recovery lost had them.
 
   void Clear() {
     has_new_version = false;
     drops.clear();
+    lost_names.clear();
     removed_versions.clear();
     returned_names.clear();
     retired_inputs.clear();

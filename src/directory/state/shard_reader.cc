@@ -173,7 +173,7 @@ ReleasedVersionCount ShardReader::Read(const CountReleasedVersionsRequest& reque
 
 std::vector<std::string> ShardReader::Read(const SampleNamesRequest& request) const {
   std::vector<std::string> names;
-  VisitNames(request.pattern, "", [&](std::string_view name) {
+  catalog_.VisitAllNames(request.pattern, "", [&](std::string_view name) {
     names.emplace_back(name);
     return names.size() < SampleNamesRequest::kMaxNameCount;
   });
@@ -210,6 +210,11 @@ ShardStatus ShardReader::Read(const ShardStatusRequest& request) const {
 
 void ShardReader::VisitNames(std::string_view pattern, std::string_view start_after,
                              const std::function<bool(std::string_view name)>& visit) const {
+  // The entries that a recovery lost may have had any name.
+  if (!pattern.ends_with('*') && state_.recovery().FindUnknownLatest(pattern, nullptr)) {
+    if (start_after < pattern) visit(pattern);
+    return;
+  }
   catalog_.VisitAllNames(pattern, start_after, visit);
 }
 
@@ -221,7 +226,8 @@ bool ShardReader::HasConsumedName(std::string_view name, std::string_view group)
 
 Version ShardReader::GetLatestVersion(std::string_view name) const {
   const std::optional<NameId> id = catalog_.ReadName(name);
-  return id ? GetHighestNumber(catalog_.GetName(*id)) : 0;
+  return id ? GetHighestNumber(catalog_.GetName(*id))
+            : state_.recovery().FindUnknownLatest(name, nullptr).value_or(0);
 }
 
 Version ShardReader::GetHighestNumber(const NameRow& name) const {
@@ -232,7 +238,11 @@ std::optional<VersionEvent> ShardReader::FindNextEvent(std::string_view name,
                                                        std::string_view group,
                                                        Version position) const {
   const std::optional<NameId> name_id = catalog_.ReadName(name);
-  if (!name_id) return std::nullopt;
+  if (!name_id) {
+    const Version highest_number = GetLatestVersion(name);
+    if (position >= highest_number) return std::nullopt;
+    return VersionEvent{EventKind::kLost, position + 1, highest_number};
+  }
   const NameRow& name_row = catalog_.GetName(*name_id);
   const Version highest_number = GetHighestNumber(name_row);
   if (position >= highest_number) return std::nullopt;

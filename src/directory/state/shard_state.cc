@@ -291,6 +291,16 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   return reply;
 }
 
+void ShardState::AddLostName(const std::string& name) {
+  if (rules_ < ShardRules::kRelease3 || !recovery_.header().is_open ||
+      !recovery_.FindUnknownLatest(name, nullptr) || catalog_.ReadName(name) ||
+      !HasMemoryFor(name)) {
+    return;
+  }
+  catalog_.AddName(name);
+  effects_.lost_names.push_back(name);
+}
+
 Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version,
                                              Epoch call_epoch) {
   if (map_.MayBeDeletedAfter(name, call_epoch) && !HasExistedSince(catalog_, name, call_epoch)) {
@@ -299,6 +309,7 @@ Result<NameId> ShardState::FindPublishedName(const std::string& name, Version ve
                      "ago to check that",
                      version, name);
   }
+  if (version == recovery_.FindUnknownLatest(name, nullptr)) AddLostName(name);
   const std::optional<NameId> id = catalog_.FindNameForUpdate(name);
   // A subscription has delivered these numbers as lost.
   if (rules_ >= ShardRules::kRelease3 && id && version > catalog_.GetName(*id).latest_version &&
@@ -402,6 +413,7 @@ Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest
     if (recovery_.header().generation != RecoveryGeneration{} &&
         !catalog_.FindObject(offer.object)) {
       decisions.back() = OfferReplicasRequest::kUnknownObject;
+      if (!offer.name.empty()) AddLostName(offer.name);
     }
   }
   claims_.FenceClaimsBelow(holder.node, request.decided_below);

@@ -9,8 +9,9 @@ Future<bool> ReplicaOfferer::Offer(const HeldReplica& replica, std::optional<Rep
   const GroupId shard = view_.map().GetShard(object.name);
   Future<bool> is_listed(loop_);
   const auto [queue, is_new] = queues_.try_emplace(shard);
-  queue->second.push_back(
-      {{object.id, replica.copy->GetChecksum().value(), replica.claim, replaces}, is_listed});
+  queue->second.push_back({{object.id, replica.copy->GetChecksum().value(), replica.claim, replaces,
+                            KeepsUnknownCopy(replica) ? object.name : ""},
+                           is_listed});
   if (is_new) tasks_.Spawn(SendOffers(shard));
   return is_listed;
 }

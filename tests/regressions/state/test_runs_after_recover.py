@@ -76,8 +76,35 @@ def test_copy_reports_a_lost_step(start_cluster, disk_directory):
         copy.connect().find_complete_step("field/*", name_count=2)
 
 
-@pytest.mark.xfail(reason="nothing records a name that only the lost entries had", strict=True)
 def test_subscription_reports_a_name_that_the_log_lacks(start_cluster):
     _, client = lose_second_name(start_cluster)
     client.close_stream("field")
     assert [event.kind for event in client.subscribe("field/1")] == ["lost"]
+    with client.subscribe("field/1", group="analysis") as subscription:
+        subscription.poll(60).ack()
+    assert not list(client.subscribe("field/1", group="analysis"))
+
+
+def test_backlog_reports_the_skipped_numbers(start_cluster):
+    _, client = lose_second_name(start_cluster)
+    _, (name, (version,)) = client.list_unacknowledged("field/0", "analysis").ranges
+    with pytest.raises(rostrum.LostError):
+        client.get(name, version=version)
+    client.ack(name, version, "analysis")
+    assert client.list_unacknowledged("field/0", "analysis").ranges == [(name, range(1, 2))]
+
+
+def test_surviving_copy_reveals_a_name_that_the_log_lacks(start_cluster, disk_directory):
+    cluster = start_cluster(3, **RECOVERY_OPTIONS)
+    cluster.connect("n0").create_stream("field", durability="disk")
+    stop_survivor(cluster).put("field/1", b"state")
+    with recover_from_survivor(cluster).subscribe("field/*") as subscription:
+        for node in cluster.nodes[:2]:
+            node.start()
+        event = subscription.poll(60)
+        assert (event.kind, event.name) == ("lost", "field/1")
+    cluster.run_cli("export", "field", disk_directory / "archive")
+    copy = start_cluster(3)
+    copy.run_cli("import", disk_directory / "archive")
+    with pytest.raises(rostrum.LostError):
+        copy.connect().get("field/1")

@@ -1,0 +1,18 @@
+# Consumers did not learn of what a recovery had lost
+
+Found by an independent tester (a model). After `recover`, a name that only the lost entries had got no `lost`
+event, and an archive forgot it. `list_unacknowledged` omitted the skipped numbers of every name.
+
+**Cause.** Events, listings and archives visit the shard's names, and the backlog had only versions with a
+record.
+
+**Fix.** A subscription to an exact name gets the `lost` event without a record. A node that offers a copy to
+a recovered shard sends its name, and the shard adds a name that it lacks, so patterns and archives find it.
+The backlog lists the last number of each skipped range, which reads as lost; a consumer could never iterate
+over all 2⁴⁰.
+
+**Cost.** `StreamDataset` raises `LostError` once per name of a recovered shard, unless it has `skip_lost`. If
+neither an entry nor a copy of a name survives, nothing in the space has its text, so no pattern or archive
+can report it.
+
+**Test.** `test_runs_after_recover.py`.
