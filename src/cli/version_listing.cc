@@ -1,12 +1,10 @@
 #include "cli/version_listing.h"
 
 #include <algorithm>
-#include <atomic>
 #include <tuple>
 #include <vector>
 
 #include "base/errors.h"
-#include "base/parallel.h"
 #include "cli/version_report.h"
 #include "client/name_states.h"
 #include "client/pattern_check.h"
@@ -20,13 +18,19 @@ struct ListedVersion {
   bool is_lost = false;
 };
 
+// Checks `pattern`, and returns the clock of each shard.
+Result<std::vector<ShardClock>> BeginScan(Client::Impl& impl, const std::string& pattern,
+                                          const CallOptions& call) {
+  client::CallContext context(call);
+  if (pattern != "*") ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(impl, pattern, context));
+  return impl.Call(session::ReadClocksRequest(), context);
+}
+
 // Returns them in the order of their names and numbers.
 Result<std::vector<ListedVersion>> ListVersions(Client& client, const std::string& pattern,
                                                 bool omits_live_versions, const CallOptions& call) {
   Client::Impl& impl = client::NameStateAccess::GetImpl(client);
-  client::CallContext context(call);
-  if (pattern != "*") ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(impl, pattern, context));
-  const auto clocks = impl.Call(session::ReadClocksRequest(), context);
+  const auto clocks = BeginScan(impl, pattern, call);
   ROSTRUM_RETURN_IF_ERROR(clocks);
   std::vector<ListedVersion> versions;
   ListVersionsRequest request{.pattern = pattern, .omits_live_versions = omits_live_versions};
@@ -42,6 +46,23 @@ Result<std::vector<ListedVersion>> ListVersions(Client& client, const std::strin
     return std::tie(version.info.name, version.info.version);
   });
   return versions;
+}
+
+Status RetireLostInShards(Client& client, const std::string& pattern, const CallOptions& call,
+                          uint64_t& retired_count) {
+  Client::Impl& impl = client::NameStateAccess::GetImpl(client);
+  const auto clocks = BeginScan(impl, pattern, call);
+  ROSTRUM_RETURN_IF_ERROR(clocks);
+  RetireLostVersionsRequest request{.pattern = pattern};
+  while (ToInteger(request.shard) < clocks->size()) {
+    request.call_log_time = (*clocks)[ToInteger(request.shard)].log_time;
+    const auto reply = impl.Call(session::RetireLostVersionsRequest{request}, call);
+    ROSTRUM_RETURN_IF_ERROR(reply);
+    retired_count += reply->retired_count;
+    request.cursor = reply->next_cursor.value_or(ScanCursor());
+    if (!reply->next_cursor) request.shard = GetSuccessor(request.shard);
+  }
+  return {};
 }
 
 }  // namespace
@@ -64,21 +85,9 @@ Status PrintVersions(Client& client, const std::string& pattern, const std::stri
 }
 
 Status RetireLostVersions(Client& client, const std::string& pattern, const CallOptions& call) {
-  constexpr size_t kThreadCount = 32;
-  const auto versions = ListVersions(client, pattern, /*omits_live_versions=*/true, call);
-  ROSTRUM_RETURN_IF_ERROR(versions);
-  std::atomic<uint64_t> retired_count = 0;
-  const Status status = RunUntilFirstError(versions->size(), kThreadCount, [&](size_t index) {
-    const VersionInfo& info = (*versions)[index].info;
-    // A holder may have returned since the listing.
-    const Status lookup = client.Stat(info.name, {info.version}, call).status();
-    if (lookup.code() != ErrorCode::kLost)
-      return lookup.code() == ErrorCode::kRetired ? Status() : lookup;
-    Status retirement = client.Retire(info.name, info.version, call);
-    if (retirement.ok()) ++retired_count;
-    return retirement;
-  });
-  fmt::print("Retired {} lost versions.\n", retired_count.load());
+  uint64_t retired_count = 0;
+  const Status status = RetireLostInShards(client, pattern, call, retired_count);
+  if (status.ok() || retired_count > 0) fmt::print("Retired {} lost versions.\n", retired_count);
   return status;
 }
 

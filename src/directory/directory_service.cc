@@ -52,6 +52,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeCutRequest<ConfirmCutRequest>);
     AddRoute(&Shard::ServeCutRequest<ReadCutRequest>);
     AddRoute(&Shard::ServeCutRequest<RenewCutRequest>);
+    AddRoute(&Shard::RetireLostVersions);
     AddRoute(&Shard::ResolvePins);
     AddRoute(&Shard::ServeEvictionRequest<EvictOutputsRequest>);
     AddRoute(&Shard::ServeEvictionRequest<CheckRegenerableRequest>);

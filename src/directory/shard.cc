@@ -120,6 +120,25 @@ Task<Result<ResolvePinsRequest::Reply>> Shard::ResolvePins(ResolvePinsRequest re
   co_return co_await proposal;
 }
 
+Task<Result<RetireLostVersionsRequest::Reply>> Shard::RetireLostVersions(
+    RetireLostVersionsRequest request) {
+  const ListVersionsRequest list{id_, request.pattern, /*omits_live_versions=*/true,
+                                 request.cursor};
+  const Result<VersionPage<VersionRecord>> page = co_await ReadState(list);
+  ROSTRUM_CO_RETURN_IF_ERROR(page);
+  RetireLostVersionsRequest::Reply reply{.next_cursor = page->next_cursor};
+  if (page->lost_versions.empty()) co_return reply;
+  const auto probe =
+      leader_->RunDuringTerm(leader_->loss_detector().ConfirmLosses(page->lost_versions));
+  const Result<std::vector<ObjectId>> objects = co_await AwaitValue(probe);
+  ROSTRUM_CO_RETURN_IF_ERROR(objects);
+  auto proposal = ProposeRequest(RetireLostCommand{*objects, request.call_log_time});
+  const Result<uint64_t> retired_count = co_await proposal;
+  ROSTRUM_CO_RETURN_IF_ERROR(retired_count);
+  reply.retired_count = *retired_count;
+  co_return reply;
+}
+
 Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
   Result<ShardStatus> status = co_await ReadState(request);
   if (status.ok() && state_->replicas().HasStaleHealth()) {

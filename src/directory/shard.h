@@ -97,6 +97,8 @@ class Shard : public raft::StateMachine {
   Task<Result<ReadChecksumRequest::Reply>> ReadChecksum(ReadChecksumRequest request);
   Task<Result<EmptyReply>> AckVersions(AckRequest request);
   Task<Result<ResolvePinsRequest::Reply>> ResolvePins(ResolvePinsRequest request);
+  Task<Result<RetireLostVersionsRequest::Reply>> RetireLostVersions(
+      RetireLostVersionsRequest request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);
   Task<Result<EmptyReply>> AwaitEpoch(const AwaitEpochRequest& request);
   Task<Result<RunRecordList>> ListRunRecords(ListRunRecordsRequest request);

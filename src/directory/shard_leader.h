@@ -30,6 +30,7 @@ class ShardLeader {
   ShardSubscriptions& subscriptions() { return *subscriptions_; }
   RecipeRegistry& recipes() { return recipes_; }
   const ChecksumMonitor& checksums() const { return checksums_; }
+  LossDetector& loss_detector() { return loss_detector_; }
   Regenerator& regenerator() { return regenerator_; }
   OutputEvictor& output_evictor() { return output_evictor_; }
   const PinResolver& pin_resolver() const { return pin_resolver_; }

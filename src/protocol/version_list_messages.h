@@ -28,7 +28,29 @@ struct ListVersionsRequest {
   ScanCursor cursor;
 };
 
+// Retires the lost versions of one step of a shard's scan, unless a holder of them has returned.
+struct RetireLostVersionsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "RetireLostVersions"};
+  struct Reply {
+    uint64_t retired_count = 0;
+    std::optional<ScanCursor> next_cursor;  // Empty after the last step.
+  };
+
+  GroupId shard{};
+  std::string pattern;
+  ScanCursor cursor;
+  Duration call_log_time{};  // Versions that committed later are not retired.
+};
+
 namespace session {
+
+struct RetireLostVersionsRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.RetireLostVersions"};
+  using Reply = rostrum::RetireLostVersionsRequest::Reply;
+
+  rostrum::RetireLostVersionsRequest shard_request;
+  Duration timeout{};
+};
 
 struct ListVersionsRequest {
   static constexpr MessageType kType{Plane::kSession, "session.ListVersions"};

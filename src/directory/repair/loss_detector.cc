@@ -80,16 +80,9 @@ Task<> LossDetector::CheckObjects(std::vector<ObjectId> objects) {
     }
   }
 
-  std::vector<Task<std::vector<ObjectId>>> probes;
-  probes.reserve(objects_by_holder.size());
-  for (auto& [node, held_objects] : objects_by_holder) {
-    probes.push_back(ProbeHolder(node, std::move(held_objects)));
-  }
-  auto all_probes = RunAll(context_.loop(), std::move(probes));
-  const std::vector<std::vector<ObjectId>> replies = co_await all_probes;
-  for (const std::vector<ObjectId>& recoverable_objects : replies) {
-    for (const ObjectId object : recoverable_objects) ScheduleCheck(object);
-  }
+  auto probes = FindRecoverableObjects(std::move(objects_by_holder));
+  const std::set<ObjectId> recoverable_objects = co_await probes;
+  for (const ObjectId object : recoverable_objects) ScheduleCheck(object);
   std::erase_if(command.objects,
                 [this](ObjectId object) { return check_times_.FindValue(object) != nullptr; });
   if (command.objects.empty()) co_return;
@@ -103,6 +96,35 @@ Task<> LossDetector::CheckObjects(std::vector<ObjectId> objects) {
   } else {
     for (const ObjectId object : command.objects) ScheduleCheck(object);
   }
+}
+
+Task<Result<std::vector<ObjectId>>> LossDetector::ConfirmLosses(
+    std::vector<VersionRecord> records) {
+  std::vector<ObjectId> objects;
+  std::map<NodeId, std::vector<ObjectId>> objects_by_holder;
+  for (const VersionRecord& record : records) {
+    objects.push_back(record.object.id);
+    for (const ReplicaId& replica : record.replicas)
+      objects_by_holder[replica.node].push_back(record.object.id);
+  }
+  auto probes = FindRecoverableObjects(std::move(objects_by_holder));
+  const std::set<ObjectId> recoverable_objects = co_await probes;
+  std::erase_if(objects, [&](ObjectId object) { return recoverable_objects.contains(object); });
+  co_return objects;
+}
+
+Task<std::set<ObjectId>> LossDetector::FindRecoverableObjects(
+    std::map<NodeId, std::vector<ObjectId>> objects_by_holder) {
+  std::vector<Task<std::vector<ObjectId>>> probes;
+  probes.reserve(objects_by_holder.size());
+  for (auto& [node, objects] : objects_by_holder)
+    probes.push_back(ProbeHolder(node, std::move(objects)));
+  auto all_probes = RunAll(context_.loop(), std::move(probes));
+  const std::vector<std::vector<ObjectId>> replies = co_await all_probes;
+  std::set<ObjectId> recoverable_objects;
+  for (const std::vector<ObjectId>& objects : replies)
+    recoverable_objects.insert(objects.begin(), objects.end());
+  co_return recoverable_objects;
 }
 
 Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<ObjectId> objects) {

@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -18,12 +20,17 @@ class LossDetector {
 
   // Starts the grace period of a kUnavailable version again.
   void WatchVersion(VersionId id);
+  // Returns the objects of those of `records` that no former holder may provide now. A holder
+  // answers before it has rejoined.
+  Task<Result<std::vector<ObjectId>>> ConfirmLosses(std::vector<VersionRecord> records);
 
  private:
   void ScheduleCheck(ObjectId object);
   Task<> RunChecks();
   std::vector<ObjectId> TakeDueObjects();
   Task<> CheckObjects(std::vector<ObjectId> objects);
+  Task<std::set<ObjectId>> FindRecoverableObjects(
+      std::map<NodeId, std::vector<ObjectId>> objects_by_holder);
   // Returns those of `objects` that `node` may still provide.
   Task<std::vector<ObjectId>> ProbeHolder(NodeId node, std::vector<ObjectId> objects);
 

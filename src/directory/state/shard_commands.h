@@ -65,6 +65,14 @@ struct MarkLostCommand {
   Epoch probe_epoch{};  // Of the shard's map before the holders were probed.
 };
 
+// Retires those of `objects` that are still lost.
+struct RetireLostCommand {
+  using Reply = uint64_t;  // Their count.
+
+  std::vector<ObjectId> objects;
+  Duration call_log_time{};  // Versions that committed later are not retired.
+};
+
 // Runs one step of the StreamSweeper. On an idle shard it also carries the time for min_age and for
 // the eviction of put ids.
 struct TickCommand {
@@ -145,7 +153,7 @@ using ShardCommand = std::variant<
     PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
     FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
     DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
-    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest>;
+    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

@@ -450,6 +450,19 @@ Result<EmptyReply> ShardState::Apply(const MarkLostCommand& command) {
   return EmptyReply{};
 }
 
+Result<uint64_t> ShardState::Apply(const RetireLostCommand& command) {
+  uint64_t retired_count = 0;
+  for (const ObjectId object : command.objects) {
+    const std::optional<VersionId> id = catalog_.FindObject(object);
+    if (!id || catalog_.IsDetached(*id)) continue;
+    const VersionRow& row = catalog_.GetVersion(*id);
+    if (!row.IsLossCurrent(map_) || row.commit_time > command.call_log_time) continue;
+    retention_.RetireVersion(*id);
+    ++retired_count;
+  }
+  return retired_count;
+}
+
 Result<EmptyReply> ShardState::Apply(const RefoundShardCommand& command) {
   // The uncommitted entries may include those of an interrupted recovery.
   if (command.generation > recovery_.header().generation) {

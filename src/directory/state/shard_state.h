@@ -76,6 +76,7 @@ class ShardState {
   Result<EmptyReply> Apply(const UpdateMapCommand& command);
   Result<EmptyReply> Apply(const ConfirmDropsCommand& command);
   Result<EmptyReply> Apply(const MarkLostCommand& command);
+  Result<uint64_t> Apply(const RetireLostCommand& command);
   Result<EmptyReply> Apply(const RefoundShardCommand& command);
   Result<EmptyReply> Apply(const OpenShardCommand& command);
   Result<EmptyReply> Apply(const TickCommand& command);

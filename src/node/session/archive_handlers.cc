@@ -24,6 +24,7 @@ ArchiveHandlers::ArchiveHandlers(SessionContext& context)
   handlers_.Register(this, &ArchiveHandlers::TakeCut);
   handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::ReadCutRequest>);
   handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::RestoreRunsRequest>);
+  handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::RetireLostVersionsRequest>);
   handlers_.Register(this, &ArchiveHandlers::ListVersions);
   handlers_.Register(this, &ArchiveHandlers::RenewCut);
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "directory/state/retention.h"
+#include "protocol/version_list_messages.h"
 #include "simulation/runs/run_fixture.h"
 
 namespace rostrum {
@@ -156,6 +157,27 @@ TEST_F(RunTraceTest, BeginRunWaitsForAHolderThatHasReturnedButNotRejoined) {
   ASSERT_EQ(StatStep(0, 2).code(), ErrorCode::kLost);
   space.network().HealPartitions();
   EXPECT_THAT(*BeginRun(), IsRun(2, 2));
+}
+
+TEST_F(RunTraceTest, RetirementOfLostVersionsSparesThoseOfAReturningHolder) {
+  CreateStream({.tolerated_failures = 0});
+  for (const uint32_t rank : {0, 1}) {
+    const size_t host_index = 3 + 4 * rank;
+    ASSERT_EQ(Put(rank, 1, 0, host_index), ErrorCode::kOk);
+  }
+  space.CrashNode(space.hosts()[3]);
+  space.network().IsolateNode(space.hosts()[7].id);
+  loop.RunFor(30s);
+  ASSERT_EQ(StatStep(1, 1).code(), ErrorCode::kLost);
+  space.network().HealPartitions();
+  for (const uint32_t rank : {1, 0}) {
+    const session::RetireLostVersionsRequest request{
+        {GetView().map().GetShard(GetName(rank)), "s/*", {}, Duration::max()}};
+    EXPECT_EQ(Call(request)->retired_count, 1 - rank);
+  }
+  loop.RunFor(30s);
+  EXPECT_EQ(StatStep(0, 1).code(), ErrorCode::kRetired);
+  EXPECT_TRUE(StatStep(1, 1).ok());
 }
 
 TEST_F(RunTraceTest, ColdStartAwaitsTheHolderOfALostVersionOnlyOnce) {
