@@ -9,8 +9,6 @@ run 0 arrived as `incomplete`.
 
 **Fix.** The two oldest are merged into one that contains both, as far as they are below every recent step. The format is unchanged.
 
-**What remains.** Bounded memory cannot describe an arbitrary set. A step within the summary that was never put reads as "retired, if it existed",
-unless two live versions with consecutive numbers surround it. Old steps that were put out of order are still forgotten, because a get must be able to wait for their neighbours. The first fix counted every summarized step as published, and a tester showed
-that `complete_steps` then delivered a step that one rank had omitted. The same check of live neighbours now applies there; if those have retired, it still does.
+That summary also contained steps that were never put, and [has been replaced](exact-old-steps.md).
 
 **Test.** `ShardRollbackTest.StepBeyondTheHistoryStaysPublished`.

@@ -15,4 +15,4 @@ acknowledges on arrival gives the fastest rank the reserve.
 **Cost.** During a capacity shortage, such a put makes two more reads, and then one of every shard.
 
 **Tests.** `test_slow_rank_puts_one_name_more_often` and `test_run_without_a_slow_rank_leaves_the_next_stages_reserve`.
-[Some cases remain](slow-ranks-without-a-reserve.md).
+[A later fix](lowest-step-that-can-complete.md) replaced the comparison.

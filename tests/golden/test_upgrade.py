@@ -153,6 +153,24 @@ def test_an_archive_imports_whole(stopped_cluster, start_cluster):
     check_contents(stopped_cluster.directory, target.connect(), prefix="field/")
 
 
+@pytest.mark.parametrize("is_imported", [False, True], ids=["resume", "import"])
+def test_a_rollback_forgets_old_sequences(stopped_cluster, start_cluster, is_imported):
+    cluster = start_cluster(3) if is_imported else stopped_cluster
+    if is_imported:
+        cluster.run_cli("import", stopped_cluster.directory / "field.archive")
+    else:
+        start_nodes(cluster)
+        cluster.wait_until_ready()
+    client = cluster.connect()
+    client.retire_after_step("field/*", 8)
+    for name in ("field/in-snapshot", "field/in-log"):
+        for step in (9, 10):  # Step 9 was live, and step 10 had been consumed.
+            with pytest.raises(rostrum.AlreadyExistsError):
+                client.put(name, b"repeated", step=step - 1, sequence=step - 1)
+            client.put(name, b"new", step=step, sequence=step)
+            assert client.get(name, step=step).data == b"new"
+
+
 @for_releases_with_runs
 def test_a_space_keeps_its_runs_and_event_sequences(stopped_cluster):
     start_nodes(stopped_cluster)

@@ -4,6 +4,7 @@ import pytest
 
 import rostrum
 from operator_helpers import RECOVERY_OPTIONS, recover_from_survivor, stop_survivor
+from test_recover import start_nodes
 
 
 def poll_until_step(subscription, step):
@@ -98,8 +99,13 @@ def test_surviving_copy_reveals_a_name_that_the_log_lacks(start_cluster, disk_di
     cluster = start_cluster(3, **RECOVERY_OPTIONS)
     cluster.connect("n0").create_stream("field", durability="disk")
     stop_survivor(cluster).put("field/1", b"state")
-    with recover_from_survivor(cluster).subscribe("field/*") as subscription:
-        for node in cluster.nodes[:2]:
+    survivor, *holders = cluster.nodes
+    for node in holders:
+        node.kill()
+    start_nodes([survivor])
+    cluster.run_cli("recover", "--accept-loss", "--timeout=80s")
+    with survivor.connect().subscribe("field/*") as subscription:
+        for node in holders:
             node.start()
         event = subscription.poll(60)
         assert (event.kind, event.name) == ("lost", "field/1")

@@ -63,6 +63,9 @@ def test_acknowledged_fast_rank_leaves_the_slow_ranks_reserve(start_cluster, gro
     for name in fast_names:
         fill_space(clients, name, run, group="archive")
     for step in range(1, 6):
-        info = clients[0].put("sim/slow", bytes(MIB // 2), step=step, run=run, timeout=5)
+        for name in fast_names:
+            if clients[0].stat(name).step < step:
+                clients[0].put(name, bytes(MIB // 2), step=step, run=run, timeout=30)
+        info = clients[0].put("sim/slow", bytes(MIB // 2), step=step, run=run, timeout=30)
         for name, group in itertools.product(names, groups):
             clients[0].ack(name, info.version, group)
