@@ -76,6 +76,24 @@ void EventSequenceSet::Insert(const Sequence& sequence, Version output) {
   ranges.erase(ranges.begin(), first_kept);
 }
 
+void EventSequenceSet::ForgetOthers(const std::map<uint64_t, VersionSet>& known_numbers) {
+  const VersionSet no_numbers;
+  for (Entry& entry : entries) {
+    const auto found = known_numbers.find(entry.source.id);
+    const VersionSet& known = found == known_numbers.end() ? no_numbers : found->second;
+    for (VersionRange range : std::exchange(entry.numbers, {}).ListRanges()) {
+      while (range.first <= range.last) {
+        const VersionRange gap = known.FindNextGap(range.first);
+        if (gap.first > range.first)
+          entry.numbers.InsertRange({range.first, std::min(gap.first - 1, range.last)});
+        if (gap.first > range.last) break;
+        entry.forgotten_floor = std::max(entry.forgotten_floor, std::min(gap.last, range.last));
+        range.first = std::min(gap.last, range.last) + 1;
+      }
+    }
+  }
+}
+
 void EventSequenceSet::Erase(const Sequence& sequence) {
   if (Entry* entry = FindEntry(entries, sequence.source)) entry->numbers.Erase(sequence.number);
 }

@@ -37,6 +37,8 @@ struct EventSequenceSet {
   // Requires kAbsent. `output` is the version that commits with `sequence`.
   void Insert(const Sequence& sequence, Version output);
   void Erase(const Sequence& sequence);
+  // Makes every present sequence kForgotten, unless `known_numbers` has it for its source id.
+  void ForgetOthers(const std::map<uint64_t, VersionSet>& known_numbers);
 };
 
 }  // namespace rostrum

@@ -96,6 +96,29 @@ void EraseTrackedSequences(Catalog& catalog, NameId name, int64_t step,
   }
 }
 
+// The repeat of a rolled-back sequence must not get kAlreadyExists, which callers take for success.
+// So those whose step is unknown become too old to check.
+void ForgetUntrackedEventSequences(Catalog& catalog, NameId name, int64_t step) {
+  SequenceSteps& steps = PrepareSequenceSteps(catalog.GetMutableName(name));
+  if (std::min(steps.max_untracked_event_step, steps.max_retired_event_step) <= step) return;
+  steps.max_untracked_event_step = steps.max_retired_event_step = step;
+  std::map<uint64_t, VersionSet> known_numbers;
+  for (const SequenceSteps::Run& run : steps.runs) {
+    if (run.source_id == 0) continue;
+    const uint64_t last = run.GetNumber(run.count - 1);
+    known_numbers[run.source_id].InsertRange(
+        {run.number_stride == 1 ? run.first_number : last, last});
+  }
+  const std::span<const VersionId> ids = catalog.GetVersions(name);
+  for (const VersionId id : ids.last(std::min(ids.size(), EventSequenceSet::kMaxSourceCount))) {
+    for (const auto& [number, source] : catalog.GetVersion(id).sequence) {
+      if (source.id != 0) known_numbers[source.id].InsertRange({number, number});
+    }
+  }
+  catalog.UpdateEventSequences(name,
+                               [&](EventSequenceSet& set) { set.ForgetOthers(known_numbers); });
+}
+
 }  // namespace
 
 void RecordStep(NameRow& name, const CommitRequest& request) {
@@ -110,6 +133,7 @@ void RecordStep(NameRow& name, const CommitRequest& request) {
   if (request.sequence) {
     PrepareSequenceSteps(name).Append({request.sequence_source, *request.sequence}, *step,
                                       FindLowerInteger(name, *request.sequence));
+    PrepareSequenceSteps(name).EvictRuns(name.details->event_sequences->entries.size());
   }
   // Most names need no details.
   if (name.details.size() == 0 && name.steps.GetRunCount() + 1 < NumberHistory::kMaxRunCount)
@@ -127,7 +151,11 @@ void TrackRetirement(Catalog& catalog, VersionId id) {
   const NameDetails& details = catalog.GetName(row.name).details.GetValue();
   const bool can_be_rolled_back =
       row.step_state != StepState::kAbsent && !details.rolled_back_versions.Contains(row.version);
-  if (is_lowest ? details.retired_ranges.empty() : !can_be_rolled_back) return;
+  const bool changes_ranges = is_lowest ? !details.retired_ranges.empty() : can_be_rolled_back;
+  if (can_be_rolled_back && row.sequence->source.id != 0 &&
+      row.step > details.sequence_steps->max_retired_event_step)
+    PrepareSequenceSteps(catalog.GetMutableName(row.name)).max_retired_event_step = row.step;
+  if (!changes_ranges) return;
   std::vector<RetiredRange>& ranges =
       catalog.GetMutableName(row.name).details.GetMutableValue().retired_ranges;
   const auto find_range = [&](Version version) {
@@ -190,6 +218,7 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step) {
     AppendStep(valid_steps, details.old_valid_steps, catalog.GetVersion(id).step);
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row)) return;
   EraseTrackedSequences(catalog, name, step, spared_ids);
+  ForgetUntrackedEventSequences(catalog, name, step);
   SequenceSteps& steps = PrepareSequenceSteps(row);
   steps.pending_rollback_step = std::min(step, steps.pending_rollback_step.value_or(step));
 }

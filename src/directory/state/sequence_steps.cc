@@ -29,12 +29,18 @@ void SequenceSteps::Append(const Sequence& sequence, int64_t step,
     return;
   }
   runs.push_back({sequence.source.id, sequence.number, step});
-  if (runs.size() <= kMaxRunCount) return;
-  if (const Run& oldest = runs.front(); oldest.source_id == 0) {
-    max_untracked_step =
-        std::max(max_untracked_step, std::optional(oldest.GetStep(oldest.count - 1)));
+}
+
+void SequenceSteps::EvictRuns(size_t source_count) {
+  // A put adds at most one run, so two evictions also follow a limit that has fallen.
+  for (int count = 0; count < 2 && runs.size() > kMaxRunCount + kRunCountPerSource * source_count;
+       ++count) {
+    const auto run = std::ranges::min_element(runs, {}, &Run::GetLastStep);
+    std::optional<int64_t>& max_step =
+        run->source_id == 0 ? max_untracked_step : max_untracked_event_step;
+    max_step = std::max(max_step, std::optional(run->GetLastStep()));
+    runs.erase(run);
   }
-  runs.erase(runs.begin());
 }
 
 std::vector<SequenceSteps::Run> SequenceSteps::ExtractAfterStep(int64_t step) {

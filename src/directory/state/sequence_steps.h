@@ -13,6 +13,7 @@ namespace rostrum {
 // sequences of retired versions. Snapshots and archives store it, so only append to its fields.
 struct SequenceSteps {
   static constexpr size_t kMaxRunCount = 128;
+  static constexpr size_t kRunCountPerSource = 2;  // In addition, for each source of events.
 
   // Sequences of one source, whose numbers and steps are both evenly spaced and do not fall.
   struct Run {
@@ -27,6 +28,7 @@ struct SequenceSteps {
     int64_t GetStep(uint64_t index) const {
       return static_cast<int64_t>(first_step + index * step_stride);
     }
+    int64_t GetLastStep() const { return GetStep(count - 1); }
   };
 
   std::vector<Run> runs;  // Oldest first.
@@ -39,10 +41,16 @@ struct SequenceSteps {
   // Set by a rollback, until an integer exceeds all that have survived it. From this one upwards,
   // an integer that NameRow::sequences lacks can commit, although a higher one has.
   std::optional<uint64_t> min_repeatable_number;
+  // The highest steps of an event sequence that has left `runs`, and of one whose version has
+  // retired. A rollback below both may miss a sequence.
+  std::optional<int64_t> max_untracked_event_step;
+  std::optional<int64_t> max_retired_event_step;
 
-  // `previous_number` is the name's highest integer sequence before `sequence`. A run of integers
+  // `previous_number` is the name's highest integer sequence below `sequence`. A run of integers
   // spans no other committed integer.
   void Append(const Sequence& sequence, int64_t step, std::optional<uint64_t> previous_number);
+  // Evicts the runs that end with the lowest steps, down to the limit.
+  void EvictRuns(size_t source_count);
   // Removes and returns the sequences whose step exceeds `step`.
   std::vector<Run> ExtractAfterStep(int64_t step);
 };

@@ -77,6 +77,35 @@ TEST_F(ShardRollbackTest, SequencesOfRetiredVersionsCommitAgainOnce) {
   }
 }
 
+TEST_F(ShardRollbackTest, EventSequencesOfManyInputsCommitAgain) {
+  DeclareStream("s", {.keep_last = 1});
+  const auto put_outputs = [&](int64_t step, ErrorCode expected) {
+    for (uint64_t id = 1; id <= 2'000; ++id)
+      ASSERT_EQ(PutStep(step, Sequence({id, id}, step)), expected);
+  };
+  for (const int64_t step : {1, 2, 3}) put_outputs(step, kOk);
+  RollBack(1);
+  put_outputs(1, kAlreadyExists);
+  for (const ErrorCode expected : {kOk, kAlreadyExists}) put_outputs(2, expected);
+}
+
+TEST_F(ShardRollbackTest, EventSequenceWithAForgottenStepIsStaleIfItsVersionHadRetired) {
+  for (const std::string name : {"s/live", "s/retired"}) {
+    const auto put = [&](int64_t number) {
+      return PutStep(number * number, Sequence({7, 7}, number), name);
+    };
+    for (int64_t number = 1; number <= 400; ++number) put(number);
+    const bool is_retired = name == "s/retired";
+    if (is_retired) RetireAllVersions(name);
+    RollBack(int64_t{390} * 390);
+    EXPECT_EQ(put(10), kAlreadyExists);
+    RollBack(100);
+    EXPECT_EQ(put(10), is_retired ? kStaleSequence : kAlreadyExists);
+    EXPECT_EQ(put(11), is_retired ? kStaleSequence : kOk);
+    for (const ErrorCode expected : {kOk, kAlreadyExists}) EXPECT_EQ(put(300), expected);
+  }
+}
+
 TEST_F(ShardRollbackTest, SequenceOfTheSecondReleaseCommitsAgain) {
   rules = ShardRules::kRelease2;
   for (const int64_t number : {1, 2, 3}) PutStep(100 * number, number);
