@@ -8,4 +8,4 @@ Found by an independent tester (a model). With 8 members of 2,000 patterns, othe
 
 **Cost.** Each subscriber has an index of its patterns.
 
-**Test.** None in the suite, because only a duration shows it. In the tester's script, no put takes 2 s any more.
+**Test.** `ManyPatternsTest` compares the CPU time of the batches with that of the registrations. In the tester's script, no put takes 2 s any more.
