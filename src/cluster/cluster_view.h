@@ -20,6 +20,7 @@ struct ClusterSnapshot {
   bool is_isolated = false;  // This node cannot reach most of the nodes that it probes.
   // The suspects that have been silent for long enough to be declared dead.
   boost::container::flat_set<NodeId> expired_suspects;
+  bool is_overloaded = false;  // See OverloadDetector.
 
   bool operator==(const ClusterSnapshot&) const = default;
 };

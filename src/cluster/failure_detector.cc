@@ -15,7 +15,7 @@ std::vector<NodeId> FailureDetector::SetNeighbors(const std::vector<NodeId>& nei
       links_.insert(*previous);
     } else {
       // The neighbor first needs the map and a connection.
-      links_[node] = {.incarnation = incarnation, .receive_deadline = now + 2 * suspicion_timeout_};
+      links_[node] = {.incarnation = incarnation, .receive_deadline = now + 2 * report_timeout_};
       new_neighbors.push_back(node);
     }
   }
@@ -27,12 +27,12 @@ FailureDetector::Link* FailureDetector::RecordHeartbeat(const HeartbeatNotice& h
   const auto entry = links_.find(heartbeat.sender);
   if (entry == links_.end() || entry->second.incarnation != heartbeat.incarnation) return nullptr;
   Link& link = entry->second;
-  link.receive_deadline = now + suspicion_timeout_;
+  link.receive_deadline = now + report_timeout_;
   if (heartbeat.is_receiving) {
     link.send_deadline = kNoDeadline;
     link.has_failed = false;
   } else {
-    link.send_deadline = std::min(link.send_deadline, now + suspicion_timeout_);
+    link.send_deadline = std::min(link.send_deadline, now + report_timeout_);
   }
   return &link;
 }
@@ -46,7 +46,7 @@ std::vector<NodeId> FailureDetector::CheckLinks(TimePoint scheduled_time, TimePo
       // The margin lets the loop read the heartbeats that arrived during the stall.
       for (TimePoint* deadline : {&link.receive_deadline, &link.send_deadline}) {
         const TimePoint extended = std::clamp(AddTimeout(*deadline, stall_duration),
-                                              now + min_stall_duration, now + suspicion_timeout_);
+                                              now + min_stall_duration, now + report_timeout_);
         *deadline = std::max(*deadline, extended);
       }
     }

@@ -27,6 +27,9 @@ class FailureDetector {
   // Two consecutive heartbeats can be lost or late without a report.
   Duration GetHeartbeatInterval() const { return suspicion_timeout_ * 5 / 16; }
 
+  // Multiplies the silence that causes a report, from the next heartbeat on.
+  void SetTimeoutFactor(uint32_t factor) { report_timeout_ = factor * suspicion_timeout_; }
+
   // Keeps the state of the links whose neighbor has the same incarnation. Returns the other ones.
   std::vector<NodeId> SetNeighbors(const std::vector<NodeId>& neighbors, const ClusterMap& map,
                                    TimePoint now);
@@ -44,6 +47,7 @@ class FailureDetector {
 
  private:
   Duration suspicion_timeout_;
+  Duration report_timeout_ = suspicion_timeout_;
   boost::container::flat_map<NodeId, Link> links_;
 };
 

@@ -278,13 +278,21 @@ void GossipService::PublishSnapshot() {
                            .local_incarnation = GetLocalIncarnation(),
                            .is_isolated = is_isolated_};
   next_publish_time_ = state_.FillSnapshot(snapshot, loop_.GetTime());
+  for (const NodeId node : view_.snapshot().suspects) {
+    if (!snapshot.suspects.contains(node) &&
+        map().IsLive(node, view_.map().nodes.at(node).incarnation)) {
+      prober_.RecordFalseSuspicion();
+      overload_.RecordFalseSuspicion(node, map().nodes.size(), loop_.GetTime());
+    }
+  }
+  snapshot.is_overloaded = overload_.IsOverloaded(loop_.GetTime());
+  if (snapshot.is_overloaded)
+    next_publish_time_ = std::min(next_publish_time_, overload_.end_time());
   if (snapshot == view_.snapshot()) return;
   if (snapshot.suspects != view_.snapshot().suspects) LogSuspects(snapshot);
-  const auto is_cleared = [&](NodeId node) {
-    return !snapshot.suspects.contains(node) &&
-           map().IsLive(node, view_.map().nodes.at(node).incarnation);
-  };
-  if (std::ranges::any_of(view_.snapshot().suspects, is_cleared)) prober_.RecordFalseSuspicion();
+  if (snapshot.is_overloaded && !view_.snapshot().is_overloaded)
+    Log(LogLevel::kInfo, "several suspicions were false; failure detection is slower for now");
+  detector_.SetTimeoutFactor(snapshot.is_overloaded ? kOverloadTimeoutFactor : 1);
   publish_snapshot_(snapshot);
   view_.Update(std::move(snapshot));
 }

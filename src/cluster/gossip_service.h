@@ -9,6 +9,7 @@
 #include "cluster/failure_detector.h"
 #include "cluster/map_history.h"
 #include "cluster/overlay.h"
+#include "cluster/overload_detector.h"
 #include "cluster/peer_prober.h"
 
 namespace rostrum {
@@ -67,6 +68,7 @@ class GossipService {
   GossipState state_;
   FailureDetector detector_;
   PeerProber prober_;
+  OverloadDetector overload_{view_.settings()};
   bool is_isolated_ = false;
   TimePoint next_publish_time_ = kNoDeadline;
   std::set<std::pair<NodeId, Epoch>> pending_fetches_;

@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
+#include "cluster/overload_detector.h"
 #include "cluster/request_forwarder.h"
 
 namespace rostrum {
@@ -104,6 +105,11 @@ class LeaderCall {
     return target == targets_.end() ? targets_.emplace_back(Target{node, start_time_}) : *target;
   }
 
+  // A resend is followed by attempts on all the followers, which an overloaded space cannot afford.
+  Duration GetResendTimeout() const {
+    return suspicion_timeout_ * (view_.snapshot().is_overloaded ? kOverloadTimeoutFactor : 1);
+  }
+
   TimePoint SendIfDue(Target& target);
   TimePoint SendToVoters();
   Task<> RunAttempt(NodeId node);
@@ -193,7 +199,7 @@ TimePoint LeaderCall::SendIfDue(Target& target) {
   if (std::exchange(target.is_pending, true)) ++target.resend_count;
   // The interval doubles, so that resends add little to the load of a leader that is only slow.
   target.retry_time = AddTimeout(
-      now + suspicion_timeout_ * (2 << std::min(target.resend_count, 10U)), options_.wait_time);
+      now + GetResendTimeout() * (2 << std::min(target.resend_count, 10U)), options_.wait_time);
   tasks_.Spawn(RunAttempt(target.node));
   return target.retry_time;
 }
@@ -217,9 +223,10 @@ Task<> LeaderCall::RunAttempt(NodeId node) {
 
 Task<> LeaderCall::ForwardThroughFollowers() {
   EventLoop& loop = rpc_.loop();
-  bool has_tried_followers = false;
+  constexpr uint32_t kFollowerRoundCount = 2;
+  uint32_t round_count = 0;
   // The first delay lets the failure detector report a leader that has failed for everyone.
-  for (Duration delay = suspicion_timeout_;; delay = std::min(2 * delay, 8 * suspicion_timeout_)) {
+  for (Duration delay = GetResendTimeout();; delay = std::min(2 * delay, 8 * suspicion_timeout_)) {
     co_await Sleep(loop, delay);
     const std::optional<NodeId> leader = view_.FindLeader(group_);
     if (!leader || !view_.IsResponsive(*leader)) continue;
@@ -231,7 +238,7 @@ Task<> LeaderCall::ForwardThroughFollowers() {
       }
     }
     // This node may reach no voter at all, or only those that are cut off from the leader too.
-    if (std::exchange(has_tried_followers, true) || attempts.GetTaskCount() == 0) {
+    if (++round_count > kFollowerRoundCount || attempts.GetTaskCount() == 0) {
       for (const NodeId node : SampleRelays(view_, group_, loop.GenerateRandom()))
         attempts.Spawn(ForwardAttempt({*leader, node}, 2 * delay));
     }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/cluster_view.h"
+#include "cluster/overload_detector.h"
 #include "raft/group.h"
 
 namespace rostrum {
@@ -17,7 +18,8 @@ inline raft::Placement MakeRaftPlacement(const ClusterSnapshot& snapshot, GroupI
           .get_domain = get_domain,
           .is_dead = [map](NodeId node) { return map->IsDead(node); },
           .generation = map->GetPlacement(group).generation,
-          .suspects = {snapshot.suspects.begin(), snapshot.suspects.end()}};
+          .suspects = {snapshot.suspects.begin(), snapshot.suspects.end()},
+          .timeout_factor = snapshot.is_overloaded ? kOverloadTimeoutFactor : 1};
 }
 
 }  // namespace rostrum

@@ -440,7 +440,7 @@ bool Core::SuspectsLeader() const {
 // A suspect leader whose messages still arrive is only overloaded, and an election adds to the
 // load.
 Duration Core::GetContactTimeout() const {
-  if (SuspectsLeader()) return state_.options.election_timeout / 10;
+  if (SuspectsLeader()) return state_.GetElectionTimeout() / 10;
   // Followers receive the last heartbeat at different times, hence the margin of one interval.
   return state_.options.election_timeout - GetHeartbeatInterval();
 }
@@ -455,12 +455,12 @@ Duration Core::GetCandidacyDelay() {
   const std::vector<MemberId>& voters = log().GetConfiguration().voters;
   const auto rank = std::count_if(voters.begin(), std::ranges::find(voters, self()),
                                   [this](MemberId voter) { return voter.node != leader_node_; });
-  const Duration slot = state_.options.election_timeout / kSlotsPerElectionTimeout;
+  const Duration slot = state_.GetElectionTimeout() / kSlotsPerElectionTimeout;
   return slot * rank + Duration(GenerateRandom() % (slot.count() / 2 + 1));
 }
 
 void Core::ResetElectionTimer() {
-  deadline_ = now_ + state_.options.election_timeout + GetCandidacyDelay();
+  deadline_ = now_ + state_.GetElectionTimeout() + GetCandidacyDelay();
 }
 
 uint64_t Core::GenerateRandom() { return random_state_ = MixBits(random_state_ + 1); }

@@ -24,6 +24,9 @@ struct CoreState {
   Placement placement;
   std::vector<Message> outbox;
 
+  Duration GetElectionTimeout() const {
+    return options.election_timeout * placement.timeout_factor;
+  }
   void Send(MemberId recipient, Message::Body body) {
     outbox.push_back({self, recipient, hard_state.term, std::move(body)});
   }

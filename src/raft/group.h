@@ -100,6 +100,8 @@ struct Placement {
   RecoveryGeneration generation{};  // The member leaves every earlier one for good.
   // The followers of one of these start an election without waiting for the election timeout.
   std::vector<NodeId> suspects;
+  // Multiplies the timeouts that end a leadership. Above 1, a placed leader does not yield either.
+  uint32_t timeout_factor = 1;
 
   bool Contains(NodeId node) const { return std::ranges::find(voters, node) != voters.end(); }
 };

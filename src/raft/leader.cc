@@ -106,7 +106,8 @@ bool Leader::Tick() {
       state_.options.max_pending_bytes) {
     return false;
   }
-  return tick_count_ < kResponseTimeoutTicks || HasResponsiveQuorum(log_.GetConfiguration());
+  return tick_count_ < kResponseTimeoutTicks * state_.placement.timeout_factor ||
+         HasResponsiveQuorum(log_.GetConfiguration());
 }
 
 bool Leader::Flush(bool may_defer) {
@@ -200,7 +201,8 @@ bool Leader::IsReplicationTarget(NodeId node) const {
 }
 
 bool Leader::IsResponsive(const Peer& peer) const {
-  return peer.id.nonce != 0 && tick_count_ - peer.last_reply_tick < kResponseTimeoutTicks;
+  return peer.id.nonce != 0 && tick_count_ - peer.last_reply_tick <
+                                   kResponseTimeoutTicks * state_.placement.timeout_factor;
 }
 
 bool Leader::IsReady(const Peer& peer) const {
@@ -287,6 +289,7 @@ void Leader::AdvanceConfiguration() {
 
 void Leader::StartTransfer() {
   if (tick_count_ < next_transfer_tick_) return;
+  if (state_.placement.timeout_factor > 1 && state_.placement.Contains(state_.self.node)) return;
   for (const NodeId node : state_.placement.voters) {
     const MemberId* voter = FindMember(log_.GetConfiguration().voters, node);
     const Peer* peer = voter == nullptr ? nullptr : FindPeer(*voter);

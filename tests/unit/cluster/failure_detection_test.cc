@@ -139,5 +139,30 @@ TEST(FailureDetectionTest, ALargeDomainNoticesThatTheSmallOnesAreSilent) {
   EXPECT_FALSE(SuspectsMostDomains(map, sizes, kObserver, {MakeNodeId("n3"), MakeNodeId("n4")}));
 }
 
+TEST(FailureDetectionTest, RepeatedFalseSuspicionsLengthenTheTimeoutsTemporarily) {
+  TestSpace test(1, 40, 5);
+  const ClusterView& view = test.GetView(MakeNodeId("n0"));
+  const GroupId shard{0};
+  const NodeId leader = view.FindLeader(shard).value();
+  const std::vector<NodeId> nodes = test.ListNodes({leader});
+  // Returns whether the pause causes a suspicion or an election.
+  const auto is_pause_detected = [&](NodeId node) {
+    test.network().PauseNode(node);
+    test.loop().RunFor(1s);
+    const ClusterView& observer_view = test.GetView(nodes.back());
+    const bool is_detected =
+        !observer_view.IsResponsive(node) || observer_view.FindLeader(shard) != leader;
+    test.network().ResumeNode(node);
+    test.loop().RunFor(1s);
+    return is_detected;
+  };
+  EXPECT_TRUE(is_pause_detected(nodes[0]));
+  EXPECT_TRUE(is_pause_detected(nodes[0]));
+  EXPECT_TRUE(is_pause_detected(nodes[1]));
+  EXPECT_FALSE(is_pause_detected(leader));
+  test.loop().RunFor(20s);
+  EXPECT_TRUE(is_pause_detected(leader));
+}
+
 }  // namespace
 }  // namespace rostrum
