@@ -112,10 +112,10 @@ class DirectoryServiceImpl : public DirectoryService {
   }
 
   Task<> FollowClusterMap() {
-    std::tuple<Epoch, Incarnation, decltype(ClusterSnapshot::suspects)> handled_state;
+    std::tuple<Epoch, Incarnation, decltype(ClusterSnapshot::suspects), bool> handled_state;
     while (true) {
       const std::tuple current_state(view_.map().epoch, view_.local_incarnation(),
-                                     view_.snapshot().suspects);
+                                     view_.snapshot().suspects, view_.snapshot().is_overloaded);
       if (shards_.empty() || current_state != handled_state) UpdateShards();
       handled_state = current_state;
       co_await view_.WaitForChange();
