@@ -7,6 +7,7 @@
 
 #include "base/future.h"
 #include "base/scope_exit.h"
+#include "directory/forwarded_call.h"
 #include "protocol/admission_messages.h"
 
 namespace rostrum {
@@ -300,7 +301,7 @@ Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersion
   for (Duration interval = context_.GetFailureTimeout() / 2; !first_reply->IsReady();
        interval *= 2) {
     calls.Spawn(
-        ResolveFuture(context_.rpc().Call(transfer.target, request, deadline), *first_reply));
+        ResolveFuture(CallOrForward(context_, transfer.target, request, deadline), *first_reply));
     co_await first_reply->Wait(loop.MakeDeadline(interval));
   }
   const Status status = first_reply->GetValue().status();
