@@ -25,8 +25,8 @@ SubscriptionChannel::~SubscriptionChannel() {
   const UnregisterSubscriberNotice notice{shard_, context_.spec.id, context_.spec.attempt};
   // The leader may be a voter whose announcement has not arrived.
   std::vector<NodeId> nodes = context_.view.map().GetPlacement(shard_).voters;
-  const std::optional<NodeId> leader = context_.view.FindLeader(shard_);
-  if (leader && std::ranges::count(nodes, *leader) == 0) nodes.push_back(*leader);
+  if (const auto leader = context_.view.FindLeader(shard_)) std::erase(nodes, *leader);
+  context_.leaders.SendNotice(shard_, notice);
   for (const NodeId node : nodes) context_.rpc.Send(node, notice);
 }
 
