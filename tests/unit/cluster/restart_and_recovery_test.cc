@@ -1,5 +1,6 @@
 // Times in these tests are simulated, with the default failure_timeout of 4 s.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <span>
 
@@ -67,6 +68,20 @@ TEST(RecoveryTest, AMajorityThatWasOnlyCutOffJoinsTheRecoveredSpace) {
   test.loop().RunFor(60s);
   test.network().HealPartitions();
   EXPECT_TRUE(test.RunUntilHealthy(30s));
+}
+
+// An expected failure. See journal/undetectable-rollbacks-and-majorities.md.
+TEST(RecoveryTest, AMajorityThatIsCutOffStopsServingAfterARecovery) {
+  TestSpace test(1, 5, 5);
+  const std::vector<NodeId> survivors = {kFirstNode, MakeNodeId("n1")};
+  test.network().PartitionNodes(survivors, test.ListNodes(survivors));
+  test.loop().RunFor(10s);
+  ASSERT_TRUE(test.CallNode(kFirstNode, session::RecoverRequest{RecoveryGeneration{1}, 120s}).ok());
+  SimulatedSession session(test.loop(), test.space().GetHost(test.ListNodes(survivors).front()));
+  ASSERT_TRUE(test.loop().RunTask(session.SendHello()).ok());
+  const session::StatRequest request{.name = "a", .timeout = 10s};
+  const auto reply = test.loop().RunTask(session.Call(request, request.timeout));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.code(), ErrorCode::kNotFound), "kNotFound");
 }
 
 TEST(RecoveryTest, FinishesAlthoughItsCoordinatorCannotReachOneNode) {

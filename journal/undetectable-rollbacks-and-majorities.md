@@ -1,0 +1,26 @@
+# Two wrong answers that the nodes cannot detect
+
+Found by a review of the documented limits. Both are open.
+
+## Disks that are rolled back in more than `f` domains
+
+Take two histories. In one, every node crashes at time t and restarts. In the other, the space commits more, and then
+every disk is restored from a copy of time t. The nodes start with the same bytes in both. `durability="disk"` requires
+them to serve the first, so they serve the second too, and the latest version is stale.
+
+Only a record outside the disks can tell the histories apart. A complete one puts the space directory on the path of
+every commit, and makes the shared filesystem a single point of failure. A periodic one would detect older copies only,
+and only if the space directory is not restored with them. It was not built.
+
+**Test.** `test_rollback_of_every_disk.py`, expected to fail.
+
+## A majority that is only cut off during `recover --accept-loss`
+
+That majority receives the same messages as when the minority has failed, and it must serve in that case. The minority
+receives the same messages as when the majority is gone, which is what `recover` is for. A lease in the space directory
+would stop the majority, but also every healthy space whose filesystem hangs.
+
+`recover` already refuses while it can find a process of a missing voter, and the majority joins the recovered space
+when it reconnects. What the lost entries recorded, such as sequences and acknowledgements, exists nowhere else.
+
+**Test.** `RecoveryTest.AMajorityThatIsCutOffStopsServingAfterARecovery`, expected to fail.
