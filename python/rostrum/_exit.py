@@ -48,7 +48,7 @@ def _register_shutdown_hook() -> None:
 
 
 def _stop_workers_before_executors() -> None:
-    """A thread may wait for the main thread, so another joins it and then runs the executors' hooks."""
+    """A thread may wait for the main thread, so another awaits it and runs the executors' hooks."""
     if not _recipe_clients or _stop_workers_unless_threads_run():
         return
     hooks = threading._threading_atexits  # type: ignore[attr-defined]
@@ -137,7 +137,7 @@ def _finalize_child() -> None:
     ):
         _finish_after_other_threads()
     else:
-        # A child that an executor's thread has forked fails to join itself, and then joins no other.
+        # A child that an executor's thread has forked fails to join itself, and so joins no other.
         executors = sys.modules.get("concurrent.futures.thread")
         getattr(executors, "_threads_queues", {}).pop(threading.main_thread(), None)
         _stop_workers_unless_threads_run()

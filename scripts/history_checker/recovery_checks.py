@@ -53,7 +53,8 @@ def _check_name(calls: list[Record], timeline: CommitTimeline) -> Iterator[Viola
             if is_latest and call.version < version:
                 yield Violation(Rule.STALE_LATEST, call, proof)
         elif call.is_read() and call.result == "not_found":
-            if call.details.get("version", 1 if is_latest else NEVER) <= version:
+            requested_version = call.details.get("version", 1 if is_latest else NEVER)
+            if requested_version <= version:
                 yield Violation(Rule.VERSION_MISSING, call, proof)
 
 

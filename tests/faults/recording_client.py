@@ -154,7 +154,7 @@ class RecordingClient:
         """Return a function that completes the put.
 
         Until then, method "async" runs in the background, and "allocate" holds its filled memory.
-        `has_sequence` makes `step` the sequence. A put with another `sequence` needs a unique `tag`.
+        `has_sequence` makes `step` the sequence. Any other `sequence` needs a unique `tag`.
         """
         payload = generate_payload(name, step, tag)
         labels = {"step": step} | describe_tag(tag)

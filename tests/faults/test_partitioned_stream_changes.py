@@ -51,10 +51,11 @@ def find_name_of_shard(run, stream, shard_id):
         return run.cluster.get_status()["shards"][shard_id]["memory_bytes"]
 
     initial_bytes = get_memory_bytes()
-    for index in itertools.count():
+    for index in range(200):
         check_result(start_small_put(run.client, f"{stream}/{index}")())
         if get_memory_bytes() > initial_bytes:
             return f"{stream}/{index}"
+    raise AssertionError(f"none of 200 names of stream {stream!r} is in shard {shard_id}")
 
 
 def test_streams_change_while_a_shard_is_cut_off(create_cluster, shape_network, start_run):

@@ -5,6 +5,7 @@ import pytest
 from clients_helpers import put_samples, run_torch_script
 
 SCRIPT = """
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 def tqdm(iterable):  # tqdm.__iter__ is such a generator. The real one gives the same result.
@@ -49,4 +50,10 @@ def check_only_trained_samples_retire(start_cluster, loop):
     ],
 )
 def test_only_trained_samples_retire(start_cluster, loop):
+    check_only_trained_samples_retire(start_cluster, loop)
+
+
+@pytest.mark.xfail(reason="the dataset sees the same calls as for a deeper prefetch", strict=True)
+def test_batch_that_a_prefetching_thread_drops_stays_unacknowledged(start_cluster):
+    loop = "batch in list(ThreadPoolExecutor(1).map(next, [batches] * 4))[:3]"
     check_only_trained_samples_retire(start_cluster, loop)
