@@ -14,4 +14,8 @@ entry is marked as implicit, and the first creation sets its options.
 **Cost.** One stored field, and a read of the controller and of every shard per first creation. A lost shard is not
 counted if no other shard has a name of the stream.
 
+**Still open.** Refusing the creation instead would break the promise that a new stream can be created while a shard is lost
+(`test_recover.py` does so with `keep_last`). Keeping both needs the shard to store the time at which it applied an unchecked creation,
+and to exempt older versions. That is not built.
+
 **Test.** `test_first_stream_creation.py`.

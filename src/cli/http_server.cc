@@ -41,8 +41,8 @@ class ConnectionHandler {
   }
 
   void WriteResponse() {
-    const bool is_found =
-        request_.method() == http::verb::get && request_.target() == resource_.path;
+    const auto path = request_.target().substr(0, request_.target().find('?'));
+    const bool is_found = request_.method() == http::verb::get && path == resource_.path;
     response_ = {is_found ? http::status::ok : http::status::not_found, request_.version()};
     response_.set(http::field::content_type, resource_.content_type);
     response_.keep_alive(false);

@@ -69,6 +69,8 @@ def test_metrics_are_valid_and_a_stalled_scraper_blocks_no_other(shared_cluster)
                 connection = http.client.HTTPConnection("127.0.0.1", port)
                 connection.request("GET", "/other")
                 assert connection.getresponse().status == 404
+                connection.request("GET", "/metrics?format=text")
+                assert connection.getresponse().status == 200
                 connection.request("GET", "/metrics")
                 text = connection.getresponse().read().decode()
         finally:
