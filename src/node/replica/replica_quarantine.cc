@@ -23,6 +23,7 @@ void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition cond
   if (condition != CopyCondition::kIntact) {
     const auto [entry, is_new] = entries_.try_emplace(object.id);
     if (is_new) {
+      entry->second.offer_time = loop_.GetTime();
       retries_.emplace(loop_.MakeDeadline(kMinRetryDelay), object.id);
       retry_added_.NotifyAll();
       ++readable_entry_count_;
@@ -36,7 +37,12 @@ void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition cond
   }
   if (condition == previous_condition) {
     // The shard sends no drop for an unreadable copy that it keeps without listing it.
-    if (replica.version != 0 && IsPresumedLost(object.id)) offerer_.Offer(replica);
+    if (replica.version != 0 && condition == CopyCondition::kUnreadable) {
+      TimePoint& offer_time = entries_.at(object.id).offer_time;
+      if (!loop_.HasPassed(offer_time + kMaxRetryDelay)) return;
+      offer_time = loop_.GetTime();
+      offerer_.Offer(replica);
+    }
     return;
   }
   if (!error.ok()) RecordError(replica, error);

@@ -37,6 +37,7 @@ class ReplicaQuarantine {
 
  private:
   struct Entry {
+    TimePoint offer_time;
     TimePoint start_time;
     ErrorCode error = ErrorCode::kOk;
   };
