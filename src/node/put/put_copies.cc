@@ -61,6 +61,8 @@ Task<> PutCopies::Start(bool may_forward) {
   }
   maintenance_.Spawn(MaintainTargets());
   maintenance_.Spawn(FollowView());
+  if (!object_.IsInline() && progress_.local_copy)
+    maintenance_.Spawn(services_.slow_target_hedger.WatchTargets(progress_, targets_));
   if (!object_.IsInline() && !services_.use_idle_peer_placement) {
     maintenance_.Spawn(FollowConsumers());
   }

@@ -6,6 +6,7 @@
 #include "node/put/hedge_timeout.h"
 #include "node/put/local_writers.h"
 #include "node/put/put_admission.h"
+#include "node/put/slow_target_hedger.h"
 #include "node/replica/replica_holder.h"
 #include "store/store.h"
 
@@ -29,6 +30,7 @@ struct PutServices {
   PutAdmission admission{loop, view, leaders};
   LocalWriters local_writers{rpc, view};
   HedgeTimeout hedge{view.settings()};
+  SlowTargetHedger slow_target_hedger{loop, view.settings()};
   // In the future while nodes have recently refused standby replicas.
   TimePoint capacity_shortage_end{};
   uint32_t transfer_count = 0;  // The targets that are receiving chunks.

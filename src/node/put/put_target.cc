@@ -28,8 +28,8 @@ PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
 
 bool PutTarget::IsActive() const {
   if (!failure_.ok()) return false;
-  return state_.claim ||
-         (!services_.loop.HasPassed(stall_time_) && services_.view.IsResponsive(node_));
+  return state_.claim || (!is_slow_ && !services_.loop.HasPassed(stall_time_) &&
+                          services_.view.IsResponsive(node_));
 }
 
 TimePoint PutTarget::GetNextCheckTime() const {

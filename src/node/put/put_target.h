@@ -35,7 +35,19 @@ class PutTarget {
   bool is_submitted() const { return is_submitted_; }
   void set_is_submitted(bool is_submitted) { is_submitted_ = is_submitted; }
 
-  // An active target is not failed, stalled or suspect. A reserved or claimed one is also active.
+  // For the SlowTargetHedger.
+  void StartInterval() { interval_start_bytes_ = state_.received_bytes; }
+  uint64_t GetIntervalBytes() const {
+    return SubtractSaturating(state_.received_bytes, interval_start_bytes_);
+  }
+  uint64_t GetMissingBytes() const {
+    return SubtractSaturating(request_.object.size, state_.received_bytes);
+  }
+  bool is_slow() const { return is_slow_; }
+  void set_is_slow(bool is_slow) { is_slow_ = is_slow; }
+
+  // An active target is not failed, stalled, slow or suspect. A reserved or claimed one is also
+  // active.
   bool IsActive() const;
   bool IsReserved() const { return has_reservation() && IsActive(); }
   bool IsClaimed() const { return state_.claim && IsActive(); }
@@ -64,6 +76,8 @@ class PutTarget {
   StoreReplicaRequest request_;
   StoreReplicaReply state_;
   bool is_submitted_ = false;
+  bool is_slow_ = false;
+  uint64_t interval_start_bytes_ = 0;
   TimePoint progress_deadline_;
   TimePoint stall_time_;  // Without a reply or progress by then, the target is hedged.
   Status failure_;

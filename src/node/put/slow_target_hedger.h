@@ -1,0 +1,34 @@
+#pragma once
+
+#include <list>
+
+#include "base/event_loop.h"
+#include "base/task.h"
+#include "protocol/space_settings.h"
+
+namespace rostrum {
+
+class PutTarget;
+struct PutProgress;
+
+// Replaces the targets of a put that make progress, but slowly. Only a race with another target
+// shows whose link is slow. A race costs bandwidth, so a node runs one at a time, and each race
+// that gains nothing doubles the delay before the next.
+class SlowTargetHedger {
+ public:
+  SlowTargetHedger(EventLoop& loop, const SpaceSettings& settings)
+      : loop_(loop), interval_(2 * settings.GetSuspicionTimeout()) {}
+
+  // Runs until it is cancelled with its put, which must have a local copy.
+  Task<> WatchTargets(PutProgress& put, std::list<PutTarget>& targets);
+
+ private:
+  Task<> MeasureProgress(std::list<PutTarget>& targets);
+
+  EventLoop& loop_;
+  const Duration interval_;
+  Duration backoff_{};
+  TimePoint next_race_time_{};
+};
+
+}  // namespace rostrum
