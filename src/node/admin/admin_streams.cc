@@ -301,7 +301,13 @@ void RegisterStreamHandlers(const AdminContext& context, RpcHandlers& handlers) 
 
 void DescribeStreams(const ClusterMap& map, SpaceStatus& status) {
   for (const auto& [name, entry] : map.streams) {
-    if (entry.state == StreamState::kClosed) status.streams[name].is_closed = true;
+    if (entry.state == StreamState::kDeleted) continue;
+    // The shards report only the streams that have live versions.
+    StreamStatus& stream = status.streams[name];
+    stream.is_closed = entry.state == StreamState::kClosed;
+    for (const std::string& group : entry.options.until_consumed) {
+      stream.unacknowledged.try_emplace(group);
+    }
   }
   for (const auto& [name, stream] : status.streams) {
     for (const auto& [group, version_count] : stream.returned_counts) {

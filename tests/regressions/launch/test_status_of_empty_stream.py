@@ -1,9 +1,6 @@
 """`status` and the metrics report a declared stream without versions, with a lag of 0."""
 
-import pytest
 
-
-@pytest.mark.xfail(reason="only the shards' live versions add a stream to the status", strict=True)
 def test_lag_is_zero_after_the_last_acknowledgement(start_cluster):
     cluster = start_cluster(3)
     with cluster.connect() as client:
