@@ -11,7 +11,7 @@ evicted. If a rollback may cover an evicted sequence of a retired version, the s
 raise `StaleSequenceError`.
 
 **Cost.** Up to 96 bytes per source, and a put scans its name's progressions. An event sequence whose version
-retired under 0.2 has no recorded step, and still survives.
+retired under 0.2 has no recorded step, so it also becomes stale.
 
 **Test.** `EventSequencesOfManyInputsCommitAgain`,
 `EventSequenceWithAForgottenStepIsStaleIfItsVersionHadRetired`.

@@ -34,6 +34,9 @@ SequenceSteps& PrepareSequenceSteps(NameRow& name) {
   // An earlier release may have committed those sequences with steps.
   if (is_new && GetHighestInteger(name))
     steps.max_untracked_step = name.GetSteps().GetBounds().highest;
+  if (is_new && !name.details->event_sequences->entries.empty())
+    steps.max_untracked_event_step = steps.max_retired_event_step =
+        name.GetSteps().GetBounds().highest;
   if (name.sequences.IsFull()) {
     steps.min_checkable_number = name.sequences.GetFirstNumber();
     // The change can evict the first run.
@@ -128,6 +131,8 @@ void RecordStep(NameRow& name, const CommitRequest& request) {
                                                            ? std::optional(*request.sequence + 1)
                                                            : std::nullopt;
   }
+  // Also without a step, so that it is not taken for the sequence of an earlier release.
+  if (request.sequence_source.id != 0) PrepareSequenceSteps(name);
   const std::optional<int64_t> step = request.metadata.step;
   if (!step) return;
   if (request.sequence) {
@@ -216,7 +221,9 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step) {
   EraseStepsAfter(valid_steps, details.old_valid_steps, step);
   for (const VersionId id : spared_ids)
     AppendStep(valid_steps, details.old_valid_steps, catalog.GetVersion(id).step);
-  if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row)) return;
+  if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row) &&
+      row.details->event_sequences->entries.empty())
+    return;
   EraseTrackedSequences(catalog, name, step, spared_ids);
   ForgetUntrackedEventSequences(catalog, name, step);
   SequenceSteps& steps = PrepareSequenceSteps(row);

@@ -117,6 +117,18 @@ TEST_F(ShardRollbackTest, SequenceOfTheSecondReleaseCommitsAgain) {
   for (const int64_t number : {2, 3}) EXPECT_EQ(PutStep(100 * number, number), kOk);
 }
 
+TEST_F(ShardRollbackTest, RetiredEventSequenceOfTheSecondReleaseIsStale) {
+  const auto put = [&](int64_t number) { return PutStep(number, Sequence({7, 7}, number)); };
+  rules = ShardRules::kRelease2;
+  for (const int64_t number : {1, 2, 3}) put(number);
+  RetireVersion("s/a", 2);
+  rules = kCurrentShardRules;
+  RollBack(1);
+  EXPECT_EQ(put(1), kAlreadyExists);
+  EXPECT_EQ(put(2), kStaleSequence);
+  EXPECT_EQ(put(3), kOk);
+}
+
 TEST_F(ShardRollbackTest, SequencesBelowOneWithoutAStepCommitAgainOnce) {
   for (const std::string name : {"s/live", "s/retired"}) {
     const auto put_without_step = [&] {
