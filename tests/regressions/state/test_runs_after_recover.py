@@ -86,6 +86,13 @@ def test_subscription_reports_a_name_that_the_log_lacks(start_cluster):
     assert not list(client.subscribe("field/1", group="analysis"))
 
 
+@pytest.mark.xfail(reason="no log entry or copy has the name", strict=True)
+def test_pattern_reports_a_name_without_a_surviving_copy(start_cluster):
+    _, client = lose_second_name(start_cluster)
+    client.close_stream("field")
+    assert "field/1" in [event.name for event in client.subscribe("field/*")]
+
+
 def test_backlog_reports_the_skipped_numbers(start_cluster):
     _, client = lose_second_name(start_cluster)
     _, (name, (version,)) = client.list_unacknowledged("field/0", "analysis").ranges

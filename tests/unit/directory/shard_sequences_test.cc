@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -63,6 +64,13 @@ TEST_F(ShardSequencesTest, EvictionSparesActiveAndNewSources) {
   }
   EXPECT_EQ(PutWithSequence({{10, 10}, 1}), ErrorCode::kStaleSequence);
   EXPECT_EQ(PutWithSequence({long_lived, 1}), ErrorCode::kAlreadyExists);
+}
+
+// A known issue: a bounded set cannot tell an old source that is new to it from an evicted one.
+TEST_F(ShardSequencesTest, OldestOfManySourcesCommitsLast) {
+  for (uint64_t id = 2; id <= EventSequenceSet::kMaxSourceCount + 2; ++id)
+    ASSERT_EQ(PutWithSequence({{id, id}, 1}), ErrorCode::kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(PutWithSequence({{1, 1}, 1}), ErrorCode::kOk), "kOk");
 }
 
 TEST_F(ShardSequencesTest, FastClockMakesNoLaterSourceStale) {
