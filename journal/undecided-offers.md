@@ -7,10 +7,13 @@ a shard listed replicas on dead nodes (I4).
 copy of an earlier object, and moved the absent holders to that object. If both objects had only unreadable
 copies it refused the whole batch of offers, which the holder repeated for ever.
 
-**Fix.** The shard tells the holder to keep that copy, but does not list it. The holder offers it again when it becomes readable, and after each
-retry once it is presumed lost, so that it restores the version or is deleted. The checker again requires a readable replica for every
-restored object, as in 0.2. Leaving the offer undecided failed: a holder never renews an undecided claim.
+**Fix.** The shard tells the holder to keep that copy, but does not list it. The holder offers it again when it becomes readable, and
+every hour, so that it restores the version or is deleted. The checker again requires a readable replica for every
+restored object, as in 0.2.
 
-**Cost.** One offer per retry of a copy that is presumed lost.
+**What failed.** Leaving the offer undecided: a holder never renews an undecided claim. Offering it after every verification: a probe verifies
+the copy, so it always found an offer pending, and the version was never declared lost.
+
+**Cost.** One offer per hour and unreadable copy.
 
 **Test.** `ShardLineageTest.UnreadableOriginalIsKeptUntilARegeneratedCopyReturns`, and `FaultPairTest`.

@@ -12,6 +12,7 @@ constexpr Duration kMinRetryDelay = std::chrono::milliseconds(500);
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 constexpr size_t kMaxRetryBatchSize = 1024;
 // Repair can replace the copies faster than a monitor polls the status.
+constexpr Duration kOfferInterval = std::chrono::hours(1);
 constexpr Duration kErrorReportTime = std::chrono::seconds(15);
 
 }  // namespace
@@ -39,7 +40,7 @@ void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition cond
     // The shard sends no drop for an unreadable copy that it keeps without listing it.
     if (replica.version != 0 && condition == CopyCondition::kUnreadable) {
       TimePoint& offer_time = entries_.at(object.id).offer_time;
-      if (!loop_.HasPassed(offer_time + kMaxRetryDelay)) return;
+      if (!loop_.HasPassed(offer_time + kOfferInterval)) return;
       offer_time = loop_.GetTime();
       offerer_.Offer(replica);
     }

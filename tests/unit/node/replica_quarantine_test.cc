@@ -42,6 +42,16 @@ TEST_F(ReplicaQuarantineTest, CopyOutlastsReadErrorsOrAHangAndGetsANewClaim) {
   }
 }
 
+TEST_F(ReplicaQuarantineTest, UnreadableCopyIsOfferedAgainEveryHour) {
+  CommitVersion(kFirst, object_);
+  GetDisk(kFirst).conditions.fails_reads = true;
+  loop_.RunFor(seconds(20));
+  offers_.clear();
+  loop_.RunFor(minutes(75));
+  ASSERT_EQ(offers_.size(), 1);
+  EXPECT_EQ(offers_[0].claim.condition, CopyCondition::kUnreadable);
+}
+
 TEST_F(ReplicaQuarantineTest, NodeWithAReadOnlyDiskReportsEveryReplicaAndTakesOnlyMissingOnes) {
   CommitVersion(kFirst, object_);
   CommitVersion(kFirst, MakeTestObject(2, 100));
