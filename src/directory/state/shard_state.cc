@@ -55,6 +55,14 @@ Status MakeConcurrentPutError(const std::string& name) {
   return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import", name);
 }
 
+// True if `keep_last` retires a version of `name` as soon as its next one commits.
+bool ReplacesVersion(const Catalog& catalog, const ClusterMap& map, std::string_view name) {
+  const StreamOptions& options = map.GetStream(name).options;
+  const std::optional<NameId> id = catalog.FindName(name);
+  return id && options.keep_last && !options.keep_steps && !options.min_age &&
+         options.until_consumed.empty() && catalog.GetVersions(*id).size() >= *options.keep_last;
+}
+
 }  // namespace
 
 Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
@@ -214,6 +222,7 @@ bool ShardState::HasMemoryFor(std::string_view name) const {
   const uint64_t free_bytes = memory_budget_bytes_ - used_bytes;
   const uint64_t reserve_bytes = memory_budget_bytes_ / 16;
   if (free_bytes >= reserve_bytes) return true;
+  if (rules_ >= ShardRules::kRelease3 && ReplacesVersion(catalog_, map_, name)) return true;
   const bool counts_bytes = rules_ >= ShardRules::kRelease3;
   const auto part = counts_bytes ? &Catalog::Usage::byte_count : &Catalog::Usage::version_count;
   const __uint128_t factor = counts_bytes && IsNameLagging(*this, name) ? 2 : 1;
