@@ -2,22 +2,13 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "directory/name_progress.h"
 #include "protocol/names.h"
 
 namespace rostrum {
 namespace {
 
 constexpr size_t kMaxChargeCount = 100'000;
-
-uint64_t GetRetainedStepCount(const StreamOptions& options) {
-  return std::min<uint64_t>(std::max(options.keep_steps.value_or(0), options.keep_last.value_or(0)),
-                            UINT32_MAX);
-}
-
-bool MayBeLive(const Result<VersionRecord>& record) {
-  const ErrorCode code = record.code();
-  return code != ErrorCode::kNotFound && code != ErrorCode::kRetired && code != ErrorCode::kLost;
-}
 
 }  // namespace
 
@@ -147,8 +138,7 @@ uint64_t QuotaLedger::GetRunReserve(const std::string& stream, uint64_t max_byte
   const RunDefinition& run = context_.state().runs().GetStream(stream).record.run;
   if (run.id == 0 || run.name_count < 2) return 0;
   const StreamOptions& options = context_.state().map().GetStream(stream).options;
-  // The slower names put one step more than the stream keeps before a version retires.
-  const auto step_count = static_cast<double>(GetRetainedStepCount(options) + 1);
+  const auto step_count = static_cast<double>(GetRequiredVersionCount(options));
   const double byte_count = step_count * static_cast<double>(run.name_count - 1) *
                             static_cast<double>(streams_.at(stream).max_size);
   // The estimate is far too high if one name has much larger objects than the others.
@@ -159,22 +149,17 @@ uint64_t QuotaLedger::GetRunReserve(const std::string& stream, uint64_t max_byte
 
 Task<bool> QuotaLedger::IsNameAhead(const ChargeQuotaRequest& request, uint64_t max_bytes) {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
-  LookupRequest lookup{.name = request.name};
-  const Result<VersionRecord> latest = co_await leaders_.CallShard(lookup, deadline);
-  if (!latest.ok()) co_return MayBeLive(latest);
-  const RunRecord& record = context_.state().runs().GetStream(request.name).record;
-  if (record.run.name_count == 0 || request.size == 0 ||
-      latest->metadata.step <= record.newest_complete_step) {
-    co_return false;
-  }
-  // The next complete step may need further puts of this name, because others can omit steps.
-  const StreamOptions& options = context_.state().map().GetStream(request.name).options;
-  const uint64_t allowed_count =
-      std::max(max_bytes / record.run.name_count / request.size, GetRetainedStepCount(options) + 2);
-  if (latest->version < allowed_count) co_return false;
-  lookup.selector.version = latest->version - allowed_count + 1;
-  const Result<VersionRecord> oldest = co_await leaders_.CallShard(lookup, deadline);
-  co_return MayBeLive(oldest);
+  const std::string stream(GetStreamName(request.name));
+  const RunRecord& record = context_.state().runs().GetStream(stream).record;
+  const uint64_t name_count = record.run.name_count;
+  if (name_count < 2 || request.size == 0) co_return false;
+  const uint64_t quota_share = max_bytes / name_count / request.size;
+  const uint64_t reserve_share =
+      std::max(GetRunReserve(stream, max_bytes) / (name_count - 1) / request.size,
+               GetRequiredVersionCount(context_.state().map().GetStream(stream).options));
+  const LeadCriteria criteria{record.newest_complete_step, reserve_share,
+                              SubtractSaturating(quota_share, reserve_share), quota_share};
+  co_return co_await rostrum::IsNameAhead(leaders_, request.name, criteria, deadline);
 }
 
 void QuotaLedger::ReleaseCharge(ObjectId charge_id) {

@@ -53,9 +53,8 @@ class QuotaLedger {
   void ExpireCharges();
   // Returns what the put of a name that is ahead in its run leaves to the other names (I19).
   uint64_t GetRunReserve(const std::string& stream, uint64_t max_bytes) const;
-  // True if the name has a version above the newest complete step, and the put would take it beyond
-  // an equal share of `max_bytes` and beyond what its retention needs. Also true if that is
-  // unknown.
+  // A name that is not ahead takes at most its share of that reserve: either with its first live
+  // versions, or with the last ones before an equal share of `max_bytes`.
   Task<bool> IsNameAhead(const ChargeQuotaRequest& request, uint64_t max_bytes);
 
   const LeaderContext& context_;

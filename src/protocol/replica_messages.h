@@ -46,7 +46,9 @@ struct StoreReplicaRequest {
   // Fails with kNotFound if the lease has ended. A new copy would lack the uploaded chunks.
   bool is_renewal = false;
   std::optional<RegenerationOptions> regeneration;
-  bool is_restored = false;  // From an archive or a checkpoint.
+  bool is_restored = false;        // From an archive or a checkpoint.
+  bool is_replacement = false;     // Its commit retires an earlier version of the name.
+  uint64_t run_reserve_count = 0;  // See Store::AdmitLeadingPut.
 };
 
 // Divides a version's replicas, so that a flush of all nodes writes one of each version first.

@@ -37,6 +37,9 @@ uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_
     case CopyPurpose::kAwaitedRegeneration:
       // The next stage's earlier outputs may have taken part of its reserve.
       return std::max(stream_bytes / 64, std::min(size, stream_bytes / 8));
+    case CopyPurpose::kReplacingPut:
+      // Its stream does not grow, so it needs less than what a much smaller stream leaves free.
+      return stream_bytes / 128;
     case CopyPurpose::kRestoration:
       return next_stage_reserve / 2;
     case CopyPurpose::kRegeneration:

@@ -13,7 +13,7 @@ namespace rostrum {
 
 constexpr bool IsPutPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
-         purpose == CopyPurpose::kLaggingPut;
+         purpose == CopyPurpose::kLaggingPut || purpose == CopyPurpose::kReplacingPut;
 }
 
 // True if the copy restores protection, and may therefore use the RepairReserve.

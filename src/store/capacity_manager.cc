@@ -12,7 +12,7 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, Cop
   if (auto memory = AllocateMemory(object, purpose))
     return Reservation{.memory = std::move(memory)};
 
-  const bool may_use_disk = purpose == CopyPurpose::kPut || purpose == CopyPurpose::kLaggingPut ||
+  const bool may_use_disk = (IsPutPurpose(purpose) && purpose != CopyPurpose::kDelivery) ||
                             purpose == CopyPurpose::kConversion || IsRepairPurpose(purpose);
   if (may_use_disk) {
     space_.RefreshFreeSpace();

@@ -10,6 +10,10 @@
 namespace rostrum {
 namespace {
 
+// For copies and the disk, a stream that is larger by more than this has left its reserve for the
+// smaller one, which may need all of it.
+constexpr uint64_t kMaxPeerRatio = 2;
+
 // The next stage holds keep_last + 1 outputs before its first one retires, and the inputs that it
 // acknowledges meanwhile may free copies only on other nodes. That number does not shrink with
 // --max-copies as `reserve` does (I19).
@@ -28,7 +32,8 @@ uint64_t ClampCopyReserve(uint64_t reserve, CopyPurpose purpose, uint64_t stream
 
 }  // namespace
 
-Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) {
+Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose,
+                                      uint64_t reserved_count) {
   constexpr size_t kMaxDeliveryBacklog = 2;
   constexpr Duration kReportTime = std::chrono::minutes(1);
   const uint64_t size = Arena::GetFootprint(object);
@@ -41,21 +46,31 @@ Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpos
        spiller_.GetExcessBytes(Watermark::kOverflow, size) > 0)) {
     return {ErrorCode::kBackpressure, "the node has no spare RAM"};
   }
-  const std::string limit = FindExceededLimit(object, purpose);
+  const std::string limit = FindExceededLimit(object, purpose, reserved_count);
   if (limit.empty()) return {};
   space_.RefreshFreeSpace();
   if (IsPutPurpose(purpose) || IsRepairPurpose(purpose))
-    last_refusal_ = Refusal{object, purpose, loop_.MakeDeadline(kReportTime)};
+    last_refusal_ = Refusal{object, purpose, loop_.MakeDeadline(kReportTime), reserved_count};
   return {ErrorCode::kBackpressure, "the node " + limit};
 }
 
-std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object,
-                                                CopyPurpose purpose) const {
+std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object, CopyPurpose purpose,
+                                                uint64_t reserved_count) const {
   const std::string_view stream = GetStreamName(object.name);
-  std::string limit = CheckCopyCount(stream, purpose);
-  if (limit.empty()) limit = CheckBytes(stream, Arena::GetFootprint(object), purpose);
+  const uint64_t size = Arena::GetFootprint(object);
+  RepairReserve extra = GetReserveForRepair(purpose);
+  if (reserved_count > 0) {
+    const StreamHolding holding = table_.GetStreamHolding(stream);
+    const uint64_t byte_count =
+        size * std::min(reserved_count, holding.byte_count / std::max<uint64_t>(size, 1));
+    extra.capacity_bytes += byte_count;
+    extra.durable_bytes += byte_count;
+    extra.copy_count += std::min(reserved_count, holding.copy_count);
+  }
+  std::string limit = CheckCopyCount(stream, purpose, extra.copy_count);
+  if (limit.empty()) limit = CheckBytes(stream, size, purpose, extra.capacity_bytes);
   if (limit.empty() && is_durable_ && is_durable_(stream))
-    limit = CheckDiskBytes(stream, BlockLayout(object).GetLength(), purpose);
+    limit = CheckDiskBytes(stream, BlockLayout(object).GetLength(), purpose, extra.durable_bytes);
   return limit;
 }
 
@@ -70,15 +85,22 @@ uint64_t ReplicaAdmission::GetReserve(uint64_t StreamHolding::*resource, std::st
   return std::min(reserve, GetRepairReserve(purpose, size, held_size, std::move(shares)));
 }
 
-uint64_t ReplicaAdmission::GetCombinedReserve(std::string_view stream) const {
+StreamHolding ReplicaAdmission::GetCombinedReserve(std::string_view stream, CopyPurpose purpose,
+                                                   const HoldingFilter& is_counted) const {
   constexpr size_t kMaxStreamCount = 4096;  // Every name without '/' is a stream (I13).
-  const uint64_t stream_bytes = table_.GetStreamHolding(stream).byte_count;
-  uint64_t byte_count = 0;
-  for (size_t count = 0; const auto& [name, holding] : table_.stream_holdings()) {
-    byte_count += std::min(holding.byte_count, stream_bytes);
-    if (++count == kMaxStreamCount) break;
+  if (IsRepairPurpose(purpose) || purpose == CopyPurpose::kLaggingPut ||
+      purpose == CopyPurpose::kReplacingPut) {
+    return {};
   }
-  return byte_count / 8;
+  const StreamHolding limit = table_.GetStreamHolding(stream);
+  StreamHolding total;
+  for (size_t count = 0; const auto& [name, holding] : table_.stream_holdings()) {
+    if (++count > kMaxStreamCount) break;
+    if (!is_counted(name, holding)) continue;
+    total.byte_count += std::min(holding.byte_count, limit.byte_count);
+    total.copy_count += std::min(holding.copy_count, limit.copy_count);
+  }
+  return {total.byte_count / 8, total.copy_count / 8};
 }
 
 // A stream's allowance counts as taken whether or not the stream holds it yet, so the order in
@@ -99,11 +121,20 @@ uint64_t ReplicaAdmission::GetRetentionReserve(std::string_view stream) const {
   return std::min(reserve, table_.GetStreamHolding(stream).copy_count / 3);
 }
 
-std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpose purpose) const {
+std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpose purpose,
+                                             uint64_t extra_count) const {
   uint64_t reserve = ClampCopyReserve(GetReserve(&StreamHolding::copy_count, stream, 1, purpose),
                                       purpose, table_.GetStreamHolding(stream).copy_count) +
-                     GetReserveForRepair(purpose).copy_count;
+                     extra_count;
   const bool is_half_full = reserve + 2 * table_.replica_count() >= max_copy_count_;
+  if (extra_count + table_.replica_count() * 9 / 8 >= max_copy_count_) {
+    const uint64_t max_peer_count = kMaxPeerRatio * table_.GetStreamHolding(stream).copy_count;
+    const auto is_peer = [&](std::string_view /*name*/, const StreamHolding& holding) {
+      return holding.copy_count <= max_peer_count;
+    };
+    reserve =
+        std::max(reserve, GetCombinedReserve(stream, purpose, is_peer).copy_count + extra_count);
+  }
   if (is_half_full && purpose != CopyPurpose::kAwaitedRegeneration)
     reserve += GetRetentionReserve(stream);
   if (table_.replica_count() + reserve < max_copy_count_) return "";
@@ -114,12 +145,16 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpos
 }
 
 std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
-                                         CopyPurpose purpose) const {
-  const uint64_t repair_bytes = GetReserveForRepair(purpose).capacity_bytes;
-  uint64_t reserve = GetReserve(&StreamHolding::byte_count, stream, size, purpose) + repair_bytes;
-  const bool is_nearly_full = size + table_.replica_bytes() / 8 + repair_bytes > GetFreeCapacity();
-  if (is_nearly_full && !IsRepairPurpose(purpose) && purpose != CopyPurpose::kLaggingPut)
-    reserve = std::max(reserve, GetCombinedReserve(stream) + repair_bytes);
+                                         CopyPurpose purpose, uint64_t extra_bytes) const {
+  uint64_t reserve = GetReserve(&StreamHolding::byte_count, stream, size, purpose) + extra_bytes;
+  const bool is_nearly_full = size + table_.replica_bytes() / 8 + extra_bytes > GetFreeCapacity();
+  if (is_nearly_full) {
+    const auto is_any = [](std::string_view /*name*/, const StreamHolding& /*holding*/) {
+      return true;
+    };
+    reserve =
+        std::max(reserve, GetCombinedReserve(stream, purpose, is_any).byte_count + extra_bytes);
+  }
   if (size + reserve <=
       (IsPutPurpose(purpose) ? GetFreeCapacityFor(stream, size) : GetFreeCapacity()))
     return "";
@@ -137,7 +172,7 @@ std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
 
 // Other replicas can move to RAM, so a durable stream competes only with durable ones.
 std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t length,
-                                             CopyPurpose purpose) const {
+                                             CopyPurpose purpose, uint64_t extra_bytes) const {
   if (const Status& failure = space_.disk_failure(); !failure.ok() && IsPutPurpose(purpose)) {
     return fmt::format("refuses the durable stream {:?}: its disk failed: {}", stream,
                        failure.message());
@@ -159,10 +194,17 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
   const uint64_t excess_bytes = is_small_stream ? 0 : space_.GetExcessBytes();
   const uint64_t free_bytes = SubtractSaturating(space_.GetAvailablePackBytes() + movable_bytes,
                                                  pending_bytes + excess_bytes);
-  const uint64_t held_bytes = std::min(estimate_length(table_.GetStreamHolding(stream)),
-                                       space_.used_bytes() - movable_bytes + pending_bytes);
+  const uint64_t durable_bytes = space_.used_bytes() - movable_bytes + pending_bytes;
+  const uint64_t held_bytes =
+      std::min(estimate_length(table_.GetStreamHolding(stream)), durable_bytes);
+  const uint64_t max_peer_bytes = kMaxPeerRatio * table_.GetStreamHolding(stream).byte_count;
+  const StreamHolding combined_reserve =
+      GetCombinedReserve(stream, purpose, [&](std::string_view name, const StreamHolding& holding) {
+        return holding.byte_count <= max_peer_bytes && is_durable_(name);
+      });
   const uint64_t reserve =
-      GetRequiredReserve(purpose, length, held_bytes) + GetReserveForRepair(purpose).durable_bytes;
+      extra_bytes + std::max(GetRequiredReserve(purpose, length, held_bytes),
+                             std::min(estimate_length(combined_reserve), durable_bytes / 8));
   if (length + reserve <= free_bytes) return "";
   return fmt::format(
       "refuses {} for the durable stream {:?}: its disk has {} free and reserves {} for other "
@@ -216,7 +258,8 @@ FlushSpace ReplicaAdmission::GetFlushSpace() const {
 std::vector<std::string> ReplicaAdmission::DescribeLimits() const {
   std::vector<std::string> limits;
   if (last_refusal_ && !loop_.HasPassed(last_refusal_->expiry_time)) {
-    std::string limit = FindExceededLimit(last_refusal_->object, last_refusal_->purpose);
+    std::string limit = FindExceededLimit(last_refusal_->object, last_refusal_->purpose,
+                                          last_refusal_->reserved_count);
     if (!limit.empty()) limits.push_back(std::move(limit));
   }
   if (const FlushSpace flush = GetFlushSpace(); flush.required_bytes > flush.free_bytes) {

@@ -28,8 +28,12 @@ class ReplicaAdmission {
   void set_retained_counts(Store::RetainedCounts counts) { retained_counts_ = std::move(counts); }
   uint64_t max_copy_count() const { return max_copy_count_; }
 
-  // Fails with kBackpressure.
-  Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose);
+  // Fails with kBackpressure. See Store::AdmitLeadingPut for `reserved_count`.
+  Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose,
+                      uint64_t reserved_count = 0);
+  bool HasCapacityFor(const ObjectDescriptor& object, uint64_t reserved_count) const {
+    return FindExceededLimit(object, CopyPurpose::kPut, reserved_count).empty();
+  }
   // False if an admitted put has to go to the disk, because the remaining RAM is what the next
   // stage would have if the disk failed or filled unexpectedly.
   bool MayPutInMemory(const ObjectDescriptor& object) const;
@@ -44,24 +48,32 @@ class ReplicaAdmission {
   std::vector<std::string> DescribeLimits() const;
 
  private:
+  using HoldingFilter = std::function<bool(std::string_view stream, const StreamHolding&)>;
+
   struct Refusal {
     ObjectDescriptor object;
     CopyPurpose purpose{};
     TimePoint expiry_time;
+    uint64_t reserved_count = 0;
   };
 
   // These return why the node refuses the replica, or an empty string.
-  std::string FindExceededLimit(const ObjectDescriptor& object, CopyPurpose purpose) const;
-  std::string CheckBytes(std::string_view stream, uint64_t size, CopyPurpose purpose) const;
-  std::string CheckDiskBytes(std::string_view stream, uint64_t length, CopyPurpose purpose) const;
-  std::string CheckCopyCount(std::string_view stream, CopyPurpose purpose) const;
+  std::string FindExceededLimit(const ObjectDescriptor& object, CopyPurpose purpose,
+                                uint64_t reserved_count) const;
+  std::string CheckBytes(std::string_view stream, uint64_t size, CopyPurpose purpose,
+                         uint64_t extra_bytes) const;
+  std::string CheckDiskBytes(std::string_view stream, uint64_t length, CopyPurpose purpose,
+                             uint64_t extra_bytes) const;
+  std::string CheckCopyCount(std::string_view stream, CopyPurpose purpose,
+                             uint64_t extra_count) const;
 
   // Returns how much of the `resource` has to remain free after `stream` has added `size` of it.
   uint64_t GetReserve(uint64_t StreamHolding::*resource, std::string_view stream, uint64_t size,
                       CopyPurpose purpose) const;
   // Streams of similar size would all count the same free bytes as their reserve. So a put leaves
-  // an eighth of every stream, each up to the size of its own.
-  uint64_t GetCombinedReserve(std::string_view stream) const;
+  // an eighth of every stream that passes `is_counted`, each up to the size of its own.
+  StreamHolding GetCombinedReserve(std::string_view stream, CopyPurpose purpose,
+                                   const HoldingFilter& is_counted) const;
   // The copies that `stream` leaves to the other streams of `retained_counts_`.
   uint64_t GetRetentionReserve(std::string_view stream) const;
   uint64_t GetUnwrittenBytes() const;

@@ -102,6 +102,15 @@ class TieredStore final : public Store {
     return admission_.AdmitReplica(object, purpose);
   }
 
+  Status AdmitLeadingPut(const ObjectDescriptor& object, uint64_t reserved_count) override {
+    if (reserved_count == 0) return {};
+    return admission_.AdmitReplica(object, CopyPurpose::kPut, reserved_count);
+  }
+
+  bool HasCapacityFor(const ObjectDescriptor& object, uint64_t reserved_count) const override {
+    return admission_.HasCapacityFor(object, reserved_count);
+  }
+
   uint64_t GetFreeCapacity() const override { return admission_.GetFreeCapacity(); }
 
   uint64_t GetFreeCopyCount() const override {

@@ -22,6 +22,7 @@ enum class CopyPurpose : uint8_t {
   // kPut for a name whose consumers have acknowledged every version. They may need this one before
   // they can release any other.
   kLaggingPut,
+  kReplacingPut,  // kPut whose commit retires an earlier version of its name.
   kRepair,
   kLaggingRepair,        // kRepair of a version that kLaggingPut may have admitted.
   kRegeneration,         // The recomputed copy of a version that has no replica.
@@ -119,6 +120,12 @@ class Store {
 
   // Fails with kBackpressure if the free capacity does not allow another replica for `purpose`.
   virtual Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) = 0;
+  // AdmitReplica for the put of a name that is ahead in its run. It also leaves `reserved_count`
+  // objects of its size to the slower names, but no more than its stream holds. With a count of 0
+  // it checks nothing.
+  virtual Status AdmitLeadingPut(const ObjectDescriptor& object, uint64_t reserved_count) = 0;
+  // True if a put can leave that reserve. The result does not appear in the node's limits.
+  virtual bool HasCapacityFor(const ObjectDescriptor& object, uint64_t reserved_count) const = 0;
   // The capacity of both tiers that is left for replicas, including the RepairReserve.
   virtual uint64_t GetFreeCapacity() const = 0;
   virtual uint64_t GetFreeCopyCount() const = 0;

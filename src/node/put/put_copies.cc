@@ -46,9 +46,13 @@ Task<> PutCopies::Start(bool may_forward) {
   const bool is_forwarded = may_forward && services_.store.ShouldForward(object_) &&
                             services_.view.map().nodes.size() > GetProtection().replica_count;
   const NodeEntry* local_entry = services_.view.map().FindNode(services_.view.local_node());
-  if (!is_forwarded && local_entry != nullptr && local_entry->state == NodeState::kUp) {
+  const Status admission = services_.store.AdmitLeadingPut(object_, run_reserve_count_);
+  if (!admission.ok()) {
+    RecordRefusal(services_.view.local_node(), admission);
+  } else if (!is_forwarded && local_entry != nullptr && local_entry->state == NodeState::kUp) {
     const DomainId domain = local_entry->domain;
-    const CopyPurpose purpose = GetPutPurpose(is_lagging_, regeneration_, is_restored_);
+    const CopyPurpose purpose =
+        GetPutPurpose(is_lagging_, regeneration_, is_restored_, is_replacement_);
     auto creation = services_.holder.CreateCopy(object_, CopyBytes(inline_data_), purpose);
     Result<std::shared_ptr<Copy>> copy = co_await creation;
     if (copy.ok()) {
@@ -168,8 +172,13 @@ bool PutCopies::LacksReservations() const {
 }
 
 Task<> PutCopies::UpdateIsLagging() {
-  if (services_.loop.HasPassed(services_.capacity_shortage_end)) co_return;
-  is_lagging_ = co_await services_.admission.IsNameLagging(object_.name);
+  if (!services_.loop.HasPassed(services_.capacity_shortage_end)) {
+    is_lagging_ = co_await services_.admission.IsNameLagging(object_.name);
+    is_replacement_ = co_await services_.retention.ReplacesVersion(object_.name);
+  }
+  run_reserve_count_ = 0;
+  if (is_lagging_ || regeneration_ || is_restored_) co_return;
+  run_reserve_count_ = co_await services_.retention.GetRunReserve(object_);
 }
 
 void PutCopies::RecordRefusal(NodeId node, const Status& refusal) {
@@ -335,7 +344,9 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
                               .is_for_consumer = is_for_consumer,
                               .is_lagging = is_lagging_,
                               .regeneration = regeneration_,
-                              .is_restored = is_restored_};
+                              .is_restored = is_restored_,
+                              .is_replacement = is_replacement_,
+                              .run_reserve_count = run_reserve_count_};
   targets_.emplace_back(services_, progress_, node, std::move(request));
 }
 

@@ -108,6 +108,8 @@ class PutCopies {
   TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
   uint32_t maintained_replica_count_ = 0;  // An update of the stream can require more.
   bool is_lagging_ = false;
+  bool is_replacement_ = false;
+  uint64_t run_reserve_count_ = 0;
   bool has_reserved_ = false;  // AwaitReservations has succeeded.
   Status last_refusal_;
   TimePoint refusal_expiry_time_;  // An older refusal no longer explains a timeout.

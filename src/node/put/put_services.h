@@ -6,6 +6,7 @@
 #include "node/put/hedge_timeout.h"
 #include "node/put/local_writers.h"
 #include "node/put/put_admission.h"
+#include "node/put/retention_admission.h"
 #include "node/put/slow_target_hedger.h"
 #include "node/replica/replica_holder.h"
 #include "store/store.h"
@@ -28,6 +29,7 @@ struct PutServices {
   ReplicaPlacer placer{loop, view, &holder.GetDomainBalance()};
   ConsumerHints hints{loop, view, leaders};
   PutAdmission admission{loop, view, leaders};
+  RetentionAdmission retention{loop, view, leaders, store};
   LocalWriters local_writers{rpc, view};
   HedgeTimeout hedge{view.settings()};
   SlowTargetHedger slow_target_hedger{loop, view.settings()};

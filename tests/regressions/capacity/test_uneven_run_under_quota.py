@@ -45,3 +45,13 @@ def test_slow_ranks_with_larger_objects_catch_up_after_a_restart(start_cluster):
             put_step(0, step, timeout=5)
     for step, rank in itertools.product([2, 3, 4], [1, 2, 3]):
         put_step(rank, step)
+
+
+def test_second_fastest_rank_leaves_the_slowest_its_share(start_cluster):
+    client, run = begin_run(start_cluster, 3, keep_steps=2, max_bytes=10 * MB)
+    for rank in range(2):
+        with contextlib.suppress(rostrum.BackpressureError):
+            for step in itertools.count():
+                client.put(f"state/{rank}", bytes(MB // 10), step=step, run=run, timeout=3)
+    for step in range(4):
+        client.put("state/2", bytes(MB // 10), step=step, run=run, timeout=30)

@@ -1,0 +1,87 @@
+#include "node/put/retention_admission.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "directory/name_progress.h"
+#include "protocol/admission_messages.h"
+#include "protocol/names.h"
+#include "protocol/run_messages.h"
+
+namespace rostrum {
+namespace {
+
+constexpr uint64_t kMaxReservedCount = UINT32_MAX;
+
+}  // namespace
+
+Task<bool> RetentionAdmission::ReplacesVersion(const std::string& name) {
+  const StreamOptions options = view_.map().GetStream(name).options;
+  if (!options.keep_last || options.keep_steps || options.min_age ||
+      !options.until_consumed.empty()) {
+    co_return false;
+  }
+  LookupRequest lookup{.name = name};
+  const Result<VersionRecord> latest = co_await leaders_.CallShard(lookup, MakeDeadline());
+  if (!latest.ok()) co_return false;
+  co_return co_await MayHaveLiveVersions(leaders_, *latest, *options.keep_last, MakeDeadline());
+}
+
+Task<uint64_t> RetentionAdmission::GetRunReserve(const ObjectDescriptor& object) {
+  const StreamOptions& options = view_.map().GetStream(object.name).options;
+  if ((options.until_consumed.empty() && !options.keep_steps) ||
+      store_.HasCapacityFor(object, kMaxReservedCount)) {
+    co_return 0;
+  }
+  const uint64_t required_count = GetRequiredVersionCount(options);
+  auto fetch = FetchRunSummary(std::string(GetStreamName(object.name)));
+  const RunSummary run = co_await fetch;
+  if (run.name_count < 2) co_return 0;
+  const __uint128_t replica_count = __uint128_t{required_count} * (run.name_count - 1) *
+                                    view_.map().GetProtection(object.name).replica_count;
+  const auto reserved_count = static_cast<uint64_t>(
+      std::min<__uint128_t>(replica_count / run.node_count, kMaxReservedCount));
+  if (reserved_count == 0 || store_.HasCapacityFor(object, reserved_count)) co_return 0;
+
+  IsNameLaggingRequest request{.name = object.name};
+  const Result<NameLag> lag = co_await leaders_.CallShard(request, MakeDeadline());
+  if (!lag.ok() || !lag->last_pending_step) co_return 0;
+  const uint64_t mean_count = run.live_version_count / run.name_count;
+  const LeadCriteria criteria{std::nullopt, required_count, SubtractSaturating(mean_count, 1),
+                              mean_count * 7 / 4 + 1};
+  const bool is_ahead = co_await IsNameAhead(leaders_, object.name, criteria, MakeDeadline());
+  co_return is_ahead ? reserved_count : 0;
+}
+
+// During a refresh, other puts use the previous summary.
+Task<RetentionAdmission::RunSummary> RetentionAdmission::FetchRunSummary(std::string stream) {
+  if (summaries_.size() > 2 * view_.map().streams.size()) summaries_.clear();
+  RunSummary summary = summaries_[stream];
+  if (!loop_.HasPassed(summary.expiry_time)) co_return summary;
+  summary.expiry_time = loop_.MakeDeadline(view_.settings().failure_timeout / 4);
+  summaries_[stream] = summary;
+
+  const GetRunRequest request{.shard = view_.map().GetShard(stream), .stream = stream};
+  const Result<RunState> state = co_await leaders_.Call(request.shard, request, MakeDeadline());
+  if (!state.ok()) co_return summary;
+  summary = {.name_count = state->run.name_count, .expiry_time = summary.expiry_time};
+  if (summary.name_count >= 2) {
+    ShardStatusRequest status_request;
+    const auto replies = co_await leaders_.CallAllShards(status_request, MakeDeadline());
+    for (const Result<ShardStatus>& reply : replies) {
+      if (reply.ok() && reply->streams.contains(stream))
+        summary.live_version_count += reply->streams.at(stream).live.version_count;
+    }
+    summary.node_count =
+        std::max<uint64_t>(1, std::ranges::count(view_.map().nodes | std::views::values,
+                                                 NodeState::kUp, &NodeEntry::state));
+  }
+  summaries_[stream] = summary;
+  co_return summary;
+}
+
+TimePoint RetentionAdmission::MakeDeadline() const {
+  return loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 4);
+}
+
+}  // namespace rostrum

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/leader_client.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+// Adapts the capacity that a put leaves free to what its stream needs for a retirement (I19). It
+// asks no shard while this node has ample capacity.
+class RetentionAdmission {
+ public:
+  RetentionAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store)
+      : loop_(loop), view_(view), leaders_(leaders), store_(store) {}
+
+  // True if `keep_last` retires a version of `name` as soon as its next one commits.
+  Task<bool> ReplacesVersion(const std::string& name);
+
+  // If the name of `object` is ahead in its run, returns how many objects of that size each node
+  // keeps for the slower names. Otherwise returns 0.
+  Task<uint64_t> GetRunReserve(const ObjectDescriptor& object);
+
+ private:
+  struct RunSummary {
+    uint64_t name_count = 0;
+    uint64_t live_version_count = 0;
+    uint64_t node_count = 1;
+    TimePoint expiry_time;
+  };
+
+  Task<RunSummary> FetchRunSummary(std::string stream);
+  TimePoint MakeDeadline() const;
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  LeaderClient& leaders_;
+  Store& store_;
+  std::map<std::string, RunSummary> summaries_;  // Of declared streams.
+};
+
+}  // namespace rostrum
