@@ -6,11 +6,15 @@
 #include "cli/options.h"
 #include "cli/status_report.h"
 #include "client/admin_client.h"
+#include "launch/process.h"
+#include "launch/process_record.h"
 #include "launch/startup_monitor.h"
 #include "protocol/names.h"
 
 namespace rostrum {
 namespace {
+
+constexpr Duration kExitTimeout = std::chrono::seconds(5);
 
 void AddCreateCommand(CLI::App& app) {
   struct Arguments {
@@ -77,6 +81,14 @@ void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string
     }
     const Result<SpaceDirectory> space = OpenSpace(arguments->connection.connect.space);
     ROSTRUM_RETURN_IF_ERROR(space);
+    if constexpr (std::is_same_v<Request, session::DrainRequest>) {
+      // An `up` that follows must not find the node still exiting.
+      const auto has_exited = [&] {
+        const Result<ProcessRecord> record = ReadProcessRecord(space->path(), arguments->node_name);
+        return !record.ok() || record->pid == 0;
+      };
+      PollUntil(has_exited, std::min(GetRemainingTime(Clock::now(), deadline), kExitTimeout));
+    }
     return space->MarkNodeRemoved(arguments->node_name);
   });
 }
