@@ -88,8 +88,7 @@ SampleNotice MakeSample(const PutServices& services, const session::PutHeader& h
 }
 
 void OfferSample(PutServices& services, const SampleNotice& sample) {
-  if (const auto leader = services.view.FindLeader(sample.shard))
-    services.rpc.Send(*leader, sample);
+  services.leaders.SendNotice(sample.shard, sample);
 }
 
 }  // namespace rostrum
