@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -73,6 +74,15 @@ struct RetireLostCommand {
   Duration call_log_time{};  // Versions that committed later are not retired.
 };
 
+// The versions that a cut pins: those that had committed at `log_time`, and were at most `max_age`
+// old.
+struct CutScope {
+  uint64_t id = 0;
+  std::set<std::string> streams;  // Empty means all.
+  Duration log_time = Duration::max();
+  Duration max_age = Duration::max();
+};
+
 // Runs one step of the StreamSweeper. On an idle shard it also carries the time for min_age and for
 // the eviction of put ids.
 struct TickCommand {
@@ -81,6 +91,7 @@ struct TickCommand {
   std::vector<ObjectId> surplus_objects;  // These drop the replicas that they do not need.
   std::vector<std::string> idle_names;    // These are reclaimed, unless they have a live version.
   std::optional<uint64_t> reclaimed_name_bytes;  // As measured on the leader.
+  std::optional<CutScope> cut;  // For CutPins. It has no effect on the replicated state.
 };
 
 struct ReleasePinsCommand {
