@@ -53,17 +53,18 @@ void AddSoleReplicas(const ShardState& state, DropReplicasRequest& request) {
 
 }  // namespace
 
-DropSender::DropSender(const LeaderContext& context) : context_(context) {
-  tasks_.Spawn(EnqueueInheritedDrops());
+DropSender::DropSender(const LeaderContext& context, const CutPins& pins) : context_(context) {
+  tasks_.Spawn(EnqueueInheritedDrops(pins));
 }
 
-Task<> DropSender::EnqueueInheritedDrops() {
+Task<> DropSender::EnqueueInheritedDrops(const CutPins& pins) {
   ClaimLedger::DropTable::Cursor cursor(context_.state().claims().drops());
   std::vector<DroppedReplica> drops;
+  size_t visit_count = 0;
   for (const auto* drop = cursor.ReadNextRow().second; drop != nullptr;
        drop = cursor.ReadNextRow().second) {
-    drops.push_back(*drop);
-    if (drops.size() < kScanStepSize) continue;
+    if (!pins.ContainsObject(drop->object)) drops.push_back(*drop);
+    if (++visit_count % kScanStepSize != 0) continue;
     EnqueueDrops(std::exchange(drops, {}));
     co_await Sleep(context_.loop(), Duration::zero());
   }

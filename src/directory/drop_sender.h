@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "directory/cut/cut_pins.h"
 #include "directory/leader_context.h"
 
 namespace rostrum {
@@ -13,15 +14,16 @@ namespace rostrum {
 // holders' confirmations in infrequent batches.
 class DropSender {
  public:
-  explicit DropSender(const LeaderContext& context);
+  // Sends the drops of earlier terms, except those that `pins` will pass on later.
+  DropSender(const LeaderContext& context, const CutPins& pins);
 
   void EnqueueDrops(const std::vector<DroppedReplica>& drops);
 
  private:
   using Holder = std::pair<NodeId, Incarnation>;
 
+  Task<> EnqueueInheritedDrops(const CutPins& pins);
   // Runs while `holder` has an entry in `queues_`.
-  Task<> EnqueueInheritedDrops();
   Task<> SendDrops(Holder holder);
   // Runs while `confirmations_` is not empty.
   Task<> CommitConfirmations();

@@ -83,7 +83,8 @@ Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
   }
   if (record.code() == ErrorCode::kRetired && request.pinned_input && !request.is_background &&
       leader_) {
-    if (auto pinned = leader_->cuts().FindPinnedRecord(request.name, *request.pinned_input)) {
+    if (auto pinned =
+            cut_pins_.FindPinnedRecord(state_->map(), request.name, *request.pinned_input)) {
       record = *std::move(pinned);
     }
   }
@@ -256,6 +257,7 @@ Bytes Shard::Apply(ByteView command) {
   Bytes reply = state_->ApplyEntry(entry);
   if (std::holds_alternative<ChecksumCommand>(entry.command)) checksummer_.StartChecksum(state_);
   ScheduleHealthRefresh();
+  cut_pins_.OnCommandApplied(entry.command, *state_);
   if (!leader_) return reply;
 
   leader_->OnCommandApplied(entry.command);
@@ -292,7 +294,7 @@ void Shard::OnLeadershipStarted(raft::Term term) {
   leadership_epoch_ = view_.map().epoch;
   leader_ = std::make_unique<ShardLeader>(
       LeaderContext(id_, rpc_, view_, *group_, *state_, group_->GetStatus().inherited_idle_time),
-      subscription_service_);
+      subscription_service_, cut_pins_);
   ScheduleHealthRefresh();
   announce_leader_(id_, term);
 }

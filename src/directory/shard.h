@@ -137,6 +137,7 @@ class Shard : public raft::StateMachine {
   // Shared with `checksummer_`, because a restore can replace it at any time.
   std::shared_ptr<ShardState> state_ = std::make_shared<ShardState>();
   StateChecksummer checksummer_{rpc_.loop()};
+  CutPins cut_pins_{rpc_.loop()};
   uint64_t snapshot_count_ = 0;
   bool is_taking_snapshot_ = false;
   Epoch leadership_epoch_{};  // Of the node's map when it began to lead.

@@ -43,10 +43,13 @@ TickCommand MakeTick(const ShardState& state) {
 
 }  // namespace
 
-ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subscription_service)
+ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subscription_service,
+                         CutPins& cut_pins)
     : context_(context),
       reader_(context.state()),
       subscriptions_(subscription_service.ServeShard(context.shard(), reader_, context.group())),
+      drop_sender_(context_, cut_pins),
+      cuts_(context_, cut_pins, drop_sender_),
       deadline_changed_(context.loop()) {
   subscriptions_->SetShardOpen(context_.state().recovery().header().is_open);
   tasks_.Spawn(ScanDegradedVersions());

@@ -24,7 +24,8 @@ namespace rostrum {
 // The soft state and background work of a shard's leader, for one term.
 class ShardLeader {
  public:
-  ShardLeader(const LeaderContext& context, SubscriptionService& subscription_service);
+  ShardLeader(const LeaderContext& context, SubscriptionService& subscription_service,
+              CutPins& cut_pins);
 
   const LeaderContext& context() const { return context_; }
   ShardSubscriptions& subscriptions() { return *subscriptions_; }
@@ -67,8 +68,8 @@ class ShardLeader {
   LeaderContext context_;
   ShardReader reader_;
   std::unique_ptr<ShardSubscriptions> subscriptions_;
-  DropSender drop_sender_{context_};
-  CutTable cuts_{context_, drop_sender_};
+  DropSender drop_sender_;
+  CutTable cuts_;
   RepairScheduler repair_scheduler_{context_, *subscriptions_};
   LossDetector loss_detector_{context_};
   LeaderClient leaders_{context_.rpc(), context_.view()};

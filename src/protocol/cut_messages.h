@@ -19,7 +19,8 @@ namespace rostrum {
 inline constexpr Duration kCutLifetime = std::chrono::seconds(15);
 inline constexpr Duration kMaxCutHoldTime = std::chrono::seconds(1);
 
-// One shard's part of a cut. It is soft state, so requests fail with kNotFound under a new leader.
+// One shard's part of a cut. A new leader keeps its pins, but fails the other requests with
+// kNotFound.
 struct ShardCut {
   GroupId shard{};
   uint64_t id = 0;

@@ -206,25 +206,31 @@ def test_later_checkpoints_write_only_new_objects_and_delete_old_ones(
         target.run("checkpoint", directory)
 
 
-@pytest.mark.parametrize("does_leader_change", [False, True])
+@pytest.mark.parametrize("fault", [None, "leader change", "pin expiry"])
 def test_versions_that_retire_during_a_checkpoint_are_not_skipped(
-    start_cluster, target, directory, does_leader_change
+    start_cluster, target, directory, fault
 ):
+    def count_used_bytes(status):
+        return sum(node["ram_used_bytes"] for node in status["nodes"])
+
     cluster = start_cluster(4, shards=1)
     leader = cluster.get_node(cluster.get_status()["shards"][0]["leader"])
     node = next(node for node in cluster.nodes if node is not leader)
     client = node.connect()
     payloads = put_small_objects(client, "old")
+    used_bytes = count_used_bytes(cluster.get_status())
     with start_paused_checkpoint(cluster, directory, f"--node={node.name}") as process:
         client.delete_stream("old")
         new_payloads = put_small_objects(client, "new", 10)
-        if does_leader_change:
+        if fault == "pin expiry":
+            cluster.wait_for_status(lambda status: count_used_bytes(status) < used_bytes / 10)
+        elif fault == "leader change":
             leader.kill()
             client.put("new/0", new_payloads["new/0"])
         process.send_signal(signal.SIGCONT)
         assert process.wait(120) == 0, process.stderr.read()
     with restore_space(target, directory) as restored:
-        assert read_latest(restored, "*") == (new_payloads if does_leader_change else payloads)
+        assert read_latest(restored, "*") == (new_payloads if fault == "pin expiry" else payloads)
 
 
 @pytest.mark.parametrize("failure", ["killed", "pin limit", "full target"])

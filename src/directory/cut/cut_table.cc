@@ -9,9 +9,13 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kMaxCutCount = 16;
-// These bound one step of the consensus loop.
-constexpr size_t kMaxPartsPerReply = 4;
-constexpr size_t kMaxReleasesPerStep = 4096;
+constexpr size_t kMaxPartsPerReply = 4;  // Bounds one step of the consensus loop.
+
+Status MakeUnknownCutError(GroupId shard) {
+  return MakeError(ErrorCode::kNotFound,
+                   "the cut of shard {} has expired, or the shard's leader has changed",
+                   ToInteger(shard));
+}
 
 template <typename... Commands>
 bool HoldsAnyOf(const ShardCommand& command) {
@@ -36,6 +40,13 @@ bool MayChangeContents(const ShardCommand& command) {
 
 }  // namespace
 
+CutTable::CutTable(const LeaderContext& context, CutPins& pins, DropSender& drop_sender)
+    : context_(context), pins_(pins), hold_ended_(context.loop()) {
+  pins_.set_drop_handler(std::bind_front(&DropSender::EnqueueDrops, &drop_sender));
+}
+
+CutTable::~CutTable() { pins_.set_drop_handler(nullptr); }
+
 Task<Result<ShardCut>> CutTable::Serve(BeginCutRequest request) {
   EventLoop& loop = context_.loop();
   // A repeated request gets the same cut. After that has ended, it gets one that nobody can name.
@@ -49,11 +60,12 @@ Task<Result<ShardCut>> CutTable::Serve(BeginCutRequest request) {
                           ToInteger(context_.shard()), kMaxCutCount);
     }
     cuts_[id] = {request.attempt, loop.MakeDeadline(std::min(request.hold_time, kMaxCutHoldTime)),
-                 loop.MakeDeadline(kCutLifetime), std::move(request.streams)};
-    if (maintenance_.GetTaskCount() == 0) maintenance_.Spawn(MaintainCuts());
+                 loop.MakeDeadline(kCutLifetime)};
+    if (maintenance_.GetTaskCount() == 0) maintenance_.Spawn(ExpireCuts());
   }
   // It applies after every request that entered the log before the hold.
-  auto proposal = context_.Propose(TickCommand());
+  CutScope scope{.id = id, .streams = std::move(request.streams)};
+  auto proposal = context_.Propose(TickCommand{.cut = scope});
   const Result<EmptyReply> barrier = co_await proposal;
   ROSTRUM_CO_RETURN_IF_ERROR(barrier);
   const Result<Cut*> entry = UseCut(id);
@@ -64,6 +76,8 @@ Task<Result<ShardCut>> CutTable::Serve(BeginCutRequest request) {
     cut.change_count = change_count_;
     cut.snapshot = std::make_unique<ShardSnapshotSource>(context_.state());
   }
+  scope.log_time = *cut.log_time;
+  pins_.UpdateCut(scope);
   co_return ShardCut{context_.shard(), id, *cut.log_time};
 }
 
@@ -98,16 +112,26 @@ Task<Result<std::vector<Bytes>>> CutTable::Serve(ReadCutRequest request) {
 }
 
 Task<Result<ReplicaBytes>> CutTable::Serve(RenewCutRequest request) {
-  const Result<Cut*> cut = UseCut(request.cut_id);
-  ROSTRUM_CO_RETURN_IF_ERROR(cut);
-  (*cut)->max_age = std::min((*cut)->max_age, request.max_age);
-  if (request.max_age < Duration::zero()) {
+  std::optional<CutScope> scope = pins_.FindCut(request.cut_id);
+  if (!scope) co_return MakeUnknownCutError(context_.shard());
+  std::ignore = UseCut(request.cut_id);  // An earlier leader may have taken it.
+  scope->max_age = std::min(scope->max_age, request.max_age);
+  const bool has_ended = request.max_age < Duration::zero();
+  if (has_ended) {
     cuts_.erase(request.cut_id);
     hold_ended_.NotifyAll();
   }
-  pins_changed_.NotifyAll();
-  co_await Sleep(context_.loop(), Duration::zero());  // MaintainCuts takes its first step.
-  co_return pinned_bytes_;
+  pins_.UpdateCut(*scope);
+  if (context_.loop().HasPassed(next_logging_time_)) {
+    next_logging_time_ = context_.loop().MakeDeadline(kCutLifetime / 15);
+    logged_cuts_.clear();
+  }
+  if (logged_cuts_.insert(scope->id).second || has_ended) {
+    auto proposal = context_.Propose(TickCommand{.cut = scope});
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await proposal);
+  }
+  co_await Sleep(context_.loop(), Duration::zero());  // The release takes its first step.
+  co_return pins_.pinned_bytes();
 }
 
 Task<Result<EmptyReply>> CutTable::AwaitHoldEnd() {
@@ -118,43 +142,7 @@ Task<Result<EmptyReply>> CutTable::AwaitHoldEnd() {
 }
 
 void CutTable::OnCommandApplied(const ShardCommand& command) {
-  const ShardEffects& effects = context_.state().effects();
-  if (cuts_.empty()) return drop_sender_.EnqueueDrops(effects.drops);
-  if (MayChangeContents(command)) ++change_count_;
-  for (const RemovedVersion& version : effects.removed_versions) {
-    if (!IsPinned(version)) continue;
-    const Durability durability = context_.state().map().GetProtection(version.stream).durability;
-    if (pinned_versions_.try_emplace(version.object, PinnedVersion{version, durability}).second) {
-      objects_by_commit_time_.emplace(version.commit_time, version.object);
-    }
-  }
-  std::vector<DroppedReplica> unpinned_drops;
-  for (const DroppedReplica& drop : effects.drops) {
-    if (const auto entry = pinned_versions_.find(drop.object); entry != pinned_versions_.end()) {
-      entry->second.drops.push_back(drop);
-      pinned_bytes_.AddReplicas(entry->second.version.size, entry->second.durability);
-    } else {
-      unpinned_drops.push_back(drop);
-    }
-  }
-  drop_sender_.EnqueueDrops(unpinned_drops);
-}
-
-std::optional<VersionRecord> CutTable::FindPinnedRecord(const std::string& name,
-                                                        ObjectId object) const {
-  const auto entry = pinned_versions_.find(object);
-  if (entry == pinned_versions_.end()) return std::nullopt;
-  const RemovedVersion& version = entry->second.version;
-  VersionRecord record{.object = {object, name, version.size, 1U << version.chunk_size_log2},
-                       .version = version.version,
-                       .checksum = version.checksum,
-                       .metadata = {.kind = version.kind}};
-  for (const DroppedReplica& drop : entry->second.drops) {
-    if (context_.state().map().IsLive(drop.replica.node, drop.replica.incarnation)) {
-      record.replicas.push_back(drop.replica);
-    }
-  }
-  return record.replicas.empty() ? std::nullopt : std::optional(std::move(record));
+  if (!cuts_.empty() && MayChangeContents(command)) ++change_count_;
 }
 
 TimePoint CutTable::GetHoldEndTime() const {
@@ -165,42 +153,16 @@ TimePoint CutTable::GetHoldEndTime() const {
 
 Result<CutTable::Cut*> CutTable::UseCut(uint64_t id) {
   const auto entry = cuts_.find(id);
-  if (entry == cuts_.end()) {
-    return MakeError(ErrorCode::kNotFound,
-                     "the cut of shard {} has expired, or the shard's leader has changed",
-                     ToInteger(context_.shard()));
-  }
+  if (entry == cuts_.end()) return MakeUnknownCutError(context_.shard());
   entry->second.expiry = context_.loop().MakeDeadline(kCutLifetime);
   return &entry->second;
 }
 
-bool CutTable::IsPinned(const RemovedVersion& version) const {
-  return std::ranges::any_of(cuts_, [&](const auto& entry) {
-    const Cut& cut = entry.second;
-    return cut.log_time >= version.commit_time &&
-           *cut.log_time - version.commit_time <= cut.max_age &&
-           (cut.streams.empty() || cut.streams.contains(version.stream));
-  });
-}
-
-Task<> CutTable::MaintainCuts() {
+Task<> CutTable::ExpireCuts() {
   EventLoop& loop = context_.loop();
-  while (!cuts_.empty() || !pinned_versions_.empty()) {
+  while (!cuts_.empty()) {
+    co_await Sleep(loop, kCutLifetime / 15);
     std::erase_if(cuts_, [&](const auto& entry) { return loop.HasPassed(entry.second.expiry); });
-    size_t release_count = 0;
-    for (; release_count < kMaxReleasesPerStep && !objects_by_commit_time_.empty() &&
-           !IsPinned(pinned_versions_.at(objects_by_commit_time_.begin()->second).version);
-         ++release_count) {
-      const auto entry = pinned_versions_.find(objects_by_commit_time_.begin()->second);
-      drop_sender_.EnqueueDrops(entry->second.drops);
-      const uint64_t byte_count = entry->second.GetByteCount();
-      pinned_bytes_.total -= byte_count;
-      if (entry->second.durability == Durability::kDisk) pinned_bytes_.durable -= byte_count;
-      pinned_versions_.erase(entry);
-      objects_by_commit_time_.erase(objects_by_commit_time_.begin());
-    }
-    const Duration delay = release_count == kMaxReleasesPerStep ? Duration() : kCutLifetime / 15;
-    co_await pins_changed_.Wait(loop.MakeDeadline(delay));
   }
 }
 

@@ -3,8 +3,6 @@
 import contextlib
 import os
 
-import pytest
-
 from harness import EXECUTABLE, spawn_process, wait_until
 
 
@@ -52,6 +50,5 @@ def check_pins_expire(start_cluster, fault_library, retires_model):
         cluster.wait_for_status(lambda status: count_used_bytes(status) < 20e6, 30, "pin expiry")
 
 
-@pytest.mark.xfail(reason="pins are released in order of commit time, across streams", strict=False)
 def test_pins_expire(start_cluster, fault_library):
     check_pins_expire(start_cluster, fault_library, retires_model=True)

@@ -54,11 +54,40 @@ TEST_F(CutTableTest, PinsOnlyTheVersionsOfTheCutThatAreNotCopiedYet) {
   EXPECT_TRUE(GetHolder(5).copies.empty());
 }
 
-TEST_F(CutTableTest, NewLeaderConfirmsNoCutAndReleasesItsPins) {
+TEST_F(CutTableTest, NewLeaderConfirmsNoCutAndReleasesItsPinsAtTheirExpiry) {
   const uint64_t id = BeginCut();
+  const TimePoint expiry = loop_.MakeDeadline(kCutLifetime);
   ASSERT_TRUE(CallShard(MakeRetirement(1)).ok());
   KillNode(1);
   EXPECT_EQ(ConfirmCut(id).code(), ErrorCode::kNotFound);
+  loop_.RunFor(loop_.GetTimeUntil(expiry) + seconds(1));
+  EXPECT_TRUE(GetHolder(5).copies.empty());
+}
+
+TEST_F(CutTableTest, NewLeaderKeepsThePinsOfARenewedCutUntilItEnds) {
+  RenewCutRequest renewal{.cut_id = BeginCut(), .max_age = Duration::max()};
+  const auto renew_beyond_lifetime = [&] {
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_TRUE(CallShard(renewal).ok());
+      loop_.RunFor(kCutLifetime / 15);
+    }
+  };
+  ASSERT_TRUE(CallShard(MakeRetirement(1)).ok());
+  renew_beyond_lifetime();
+  KillNode(1);
+  renew_beyond_lifetime();
+  EXPECT_TRUE(GetHolder(5).copies.contains(object_));
+  EXPECT_TRUE(CallShard(LookupRequest{.name = "s/a", .pinned_input = object_}).ok());
+  renewal.max_age = Duration::min();
+  ASSERT_TRUE(CallShard(renewal).ok());
+  loop_.RunFor(seconds(1));
+  EXPECT_TRUE(GetHolder(5).copies.empty());
+}
+
+TEST_F(CutTableTest, NewLeaderPinsNothingForACutThatHasEnded) {
+  ASSERT_TRUE(CallShard(RenewCutRequest{.cut_id = BeginCut(), .max_age = Duration::min()}).ok());
+  KillNode(1);
+  ASSERT_TRUE(CallShard(MakeRetirement(1)).ok());
   loop_.RunFor(seconds(1));
   EXPECT_TRUE(GetHolder(5).copies.empty());
 }
