@@ -5,10 +5,12 @@ Found by an independent tester (a model). The consumer discarded that live versi
 **Cause.** A rollback spares later puts, but has its event only after its retirements.
 
 **Fix.** A leader holds the matching events from the moment that the call reads its clock, until the rollback applies or
-has made no progress for a quarter of `failure_timeout`. This is soft state, so a longer delay or a change of leader
-still reorders them. Closing that needs a logged prepare phase that can also abort the rollback. Delivering spared
-versions again would break P3.
+has made no progress for a quarter of `failure_timeout`. That is soft state, so a longer delay or a change of leader still
+reordered them. The home shard now first commits a revision that holds those events on every shard. It then asks whether
+each soft hold was uninterrupted, and aborts the rollback if not. A caller that still waits begins again, with a hold twice
+as long. Delivering spared versions again would break P3.
 
-**Cost.** After a call that fails early, matching events wait up to 1 s.
+**Cost.** One more revision and one more read of all shards for each call. After a call that fails early, matching events
+wait about 1 s. If a shard is lost between the two revisions, they wait until it returns or is recovered.
 
-**Test.** `test_rollback_events.py` covers the case without a fault.
+**Test.** `test_rollback_events.py` covers the case without a fault, and `LateRollbackTest` delays and changes of leader.

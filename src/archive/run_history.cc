@@ -19,6 +19,7 @@ std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards) {
                      .rollbacks = newest.rollbacks,
                      .complete_steps = newest.complete_steps};
   for (const StreamRuns::StartedRun& run : newest.runs) history.runs.push_back(run.definition);
+  history.record.prepared_rollback.reset();
   // Log times mean nothing in another space.
   history.record.rollback.log_times.clear();
   for (Rollback& rollback : history.rollbacks) rollback.log_times.clear();

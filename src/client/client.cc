@@ -276,11 +276,13 @@ Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const Cal
   };
   return RemoveAfterEarlierPuts(*impl_, is_removed, context, [&]() -> Status {
     auto& connections = *impl_->GetSession()->connections;
-    const auto clocks = connections.Call(
-        session::ReadClocksRequest{.rollback = {{std::string(pattern), step}}}, context);
-    ROSTRUM_RETURN_IF_ERROR(clocks);
-    const session::RetireAfterStepRequest request{std::string(pattern), step, clocks->message};
-    return connections.Call(request, context).status();
+    for (RollbackScope scope{std::string(pattern), step};; ++scope.retry_count) {
+      const auto clocks = connections.Call(session::ReadClocksRequest{.rollback = scope}, context);
+      ROSTRUM_RETURN_IF_ERROR(clocks);
+      const session::RetireAfterStepRequest request{scope.pattern, step, clocks->message};
+      Status status = connections.Call(request, context).status();
+      if (status.code() != ErrorCode::kStaleSequence) return status;
+    }
   });
 }
 

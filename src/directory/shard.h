@@ -44,10 +44,12 @@ class Shard : public raft::StateMachine {
     status = co_await group_->AwaitReadBarrier();
     ROSTRUM_CO_RETURN_IF_ERROR(status);
     if (!leader_) co_return MakeNotLeaderError(id_);  // A restore may have begun.
+    Result<typename Request::Reply> reply = ShardReader(*state_).Read(request);
     if constexpr (requires { request.rollback; }) {
-      if (request.rollback) leader_->subscriptions().ExpectRollback(*request.rollback);
+      if (request.rollback)
+        reply->hold_id = leader_->subscriptions().ExpectRollback(*request.rollback);
     }
-    co_return ShardReader(*state_).Read(request);
+    co_return reply;
   }
 
   template <typename Request>

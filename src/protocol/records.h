@@ -99,12 +99,16 @@ struct Extent {
 struct ShardClock {
   Epoch applied_epoch{};
   Duration log_time{};
+  // For a RollbackScope that the shard can match. Two reads return the same id only if the shard
+  // has sent no matching event between them.
+  uint64_t hold_id = 0;
 };
 
 // The versions of the matching names whose step exceeds `step`.
 struct RollbackScope {
   std::string pattern;
   int64_t step = 0;
+  uint32_t retry_count = 0;  // Each retry lengthens the hold of the matching events.
 };
 
 }  // namespace rostrum

@@ -62,6 +62,9 @@ struct RunRecord {
   // While the first run is being decided, each revision lists further incomplete steps of run 0. A
   // revision that has neither these nor a run revokes the earlier ones.
   std::vector<int64_t> incomplete_steps;
+  // The next revision either has this rollback or aborts it. Until then, the events of the matching
+  // versions wait.
+  std::optional<Rollback> prepared_rollback;
 };
 
 // For each stream, the revision of the last rollback that a subscription has delivered or skipped.

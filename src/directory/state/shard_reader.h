@@ -36,6 +36,11 @@ class ShardReader : public EventSource {
   Version GetLatestVersion(std::string_view name) const override;
   std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                             Version position) const override;
+  const Rollback* FindPreparedRollback(std::string_view name) const override {
+    const std::optional<Rollback>& rollback =
+        state_.runs().GetStream(name).record.prepared_rollback;
+    return rollback ? &*rollback : nullptr;
+  }
   std::span<const Rollback> ListRollbacks(std::string_view stream) const override {
     return state_.runs().GetStream(stream).rollbacks;
   }

@@ -50,6 +50,7 @@ class EventSource {
                                                     Version position) const = 0;
   // Returns the rollbacks of `stream` that have retired all their versions, oldest first.
   virtual std::span<const Rollback> ListRollbacks(std::string_view /*stream*/) const { return {}; }
+  virtual const Rollback* FindPreparedRollback(std::string_view /*name*/) const { return nullptr; }
   // Returns that of the shard's last recovery, which copied every earlier rollback that survived.
   virtual RecoveryGeneration GetShardGeneration() const { return {}; }
   virtual StepCompleteness GetCompleteness(std::string_view /*name*/, int64_t /*step*/) const {

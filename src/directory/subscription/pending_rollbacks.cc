@@ -13,39 +13,70 @@ PendingRollbacks::PendingRollbacks(EventLoop& loop, const EventSource& source, D
                                    std::function<void()> on_release)
     : loop_(loop), source_(source), lifetime_(lifetime), on_release_(std::move(on_release)) {}
 
-void PendingRollbacks::AddRollback(const RollbackScope& scope) {
+uint64_t PendingRollbacks::AddRollback(const RollbackScope& scope) {
   constexpr size_t kMaxEntryCount = 1024;  // Each event is compared with all of them.
-  std::erase_if(entries_, [&](const Entry& entry) {
-    return entry.scope.step == scope.step && entry.scope.pattern == scope.pattern;
+  constexpr uint32_t kMaxDoublingCount = 4;
+  auto entry = std::ranges::find_if(entries_, [&](const Entry& other) {
+    return other.scope.step == scope.step && other.scope.pattern == scope.pattern;
   });
-  if (entries_.size() == kMaxEntryCount) return;
+  if (entry == entries_.end()) {
+    entry = entries_.size() < kMaxEntryCount
+                ? entries_.emplace(entry)
+                : std::ranges::min_element(entries_, {}, &Entry::expiry);
+    if (!loop_.HasPassed(entry->expiry)) return 0;
+    *entry = {.scope = scope, .id = loop_.GenerateRandom() | 1};
+  }
   const std::span<const Rollback> rollbacks = source_.ListRollbacks(GetStreamName(scope.pattern));
-  entries_.push_back(
-      {scope, rollbacks.empty() ? 0 : rollbacks.back().revision, loop_.MakeDeadline(lifetime_)});
-  if (expirer_.GetTaskCount() == 0) expirer_.Spawn(ExpireEntries());
+  entry->previous_revision = rollbacks.empty() ? 0 : rollbacks.back().revision;
+  const Duration lifetime = lifetime_ * (1 << std::min(scope.retry_count, kMaxDoublingCount));
+  entry->expiry = std::max(entry->expiry, loop_.MakeDeadline(lifetime));
+  return entry->id;
 }
 
 void PendingRollbacks::RemoveAppliedRollbacks() {
-  const auto is_applied = [this](const Entry& entry) {
+  for (Entry& entry : entries_) {
+    if (loop_.HasPassed(entry.expiry)) continue;
     const auto rollbacks = source_.ListRollbacks(GetStreamName(entry.scope.pattern));
-    return !rollbacks.empty() && rollbacks.back().revision > entry.previous_revision &&
-           rollbacks.back().step.value_or(kMinStep) == entry.scope.step &&
-           std::ranges::count(rollbacks.back().patterns, entry.scope.pattern) > 0;
+    if (!rollbacks.empty() && rollbacks.back().revision > entry.previous_revision &&
+        rollbacks.back().step.value_or(kMinStep) == entry.scope.step &&
+        std::ranges::count(rollbacks.back().patterns, entry.scope.pattern) > 0) {
+      entry.expiry = loop_.GetTime();  // A concurrent call can have the same id.
+    }
+  }
+  ReleaseEvents();
+}
+
+bool PendingRollbacks::AdmitVersion(std::string_view name, int64_t step) {
+  constexpr int kIdLifetimeFactor = 60;
+  const auto matches_name = [&](std::string_view pattern) { return MatchesPattern(pattern, name); };
+  const auto covers_version = [&](const Entry& entry) {
+    return step > entry.scope.step && matches_name(entry.scope.pattern);
   };
-  if (std::erase_if(entries_, is_applied) > 0) on_release_();
-}
-
-bool PendingRollbacks::CoversVersion(std::string_view name, int64_t step) const {
-  return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return step > entry.scope.step && MatchesPattern(entry.scope.pattern, name);
+  const auto holds_version = [&](const Entry& entry) {
+    return covers_version(entry) && !loop_.HasPassed(entry.expiry);
+  };
+  const Rollback* prepared = source_.FindPreparedRollback(name);
+  if (std::ranges::any_of(entries_, holds_version) ||
+      (prepared != nullptr && step > prepared->step &&
+       std::ranges::any_of(prepared->patterns, matches_name))) {
+    has_waiting_events_ = true;
+    if (expirer_.GetTaskCount() == 0) expirer_.Spawn(PollHolds());
+    return false;
+  }
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return covers_version(entry) || loop_.HasPassed(entry.expiry + kIdLifetimeFactor * lifetime_);
   });
+  return true;
 }
 
-Task<> PendingRollbacks::ExpireEntries() {
-  const auto has_expired = [this](const Entry& entry) { return loop_.HasPassed(entry.expiry); };
-  while (!entries_.empty()) {
-    co_await Sleep(loop_, loop_.GetTimeUntil(entries_.front().expiry));
-    if (std::erase_if(entries_, has_expired) > 0) on_release_();
+void PendingRollbacks::ReleaseEvents() {
+  if (std::exchange(has_waiting_events_, false)) on_release_();
+}
+
+Task<> PendingRollbacks::PollHolds() {
+  while (has_waiting_events_) {
+    co_await Sleep(loop_, lifetime_ / 8);
+    ReleaseEvents();
   }
 }
 

@@ -12,31 +12,41 @@ namespace rostrum {
 
 // The rollbacks that a shard's leader expects. A rollback spares the versions that commit after its
 // call, but its event would make a consumer discard them, so their events wait for it.
+//
+// A hold begins as soft state, when the call reads the shard's clock. Once the rollback is
+// prepared, the log has it. The home shard then aborts the rollback unless every hold still has its
+// id.
 class PendingRollbacks {
  public:
-  // The caller may fail, so an entry expires after `lifetime`. `on_release` follows each removal.
+  // The caller may fail, so a hold expires after `lifetime`. `on_release` follows its end.
   PendingRollbacks(EventLoop& loop, const EventSource& source, Duration lifetime,
                    std::function<void()> on_release);
 
-  // Adds the entry, or renews its lifetime.
-  void AddRollback(const RollbackScope& scope);
+  // Begins or renews the hold, and returns its id. Returns 0 at the limit of holds.
+  uint64_t AddRollback(const RollbackScope& scope);
+  // Call it when a run record has applied.
   void RemoveAppliedRollbacks();
-  bool CoversVersion(std::string_view name, int64_t step) const;
+  // Returns false if the version's event must wait. Otherwise forgets the ids of the matching
+  // holds.
+  bool AdmitVersion(std::string_view name, int64_t step);
 
  private:
   struct Entry {
     RollbackScope scope;
     Revision previous_revision = 0;  // Of the stream's last rollback when the entry was added.
-    TimePoint expiry;
+    TimePoint expiry;                // Of the hold. The entry stays longer, for its id.
+    uint64_t id = 0;
   };
 
-  Task<> ExpireEntries();
+  void ReleaseEvents();
+  Task<> PollHolds();
 
   EventLoop& loop_;
   const EventSource& source_;
   Duration lifetime_;
   std::function<void()> on_release_;
-  std::vector<Entry> entries_;  // By expiry.
+  std::vector<Entry> entries_;
+  bool has_waiting_events_ = false;
   TaskGroup expirer_;
 };
 

@@ -15,7 +15,7 @@ constexpr uint64_t kMaxBatchCost = kMiB;
 }  // namespace
 
 Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
-                       const PendingRollbacks& pending_rollbacks,
+                       PendingRollbacks& pending_rollbacks,
                        const RegisterSubscriberRequest& request)
     : loop_(loop),
       source_(source),
@@ -273,7 +273,7 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, state.position);
     if (!event) return true;
     const std::optional<int64_t> step = event->record ? event->record->metadata.step : std::nullopt;
-    if (step && pending_rollbacks_.CoversVersion(name, *step)) {
+    if (step && !pending_rollbacks_.AdmitVersion(name, *step)) {
       awaits_rollback_ = true;
       return false;
     }

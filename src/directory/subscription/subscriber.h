@@ -23,7 +23,7 @@ namespace rostrum {
 // never repeats or reorders a version (P3).
 class Subscriber {
  public:
-  Subscriber(EventLoop& loop, const EventSource& source, const PendingRollbacks& pending_rollbacks,
+  Subscriber(EventLoop& loop, const EventSource& source, PendingRollbacks& pending_rollbacks,
              const RegisterSubscriberRequest& request);
   Subscriber(const Subscriber&) = delete;
   Subscriber& operator=(const Subscriber&) = delete;
@@ -125,7 +125,7 @@ class Subscriber {
 
   EventLoop& loop_;
   const EventSource& source_;
-  const PendingRollbacks& pending_rollbacks_;
+  PendingRollbacks& pending_rollbacks_;
   SubscriptionSpec spec_;
   PatternIndex patterns_;
   NodeId node_;

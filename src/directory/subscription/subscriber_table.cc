@@ -96,9 +96,9 @@ void SubscriberTable::OnRunRecordApplied(std::string_view stream) {
   pending_rollbacks_.RemoveAppliedRollbacks();
 }
 
-void SubscriberTable::ExpectRollback(const RollbackScope& scope) {
-  if (source_.GetAppliedMap().CanMatch(scope.pattern, shard_))
-    pending_rollbacks_.AddRollback(scope);
+uint64_t SubscriberTable::ExpectRollback(const RollbackScope& scope) {
+  if (!source_.GetAppliedMap().CanMatch(scope.pattern, shard_)) return 0;
+  return pending_rollbacks_.AddRollback(scope);
 }
 
 std::set<NodeId> SubscriberTable::ListSubscriberNodes() const {

@@ -22,7 +22,7 @@ class SubscriberTable : public ShardSubscriptions {
   void OnVersionReturned(std::string_view name) override;
   void OnMapApplied() override;
   void OnRunRecordApplied(std::string_view stream) override;
-  void ExpectRollback(const RollbackScope& scope) override;
+  uint64_t ExpectRollback(const RollbackScope& scope) override;
   std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size, NodeId producer) override;
   std::set<NodeId> ListSubscriberNodes() const override;
 

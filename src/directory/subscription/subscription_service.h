@@ -25,7 +25,8 @@ class ShardSubscriptions {
   virtual void OnVersionReturned(std::string_view name) = 0;
   virtual void OnMapApplied() = 0;
   virtual void OnRunRecordApplied(std::string_view stream) = 0;
-  virtual void ExpectRollback(const RollbackScope& scope) = 0;
+  // Returns ShardClock::hold_id.
+  virtual uint64_t ExpectRollback(const RollbackScope& scope) = 0;
   // A recovered shard serves no request until it has been opened.
   virtual void SetShardOpen(bool /*is_open*/) {}
 

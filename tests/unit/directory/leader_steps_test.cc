@@ -80,8 +80,10 @@ class LeaderStepsTest : public testing::Test, public ShardStateDriver {
 TEST_F(LeaderStepsTest, NewLeaderInheritsDegradedVersions) {
   GroupWithoutQuorum group;
   const auto service = SubscriptionService::Create(rpc_, view_);
+  CutPins pins(loop_);
   std::optional<ShardLeader> leader;
-  RunStep(100ms, [&] { leader.emplace(LeaderContext({}, rpc_, view_, group, state), *service); });
+  RunStep(100ms,
+          [&] { leader.emplace(LeaderContext({}, rpc_, view_, group, state), *service, pins); });
   ExpectShortSteps();
 }
 

@@ -119,6 +119,11 @@ Task<Result<Reply>> RunCoordinator::RunTransaction(
   }
   Transaction transaction = ReadRecord(stream);
   ROSTRUM_CO_RETURN_IF_ERROR(co_await SyncShards(transaction));
+  if (transaction.record.prepared_rollback) {  // Its transaction has failed.
+    RunRecord record = transaction.record;
+    record.prepared_rollback.reset();
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
+  }
   auto task = (this->*operation)(transaction, std::move(request));
   co_return co_await task;
 }
@@ -320,7 +325,7 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
                         request.clocks.size(), transaction.replies.size());
   }
   RunRecord record = transaction.record;
-  record.rollback = {transaction.GetNextRevision(), {request.pattern}, request.step};
+  record.rollback = {.patterns = {request.pattern}, .step = request.step};
   Epoch call_epoch{};
   for (const ShardClock& clock : request.clocks) {
     record.rollback.log_times.push_back(clock.log_time);
@@ -339,6 +344,9 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
   }
   ROSTRUM_CO_RETURN_IF_ERROR(context_.state().runs().CheckRollbackLimit(request.pattern));
 
+  ScheduleUpdate(transaction.stream);  // After a failure, it aborts the prepared rollback.
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await PrepareRollback(transaction, request));
+  record.rollback.revision = transaction.GetNextRevision();
   ++record.rollback_count;
   record.floor = {};
   if (request.step < record.oldest_complete_step &&
@@ -346,8 +354,27 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
     record.oldest_complete_step.reset();
   }
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
-  ScheduleUpdate(transaction.stream);
   co_return EmptyReply{};
+}
+
+Task<Status> RunCoordinator::PrepareRollback(Transaction& transaction,
+                                             const RollBackRequest& request) {
+  RunRecord record = transaction.record;
+  record.prepared_rollback = {.patterns = {request.pattern}, .step = request.step};
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
+  ReadClockRequest read{.rollback = {{request.pattern, request.step}}};
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  const auto clocks = co_await leaders_.CallAllShards(read, deadline);
+  for (size_t index = 0; index < clocks.size(); ++index) {
+    ROSTRUM_CO_RETURN_IF_ERROR(clocks[index]);
+    const uint64_t hold_id = request.clocks[index].hold_id;
+    if (hold_id == 0 || hold_id == clocks[index]->hold_id) continue;
+    co_return MakeError(
+        ErrorCode::kStaleSequence,
+        "shard {} may have delivered a version that the rollback of {:?} would spare", index,
+        request.pattern);
+  }
+  co_return Status();
 }
 
 // Each name's steps increase, so once all names have a step, the counts of lower steps are final.

@@ -66,6 +66,9 @@ class RunCoordinator {
   Task<Status> CommitIncompleteSteps(Transaction& transaction, uint64_t name_count,
                                      std::optional<int64_t> resume_step);
   Task<Result<EmptyReply>> DecideRollback(Transaction& transaction, RollBackRequest request);
+  // Logs the holds of the matching events (see PendingRollbacks). Fails with kStaleSequence if one
+  // was interrupted. The caller then reads the clocks again, unless it has timed out.
+  Task<Status> PrepareRollback(Transaction& transaction, const RollBackRequest& request);
 
   // Returns the lowest pending steps that have reached the run's name_count.
   Task<Result<std::vector<int64_t>>> CollectCompleteSteps(Transaction& transaction);

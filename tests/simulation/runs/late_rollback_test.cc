@@ -1,0 +1,59 @@
+// The event of a rollback never follows that of a version which the rollback spares.
+#include "simulation/runs/run_fixture.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int64_t kStep = 1;
+
+session::RetireAfterStepRequest BeginRollback(RunSpace& space) {
+  const session::ReadClocksRequest read{.rollback = {{"s/*", kStep - 1}}};
+  return {"s/*", kStep - 1, *space.Call(read)};
+}
+
+// Requires that the only version was put after the rollback had begun.
+void CheckDataIsLastEvent(RunSubscriber& subscriber) {
+  subscriber.PollUntilIdle();
+  ASSERT_FALSE(subscriber.events.empty());
+  EXPECT_EQ(subscriber.events.back().kind, EventKind::kData);
+}
+
+TEST(LateRollbackTest, DelayedRequestIsRefusedAndItsRepeatSucceeds) {
+  RunSpace space;
+  RunSubscriber subscriber(space, /*complete_steps=*/false);
+  const session::RetireAfterStepRequest delayed = BeginRollback(space);
+  ASSERT_EQ(space.Put(1, kStep, 0), ErrorCode::kOk);
+  subscriber.PollUntilIdle();
+  EXPECT_EQ(space.Call(delayed).code(), ErrorCode::kStaleSequence);
+  CheckDataIsLastEvent(subscriber);
+
+  EXPECT_TRUE(space.Call(BeginRollback(space)).ok());
+  EXPECT_EQ(space.StatStep(1, kStep).code(), ErrorCode::kRetired);
+}
+
+TEST(LateRollbackTest, CrashOfALeaderAtAnyTimeKeepsTheOrder) {
+  for (uint32_t seed = 1; seed <= 120; ++seed) {
+    SCOPED_TRACE(seed);
+    RunSpace space(seed);
+    RunSubscriber subscriber(space, /*complete_steps=*/false);
+    const session::RetireAfterStepRequest request = BeginRollback(space);
+    ASSERT_EQ(space.Put(1, kStep, 0), ErrorCode::kOk);
+    const Future<Result<EmptyReply>> reply(space.loop);
+    TaskGroup tasks;
+    tasks.Spawn(ResolveFuture(space.StartCall(request), reply));
+    space.loop.RunFor(seed * 250us);
+
+    const ClusterView& view = space.GetView();
+    const auto leader = view.FindLeader(view.map().GetShard(space.GetName(seed % 2)));
+    for (SimulatedHost& host : space.space.hosts()) {
+      if (host.id != leader || host.id == view.local_node()) continue;
+      space.space.CrashNode(host, SimulatedNetwork::FailureMode::kSilent);
+    }
+    CheckDataIsLastEvent(subscriber);
+  }
+}
+
+}  // namespace
+}  // namespace rostrum
