@@ -53,11 +53,15 @@ bool Regenerator::NeedsRegeneration(ObjectId object) const {
 
 void Regenerator::PushObject(const BacklogKey& key, ObjectId object, bool is_awaited) {
   constexpr size_t kMaxConcurrentAttemptCount = 64;
+  // Every poll of an attempt looks up all its inputs.
+  const size_t input_count = context_.state().lineage().FindOutput(object)->lineage.inputs.size();
+  const size_t max_task_count = std::min(
+      kMaxConcurrentAttemptCount, 2 * kMaxLineageInputCount / std::max<size_t>(input_count, 1));
   Backlog& backlog = backlogs_.at(key);
   AttemptQueue& queue = is_awaited ? backlog.awaited_queue : backlog.queue;
   queue.objects.emplace(context_.loop().GetTime(), object);
   queue.changed.NotifyAll();
-  if (queue.task_count == kMaxConcurrentAttemptCount) return;
+  if (queue.task_count >= max_task_count) return;
   ++queue.task_count;
   tasks_.Spawn(ProcessQueue(key, is_awaited));
 }
@@ -170,8 +174,8 @@ Task<bool> Regenerator::MayRecoverCopy(ObjectId object) {
 }
 
 Task<Status> Regenerator::CheckInputs(const RecipeJob& job) {
-  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
   for (size_t index = 0; index < job.lineage.inputs.size(); ++index) {
+    const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
     LookupRequest lookup =
         MakeInputLookup(job.lineage, job.pins.value(), index, job.regeneration.is_awaited);
     const Result<VersionRecord> record = co_await leaders_.CallShard(lookup, deadline);
