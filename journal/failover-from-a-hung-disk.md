@@ -15,3 +15,7 @@ times the worst recent latency, and grows with the object. The sync of a durable
 **Test.** `NodeFaultTest.GetLeavesAHungLocalDiskForAnotherReplica`,
 `DiskFaultTest.RetrySucceedsOnADiskThatIsOnlySlow`,
 `tests/regressions/capacity/test_failover_from_hung_disk.py`.
+
+**Combined faults.** Unreleased work had failed once with slow parts, a hung disk and failures together. I ran the
+random-fault workload with a starved CPU, a pausing disk or a hung disk beside a pause, kill, wipe or partition. Two runs
+of 100 s passed the history checker. They had no slow links.

@@ -73,11 +73,12 @@ class DiskQueue {
     const TimePoint start_time = loop_.GetTime();
     const Future<T> result(loop_);
     TaskGroup group;
-    for (bool is_started = false; !result.IsReady(); is_started = true) {
-      const TimePoint deadline = GetFailoverTime(io_class, start_time, object_size);
+    const auto get_deadline = [&] { return GetFailoverTime(io_class, start_time, object_size); };
+    if (!loop_.HasPassed(get_deadline())) group.Spawn(ResolveFuture(std::move(task), result));
+    while (!result.IsReady()) {
+      const TimePoint deadline = get_deadline();
       if (loop_.HasPassed(deadline))
         co_return Status(ErrorCode::kUnavailable, "a disk operation has not finished in time");
-      if (!is_started) group.Spawn(ResolveFuture(std::move(task), result));
       co_await result.Wait(deadline);
     }
     co_return std::move(result.GetValue());
