@@ -211,7 +211,7 @@ void MeasureSnapshot(const ShardState& state) {
 void MeasureSubscription(const ShardState& state) {
   const auto loop = EpollLoop::Create();
   const ShardReader reader(state);
-  const PendingRollbacks pending_rollbacks(**loop, reader, Duration(), [] {});
+  PendingRollbacks pending_rollbacks(**loop, reader, Duration(), [] {});
   Subscriber subscriber(**loop, reader, pending_rollbacks, {.spec = {.patterns = {"snapshot/*"}}});
   Duration longest_time{};
   for (size_t event_count = 0; event_count < state.catalog().names().GetRowCount();) {
