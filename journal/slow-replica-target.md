@@ -13,4 +13,4 @@ that gained nothing, because its own link may be the slow one.
 without a local copy is not covered. A consumer behind the slow link still keeps its names and receives at
 that link's rate: moving them needs a comparison of the members' rates, which was not built.
 
-**Test.** `test_put_beside_slow_link.py`.
+**Test.** `test_put_beside_slow_link.py`; `test_member_behind_slow_link.py` is expected to fail.

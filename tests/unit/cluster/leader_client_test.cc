@@ -159,5 +159,20 @@ TEST_F(LeaderClientTest, SendsAJoinToAGroupThatLooksLost) {
   EXPECT_TRUE(loop_.RunTask(client_.Call(kShard, request, loop_.MakeDeadline(4s))).ok());
 }
 
+struct TestNotice {
+  static constexpr MessageType kType{Plane::kConsensus, "TestNotice"};
+};
+
+TEST_F(LeaderClientTest, ANoticeTakesTheRouteOfTheLastCall) {
+  int notice_count = 0;
+  handlers_.front().Register<TestNotice>([&](TestNotice /*notice*/) { ++notice_count; });
+  const RequestForwarder forwarder(network_.GetRpc(voters_[1], Plane::kConsensus));
+  network_.PartitionNodes({leader_}, {rpc_.local_node()});
+  ASSERT_EQ(CallShard(), ErrorCode::kOk);
+  client_.SendNotice(kShard, TestNotice{});
+  loop_.RunFor(1s);
+  EXPECT_EQ(notice_count, 1);
+}
+
 }  // namespace
 }  // namespace rostrum
