@@ -82,8 +82,10 @@ Task<Result<EmptyReply>> QuotaLedger::Serve(ReleaseQuotaRequest request) {
 }
 
 Task<Result<uint64_t>> QuotaLedger::Serve(RenewQuotaTokenRequest request) {
-  const uint64_t token = context_.loop().GenerateRandom() | 1;
-  issued_tokens_[request.ledger_shard] = token;
+  IssuedToken& issued = issued_tokens_[request.ledger_shard];
+  if (issued.token == 0 || issued.renewal_id != request.renewal_id)
+    issued = {request.renewal_id, context_.loop().GenerateRandom() | 1};
+  const uint64_t token = issued.token;
   // It changes nothing, and applies after the commits that have been proposed.
   auto barrier = context_.Propose(ConfirmDropsCommand());
   ROSTRUM_CO_RETURN_IF_ERROR(co_await barrier);
@@ -95,7 +97,7 @@ void QuotaLedger::CheckToken(CommitRequest& request) const {
   if (!request.charged_max_bytes) return;
   const auto issued_token =
       issued_tokens_.find(context_.state().map().GetShard(GetStreamName(request.object.name)));
-  if (issued_token == issued_tokens_.end() || issued_token->second != token)
+  if (issued_token == issued_tokens_.end() || issued_token->second.token != token)
     request.charged_max_bytes.reset();
 }
 
@@ -111,9 +113,11 @@ Task<Status> QuotaLedger::AwaitTokens() {
 
 Task<Status> QuotaLedger::RenewMissingTokens() {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  const uint64_t renewal_id = context_.loop().GenerateRandom();
   std::vector<RenewQuotaTokenRequest> requests;
   for (uint32_t index = 0; index < context_.view().map().shards.size(); ++index) {
-    if (!tokens_.contains(GroupId{index})) requests.push_back({GroupId{index}, context_.shard()});
+    if (!tokens_.contains(GroupId{index}))
+      requests.push_back({GroupId{index}, context_.shard(), renewal_id});
   }
   std::vector<Task<Result<uint64_t>>> calls;
   calls.reserve(requests.size());

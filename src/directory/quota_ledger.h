@@ -46,6 +46,11 @@ class QuotaLedger {
     GroupId name_shard{};
   };
 
+  struct IssuedToken {
+    uint64_t renewal_id = 0;
+    uint64_t token = 0;
+  };
+
   void ReleaseCharge(ObjectId charge_id);
   // On success, `tokens_` has every shard until the caller's next suspension.
   Task<Status> AwaitTokens();
@@ -63,8 +68,8 @@ class QuotaLedger {
   std::map<std::string, ChargedBytes> streams_;  // Only declared streams have a quota.
   std::map<ObjectId, Charge> charges_;
   TimePoint next_expiry_check_time_;
-  std::map<GroupId, uint64_t> tokens_;         // By the shard that has issued them.
-  std::map<GroupId, uint64_t> issued_tokens_;  // By the ledger's shard.
+  std::map<GroupId, uint64_t> tokens_;            // By the shard that has issued them.
+  std::map<GroupId, IssuedToken> issued_tokens_;  // By the ledger's shard.
   std::optional<Future<Status>> renewal_;
   TaskGroup renewal_tasks_;
 };

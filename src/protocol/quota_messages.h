@@ -33,6 +33,7 @@ struct RenewQuotaTokenRequest {
 
   GroupId shard{};
   GroupId ledger_shard{};
+  uint64_t renewal_id = 0;  // A repetition of the latest request gets the same token.
 };
 
 // The put has committed, or never will.

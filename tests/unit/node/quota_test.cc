@@ -102,6 +102,15 @@ TEST_F(QuotaTest, RenewedChargeCountsOnce) {
   EXPECT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).ok());
 }
 
+TEST_F(QuotaTest, PutCommitsAlthoughSlowLogsMakeTheLedgerRepeatItsRequests) {
+  for (SimulatedHost& host : space_.hosts())
+    host.process->raft_storage->SetConditions({.min_latency = 900ms, .max_latency = 900ms});
+  const Bytes data(1);
+  const session::PutInlineRequest request{
+      {GeneratePutId(), "limited/0", data.size()}, data, ComputeChecksum(data), 30s};
+  EXPECT_TRUE(loop_.RunTask(sessions_[0].Call(request, request.timeout)).ok());
+}
+
 TEST_F(QuotaTest, RetryOfACommittedPutNeedsNoQuota) {
   const session::CommitPutRequest commit = BeginLargePut();
   ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).ok());
