@@ -6,8 +6,11 @@ puts had caused it.
 
 **Cause.** A put with an unanswered attempt was repeated after every refusal.
 
-**Fix.** It ends at the first refusal after the removal has begun.
+**First fix, which failed.** The client ended the put at the first refusal. A second tester (a model) cut the link to the first node:
+the attempt there then committed on the capacity that the removal had freed.
 
-**Cost.** That put reports an unknown outcome, as it would at its timeout.
+**Fix.** A node that ends such a wait has the shard refuse the put's id, which also decides every other attempt.
 
-**Test.** `test_removal_after_a_failover.py`.
+**Cost.** One field in a commit's log entry.
+
+**Test.** `test_removal_after_a_failover.py` and `test_put_after_its_removal.py`.

@@ -71,6 +71,8 @@ struct CommitRequest {
   std::optional<Version> restored_version;
   // The leader ignores the charge unless this is its current token. It is 0 in the log.
   uint64_t quota_token = 0;
+  // Refuses an undecided put with kCancelled, so that no attempt on another node commits later.
+  bool cancels_put = false;
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.

@@ -185,8 +185,7 @@ PutOperation::Outcome PutOperation::Advance(CallContext& call) {
   return MakeFinalError(status);
 }
 
-void PutOperation::CancelCapacityWait() {
-  may_wait_for_capacity_ = false;
+void PutOperation::CancelCapacityWait() const {
   const session::CancelCapacityWaitNotice notice{header_.id};
   if (commit_) commit_->connection()->Send(notice);
   if (reservation_) reservation_->connection()->Send(notice);
@@ -372,7 +371,7 @@ void PutOperation::MarkAttemptEnded() {
 bool PutOperation::CanRetry(const Status& error, const CallContext& call) const {
   const ErrorCode code = error.code();
   return (code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown ||
-          (code == ErrorCode::kBackpressure && may_have_committed_ && may_wait_for_capacity_)) &&
+          (code == ErrorCode::kBackpressure && may_have_committed_)) &&
          !call.HasExpired();
 }
 

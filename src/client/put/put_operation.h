@@ -62,7 +62,7 @@ class PutOperation {
   Outcome Advance(CallContext& call);
 
   // Has the node refuse the outstanding request, if there is one, instead of waiting for capacity.
-  void CancelCapacityWait();
+  void CancelCapacityWait() const;
 
   const std::string& name() const { return header_.name; }
   std::optional<int64_t> step() const { return header_.metadata.step; }
@@ -116,7 +116,6 @@ class PutOperation {
   TimePoint retry_time_;  // No attempt begins before it.
   bool is_refused_by_order_ = false;
   bool may_have_committed_ = false;
-  bool may_wait_for_capacity_ = true;
   PutOperation* suspended_put_ = nullptr;  // The put from within which this one runs.
   TimePoint deadline_;                     // Of the call that runs the put.
   std::shared_ptr<PutOperation> continuation_;

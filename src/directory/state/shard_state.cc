@@ -115,7 +115,10 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
     return Status(ErrorCode::kUnavailable, "the client's preceding put has not committed");
   }
   if (name_id) ForgetRolledBackSteps(request, *name_id);
-  if (const Status refusal = CheckSequenceAndStream(request, name_id); !refusal.ok()) {
+  Status refusal = CheckSequenceAndStream(request, name_id);
+  if (refusal.ok() && request.cancels_put)
+    refusal = MakeError(ErrorCode::kCancelled, "the put of {:?} was cancelled", name);
+  if (!refusal.ok()) {
     puts_.AddRefusal(request.put, name, name_id, refusal.code(), time_);
     return refusal;
   }

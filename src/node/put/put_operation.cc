@@ -23,7 +23,8 @@ constexpr Duration kMinCommitRetryTimeout = milliseconds(1000);
 // See CommitRequest.
 bool IsFinalRefusal(ErrorCode code) {
   return code == ErrorCode::kAlreadyExists || code == ErrorCode::kStaleSequence ||
-         code == ErrorCode::kInvalidArgument || code == ErrorCode::kFenced;
+         code == ErrorCode::kInvalidArgument || code == ErrorCode::kFenced ||
+         code == ErrorCode::kCancelled;
 }
 
 }  // namespace
@@ -136,6 +137,7 @@ Task<> PutOperation::QueryDecision() {
   request.object.id = services_.GenerateObjectId();
   request.metadata.attributes.clear();
   request.lineage.reset();
+  request.cancels_put = !may_wait_for_capacity_;
   // The refusal of an allocation must not make the ids of the client's unfinished puts expire.
   if (!ticket_) request.put.client = ClientId{~ToInteger(request.put.client)};
   Result<CommitReply> reply = co_await services_.leaders.Call(
@@ -190,6 +192,13 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
     quota_charge_->SetCommitPending(!reply.ok() && !is_refused_ && has_unanswered_commit_);
   }
   quota_charge_.reset();
+  if (is_refused_ && reply.code() == ErrorCode::kCancelled) {
+    co_return session::PutReply{
+        .refusal =
+            MakeError(ErrorCode::kBackpressure,
+                      "the put of {:?} lacked capacity or quota, and its client ended the wait",
+                      header_.name)};
+  }
   if (is_refused_) co_return session::PutReply{.refusal = reply.status()};
   if (!reply.ok()) {
     co_return co_await services_.admission.ExplainBackpressure(
@@ -284,6 +293,10 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       co_await Sleep(services_.loop, delay);
       delay = std::min(2 * delay, kMaxRetryDelay);
       continue;
+    }
+    if (IsWaitCancelled(reply.status()) && !header_.regenerated_object) {
+      co_await QueryDecision();
+      if (decision_) co_return *decision_;
     }
     if (!reply.ok() || reply->outcome != CommitOutcome::kUnprotected) co_return reply;
     if (quota_charge_) quota_charge_->DiscardToken();

@@ -1,0 +1,32 @@
+"""No attempt of a client's earlier put commits after its removal has returned."""
+
+import time
+
+import pytest
+
+
+@pytest.mark.parametrize("is_link_cut", [True, False], ids=["cut_link", "intact_link"])
+@pytest.mark.parametrize("removal", ["retire_after_step", "delete_stream"])
+def test_removal_covers_earlier_put(create_cluster, shape_network, removal, is_link_cut):
+    cluster = create_cluster(4)
+    network = shape_network(cluster)
+    *cluster.nodes, client_host = cluster.nodes
+    cluster.start()
+    with network.enter_host(client_host):
+        client = cluster.nodes[0].connect()
+        client.create_stream("field", max_bytes=10_000)
+        for step in range(10):
+            client.put("field/0", bytes(1000), step=step)
+        client.put_async("field/0", bytes(1000), step=10)
+        time.sleep(0.5)
+        if is_link_cut:
+            network.block_traffic([client_host], cluster.nodes[:1])
+            network.block_traffic(cluster.nodes[:1], [client_host])
+        if removal == "retire_after_step":
+            client.retire_after_step("field/*", 0, timeout=10)
+        else:
+            client.delete_stream("field", timeout=10)
+        time.sleep(2)
+        versions = [(info.name, info.version, info.step) for info in client.list("field/*")]
+        client.flush()
+        assert all(step == 0 for _, _, step in versions)
