@@ -1,4 +1,4 @@
-"""Which spaces replace a checkpoint of release 0.2, which has neither a position nor an ancestry."""
+"""Which spaces replace a checkpoint of release 0.2, which has no position and no ancestry."""
 
 import contextlib
 import tarfile
