@@ -8,7 +8,8 @@ out. `status` still reported that the recipe had no worker.
 regeneration. The converted versions no longer rely on lineage, so nothing could be evicted.
 
 **Fix.** A conversion never uses the lower reserves of first versions and joining nodes. Repairs of other
-versions can still take that capacity, so an awaited regeneration for which nothing can be evicted leaves no
+versions can still take that capacity, so an awaited regeneration that is refused
+then leaves no
 reserve. `status` omits the error while a trusted worker runs.
 
 **Cost.** Such a copy can take the capacity of the next stage's output, until it retires or is evicted.

@@ -8,11 +8,13 @@ workers had closed.
 workers that nothing else needed.
 
 **Fix.** Only copies of the awaited version's recipe are evicted, and after a mismatch only those of its
-stream. So a copy is evicted only while the departure of the same workers would lose another version anyway.
+stream. With that alone, the tester's script
+still lost one version, so an awaited version now takes the nodes' reserves before it evicts anything.
+So a copy is evicted only while the departure of the same workers would lose another version anyway.
 Removing eviction would not avoid that loss, and would leave those versions unreadable although their workers
 run.
 
-**Cost.** A recipe without a regenerated copy takes the nodes' reserve instead, and its readers wait if that
-is too small.
+**Cost.** Regenerated versions can take the next stage's reserve until they retire. The readers of a recipe without a
+regenerated copy wait if another recipe's versions have taken it.
 
-**Test.** `test_reads_evict_no_output_of_another_recipe`.
+**Test.** `test_reads_evict_no_output_of_another_recipe`, and the expected failure after it for that wait.

@@ -132,16 +132,11 @@ struct RegenerateRequest {
   std::optional<uint64_t> attempt_id;
 };
 
-struct EvictOutputsReply {
-  uint64_t freed_bytes = 0;
-  bool has_exempt_replica = false;  // A later request may delete it.
-};
-
-// Deletes about `byte_count` bytes of regenerated replicas. A repetition deletes more, which costs
-// only their regeneration.
+// Deletes about `byte_count` bytes of regenerated replicas, and returns their size. A repetition
+// deletes more, which costs only their regeneration.
 struct EvictOutputsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "EvictOutputs"};
-  using Reply = EvictOutputsReply;
+  using Reply = uint64_t;
 
   GroupId shard{};
   std::string recipe;  // These two are those of the awaited version.

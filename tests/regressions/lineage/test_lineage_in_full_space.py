@@ -82,43 +82,64 @@ def test_versions_stay_readable_if_the_live_nodes_cannot_hold_them_all(start_clu
 
 
 def test_polling_stat_keeps_no_version_from_being_read(start_cluster):
-    def read_versions():
-        for info in infos:
-            assert clients[0].get(info.name, info.version).checksum == info.checksum
-
     cluster, clients, source = start_space(start_cluster, "16MiB")
     infos = [step[-1] for step in fill_space(clients, source, ["output"], MIB)]
     kill_last_node(cluster)
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        reader = executor.submit(read_versions)
+        reader = executor.submit(check_readable, clients[0], infos)
         while concurrent.futures.wait([reader], timeout=0.1).not_done:
             for info in infos:
                 clients[1].stat(info.name, info.version)
         reader.result()
 
 
-def test_reads_evict_no_output_of_another_recipe(start_cluster):
-    def read_versions(infos):
-        for info in infos:
-            assert clients[0].get(info.name, info.version).checksum == info.checksum
-
-    def list_stored_versions(infos):
-        return {info.version for info in infos if clients[0].stat(info.name, info.version).replicas}
-
+def fill_space_with_two_recipes(start_cluster, other_function):
+    """Return a cluster, a client, and the infos of each name "RECIPE/RANK"."""
     cluster, clients, source = start_space(start_cluster, "16MiB")
     for client in clients:
-        client.register_recipe("other", expand_input)
+        client.register_recipe("other", other_function)
     infos = collections.defaultdict(list)
     with contextlib.suppress(rostrum.BackpressureError):
         for recipe, rank in itertools.cycle(itertools.product(["expand", "other"], range(3))):
             name = f"{recipe}/{rank}"
             infos[name].append(put_output(clients[rank], name, [source], 0, MIB, recipe, timeout=5))
+    for name, versions in infos.items():  # A slow shard makes a put take replicas.
+        infos[name] = [info for info in versions if info.protection == "lineage"]
+    return cluster, clients[0], infos
+
+
+def check_readable(client, infos, **options):
+    for info in infos:
+        assert client.get(info.name, info.version, **options).checksum == info.checksum
+
+
+def test_reads_evict_no_output_of_another_recipe(start_cluster):
+    def list_stored_versions(infos):
+        return {info.version for info in infos if client.stat(info.name, info.version).replicas}
+
+    cluster, client, infos = fill_space_with_two_recipes(start_cluster, expand_input)
     kill_last_node(cluster)
-    read_versions(infos["other/2"])
+    check_readable(client, infos["expand/2"][:1] + infos["other/2"])
     stored_versions = list_stored_versions(infos["other/2"])
     assert stored_versions
-    read_versions(infos["expand/2"])
+    check_readable(client, infos["expand/2"])
     assert list_stored_versions(infos["other/2"]) >= stored_versions
+
+
+@pytest.mark.xfail(reason="a recipe evicts only its own regenerated copies", strict=False)
+def test_second_recipe_regenerates_after_the_first_has_taken_the_reserve(start_cluster):
+    is_failing = False
+
+    def expand_unless_failing(inputs, parameters):
+        assert not is_failing
+        return expand_input(inputs, parameters)
+
+    cluster, client, infos = fill_space_with_two_recipes(start_cluster, expand_unless_failing)
+    cluster.nodes[2].kill()
+    is_failing = True
+    check_readable(client, infos["expand/2"])
+    is_failing = False
+    check_readable(client, infos["other/2"], timeout=10)
 
 
 def test_consumer_drains_a_chain_after_a_failure(start_cluster):

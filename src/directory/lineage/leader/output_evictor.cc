@@ -9,23 +9,20 @@
 
 namespace rostrum {
 
-Task<EvictOutputsReply> RequestEviction(const LeaderContext& context, LeaderClient& leaders,
-                                        EvictOutputsRequest request) {
+Task<bool> RequestEviction(const LeaderContext& context, LeaderClient& leaders,
+                           EvictOutputsRequest request) {
   constexpr size_t kMaxShardCount = 64;  // The next refusal asks other shards.
   const size_t shard_count = context.state().map().shards.size();
   const size_t first_index = context.loop().GenerateRandom() % shard_count;
   const TimePoint deadline = context.loop().MakeDeadline(context.GetFailureTimeout() / 4);
-  EvictOutputsReply total;
+  const uint64_t requested_bytes = request.byte_count;
   for (size_t offset = 0; offset < std::min(shard_count, kMaxShardCount); ++offset) {
     request.shard = static_cast<GroupId>((first_index + offset) % shard_count);
-    const Result<EvictOutputsReply> reply = co_await leaders.Call(request.shard, request, deadline);
-    total.has_exempt_replica |= !reply.ok() || reply->has_exempt_replica;
-    const uint64_t freed_bytes = reply.ok() ? reply->freed_bytes : 0;
-    total.freed_bytes += freed_bytes;
-    request.byte_count -= std::min(request.byte_count, freed_bytes);
+    const Result<uint64_t> freed_bytes = co_await leaders.Call(request.shard, request, deadline);
+    if (freed_bytes.ok()) request.byte_count -= std::min(request.byte_count, *freed_bytes);
     if (request.byte_count == 0 || context.loop().HasPassed(deadline)) break;
   }
-  co_return total;
+  co_return request.byte_count < requested_bytes;
 }
 
 void OutputEvictor::RecordLookup(const ObjectDescriptor& object, bool is_input) {
@@ -52,32 +49,30 @@ TimePoint OutputEvictor::GetExemptionEnd(ObjectId object,
   return request.includes_awaited_inputs ? entry->second.read_end_time : entry->second.end_time;
 }
 
-Task<Result<EvictOutputsReply>> OutputEvictor::Serve(EvictOutputsRequest request) {
+Task<Result<uint64_t>> OutputEvictor::Serve(EvictOutputsRequest request) {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 8);
-  EvictOutputsReply reply;
+  uint64_t freed_bytes = 0;
   LineageTable::Dependent cursor{.commit_time = Duration::max()};
-  while (reply.freed_bytes < request.byte_count && !context_.loop().HasPassed(deadline)) {
-    const std::optional<LineageTable::Dependent> candidate = FindCandidate(cursor, request, reply);
+  while (freed_bytes < request.byte_count && !context_.loop().HasPassed(deadline)) {
+    const std::optional<LineageTable::Dependent> candidate = FindCandidate(cursor, request);
     if (!candidate) break;
     cursor = *candidate;
     const uint64_t byte_count = co_await EvictReplica(cursor.object, request);
-    reply.freed_bytes += byte_count;
-    reply.has_exempt_replica |= byte_count == 0;
+    freed_bytes += byte_count;
   }
-  co_return reply;
+  co_return freed_bytes;
 }
 
 std::optional<LineageTable::Dependent> OutputEvictor::FindCandidate(
-    const LineageTable::Dependent& cursor, const EvictOutputsRequest& request,
-    EvictOutputsReply& reply) const {
+    const LineageTable::Dependent& cursor, const EvictOutputsRequest& request) const {
   const std::set<LineageTable::Dependent>& outputs = table_.regenerated_outputs();
   for (auto entry = outputs.lower_bound(cursor); entry != outputs.begin();) {
     --entry;
     if (table_.FindOutput(entry->object)->lineage.recipe != request.recipe) continue;
-    const TimePoint exemption_end = GetExemptionEnd(entry->object, request);
-    if (exemption_end == kNoDeadline || !FindEvictableRecord(entry->object)) continue;
-    if (context_.loop().HasPassed(exemption_end)) return *entry;
-    reply.has_exempt_replica = true;
+    if (context_.loop().HasPassed(GetExemptionEnd(entry->object, request)) &&
+        FindEvictableRecord(entry->object)) {
+      return *entry;
+    }
   }
   return std::nullopt;
 }

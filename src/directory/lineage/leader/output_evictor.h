@@ -9,8 +9,9 @@
 namespace rostrum {
 
 // Asks the shards to free `request.byte_count` bytes for a regeneration that a reader awaits.
-Task<EvictOutputsReply> RequestEviction(const LeaderContext& context, LeaderClient& leaders,
-                                        EvictOutputsRequest request);
+// Returns whether they freed any.
+Task<bool> RequestEviction(const LeaderContext& context, LeaderClient& leaders,
+                           EvictOutputsRequest request);
 
 // On the leader of an output's shard: deletes replicas of regenerated versions that can be
 // regenerated again. After a failure the live nodes may be too small for one copy of every version,
@@ -26,7 +27,7 @@ class OutputEvictor {
   // Exempts a version from eviction for as long as a reader needs to fetch it.
   void RecordLookup(const ObjectDescriptor& object, bool is_input);
 
-  Task<Result<EvictOutputsReply>> Serve(EvictOutputsRequest request);
+  Task<Result<uint64_t>> Serve(EvictOutputsRequest request);
   Task<Result<bool>> Serve(CheckRegenerableRequest request);
 
  private:
@@ -37,8 +38,7 @@ class OutputEvictor {
 
   // Returns the newest candidate before `cursor`, because consumers read the oldest first.
   std::optional<LineageTable::Dependent> FindCandidate(const LineageTable::Dependent& cursor,
-                                                       const EvictOutputsRequest& request,
-                                                       EvictOutputsReply& reply) const;
+                                                       const EvictOutputsRequest& request) const;
   // Returns the record of `object` if it has a live replica and can rely on its lineage.
   std::optional<VersionRecord> FindEvictableRecord(ObjectId object) const;
   // Returns the freed bytes, or 0 if the replica has to stay.

@@ -86,7 +86,7 @@ Task<> Regenerator::ProcessQueue(BacklogKey key, bool is_awaited) {
       queue.objects.emplace(loop.MakeDeadline(delay), object);
     } else if (is_tracked && is_awaited) {
       output->second.is_in_awaited_queue = false;
-      output->second.reserve_end_time = kNoDeadline;
+      output->second.ignores_reserve = false;
     } else if (is_tracked) {
       backlog.outputs.erase(output);
     }
@@ -115,8 +115,7 @@ Task<Duration> Regenerator::AttemptRegeneration(Backlog& backlog, ObjectId objec
                               .mismatched_workers = output.mismatched_workers,
                               .attempt_id = output.attempt_id};
     request.shard = state.map().GetShard(request.job.lineage.recipe);
-    request.job.regeneration.ignores_reserve =
-        is_awaited && context_.loop().HasPassed(output.reserve_end_time);
+    request.job.regeneration.ignores_reserve = is_awaited && output.ignores_reserve;
 
     // A worker that waited for an input could be the only one able to regenerate that input.
     const Status input_status = co_await CheckInputs(request.job);
@@ -216,14 +215,16 @@ Task<Duration> Regenerator::HandleResult(Backlog& backlog, ObjectId object, JobR
   co_return GetReportInterval(context_);
 }
 
+// No last copy is evicted while the output would fit in the nodes' reserves.
+//
 // The inputs of many awaited versions can take all the capacity, so that none of these fits. After
-// a random delay, one of them evicts an input of another. If there is nothing to evict, the output
-// takes the next stage's reserve: that stage cannot run without its input.
+// a random delay, one of them evicts an input of another.
 Task<> Regenerator::FreeCapacity(Backlog& backlog, const RecipeJob& job) {
-  constexpr int kMaxExemptionFailureTimeouts = 4;
   EventLoop& loop = context_.loop();
   auto output = backlog.outputs.find(job.output.id);
   if (output == backlog.outputs.end() || !NeedsRegeneration(job.output.id)) co_return;
+  output->second.ignores_reserve = true;
+  if (!job.regeneration.ignores_reserve) co_return;
   EvictOutputsRequest request{.recipe = job.lineage.recipe,
                               .stream = job.GetStream(),
                               .byte_count = std::max<uint64_t>(job.output.size, 1)};
@@ -232,18 +233,15 @@ Task<> Regenerator::FreeCapacity(Backlog& backlog, const RecipeJob& job) {
   request.includes_awaited_inputs =
       pins.depth > 1 && loop.HasPassed(output->second.input_eviction_time);
   auto eviction = RequestEviction(context_, leaders_, std::move(request));
-  const EvictOutputsReply reply = co_await eviction;
+  const bool has_freed = co_await eviction;
   output = backlog.outputs.find(job.output.id);
   if (output == backlog.outputs.end()) co_return;
-  const auto update_time = [&](TimePoint& time, Duration delay) {
-    time = reply.freed_bytes > 0 ? kNoDeadline : std::min(time, loop.MakeDeadline(delay));
-  };
-  const Duration failure_timeout = context_.GetFailureTimeout();
   const Duration jitter(loop.GenerateRandom() % GetReportLifetime(context_).count());
-  update_time(output->second.input_eviction_time, failure_timeout / 4 + jitter);
-  update_time(output->second.reserve_end_time, reply.has_exempt_replica
-                                                   ? kMaxExemptionFailureTimeouts * failure_timeout
-                                                   : Duration());
+  TimePoint& eviction_time = output->second.input_eviction_time;
+  eviction_time =
+      has_freed
+          ? kNoDeadline
+          : std::min(eviction_time, loop.MakeDeadline(context_.GetFailureTimeout() / 4 + jitter));
 }
 
 Task<> Regenerator::RecordFailure(ObjectId object, std::string reason) {

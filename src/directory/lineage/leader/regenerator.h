@@ -34,8 +34,7 @@ class Regenerator {
     std::optional<uint64_t> attempt_id;  // Both queues can poll one job.
     // Set while it is awaited and refused, and no replica can be evicted.
     TimePoint input_eviction_time = kNoDeadline;
-    TimePoint reserve_end_time =
-        kNoDeadline;  // Likewise. See RegenerationOptions::ignores_reserve.
+    bool ignores_reserve = false;  // Set once it is awaited and refused.
   };
 
   struct AttemptQueue {
