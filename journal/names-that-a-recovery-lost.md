@@ -12,7 +12,7 @@ The backlog lists the last number of each skipped range, which reads as lost; a 
 over all 2⁴⁰.
 
 **Cost.** `StreamDataset` raises `LostError` once per name of a recovered shard, unless it has `skip_lost`. If
-neither an entry nor a copy of a name survives, nothing in the space has its text, so no pattern or archive
-can report it.
+neither an entry nor a copy of a name survives, nothing in the space has its text, so no pattern reports it,
+and it reads as not found after an import. An archive would have to mark its whole stream as recovered, which was not built.
 
 **Test.** `test_runs_after_recover.py`.
