@@ -14,12 +14,13 @@ namespace {
 // smaller one, which may need all of it.
 constexpr uint64_t kMaxPeerRatio = 2;
 
+constexpr uint64_t kNextStageCopyCount = 16;
+
 // The next stage holds keep_last + 1 outputs before its first one retires, and the inputs that it
 // acknowledges meanwhile may free copies only on other nodes. That number does not shrink with
 // --max-copies as `reserve` does (I19).
 uint64_t ClampCopyReserve(uint64_t reserve, CopyPurpose purpose, uint64_t stream_copy_count) {
   using enum CopyPurpose;
-  constexpr uint64_t kNextStageCopyCount = 16;
   if (purpose == kConversion) return reserve;
   if (purpose == kRepair || purpose == kLaggingRepair || purpose == kRegeneration) {
     const uint64_t repair_reserve = GetRequiredReserve(kRepair, /*size=*/1, stream_copy_count);
@@ -135,8 +136,19 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpos
     reserve =
         std::max(reserve, GetCombinedReserve(stream, purpose, is_peer).copy_count + extra_count);
   }
-  if (is_half_full && purpose != CopyPurpose::kAwaitedRegeneration)
-    reserve += GetRetentionReserve(stream);
+  if (is_half_full && purpose != CopyPurpose::kAwaitedRegeneration &&
+      purpose != CopyPurpose::kForcedRegeneration) {
+    uint64_t retention_reserve = GetRetentionReserve(stream);
+    if (purpose == CopyPurpose::kRestoration) {
+      // The replaced node may have filled before the retaining streams existed. So all other
+      // streams together get only kNextStageCopyCount, including the copies that they hold.
+      const uint64_t other_count =
+          SubtractSaturating(table_.replica_count(), table_.GetStreamHolding(stream).copy_count);
+      retention_reserve = std::min(retention_reserve,
+                                   SubtractSaturating(kNextStageCopyCount, other_count + reserve));
+    }
+    reserve += retention_reserve;
+  }
   if (table_.replica_count() + reserve < max_copy_count_) return "";
   return fmt::format(
       "refuses stream {:?}: it holds {} of {} copies and reserves {} for other streams and repair; "

@@ -472,6 +472,25 @@ TEST_F(DiskFaultTest, CopyLimitHasSpaceForRepairedAndNewOutputs) {
   EXPECT_EQ(PutObjects(kKiB, 5, "output/1").size(), 5);
 }
 
+TEST_F(DiskFaultTest, RestorationFitsAlthoughRetainingStreamsWereAdded) {
+  options_.max_copy_count = 400;
+  RestartStore();
+  store_->SetRetainedCounts({{"output0", 16}, {"output1", 16}});
+  // Without retaining streams, puts can add 355 copies of one stream and then 35 of another.
+  for (int index = 0; index < 35; ++index)
+    ASSERT_TRUE(PutObject(kKiB, "log/0", CopyPurpose::kRestoration).ok());
+  for (int index = 0; index < 355; ++index)
+    ASSERT_TRUE(PutObject(kKiB, "input/0", CopyPurpose::kRestoration).ok()) << index;
+}
+
+TEST_F(DiskFaultTest, ForcedRegenerationIgnoresTheRetentionReserve) {
+  options_.max_copy_count = 48;
+  RestartStore();
+  store_->SetRetainedCounts({{"output", 4}});
+  for (int index = 0; index < 48; ++index)
+    ASSERT_TRUE(PutObject(kKiB, "input/0", CopyPurpose::kForcedRegeneration).ok()) << index;
+}
+
 TEST_F(DiskFaultTest, RetrySucceedsOnADiskThatIsOnlySlow) {
   const ObjectDescriptor object = *PutObject(options_.ram_bytes + kMiB);
   disk_.conditions.min_delay = disk_.conditions.max_delay = std::chrono::seconds(3);
