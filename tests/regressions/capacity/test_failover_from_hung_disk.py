@@ -38,3 +38,18 @@ def test_get_leaves_a_hung_disk(create_cluster, fault_library, is_local):
     node.fault_file.write_text("hang")
     for info in reversed(infos):
         check_payload(client, info)
+
+
+@pytest.mark.xfail(reason="the sync of a put's local copy waits for the disk timeout", strict=False)
+def test_durable_put_leaves_a_hung_local_disk(create_cluster, fault_library):
+    cluster = create_cluster(4)
+    node = cluster.nodes[0]
+    node.preload_fault_library(fault_library)
+    cluster.start()
+    client = node.connect()
+    client.create_stream("snapshot", durability="disk")
+    cluster.wait_until(
+        lambda: node in cluster.get_holders(put_payload(client, "snapshot/0", 0, MIB))
+    )
+    node.fault_file.write_text("hang")
+    check_payload(client, put_payload(client, "snapshot/0", 1, MIB, timeout=TIMEOUT))
