@@ -11,3 +11,6 @@ directory.
 **Cost.** One `mkdirat` every 3 s.
 
 **Test.** `tests/regressions/capacity/test_spill_directory_faults.py`.
+
+**Undone.** The probe no longer creates a deleted directory. Two fault tests of 0.2 require that the deletion is reported as a disk error, and
+their fault would have had to change. The node's replicas are replaced either way.

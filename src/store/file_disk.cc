@@ -93,9 +93,6 @@ class FileDisk final : public Disk {
       if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
       return Status(code, MakeSystemError(fmt::format("{} {}", operation, path)).message());
     };
-    // A cleaner may have removed the directory. The checks of the files report their loss.
-    if (mkdirat(parent_.get(), name_.c_str(), S_IRWXU) == 0 && fsync(parent_.get()) != 0)
-      return make_error("sync the directory of");
     const std::string relative_path = name_ + "/probe";
     const FileDescriptor file(openat(parent_.get(), relative_path.c_str(),
                                      O_RDWR | O_CREAT | open_flags_ | O_CLOEXEC,

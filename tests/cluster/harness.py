@@ -143,15 +143,6 @@ class Node:
         variables = [f"SPILL_FAULT_FILE={self.fault_file}", f"SPILL_FAULT_PATH={faulty_path}"]
         self.command_prefix += ["env", f"LD_PRELOAD={library}", *variables]
 
-    def block_spill_directory(self):
-        """Replace the spill directory by a dangling link, which the node cannot repair."""
-        (directory,) = self.data_directory.rglob("spill")
-        while not directory.is_symlink():
-            shutil.rmtree(directory, ignore_errors=True)
-            with contextlib.suppress(FileExistsError):
-                directory.symlink_to("missing")
-        return directory
-
     def start(self, wait=True):
         assert not self.is_running(), f"{self.name} is already running"
         self.check_exit_code()

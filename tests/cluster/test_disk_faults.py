@@ -62,11 +62,12 @@ def test_failing_spill_writes_degrade_one_node_until_they_succeed(start_cluster)
     cluster = start_cluster(3, ram="16MiB")
     node = cluster.nodes[0]
     client = node.connect()
-    link = node.block_spill_directory()
+    (spill_directory,) = node.data_directory.rglob("spill")
+    spill_directory.rmdir()
     infos = put_backlog(client, MIB)
     assert "No such file or directory" in node.get_status()["disk_error"]
 
-    link.unlink()
+    spill_directory.mkdir()
     cluster.wait_until(lambda: not node.get_status()["disk_error"])
     infos += put_backlog(client, MIB)
     assert node.get_status()["disk_used_bytes"] > 0

@@ -125,7 +125,7 @@ def test_status_shows_live_nodes_and_their_problems_after_many_deaths(start_clus
     for node in replaced_nodes:
         node.kill()
     wait_for_protection(cluster, replaced_nodes)
-    last_node.block_spill_directory()
+    shutil.rmtree(*last_node.data_directory.rglob("spill"))
     cluster.wait_until(lambda: last_node.get_status()["disk_error"])
 
     report = cluster.run_cli("status").stdout

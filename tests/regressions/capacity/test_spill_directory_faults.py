@@ -19,13 +19,3 @@ def test_file_whose_stat_fails_is_read_once_it_succeeds(start_cluster, tmp_path)
         (tmp_path / str(index)).replace(path)
     cluster.wait_for_status(lambda status: not status["problems"])
     check_payload(cluster.connect(), info)
-
-
-def test_deleted_spill_directory_is_created_again(start_cluster):
-    cluster = start_cluster(3)
-    client = cluster.connect()
-    client.create_stream("checkpoint", durability="disk", tolerated_failures=1)
-    put_payload(client, "checkpoint/0", 1, MIB)
-    for directory in {path.parent for node in cluster.nodes for path in list_spill_files(node)}:
-        shutil.rmtree(directory, ignore_errors=True)
-    check_payload(client, put_payload(client, "checkpoint/0", 2, MIB, timeout=60))
