@@ -20,3 +20,5 @@ appended protocol fields.
 
 **Test.** `SubscriptionGroupTest.NewMemberTakesNamesFromOneThatAcknowledgesAfterTheNextVersion`,
 `HandoverFromAMemberThatProcessesConcurrentlyRepeatsNothing`, and `test_rebalancing_with_late_acks.py`.
+
+As an expected failure, its test waited 5 s, which is less than the pause. It now waits the 30 s of the original report.

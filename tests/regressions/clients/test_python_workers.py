@@ -59,6 +59,8 @@ def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster, has_t
         cluster.get_node("n4").kill()
         first.stdin.close()  # Both exit together.
         second.stdin.close()
+        if has_thread:
+            client.get("output", timeout=15)
     assert client.get("output", timeout=30).data == data * 3
 
 

@@ -1,6 +1,7 @@
 """A node whose port drops packets over 1,500 bytes leaves the space until the port works."""
 
 import shutil
+import time
 
 import pytest
 
@@ -11,11 +12,13 @@ pytestmark = pytest.mark.skipif(shutil.which("nft") is None, reason="needs nft")
 
 
 def test_calls_continue_with_faulty_leader_port(create_cluster, shape_network):
-    cluster = create_cluster(6, shards=1)
+    cluster = create_cluster(10, rack_count=5, shards=1)
     network = shape_network(cluster)
-    status = cluster.start().wait_for_status(lambda status: status["survivable_failures"] == 1)
-    leader = cluster.get_node(status["shards"][0]["leader"])
-    healthy_node = next(node for node in cluster.nodes if node != leader)
+    cluster.start().wait_for_status(lambda status: status["survivable_failures"] == 1)
+    time.sleep(2)  # Leadership moves to the preferred voter.
+    (shard,) = cluster.get_status()["shards"]
+    leader = cluster.get_node(shard["leader"])
+    healthy_node = next(node for node in cluster.nodes if node.name not in shard["voters"])
     client = network.connect(healthy_node)
     for index in range(100):
         client.put(f"frame/{index}", b"x")
@@ -26,7 +29,7 @@ def test_calls_continue_with_faulty_leader_port(create_cluster, shape_network):
 
     drop_large_packets(leader)
     with network.enter_host(healthy_node):
-        assert len(list(client.list("frame/*", timeout=60))) == 100
+        assert len(list(client.list("frame/*", timeout=30))) == 100
         cluster.wait_until(lambda: list_absent_nodes() == [(leader.name, "dead")], 60, "the death")
     run_program("nft", "delete", "table", "ip", "mtu_fault")
     cluster.wait_until(lambda: not list_absent_nodes(), 60, "the node's return")

@@ -13,7 +13,7 @@ MODEL_SIZE = 12_000_000
 
 @pytest.mark.parametrize("has_slow_relay", [False, True])
 def test_fan_in_finishes_beside_backlog(create_cluster, shape_network, has_slow_relay):
-    cluster = create_cluster(24, rack_count=4, ram="32MB", disk="16MB")
+    cluster = create_cluster(34, rack_count=5, ram="32MB", disk="16MB")
     network = shape_network(cluster)
     clients = {node: network.connect(node) for node in cluster.start().nodes}
     producer = clients[cluster.nodes[0]]
@@ -32,13 +32,9 @@ def test_fan_in_finishes_beside_backlog(create_cluster, shape_network, has_slow_
         set_link_rate(network, [readers.pop(0)], LINK_BYTES_PER_SECOND // 100)
 
     def get_model(node):
-        assert clients[node].get("model", timeout=60).data == model
+        assert clients[node].get("model", timeout=60 if has_slow_relay else 30).data == model
 
     initial_bytes = sum(map(read_link_sent_bytes, holders))
-    import time
-
-    t = time.time()  # TMP
     assert not run_on_hosts(network, readers, get_model)
     copy_count = (sum(map(read_link_sent_bytes, holders)) - initial_bytes) / MODEL_SIZE
-    print("RESULT", has_slow_relay, time.time() - t, copy_count)  # TMP
     assert copy_count < 0.75 * len(readers)

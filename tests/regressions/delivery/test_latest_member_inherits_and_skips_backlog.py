@@ -4,7 +4,7 @@ import time
 
 
 def drain_events(subscription):
-    while (event := subscription.poll(0.2)) is not None:
+    while (event := subscription.poll(1.5)) is not None:
         event.ack()
 
 
@@ -21,13 +21,10 @@ def check_backlog_is_delivered(start_cluster, start):
     third = cluster.connect("n2").subscribe("frame/*", group="analysis", start=start)
     time.sleep(1)
     first.close()
-
-    def consume_backlog():
+    for _ in range(3):
         for member in (second, third):
             drain_events(member)
-        return producer.list_unacknowledged("frame/*", group="analysis").ranges == []
-
-    cluster.wait_until(consume_backlog)
+    assert producer.list_unacknowledged("frame/*", group="analysis").ranges == []
 
 
 def test_backlog_of_closed_member_is_delivered(start_cluster):

@@ -28,7 +28,7 @@ def count_active_members(cluster, stream):
         members = [add_member()]
         run_step(members)
         members += [add_member() for _ in range(3)]
-        deadline = time.monotonic() + 90
+        deadline = time.monotonic() + 30
         while len(active_indices) < 4 and time.monotonic() < deadline:
             run_step(members)
     return len(active_indices)
