@@ -84,6 +84,7 @@ ReplicaList ReplicaTracker::FilterClaims(const std::vector<ReplicaClaim>& claims
 
 void ReplicaTracker::AddVersion(VersionId id) {
   health_.resize(std::max<size_t>(health_.size(), ToInteger(id) + 1), Health::kProtected);
+  is_counted_as_lost_.resize(health_.size());
   for (const Replica& replica : catalog_.GetVersion(id).replicas) {
     versions_by_node_[replica.node].InsertId(id);
   }
@@ -101,11 +102,13 @@ void ReplicaTracker::RemoveVersion(VersionId id) {
   for (const Replica& replica : catalog_.GetVersion(id).replicas) DropReplica(id, replica);
   surplus_versions_.erase(id);
   ChargeLineage(id, -1);
-  counters_.SubtractVersion(id, std::exchange(health_[ToInteger(id)], Health::kProtected));
+  counters_.SubtractVersion(id, GetCountedHealth(id));
+  health_[ToInteger(id)] = Health::kProtected;
+  is_counted_as_lost_[ToInteger(id)] = false;
 }
 
 void ReplicaTracker::DetachVersion(VersionId id) {
-  counters_.SubtractVersion(id, GetRecordedHealth(id));
+  counters_.SubtractVersion(id, GetCountedHealth(id));
   catalog_.DetachVersion(id);
   effects_.retired_inputs.push_back(lineage_.GetOriginalId(catalog_.GetVersion(id).object));
 }
@@ -254,7 +257,11 @@ void ReplicaTracker::UpdateLineage(VersionId id) {
 
 void ReplicaTracker::UpdateHealth(VersionId id) {
   const Health health = GetHealth(id);
-  counters_.ChangeHealth(id, std::exchange(health_[ToInteger(id)], health), health);
+  const Health counted_health = GetCountedHealth(id);
+  health_[ToInteger(id)] = health;
+  is_counted_as_lost_[ToInteger(id)] =
+      health >= Health::kUnavailable && catalog_.GetVersion(id).is_lost;
+  counters_.ChangeHealth(id, counted_health, GetCountedHealth(id));
   if (health != Health::kProtected) effects_.degraded_versions.push_back(id);
 }
 

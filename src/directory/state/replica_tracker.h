@@ -36,6 +36,10 @@ class ReplicaTracker {
   // An id that is not in use needs no repair, so it is kProtected.
   Health GetHealth(VersionId id) const;
   Health GetRecordedHealth(VersionId id) const { return health_[ToInteger(id)]; }
+  // The counters keep a version as lost until it has a replica again, and so returns to its groups.
+  Health GetCountedHealth(VersionId id) const {
+    return is_counted_as_lost_[ToInteger(id)] ? Health::kLost : GetRecordedHealth(id);
+  }
   // Returns the protection of the version's stream, or more if a pin requires it.
   Protection GetPromisedProtection(VersionId id) const;
   // Returns the part of the promised protection that replicas must provide.
@@ -96,6 +100,7 @@ class ReplicaTracker {
   StreamCounters& counters_;
   ShardEffects& effects_;
   std::vector<Health> health_;                   // As recorded. Indexed by VersionId.
+  std::vector<bool> is_counted_as_lost_;         // Likewise.
   std::map<NodeId, VersionId> refresh_cursors_;  // The next version of each changed node.
   std::set<VersionId> surplus_versions_;
   boost::unordered_flat_map<NodeId, SortedIdSet<VersionId>> versions_by_node_;

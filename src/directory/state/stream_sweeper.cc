@@ -33,7 +33,7 @@ void StreamSweeper::ApplyOptions(VersionId id, Duration now) {
     retention_.RetireVersion(id);
     return;
   }
-  counters_.RecountVersion(id, replicas_.GetRecordedHealth(id));
+  counters_.RecountVersion(id, replicas_.GetCountedHealth(id));
   retention_.ScheduleAgeCheck(id);
   replicas_.ReassessVersion(id);
 }

@@ -109,7 +109,7 @@ TEST_F(ShardReplicasTest, LossExpiresWhenAHolderRejoinsOrTheSpaceRestarts) {
     EXPECT_EQ(reader.FindNextEvent("s/a", "", 0)->kind == EventKind::kLost, is_lost);
     EXPECT_EQ(reader.Read(ListVersionsRequest{.pattern = "s/*"}).lost_versions.size(), is_lost);
     EXPECT_EQ(CountSteps(request).at(7).lost_count, is_lost);
-    EXPECT_EQ(GetTotals("s").lost_count, is_lost);
+    EXPECT_EQ(GetTotals("s").lost_count, 1);  // Until a replica returns.
   };
   for (const uint64_t node : {0, 1}) SetNodeState(node, NodeState::kDead);
   mark_lost(map.epoch);
