@@ -227,7 +227,7 @@ Status Client::Ack(std::string_view name, Version version, std::string_view grou
                    const CallOptions& call) {
   Result<session::AckRequest> request = MakeAckRequest(name, version, group);
   ROSTRUM_RETURN_IF_ERROR(request);
-  request->is_data_event = impl_->GetSession()->read_versions.HasVersion(name, version);
+  request->read_object = impl_->GetSession()->read_versions.FindObject(name, version);
   return impl_->CallInCurrentEpoch(*request, call);
 }
 
@@ -236,7 +236,7 @@ Status Client::AckInEpoch(std::string_view name, Version version, std::string_vi
   Result<session::AckRequest> request = MakeAckRequest(name, version, group);
   ROSTRUM_RETURN_IF_ERROR(request);
   request->call_epoch = Epoch{epoch};
-  request->is_data_event = impl_->GetSession()->read_versions.HasVersion(name, version);
+  request->read_object = impl_->GetSession()->read_versions.FindObject(name, version);
   return impl_->Call(*request, call).status();
 }
 

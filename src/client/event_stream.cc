@@ -162,6 +162,7 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
     buffered.event.step = event.step;
     buffered.event.epoch = ToInteger(event.epoch);
     if (!event.object) continue;
+    buffered.object_id = event.object->object.id;
     ReceivedObject location{std::move(*event.object), reply.connection};
     if (const auto* shared = std::get_if<session::SharedLocation>(&location.message.location)) {
       location.pins.insert(reply.pins.extract(shared->pin));
@@ -229,7 +230,7 @@ Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& 
 
   if (object.ok()) {
     session_->version_checksums.RecordVersion(object->info);
-    session_->read_versions.RecordRead(event.name, event.version);
+    session_->read_versions.RecordRead(event.name, event.version, buffered.object_id);
     event.sequence = MakeSequence(object->info, request_.group);
     event.object = std::move(*object);
   } else if (object.code() == ErrorCode::kLost) {

@@ -45,6 +45,7 @@ class EventStream {
     std::optional<ReceivedObject> location;  // Empty after a failed attempt to load the object.
     std::unique_ptr<BackgroundLoad> load;    // Takes over a location that may stall.
     NodeId source_node{};                    // The first of a remote `location`.
+    ObjectId object_id{};
     uint32_t attempt_count = 0;
     TimePoint retry_time;
     bool has_reported_error = false;

@@ -14,18 +14,19 @@ std::pair<uint64_t, Version> MakeKey(std::string_view name, Version version) {
 
 }  // namespace
 
-void ReadVersions::RecordRead(std::string_view name, Version version) {
+void ReadVersions::RecordRead(std::string_view name, Version version, ObjectId object) {
   const std::lock_guard lock(mutex_);
-  if (recent_keys_.size() == kMinRememberedReadCount) older_keys_ = std::exchange(recent_keys_, {});
-  recent_keys_.insert(MakeKey(name, version));
+  if (recent_objects_.size() == kMinRememberedReadCount)
+    older_objects_ = std::exchange(recent_objects_, {});
+  recent_objects_[MakeKey(name, version)] = object;
 }
 
 void ReadVersions::ForgetVersions(std::string_view name, Version first_version,
                                   Version last_version) {
   const std::lock_guard lock(mutex_);
-  for (KeySet* keys : {&recent_keys_, &older_keys_}) {
-    keys->erase(keys->lower_bound(MakeKey(name, first_version)),
-                keys->upper_bound(MakeKey(name, last_version)));
+  for (ObjectMap* objects : {&recent_objects_, &older_objects_}) {
+    objects->erase(objects->lower_bound(MakeKey(name, first_version)),
+                   objects->upper_bound(MakeKey(name, last_version)));
   }
 }
 
@@ -34,10 +35,11 @@ void ReadVersions::ForgetSelection(std::string_view name, const VersionSelector&
                  selector.version.value_or(std::numeric_limits<Version>::max()));
 }
 
-bool ReadVersions::HasVersion(std::string_view name, Version version) const {
+std::optional<ObjectId> ReadVersions::FindObject(std::string_view name, Version version) const {
   const std::lock_guard lock(mutex_);
   const auto key = MakeKey(name, version);
-  return recent_keys_.contains(key) || older_keys_.contains(key);
+  const ObjectMap& objects = recent_objects_.contains(key) ? recent_objects_ : older_objects_;
+  return objects.contains(key) ? std::optional(objects.at(key)) : std::nullopt;
 }
 
 }  // namespace rostrum::client

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <mutex>
-#include <set>
+#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -13,18 +14,19 @@ namespace rostrum::client {
 // The versions that a client has most recently read, and has not seen as lost since. Thread-safe.
 class ReadVersions {
  public:
-  void RecordRead(std::string_view name, Version version);
+  void RecordRead(std::string_view name, Version version, ObjectId object);
   void ForgetVersions(std::string_view name, Version first_version, Version last_version);
   // Forgets every version of `name` that `selector` can have matched.
   void ForgetSelection(std::string_view name, const VersionSelector& selector);
-  bool HasVersion(std::string_view name, Version version) const;
+  // A recreated stream reuses names and numbers, so only the object identifies what was read.
+  std::optional<ObjectId> FindObject(std::string_view name, Version version) const;
 
  private:
-  using KeySet = std::set<std::pair<uint64_t, Version>>;  // With a hash of the name.
+  using ObjectMap = std::map<std::pair<uint64_t, Version>, ObjectId>;  // With a hash of the name.
 
   mutable std::mutex mutex_;
-  KeySet recent_keys_;
-  KeySet older_keys_;
+  ObjectMap recent_objects_;
+  ObjectMap older_objects_;
 };
 
 }  // namespace rostrum::client

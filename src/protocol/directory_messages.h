@@ -117,6 +117,8 @@ struct AckRequest {
   bool is_lost_event = false;  // The group skips the versions, but has not consumed them.
   bool is_restored = false;    // By an import, so the limit of groups per name does not apply.
   bool is_data_event = false;  // The group has consumed the version, even if it is lost now.
+  // What the client has read under this name and number. Its version is consumed, even if lost now.
+  std::optional<ObjectId> read_object;
 };
 
 struct RetireRequest {

@@ -238,6 +238,7 @@ struct AckRequest {
   Duration timeout{};
   bool is_restored = false;
   bool is_data_event = false;
+  std::optional<ObjectId> read_object;
 };
 
 struct RetireRequest {

@@ -97,7 +97,6 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
   Result<Object> object = GetObject(session, name, options, call, std::nullopt);
   if (object.ok()) {
     session.version_checksums.RecordVersion(object->info);
-    session.read_versions.RecordRead(name, object->info.version);
   } else if (object.code() == ErrorCode::kLost) {
     session.read_versions.ForgetSelection(name, options.selector);
   }
@@ -124,6 +123,9 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
     }
     ROSTRUM_RETURN_IF_ERROR(reply);
     Result<Object> object = LoadObject(session, *reply, options, attempt_number, call);
+    if (object.ok() && !pinned_input) {
+      session.read_versions.RecordRead(name, object->info.version, reply->message.object.id);
+    }
     if (object.code() != ErrorCode::kUnavailable || call.HasExpired()) return object;
     started_version = reply->message.info.version;
     ROSTRUM_RETURN_IF_ERROR(call.SleepBeforeRetry(attempt_number));

@@ -48,7 +48,10 @@ Status RecordAcknowledgement(Catalog& catalog, StreamCounters& counters, const C
   for (const VersionId id : catalog.GetVersions(name, range)) {
     // Skipping a lost version must not retire it, because a returning holder makes it readable.
     const VersionRow& version = catalog.GetVersion(id);
-    const bool is_skipped = (request.is_lost_event || version.is_lost) && !request.is_data_event &&
+    const bool was_read =
+        request.is_data_event || (rules >= ShardRules::kRelease3 && request.read_object &&
+                                  catalog.FindObject(*request.read_object) == id);
+    const bool is_skipped = (request.is_lost_event || version.is_lost) && !was_read &&
                             !row.HasConsumed(request.group, version.version);
     catalog.SetAcknowledgedAsLost(id, request.group, is_skipped);
   }

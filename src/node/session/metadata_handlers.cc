@@ -122,7 +122,8 @@ Task<Result<EmptyReply>> MetadataHandlers::AckVersions(session::AckRequest reque
                  .call_epoch = request.call_epoch,
                  .is_lost_event = request.is_lost_event,
                  .is_restored = request.is_restored,
-                 .is_data_event = request.is_data_event};
+                 .is_data_event = request.is_data_event,
+                 .read_object = request.read_object};
   return leaders_.CallShard(ack, loop_.MakeDeadline(request.timeout));
 }
 

@@ -57,3 +57,15 @@ print("null")
     run_torch_script(cluster, script, holder_pid=cluster.nodes[2].pid)
     cluster.nodes[2].wait_for_exit()
     assert count_retained_versions(cluster) == 0
+
+
+def test_read_of_a_deleted_stream_does_not_consume_its_successor(cluster):
+    client = cluster.connect("n0")
+    client.get("field/0")
+    client.delete_stream("field")
+    client.create_stream("field", until_consumed=["analysis"], tolerated_failures=0)
+    cluster.connect("n2").put("field/0", bytes(1000))
+    cluster.nodes[2].terminate()
+    cluster.wait_for_status(lambda status: status["versions"]["lost"] == 1)
+    client.ack("field/0", 1, "analysis")
+    assert count_retained_versions(cluster) == 1
