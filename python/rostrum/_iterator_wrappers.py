@@ -6,6 +6,7 @@ import contextlib
 import gc
 import inspect
 import itertools
+import operator
 import sys
 import types
 import weakref
@@ -80,6 +81,7 @@ class IndirectLoop:
         self._wrappers = [*wrappers, *_list_outer_wrappers(list(wrappers))]
         self._reference_counts: list[int] | None = None
         self._has_ended = False
+        self._has_single_wrapper = len(wrappers) == 1
         self.has_wrapper = bool(wrappers)
 
     def record_reference_counts(self) -> None:
@@ -87,9 +89,15 @@ class IndirectLoop:
         self._reference_counts = list(map(sys.getrefcount, self._wrappers))
 
     def release_discarded_wrapper(self) -> None:
-        if self._reference_counts not in (None, list(map(sys.getrefcount, self._wrappers))):
+        if self._reference_counts is None:
+            return
+        counts = list(map(sys.getrefcount, self._wrappers))
+        # With several wrappers, a new reference can be that of a loop over another one.
+        indicates_end = operator.lt if self._has_single_wrapper else operator.ne
+        if any(map(indicates_end, counts, self._reference_counts)):
             self._has_ended = True
             self._wrappers.clear()
+        self._reference_counts = counts
 
     def has_ended(self) -> bool:
         self.release_discarded_wrapper()

@@ -10,9 +10,12 @@ from typing import Any
 
 
 def _find_batch_progress(receiver: types.FrameType) -> Any:
-    """Return the counters of the Trainer's current epoch, or None if no Trainer is the caller."""
+    """Return the counters of the Trainer's current epoch, or None if no training loop calls."""
     for frame, _ in traceback.walk_stack(receiver):
-        if str(frame.f_globals.get("__name__")).endswith(".loops.fit_loop"):
+        module_name = str(frame.f_globals.get("__name__"))
+        if module_name.endswith(".evaluation_loop"):
+            return None  # Validation within fit() numbers its own batches.
+        if module_name.endswith(".loops.fit_loop"):
             with contextlib.suppress(AttributeError, KeyError):
                 progress = frame.f_locals["self"].epoch_loop.batch_progress.current
                 return progress if isinstance(progress.ready, int) else None

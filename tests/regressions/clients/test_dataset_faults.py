@@ -206,3 +206,43 @@ print("null")
     run_torch_script(shared_cluster, script, stream=stream)
     [(_, versions)] = client.list_unacknowledged(f"{stream}/*", "training").ranges
     assert versions == range(4, 11)
+
+
+def test_batch_count_of_a_lightning_validation_ignores_the_trained_batches(shared_cluster, stream):
+    script = """
+from types import SimpleNamespace as Fields
+dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
+evaluation = dict(__name__="pytorch_lightning.loops.evaluation_loop", dataset=dataset)
+exec('''
+def run_validation():
+    for index, _ in enumerate(dataset.load_batches(1)):
+        dataset.commit(index + 1)
+''', evaluation)
+fit = dict(evaluation, __name__="pytorch_lightning.loops.fit_loop")
+exec("def run_epoch(self): run_validation()", fit)
+fit["run_epoch"](Fields(epoch_loop=Fields(batch_progress=Fields(current=Fields(ready=10)))))
+print("null")
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 6)
+    client.close_stream(stream)
+    run_torch_script(shared_cluster, script, stream=stream)
+    assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []
+
+
+def test_new_reference_to_a_running_zip_repeats_no_batch(shared_cluster, stream):
+    script = """
+dataset = StreamDataset(client, arguments["stream"] + "/*", "training", get_step)
+pairs = zip(enumerate(dataset.load_batches(1)), range(100))
+steps, references = [], []
+for (index, batch), _ in pairs:
+    steps += batch.tolist()
+    references.append(pairs)
+    if index % 4 == 3:
+        dataset.commit(batch_count=index + 1)
+print(json.dumps(steps))
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 12)
+    client.close_stream(stream)
+    assert run_torch_script(shared_cluster, script, stream=stream) == list(range(1, 13))
