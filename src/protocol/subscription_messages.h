@@ -121,6 +121,8 @@ struct ShardEvent {
 inline constexpr uint64_t kNameWindowBytes = 64 * kKiB;
 
 inline constexpr Version kUnconditionalRelease = std::numeric_limits<Version>::max();
+// The node discards the queued events of a paused name, but keeps its claim.
+inline constexpr Version kReleaseOfEventsOnly = kUnconditionalRelease - 1;
 
 enum class ShardProgress : uint8_t {
   kOpen,     // More events can follow.

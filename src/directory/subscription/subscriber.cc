@@ -126,6 +126,11 @@ void Subscriber::RevokeName(std::string_view name) {
   if (cursor->second.is_claimed) RequestRelease(name, kUnconditionalRelease);
 }
 
+void Subscriber::PauseName(std::string_view name) {
+  GetCursor(name)->second.is_granted = false;
+  RequestRelease(name, kReleaseOfEventsOnly);
+}
+
 void Subscriber::RevokeAllNames() {
   ++revocation_count_;
   next_revoked_name_ = "";
@@ -196,13 +201,14 @@ void Subscriber::MarkIdle(CursorMap::iterator cursor) {
 std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, TimePoint now) {
   std::vector<std::string> released_names;
   if (unconfirmed_batch_ && unconfirmed_batch_->number == request.received_batch) {
+    std::map<std::string, Version> releases = std::move(unconfirmed_batch_->releases);
     unconfirmed_batch_.reset();
     for (const auto& [name, position] : request.released_positions) {
       const auto cursor = cursors_.find(name);
       if (cursor == cursors_.end()) continue;
       cursor->second.position = position;
       cursor->second.min_position = position;
-      cursor->second.is_claimed = false;
+      if (releases[name] != kReleaseOfEventsOnly) cursor->second.is_claimed = false;
       MarkReady(cursor);
       released_names.push_back(name);
     }

@@ -64,6 +64,8 @@ class Subscriber {
   // Stops sending the events of `name`, and has the node discard those that it has queued.
   void RevokeName(std::string_view name);
   void RevokeAllNames();
+  // Like RevokeName, but the node keeps its claim. Each call makes it send a new request.
+  void PauseName(std::string_view name);
   // Has the node discard them only if its client has received no version above `max_position`.
   void RequestRelease(std::string_view name, Version max_position);
   // True if the node has been sent an event of `name` since it last released the name.

@@ -1,6 +1,7 @@
 #include "directory/subscription/subscriber_group.h"
 
 #include <algorithm>
+#include <limits>
 #include <random>
 #include <ranges>
 #include <tuple>
@@ -239,33 +240,32 @@ void SubscriberGroup::ReassignReturnedVersions(Entry& entry) {
   }
 }
 
-bool SubscriberGroup::SkipsBacklog(const Member& member, std::string_view name) const {
+Version SubscriberGroup::RankSkippedBacklog(const Member& member, std::string_view name) const {
   const Version skipped_position = member.subscriber.GetSkippedPosition(name);
-  if (skipped_position == 0) return false;
+  if (skipped_position == 0) return 0;
   const std::optional<VersionEvent> event = source_.FindNextEvent(name, group_, 0);
-  return event && event->version <= skipped_position;
+  if (!event || event->version > skipped_position) return 0;
+  const std::optional<VersionEvent> first_event = member.subscriber.FindFirstUnskippedEvent(name);
+  return first_event ? first_event->version : std::numeric_limits<Version>::max();
 }
 
 void SubscriberGroup::ReplaceUnsuitableTarget(Entry& entry) {
   auto& [name, assignment] = entry;
   const bool has_target_ended = assignment.target->has_ended;
-  if (has_target_ended || SkipsBacklog(*assignment.target, name)) {
+  const Version target_rank = RankSkippedBacklog(*assignment.target, name);
+  if (has_target_ended || target_rank > 0) {
     Member* member = ChooseMember(entry);
-    if (member != nullptr && (has_target_ended || !SkipsBacklog(*member, name))) {
+    if (member != nullptr &&
+        (has_target_ended || RankSkippedBacklog(*member, name) < target_rank)) {
       SetTarget(assignment, member, assignment.rate);
     }
   }
   TryHandover(entry, /*may_request_release=*/true);
 }
 
-void SubscriberGroup::OnNameReleased(const Subscriber& subscriber, std::string_view name) {
+void SubscriberGroup::OnNameReleased(std::string_view name) {
   Entry* entry = FindEntry(name);
   if (entry == nullptr) return;
-  RefusedHandover* handover = entry->second.refused_handover.get();
-  if (handover != nullptr && handover->is_paused &&
-      &entry->second.owner->subscriber == &subscriber) {
-    handover->paused_poll_count = subscriber.last_request().poll_count;
-  }
   TryHandover(*entry, /*may_request_release=*/false);
 }
 
@@ -291,7 +291,8 @@ void SubscriberGroup::OnReleaseRefused(const Subscriber& subscriber, std::string
   handover.is_paused = true;
   ++assignment.owner->paused_name_count;
   handover.pause_deadline = now + std::max(kMinPauseTime, 4 * handover.max_ack_delay);
-  assignment.owner->subscriber.RevokeName(name);
+  handover.poll_count = subscriber.last_request().poll_count;
+  assignment.owner->subscriber.PauseName(name);
   has_paused_name_ = true;
   if (pause_monitor_.GetTaskCount() == 0) pause_monitor_.Spawn(MonitorPausedNames());
 }
@@ -379,10 +380,11 @@ SubscriberGroup::Member* SubscriberGroup::ChooseMember(const Entry& entry) const
     if (Member* member = members_.at(id).get(); !member->has_ended) candidates.push_back(member);
   }
   if (candidates.empty()) return nullptr;
-  const auto skips_backlog = [&](const Member* member) {
-    return SkipsBacklog(*member, entry.first);
+  const auto get_rank = [&](const Member* member) {
+    return RankSkippedBacklog(*member, entry.first);
   };
-  if (!std::ranges::all_of(candidates, skips_backlog)) std::erase_if(candidates, skips_backlog);
+  const Version min_rank = std::ranges::min(candidates | std::views::transform(get_rank));
+  std::erase_if(candidates, [&](const Member* member) { return get_rank(member) > min_rank; });
   // In a burst, the shards assign before any load report arrives. Breaking ties from a different
   // offset in each shard keeps them from choosing the same members.
   const size_t offset =
@@ -505,14 +507,20 @@ Task<> SubscriberGroup::MonitorPausedNames() {
 // would keep the name for ever, so the target repeats its unacknowledged versions.
 void SubscriberGroup::EndPauseIfDue(Entry& entry) {
   auto& [name, assignment] = entry;
-  const RefusedHandover& handover = *assignment.refused_handover;
-  const Subscriber& owner = assignment.owner->subscriber;
+  RefusedHandover& handover = *assignment.refused_handover;
+  Subscriber& owner = assignment.owner->subscriber;
+  const uint64_t poll_count = owner.last_request().poll_count;
+  if (std::exchange(handover.poll_count, poll_count) < poll_count) {
+    handover.last_poll_time = loop_.GetTime();
+  }
   const bool has_next_event = owner.FindNextEvent(name).has_value();
   const bool is_finished =
       !has_next_event && source_.GetAppliedMap().GetStream(name).state == StreamState::kClosed;
-  if (!is_finished && !loop_.HasPassed(handover.pause_deadline)) return;
-  const uint64_t poll_count = owner.last_request().poll_count;
-  const bool has_polled = poll_count > handover.paused_poll_count.value_or(poll_count);
+  if (!is_finished && !loop_.HasPassed(handover.pause_deadline)) {
+    return owner.PauseName(name);  // The node's answer updates `poll_count`.
+  }
+  const Duration pause_time = handover.pause_deadline - handover.refusal_time;
+  const bool has_polled = handover.last_poll_time > handover.pause_deadline - pause_time / 3;
   const std::optional<VersionEvent> first_event = owner.FindFirstUnskippedEvent(name);
   const bool can_repeat = !assignment.target->has_ended && first_event &&
                           assignment.target->subscriber.GetPosition(name) < first_event->version;

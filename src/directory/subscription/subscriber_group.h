@@ -52,7 +52,7 @@ class SubscriberGroup {
   bool OnAcknowledged(std::string_view name);
   void OnVersionReturned(std::string_view name);
   // A member's node has discarded its queued events of `name`.
-  void OnNameReleased(const Subscriber& subscriber, std::string_view name);
+  void OnNameReleased(std::string_view name);
   // It has kept them, because its client has received the versions up to `position`.
   void OnReleaseRefused(const Subscriber& subscriber, std::string_view name, Version position);
   // The member keeps each name only until what its client has received is acknowledged.
@@ -81,9 +81,10 @@ class SubscriberGroup {
     int refusal_count = 0;
     Version held_position = 0;
     TimePoint refusal_time;
-    Duration max_ack_delay{};                   // The longest time between two refusals.
-    bool is_paused = false;                     // The owner receives no further version.
-    std::optional<uint64_t> paused_poll_count;  // The owner's, when its node confirmed the pause.
+    Duration max_ack_delay{};  // The longest time between two refusals.
+    bool is_paused = false;    // The owner receives no further version.
+    uint64_t poll_count = 0;   // The owner's, at the last check.
+    TimePoint last_poll_time;  // When that count last rose.
     TimePoint pause_deadline;
   };
 
@@ -127,8 +128,9 @@ class SubscriberGroup {
   // Returns true if `name` has an unacknowledged version. Updates `has_returned_version_`.
   bool InspectBacklog(std::string_view name);
   void ReassignReturnedVersions(Entry& entry);
-  // True if `member` has started after an unacknowledged version of `name`.
-  bool SkipsBacklog(const Member& member, std::string_view name) const;
+  // Returns 0 unless `member` has started after an unacknowledged version of `name`. The more of
+  // them it has skipped, the higher is the result.
+  Version RankSkippedBacklog(const Member& member, std::string_view name) const;
   // Replaces a target that has ended or that skips the backlog, if another member can take over.
   void ReplaceUnsuitableTarget(Entry& entry);
   // Lets the owner receive the new events of the name, unless it has to hand the name over first.

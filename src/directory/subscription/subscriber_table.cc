@@ -282,7 +282,7 @@ void SubscriberTable::AcceptRequest(Subscriber& subscriber, const FetchEventsReq
       subscriber.AcceptRequest(request, loop_.GetTime());
   SubscriberGroup* group = FindGroup(subscriber);
   if (group == nullptr) return;
-  for (const std::string& name : released_names) group->OnNameReleased(subscriber, name);
+  for (const std::string& name : released_names) group->OnNameReleased(name);
   if (is_confirmation) {
     for (const auto& [name, position] : request.retained_positions) {
       group->OnReleaseRefused(subscriber, name, position);

@@ -199,7 +199,7 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
       continue;
     }
     DiscardEvents(name, state);
-    state.claimed_rate = 0;
+    if (max_position != kReleaseOfEventsOnly) state.claimed_rate = 0;
     released_positions_[name] = state.delivered_position;
   }
   for (VersionRecord& record : std::exchange(batch.upcoming_versions, {})) {

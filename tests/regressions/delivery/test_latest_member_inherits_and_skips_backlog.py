@@ -29,3 +29,27 @@ def check_backlog_is_delivered(start_cluster, start):
 
 def test_backlog_of_closed_member_is_delivered(start_cluster):
     check_backlog_is_delivered(start_cluster, "latest")
+
+
+def test_backlog_goes_to_the_member_that_has_skipped_least(shared_cluster, stream):
+    client = shared_cluster.connect()
+    client.create_stream(stream, until_consumed=["analysis"])
+    names = [f"{stream}/{index}" for index in range(8)]
+
+    def put_versions():
+        return {(name, client.put(name, b"data").version) for name in names * 3}
+
+    def add_member():
+        return client.subscribe(f"{stream}/*", group="analysis", start="latest")
+
+    put_versions()
+    owner = add_member()
+    assert all(owner.poll(30) for _ in names)
+    with add_member() as early_member:
+        expected = put_versions()
+        with add_member():
+            time.sleep(1)  # The member registers in the background.
+            owner.close()
+            while expected and (event := early_member.poll(30)):
+                expected.discard((event.name, event.version))
+    assert not expected

@@ -281,6 +281,42 @@ TEST_F(SubscriptionGroupTest, HandoverFromAMemberThatProcessesConcurrentlyRepeat
   EXPECT_EQ(event_count, 60 * 4);
 }
 
+class PausedNameTest : public SubscriptionGroupTest {
+ protected:
+  // The first member acknowledges each version after the next, until one of its names pauses.
+  void PauseNames() {
+    StartCluster(8, 1);
+    StartMembers(1, "a/*");
+    consumers_[0].acknowledges = false;
+    RunPeriod(4);
+    StartPolling(Subscribe(5, {"a/*"}, "g"));
+    for (int period = 0; period < 20; ++period) {
+      ClearEvents();
+      CommitBurst("a", 4, kSnapshotBytes);
+      loop_.RunFor(500ms);
+      if (GetTotalEventCount() < 4) return;
+      for (const ReceivedEvent& event : consumers_[0].events)
+        Acknowledge({event.name, event.version - 1});
+      loop_.RunFor(100ms);
+    }
+    FAIL() << "no name has paused";
+  }
+};
+
+TEST_F(PausedNameTest, OwnerThatStopsPollingKeepsTheName) {
+  PauseNames();
+  consumers_[0].tasks.CancelAll();
+  loop_.RunFor(30s);
+  EXPECT_EQ(consumers_[1].events.size(), 0);
+}
+
+TEST_F(PausedNameTest, OwnerKeepsTheNameWhenItRegistersAgain) {
+  PauseNames();
+  ChangeLeader(0, 7);
+  loop_.RunFor(30s);
+  EXPECT_THAT(GetEventCounts(), ElementsAre(4, 0));
+}
+
 TEST_F(SubscriptionGroupTest, NewMemberTakesTheBacklogThatTheOwnerHasSkipped) {
   StartCluster(8);
   for (int count = 0; count < 5; ++count) CommitBurst("a", 8);
