@@ -37,3 +37,23 @@ background had just exited. That orphaned its process group while a test had a n
 Two reproductions that were started in the same way had waited in vain for a paused node; their logs were not kept, and about 1,090
 repetitions passed. This may also explain the client that [once died of SIGHUP](independent-check.md). Run the tests in the
 foreground, or with `setsid`.
+
+## Second pass
+
+Six more independent testers (models) worked on real processes.
+
+| Part | Coverage | Finds | Regressions among them |
+| --- | --- | --- | --- |
+| Core | 39 promises; 320,511 records under 186 faults without a violation; models of rollbacks and groups; 63,600 undecodable frames | 10 | 3 |
+| Clients | 28 runs under faults, 14 DDP runs, 243 loop shapes | 10 | 5 |
+| Operator's tools | Upgrades, restores and imports of random streams. It was cut short, and ran neither `recover` nor partitions. | 3 observations | Not compared |
+| New fixes: network, disks, quotas | Two checked campaigns, about 54,000 calls | 4 | 3 |
+| New fixes: groups, sequences | About 145,000 puts with rollbacks | 7 | 5 |
+| New fixes: recovery, restores | Not remote voters, unshared directories or checkpoints during partitions | 3 | 2 |
+
+The corrections for the last three rows have had no new tester.
+
+A reviewer (a model) read the changed tests. Eight former expected failures had got longer timeouts or smaller workloads with their fixes.
+Seven have their limits back. `test_rebalancing_with_late_acks.py` waits 30 s instead of 5, as the reviewer proposed. It judged
+`invariant_checker.cc` stricter than in 0.2, and `creation_checks.py` and `CutTableTest` weaker but justified. The first of those
+still counts any acknowledgement of a group, also a failed one.
