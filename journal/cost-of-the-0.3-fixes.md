@@ -12,3 +12,11 @@ machine with 32 AMD EPYC cores. The fixes were measured together, not one by one
 | The same with `--fault-phase delivery` | 101, 130, 92 | 85, 137, 119 |
 
 The ranges overlap in every row. Not measured: Python and PyTorch, lineage puts, full spaces, and separate machines.
+
+Commit 6e4be59 has nearly all later fixes. Its machine was noisy: the virtual cores waited 7 to 81 s per run. The hand-off times of these runs were not kept.
+
+| `rostrum bench` | 0.2 | 6e4be59 |
+| --- | --- | --- |
+| `handoff --size 300MB`, CPU-seconds per GB | 0.920, 0.921, 0.904 | 0.935, 0.939, 0.886 |
+| `handoff --size 4KiB`, CPU-seconds per GB | 9,570, 10,200, 8,280 | 11,790, 9,090, 10,410 |
+| `put-rate --duration 3s`, puts per second | 42,200, 60,400, 97,300 | 63,400, 73,800, 69,600 |
