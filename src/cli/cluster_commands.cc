@@ -85,7 +85,7 @@ void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string
       // An `up` that follows must not find the node still exiting.
       const auto has_exited = [&] {
         const Result<ProcessRecord> record = ReadProcessRecord(space->path(), arguments->node_name);
-        return !record.ok() || record->pid == 0;
+        return (!record.ok() || record->pid == 0) && !IsAnyProcessExiting(space->path());
       };
       PollUntil(has_exited, std::min(GetRemainingTime(Clock::now(), deadline), kExitTimeout));
     }

@@ -17,14 +17,6 @@ bool IsAwaitedByColdStart(const ClusterMap& map, NodeId node) {
          (!entry->was_abandoned && !entry->was_drained && entry->death_epoch <= map.phase_epoch);
 }
 
-// True if the version was lost for want of `holder` well before the space last stopped. After
-// signals, the holder may instead have just finished its flush earlier than the shard's voters.
-bool PredatesLastStop(const VersionRow& row, const NodeEntry* holder, const RunningPeriod& period) {
-  return row.is_lost && holder != nullptr &&
-         row.probe_epoch >= std::max(period.start_epoch, holder->join_epoch) &&
-         (period.has_ended_by_request || holder->death_epoch <= period.start_epoch);
-}
-
 }  // namespace
 
 void LossDetector::WatchVersion(VersionId id) {
@@ -141,14 +133,7 @@ Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<O
   // A node that has rejoined will either answer or be declared dead again.
   const bool may_be_starting =
       context_.IsColdStart() && IsAwaitedByColdStart(context_.view().map(), node);
-  const ShardState& state = context_.state();
-  if (!state.map().IsDead(node)) co_return objects;
-  std::erase_if(objects, [&](ObjectId object) {
-    const std::optional<VersionId> id = state.catalog().FindObject(object);
-    return !may_be_starting || !id ||
-           PredatesLastStop(state.catalog().GetVersion(*id), context_.view().map().FindNode(node),
-                            state.last_running_period());
-  });
+  if (context_.state().map().IsDead(node) && !may_be_starting) objects.clear();
   co_return objects;
 }
 

@@ -32,7 +32,6 @@ struct SnapshotHeader {
   RecoveryTable::Header recovery;
   RunTable::RunIdMap last_deleted_runs;
   Duration recovery_time{};
-  RunningPeriod last_running_period;
 };
 
 template <typename Row>
@@ -63,8 +62,7 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* chec
               state.lineage_.recipes(), state.catalog_.ListDeletions(),
               state.retention_.age_check_time(), state.runs_.streams(), state.catalog_.origins(),
               state.puts_.client_horizons().table(), state.catalog_.reclaimed_names().header(),
-              state.recovery_.header(), state.runs_.last_deleted_runs(), state.recovery_time_,
-              state.last_running_period_}))),
+              state.recovery_.header(), state.runs_.last_deleted_runs(), state.recovery_time_}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -174,7 +172,6 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.phase_change_time_ = header.phase_change_time;
   state.puts_.RestoreHeader(header.puts, std::move(header.client_horizons));
   state.recovery_time_ = header.recovery_time;
-  state.last_running_period_ = header.last_running_period;
   state.recovery_.SetHeader(header.recovery);
   state.claims_.RestoreFences(std::move(header.fences));
   state.sweeper_.RestoreCursors(std::move(header.sweep_cursors));

@@ -425,7 +425,8 @@ Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest
     if (recovery_.header().generation != RecoveryGeneration{} &&
         !catalog_.FindObject(offer.object)) {
       decisions.back() = OfferReplicasRequest::kUnknownObject;
-      if (!offer.name.empty()) AddLostName(offer.name);
+      // The copy may predate a deletion of its stream.
+      if (!offer.name.empty() && !map_.MayBeDeletedAfter(offer.name, Epoch{1})) AddLostName(offer.name);
     }
   }
   claims_.FenceClaimsBelow(holder.node, request.decided_below);
@@ -527,8 +528,6 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   }
   if (command.phase_epoch != map_.phase_epoch) {
     phase_change_time_ = time_;
-    if (rules_ >= ShardRules::kRelease3 && map_.phase == SpacePhase::kRunning)
-      last_running_period_ = {map_.phase_epoch, command.phase == SpacePhase::kStopping};
     for (const auto& [node, entry] : map_.nodes) replicas_.InvalidateHealth(node);
   }
   memory_budget_bytes_ = command.memory_budget_bytes;

@@ -13,12 +13,6 @@
 
 namespace rostrum {
 
-// The last period of SpacePhase::kRunning that has ended. Snapshots store it, so only append to it.
-struct RunningPeriod {
-  Epoch start_epoch{};
-  bool has_ended_by_request = false;  // By `rostrum down`, and not by signals or crashes.
-};
-
 // The replicated state of one directory shard: a deterministic function of its log. It performs no
 // I/O and reads no clock. Commands must have passed ValidateRequest.
 class ShardState {
@@ -40,7 +34,6 @@ class ShardState {
   Duration GetActivityTime() const { return activity_time_.value_or(time_); }
   // The log time of the last stop or cold start of the space.
   std::optional<Duration> phase_change_time() const { return phase_change_time_; }
-  const RunningPeriod& last_running_period() const { return last_running_period_; }
   // The log time at which the shard learned of the space's last recovery, or 0.
   Duration recovery_time() const { return recovery_time_; }
   const ClusterMap& map() const { return map_; }
@@ -114,7 +107,6 @@ class ShardState {
   ClusterMap map_;
   uint64_t memory_budget_bytes_ = 0;
   std::optional<Duration> phase_change_time_;
-  RunningPeriod last_running_period_;
   Duration recovery_time_{};
   Catalog catalog_;
   PutHistory puts_{catalog_, rules_};

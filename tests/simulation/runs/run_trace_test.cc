@@ -182,24 +182,6 @@ TEST_F(RunTraceTest, RetirementOfLostVersionsSparesThoseOfAReturningHolder) {
   EXPECT_TRUE(StatStep(1, 1).ok());
 }
 
-TEST_F(RunTraceTest, ColdStartAwaitsTheHolderOfALostVersionOnlyOnce) {
-  CreateStream({.tolerated_failures = 0});
-  ASSERT_EQ(Put(0, 1, 0, /*host_index=*/7), ErrorCode::kOk);
-  space.CrashNode(space.hosts()[7]);
-  loop.RunFor(30s);
-  for (const ErrorCode expected : {ErrorCode::kOk, ErrorCode::kLost, ErrorCode::kLost}) {
-    ASSERT_EQ(StatStep(0, 1).code(), ErrorCode::kLost);
-    sessions.clear();
-    for (SimulatedHost& host : space.hosts()) space.TerminateNode(host);
-    loop.RunFor(30s);
-    for (size_t index = 0; index < 7; ++index) space.StartNode(space.hosts()[index]);
-    loop.RunFor(20s);
-    ASSERT_TRUE(loop.RunTask(sessions.emplace_back(loop, space.hosts()[0]).SendHello()).ok());
-    EXPECT_EQ(StatStep(0, 1).code(), expected);
-    loop.RunFor(150s);
-  }
-}
-
 TEST_F(RunTraceTest, KeepStepsRetiresSupersededAndLateVersions) {
   CreateStream({.keep_steps = 1});
   for (const int64_t step : {1, 1}) PutStep(step, 0);
