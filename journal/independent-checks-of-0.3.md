@@ -51,7 +51,7 @@ Six more independent testers (models) worked on real processes.
 | New fixes: groups, sequences | About 145,000 puts with rollbacks | 7 | 5 |
 | New fixes: recovery, restores | Not remote voters, unshared directories or checkpoints during partitions | 3 | 2 |
 
-The corrections for the last three rows have had no new tester.
+The corrections for the last three rows have had no new tester. Two of their finds are only listed as known issues: uneven integer sequences, and old steps after a restore.
 
 A reviewer (a model) read the changed tests. Eight former expected failures had got longer timeouts or smaller workloads with their fixes.
 Seven have their limits back. `test_rebalancing_with_late_acks.py` waits 30 s instead of 5, as the reviewer proposed. It judged

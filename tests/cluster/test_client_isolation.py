@@ -29,6 +29,7 @@ def handle_cpu_timer(handler, interval):
         yield
     finally:
         signal.setitimer(signal.ITIMER_PROF, 0)
+        signal.signal(signal.SIGPROF, signal.SIG_IGN)  # Discards a pending signal.
         signal.signal(signal.SIGPROF, previous_handler)
 
 

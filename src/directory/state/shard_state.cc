@@ -426,7 +426,8 @@ Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest
         !catalog_.FindObject(offer.object)) {
       decisions.back() = OfferReplicasRequest::kUnknownObject;
       // The copy may predate a deletion of its stream.
-      if (!offer.name.empty() && !map_.MayBeDeletedAfter(offer.name, Epoch{1})) AddLostName(offer.name);
+      if (!offer.name.empty() && !map_.MayBeDeletedAfter(offer.name, Epoch{1}))
+        AddLostName(offer.name);
     }
   }
   claims_.FenceClaimsBelow(holder.node, request.decided_below);

@@ -24,4 +24,3 @@ def test_deleted_names_stay_deleted(start_cluster):
     names = [info.name for info in client.list("samples/*")]
     backlog = client.list_unacknowledged("samples/*", group="training").ranges
     assert not names and not backlog, (names, backlog)
-

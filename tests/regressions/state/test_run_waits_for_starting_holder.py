@@ -3,7 +3,6 @@
 import threading
 
 
-
 def test_begin_run_waits_for_starting_holder(start_cluster):
     cluster = start_cluster(3, shards=2, failure_timeout="2s")
     first, second, holder = cluster.nodes
@@ -27,4 +26,3 @@ def test_begin_run_waits_for_starting_holder(start_cluster):
     step = second.connect().begin_run("state", name_count=1, timeout=60).step
     timer.join()
     assert step == 2
-
