@@ -39,6 +39,13 @@ CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) 
 Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
                                         const Attempt& attempt) {
   if (request.replaces) {
+    // A replaced node of a full space needs all of its capacity for its former replicas.
+    const auto is_active = [](const auto& entry) { return entry.second.share_bytes > 0; };
+    if (is_restoring_ &&
+        (joining_reserve_.capacity_bytes > 0 || std::ranges::any_of(reservations_, is_active))) {
+      co_return Status(ErrorCode::kBackpressure, "the node is restoring its replicas");
+    }
+    if (request.is_overflow) co_return co_await attempt();
     // Two compacting nodes would only exchange replicas.
     if (compaction_bytes_ > 0) co_return Status(ErrorCode::kBackpressure, "the node is compacting");
     co_return co_await AttemptWithDiskSpace(request, attempt);

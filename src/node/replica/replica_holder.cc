@@ -157,8 +157,7 @@ class ReplicaService final : public ReplicaHolder {
     }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
     const RepairAdmission::Attempt attempt = [&] { return CopyAndOfferVersion(request); };
-    auto replication =
-        request.is_overflow ? attempt() : repair_admission_.RunRepair(request, attempt);
+    auto replication = repair_admission_.RunRepair(request, attempt);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await replication);
     co_return store_.GetLoad();
   }
