@@ -154,6 +154,10 @@ Status PutOperation::SendUnlessOutstanding(CallContext& call) {
 }
 
 Result<VersionInfo> PutOperation::Finish(CallContext& call) {
+  // pthread_cancel skips EndAttempt, and later puts to the name wait for this one.
+  const ScopeExit cancel_abandoned_wait([this] {
+    if (!outcome_) (continuation_ ? *continuation_ : *this).CancelCapacityWait();
+  });
   ROSTRUM_RETURN_IF_ERROR(RunSuspendably(call, [this](CallContext& put_call) -> Status {
     while (!outcome_) {
       ROSTRUM_RETURN_IF_ERROR(SendUnlessOutstanding(put_call));

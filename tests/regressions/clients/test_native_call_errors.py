@@ -161,3 +161,31 @@ end program
 """
     shared_cluster.connect().put(stream, {"time": 3.0})
     run_source(shared_cluster, tmp_path, stream, source, "main.f90")
+
+
+def test_cancelled_put_stops_waiting_for_capacity(shared_cluster, stream, tmp_path):
+    source = """
+static const char data[1000];
+static const rostrum_payload large_payload = {ROSTRUM_BYTES, data, sizeof data, NULL, 0};
+
+static void* put_without_timeout(void* unused) {
+  rostrum_put(client, name, &large_payload, NULL, ROSTRUM_NO_TIMEOUT, NULL);
+  return NULL;
+}
+
+static void run_test(void) {
+  assert(rostrum_put(client, name, &large_payload, NULL, 20, NULL) == ROSTRUM_OK);
+  pthread_t thread;
+  void* result;
+  pthread_create(&thread, NULL, put_without_timeout, NULL);
+  usleep(300000);
+  pthread_cancel(thread);
+  pthread_join(thread, &result);
+  assert(result == PTHREAD_CANCELED);
+
+  const rostrum_payload payload = {ROSTRUM_BYTES, "x", 1, NULL, 0};
+  assert(rostrum_put(client, name, &payload, NULL, 10, NULL) == ROSTRUM_OK);
+}
+"""
+    shared_cluster.connect().create_stream(stream, max_bytes=1500)
+    run_source(shared_cluster, tmp_path, stream, C_PRELUDE + source)
