@@ -12,7 +12,7 @@ the outermost iterator is replaced, a commit without `batch_count` yields its un
 that iterator stays, `__iter__` means nothing.
 
 **Cost.** More scans of the heap per loop. A loop that replaces its generator, and commits less than once per
-batch without `batch_count`, repeats batches; it already gets a warning. An inner `zip` that the program
-keeps, and a prefetching thread per epoch, are not detected.
+batch without `batch_count`, repeats batches; it already gets a warning. [Another entry](dataset-batch-that-a-kept-zip-drops.md)
+covers an inner `zip` that the program keeps, and a prefetching thread per epoch.
 
 **Test.** `test_batch_dropped_behind_a_generator.py`, `test_generator_beneath_a_zip.py`.

@@ -13,6 +13,7 @@ import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from rostrum._exhausted_zips import ExhaustedZips
 from rostrum._iterator_wrappers import (
     IndirectLoop,
     InnerWrappers,
@@ -22,8 +23,10 @@ from rostrum._iterator_wrappers import (
     is_generator,
     is_iterator_frame,
     list_dropping_wrappers,
+    list_later_arguments,
 )
 from rostrum._lightning_epoch import LightningEpoch
+from rostrum.errors import InvalidArgumentError
 
 
 def _refer_weakly(batch: Any) -> weakref.ref[Any] | None:
@@ -102,6 +105,31 @@ class _TrainingLoop:
         return self._code is not None and self._unconfirmed_frame is None
 
 
+class _FetchingThreads:
+    """Detects a prefetching thread that replaces another, whose queue may have been discarded."""
+
+    def __init__(self) -> None:
+        self._thread = threading.current_thread()
+        self._first_index = 0  # Of the batches that it has taken.
+        self._previous_thread = self._thread
+        self._has_called_iter = False
+
+    def record_fetch(self, index: int, has_called_iter: bool) -> None:
+        thread = threading.current_thread()
+        if thread is self._thread:
+            return
+        # A thread that takes a single batch has no queue.
+        self._previous_thread = self._thread if index - self._first_index > 1 else thread
+        self._thread, self._first_index, self._has_called_iter = thread, index, has_called_iter
+
+    def may_have_discarded(self, index: int) -> bool:
+        previous = self._previous_thread
+        if previous is self._thread or threading.current_thread() in (previous, self._thread):
+            return False
+        # The threads of a pool take turns, but stay alive.
+        return index < self._first_index and (self._has_called_iter or not previous.is_alive())
+
+
 class BatchCounter:
     """Counts the batches of one iteration. Every commit is assumed to follow a training step."""
 
@@ -113,11 +141,13 @@ class BatchCounter:
         self.is_wrapped = False
         self._loop: _TrainingLoop | None = None
         self._thread_ids: set[int] = set()
+        self._fetching_threads = _FetchingThreads()
         self._last_batches: collections.deque[weakref.ref[Any] | None] = collections.deque(maxlen=2)
         self._count_at_last_commit = 0
         self.has_dropping_wrapper = False
         self.indirect_loop = IndirectLoop()
         self.inner_wrappers = InnerWrappers()
+        self.exhausted_zips = ExhaustedZips()
         self._outer_iterator = OuterIterator()
         # An iterator that has been replaced can have kept any of the batches below this index.
         self._abandoned_count = 0
@@ -128,7 +158,10 @@ class BatchCounter:
         self.has_unfinished_commit = False
         self.max_prefetch_count = 0
 
-    def record_batch(self, batch: Any, receiver: types.FrameType) -> None:
+    def record_batch(self, batch: Any, receiver: types.FrameType, has_called_iter: bool) -> None:
+        frame = _list_receivers(receiver)[-1]
+        self.exhausted_zips.record_fetch(self.yielded_count, frame, has_called_iter)
+        self._fetching_threads.record_fetch(self.yielded_count, has_called_iter)
         self._last_batches.append(_refer_weakly(batch))
         self._loop = self._loop or _TrainingLoop(receiver)
         self._loop.record_receiver(receiver)
@@ -144,15 +177,24 @@ class BatchCounter:
         *iterator_frames, frame = _list_receivers(receiver)
         self.indirect_loop = IndirectLoop()
         self._has_commit_after_loop = False
+        previous_ids = frozenset(map(id, self.inner_wrappers.get_wrappers()))
         self.inner_wrappers = InnerWrappers()
         if self._outer_iterator.is_replaced_by(iterator_frames):
             self._abandoned_count = self.yielded_count
         iterators = [iterator, *map(find_iterator, iterator_frames)]
         self._outer_iterator = OuterIterator(iterators[-1] if iterator_frames else None)
-        wrappers = []
+        inner_iterators, wrappers = iterators, []
         if _find_loop_body(frame.f_code, frame.f_lasti) and iterators[-1] is not None:
-            wrappers = list_dropping_wrappers(iterators.pop())
-        self.inner_wrappers = InnerWrappers(iterators)
+            *inner_iterators, outer_iterator = iterators
+            wrappers = list_dropping_wrappers(outer_iterator)
+        self.inner_wrappers = InnerWrappers(inner_iterators, previous_ids)
+        self.exhausted_zips.watch_arguments(
+            [
+                argument
+                for wrapper in wrappers + self.inner_wrappers.get_wrappers()
+                for argument in list_later_arguments(wrapper, iterators)
+            ]
+        )
         if not wrappers and not self.inner_wrappers.has_wrapper:
             self._lossless_statements.add((frame.f_code, frame.f_lasti))
         self.has_dropping_wrapper = bool(wrappers) and not iterator_frames
@@ -163,7 +205,8 @@ class BatchCounter:
         """Whether another loop takes the next batch."""
         *iterator_frames, frame = _list_receivers(receiver)
         if (
-            self.indirect_loop.has_ended()
+            self.exhausted_zips.has_just_ended()
+            or self.indirect_loop.has_ended()
             or self.inner_wrappers.has_ended()
             or self._has_commit_after_loop
             or self._outer_iterator.is_replaced_by(iterator_frames)
@@ -224,6 +267,12 @@ class BatchCounter:
 
     def record_commit(self) -> None:
         """Raise `trained_count` to the number of batches that must have been trained by now."""
+        if self._fetching_threads.may_have_discarded(self.trained_count):
+            raise InvalidArgumentError(
+                "commit() cannot tell whether the batches that an earlier prefetching thread has "
+                "taken were trained; call load_batches for each thread, or pass batch_count if "
+                "all were"
+            )
         new_count = self.yielded_count - self._count_at_last_commit
         self._count_at_last_commit = self.yielded_count
         self.max_prefetch_count = max(self.max_prefetch_count, new_count - 1)

@@ -74,5 +74,5 @@ class _Epoch:
             # The exception has ended the generator, but not the stream.
             self.batches = self._generate_batches()
             raise
-        counter.record_batch(batch, receiver)
+        counter.record_batch(batch, receiver, has_called_iter)
         return batch

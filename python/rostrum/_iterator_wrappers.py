@@ -62,11 +62,31 @@ def _list_outer_wrappers(iterators: list[object]) -> list[object]:
     return wrappers and wrappers + _list_outer_wrappers(wrappers)
 
 
-def is_argument(iterator: object, wrapper: object) -> bool:
-    """Whether the built-in `wrapper` takes items from `iterator` directly."""
+def _list_referents(wrapper: object) -> list[object]:
     referents = gc.get_referents(wrapper)
     tuples = [referent for referent in referents if type(referent) is tuple]
-    return any(item is iterator for item in itertools.chain(referents, *tuples))
+    return list(itertools.chain(referents, *tuples))
+
+
+def is_argument(iterator: object, wrapper: object) -> bool:
+    """Whether the built-in `wrapper` takes items from `iterator` directly."""
+    return any(item is iterator for item in _list_referents(wrapper))
+
+
+def _takes_items_from(wrapper: object, iterators: Sequence[object]) -> bool:
+    """Whether `wrapper` is in `iterators`, or is a chain of built-in iterators over one of them."""
+    if not _is_builtin_wrapper(wrapper):
+        return wrapper is not None and any(wrapper is iterator for iterator in iterators)
+    return any(_takes_items_from(item, iterators) for item in _list_referents(wrapper))
+
+
+def list_later_arguments(wrapper: object, iterators: Sequence[object]) -> list[object]:
+    """Return what the zip or map `wrapper` advances after it has taken an item of `iterators`."""
+    for referent in gc.get_referents(wrapper) if type(wrapper) in (zip, map) else []:
+        for index, argument in enumerate(referent if type(referent) is tuple else ()):
+            if _takes_items_from(argument, iterators):
+                return list(referent[index + 1 :])
+    return []
 
 
 class IndirectLoop:
@@ -107,12 +127,19 @@ class IndirectLoop:
 class InnerWrappers:
     """The dropping wrappers that no for statement advances directly, as in tqdm(zip(...))."""
 
-    def __init__(self, iterators: Sequence[object] = ()) -> None:
+    def __init__(
+        self, iterators: Sequence[object] = (), previous_ids: frozenset[int] = frozenset()
+    ) -> None:
         """`iterators` are the batches' own, and then those that pass them on."""
         groups = [[] if item is None else list_dropping_wrappers(item) for item in iterators]
         self.drops_only_last_batch = not any(groups[1:])
         self._wrappers = list(itertools.chain(*groups))
         self.has_wrapper = bool(self._wrappers)
+        # Whether one did not exist during the previous loop, and so is presumably in use.
+        self.has_new_wrapper = not previous_ids.issuperset(map(id, self._wrappers))
+
+    def get_wrappers(self) -> list[object]:
+        return self._wrappers
 
     def has_ended(self) -> bool:
         """Whether the program has discarded one. All are then released."""

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import collections
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 from rostrum._batch_counter import BatchCounter
 from rostrum._round_planner import ReturnedKeys, SampleKey
@@ -42,6 +42,7 @@ class SampleLedger:
 
     def record_commit(self, covers_earlier_iterations: bool) -> None:
         """Move the trained samples through the window to `consumed_keys`."""
+        self.return_batches(self.counter.exhausted_zips.take_dropped_indexes())
         destination = self._window if covers_earlier_iterations else self._returned_keys.unconfirmed
         destination += self._received_keys
         self._received_keys.clear()
@@ -55,6 +56,7 @@ class SampleLedger:
 
     def switch_iteration(self, counter: BatchCounter) -> None:
         """Settle the uncommitted batches of the current iteration, which `counter` replaces."""
+        self.return_batches(self.counter.exhausted_zips.take_dropped_indexes())
         previous, self.counter = self.counter, counter
         self._first_batch_index = counter.yielded_count
         previous.indirect_loop.release_discarded_wrapper()
@@ -70,9 +72,14 @@ class SampleLedger:
     def return_dropped_batch(self) -> None:
         """Return each batch that the wrapper of the previous loop may have dropped."""
         counter = self.counter
-        has_inner_drop = counter.inner_wrappers.has_ended()
+        inner_wrappers, zips = counter.inner_wrappers, counter.exhausted_zips
+        has_inner_drop = inner_wrappers.has_ended() or (
+            inner_wrappers.has_wrapper and zips.has_just_ended()
+        )
+        # Nothing shows whether a kept zip without such arguments has ended.
+        has_inner_drop |= inner_wrappers.has_new_wrapper and not zips.has_arguments()
         if (counter.indirect_loop.has_wrapper and not counter.has_dropping_wrapper) or (
-            has_inner_drop and not counter.inner_wrappers.drops_only_last_batch
+            has_inner_drop and not inner_wrappers.drops_only_last_batch
         ):
             # A generator can prefetch, so the dropped batch need not be the last.
             self.return_batches(range(counter.yielded_count))
@@ -81,7 +88,7 @@ class SampleLedger:
         if counter.indirect_loop.has_wrapper or has_inner_drop:
             counter.skip_dropped_batch()
 
-    def return_batches(self, indexes: range) -> None:
+    def return_batches(self, indexes: Container[int]) -> None:
         for index, keys in enumerate(self._yielded_batches.copy(), self._first_batch_index):
             if index in indexes:
                 self._returned_keys.untrained.extend(keys)

@@ -22,6 +22,7 @@ def prefetch_batches(iterable):
 
 dataset = StreamDataset(client, "data/*", "training", get_step)
 batches = iter(dataset.load_batches(1))
+pool = ThreadPoolExecutor(1)
 trained_steps = []
 for epoch in range(4):
     for LOOP:
@@ -53,7 +54,32 @@ def test_only_trained_samples_retire(start_cluster, loop):
     check_only_trained_samples_retire(start_cluster, loop)
 
 
+def test_commit_is_refused_after_a_prefetching_thread_has_been_replaced(shared_cluster, stream):
+    script = """
+from concurrent.futures import ThreadPoolExecutor
+
+dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
+batches = dataset.load_batches(1)
+try:
+    for epoch in range(2):
+        with ThreadPoolExecutor(1) as pool:
+            prefetched_batches = list(pool.map(next, [batches] * 4))
+        for batch in prefetched_batches[:3]:
+            dataset.commit()
+except rostrum.InvalidArgumentError as error:
+    print(json.dumps(str(error)))
+else:
+    print('""')
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 10)
+    message = run_torch_script(shared_cluster, script, stream=stream)
+    [(_, versions)] = client.list_unacknowledged(f"{stream}/*", "training").ranges
+    assert versions == range(4, 11)
+    assert "prefetching thread" in message
+
+
 @pytest.mark.xfail(reason="the dataset sees the same calls as for a deeper prefetch", strict=True)
 def test_batch_that_a_prefetching_thread_drops_stays_unacknowledged(start_cluster):
-    loop = "batch in list(ThreadPoolExecutor(1).map(next, [batches] * 4))[:3]"
+    loop = "batch in list(pool.map(next, [batches] * 4))[:3]"
     check_only_trained_samples_retire(start_cluster, loop)

@@ -1,0 +1,29 @@
+# A commit acknowledged the batch that a kept `zip` drops
+
+Found by a code review, and by an independent tester (a model). A sample retired untrained if the program kept
+a `zip` that `next()` or `list()` had advanced, entered an exhausted `zip` again, or added references to it after its loop.
+
+**Cause.** The end of a `zip` was inferred only from its reference count and from the statement that advances it.
+
+**Fix.** A built-in iterator over a `range` or a list reports its remaining length, which falls exactly when the
+`zip` passes a batch on. At 0, the next batch is dropped, and so are the further ones of the same statement. They are
+yielded again. A kept `zip` without such an argument, outside a `for` statement, is taken to have dropped its last batch
+when the next loop begins.
+
+A prefetching thread per epoch has no such signal: one that loads the next chunk makes the same calls as one that
+replaces a discarded queue. Skipping the old batches would acknowledge ahead of the first program. Yielding them again
+without skipping them would make the commits of the second lag further in each epoch. So `commit()` raises there.
+
+A generated set of 9,408 loops (sources, wrappers, references, statements and commit positions) ran against the ledger
+alone. 2,062 acknowledged an untrained batch before, and 590 do now; none got worse, and all ended. Of the 590, 473 have a `zip` of
+unknown length, and the others commit without a preceding step. The first version compared `f_lasti`, which Python 3.11
+changes when it specializes a call.
+
+**Cost.** 210 of the loops that lost nothing repeat more batches, mostly where one statement continues with another
+iterator while the exhausted `zip` is kept. A program that replaces its prefetching thread with batches uncommitted must pass `batch_count`.
+
+**Open.** A `zip` of unknown length that is entered again or created in advance, and a long-lived thread whose batches are
+discarded, make the same calls as a loop that trains them.
+
+**Test.** `test_batches_of_kept_zips.py` and `test_commit_is_refused_after_a_prefetching_thread_has_been_replaced`, which
+failed before. The open cases are expected failures in the same files.
