@@ -182,7 +182,10 @@ def test_interrupted_poll_skips_no_version(shared_cluster, stream):
         raise KeyboardInterrupt
 
     interrupt_count = 0
-    for version in range(1, 21, 2):
+    # The kernel checks a CPU timer only at its ticks, so most polls finish before it fires.
+    for version in range(1, 401, 2):
+        if version > 20 and interrupt_count > 0:
+            break
         client.put(stream, np.full(5_000_000, version))
         client.put(stream, b"")
         event = None
