@@ -23,6 +23,7 @@ class NameScanner {
   const NameCursor& cursor() const { return last_names_; }
   // Restarts the scan of `pattern` if it is in progress.
   void AddPattern(const std::string& pattern) { last_names_[pattern].clear(); }
+  void RemovePattern(const std::string& pattern) { last_names_.erase(pattern); }
   bool IsFinished() const { return last_names_.empty(); }
 
   void VisitNextNames(const EventSource& source,

@@ -115,6 +115,15 @@ std::vector<std::string> StepGate::ReleaseNames(std::string_view stream) {
   return names;
 }
 
+std::vector<std::string> StepGate::ReleaseAllNames(std::string_view stream) {
+  std::vector<std::string> names;
+  const auto entry = held_versions_.find(stream);
+  if (entry == held_versions_.end()) return names;
+  for (const auto& [name, held] : entry->second) names.push_back(name);
+  held_versions_.erase(entry);
+  return names;
+}
+
 void StepGate::ForgetName(const std::string& name) {
   const auto entry = held_versions_.find(GetStreamName(name));
   if (entry == held_versions_.end()) return;

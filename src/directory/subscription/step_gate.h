@@ -31,6 +31,8 @@ class StepGate {
   bool AdmitEvent(VersionEvent& event, EventBatch& batch);
   // Returns the held names of `stream` whose step has been decided.
   std::vector<std::string> ReleaseNames(std::string_view stream);
+  // Returns all held names of `stream`.
+  std::vector<std::string> ReleaseAllNames(std::string_view stream);
   void ForgetName(const std::string& name);
 
   bool IsHoldingEvents() const { return !held_versions_.empty() || !HasSameRollbacks(); }

@@ -116,6 +116,7 @@ void Subscriber::GrantName(std::string_view name, ByteRate rate) {
   const auto cursor = GetCursor(name);
   cursor->second.rate = rate;
   cursor->second.is_granted = true;
+  if (spec_.group.empty()) cursor->second.latest_version = source_.GetLatestVersion(name);
   MarkReady(cursor);
 }
 
@@ -163,6 +164,17 @@ bool Subscriber::HasClaim(std::string_view name) const {
   return cursor != cursors_.end() && cursor->second.is_claimed;
 }
 
+void Subscriber::RemoveDeletedPattern(const std::string& pattern) {
+  has_deleted_pattern_ = true;
+  patterns_.RemovePattern(pattern, spec_.id);
+  existing_names_.RemovePattern(pattern);
+  std::erase(spec_.patterns, pattern);
+  for (const std::string& name : step_gate_.ReleaseAllNames(GetStreamName(pattern))) {
+    MarkReady(GetCursor(name));
+  }
+  ResumeDeferredNames();
+}
+
 void Subscriber::OnRunRecordApplied(std::string_view stream) {
   for (const std::string& name : step_gate_.ReleaseNames(stream)) {
     const auto cursor = GetCursor(name);
@@ -193,7 +205,7 @@ void Subscriber::MarkReady(CursorMap::iterator cursor) {
 
 void Subscriber::MarkIdle(CursorMap::iterator cursor) {
   cursor->second.is_ready = false;
-  if (!spec_.group.empty()) return;
+  if (!spec_.group.empty() || cursor->second.position < cursor->second.latest_version) return;
   idle_positions_.SetPosition(cursor->first, cursor->second.position);
   cursors_.erase(cursor);
 }
@@ -271,6 +283,10 @@ void Subscriber::CollectFinishedNames(EventBatch& batch) {
 bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
                                EventBatch& batch) {
   auto& [name, state] = *cursor;
+  if (has_deleted_pattern_ && !MatchesName(name)) {
+    CollectDeletedVersions(cursor, batch_cost, batch);
+    return true;
+  }
   // An equal share of the credit makes a lagging subscriber advance on all of its names together.
   const size_t name_count = ready_names_.size() + deferred_names_.size() + 1;
   const uint64_t share =
@@ -293,6 +309,20 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     batch_cost += batch.events.back().GetCost();
   }
   return state.position >= source_.GetLatestVersion(name);
+}
+
+// The source may already have the name of the stream's successor.
+void Subscriber::CollectDeletedVersions(CursorMap::iterator cursor, uint64_t& batch_cost,
+                                        EventBatch& batch) {
+  auto& [name, state] = *cursor;
+  if (state.position >= state.latest_version) return;
+  batch.events.push_back({.kind = EventKind::kRetired,
+                          .name = name,
+                          .version = state.position + 1,
+                          .last_version = state.latest_version,
+                          .epoch = spec_.start_epoch});
+  batch_cost += batch.events.back().GetCost();
+  state.position = state.latest_version;
 }
 
 bool Subscriber::HasUpdate(const EventBatch& batch) const {

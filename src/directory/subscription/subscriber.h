@@ -71,6 +71,8 @@ class Subscriber {
   // True if the node has been sent an event of `name` since it last released the name.
   bool HasClaim(std::string_view name) const;
 
+  // Outside a group: reports the undelivered versions of `pattern` as retired, and then ignores it.
+  void RemoveDeletedPattern(const std::string& pattern);
   void OnRunRecordApplied(std::string_view stream);
   void OnPendingRollbackEnded();
 
@@ -103,6 +105,7 @@ class Subscriber {
     Version min_position = 0;       // The client is known to have received or skipped this version.
     Version returned_position = 0;  // Of the last returned version that has been sent.
     Version skipped_position = 0;
+    Version latest_version = 0;  // At the last grant, outside a group. It outlasts a deletion.
     ByteRate rate = 0;
     bool is_granted = false;
     bool is_claimed = false;
@@ -124,6 +127,7 @@ class Subscriber {
   void MarkIdle(CursorMap::iterator cursor);
   // Returns true if the name has no further event.
   bool CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
+  void CollectDeletedVersions(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
 
   EventLoop& loop_;
   const EventSource& source_;
@@ -135,11 +139,12 @@ class Subscriber {
   SubscriberToken token_;
   uint64_t registration_sequence_;
   uint64_t page_count_ = 0;
+  bool has_deleted_pattern_ = false;
   StepGate step_gate_{source_, spec_};
 
   NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
   CursorMap cursors_;
-  PositionTable idle_positions_;  // Outside a group, only ready names have a cursor.
+  PositionTable idle_positions_;  // Outside a group, only lagging names have a cursor.
   uint32_t revocation_count_ = 0;
   std::optional<std::string>
       next_revoked_name_;                        // Set until a revocation has reached every cursor.

@@ -73,9 +73,23 @@ void SubscriberTable::OnVersionReturned(std::string_view name) {
   for (auto& [group_name, group] : groups_) group.OnVersionReturned(name);
 }
 
+// The subscriber stays registered, because only its cursors still know the undelivered versions.
+void SubscriberTable::RemoveDeletedPatterns(Subscriber& subscriber) {
+  const SubscriptionSpec& spec = subscriber.spec();
+  std::set<std::string> deleted_patterns;
+  for (const std::string& pattern : spec.patterns) {
+    if (IsDeletedFor(spec, pattern)) deleted_patterns.insert(pattern);
+  }
+  for (const std::string& pattern : deleted_patterns) {
+    ungrouped_patterns_.RemovePattern(pattern, spec.id);
+    subscriber.RemoveDeletedPattern(pattern);
+  }
+}
+
 void SubscriberTable::OnMapApplied() {
   for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {
     const SubscriptionSpec& spec = entry->second.spec();
+    if (spec.group.empty()) RemoveDeletedPatterns(entry->second);
     const auto is_deleted = [&](std::string_view pattern) { return IsDeletedFor(spec, pattern); };
     if (std::ranges::any_of(spec.patterns, is_deleted)) {
       // The node registers again, which drops the deleted stream's patterns.

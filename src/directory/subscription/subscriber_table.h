@@ -41,6 +41,7 @@ class SubscriberTable : public ShardSubscriptions {
   using SubscriberMap = std::map<SubscriptionId, Subscriber>;
 
   bool IsDeletedFor(const SubscriptionSpec& spec, std::string_view pattern) const;
+  void RemoveDeletedPatterns(Subscriber& subscriber);
   bool IsClosed(std::string_view pattern) const;
   Duration GetClaimPeriod() const;
   void StartClaimPeriod();

@@ -3,12 +3,36 @@
 import pytest
 
 
-@pytest.mark.xfail(reason="a deletion frees the names from which events derive", strict=False)
-def test_undelivered_versions_are_reported(start_cluster):
-    client = start_cluster(3).connect()
+def check_pending_version_is_reported(client, group):
     run = client.begin_run("field", name_count=2)
     # The step stays pending, so its version is not delivered before the deletion.
-    with client.subscribe("field/*", complete_steps=True) as subscription:
+    with client.subscribe("field/*", group=group, complete_steps=True) as subscription:
         client.put("field/0", b"state", step=1, run=run.id)
         client.delete_stream("field")
         assert [event.name for event in subscription] == ["field/0"]
+
+
+def test_undelivered_versions_are_reported(start_cluster):
+    check_pending_version_is_reported(start_cluster(3).connect(), group=None)
+
+
+@pytest.mark.xfail(reason="a deletion frees the acknowledgements of a group", strict=True)
+def test_undelivered_versions_are_reported_to_a_group(start_cluster):
+    check_pending_version_is_reported(start_cluster(3).connect(), group="analysis")
+
+
+def test_backlog_is_reported_without_the_versions_of_the_successor(shared_cluster, stream):
+    client = shared_cluster.connect()
+    name = f"{stream}/0"
+    with client.subscribe(f"{stream}/*") as subscription:
+        for _ in range(1000):
+            client.put_async(name, b"old")
+        client.flush()
+        client.delete_stream(stream)
+        for _ in range(1001):
+            client.put_async(name, b"new")
+        client.flush()
+        events = list(subscription)
+    ranges = [range(event.version, event.last_version + 1) for event in events]
+    assert [version for versions in ranges for version in versions] == list(range(1, 1001))
+    assert all(event.kind == "retired" or event.object.data == b"old" for event in events)

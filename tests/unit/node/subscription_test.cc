@@ -180,6 +180,23 @@ TEST_F(SubscriptionTest, DeletionEndsOnlyEarlierSubscriptionsToThatStream) {
   EXPECT_FALSE(later.has_ended);
 }
 
+TEST_F(SubscriptionTest, DeletionReportsTheBacklogAndNoVersionOfTheSuccessor) {
+  constexpr Version kVersionCount = 5000;
+  TestConsumer& consumer = Subscribe(5, {"a/*", "a/*", "a/0", "b/*"});
+  for (Version version = 0; version < kVersionCount; ++version) CommitBurst("a", 2);
+  loop_.RunFor(1s);
+  DeleteStream("a");
+  for (Version version = 0; version <= kVersionCount; ++version) CommitBurst("a", 3);
+  CommitVersion("b/0");
+  DeleteStream("b");
+  StartPolling(consumer);
+  loop_.RunFor(5s);
+  EXPECT_TRUE(consumer.has_ended);
+  EXPECT_EQ(
+      consumer.request.positions,
+      (session::SubscriptionPositions{{"a/0", kVersionCount}, {"a/1", kVersionCount}, {"b/0", 1}}));
+}
+
 // ConsumeBatch checks each event for repetition, reordering and gaps.
 TEST_F(SubscriptionTest, KeepsOrderThroughMessageFaultsLeaderChangesAndFailover) {
   constexpr size_t kNameCount = 12;
