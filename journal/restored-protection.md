@@ -4,12 +4,28 @@ Found by an independent tester (a model). A stream created with 2 in a space wit
 
 **Cause.** A value equal to the space's is stored as unset, and no manifest had the space's.
 
-**Fix.** Manifests have it. `up --restore` defaults to the declared streams' highest value, and `import` refuses a lower
-space unless the stream was created there. Taking the old space's value for undeclared streams too kept a checkpoint
-from restoring on three nodes, so for those it counts only as far as the new space has the failure domains. Beyond that
-they follow the new space, with a warning.
+**Fix.** Manifests have it. `up --restore` defaults to the streams' highest value, and `import` refuses a lower
+space unless the stream was created there.
+
+A first fix exempted undeclared streams, so that a checkpoint still restored on three nodes: they followed the new space, with
+a warning. A batch job's warning is read after the failure, if at all. They are now refused like the others, and
+`--tolerated-failures` or `stream create` is the user's consent.
+
+A code review found two more cases, and both reproduced:
+
+- With three racks, the raised value made the node the failure domain. Voters are not spread over racks then, so the space
+  no longer survived the failure of one. A restore now counts only the racks if the default value would have used them.
+  Storing the old space's kind of domain would refuse less, but a new field changes the checksums by which a restored
+  space recognizes a checkpoint of 0.2.
+- A restore creates a stream with its first settings. If `tolerated_failures` had been lowered since, the first value
+  exceeded the new space's, and the restore failed. It is now capped. The new space also keeps the old space's value where it has the domains, so that
+  a restarted stage can repeat its `create_stream`.
 
 **Cost.** A restore on fewer domains needs `--tolerated-failures`, and an import there needs `stream create` first.
+A space with `f = 2` on three or four racks needs that option or `--failure-domain` at each restore.
 Copies from 0.2 lack the value.
 
-**Test.** `test_restored_state.py`, `test_restore_lowers_protection_of_undeclared_streams.py`.
+**Test.** `test_restored_state.py`, `test_restore_lowers_protection_of_undeclared_streams.py` and
+`test_restore_of_lowered_protection.py`. The four tests of the last two failed before the change. The first of them had
+required the silent lowering, and now requires the refusal and then the same result with the option.
+`test_partial_checkpoint.py` passes that option too.

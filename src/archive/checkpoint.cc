@@ -85,6 +85,7 @@ class CheckpointWriter : public CutSink {
     Result<CutContents> contents =
         CopyCut(client, streams, options_, std::move(stored_objects), *this, progress);
     ROSTRUM_RETURN_IF_ERROR(contents);
+    ROSTRUM_RETURN_IF_ERROR(guard_.CheckGeneration(generation_));
     ROSTRUM_RETURN_IF_ERROR(packs_.FinishPacks());
     CheckpointManifest manifest{.space_id = guard_.space_id,
                                 .omitted_streams = contents->omitted_streams,
@@ -176,12 +177,12 @@ Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path) {
   return manifest;
 }
 
-uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t undeclared_limit) {
+uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t space_limit) {
   uint32_t max_value = 0;
   for (const ArchiveManifest& stream : manifest.streams) {
-    uint32_t space_value = stream.space_tolerated_failures.value_or(0);
-    if (!stream.HasSettings()) space_value = std::min(space_value, undeclared_limit);
-    max_value = std::max(max_value, stream.stream.options.tolerated_failures.value_or(space_value));
+    const uint32_t space_value = stream.space_tolerated_failures.value_or(0);
+    max_value = std::max({max_value, stream.stream.options.tolerated_failures.value_or(space_value),
+                          std::min(space_value, space_limit)});
   }
   return max_value;
 }

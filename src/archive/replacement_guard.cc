@@ -110,6 +110,14 @@ Result<bool> ReplacementGuard::CheckShard(GroupId shard, const ShardState& state
   return must_keep_files;
 }
 
+Status ReplacementGuard::CheckGeneration(RecoveryGeneration generation) const {
+  if (previous.space_id != space_id || generation >= previous.generation) return {};
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "{:?} holds a checkpoint from after a `rostrum recover` in which these nodes "
+                   "took no part; connect them to the recovered space, or choose another directory",
+                   directory.string());
+}
+
 uint64_t ComputeLegacyChecksum(const CheckpointManifest& manifest) {
   return manifest.log_position == 0 ? ComputeChecksum(Encode(manifest)) : 0;
 }

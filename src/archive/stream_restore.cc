@@ -44,13 +44,22 @@ struct RunPhase {
   std::vector<NamePart> parts;
 };
 
-std::map<RunId, RunPhase> PlanPhases(std::span<const ArchiveManifest> streams) {
-  std::map<RunId, RunPhase> phases;
+// Durable streams come first, because they fit only on the disks, to which the others would spill.
+struct PhaseKey {
+  bool is_volatile = false;
+  RunId run = 0;
+
+  auto operator<=>(const PhaseKey&) const = default;
+};
+
+std::map<PhaseKey, RunPhase> PlanPhases(std::span<const ArchiveManifest> streams) {
+  std::map<PhaseKey, RunPhase> phases;
   for (const ArchiveManifest& stream : streams) {
+    const bool is_volatile = stream.stream.options.durability != Durability::kDisk;
     for (const ArchivedName& name : stream.names) {
-      if (name.versions.empty()) phases[0].parts.push_back({&name});
+      if (name.versions.empty()) phases[{is_volatile}].parts.push_back({&name});
       for (size_t index = 0; index < name.versions.size(); ++index) {
-        RunPhase& phase = phases[name.versions[index].metadata.run];
+        RunPhase& phase = phases[{is_volatile, name.versions[index].metadata.run}];
         if (phase.streams.empty() || phase.streams.back() != &stream)
           phase.streams.push_back(&stream);
         if (phase.parts.empty() || phase.parts.back().name != &name) {
@@ -106,15 +115,15 @@ class StreamRestorer {
   }
 
   Status RestoreContents(std::span<const ArchiveManifest> streams) {
-    std::map<RunId, RunPhase> phases = PlanPhases(streams);
-    for (const auto& [run, phase] : phases) {
+    std::map<PhaseKey, RunPhase> phases = PlanPhases(streams);
+    for (const auto& [key, phase] : phases) {
       for (const NamePart& part : phase.parts) {
         for (const auto& version : part.GetVersions()) progress_.total_byte_count += version.size;
       }
     }
-    for (auto& [run, phase] : phases) {
+    for (auto& [key, phase] : phases) {
       for (const ArchiveManifest* stream : phase.streams) {
-        ROSTRUM_RETURN_IF_ERROR(StartRuns(*stream, run));
+        ROSTRUM_RETURN_IF_ERROR(StartRuns(*stream, key.run));
       }
       const auto small_parts = std::ranges::partition(phase.parts, &NamePart::HasLargeObject);
       ROSTRUM_RETURN_IF_ERROR(
@@ -178,13 +187,13 @@ class StreamRestorer {
         "stream {:?} had tolerated_failures={}, but this space has {}", stream.stream_name,
         stream.space_tolerated_failures.value_or(0), map_.tolerated_failures);
     // Whoever has created the stream in this space has chosen its protection.
-    const Status creation = options_.is_new_space || !stream.HasSettings()
+    const Status creation = options_.is_new_space
                                 ? Status()
                                 : client_.GetStream(stream.stream_name, options_.call).status();
     if (creation.code() == ErrorCode::kNotFound) {
-      return MakeError(
-          ErrorCode::kInvalidArgument,
-          "{}; to accept that, create the stream with its other settings before the import", text);
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "{}; to accept that, create the stream{} before the import", text,
+                       stream.HasSettings() ? " with its other settings" : "");
     }
     if (creation.ok() && options_.on_warning) options_.on_warning(text);
     return creation;
@@ -202,8 +211,13 @@ class StreamRestorer {
   Status DeclareStream(const ArchiveManifest& stream) {
     if (!stream.HasSettings()) return ReserveStream(stream);
     const StreamEntry& entry = stream.stream;
-    Status status = client_.CreateStream(
-        stream.stream_name, entry.initial_options.value_or(entry.options), options_.call);
+    StreamOptions initial_options = entry.initial_options.value_or(entry.options);
+    // Only the stream's present protection has to fit in this space.
+    if (initial_options.tolerated_failures > map_.tolerated_failures &&
+        entry.options.tolerated_failures <= map_.tolerated_failures) {
+      initial_options.tolerated_failures.reset();
+    }
+    Status status = client_.CreateStream(stream.stream_name, initial_options, options_.call);
     if (status.code() == ErrorCode::kAlreadyExists) {
       status = client_.CreateStream(stream.stream_name, entry.options, options_.call);
     }

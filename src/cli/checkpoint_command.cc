@@ -74,12 +74,13 @@ Status RunCheckpoints(const CheckpointArguments& arguments) {
   ROSTRUM_RETURN_IF_ERROR(client);
   const Result<SpaceDirectory> space = OpenSpace(arguments.connection.connect.space);
   ROSTRUM_RETURN_IF_ERROR(space);
-  while (true) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
     const TimePoint next_time = AddTimeout(Clock::now(), arguments.interval);
     const Status status = WriteAndReport(*client, *space, arguments);
-    if (arguments.interval == Duration::zero() || IsInterrupted() ||
-        status.code() == ErrorCode::kInvalidArgument ||
-        status.code() == ErrorCode::kAlreadyExists) {
+    const bool has_invalid_arguments =
+        is_first_attempt && (status.code() == ErrorCode::kInvalidArgument ||
+                             status.code() == ErrorCode::kAlreadyExists);
+    if (arguments.interval == Duration::zero() || IsInterrupted() || has_invalid_arguments) {
       return status;
     }
     // A campaign must not go without checkpoints because one has failed.

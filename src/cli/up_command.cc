@@ -208,12 +208,30 @@ uint32_t GetToleratedFailuresLimit(const UpArguments& arguments) {
   size_t domain_count = std::max<size_t>(arguments.node_count, arguments.hosts.size());
   if (arguments.min_node_count > 0)
     domain_count = std::min<size_t>(domain_count, arguments.min_node_count);
-  if (arguments.settings.failure_domain == FailureDomain::kRack) {
-    std::set<std::string> racks;
-    for (const Host& host : arguments.hosts) racks.insert(host.rack);
-    domain_count = std::min(domain_count, std::max<size_t>(arguments.rack_count, racks.size()));
+  std::set<std::string> racks;
+  for (const Host& host : arguments.hosts) racks.insert(host.rack);
+  const size_t rack_count = std::max<size_t>(arguments.rack_count, racks.size());
+  // A higher value must not cost the space its protection against the failure of a rack.
+  const SpaceSettings& settings = arguments.settings;
+  if (settings.failure_domain ? settings.failure_domain == FailureDomain::kRack
+                              : rack_count > size_t{2} * settings.tolerated_failures) {
+    domain_count = std::min(domain_count, rack_count);
   }
   return SubtractSaturating(domain_count, 1) / 2;
+}
+
+// Returns the tolerated_failures of a restored space for which the user has not chosen any.
+Result<uint32_t> ChooseToleratedFailures(const UpArguments& arguments,
+                                         const CheckpointManifest& manifest) {
+  const uint32_t limit = GetToleratedFailuresLimit(arguments);
+  const uint32_t value = GetMaxToleratedFailures(manifest, limit);
+  if (value <= arguments.settings.tolerated_failures) return arguments.settings.tolerated_failures;
+  if (value <= limit) return value;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the checkpoint has streams with tolerated_failures={}, which needs {} failure "
+                   "domains; add nodes or racks, choose a smaller --failure-domain, or lower their "
+                   "protection with --tolerated-failures={}",
+                   value, 2 * value + 1, limit);
 }
 
 Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::path& path) {
@@ -227,9 +245,9 @@ Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::p
       ROSTRUM_RETURN_IF_ERROR(hosts);
       restore_arguments.hosts = *hosts;
     }
-    restore_arguments.settings.tolerated_failures =
-        std::max(GetMaxToleratedFailures(*manifest, GetToleratedFailuresLimit(restore_arguments)),
-                 arguments.settings.tolerated_failures);
+    const Result<uint32_t> value = ChooseToleratedFailures(restore_arguments, *manifest);
+    ROSTRUM_RETURN_IF_ERROR(value);
+    restore_arguments.settings.tolerated_failures = *value;
   }
   Result<SpaceStatus> status = StartNewSpace(restore_arguments, path);
   ROSTRUM_RETURN_IF_ERROR(status);

@@ -1,20 +1,53 @@
-"""A restore keeps the protection of undeclared streams, if the new space has the domains."""
+"""A restore or an import lowers the protection of undeclared streams only if the user asks."""
 
-import contextlib
+import pytest
 
 import rostrum
-from test_up_down import LocalSpace
+from operator_helpers import open_local_space
 
 
-def test_restore_keeps_protection(disk_directory):
-    checkpoint = disk_directory / "checkpoint"
-    with contextlib.closing(LocalSpace(disk_directory)) as space:
-        space.start("--tolerated-failures=2", node_count=5)
+@pytest.fixture
+def space(disk_directory):
+    """A discarded space that tolerated 2 racks, and has left "checkpoint" and "archive"."""
+    with open_local_space(disk_directory) as space:
+        space.start("--tolerated-failures=2", "--racks=5", node_count=5)
         space.run("put", "model/weights", "-", input="trained")
-        space.run("checkpoint", checkpoint)
-        for node_count, replica_count in [(5, 3), (3, 2)]:
-            space.run("down", "--discard")
-            result = space.start("--restore", checkpoint, node_count=node_count)
-            assert ("had tolerated_failures=2" in result.stderr) == (replica_count < 3)
-            with rostrum.connect(space.path) as client:
-                assert len(client.stat("model/weights").replicas) == replica_count
+        space.run("checkpoint", disk_directory / "checkpoint")
+        space.run("export", "model", disk_directory / "archive")
+        space.run("down", "--discard")
+        yield space
+
+
+def count_replicas(space):
+    with rostrum.connect(space.path) as client:
+        return len(client.stat("model/weights").replicas)
+
+
+def check_refusal(result):
+    assert result.returncode == 2 and "tolerated_failures=2" in result.stderr
+
+
+def test_restore_keeps_protection(space, disk_directory):
+    restore = ["--restore", disk_directory / "checkpoint"]
+    assert "had tolerated_failures" not in space.start(*restore, node_count=5).stderr
+    assert count_replicas(space) == 3
+    space.run("down", "--discard")
+
+    check_refusal(space.start(*restore, node_count=3, check=False))
+    result = space.start(*restore, "--tolerated-failures=1", node_count=3)
+    assert "had tolerated_failures=2" in result.stderr
+    assert count_replicas(space) == 2
+
+
+def test_restore_keeps_the_rack_as_failure_domain(space, disk_directory):
+    restore = ["--restore", disk_directory / "checkpoint", "--racks=3"]
+    check_refusal(space.start(*restore, node_count=6, check=False))
+    assert "any 2 nodes" in space.start(*restore, "--failure-domain=node", node_count=6).stdout
+
+
+def test_import_keeps_protection(space, disk_directory):
+    space.start(node_count=3)
+    check_refusal(space.run("import", disk_directory / "archive", check=False))
+    space.run("stream", "create", "model")
+    assert "had tolerated_failures=2" in space.run("import", disk_directory / "archive").stderr
+    assert count_replicas(space) == 2

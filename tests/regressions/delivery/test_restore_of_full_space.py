@@ -42,3 +42,24 @@ def test_full_space_restores_into_an_equal_one(disk_directory, limit_name):
         result = space.run(*up_command, "--restore", checkpoint, check=False)
         assert result.returncode == 0, result.stderr
         assert space.run("ls").stdout == listing
+
+
+def test_durable_stream_gets_the_disks_before_another(disk_directory):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=24MB", "--disk=8MB"]
+        up_command += ["--data-dir", space.data_directory]
+        space.run(*up_command)
+        with rostrum.connect(space.path) as client:
+            client.create_stream("model", durability="disk")
+            run = client.begin_run("model", name_count=1)  # Runs are restored in their order.
+            with contextlib.suppress(rostrum.BackpressureError):
+                for step in itertools.count():
+                    client.put("model/0", os.urandom(1_000_000), step=step, run=run.id, timeout=5)
+            fill_stream(client, "raw", 50_000)
+        listing = space.run("ls").stdout
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+
+        space.run(*up_command, "--restore", checkpoint)
+        assert space.run("ls").stdout == listing
