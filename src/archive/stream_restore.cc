@@ -72,6 +72,18 @@ std::map<PhaseKey, RunPhase> PlanPhases(std::span<const ArchiveManifest> streams
   return phases;
 }
 
+// Returns the versions that each group has acknowledged as lost, without those that returned in
+// time to be copied. The group has yet to receive these.
+std::map<std::string, VersionSet> ListOmittedSkippedVersions(const ArchivedName& name) {
+  std::map<std::string, VersionSet> groups = name.state.skipped_versions;
+  for (auto& [group, versions] : groups) {
+    for (const ArchivedVersion& version : name.versions) {
+      if (versions.Contains(version.version)) versions.Erase(version.version);
+    }
+  }
+  return groups;
+}
+
 StreamUpdate MakeForcedUpdate(const StreamOptions& options) {
   StreamUpdate update;
   update.until_consumed = options.until_consumed;
@@ -305,8 +317,7 @@ class StreamRestorer {
     restore.history = name.state.history;
     ROSTRUM_RETURN_IF_ERROR(NameStateAccess::RestoreName(client_, restore, options_.call));
     ROSTRUM_RETURN_IF_ERROR(AckVersions(restore.name, name.state.acknowledgements));
-    return AckVersions(restore.name,
-                       name.state.skipped_versions);  // They are lost, and now retired.
+    return AckVersions(restore.name, ListOmittedSkippedVersions(name));  // They are now retired.
   }
 
   Status AckVersions(const std::string& name, const std::map<std::string, VersionSet>& groups) {
