@@ -66,6 +66,10 @@ class BulkTransfer {
 
   // Serves `copy`, also after its removal from the Store, until the result is destroyed.
   virtual std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) = 0;
+  // KeepServing for one reader. It does not lower the priority of the copy's direct reads.
+  virtual std::shared_ptr<void> RegisterRead(const std::shared_ptr<Copy>& copy) {
+    return KeepServing(copy);
+  }
 
   // True if this node has sent or received foreground chunks in the last few seconds.
   virtual bool HasRecentForeground() const { return false; }

@@ -44,6 +44,9 @@ class ThreadedTcpTransfer : public TcpTransfer {
   std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) override {
     return copies_.KeepCopy(copy);
   }
+  std::shared_ptr<void> RegisterRead(const std::shared_ptr<Copy>& copy) override {
+    return copies_.RegisterRead(copy);
+  }
   bool HasRecentForeground() const override {
     const TimePoint now = rpc_.loop().GetTime();
     return receive_gate_.HasRecentForeground(now) || server_.gate().HasRecentForeground(now);

@@ -2,6 +2,7 @@
 
 #include "client/get/output_binding.h"
 #include "client/get/partial_read.h"
+#include "client/get/read_lease.h"
 #include "client/memory/object_encoding.h"
 
 namespace rostrum::client {
@@ -86,7 +87,14 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
                           uint32_t attempt_number, CallContext& call) {
   std::optional<Result<Object>> object =
       session.connections->ReadUntilFailback(*reply.connection, call, [&](CallContext& read_call) {
-        return LoadFromSource(session, reply, options, attempt_number, read_call);
+        if (!ReadLease::IsRequired(reply))
+          return LoadFromSource(session, reply, options, attempt_number, read_call);
+        ReadLease lease(session, reply);
+        CallContext leased_call = read_call.WithInterruption([&](bool is_interrupted) {
+          lease.RenewIfDue();
+          return is_interrupted;
+        });
+        return LoadFromSource(session, reply, options, attempt_number, leased_call);
       });
   if (object) return std::move(*object);
   return Status(ErrorCode::kUnavailable, "the client returned to its own node during the download");

@@ -8,6 +8,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/peer_watcher.h"
 #include "net/rpc.h"
+#include "node/get/read_lease_table.h"
 #include "node/get/segment_relay.h"
 #include "node/put/hedge_timeout.h"
 #include "store/store.h"
@@ -80,6 +81,7 @@ class ObjectFetcher {
   ReaderTracker tracker_;
   std::unique_ptr<Relay> relay_;
   SegmentRelay segment_relay_{rpc_, view_, store_, transfer_};
+  ReadLeaseTable read_leases_{rpc_, view_, store_, transfer_};
   std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
   TaskGroup relayed_fetches_;
 };

@@ -1,0 +1,26 @@
+# A download failed as retired between two of its requests
+
+Found by an independent tester (a model). On a node without free RAM, a get raised `RetiredError` after it had
+received megabytes. Reading the code found a second case: concurrent gets of one TCP client.
+
+**Cause.** A holder kept a retired copy only for the requests that were running. A download in segments makes dozens of them,
+some through relays that first have to fetch. Concurrent gets share three helper threads, so one of them
+requests its ranges one after another. The same gap followed the read of an array's header, and a change of holder.
+
+**Fix.** For an object of 2 MiB or more, the client takes a lease on every holder's copy, renews it from its interruption check,
+and ends it with the attempt. The notices go through its node, so they need no connection to the holders, and nothing waits for them.
+
+| Option | Verdict |
+| --- | --- |
+| Holders keep a copy for some seconds after each request | No time suffices for a slow client, and every consumed version would hold its capacity that long. |
+| A pin of the session, as for a view | A paused client would hold capacity on other nodes without a limit. |
+| A lease with an explicit end | Chosen. |
+
+**What remains.** The get restarts if the version retires while the client is paused for `failure_timeout`, or
+while its node has failed or cannot reach the holders. Smaller objects take one request after their header.
+
+**Cost.** Two notices to the node and to each holder per download, and one more every 400 ms. A killed or paused client keeps
+a retired copy for up to 4.4 s.
+
+**Test.** `tests/regressions/capacity/test_retirement_during_relayed_get.py`. Without the fix, the first test failed in 3 of 6 runs,
+and the one with concurrent gets in 5 of 5. The third shows that a lease expires.
