@@ -7,10 +7,15 @@ still answers.
 
 **Fix.** A read for a caller, and a write of a copy that is filled on disk, fail once nothing of their kind
 has finished for 1 s. A fixed limit would make a slow disk's only replica unreadable, so it is at least four
-times the worst recent latency, and grows with the object. The sync of a durable put's local copy still waits
-10 s.
+times the worst recent latency, and grows with the object.
 
-**Cost.** A pause of the disk of over 1 s can repeat a transfer, and suspends spill until the next probe.
+The sync of a durable put's local copy is hedged instead: once any disk operation exceeds that limit, the put adds a
+target, and takes whichever claim comes first. Failing the sync would have failed puts on a slow disk in a space without a spare
+domain. The hedge may be in the node's own domain, so the submitted claims now exclude that domain if the local copy wins.
+`test_durable_put_leaves_a_hung_local_disk` was an expected failure before.
+
+**Cost.** A pause of the disk of over 1 s can repeat a transfer, and suspends spill until the next probe. It sends
+one more replica of each durable put that it delays.
 
 **Test.** `NodeFaultTest.GetLeavesAHungLocalDiskForAnotherReplica`,
 `DiskFaultTest.RetrySucceedsOnADiskThatIsOnlySlow`,

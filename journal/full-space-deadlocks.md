@@ -20,4 +20,5 @@ deadlocked. The changes were not measured apart.
 
 **Test.** `FaultPairTest.FullSpaceDrainsWithFewCopiesPerNode`, `SpillTest.MoveToMemoryEvictsUnreadPrefetches`,
 `SpillTest.DurablePutsOnAFullDiskDoNotFragmentThePackBlocks`,
-`DiskFaultTest.CopyLimitHasSpaceForRepairedAndNewOutputs`.
+`DiskFaultTest.CopyLimitHasSpaceForRepairedAndNewOutputs`,
+`DiskFaultTest.FailedDiskRefusesDurablePutsAlthoughOtherReplicasCouldLeaveIt`.

@@ -11,10 +11,15 @@ bytes and of the disk have no such reserve.
 streams, so the order of arrival does not matter. I did not exempt it: a joining node also takes other dead nodes' replicas,
 and with a small limit the next stage's output would no longer fit (`CopyLimitHasSpaceForRepairedAndNewOutputs`).
 
-**What remains.** A node on which one stream held all but fewer than 16 copies, before the retaining streams were created,
-is not restored fully. By the thresholds, puts reach that only below a `--max-copies` of 144, or 272 with lagging names.
+**Small limits.** That still refused up to 16 copies of a node on which one stream had held all but fewer than 16. Puts reach that
+below a `--max-copies` of 144, or 272 with lagging names. A repair request now names the version's former holders, and the
+joining node intersects these sets, starting from itself unless it is empty. While some node remains, it is only rebuilding that
+node, so it leaves no more than a lagging put had to leave there. The first request for another node's replica restores the reserve of
+16, which the next stage needs after two failures. Lowering the reserve for every restoration would break
+`CopyLimitHasSpaceForRepairedAndNewOutputs`.
 
 **Cost.** A restored node may have less than the full allowance for retaining streams.
 
 **Test.** `DiskFaultTest.RestorationFitsAlthoughRetainingStreamsWereAdded`,
-`DiskFaultTest.ForcedRegenerationIgnoresTheRetentionReserve`.
+`DiskFaultTest.ForcedRegenerationIgnoresTheRetentionReserve`, and `test_replacement_at_copy_limit.py`, both cases of which timed out
+without the rule for small limits.

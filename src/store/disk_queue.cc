@@ -138,18 +138,33 @@ void DiskQueue::RecordLatency(Duration latency) {
   max_latency_expiry_time_ = loop_.MakeDeadline(std::chrono::minutes(1));
 }
 
-TimePoint DiskQueue::GetFailoverTime(IoClass io_class, TimePoint start_time,
-                                     uint64_t object_size) const {
+Duration DiskQueue::GetFailoverTimeout(uint64_t object_size) const {
   constexpr Duration kMinTimeout = std::chrono::seconds(1);
   constexpr uint64_t kRestartBytesPerSecond = 100 * kMiB;  // A failover may repeat the transfer.
   // The timeout follows the latency, so a retry succeeds on a disk that is only slow.
-  const Duration timeout = std::max(kMinTimeout, 4 * max_latency_) +
-                           std::chrono::seconds(object_size / kRestartBytesPerSecond);
+  return std::max(kMinTimeout, 4 * max_latency_) +
+         std::chrono::seconds(object_size / kRestartBytesPerSecond);
+}
+
+TimePoint DiskQueue::GetFailoverTime(IoClass io_class, TimePoint start_time,
+                                     uint64_t object_size) const {
+  const Duration timeout = GetFailoverTimeout(object_size);
   // Without a running job, the caller waits for something else, such as a buffer.
   if (GetStallTime() == kNoDeadline) return loop_.MakeDeadline(timeout);
   const Lane& lane = lanes_[ToInteger(io_class)];
   if (!lane.running.empty()) start_time = std::min(start_time, lane.running.front().start_time);
   return std::max({start_time, lane.last_finish_time, GetStallTime() - kStallTimeout}) + timeout;
+}
+
+Task<> DiskQueue::AwaitHungJob(uint64_t object_size) {
+  while (true) {
+    const TimePoint stall_time = GetStallTime();
+    const TimePoint oldest_start_time =
+        stall_time == kNoDeadline ? loop_.GetTime() : stall_time - kStallTimeout;
+    const TimePoint deadline = oldest_start_time + GetFailoverTimeout(object_size);
+    if (loop_.HasPassed(deadline)) co_return;
+    co_await Sleep(loop_, loop_.GetTimeUntil(deadline));
+  }
 }
 
 Task<> DiskQueue::DetectStalls() {

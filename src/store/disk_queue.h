@@ -84,6 +84,9 @@ class DiskQueue {
     co_return std::move(result.GetValue());
   }
 
+  // Returns once any job has been running for the timeout of RunUnlessHung.
+  Task<> AwaitHungJob(uint64_t object_size);
+
  private:
   struct Request {
     DiskJob job;
@@ -102,6 +105,7 @@ class DiskQueue {
   };
 
   bool IsPaced() const { return get_demand_ && !is_pacing_suspended_; }
+  Duration GetFailoverTimeout(uint64_t object_size) const;
   TimePoint GetFailoverTime(IoClass io_class, TimePoint start_time, uint64_t object_size) const;
   void RecordLatency(Duration latency);
   void StartJobs(Lane& lane);

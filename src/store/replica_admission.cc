@@ -142,10 +142,16 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream, CopyPurpos
     if (purpose == CopyPurpose::kRestoration) {
       // The replaced node may have filled before the retaining streams existed. So all other
       // streams together get only kNextStageCopyCount, including the copies that they hold.
-      const uint64_t other_count =
-          SubtractSaturating(table_.replica_count(), table_.GetStreamHolding(stream).copy_count);
-      retention_reserve = std::min(retention_reserve,
-                                   SubtractSaturating(kNextStageCopyCount, other_count + reserve));
+      const uint64_t stream_count = table_.GetStreamHolding(stream).copy_count;
+      const uint64_t other_count = SubtractSaturating(table_.replica_count(), stream_count);
+      uint64_t allowance = kNextStageCopyCount;
+      // The copies of one node leave as many free as they did there, which may be fewer.
+      if (repair_reserve_.replaces_one_node) {
+        allowance = std::min(
+            allowance, GetRequiredReserve(CopyPurpose::kLaggingPut, /*size=*/0, stream_count));
+      }
+      retention_reserve =
+          std::min(retention_reserve, SubtractSaturating(allowance, other_count + reserve));
     }
     reserve += retention_reserve;
   }

@@ -196,6 +196,10 @@ class TieredStore final : public Store {
     return WriteAndSyncCopy(copy, &Spiller::WriteCopy);
   }
 
+  Task<> AwaitHungDisk(const ObjectDescriptor& object) override {
+    return queue_.AwaitHungJob(object.size);
+  }
+
   Task<Status> FlushCopy(std::shared_ptr<Copy> copy) override {
     auto sync = WriteAndSyncCopy(AsStoredCopy(std::move(copy)), &Spiller::WriteCopyInOrder);
     const Status status = co_await sync;

@@ -40,6 +40,8 @@ struct RepairReserve {
   uint64_t disk_bytes = 0;      // Spill leaves this free.
   uint64_t copy_count = 0;      // Like `capacity_bytes`, for the limit on copies.
   uint64_t durable_bytes = 0;   // Like `capacity_bytes`, for the disk space of durable puts.
+  // One node held all the replicas that this one has, or has been asked for, since it joined.
+  bool replaces_one_node = false;
 };
 
 struct VerificationScope {
@@ -159,6 +161,8 @@ class Store {
   virtual void MarkRead(Copy& copy) = 0;
   // Returns once a complete replica would survive a power loss.
   virtual Task<Status> SyncCopy(std::shared_ptr<Copy> copy) = 0;
+  // Returns once the disk seems hung, so that another node would sync `object` sooner.
+  virtual Task<> AwaitHungDisk(const ObjectDescriptor& object) = 0;
   // SyncCopy for a flush. It writes few large copies at a time, so that an interruption leaves
   // complete files. Fails with kBackpressure only if the disk is full, and with kUnavailable while
   // it is stalled.

@@ -243,6 +243,7 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   }
   std::iter_swap(holders.begin(), std::ranges::find(holders, transfer.source, &ReplicaId::node));
   const RepairBacklog::Repair& repair = *backlog_.FindRepair(transfer.version);
+  request.former_holders.assign(repair.former_holders.begin(), repair.former_holders.end());
   request.may_compact = repair.refusal_count >= kRefusalCountBeforeCompaction;
   request.yields_to_puts = state_.lineage().YieldsToPuts(request.record.object.id);
   request.record.relies_on_lineage =

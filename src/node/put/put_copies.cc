@@ -4,6 +4,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
+#include "base/future.h"
+#include "base/scope_exit.h"
 #include "node/replica/put_purpose.h"
 #include "protocol/flush_roles.h"
 #include "store/copy_completion.h"
@@ -65,8 +67,8 @@ Task<> PutCopies::Start(bool may_forward) {
   }
   maintenance_.Spawn(MaintainTargets());
   maintenance_.Spawn(FollowView());
-  if (!object_.IsInline() && progress_.local_copy)
-    maintenance_.Spawn(services_.slow_target_hedger.WatchTargets(progress_, targets_));
+  if (!object_.IsInline())
+    maintenance_.Spawn(services_.slow_target_hedger.WatchTargets(object_, progress_, targets_));
   if (!object_.IsInline() && !services_.use_idle_peer_placement) {
     maintenance_.Spawn(FollowConsumers());
   }
@@ -290,7 +292,10 @@ void PutCopies::AddTargets() {
     });
     if (awaits_source && !object_.IsInline()) return;
     // Congestion at this node stalls every target, and more hedges would make it worse.
-    if (targets_.size() > GetProtection().replica_count) return;
+    // A slow target also slows the one that it supplies, so its race needs two hedges.
+    const bool excludes_entry_node =
+        !progress_.local_copy && std::ranges::any_of(targets_, &PutTarget::is_slow);
+    if (targets_.size() > GetProtection().replica_count + (excludes_entry_node ? 1 : 0)) return;
     if (!AddConsumerTarget() && !AddStandbyTarget()) {
       retry_time_ =
           std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
@@ -389,9 +394,36 @@ Task<Result<ReplicaClaim>> PutCopies::ClaimLocalCopy(uint64_t checksum, TimePoin
   if (progress_.local_copy->GetChecksum() != checksum) {
     co_return Status(ErrorCode::kCorruption, "the chunks do not match the object's checksum");
   }
-  auto claiming = services_.holder.ClaimCopy(progress_.local_copy, GetProtection().durability);
+  const Durability durability = GetProtection().durability;
+  auto claiming = durability == Durability::kDisk
+                      ? ClaimDurableLocalCopy()
+                      : services_.holder.ClaimCopy(progress_.local_copy, durability);
   const auto claim = co_await RunWithDeadline(services_.loop, std::move(claiming), deadline);
   if (claim) co_return *claim;
+  co_return Status(ErrorCode::kUnavailable, "the local disk did not sync the copy in time");
+}
+
+Task<Result<ReplicaClaim>> PutCopies::ClaimDurableLocalCopy() {
+  const Future<Result<ReplicaClaim>> claim(services_.loop);
+  TaskGroup tasks;
+  tasks.Spawn(
+      ResolveFuture(services_.holder.ClaimCopy(progress_.local_copy, Durability::kDisk), claim));
+  tasks.Spawn(ResolveFuture(HedgeLocalSync(), claim));
+  co_await claim.Wait();
+  co_return claim.GetValue();
+}
+
+// The sync continues meanwhile, because the disk may be only slow, and no other domain may be left.
+Task<Result<ReplicaClaim>> PutCopies::HedgeLocalSync() {
+  co_await services_.store.AwaitHungDisk(object_);
+  const std::optional<DomainId> domain = std::exchange(local_domain_, std::nullopt);
+  const ScopeExit restore_domain([&] {
+    local_domain_ = domain;
+    progress_.target_changed.NotifyAll();
+  });
+  progress_.target_changed.NotifyAll();
+  while (entry_failure_.ok() && !CoversEnoughDomains(&PutTarget::IsClaimed))
+    co_await targets_updated_.Wait();
   co_return Status(ErrorCode::kUnavailable, "the local disk did not sync the copy in time");
 }
 
@@ -399,6 +431,7 @@ Task<Result<ReplicaClaim>> PutCopies::ClaimLocalCopy(uint64_t checksum, TimePoin
 std::vector<ReplicaClaim> PutCopies::SubmitTargetClaims() {
   const size_t required_count = GetProtection().replica_count - (local_domain_ ? 1 : 0);
   boost::container::small_vector<DomainId, 4> domains;
+  if (local_domain_) domains.push_back(*local_domain_);  // A hedge of its sync can share it.
   std::vector<ReplicaClaim> claims;
   for (PutTarget& target : targets_) {
     target.set_is_submitted(claims.size() < required_count && target.IsClaimed() &&

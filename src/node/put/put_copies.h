@@ -90,6 +90,9 @@ class PutCopies {
   std::vector<NodeId> ListSources() const;
 
   Task<Result<ReplicaClaim>> ClaimLocalCopy(uint64_t checksum, TimePoint deadline);
+  Task<Result<ReplicaClaim>> ClaimDurableLocalCopy();
+  // Fails once targets have replaced the local copy after its disk has hung, and never succeeds.
+  Task<Result<ReplicaClaim>> HedgeLocalSync();
   std::vector<ReplicaClaim> SubmitTargetClaims();
   Status DescribeFailure() const;
   PutEndedNotice MakeEndNotice(NodeId holder) const;

@@ -17,21 +17,22 @@ constexpr int kMaxBackoffIntervals = 20;
 
 }  // namespace
 
-Task<> SlowTargetHedger::WatchTargets(PutProgress& put, std::list<PutTarget>& targets) {
-  const ObjectDescriptor& object = put.local_copy->GetDescriptor();
+Task<> SlowTargetHedger::WatchTargets(const ObjectDescriptor& object, PutProgress& put,
+                                      std::list<PutTarget>& targets) {
   // Progress counts whole chunks, and the next one may be almost complete.
   const auto get_max_interval_bytes = [&](const PutTarget& target) {
     return target.GetIntervalBytes() + object.chunk_size;
   };
   const auto is_slow = [&](const PutTarget& target) {
-    return target.IsReserved() &&
+    return target.IsReserved() && target.node() != put.entry_node &&
            static_cast<double>(target.GetIntervalBytes()) <
                kMaxSlowBytesPerSecond * ToSeconds(interval_) &&
            target.GetMissingBytes() > kMinRemainingIntervals * get_max_interval_bytes(target);
   };
   const auto is_outpaced = [&](const PutTarget& target) {
     return target.is_slow() && std::ranges::any_of(targets, [&](const PutTarget& rival) {
-             return !rival.is_slow() && rival.GetIntervalBytes() > 0 &&
+             return !rival.is_slow() && rival.node() != put.entry_node &&
+                    rival.GetIntervalBytes() > 0 &&
                     kMinSpeedup * (rival.GetMissingBytes() / rival.GetIntervalBytes()) <
                         target.GetMissingBytes() / get_max_interval_bytes(target);
            });

@@ -4,6 +4,7 @@
 
 #include "base/event_loop.h"
 #include "base/task.h"
+#include "protocol/records.h"
 #include "protocol/space_settings.h"
 
 namespace rostrum {
@@ -19,8 +20,9 @@ class SlowTargetHedger {
   SlowTargetHedger(EventLoop& loop, const SpaceSettings& settings)
       : loop_(loop), interval_(2 * settings.GetSuspicionTimeout()) {}
 
-  // Runs until it is cancelled with its put, which must have a local copy.
-  Task<> WatchTargets(PutProgress& put, std::list<PutTarget>& targets);
+  // Runs until it is cancelled with its put. It never replaces the put's entry node.
+  Task<> WatchTargets(const ObjectDescriptor& object, PutProgress& put,
+                      std::list<PutTarget>& targets);
 
  private:
   Task<> MeasureProgress(std::list<PutTarget>& targets);

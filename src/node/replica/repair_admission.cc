@@ -52,6 +52,7 @@ Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
   }
   if (request.yields_to_puts) co_return co_await AttemptWithDiskSpace(request, attempt);
   ShardReservation& reservation = reservations_[view_.map().GetShard(request.record.object.name)];
+  IntersectFormerHolders(request.former_holders);
   reservation.share_bytes = request.reserved_bytes;
   reservation.share_count = request.reserved_copy_count;
   reservation.has_durable_repair |= request.durability == Durability::kDisk;
@@ -93,8 +94,16 @@ TimePoint RepairAdmission::MakeExpiryTime() const {
   return loop_.MakeDeadline(2 * view_.settings().GetSuspicionTimeout());
 }
 
+void RepairAdmission::IntersectFormerHolders(const std::vector<NodeId>& former_holders) {
+  if (!common_former_holders_) common_former_holders_ = former_holders;
+  std::erase_if(*common_former_holders_,
+                [&](NodeId node) { return std::ranges::count(former_holders, node) == 0; });
+}
+
 void RepairAdmission::UpdateReserve() {
   RepairReserve reserve = joining_reserve_;
+  reserve.replaces_one_node =
+      is_restoring_ && common_former_holders_ && !common_former_holders_->empty();
   reserve.capacity_bytes += inline_bytes_ + compaction_bytes_;
   reserve.copy_count += inline_count_;
   reserve.disk_bytes = reserved_disk_bytes_;
@@ -123,6 +132,9 @@ Task<> RepairAdmission::ReserveAfterJoining() {
     if (!has_empty_disk && (!view_.IsReady() || view_.map().phase != SpacePhase::kRunning))
       continue;
     is_restoring_ = true;
+    common_former_holders_.reset();
+    if (const NodeUsage usage = store_.GetUsage(); usage.ram_used_bytes + usage.disk_used_bytes > 0)
+      common_former_holders_ = std::vector{view_.local_node()};
     const auto get_repair_share = [](uint64_t amount) {
       return amount - amount / kPutShareDivisor;
     };

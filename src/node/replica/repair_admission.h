@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "node/replica/replica_claims.h"
@@ -49,6 +50,7 @@ class RepairAdmission {
   };
 
   TimePoint MakeExpiryTime() const;
+  void IntersectFormerHolders(const std::vector<NodeId>& former_holders);
   void UpdateReserve();
   Task<> ReserveAfterJoining();
   Task<> ReserveDuringColdStart();
@@ -81,6 +83,9 @@ class RepairAdmission {
   std::map<GroupId, ShardReservation> reservations_;
   bool is_restoring_ = false;  // From joining until the repairs stop arriving.
   RepairReserve joining_reserve_;
+  // The nodes that held every version that this one has been asked for since it joined. Only a node
+  // that joined empty can replace another, and it has no value here until its first request.
+  std::optional<std::vector<NodeId>> common_former_holders_;
   uint64_t inline_bytes_ = 0;  // Of the active repairs.
   uint64_t inline_count_ = 0;
   uint64_t reserved_disk_bytes_ = 0;

@@ -40,7 +40,6 @@ def test_get_leaves_a_hung_disk(create_cluster, fault_library, is_local):
         check_payload(client, info)
 
 
-@pytest.mark.xfail(reason="the sync of a put's local copy waits for the disk timeout", strict=False)
 def test_durable_put_leaves_a_hung_local_disk(create_cluster, fault_library):
     cluster = create_cluster(4)
     node = cluster.nodes[0]

@@ -121,6 +121,31 @@ TEST_F(ReplicaQuarantineTest, CorruptCopyIsKeptUntilItsOwnNodeHasFetchedAReplace
   EXPECT_TRUE(IsReadable(kFirst));
 }
 
+TEST_F(ReplicaQuarantineTest, RepairDoesNotDetachACopyThatANewIncarnationIsVerifying) {
+  CommitVersion(kFirst, object_);
+  const ReplicateVersionRequest request{.record = CommitVersion(kSecond, object_),
+                                        .time_until_overdue = seconds(1)};
+  const std::shared_ptr<Copy> copy = FindCopy(kFirst, object_);
+  GetFile(kFirst)[8 * kMiB] ^= std::byte{1};
+  loop_.RunFor(minutes(2));
+  ASSERT_EQ(offers_.back().claim.condition, CopyCondition::kUnreadable);
+
+  // The bytes are right again, and the renewal of the claim needs seconds to read them.
+  GetFile(kFirst)[8 * kMiB] ^= std::byte{1};
+  GetDisk(kFirst).conditions.min_delay = GetDisk(kFirst).conditions.max_delay = seconds(2);
+  GetDisk(kSecond).conditions.fails_reads = true;
+  StartNewIncarnation(kFirst);
+  const Future<Result<LoadReport>> repair(loop_);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(coordinator_.Call(kFirst, request, kNoDeadline), repair));
+  EXPECT_FALSE(loop_.RunUntil([&] { return FindCopy(kFirst, object_) != copy; }, minutes(1)));
+  EXPECT_EQ(repair.GetValue().code(), ErrorCode::kUnavailable);
+
+  GetDisk(kFirst).conditions = {};
+  loop_.RunFor(minutes(1));
+  EXPECT_TRUE(IsReadable(kFirst));
+}
+
 TEST_F(ReplicaQuarantineTest, ScrubRewritesTheDamagedHeaderOfAPackBlock) {
   const ObjectDescriptor object =
       CommitVersion(kFirst, MakeTestObject(2, 100), Durability::kDisk).object;

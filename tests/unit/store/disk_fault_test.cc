@@ -444,6 +444,20 @@ TEST_F(DiskFaultTest, PutsLeaveTheCopiesAndTheDiskSpaceThatRepairHasReserved) {
   }
 }
 
+TEST_F(DiskFaultTest, FailedDiskRefusesDurablePutsAlthoughOtherReplicasCouldLeaveIt) {
+  store_->SetDurableStreamFilter([](std::string_view stream) { return stream == "durable"; });
+  ASSERT_TRUE(SyncObject(*PutObject(kMiB, "input/0")).ok());
+  disk_.conditions.fails_writes = true;
+  loop_.RunFor(seconds(20));
+  ASSERT_FALSE(store_->GetDiskMonitor().failure().ok());
+  EXPECT_EQ(PutObject(kKiB, "durable/0").code(), ErrorCode::kBackpressure);
+  EXPECT_TRUE(PutObject(kKiB, "input/0").ok());
+
+  disk_.conditions = {};
+  loop_.RunFor(seconds(20));
+  EXPECT_TRUE(PutObject(kKiB, "durable/0").ok());
+}
+
 TEST_F(DiskFaultTest, RepairLeavesCapacityForTheLargerObjectsOfASmallerStream) {
   ASSERT_TRUE(PutObject(2 * kMiB, "model").ok());
   while (PutObject(300 * kKiB, "input/0", CopyPurpose::kRepair).ok()) {
