@@ -31,6 +31,8 @@ SubscriberTable::SubscriberTable(EventLoop& loop, ClusterView& view, const Event
   StartClaimPeriod();
 }
 
+Duration SubscriberTable::GetLease() const { return view_.settings().failure_timeout * 3 / 2; }
+
 // Without this period, the first member to register would receive every version that the others
 // are still processing.
 Duration SubscriberTable::GetClaimPeriod() const {
@@ -142,6 +144,11 @@ std::vector<NodeId> SubscriberTable::FindConsumers(std::string_view name, uint64
 Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRequest request) {
   if (request.page_index > 0) return ContinueRegistration(request);
   SubscriptionSpec& spec = request.spec;
+  // The notice overtakes a registration that awaits its read barrier.
+  if (const auto closed = closed_attempts_.find(spec.id);
+      closed != closed_attempts_.end() && spec.attempt <= closed->second) {
+    return Status(ErrorCode::kCancelled, "the subscription is closed");
+  }
   if (const auto entry = subscribers_.find(spec.id); entry != subscribers_.end()) {
     const Subscriber& existing = entry->second;
     const std::strong_ordering order = CompareRegistrations(request, existing);
@@ -194,6 +201,15 @@ Result<SubscriberToken> SubscriberTable::ContinueRegistration(
 }
 
 void SubscriberTable::UnregisterSubscriber(SubscriptionId id, uint32_t attempt) {
+  while (!closed_attempt_expiries_.empty() &&
+         loop_.HasPassed(closed_attempt_expiries_.front().first)) {
+    closed_attempts_.erase(closed_attempt_expiries_.front().second);
+    closed_attempt_expiries_.pop_front();
+  }
+  const auto [closed, is_new] = closed_attempts_.try_emplace(id);
+  closed->second = std::max(closed->second, attempt);
+  if (is_new) closed_attempt_expiries_.emplace_back(loop_.MakeDeadline(GetLease()), id);
+
   const auto entry = subscribers_.find(id);
   if (entry != subscribers_.end() && entry->second.spec().attempt <= attempt) {
     RemoveSubscriber(entry);
@@ -249,7 +265,7 @@ void SubscriberTable::LeaveGroup(Subscriber& subscriber) {
 // A member is out of its group while its node is suspect. The lease removes a subscriber whose
 // UnregisterSubscriberNotice was lost; a node renews it at least once per failure timeout.
 Task<> SubscriberTable::MonitorSubscribers() {
-  const Duration lease = view_.settings().failure_timeout * 3 / 2;
+  const Duration lease = GetLease();
   TimePoint next_expiry = loop_.MakeDeadline(lease);
   while (!subscribers_.empty()) {
     co_await view_.WaitForChange(next_expiry);

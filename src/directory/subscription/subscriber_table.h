@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "directory/subscription/pattern_index.h"
 #include "directory/subscription/subscriber.h"
@@ -43,6 +45,7 @@ class SubscriberTable : public ShardSubscriptions {
   bool IsDeletedFor(const SubscriptionSpec& spec, std::string_view pattern) const;
   void RemoveDeletedPatterns(Subscriber& subscriber);
   bool IsClosed(std::string_view pattern) const;
+  Duration GetLease() const;
   Duration GetClaimPeriod() const;
   void StartClaimPeriod();
   TimePoint ComputeClaimDeadline() const;
@@ -63,6 +66,9 @@ class SubscriberTable : public ShardSubscriptions {
   TimePoint claim_start_time_;
   PendingRollbacks pending_rollbacks_;
   SubscriberMap subscribers_;
+  // The highest attempt of each recently unregistered subscription, and when to forget it.
+  std::map<SubscriptionId, uint32_t> closed_attempts_;
+  std::deque<std::pair<TimePoint, SubscriptionId>> closed_attempt_expiries_;
   PatternIndex ungrouped_patterns_;
   std::map<std::string, SubscriberGroup, std::less<>> groups_;
   TaskGroup monitor_;
