@@ -41,6 +41,7 @@ Instead, `PositionTable` front-codes the positions in blocks of up to 48 names, 
 other state. A subscription then grows about as the reclaimed names do in the shards, whose budget limits their number.
 In `test_positions_of_many_names.py`, three subscriptions to 40,000 names of 410 bytes added 136 MB to their node, and now
 add 30 MB, including their queues. Beyond 4,096 names, an event costs the decoding of a block in each process.
+`test_memory_of_a_long_subscription.py` shows the remaining growth, and is expected to fail.
 
 ## Checking it
 
