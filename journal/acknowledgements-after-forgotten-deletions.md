@@ -8,7 +8,6 @@ Found by a code review. After 1,024 deletions, acknowledging an earlier event of
 **Fix.** A name of an undeclared stream records the epoch of its first put. A deletion removes the name, so
 one that has existed since the event's epoch proves that none happened.
 
-**Cost.** 8 bytes per name. A subscription that was not polled during those deletions, and then changes its
-node, still fails explicitly.
+**Cost.** 8 bytes per name. [Reads and subscriptions](reads-after-forgotten-deletions.md) use the same proof.
 
 **Test.** `ShardVersionsTest.OldEventIsAcknowledgedAfterOtherDeletionsAreForgotten`.

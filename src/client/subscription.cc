@@ -113,6 +113,10 @@ class Subscription::Impl {
         positions_.SetPosition(event.name, event.last_version);
       }
     }
+    if (request_.start_epoch < stream->request().start_epoch) {
+      request_.start_epoch = stream->request().start_epoch;
+      request_.deleted_streams = stream->request().deleted_streams;
+    }
     client::ForgetPositions(stream->TakeFinishedPositions(), positions_);
     if (stream->HasEnded()) has_ended_ = true;
     if (!is_closed_) state_->stream = std::move(stream);

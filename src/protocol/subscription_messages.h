@@ -50,6 +50,18 @@ struct ResolveStartRequest {
   NameCursor cursor;  // Empty for the first page.
 };
 
+// Returns the streams that have a name which has existed since `start_epoch`, and which therefore
+// were not deleted between that and `min_epoch`. It inspects only the first names of each pattern.
+struct FindUndeletedStreamsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "FindUndeletedStreams"};
+  using Reply = std::vector<std::string>;
+
+  GroupId shard{};
+  std::vector<std::string> patterns;
+  Epoch start_epoch{};
+  Epoch min_epoch{};  // The shard answers once it has applied this.
+};
+
 // What stays constant during one registration.
 struct SubscriptionSpec {
   SubscriptionId id{};
@@ -68,7 +80,8 @@ struct SubscriptionSpec {
 inline constexpr size_t kMaxNamesPerRegistrationPage = 4096;
 
 // Replaces the subscription's registration with a lower (`spec.attempt`, `sequence`). Fails with
-// kCancelled if the leader has a higher one, and with kBackpressure at its subscriber limit.
+// kCancelled if the leader has a higher one or has unregistered the attempt, and with kBackpressure
+// at its subscriber limit.
 //
 // The node sends the names in pages, each after the reply to the previous one, and fetches no event
 // before the last reply. A page fails with kNotFound if the leader does not have the earlier ones.

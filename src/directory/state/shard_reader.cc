@@ -12,7 +12,8 @@
 namespace rostrum {
 
 Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
-  if (request.start_epoch && state_.map().MayBeDeletedAfter(request.name, *request.start_epoch)) {
+  if (request.start_epoch && state_.map().MayBeDeletedAfter(request.name, *request.start_epoch) &&
+      !HasExistedSince(request.name, *request.start_epoch)) {
     return MakeError(ErrorCode::kNotFound, "name {:?} was deleted with its stream", request.name);
   }
   const Result<VersionId> id = request.pinned_input

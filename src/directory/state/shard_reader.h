@@ -32,6 +32,9 @@ class ShardReader : public EventSource {
   const ClusterMap& GetAppliedMap() const override { return state_.map(); }
   void VisitNames(std::string_view pattern, std::string_view start_after,
                   const std::function<bool(std::string_view name)>& visit) const override;
+  bool HasExistedSince(std::string_view name, Epoch epoch) const override {
+    return state_.HasExistedSince(name, epoch);
+  }
   bool HasConsumedName(std::string_view name, std::string_view group) const override;
   Version GetLatestVersion(std::string_view name) const override;
   std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,

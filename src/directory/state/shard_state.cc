@@ -44,13 +44,6 @@ bool IsDeclared(const ClusterMap& map, std::string_view name) {
          map.GetStream(name).state != StreamState::kDeleted;
 }
 
-// True if `name` has existed since `epoch`, so that its stream was not deleted afterwards.
-bool HasExistedSince(const Catalog& catalog, std::string_view name, Epoch epoch) {
-  const std::optional<NameId> id = catalog.ReadName(name);
-  return id && catalog.GetName(*id).creation_epoch != Epoch{} &&
-         catalog.GetName(*id).creation_epoch <= epoch;
-}
-
 Status MakeConcurrentPutError(const std::string& name) {
   return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import", name);
 }
@@ -313,9 +306,15 @@ void ShardState::AddLostName(const std::string& name) {
   effects_.lost_names.push_back(name);
 }
 
+bool ShardState::HasExistedSince(std::string_view name, Epoch epoch) const {
+  const std::optional<NameId> id = catalog_.ReadName(name);
+  return id && catalog_.GetName(*id).creation_epoch != Epoch{} &&
+         catalog_.GetName(*id).creation_epoch <= epoch;
+}
+
 Result<NameId> ShardState::FindPublishedName(const std::string& name, Version version,
                                              Epoch call_epoch) {
-  if (map_.MayBeDeletedAfter(name, call_epoch) && !HasExistedSince(catalog_, name, call_epoch)) {
+  if (map_.MayBeDeletedAfter(name, call_epoch) && !HasExistedSince(name, call_epoch)) {
     return MakeError(ErrorCode::kNotFound,
                      "version {} of name {:?} was deleted with its stream, or was read too long "
                      "ago to check that",

@@ -37,6 +37,8 @@ class ShardState {
   // The log time at which the shard learned of the space's last recovery, or 0.
   Duration recovery_time() const { return recovery_time_; }
   const ClusterMap& map() const { return map_; }
+  // True if `name` has existed since `epoch`, so that its stream was not deleted afterwards.
+  bool HasExistedSince(std::string_view name, Epoch epoch) const;
   uint64_t memory_budget_bytes() const { return memory_budget_bytes_; }
   const Catalog& catalog() const { return catalog_; }
   const ClaimLedger& claims() const { return claims_; }

@@ -39,6 +39,8 @@ class EventSource {
                           const std::function<bool(std::string_view name)>& visit) const = 0;
   // Returns 0 for an unknown name.
   virtual Version GetLatestVersion(std::string_view name) const = 0;
+  // True if `name` is known to have existed since `epoch`.
+  virtual bool HasExistedSince(std::string_view /*name*/, Epoch /*epoch*/) const { return false; }
   // True if `group` has acknowledged every version of `name`, and none of them can be due again.
   virtual bool HasConsumedName(std::string_view name, std::string_view group) const {
     return !FindNextEvent(name, group, 0);

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "directory/subscription/subscriber_table.h"
+#include "protocol/names.h"
 #include "protocol/subscription_messages.h"
 
 namespace rostrum {
@@ -62,6 +63,7 @@ class SubscriptionServiceImpl final : public SubscriptionService {
   SubscriptionServiceImpl(Rpc& rpc, ClusterView& view)
       : loop_(rpc.loop()), view_(view), handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &SubscriptionServiceImpl::ResolveStart);
+    handlers_.Register(this, &SubscriptionServiceImpl::FindUndeletedStreams);
     handlers_.Register(this, &SubscriptionServiceImpl::RegisterSubscriber);
     handlers_.Register(this, &SubscriptionServiceImpl::UnregisterSubscriber);
     handlers_.Register(this, &SubscriptionServiceImpl::FetchEvents);
@@ -125,6 +127,23 @@ class SubscriptionServiceImpl final : public SubscriptionService {
       shard = FindShard(request.shard);
       ROSTRUM_CO_RETURN_IF_ERROR(shard);
     }
+  }
+
+  Task<Result<std::vector<std::string>>> FindUndeletedStreams(FindUndeletedStreamsRequest request) {
+    const Result<ServedShard*> shard =
+        co_await FindShardAfterReadBarrier(request.shard, request.min_epoch);
+    ROSTRUM_CO_RETURN_IF_ERROR(shard);
+    const EventSource& source = (*shard)->source();
+    std::vector<std::string> streams;
+    for (const std::string& pattern : request.patterns) {
+      size_t name_count = 0;
+      source.VisitNames(pattern, "", [&](std::string_view name) {
+        const bool has_existed = source.HasExistedSince(name, request.start_epoch);
+        if (has_existed) streams.emplace_back(GetStreamName(name));
+        return !has_existed && ++name_count < NameScanner::kStepSize / request.patterns.size();
+      });
+    }
+    co_return streams;
   }
 
   Task<Result<SubscriberToken>> RegisterSubscriber(RegisterSubscriberRequest request) {

@@ -71,6 +71,11 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   for (const GroupId shard : ListShards()) channels_.try_emplace(shard, context_, shard);
   deleted_streams_.insert(request.deleted_streams.begin(), request.deleted_streams.end());
   RemoveDeletedPatterns();
+  if (!is_new) {
+    const Status status = co_await SkipForgottenDeletions(deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
+    ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
+  }
   tasks_.Spawn(WatchDeletions());
   AddPositions(reply->positions, /*is_last_page=*/!request.has_more_positions);
   // A resumed subscription does not wait, so one shard's election delays only that shard's names.
@@ -168,6 +173,32 @@ void SubscriptionFeed::AdvanceStartEpoch() {
     return map.MayBeDeletedAfter(pattern, spec_.start_epoch);
   };
   if (std::ranges::none_of(spec_.patterns, may_be_deleted)) spec_.start_epoch = map.epoch;
+}
+
+Task<Status> SubscriptionFeed::SkipForgottenDeletions(TimePoint deadline) {
+  AdvanceStartEpoch();
+  const ClusterMap& map = context_.view.map();
+  FindUndeletedStreamsRequest request{.start_epoch = spec_.start_epoch, .min_epoch = map.epoch};
+  std::set<std::string> unverified_streams;
+  for (const std::string& pattern : spec_.patterns) {
+    if (!map.MayBeDeletedAfter(pattern, spec_.start_epoch)) continue;
+    request.patterns.push_back(pattern);
+    unverified_streams.emplace(GetStreamName(pattern));
+  }
+  if (unverified_streams.empty()) co_return Status();
+  auto calls = context_.leaders.CallAllShards(request, deadline);
+  const std::vector<Result<std::vector<std::string>>> results = co_await calls;
+  Status error;
+  for (const Result<std::vector<std::string>>& result : results) {
+    if (result.ok()) {
+      for (const std::string& stream : *result) unverified_streams.erase(stream);
+    } else if (result.code() != ErrorCode::kLost) {
+      error = result.status();
+    }
+  }
+  if (!unverified_streams.empty()) co_return error;
+  spec_.start_epoch = request.min_epoch;
+  co_return Status();
 }
 
 // A shard refuses a registration whose start_epoch precedes a deletion that the map has forgotten.

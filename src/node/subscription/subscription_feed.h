@@ -45,6 +45,8 @@ class SubscriptionFeed {
   Task<Status> WaitForRegistration(TimePoint deadline);
   void RemoveDeletedPatterns();
   void AdvanceStartEpoch();
+  // Advances `start_epoch` past forgotten deletions, if names show that they spared every stream.
+  Task<Status> SkipForgottenDeletions(TimePoint deadline);
   Task<> WatchDeletions();
   void OnChannelUpdate();
   void AcceptRollbacks();
