@@ -10,5 +10,22 @@ A change of the code changes what a seed does, so an earlier failure that passes
 **106376 and 112556** combine an undetected disk fault, a drain and a failure, so two of a version's copies fail together. A trace of the oracle
 showed that it still counted a third copy that no shard listed at the failure, and therefore did not record the version as destroyed. The oracle is unchanged.
 
-**121880** loses power 5 ms after a drain begins, and the only replica of a version is deleted. It was not traced. The timing fits
-the window that remains in a move: the target fails after it has confirmed its copy. The oracle used to exempt that case for versions with lineage.
+In 112556, the drain's move committed, the new holder's rack lost power, and the source received its drop 4 ms later. The third holder's header had been damaged
+0.4 s before, and its copy had left RAM.
+
+**121880** was traced on that build, with a log of every offer, drop and deletion:
+
+| Time (s) | Event |
+| --- | --- |
+| 3639.2099 | The drain of n2 has copied a version with lineage and one replica to n3. The move commits. |
+| 3639.2123 | n2 receives its drop, and asks whether n3 is running. |
+| 3639.2126 | n3 loses power. Its answer arrives just afterwards, and n2 deletes its copy. |
+| 3639.5411 | The shard refuses as surplus a copy that n5 fetched for the same move before a change of leader. |
+
+n3 failed while its answer was in transit, which no exchange excludes, and which equals a failure just after the move. The version kept its
+lineage, so no promise was broken. The oracle reports both seeds because a deletion that was decided before the failure takes effect after it.
+An exemption for that would also hide [the bug of a move](move-of-a-sole-replica.md), so the oracle stays as it is, and about one seed in
+10,000 needs such a trace.
+
+The trace also showed that the drain finished within half a second, which is less than the source's check can take. That was
+[a real loss](move-of-a-sole-replica.md#a-drain-ended-before-that-check) in another order of events.

@@ -16,3 +16,17 @@ rejected never moving a sole replica, because a drain has to.
 shard wait up to an eighth of `failure_timeout`.
 
 **Test.** `SoleReplicaMoveTest`.
+
+## A drain ended before that check
+
+Found while tracing [a seed of the fault pairs](fault-pair-seeds-of-0.3.md). With the same crash of the target during a drain, the
+version was still lost. The shard no longer listed the source, and the source reported nothing while it waited for the target's answer, so the drain
+finished and the process exited with the only copy.
+
+**Fix.** A shard counts the unconfirmed drops of versions with one replica as replicas of a draining node. The node confirms a drop only
+after its check, and from then on reports a copy that it keeps. It needs two clean rounds in a row, because it answers before the shards do.
+Counting every drop would make a drain wait for the pins of a checkpoint.
+
+**Cost.** One more round of status requests, and for streams without a second replica the commit of a confirmation.
+
+**Test.** `SoleReplicaMoveTest.DrainOutlastsATargetThatFailsBeforeTheCommit`, which lost the version without the fix.

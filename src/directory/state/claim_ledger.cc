@@ -42,6 +42,14 @@ std::vector<DroppedReplica> ClaimLedger::ListDrops() const {
   return drops;
 }
 
+std::vector<ObjectId> ClaimLedger::ListDroppedObjects(NodeId node) const {
+  std::vector<ObjectId> objects;
+  if (const auto ids = drop_ids_.find(node); ids != drop_ids_.end()) {
+    for (const auto& [generation, id] : ids->second) objects.push_back(drops_.GetRow(id).object);
+  }
+  return objects;
+}
+
 void ClaimLedger::ForgetNode(NodeId node) {
   for (const auto& [generation, id] : drop_ids_[node]) drops_.EraseRow(id);
   drop_ids_.erase(node);

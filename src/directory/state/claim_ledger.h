@@ -35,6 +35,7 @@ class ClaimLedger {
   void AddDrop(const DroppedReplica& drop);
   void ConfirmDrop(NodeId node, Generation generation);
   std::vector<DroppedReplica> ListDrops() const;
+  std::vector<ObjectId> ListDroppedObjects(NodeId node) const;
 
   // Call when the node's incarnation ends. The next one offers its copies under new claims.
   void ForgetNode(NodeId node);

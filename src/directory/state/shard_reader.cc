@@ -10,6 +10,17 @@
 #include "directory/state/version_scan.h"
 
 namespace rostrum {
+namespace {
+
+// The source of a sole replica's move has to outlast its drop, because the target may have failed.
+size_t CountUnconfirmedMoves(const ShardState& state, NodeId source) {
+  return std::ranges::count_if(state.claims().ListDroppedObjects(source), [&](ObjectId object) {
+    const std::optional<VersionId> id = state.catalog().FindObject(object);
+    return id && state.catalog().GetVersion(*id).replicas.size() == 1;
+  });
+}
+
+}  // namespace
 
 Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
   if (request.start_epoch && state_.map().MayBeDeletedAfter(request.name, *request.start_epoch) &&
@@ -202,9 +213,9 @@ ShardStatus ShardReader::Read(const ShardStatusRequest& request) const {
   for (const auto& [node, entry] : state_.map().nodes) {
     if (status.holders && state_.replicas().HasReplicas(node)) status.holders->push_back(node);
     if (entry.state != NodeState::kDraining) continue;
-    if (const size_t replica_count = state_.replicas().CountReplicas(node); replica_count > 0) {
-      status.draining_replica_counts[node] = replica_count;
-    }
+    size_t replica_count = state_.replicas().CountReplicas(node);
+    if (replica_count == 0) replica_count = CountUnconfirmedMoves(state_, node);
+    if (replica_count > 0) status.draining_replica_counts[node] = replica_count;
   }
   return status;
 }

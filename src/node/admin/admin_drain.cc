@@ -99,7 +99,9 @@ Task<> CompleteLocalDrain(AdminContext context) {
     }
     const SetNodeStateRequest change{node, entry->incarnation, NodeState::kDead};
     const SpaceSettings& settings = context.view.settings();
-    const Status progress = co_await CheckDrained(context, node);
+    Status progress = co_await CheckDrained(context, node);
+    // Between its own answer and a shard's, the node may have confirmed a drop and kept the copy.
+    if (progress.ok()) progress = co_await CheckDrained(context, node);
     if (progress.ok()) {
       std::ignore = co_await ChangeNodeState(context, change,
                                              context.loop.MakeDeadline(settings.failure_timeout));

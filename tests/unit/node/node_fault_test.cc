@@ -54,7 +54,25 @@ class NodeFaultTest : public testing::Test {
 };
 
 // The parameter is true if the target restarts at once.
-class SoleReplicaMoveTest : public NodeFaultTest, public testing::WithParamInterface<bool> {};
+class SoleReplicaMoveTest : public NodeFaultTest, public testing::WithParamInterface<bool> {
+ protected:
+  void CrashTargetBeforeCommit() {
+    const auto find_target = [&] {
+      for (SimulatedHost& host : space_.hosts()) {
+        if (&host != &local_host_ && host.process->store->GetUsage().ram_used_bytes > 0)
+          target_ = &host;
+      }
+      return target_ != nullptr;
+    };
+    ASSERT_FALSE(find_target());
+    ASSERT_TRUE(loop_.RunUntil(find_target, kTimeout));
+    loop_.RunFor(15ms);  // The offer has arrived, but has not committed.
+    space_.CrashNode(*target_, SimulatedNetwork::FailureMode::kSilent);
+    if (GetParam()) space_.StartNode(*target_);
+  }
+
+  SimulatedHost* target_ = nullptr;
+};
 
 TEST_P(SoleReplicaMoveTest, SurvivesATargetThatFailsBeforeTheCommit) {
   constexpr Version kVersionCount = 24;  // One more than Watermark::kOverflow.
@@ -62,24 +80,29 @@ TEST_P(SoleReplicaMoveTest, SurvivesATargetThatFailsBeforeTheCommit) {
   local_host_.object_disk.conditions.filesystem_bytes = 0;
   for (Version version = 1; version <= kVersionCount; ++version) ASSERT_TRUE(PutObject().ok());
   space_.network().SetConditions({.min_delay = 10ms, .max_delay = 10ms});
-
-  SimulatedHost* target = nullptr;
-  const auto find_target = [&] {
-    for (SimulatedHost& host : space_.hosts()) {
-      if (&host != &local_host_ && host.process->store->GetUsage().ram_used_bytes > 0)
-        target = &host;
-    }
-    return target != nullptr;
-  };
-  ASSERT_FALSE(find_target());
-  ASSERT_TRUE(loop_.RunUntil(find_target, kTimeout));
-  loop_.RunFor(15ms);  // The offer has arrived, but has not committed.
-  space_.CrashNode(*target, SimulatedNetwork::FailureMode::kSilent);
-  if (GetParam()) space_.StartNode(*target);
+  ASSERT_NO_FATAL_FAILURE(CrashTargetBeforeCommit());
 
   loop_.RunFor(kTimeout);
   for (Version version = 1; version <= kVersionCount; ++version)
     EXPECT_EQ(GetObject(version).message(), "");
+}
+
+TEST_P(SoleReplicaMoveTest, DrainOutlastsATargetThatFailsBeforeTheCommit) {
+  ChangeStream(StreamOptions{.tolerated_failures = 0});
+  ASSERT_TRUE(PutObject().ok());
+  space_.network().SetConditions({.min_delay = 10ms, .max_delay = 10ms});
+  const session::DrainRequest request{local_host_.contact.name, kTimeout};
+  const Future<Result<EmptyReply>> drain(loop_);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(session_.Call(request, kTimeout), drain));
+  ASSERT_NO_FATAL_FAILURE(CrashTargetBeforeCommit());
+
+  loop_.RunFor(kTimeout);
+  EXPECT_FALSE(local_host_.process);
+  SimulatedSession reader(loop_, space_.hosts()[target_ == &space_.hosts()[0] ? 1 : 0]);
+  ASSERT_TRUE(loop_.RunTask(reader.SendHello()).ok());
+  const session::GetRequest get{.name = "data/0", .timeout = kTimeout};
+  EXPECT_EQ(loop_.RunTask(reader.Call(get, kTimeout)).status().message(), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(DeadAndRestarted, SoleReplicaMoveTest, testing::Bool());
