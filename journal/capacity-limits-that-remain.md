@@ -2,11 +2,14 @@
 
 **Outputs beyond the reserve.** An output that shares its input's stream, or needs more than the input has left free,
 still blocks a full space. The inputs were acknowledged before the output's size was known, and may not be evicted, so
-no fixed reserve suffices. `max_bytes` on the input avoids it.
+no fixed reserve suffices: for a reserve of *r* bytes, the same inputs can be followed by an output of *r* + 1. Admitting the output
+regardless needs memory that the node does not have, and retiring its input first loses that if the consumer fails. `max_bytes` on the input avoids it.
 `tests/regressions/capacity/test_output_beyond_the_reserve.py` is expected to fail.
 
-**Repair without capacity.** If the live nodes cannot hold every replica, no order of repairs helps. `status` reports
-it.
+**Repair without capacity.** If the live nodes cannot hold every replica, no order of repairs helps: two nodes with capacity *c*
+hold two replicas of at most *c* bytes, and three had accepted up to 4*c*/3. Only refusing those puts would help. That would take a third
+of the capacity of three nodes, and of three racks of any size, and the next failure would bring the case back. No version is lost
+unless another failure follows while `status` reports the problem, which P1 counts as concurrent.
 
 **Repair and a first output.** Repair takes up to a quarter of what puts leave free, because protection comes first. It
 leaves enough for the objects that the node holds of smaller streams. An output that the node has never seen can be of
@@ -21,9 +24,14 @@ stream with one name, which may fill its quota. In a run, the slow ranks' sizes 
 more than half [blocked other runs](quota-reserve-for-slow-ranks.md).
 
 **A flush without space or time.** What is only in RAM has nowhere to go if every node stops and the disks are full, or
-if SIGKILL comes first. Only writing before the acknowledgement avoids that, which is `durability="disk"`.
+if SIGKILL comes first. Only writing before the acknowledgement avoids that, which is `durability="disk"`. Any
+other schedule of writes leaves a time after the acknowledgement in which SIGKILL finds the bytes only in RAM. Reserving disk space for the flush would
+refuse puts to a space whose RAM exceeds its free disk, and other programs can still take that space. The flush already exceeds `--disk`, and starts with
+one replica of each version.
 
 **The OOM killer** takes the process with the highest score. Lowering a node's `oom_score_adj` needs `CAP_SYS_RESOURCE`, and
-a node does not know the ranks that have not connected. It can only stay small, which it does by polling.
+a node does not know the ranks that have not connected. It can only stay small, which it does by polling. Even without its arena,
+it is larger than a small rank. `rostrum run` raises the score of the ranks that it starts. Lowering the node's where the capability exists would help only privileged
+jobs. The test machine lacks it even as root, so I did not add that untested.
 
 `tests/regressions/capacity/test_capacity_limits.py` has an expected failure for each of these, and for repair without capacity.

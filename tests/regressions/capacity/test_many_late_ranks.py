@@ -9,23 +9,39 @@ import rostrum
 SIZE = 140_000
 
 
-def put_late_ranks(start_cluster, rank_count, fast_rank_count=1):
+def put_late_ranks(start_cluster, rank_count, fast_rank_groups=([0],), keep_steps=3):
+    """Each group of fast ranks in turn fills the space in lockstep."""
     client = start_cluster(3, ram="16MB", disk="16MB").connect()
-    client.create_stream("field", keep_steps=3)
+    client.create_stream("field", keep_steps=keep_steps)
     run = client.begin_run("field", name_count=rank_count)
-    for rank in range(fast_rank_count):
+    next_steps = [0] * rank_count
+
+    def put_next_step(rank, timeout):
+        client.put(f"field/{rank}", bytes(SIZE), step=next_steps[rank], run=run.id, timeout=timeout)
+        next_steps[rank] += 1
+
+    for ranks in fast_rank_groups:
         with pytest.raises(rostrum.BackpressureError):
-            for step in itertools.count():
-                client.put(f"field/{rank}", bytes(SIZE), step=step, run=run.id, timeout=2)
-    for step in range(10):
-        for rank in range(fast_rank_count, rank_count):
-            client.put(f"field/{rank}", bytes(SIZE), step=step, run=run.id, timeout=15)
+            for rank in itertools.cycle(ranks):
+                put_next_step(rank, timeout=2)
+    for step, rank in itertools.product(range(10), range(rank_count)):
+        if next_steps[rank] == step:  # A fast rank repeats its refused put once that is due.
+            put_next_step(rank, timeout=15)
 
 
 def test_seven_late_ranks_progress(start_cluster):
     put_late_ranks(start_cluster, 8)
 
 
-@pytest.mark.xfail(reason="a rank near the average version count is not ahead", strict=False)
 def test_late_ranks_progress_beside_a_second_fast_rank(start_cluster):
-    put_late_ranks(start_cluster, 8, fast_rank_count=2)
+    put_late_ranks(start_cluster, 8, fast_rank_groups=([0], [1]))
+
+
+@pytest.mark.xfail(reason="a rank near the average version count is not ahead", strict=False)
+def test_late_ranks_progress_beside_a_majority_of_fast_ranks(start_cluster):
+    put_late_ranks(start_cluster, 18, fast_rank_groups=(range(12),), keep_steps=8)
+
+
+@pytest.mark.xfail(reason="the rest of the reserve can be on a single node", strict=False)
+def test_dozens_of_late_ranks_progress(start_cluster):
+    put_late_ranks(start_cluster, 24)
