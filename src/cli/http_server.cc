@@ -5,6 +5,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <cstdio>
+#include <list>
 #include <memory>
 
 #include "base/errors.h"
@@ -16,26 +17,43 @@ namespace http = boost::beast::http;
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr size_t kMaxConnections = 16;
+constexpr size_t kMaxConnections = 128;
 constexpr std::chrono::seconds kTransferTimeout(10);
+
+class ConnectionHandler;
+
+struct HandlerPool {
+  size_t accepting_count = 0;
+  std::list<ConnectionHandler*> reading_handlers;  // The oldest connection is first.
+};
 
 // Serves one connection at a time, with one request each. Beast bounds the size of a request.
 class ConnectionHandler {
  public:
-  ConnectionHandler(tcp::acceptor& acceptor, const HttpResource& resource)
-      : acceptor_(acceptor), resource_(resource), stream_(acceptor.get_executor()) {}
+  ConnectionHandler(tcp::acceptor& acceptor, const HttpResource& resource, HandlerPool& pool)
+      : acceptor_(acceptor), resource_(resource), pool_(pool), stream_(acceptor.get_executor()) {}
 
   void AcceptConnection() {
     stream_.close();
     buffer_.clear();
     request_ = {};
-    acceptor_.async_accept(stream_.socket(), [this](error_code) { ReadRequest(); });
+    ++pool_.accepting_count;
+    acceptor_.async_accept(stream_.socket(), [this](error_code) {
+      // Idle connections must not take every handler.
+      if (--pool_.accepting_count == 0 && !pool_.reading_handlers.empty()) {
+        pool_.reading_handlers.front()->stream_.close();
+        pool_.reading_handlers.pop_front();
+      }
+      ReadRequest();
+    });
   }
 
  private:
   void ReadRequest() {
     stream_.expires_after(kTransferTimeout);
+    pool_.reading_handlers.push_back(this);
     http::async_read(stream_, buffer_, request_, [this](error_code error, size_t) {
+      pool_.reading_handlers.remove(this);
       error ? AcceptConnection() : WriteResponse();
     });
   }
@@ -54,6 +72,7 @@ class ConnectionHandler {
 
   tcp::acceptor& acceptor_;
   const HttpResource& resource_;
+  HandlerPool& pool_;
   boost::beast::tcp_stream stream_;
   boost::beast::flat_buffer buffer_;
   http::request<http::empty_body> request_;
@@ -77,9 +96,10 @@ Status ServeHttp(const Endpoint& endpoint, const HttpResource& resource) {
              bound.address().is_v6() ? "[" + endpoint.address + "]" : endpoint.address,
              bound.port(), resource.path);
   std::fflush(stdout);
+  HandlerPool pool;
   std::array<std::unique_ptr<ConnectionHandler>, kMaxConnections> handlers;
   for (std::unique_ptr<ConnectionHandler>& handler : handlers) {
-    handler = std::make_unique<ConnectionHandler>(acceptor, resource);
+    handler = std::make_unique<ConnectionHandler>(acceptor, resource, pool);
     handler->AcceptConnection();
   }
   context.run();
