@@ -37,7 +37,7 @@ class AdminServiceImpl final : public AdminService {
   std::unique_ptr<RpcHandlers> RegisterSession(Dispatcher& dispatcher) override {
     auto handlers = std::make_unique<RpcHandlers>(dispatcher);
     handlers->Register<session::InitRequest>(std::bind_front(InitializeSpace, context_));
-    handlers->Register<session::ShutdownRequest>(std::bind_front(ShutDownSpace, context_));
+    handlers->Register<session::ShutdownRequest>(std::bind_front(ShutDownSpace, context_, &tasks_));
     handlers->Register<session::DrainRequest>(std::bind_front(DrainNode, context_));
     handlers->Register<session::RemoveNodeRequest>(std::bind_front(RemoveNode, context_));
     handlers->Register(this, &AdminServiceImpl::HandleStatus);

@@ -1,6 +1,7 @@
 #include "node/admin/admin_shutdown.h"
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -41,6 +42,13 @@ Task<> RenewStoppingLease(AdminContext context) {
     co_await Sleep(context.loop, context.view.settings().failure_timeout / 4);
     std::ignore = co_await SetStopping(context, true);
   }
+}
+
+// The shutdown has the only other reference to `is_cancellable`, until it ends or is cancelled.
+Task<> ResumeAfterCancellation(AdminContext context, std::shared_ptr<const bool> is_cancellable) {
+  while (is_cancellable.use_count() > 1)
+    co_await Sleep(context.loop, context.view.settings().GetSuspicionTimeout() / 4);
+  if (*is_cancellable) std::ignore = co_await SetStopping(context, false);
 }
 
 // Without a controller, the map may be missing or may list earlier processes.
@@ -184,8 +192,11 @@ ShutdownReport MakeReport(const ClusterMap& map, const Redundancy& redundancy,
 
 // The shards refuse commits before the flush starts. A group without a majority cannot be told, but
 // it commits nothing either, and each node flushes again before it confirms its stop.
-Task<Result<ShutdownReport>> ShutDownSpace(AdminContext context, session::ShutdownRequest request) {
+Task<Result<ShutdownReport>> ShutDownSpace(AdminContext context, TaskGroup* service_tasks,
+                                           session::ShutdownRequest request) {
   const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
+  const auto is_cancellable = std::make_shared<bool>(true);
+  service_tasks->Spawn(ResumeAfterCancellation(context, is_cancellable));
   const Result<MapChangeReply> stopping = co_await SetStopping(context, true);
   TaskGroup lease_task;
   lease_task.Spawn(RenewStoppingLease(context));
@@ -200,12 +211,14 @@ Task<Result<ShutdownReport>> ShutDownSpace(AdminContext context, session::Shutdo
   if (!flushed.ok()) {
     lease_task.CancelAll();
     std::ignore = co_await SetStopping(context, false);
+    *is_cancellable = false;
     co_return flushed.status();
   }
   Redundancy redundancy;
   if (stopping.ok() && !request.discard)
     redundancy = co_await QueryRedundancy(context, stopping->phase_epoch, *flushed);
   lease_task.CancelAll();
+  *is_cancellable = false;
   const auto stopped_names = co_await StopNodes(context, *flushed, request.discard);
   co_return MakeReport(context.view.map(), redundancy, stopped_names);
 }
