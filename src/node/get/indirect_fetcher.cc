@@ -10,6 +10,9 @@ namespace {
 
 // A peer that fetches more slowly than this is replaced.
 constexpr double kMinBytesPerSecond = 10e6;
+constexpr size_t kPaddingBytes = 9216;  // The largest common jumbo frame.
+// A dropped reply blocks its connection, so a single failure is no reason to request padding.
+constexpr uint32_t kFailureCountForPadding = 2;
 
 }  // namespace
 
@@ -18,9 +21,11 @@ IndirectFetcher::IndirectFetcher(Rpc& rpc, ClusterView& view, ObjectFetcher& fet
   handlers_.Register(this, &IndirectFetcher::FetchForPeer);
 }
 
-Task<std::optional<NodeId>> IndirectFetcher::RequestCopy(const VersionRecord& record) {
+Task<std::optional<NodeId>> IndirectFetcher::RequestCopy(const VersionRecord& record,
+                                                         uint32_t failure_count) {
   if (!HasResponsiveHolder(record)) co_return std::nullopt;
-  const bool can_reach_holder = co_await CanReachHolder(record);
+  const bool can_reach_holder =
+      co_await CanReachHolder(record, failure_count >= kFailureCountForPadding);
   if (can_reach_holder || !HasResponsiveHolder(record)) co_return std::nullopt;
 
   std::vector<NodeId> peers = ChoosePeerSet(view_.map(), view_.local_node());
@@ -35,7 +40,7 @@ Task<std::optional<NodeId>> IndirectFetcher::RequestCopy(const VersionRecord& re
       loop.MakeDeadline(view_.settings().failure_timeout +
                         FromSeconds(static_cast<double>(record.object.size) / kMinBytesPerSecond));
   const IndirectFetchRequest request{record};
-  const Future<Result<EmptyReply>> reply(loop);
+  const Future<Result<IndirectFetchReply>> reply(loop);
   TaskGroup tasks;
   tasks.Spawn(ResolveFuture(rpc_.Call(peer, request, deadline), reply));
   tasks.Spawn(ResolveFuture(FailAtSuspicion(peer, record), reply));
@@ -49,11 +54,12 @@ bool IndirectFetcher::HasResponsiveHolder(const VersionRecord& record) const {
   });
 }
 
-Task<bool> IndirectFetcher::CanReachHolder(const VersionRecord& record) {
+Task<bool> IndirectFetcher::CanReachHolder(const VersionRecord& record, bool requests_padding) {
   const Future<bool> has_answered(rpc_.loop());
   TaskGroup probes;
   for (const ReplicaId& replica : record.replicas) {
-    if (replica.node != view_.local_node()) probes.Spawn(ProbeHolder(replica.node, has_answered));
+    if (replica.node != view_.local_node())
+      probes.Spawn(ProbeHolder(replica.node, requests_padding, has_answered));
   }
   // Meanwhile, the failure detector reports a holder that has failed for everyone.
   const TimePoint deadline = rpc_.loop().MakeDeadline(2 * view_.settings().GetSuspicionTimeout());
@@ -61,25 +67,27 @@ Task<bool> IndirectFetcher::CanReachHolder(const VersionRecord& record) {
   co_return is_reachable;
 }
 
-Task<> IndirectFetcher::ProbeHolder(NodeId holder, Future<bool> has_answered) {
-  const IndirectFetchRequest request;
-  const Result<EmptyReply> reply = co_await rpc_.Call(holder, request, kNoDeadline);
+Task<> IndirectFetcher::ProbeHolder(NodeId holder, bool requests_padding,
+                                    Future<bool> has_answered) {
+  const IndirectFetchRequest request{.requests_padding = requests_padding};
+  const Result<IndirectFetchReply> reply = co_await rpc_.Call(holder, request, kNoDeadline);
   if (reply.ok()) has_answered.SetValue(true);
 }
 
-Task<Result<EmptyReply>> IndirectFetcher::FailAtSuspicion(NodeId peer,
-                                                          const VersionRecord& record) {
+Task<Result<IndirectFetchReply>> IndirectFetcher::FailAtSuspicion(NodeId peer,
+                                                                  const VersionRecord& record) {
   while (view_.IsResponsive(peer) && HasResponsiveHolder(record)) co_await view_.WaitForChange();
   co_return Status(ErrorCode::kUnavailable, "the peer or every holder is suspect");
 }
 
-Task<Result<EmptyReply>> IndirectFetcher::FetchForPeer(IndirectFetchRequest request) {
-  if (!request.record) co_return EmptyReply{};
+Task<Result<IndirectFetchReply>> IndirectFetcher::FetchForPeer(IndirectFetchRequest request) {
+  if (!request.record)
+    co_return IndirectFetchReply{Bytes(request.requests_padding ? kPaddingBytes : 0)};
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.record->object));
   const auto copy = co_await fetcher_.Fetch(std::move(*request.record), CopyPurpose::kRead,
                                             rpc_.loop().GetTime());
   ROSTRUM_CO_RETURN_IF_ERROR(copy);
-  co_return EmptyReply{};
+  co_return IndirectFetchReply{};
 }
 
 }  // namespace rostrum

@@ -6,12 +6,17 @@
 
 namespace rostrum {
 
+struct IndirectFetchReply {
+  Bytes padding;
+};
+
 // Has the receiver fetch a version, so that the sender can read it from there.
 struct IndirectFetchRequest {
   static constexpr MessageType kType{Plane::kData, "IndirectFetch"};
-  using Reply = EmptyReply;
+  using Reply = IndirectFetchReply;
 
   std::optional<VersionRecord> record;  // Without it, the request only tests the link.
+  bool requests_padding = false;        // The test fails on a path that drops only large packets.
 };
 
 // Keeps a version readable on a node whose links to all its holders are broken. The failure
@@ -21,15 +26,15 @@ class IndirectFetcher {
   IndirectFetcher(Rpc& rpc, ClusterView& view, ObjectFetcher& fetcher);
 
   // If holders of `record` are responsive but none answers this node, has one other node fetch the
-  // version, and returns that node.
-  Task<std::optional<NodeId>> RequestCopy(const VersionRecord& record);
+  // version, and returns that node. `failure_count` reads of it have failed.
+  Task<std::optional<NodeId>> RequestCopy(const VersionRecord& record, uint32_t failure_count);
 
  private:
   bool HasResponsiveHolder(const VersionRecord& record) const;
-  Task<bool> CanReachHolder(const VersionRecord& record);
-  Task<> ProbeHolder(NodeId holder, Future<bool> has_answered);
-  Task<Result<EmptyReply>> FailAtSuspicion(NodeId peer, const VersionRecord& record);
-  Task<Result<EmptyReply>> FetchForPeer(IndirectFetchRequest request);
+  Task<bool> CanReachHolder(const VersionRecord& record, bool requests_padding);
+  Task<> ProbeHolder(NodeId holder, bool requests_padding, Future<bool> has_answered);
+  Task<Result<IndirectFetchReply>> FailAtSuspicion(NodeId peer, const VersionRecord& record);
+  Task<Result<IndirectFetchReply>> FetchForPeer(IndirectFetchRequest request);
 
   Rpc& rpc_;
   ClusterView& view_;

@@ -32,7 +32,7 @@ Task<> ObjectReader::Prefetch(VersionRecord record) {
 
 Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record, bool is_local_client,
                                                          bool ignores_group_loss) {
-  while (true) {
+  for (uint32_t failure_count = 1;; ++failure_count) {
     Result<OpenedObject::Data> data = co_await OpenFromHolders(record, is_local_client);
     if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
 
@@ -47,7 +47,8 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record, b
                           record.object.name);
     }
     if (current->replicas == record.replicas) {
-      const std::optional<NodeId> peer = co_await indirect_fetcher_.RequestCopy(record);
+      const std::optional<NodeId> peer =
+          co_await indirect_fetcher_.RequestCopy(record, failure_count);
       if (peer) {
         VersionRecord peer_record = record;
         peer_record.replicas = {ReplicaId{.node = *peer}};

@@ -1,5 +1,6 @@
 """A node whose port drops packets over 1,500 bytes leaves the space until the port works."""
 
+import os
 import shutil
 import time
 
@@ -50,3 +51,17 @@ def test_fault_of_every_port_is_reported(create_cluster, shape_network):
     with network.enter_host(node):
         cluster.wait_until(is_reported, 60, "a problem that names the MTU")
         assert client.get("frame", timeout=30).data == b"x"
+
+
+def test_get_with_a_faulty_path_to_the_only_holder(create_cluster, shape_network):
+    cluster = create_cluster(4, shards=1)
+    network = shape_network(cluster)
+    producer = network.connect(cluster.start().nodes[0])
+    producer.create_stream("frame", tolerated_failures=0)
+    data = os.urandom(3_000_000)
+    (holder,) = cluster.get_holders(producer.put("frame", data))
+    reader = next(node for node in cluster.nodes if node is not holder)
+    client = network.connect(reader)
+    drop_large_packets(reader, peer=holder)
+    with network.enter_host(reader):
+        assert client.get("frame", timeout=45).data == data
