@@ -26,6 +26,11 @@ class SessionChannel {
   virtual bool IsLocal() const = 0;
   // Fails if the node has no descriptor to spare. The session then serves only administration.
   virtual Status CheckAdmission() const { return {}; }
+  // Makes the kernel of a TCP client's host answer at every `interval`, also if the client is idle
+  // or paused.
+  virtual void StartHostProbes(std::chrono::seconds /*interval*/) {}
+  // Returns the time since that kernel last sent anything on this channel.
+  virtual Duration GetHostSilence() const { return {}; }
   // Keeps `resource` alive, also beyond this channel, until the write end of the pipe that came
   // with the current message is closed.
   virtual void RetainUntilPipeCloses(std::shared_ptr<void> resource) = 0;

@@ -9,6 +9,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
@@ -196,6 +197,18 @@ TcpPath GetTcpPath(const FileDescriptor& socket) {
 
 Duration GetTimeSinceLastReceive(const FileDescriptor& socket) {
   return std::chrono::milliseconds(ReadTcpInfo(socket).tcpi_last_data_recv);
+}
+
+Duration GetTimeSinceLastSegment(const FileDescriptor& socket) {
+  const tcp_info info = ReadTcpInfo(socket);
+  return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv));
+}
+
+void SetKeepaliveInterval(const FileDescriptor& socket, std::chrono::seconds interval) {
+  constexpr int kProbeCount = 120;
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPCNT, kProbeCount);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(interval.count()));
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(interval.count()));
 }
 
 uint64_t GetSendQueueBytes(const FileDescriptor& socket) {

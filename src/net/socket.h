@@ -66,6 +66,10 @@ TcpPath GetTcpPath(const FileDescriptor& socket);
 // Returns the bytes that `socket` has accepted and its peer has not acknowledged.
 uint64_t GetSendQueueBytes(const FileDescriptor& socket);
 Duration GetTimeSinceLastReceive(const FileDescriptor& socket);
+// Also counts a segment without data, such as the answer to a keepalive probe.
+Duration GetTimeSinceLastSegment(const FileDescriptor& socket);
+// The connection fails after 120 probes without an answer.
+void SetKeepaliveInterval(const FileDescriptor& socket, std::chrono::seconds interval);
 // Fails with kPermissionDenied unless the peer of a Unix socket runs as this process's user.
 Status CheckPeerUser(const FileDescriptor& socket);
 

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "net/descriptor_budget.h"
+#include "net/socket.h"
 
 namespace rostrum {
 
@@ -30,6 +31,14 @@ SocketSessionChannel::SocketSessionChannel(EpollLoop& loop, FileDescriptor socke
 void SocketSessionChannel::Start(Dispatcher& dispatcher, std::function<void()> on_close) {
   connection_->StartServer(
       dispatcher, [on_close = std::move(on_close)](const Status& /*reason*/) { on_close(); });
+}
+
+void SocketSessionChannel::StartHostProbes(std::chrono::seconds interval) {
+  SetKeepaliveInterval(connection_->socket(), interval);
+}
+
+Duration SocketSessionChannel::GetHostSilence() const {
+  return GetTimeSinceLastSegment(connection_->socket());
 }
 
 void SocketSessionChannel::RetainUntilPipeCloses(std::shared_ptr<void> resource) {

@@ -38,6 +38,8 @@ class SocketSessionChannel : public SessionChannel {
   void Start(Dispatcher& dispatcher, std::function<void()> on_close) override;
   bool IsLocal() const override { return is_local_; }
   Status CheckAdmission() const override { return admission_; }
+  void StartHostProbes(std::chrono::seconds interval) override;
+  Duration GetHostSilence() const override;
   void RetainUntilPipeCloses(std::shared_ptr<void> resource) override;
 
  private:

@@ -49,6 +49,8 @@ struct HelloReply {
 struct HelloRequest {
   static constexpr MessageType kType{Plane::kSession, "session.Hello"};
   using Reply = HelloReply;
+
+  std::string host;  // Of the client.
 };
 
 // Fails with kUnavailable while the node is disconnected from the rest of the space.

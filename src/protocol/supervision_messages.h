@@ -18,10 +18,27 @@ struct RunHeartbeat {
   std::optional<int32_t> exit_code;  // Set once the stage has finished, or has used its attempts.
 };
 
+// A TCP client that has put in `run`, and whose host has stopped answering its node.
+struct SilentWriter {
+  RunId run = 0;
+  std::string host;
+
+  auto operator<=>(const SilentWriter&) const = default;
+};
+
+// The writer's node repeats it to the node that leads the controller.
+struct SilentWriterNotice {
+  static constexpr MessageType kType{Plane::kData, "admin.SilentWriter"};
+
+  std::string stream;
+  SilentWriter writer;
+};
+
 struct RunObservation {
   std::optional<RunHeartbeat> heartbeat;  // The stream's latest. A change of leader forgets it.
   Duration heartbeat_age{};
   std::vector<std::string> dead_node_names;
+  std::vector<SilentWriter> silent_writers;
 };
 
 namespace session {

@@ -145,7 +145,7 @@ Result<std::shared_ptr<Connection>> NodeConnector::OpenSession(const NodeContact
   CallContext call({.timeout = GetAttemptTimeout()});
   Result<std::shared_ptr<Connection>> connection = OpenConnection(node, call.deadline());
   ROSTRUM_RETURN_IF_ERROR(connection);
-  auto hello = CallNode(*connection, session::HelloRequest{}, call);
+  auto hello = CallNode(*connection, session::HelloRequest{host_}, call);
   ROSTRUM_RETURN_IF_ERROR(hello);
   if (!options_.is_admin) {
     if (!hello->message.is_ready) {

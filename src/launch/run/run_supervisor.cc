@@ -121,7 +121,8 @@ class RunSupervisor {
     DeathFilter deaths(status->nodes);
     Report(run.step ? fmt::format("resumes from step {}", *run.step) : "starts");
     StageProcess process(space_, options_.stream, run);
-    ROSTRUM_RETURN_IF_ERROR(process.Start(options_.command, status->nodes, call_));
+    ROSTRUM_RETURN_IF_ERROR(
+        process.Start(options_.command, status->nodes, std::exchange(silent_hosts_, {}), call_));
     while (true) {
       if (const std::optional<int> exit_code = process.WaitForExit(GetHeartbeatInterval(settings_)))
         return RunOutcome{*exit_code, fmt::format("the command exited with code {}", *exit_code)};
@@ -151,8 +152,8 @@ class RunSupervisor {
     return {ErrorCode::kFenced, "the run is superseded"};
   }
 
-  // Fails if a writer was on the host of a node that has died. A name that has not been put yet can
-  // be on any host.
+  // Fails if the host of a TCP writer is silent, or if a writer was on the host of a node that has
+  // died. A name that has not been put yet can be on any host.
   Status CheckWriters(DeathFilter& deaths) {
     if (deaths.HasSilentNodes()) {
       const auto status = admin_.Call(session::StatusRequest{settings_.GetSuspicionTimeout()});
@@ -160,6 +161,13 @@ class RunSupervisor {
     }
     const Result<RunObservation> observation = Observe();
     if (!observation.ok()) return {};
+    for (const SilentWriter& writer : observation->silent_writers) {
+      if (writer.run == run_) silent_hosts_.push_back(writer.host);
+    }
+    if (!silent_hosts_.empty()) {
+      return MakeError(ErrorCode::kUnavailable, "the writers on {} no longer answer their nodes",
+                       SummarizeList(silent_hosts_));
+    }
     const std::vector<std::string> dead_names =
         deaths.SelectNewDeaths(observation->dead_node_names);
     if (dead_names.empty()) return {};
@@ -190,6 +198,7 @@ class RunSupervisor {
   RunId run_ = 0;  // The newest that this process knows.
   RunId next_run_ = 1;
   uint32_t attempt_count_ = 0;
+  std::vector<std::string> silent_hosts_;  // They have ended the run, and the next one avoids them.
 };
 
 }  // namespace

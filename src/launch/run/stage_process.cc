@@ -47,14 +47,25 @@ struct HostSelection {
 
 // A host of the job has the name that Slurm uses, which need not be its host name.
 HostSelection SelectHosts(const std::vector<NodeStatus>& nodes,
+                          const std::vector<std::string>& silent_hosts,
                           const std::vector<Host>& job_hosts) {
   std::set<std::string_view> job_names;
   for (const Host& host : job_hosts) job_names.insert(host.name);
+  // Slurm uses short host names by default.
+  const auto find_job_name = [&](const std::string& host) {
+    const std::string short_name = host.substr(0, host.find('.'));
+    return !job_names.contains(host) && job_names.contains(short_name) ? short_name : host;
+  };
   HostSelection selection;
   std::map<std::string, bool> health_by_host;
+  for (const std::string& host : silent_hosts) {
+    if (const std::string name = find_job_name(host); job_names.contains(name))
+      health_by_host[name] = false;
+  }
   for (const NodeStatus& node : nodes) {
     const NodeContact& contact = node.entry.contact;
-    const std::string& host = job_names.contains(contact.name) ? contact.name : contact.host;
+    const std::string host =
+        job_names.contains(contact.name) ? contact.name : find_job_name(contact.host);
     bool& is_healthy = health_by_host[host];
     if (node.is_ready && !std::exchange(is_healthy, true)) selection.healthy_hosts.push_back(host);
   }
@@ -116,7 +127,14 @@ Status AdaptToSlurm(ProcessOptions& options, const std::vector<Host>& job_hosts,
     arguments.insert(arguments.begin(), "/bin/sh");  // The filesystem may be mounted with noexec.
   } else if ((program == "mpirun" || program == "mpiexec") && hosts.has_failures &&
              !SelectsMpiHosts(arguments)) {
-    arguments.insert(arguments.begin() + 1, {"-hostfile", *environment["ROSTRUM_HOSTFILE"]});
+    // The space can have hosts outside the job, and the job can have hosts without a node.
+    std::string lines;
+    for (const Host& host : job_hosts) {
+      if (std::ranges::count(hosts.failed_job_hosts, host.name) == 0) lines += host.name + '\n';
+    }
+    const fs::path hostfile_path = run_directory / "job-hostfile";
+    ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(hostfile_path, AsBytes(lines)));
+    arguments.insert(arguments.begin() + 1, {"-hostfile", hostfile_path.string()});
   }
   return {};
 }
@@ -162,10 +180,10 @@ std::optional<int> StageProcess::WaitForExit(Duration timeout) {
 }
 
 Status StageProcess::Start(std::vector<std::string> command, const std::vector<NodeStatus>& nodes,
-                           const CallOptions& call) {
+                           const std::vector<std::string>& silent_hosts, const CallOptions& call) {
   const Result<std::vector<Host>> job_hosts = ListJobHosts(call);
   ROSTRUM_RETURN_IF_ERROR(job_hosts);
-  const HostSelection hosts = SelectHosts(nodes, *job_hosts);
+  const HostSelection hosts = SelectHosts(nodes, silent_hosts, *job_hosts);
   const fs::path hostfile_path = directory_ / "hostfile";
   for (const fs::path& directory : {directory_.parent_path(), directory_}) {
     ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));

@@ -22,9 +22,10 @@ class StageProcess {
   StageProcess& operator=(const StageProcess&) = delete;
   ~StageProcess();
 
-  // Tells `command` its run, and the hosts of those `nodes` that are ready.
+  // Tells `command` its run, and the hosts of those `nodes` that are ready. In a Slurm job it
+  // avoids the `silent_hosts` that have no such node.
   Status Start(std::vector<std::string> command, const std::vector<NodeStatus>& nodes,
-               const CallOptions& call);
+               const std::vector<std::string>& silent_hosts, const CallOptions& call);
   std::optional<int> WaitForExit(Duration timeout);
 
  private:

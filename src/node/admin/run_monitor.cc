@@ -17,6 +17,7 @@ constexpr size_t kMaxStreamCount = 4096;
 RunMonitor::RunMonitor(const AdminContext& context)
     : context_(context), handlers_(context.rpc.dispatcher()) {
   handlers_.Register(this, &RunMonitor::HandleObserve);
+  handlers_.Register(this, &RunMonitor::RecordSilentWriter);
   tasks_.Spawn(ForgetStaleHeartbeats());
 }
 
@@ -62,7 +63,22 @@ Result<RunObservation> RunMonitor::HandleObserve(const ForwardedRequest& forward
     if (entry.state == NodeState::kDead && !entry.was_drained)
       observation.dead_node_names.push_back(entry.contact.name);
   }
+  ForgetExpiredSilentWriters();
+  for (const auto& [key, expiry] : silent_writer_expiries_) {
+    if (key.first == request.stream) observation.silent_writers.push_back(key.second);
+  }
   return observation;
+}
+
+void RunMonitor::RecordSilentWriter(const SilentWriterNotice& notice) {
+  ForgetExpiredSilentWriters();
+  silent_writer_expiries_[{notice.stream, notice.writer}] =
+      context_.loop.MakeDeadline(context_.view.settings().failure_timeout);
+}
+
+void RunMonitor::ForgetExpiredSilentWriters() {
+  const TimePoint now = context_.loop.GetTime();
+  std::erase_if(silent_writer_expiries_, [now](const auto& entry) { return entry.second <= now; });
 }
 
 void RunMonitor::RecordHeartbeat(const std::string& stream, const RunHeartbeat& heartbeat) {

@@ -31,11 +31,14 @@ class RunMonitor {
   Task<Result<RunObservation>> ForwardToLeader(session::ObserveRunRequest request);
   Result<RunObservation> HandleObserve(const ForwardedRequest& forwarded);
   void RecordHeartbeat(const std::string& stream, const RunHeartbeat& heartbeat);
+  void RecordSilentWriter(const SilentWriterNotice& notice);
+  void ForgetExpiredSilentWriters();
   Task<> ForgetStaleHeartbeats();
   Task<Result<uint64_t>> CountLiveWriters(session::CountLiveWritersRequest request);
 
   AdminContext context_;
   std::map<std::string, ReceivedHeartbeat> heartbeats_;  // By stream.
+  std::map<std::pair<std::string, SilentWriter>, TimePoint> silent_writer_expiries_;
   RpcHandlers handlers_;
   TaskGroup tasks_;
 };

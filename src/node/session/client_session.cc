@@ -31,7 +31,8 @@ ClientSession::ClientSession(std::unique_ptr<SessionChannel> channel, PutService
                .store = services.store,
                .reader = reader,
                .dispatcher = dispatcher_,
-               .is_local = channel_->IsLocal()},
+               .is_local = channel_->IsLocal(),
+               .remote_writer{services.rpc, services.view, *channel_}},
       admin_handlers_(admin.RegisterSession(dispatcher_)),
       handlers_(dispatcher_) {
   handlers_.Register(this, &ClientSession::AnswerHello);
@@ -42,7 +43,8 @@ ClientSession::ClientSession(std::unique_ptr<SessionChannel> channel, PutService
   handlers_.Register(this, &ClientSession::SharePinsWithChild);
 }
 
-Result<session::HelloReply> ClientSession::AnswerHello(const session::HelloRequest& /*request*/) {
+Result<session::HelloReply> ClientSession::AnswerHello(const session::HelloRequest& request) {
+  context_.remote_writer.set_host(request.host);
   const ClusterView& view = context_.view;
   if (!view.IsReady()) return session::HelloReply{};
   if (!operations_) operations_.emplace(context_, services_);

@@ -4,6 +4,18 @@
 #include "base/scope_exit.h"
 
 namespace rostrum {
+namespace {
+
+void RecordWriter(SessionContext& context, PutServices& services,
+                  const session::PutHeader& header) {
+  if (context.is_local) {
+    services.local_writers.RecordPut(header.name, header.metadata.run);
+  } else {
+    context.remote_writer.RecordPut(header.name, header.metadata.run);
+  }
+}
+
+}  // namespace
 
 PutHandlers::PutHandlers(SessionContext& context, PutServices& services)
     : context_(context), services_(services), order_(context.loop), handlers_(context.dispatcher) {
@@ -22,8 +34,7 @@ Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest
                         request.data.size(), request.header.size, kMaxInlineBytes);
   }
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
-  if (context_.is_local)
-    services_.local_writers.RecordPut(request.header.name, request.header.metadata.run);
+  RecordWriter(context_, services_, request.header);
   const PutId id = request.header.id;
   OpenPut put(*this, std::move(request.header), std::move(request.data));
   const auto running = running_operations_.emplace(id, &put.operation);
@@ -37,8 +48,7 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
     co_return MakeError(ErrorCode::kInvalidArgument, "a put of size {} must be inline",
                         request.header.size);
   }
-  if (context_.is_local)
-    services_.local_writers.RecordPut(request.header.name, request.header.metadata.run);
+  RecordWriter(context_, services_, request.header);
   const PutId id = request.header.id;
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
   auto put =

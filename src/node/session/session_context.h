@@ -4,6 +4,7 @@
 #include "node/get/holder_loader.h"
 #include "node/get/object_reader.h"
 #include "node/session/pin_table.h"
+#include "node/session/remote_writer_watch.h"
 #include "store/store.h"
 
 namespace rostrum {
@@ -18,6 +19,7 @@ struct SessionContext {
   ObjectReader& reader;
   Dispatcher& dispatcher;  // The session's own.
   bool is_local = false;   // The client maps the arena.
+  RemoteWriterWatch remote_writer;
   PinTable pins;
   HolderLoader holder_loader{rpc, view, store};
 

@@ -1,0 +1,91 @@
+"""`rostrum run` when the hosts of the stage and those of the space differ."""
+
+import concurrent.futures
+import subprocess
+import sys
+
+import pytest
+
+from harness import EXECUTABLE, wait_until
+from launch_helpers import start_space_on_hosts, start_supervisor
+from network_helpers import remove_last_node
+from virtual_hosts import MPI_VARIABLES, NODE_OPTIONS
+
+# In run 1 it stops itself, like a rank of an MPI job that waits for another one.
+RANK_PROGRAM = """
+import os, pathlib, signal, sys, rostrum
+with rostrum.connect() as client:
+    if sys.argv[1] == "put":
+        client.put("field/0", b"x", step=1)
+    if os.environ["ROSTRUM_RUN"] == "field:1":
+        pathlib.Path("waiting").touch()
+        os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
+
+@pytest.mark.parametrize(
+    "action",
+    [
+        "put",
+        pytest.param(
+            "connect",
+            marks=pytest.mark.xfail(reason="only a put ties a host to a run", strict=True),
+        ),
+    ],
+)
+def test_death_of_a_host_without_a_node_begins_a_run(create_cluster, shape_network, action):
+    cluster = create_cluster(4, failure_timeout="2s")
+    network = shape_network(cluster)
+    host = remove_last_node(cluster)
+    cluster.start()
+    command = [*host.command_prefix, sys.executable, "-c", RANK_PROGRAM, action]
+    with start_supervisor(cluster, *command):
+        wait_until((cluster.directory / "waiting").exists)
+        network.isolate_nodes([host])
+        client = cluster.connect()
+        wait_until(lambda: client.get_run("field").id == 2, 30 if action == "put" else 16, "run 2")
+
+
+def test_paused_rank_on_a_host_without_a_node_keeps_its_run(create_cluster, shape_network):
+    cluster = create_cluster(4, failure_timeout="2s")
+    shape_network(cluster)
+    host = remove_last_node(cluster)
+    cluster.start()
+    command = [*host.command_prefix, sys.executable, "-c", RANK_PROGRAM, "put"]
+    with start_supervisor(cluster, *command) as supervisor:
+        wait_until((cluster.directory / "waiting").exists)
+        with pytest.raises(subprocess.TimeoutExpired):
+            supervisor.wait(15)  # A host is silent after 12 s.
+        assert cluster.connect().get_run("field").id == 1
+
+
+def test_srun_avoids_a_crashed_host_without_a_node(site):
+    site.start_slurm(rack_count=3)
+    run_in_job = site.allocate_job()
+    site.login.run("rostrum", "create", "--failure-timeout=2s")
+    for host in site.hosts[:3]:
+        host.run_script(f"rostrum node --detach --listen eth0 {NODE_OPTIONS}")
+    site.login.run("rostrum", "init", "--expect-nodes=3")
+    (site.directory / "rank.py").write_text(RANK_PROGRAM)
+    (site.directory / "rank.sh").write_text(
+        f'if [ "$(hostname)" = h4 ]; then {sys.executable} rank.py put; fi'
+    )
+    script = f"{EXECUTABLE} run --stream field --name-count 1 --attempts 2 -- srun -n4 sh rank.sh"
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        stage = pool.submit(run_in_job, f"SLURM_WAIT=0 {script}", timeout=60)
+        wait_until((site.directory / "waiting").exists)
+        site.crash_host(site.hosts.pop())
+        assert "run 2 of" in stage.result().stderr
+
+
+def test_mpirun_gets_only_the_hosts_of_its_job(site):
+    site.start_slurm(rack_count=3)
+    start_space_on_hosts(site)
+    site.crash_host(site.hosts.pop())
+    site.login.run("scontrol", "update", "NodeName=h4", "State=DOWN", "Reason=test")
+    mpirun = "mpirun --allow-run-as-root --map-by node --bind-to none -n 3 hostname"
+    site.submit_job(
+        "--nodelist=h1,h2 --exclusive",
+        f"{MPI_VARIABLES} rostrum run --stream a --name-count 3 --attempts 1 -- {mpirun} > output",
+    )
+    assert set((site.directory / "output").read_text().split()) == {"h1", "h2"}
