@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "cluster/broadcaster.h"
 #include "cluster/controller_messages.h"
+#include "cluster/map_changes.h"
 #include "cluster/membership_messages.h"
 #include "directory/stream_usage.h"
 #include "node/admin/admin_recovery.h"
@@ -120,7 +121,9 @@ Task<std::vector<NodeStatus>> QueryNodes(AdminContext context, TimePoint deadlin
   std::vector<NodeStatus> nodes;
   for (const auto& [node, entry] : map->nodes) {
     const Result<UsageReply>& reply = replies[nodes.size()];
-    if (reply.ok() && reply->is_ready && entry.incarnation > Incarnation{1}) {
+    const Incarnation first_incarnation =
+        std::max(Incarnation{1}, GetFirstIncarnation(GetRecoveryGeneration(entry.join_epoch)));
+    if (reply.ok() && reply->is_ready && entry.incarnation > first_incarnation) {
       rejoined_nodes.emplace(reply->incarnation_age, entry.contact.name);
     }
     nodes.push_back({.entry = entry,
