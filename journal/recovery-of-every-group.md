@@ -5,11 +5,31 @@ stopped. After a recovery from that voter, versions retired before the group had
 
 **Cause.** No surviving log had the change.
 
-**Fix.** The controller's leader saves the streams in the space directory after each change, and the recovery takes the
-newest table. The call does not wait for that write, because a hung space directory must stop nothing. A change just
-before the crash, or one saved on another host's separate space directory, can therefore still be undone, and `recover`
-says so.
+**First fix.** The controller's leader saved the streams in the space directory after each change, and the recovery took the
+newest table. The call did not wait for that write, so a change just before the crash was still undone. So was one that
+another host had saved in its own copy of the space directory.
 
-**Cost.** One synced file write per batch of stream changes.
+**Fix.** The leader confirms a change after the write. Where no survivor has the change, nothing can restore it, so the
+recovery decides whether it can know the settings: a shard is intact, or the file is current and every node shared the
+directory. Otherwise it adds the group `recovery-hold` to each stream with a retention condition, until the operator removes it.
+Each node reports the inode number and change time of its token when it joins, which tells a copy from a shared directory.
 
-**Test.** `test_recover_keeps_stream_settings.py`.
+| Option | Verdict |
+| --- | --- |
+| Each node stores the table in its data directory | The survivor was stopped during the change, and cannot know what it has missed. |
+| Take the missing voters' contact files as proof of sharing | A copy that was made after their start has them too. |
+| Hold after every loss of all groups | Sound, but every recovery of three nodes would stall its stages until an operator acts. |
+| A flag that the shards obey | A new rule in the replicated state, and a new command to clear it. A group needs neither. |
+| Let `create_stream` release the hold | A restarted stage repeats the settings from before the lost change. |
+| Fail a change that cannot be saved | A hung or full space directory must stop nothing. |
+
+**Cost.** A stream change takes one synced write longer, and up to `failure_timeout` when the directory begins to hang. A held
+stream fills the space until it is released. A `chmod` of the token, or a log of an earlier release, causes a needless hold.
+
+**What remains.** If the directory refuses the write from the change until every group is lost, the old file looks current.
+A lost `durability` or `tolerated_failures` is not restored. From reading: a recovered shard applies its old `min_age` until it has
+the new map, for a few seconds of its log time.
+
+**Test.** `test_recover_keeps_stream_settings.py`. Its cases of a slow write, a missing file and unshared directories failed before
+this fix. The case of a refused write is an expected failure. The earlier case of a missing file required the lost group itself,
+which nothing stores; it now requires that the group's versions are retained.

@@ -55,7 +55,9 @@ void PrintPlan(const SpaceDirectory& space, const RecoveryPlan& plan) {
   if (plan.may_undo_stream_changes) {
     fmt::print(
         "No group is intact, so the latest changes of stream settings may be undone; check them "
-        "with `rostrum stream show` before the stages continue\n");
+        "with `rostrum stream show` before the stages continue. If the space directory may lack "
+        "them too, the streams retire nothing until you release them, as `rostrum status` "
+        "explains\n");
   }
 }
 

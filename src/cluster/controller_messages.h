@@ -41,6 +41,7 @@ struct JoinRequest {
   ProcessId process{};
   Incarnation previous_incarnation{};
   uint64_t directory_memory_bytes = 0;  // See NodeEntry.
+  uint64_t space_directory_id = 0;      // See NodeEntry.
 };
 
 struct StreamChangeRequest {

@@ -8,6 +8,7 @@
 #include "cluster/map_changes.h"
 #include "cluster/raft_placement.h"
 #include "cluster/recovery_changes.h"
+#include "cluster/stream_changes.h"
 #include "cluster/supervisor.h"
 #include "protocol/feature_level.h"
 #include "protocol/stream_messages.h"
@@ -114,6 +115,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
           map.streams = inputs->stream_table.streams;
           map.forgotten_deletion_epoch = inputs->stream_table.forgotten_deletion_epoch;
         }
+        if (MayLackStreamChanges(map, inputs->stream_evidence)) HoldRetirement(map);
       }
       if (GetRecoveryGeneration(term) > map.controller.generation) {
         RefoundController(map, GetRecoveryGeneration(term), rpc_.local_node());
@@ -174,7 +176,8 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     if (request.generation <= generation_) return EmptyReply{};
     // They precede the new configuration in the log, so a founder that restarts still has them.
     Bytes first_command = Encode(ControllerCommand{
-        .founding_inputs = FoundingInputs{request.generation, request.map, request.stream_table}});
+        .founding_inputs = FoundingInputs{request.generation, request.map, request.stream_table,
+                                          request.stream_evidence}});
     RefoundController(request.map, request.generation, rpc_.local_node());
     SetPlacement({.map = std::make_shared<ClusterMap>(std::move(request.map))});
     group_->Refound(std::move(first_command));
@@ -200,8 +203,14 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     co_return co_await commit;
   }
 
-  ChangeTask HandleStreamChange(const StreamChangeRequest& request) {
-    return CommitChange(request);
+  ChangeTask HandleStreamChange(StreamChangeRequest request) {
+    auto commit = CommitChange(std::move(request));
+    const Result<MapChangeReply> reply = co_await commit;
+    if (reply.ok() && !reply->retry_change_count) {
+      const AwaitStreamTableRequest save{reply->epoch};
+      std::ignore = co_await rpc_.Call(rpc_.local_node(), save, kNoDeadline);
+    }
+    co_return reply;
   }
 
   Task<Result<ReadStreamRequest::Reply>> HandleReadStream(ReadStreamRequest request) {

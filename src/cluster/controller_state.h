@@ -24,6 +24,7 @@ struct FoundingInputs {
   RecoveryGeneration generation{};
   ClusterMap map;
   StreamTable stream_table;
+  StreamEvidence stream_evidence;
 };
 
 // The only log command. The leader decides, and the log records the result, so that replaying a log
@@ -74,6 +75,7 @@ struct ControllerState {
     if (merged.map.epoch < inputs.map.epoch) merged.map = inputs.map;
     if (merged.stream_table.epoch < inputs.stream_table.epoch)
       merged.stream_table = inputs.stream_table;
+    merged.stream_evidence = inputs.stream_evidence;
   }
 };
 

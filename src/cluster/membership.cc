@@ -9,6 +9,7 @@
 #include "cluster/leader_client.h"
 #include "cluster/map_changes.h"
 #include "cluster/space_initializer.h"
+#include "cluster/stream_table_saver.h"
 #include "protocol/feature_level.h"
 
 namespace rostrum {
@@ -39,16 +40,14 @@ class MembershipImpl final : public Membership {
         leaders_(rpc, view_),
         discovery_(rpc, seeds, view_,
                    {options_.contact, process_, !options_.stored_groups.empty(),
-                    options_.directory_memory_bytes}),
+                    options_.directory_memory_bytes, options_.space_directory_id}),
         gossip_(rpc, view_, discovery_, ComputeMinEpoch(seeds, options_.log_generation),
                 options_.publish_snapshot),
-        initializer_(rpc, seeds, view_, discovery_) {
+        initializer_(rpc, seeds, view_, discovery_),
+        stream_table_saver_(rpc, view_, seeds, options_.space_directory_id) {
     tasks_.Spawn(MaintainMembership());
     tasks_.Spawn(RecordGenerations());
-    tasks_.Spawn(SaveStreamTables());
     tasks_.Spawn(ContactAbandonedNodes());
-    handlers_.Register<LoadStreamTableRequest>(
-        [this](LoadStreamTableRequest /*request*/) { return seeds_.LoadStreamTable(); });
   }
 
   void AnnounceLeader(GroupId group, raft::Term term) override {
@@ -72,7 +71,6 @@ class MembershipImpl final : public Membership {
   Task<> MarkInitialized();
   Task<> RecordGenerations();
   bool LeadsController() const { return view_.FindLeader(kControllerGroup) == rpc_.local_node(); }
-  Task<> SaveStreamTables();
   Task<> ContactAbandonedNodes();
 
   Rpc& rpc_;
@@ -85,10 +83,10 @@ class MembershipImpl final : public Membership {
   Discovery discovery_;
   GossipService gossip_;
   SpaceInitializer initializer_;
+  StreamTableSaver stream_table_saver_;
   std::set<NodeId> responsive_seeds_;
   TaskGroup discovery_tasks_;  // These run while the process has not joined.
   TaskGroup tasks_;
-  RpcHandlers handlers_{rpc_.dispatcher()};
 };
 
 // I8 and I9: each process start, and each declared death of a running process, leads to a new
@@ -157,29 +155,6 @@ Task<> MembershipImpl::RecordGenerations() {
   }
 }
 
-// If every group is lost, no surviving log may have the latest stream changes (P4).
-Task<> MembershipImpl::SaveStreamTables() {
-  StreamTable saved;
-  while (true) {
-    const ClusterMap& map = view_.map();
-    if (!LeadsController() || map.epoch == saved.epoch) {
-      co_await view_.WaitForChange();
-      continue;
-    }
-    StreamTable table{map.epoch, map.streams, map.forgotten_deletion_epoch};
-    Status status;
-    if (table.streams != saved.streams) {
-      auto write = seeds_.SaveStreamTable(table);
-      status = co_await write;
-    }
-    if (status.ok()) {
-      saved = std::move(table);
-    } else {
-      co_await Sleep(loop_, options_.settings.failure_timeout);
-    }
-  }
-}
-
 // Nodes that were only cut off during a recovery may have declared this side dead too. A sync gives
 // them the map of the new generation.
 Task<> MembershipImpl::ContactAbandonedNodes() {
@@ -232,7 +207,8 @@ Task<Status> MembershipImpl::TryJoin() {
   ROSTRUM_CO_RETURN_IF_ERROR(CheckFeatureLevel("the space", view_.map().feature_level));
   JoinRequest request{.contact = options_.contact,
                       .process = process_,
-                      .directory_memory_bytes = options_.directory_memory_bytes};
+                      .directory_memory_bytes = options_.directory_memory_bytes,
+                      .space_directory_id = options_.space_directory_id};
   if (const NodeEntry* entry = view_.map().FindNode(rpc_.local_node())) {
     request.previous_incarnation = entry->incarnation;
     // The controller checks this too, but is unreachable if the other process leads it.

@@ -21,6 +21,7 @@ struct MembershipOptions {
   // name. The process should exit with the status, which is ok after a drain.
   std::function<void(Status)> on_join_refused;
   uint64_t directory_memory_bytes = 0;  // See NodeEntry.
+  uint64_t space_directory_id = 0;      // See NodeEntry.
   RecoveryGeneration log_generation{};  // The newest that an entry in a log of this node has.
 };
 

@@ -30,6 +30,14 @@ void RefoundController(ClusterMap& map, RecoveryGeneration generation, NodeId fo
       .voters = {founder}, .active_voters = {{founder, Incarnation{}}}, .generation = generation};
 }
 
+// Any node that has not been removed may have led the controller.
+bool MayLackStreamChanges(const ClusterMap& map, const StreamEvidence& evidence) {
+  return !evidence.has_intact_shard && std::ranges::any_of(map.nodes, [&](const auto& node) {
+    return !node.second.was_drained &&
+           node.second.space_directory_id != evidence.space_directory_id;
+  });
+}
+
 Status ApplyRecoveryChange(ClusterMap& map, const FenceShardsRequest& request) {
   if (GetRecoveryGeneration(map.epoch) > request.generation) {
     return MakeError(ErrorCode::kAlreadyExists, "recovery {} has superseded recovery {}",

@@ -41,10 +41,31 @@ struct FetchStreamTableRequest {
   Epoch known_epoch{};
 };
 
+// Returns once the recipient has saved a table of at least `epoch` in the space directory. It also
+// returns if that directory fails, or hangs for the failure timeout.
+struct AwaitStreamTableRequest {
+  static constexpr MessageType kType{Plane::kControl, "recovery.AwaitStreamTable"};
+  using Reply = EmptyReply;
+
+  Epoch epoch{};
+};
+
+struct SavedStreamTable {
+  StreamTable table;
+  uint64_t space_directory_id = 0;  // See NodeEntry.
+};
+
+// What shows that the streams which a recovery has found include every confirmed change.
+struct StreamEvidence {
+  bool has_intact_shard = true;
+  // Set if this space directory has the streams. That suffices if every node shares it.
+  std::optional<uint64_t> space_directory_id;
+};
+
 // Returns the table that a leader of the controller last saved in the space directory.
 struct LoadStreamTableRequest {
   static constexpr MessageType kType{Plane::kControl, "recovery.LoadStreamTable"};
-  using Reply = StreamTable;
+  using Reply = SavedStreamTable;
 };
 
 // Makes the recipient the only voter of the controller in `generation`.
@@ -55,6 +76,7 @@ struct RefoundControllerRequest {
   RecoveryGeneration generation{};
   ClusterMap map;            // The newest that a running node has. It counts if the log's is older.
   StreamTable stream_table;  // The newest that a shard has. It counts if both maps are older.
+  StreamEvidence stream_evidence;
 };
 
 // The remaining requests go to the controller's leader.

@@ -11,12 +11,14 @@
 namespace rostrum {
 namespace {
 
+constexpr uint64_t kMaxTotalGroupBytes = 16 * kMiB;
+
 // Validates `options`, and returns them in a form in which equivalent options are equal.
 Result<StreamOptions> NormalizeOptions(const ClusterMap& map, StreamOptions options) {
   std::vector<std::string>& groups = options.until_consumed;
   std::ranges::sort(groups);
   groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
-  if (groups.size() > kMaxConsumerGroupCount) {
+  if (groups.size() - std::ranges::count(groups, kRecoveryHoldGroup) > kMaxConsumerGroupCount) {
     return MakeError(ErrorCode::kInvalidArgument, "until_consumed has {} groups; the limit is {}",
                      groups.size(), kMaxConsumerGroupCount);
   }
@@ -61,12 +63,38 @@ size_t CountDeletedStreams(const ClusterMap& map) {
       map.streams, [](const auto& entry) { return entry.second.state == StreamState::kDeleted; });
 }
 
+uint64_t CountGroupBytes(const StreamOptions& options) {
+  uint64_t byte_count = 0;
+  for (const std::string& group : options.until_consumed) byte_count += group.size();
+  return byte_count;
+}
+
+// The whole map must fit into a frame. An entry also keeps its initial options.
+Status CheckGroupBytes(const ClusterMap& map, uint64_t added_bytes) {
+  if (added_bytes == 0) return {};
+  uint64_t byte_count = added_bytes;
+  for (const auto& [stream, entry] : map.streams) {
+    byte_count += CountGroupBytes(entry.options) +
+                  CountGroupBytes(entry.initial_options ? *entry.initial_options : entry.options);
+  }
+  if (byte_count <= kMaxTotalGroupBytes) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the group names in the initial and current until_consumed of all streams would "
+                   "have {} bytes; the limit is {}",
+                   byte_count, kMaxTotalGroupBytes);
+}
+
 Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntry* existing,
                     const StreamOptions& requested) {
   const Result<StreamOptions> options = NormalizeOptions(map, requested);
   ROSTRUM_RETURN_IF_ERROR(options);
   if (existing != nullptr && !existing->is_implicit) {
-    if (existing->options == *options || existing->initial_options == *options) return {};
+    StreamOptions unheld_options = existing->options;
+    std::erase(unheld_options.until_consumed, kRecoveryHoldGroup);
+    if (existing->options == *options || unheld_options == *options ||
+        existing->initial_options == *options) {
+      return {};
+    }
     return MakeError(ErrorCode::kAlreadyExists, "stream {:?} exists with {}; the request has {}",
                      stream, FormatOptions(map, existing->options), FormatOptions(map, *options));
   }
@@ -75,6 +103,7 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
                      "cannot create stream {:?}: the space has its limit of {} streams", stream,
                      kMaxStreamCount);
   }
+  ROSTRUM_RETURN_IF_ERROR(CheckGroupBytes(map, 2 * CountGroupBytes(*options)));
   const StreamEntry new_entry{.forgotten_deletion_epoch = map.forgotten_deletion_epoch};
   StreamEntry& entry = map.streams.try_emplace(stream, new_entry).first->second;
   entry.options = *options;
@@ -86,6 +115,9 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
 Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdate& update) {
   const Result<StreamOptions> options = ApplyUpdate(map, entry.options, update);
   ROSTRUM_RETURN_IF_ERROR(options);
+  const uint64_t group_bytes = CountGroupBytes(*options);
+  ROSTRUM_RETURN_IF_ERROR(
+      CheckGroupBytes(map, group_bytes - std::min(group_bytes, CountGroupBytes(entry.options))));
   if (!entry.initial_options) entry.initial_options = entry.options;
   entry.options = *options;
   entry.is_implicit = false;
@@ -117,6 +149,17 @@ Status DeleteStream(ClusterMap& map, const std::string& stream, Epoch applied_ep
 }
 
 }  // namespace
+
+void HoldRetirement(ClusterMap& map) {
+  for (auto& [stream, entry] : map.streams) {
+    StreamOptions& options = entry.options;
+    std::vector<std::string>& groups = options.until_consumed;
+    if (groups.empty() && !options.keep_last && !options.min_age && !options.keep_steps) continue;
+    if (!entry.initial_options) entry.initial_options = options;
+    if (!std::ranges::binary_search(groups, kRecoveryHoldGroup))
+      groups.emplace(std::ranges::lower_bound(groups, kRecoveryHoldGroup), kRecoveryHoldGroup);
+  }
+}
 
 StreamOptions MergeUpdate(StreamOptions options, const StreamUpdate& update) {
   if (update.until_consumed) options.until_consumed = *update.until_consumed;

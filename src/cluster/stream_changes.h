@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "protocol/cluster_map.h"
 #include "protocol/session_messages.h"
@@ -16,6 +17,12 @@ inline constexpr size_t kMaxConsumerGroupCount = 64;
 // ones until every shard has applied them.
 inline constexpr size_t kMaxDeletedStreamCount = 1024;
 inline constexpr size_t kMaxUnappliedDeletionCount = 4 * kMaxDeletedStreamCount;
+// A consumer group without members, by which a recovery suspends retirement. It does not count
+// toward kMaxConsumerGroupCount.
+inline constexpr std::string_view kRecoveryHoldGroup = "recovery-hold";
+
+// Adds kRecoveryHoldGroup to every stream that has a retention condition.
+void HoldRetirement(ClusterMap& map);
 
 StreamOptions MergeUpdate(StreamOptions options, const StreamUpdate& update);
 // Returns the validated result of MergeUpdate.

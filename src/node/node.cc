@@ -53,6 +53,7 @@ Node::Node(NodeEnvironment environment)
                               .publish_snapshot = std::bind_front(&Node::PublishSnapshot, this),
                               .on_join_refused = environment_.on_failure,
                               .directory_memory_bytes = environment_.directory_memory_bytes,
+                              .space_directory_id = environment_.space_directory_id,
                               .log_generation = FindLogGeneration(environment_.raft_host)})) {}
 
 void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {

@@ -32,6 +32,7 @@ struct NodeEnvironment {
   std::function<void(Status)> on_failure;
   bool use_idle_peer_placement = false;  // See PutServices.
   uint64_t directory_memory_bytes = 0;   // See NodeEntry.
+  uint64_t space_directory_id = 0;       // See NodeEntry.
 };
 
 // The services of one node, connected to one another. Construct and destroy it while no loop runs.

@@ -160,6 +160,8 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
 }
 
 Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& directory) {
+  const Result<uint64_t> space_directory_id = space_.GetDirectoryId();
+  ROSTRUM_RETURN_IF_ERROR(space_directory_id);
   ROSTRUM_RETURN_IF_ERROR(OpenResources(directory));
   contact.endpoint = network_->GetEndpoint();
   contact.socket_name = network_->GetSocketName();
@@ -179,7 +181,8 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
                                 .on_shutdown = on_shutdown,
                                 .on_failure = on_failure_,
                                 .use_idle_peer_placement = options_.use_idle_peer_placement,
-                                .directory_memory_bytes = memory_budget_.directory_bytes});
+                                .directory_memory_bytes = memory_budget_.directory_bytes,
+                                .space_directory_id = *space_directory_id});
   mtu_monitor_.emplace(*network_, node_->view());
   ROSTRUM_RETURN_IF_ERROR(network_->Start(
       {.arena_descriptor = store_->GetArenaDescriptor(),

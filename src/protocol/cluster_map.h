@@ -41,6 +41,7 @@ struct NodeEntry {
   bool was_abandoned = false;  // It is dead because `rostrum recover` did not find it running.
   uint64_t directory_memory_bytes = 0;  // For all the shards that it votes in. 0 is no limit.
   Epoch death_epoch{};                  // 0 unless it was declared dead for its silence.
+  uint64_t space_directory_id = 0;      // SpaceDirectory::GetDirectoryId on the node's host.
 
   bool operator==(const NodeEntry&) const = default;
 };

@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "base/checksum.h"
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/file_access.h"
@@ -97,7 +98,8 @@ Status CheckFilesArePrivate(const fs::path& directory) {
   for (const std::string_view name :
        {kTokenFile, kSettingsFile, kInitializedFile, kStoppedFile, kSavedOptionsFile,
         kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
-        kRecoveriesDirectory, kUnfinishedRestoreFile, kProcessRecordDirectory, kLogDirectory}) {
+        kRecoveriesDirectory, kUnfinishedRestoreFile, kAncestryFile, kProcessRecordDirectory,
+        kLogDirectory}) {
     const fs::path path = directory / name;
     const Status ownership = CheckIsOwned(path);
     if (ownership.code() != ErrorCode::kNotFound) ROSTRUM_RETURN_IF_ERROR(ownership);
@@ -117,7 +119,8 @@ Status CheckFilesArePrivate(const fs::path& directory) {
 Status CheckHasNoForeignEntries(const fs::path& directory) {
   for (const std::string_view name :
        {kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
-        kRecoveriesDirectory, kStoppedFile, kInitializedFile, kUnfinishedRestoreFile}) {
+        kRecoveriesDirectory, kStoppedFile, kInitializedFile, kUnfinishedRestoreFile, kAncestryFile,
+        kSavedOptionsFile}) {
     std::error_code error;
     // A space, also one that is being created at this moment, writes its token first.
     if (fs::is_empty(directory / name, error) || error || CanOpenFile(directory / kTokenFile) ||
@@ -225,6 +228,10 @@ Result<SpaceDirectory> SpaceDirectory::Open(const fs::path& path) {
   }
   const Result<SpaceSettings> settings = ReadSettings(path / kSettingsFile);
   if (settings.code() == ErrorCode::kNotFound) {
+    if (CanOpenFile(path / kSettingsFile) && CanOpenFile(path / kInitializedFile)) {
+      return MakeError(ErrorCode::kInvalidArgument, "{:?} is empty; copy {:?} over it",
+                       (path / kSettingsFile).string(), (path / kInitializedFile).string());
+    }
     return MakeError(settings.code(), "{:?} holds no space; run `rostrum up` or `rostrum create`",
                      path.string());
   }
@@ -244,6 +251,15 @@ std::string SpaceDirectory::GetId() const {
                      reinterpret_cast<const unsigned char*>(token_.data()), token_.size(), nullptr,
                      0);
   return FormatHex(std::as_bytes(std::span(digest).first(8)));
+}
+
+Result<uint64_t> SpaceDirectory::GetDirectoryId() const {
+  // No copy can preserve the time of the last status change.
+  const fs::path path = path_ / kTokenFile;
+  struct stat token {};
+  if (stat(path.c_str(), &token) != 0) return MakeSystemError("stat " + path.string());
+  return ComputeChecksum(
+      AsBytes(fmt::format("{} {} {}", token.st_ino, token.st_ctim.tv_sec, token.st_ctim.tv_nsec)));
 }
 
 fs::path SpaceDirectory::GetNodeDirectory(const fs::path& data_directory,

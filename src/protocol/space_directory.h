@@ -46,6 +46,9 @@ class SpaceDirectory {
   const SpaceToken& token() const { return token_; }
   // Returns 16 hexadecimal digits that identify the space and do not reveal its token.
   std::string GetId() const;
+  // Returns a number that is equal on the hosts that share this directory, and differs in a copy.
+  // It also changes with the mode or owner of the token.
+  Result<uint64_t> GetDirectoryId() const;
   // Returns the subdirectory of `data_directory` for one node's files. Nodes and spaces that share
   // a data directory therefore never see one another's files.
   std::filesystem::path GetNodeDirectory(const std::filesystem::path& data_directory,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/membership_messages.h"
+#include "cluster/stream_changes.h"
 #include "node/admin/space_inspection.h"
 
 namespace rostrum {
@@ -18,6 +19,10 @@ std::vector<LostGroup> FindLostGroups(const SpaceInspection& inspection, const C
     if (auto lost = inspection.AssessGroup(group, view)) lost_groups.push_back(std::move(*lost));
   }
   return lost_groups;
+}
+
+bool IsEveryGroupLost(const SpaceInspection& inspection, const ClusterView& view) {
+  return FindLostGroups(inspection, view).size() == inspection.ListGroups(view.map()).size();
 }
 
 // One run of `rostrum recover --accept-loss`. If it fails, another one with a new generation
@@ -80,10 +85,17 @@ class Recovery {
                        "no running node has a log of the controller or a cluster map; start one of "
                        "the controller's voters with its data directory");
     }
-    const Result<StreamTable> stream_table = co_await FetchNewestStreamTable(inspection);
+    const LoadStreamTableRequest load;
+    const auto saved = co_await context_.rpc.Call(context_.rpc.local_node(), load, deadline_);
+    auto table_fetch =
+        FetchNewestStreamTable(inspection, saved.ok() ? saved->table : StreamTable());
+    const Result<StreamTable> stream_table = co_await table_fetch;
     ROSTRUM_CO_RETURN_IF_ERROR(stream_table);
+    StreamEvidence evidence{!IsEveryGroupLost(inspection, context_.view)};
+    if (saved.ok() && saved->table.streams == stream_table->streams)
+      evidence.space_directory_id = saved->space_directory_id;
     const RefoundControllerRequest request{generation_, newest->map.value_or(ClusterMap()),
-                                           *stream_table};
+                                           *stream_table, evidence};
     const NodeId founder = MakeNodeId(controller.founder);
     const ProbeRequest probe;
     const Result<ProcessId> process = co_await context_.rpc.Call(founder, probe, deadline_);
@@ -117,11 +129,8 @@ class Recovery {
 
   // The shards may have applied stream changes that the controller's log lacks. Reverting one that
   // extended retention would retire retained versions (P4).
-  Task<Result<StreamTable>> FetchNewestStreamTable(const SpaceInspection& inspection) {
-    const LoadStreamTableRequest load;
-    const Result<StreamTable> saved =
-        co_await context_.rpc.Call(context_.rpc.local_node(), load, deadline_);
-    StreamTable newest = saved.ok() ? *saved : StreamTable();
+  Task<Result<StreamTable>> FetchNewestStreamTable(const SpaceInspection& inspection,
+                                                   StreamTable newest) {
     const std::set<NodeId> nodes = inspection.ListNodes();
     for (const NodeId node : nodes) {
       const FetchStreamTableRequest request{newest.epoch};
@@ -193,8 +202,7 @@ Task<Result<RecoveryPlan>> PlanRecovery(AdminContext context,
   ROSTRUM_CO_RETURN_IF_ERROR(inspection);
   RecoveryPlan plan{FindLostGroups(*inspection, context.view), inspection->GetLastGeneration(),
                     inspection->ListNodes()};
-  plan.may_undo_stream_changes =
-      plan.lost_groups.size() == inspection->ListGroups(context.view.map()).size();
+  plan.may_undo_stream_changes = IsEveryGroupLost(*inspection, context.view);
   co_return plan;
 }
 
@@ -215,6 +223,13 @@ Task<Result<EmptyReply>> DiscardUnknownCopies(AdminContext context,
 }  // namespace
 
 void AddRecoveryProblems(SpaceStatus& status) {
+  for (const auto& [name, stream] : status.streams) {
+    if (!stream.unacknowledged.contains(std::string(kRecoveryHoldGroup))) continue;
+    status.problems.push_back(fmt::format(
+        "stream {:?} retires nothing, because a recovery may have undone a change of its settings; "
+        "correct them, and then run `rostrum stream update STREAM --remove-group {} --force`",
+        name, kRecoveryHoldGroup));
+  }
   uint64_t copy_count = 0;
   for (const NodeStatus& node : status.nodes) copy_count += node.usage.unknown_copy_count;
   if (copy_count == 0) return;

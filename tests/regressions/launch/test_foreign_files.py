@@ -16,3 +16,11 @@ def check_failed_up_keeps_the_file(directory, subdirectory_name):
 @pytest.mark.parametrize("subdirectory_name", ["contacts", "processes", "recoveries"])
 def test_a_failed_up_keeps_the_users_files(disk_directory, subdirectory_name):
     check_failed_up_keeps_the_file(disk_directory, subdirectory_name)
+
+
+@pytest.mark.parametrize("file_name", ["restored-from", "up-options.json"])
+def test_a_failed_up_keeps_a_file_whose_name_a_space_needs(disk_directory, file_name):
+    (disk_directory / file_name).write_text("notes of the user")
+    result = run_cli("up", "--space=.", cwd=disk_directory, check=False)
+    assert (disk_directory / file_name).read_text() == "notes of the user"
+    assert "a space needs that name" in result.stderr

@@ -5,6 +5,7 @@
 #include "cluster/map_history.h"
 #include "cluster/stream_changes.h"
 #include "cluster/voter_placement.h"
+#include "net/frame.h"
 #include "protocol/codec.h"
 #include "unit/cluster/test_maps.h"
 
@@ -101,6 +102,25 @@ TEST(ChangeStreamTest, InvalidChangesLeaveTheMapUnchanged) {
   EXPECT_EQ(ChangeStream(map, "a/b", StreamOptions{}).code(), ErrorCode::kInvalidArgument);
   EXPECT_EQ(ChangeStream(map, "other", StreamUpdate{}).code(), ErrorCode::kNotFound);
   EXPECT_EQ(map, expected_map);
+}
+
+TEST(ChangeStreamTest, TheLongestGroupNamesLeaveTheMapWithinAFrame) {
+  ClusterMap map = CreateTestMap(3, 3);
+  StreamOptions options;
+  for (size_t index = 0; index < kMaxConsumerGroupCount; ++index)
+    options.until_consumed.push_back(fmt::format("{:1024}", index));
+  for (int index = 0; index < 1024; ++index) {
+    const std::string stream = fmt::format("s{}", index);
+    std::ignore = ChangeStream(map, stream, index % 2 == 0 ? options : StreamOptions());
+    std::ignore = ChangeStream(map, stream, StreamUpdate{options.until_consumed});
+  }
+  HoldRetirement(map);
+  EXPECT_LT(Encode(map).size(), kMaxFramePayloadBytes / 2);
+  EXPECT_EQ(ChangeStream(map, "new", options).code(), ErrorCode::kInvalidArgument);
+  EXPECT_TRUE(ChangeStream(map, "new", StreamOptions{.keep_last = 1}).ok());
+  EXPECT_TRUE(
+      ChangeStream(map, "s0", StreamUpdate{.remove_groups = {std::string(kRecoveryHoldGroup)}})
+          .ok());
 }
 
 TEST(ChangeStreamTest, ARecreatedStreamKeepsItsDeletionEpoch) {
