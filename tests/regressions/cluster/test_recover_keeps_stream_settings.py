@@ -18,6 +18,15 @@ def add_group_without_survivor(cluster):
     cluster.connect("n0").create_stream("frame", until_consumed=["analysis"])
     stop_survivor(cluster).update_stream("frame", add_groups=["archive"])
 
+    def is_change_saved():
+        paths = cluster.space.glob("recoveries/streams-*")
+        try:
+            return any(not path.suffix and b"archive" in path.read_bytes() for path in paths)
+        except FileNotFoundError:  # A newer table has replaced it.
+            return False
+
+    cluster.wait_until(is_change_saved)
+
 
 def consume_version(client, group):
     with client.subscribe("frame", group=group) as subscription:
