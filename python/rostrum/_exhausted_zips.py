@@ -8,7 +8,10 @@ import types
 
 def _is_sized(iterator: object) -> bool:
     is_builtin = type(iterator).__module__ in ("builtins", "itertools")
-    return is_builtin and operator.length_hint(iterator, -1) >= 0
+    try:
+        return is_builtin and operator.length_hint(iterator, -1) >= 0
+    except (OverflowError, NotImplementedError):  # A huge range, or the __len__ of a sequence.
+        return False
 
 
 class ExhaustedZips:

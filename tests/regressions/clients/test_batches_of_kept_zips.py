@@ -41,8 +41,8 @@ dataset.commit()
     "new_references": """
 wrapper, epochs = map(torch.clone, batches), []
 for _ in range(3):
-    pairs = zip(wrapper, range(3))
-    for batch, _ in pairs:
+    pairs = zip(wrapper, range(3), range(10**30))
+    for batch, _, _ in pairs:
         train_batch(batch)
     epochs += [pairs] * 3
 """,
