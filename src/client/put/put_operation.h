@@ -35,6 +35,7 @@ class PutOperation {
   void SetRegeneratedObject(ObjectId object, const RegenerationOptions& options) {
     header_.regenerated_object = object;
     header_.regeneration = options;
+    header_.metadata.run = 0;  // Its node must not count the worker as a rank of that run.
   }
 
   // Fixes the put's position among the puts of its name. The methods below require it.
