@@ -244,7 +244,10 @@ void SubscriberTable::JoinGroup(Subscriber& subscriber) {
 void SubscriberTable::ClaimNames(Subscriber& subscriber, const RegisterSubscriberRequest& page) {
   SubscriberGroup* group = FindGroup(subscriber);
   const bool may_have_next_page = page.positions.size() == kMaxNamesPerRegistrationPage;
-  if (group != nullptr && may_have_next_page) group->ExtendClaimPeriod(GetClaimPeriod());
+  // A member also registers again after a rollback, when the claim period has long passed.
+  if (group != nullptr && may_have_next_page) {
+    group->RestartClaimPeriod(view_.settings().GetSuspicionTimeout());
+  }
   for (const auto& [name, rate] : page.claims) {
     if (group == nullptr) {
       subscriber.RevokeName(name);
