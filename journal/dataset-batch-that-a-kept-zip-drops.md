@@ -14,16 +14,21 @@ A prefetching thread per epoch has no such signal: one that loads the next chunk
 replaces a discarded queue. Skipping the old batches would acknowledge ahead of the first program. Yielding them again
 without skipping them would make the commits of the second lag further in each epoch. So `commit()` raises there.
 
-A generated set of 9,408 loops (sources, wrappers, references, statements and commit positions) ran against the ledger
-alone. 2,062 acknowledged an untrained batch before, and 590 do now; none got worse, and all ended. Of the 590, 473 have a `zip` of
-unknown length, and the others commit without a preceding step. The first version compared `f_lasti`, which Python 3.11
-changes when it specializes a call.
+The same tester numbered the batches with one `zip`, and limited each epoch with another around it. The search for wrappers stopped at
+the first, and now continues outwards.
 
-**Cost.** 210 of the loops that lost nothing repeat more batches, mostly where one statement continues with another
-iterator while the exhausted `zip` is kept. A program that replaces its prefetching thread with batches uncommitted must pass `batch_count`.
+A generated set of 16,464 loops (sources, wrappers, references, statements and commit positions) ran against the ledger
+alone. 4,094 acknowledged an untrained batch before, and 1,383 do now; none loses more, and all end. Of the 1,383, 861 have a `zip` of
+unknown length, 351 nest two of known length, and most others commit without a preceding step.
 
-**Open.** A `zip` of unknown length that is entered again or created in advance, and a long-lived thread whose batches are
-discarded, make the same calls as a loop that trains them.
+**Mistakes on the way.** Comparing `f_lasti` failed, because Python 3.11 changes it when it specializes a call. The length of a huge
+`range` overflows. Taking the statement of the first dropped batch for the `zip`'s own repeated all batches of a following loop.
+
+**Cost.** 790 of the loops that lost nothing repeat more batches, and 1,076 acknowledge fewer by their end; most differ by at most four. A program
+that replaces its prefetching thread with batches uncommitted must pass `batch_count`.
+
+**Open.** A `zip` of unknown length that is entered again or created in advance, a `zip` around another one that keeps advancing, and a
+long-lived thread whose batches are discarded, can make the same calls as a loop that trains them.
 
 **Test.** `test_batches_of_kept_zips.py` and `test_commit_is_refused_after_a_prefetching_thread_has_been_replaced`, which
 failed before. The open cases are expected failures in the same files.

@@ -23,9 +23,9 @@ class ExhaustedZips:
     def __init__(self) -> None:
         self._arguments: list[object] = []
         self._lengths: list[int] = []
-        self._statement: tuple[types.CodeType, int] | None = None  # Has taken the last batch.
         self._is_exhausted = False  # The zip that has passed a batch on most recently.
         self._drop_count = 0  # Since then.
+        self._statement: tuple[types.CodeType, int] | None = None  # Has received that batch.
         self._dropped_indexes: list[int] = []
 
     def watch_arguments(self, later_arguments: list[object]) -> None:
@@ -44,13 +44,14 @@ class ExhaustedZips:
     def record_fetch(self, index: int, frame: types.FrameType, has_called_iter: bool) -> None:
         """`frame` runs the statement that takes batch `index`."""
         statement = frame.f_code, frame.f_lineno  # f_lasti changes when a call is specialized.
-        # A statement can enter the exhausted zip again. Any other is taken to use another iterator.
+        # Its statement can enter the exhausted zip again. Others presumably use another iterator.
         if has_called_iter or (self._drop_count > 0 and statement != self._statement):
             self._is_exhausted = False
-        self._statement = statement
         if self._is_exhausted:
             self._drop_count += 1
             self._dropped_indexes.append(index)
+        else:
+            self._statement = statement
 
     def take_dropped_indexes(self) -> list[int]:
         self._check_progress()

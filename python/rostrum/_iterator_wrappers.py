@@ -49,7 +49,7 @@ def list_dropping_wrappers(iterator: object) -> list[object]:
             wrappers = [referrer] if _is_builtin_wrapper(referrer) else []
             can_drop = kind in (itertools.takewhile, itertools.compress)
         for wrapper in wrappers:
-            dropping_wrappers += [wrapper] if can_drop else list_dropping_wrappers(wrapper)
+            dropping_wrappers += [wrapper] * can_drop + list_dropping_wrappers(wrapper)
     return dropping_wrappers
 
 

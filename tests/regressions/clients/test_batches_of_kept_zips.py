@@ -5,6 +5,8 @@ import pytest
 from clients_helpers import put_samples, run_torch_script
 
 PRELUDE = """
+import itertools
+
 dataset = StreamDataset(client, arguments["stream"] + "/*", "training", get_step)
 batches = dataset.load_batches(1)
 trained_steps = []
@@ -38,6 +40,12 @@ for _ in range(3):
         del batch
 dataset.commit()
 """,
+    "beneath_the_zip_of_each_epoch": """
+pairs = zip(batches, itertools.count())
+for _ in range(3):
+    for (batch, _), _ in zip(pairs, range(3)):
+        train_batch(batch)
+""",
     "new_references": """
 wrapper, epochs = map(torch.clone, batches), []
 for _ in range(3):
@@ -70,3 +78,21 @@ def test_zip_of_unknown_length_that_is_entered_again(shared_cluster, stream):
         "zip(batches, range(3))", "zip(batches, generate_rates())"
     )
     check_only_trained_samples_retire(shared_cluster, stream, script)
+
+
+def test_loop_after_an_exhausted_zip_repeats_at_most_one_batch(shared_cluster, stream):
+    script = """
+wrapper = map(torch.clone, batches)
+pairs = zip(wrapper, range(3))
+for batch, _ in itertools.islice(pairs, 3):
+    train_batch(batch)
+for batch in wrapper:
+    del batch
+dataset.commit()
+print("null")
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 16)
+    client.close_stream(stream)
+    run_torch_script(shared_cluster, PRELUDE + script, stream=stream)
+    assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []
