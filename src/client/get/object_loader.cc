@@ -102,8 +102,10 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
 
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
                          CallContext& call) {
-  Result<Object> object = GetObject(session, name, options, call, std::nullopt);
+  ObjectId object_id{};
+  Result<Object> object = GetObject(session, name, options, call, std::nullopt, &object_id);
   if (object.ok()) {
+    session.read_versions.RecordRead(name, object->info.version, object_id);
     session.version_checksums.RecordVersion(object->info);
   } else if (object.code() == ErrorCode::kLost) {
     session.read_versions.ForgetSelection(name, options.selector);
@@ -112,7 +114,8 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
 }
 
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
-                         CallContext& call, std::optional<ObjectId> pinned_input) {
+                         CallContext& call, std::optional<ObjectId> pinned_input,
+                         ObjectId* object_id) {
   session::GetRequest request{.name = std::string(name)};
   request.pinned_input = pinned_input;
   if (options.epoch) request.start_epoch = Epoch{*options.epoch};
@@ -131,9 +134,7 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
     }
     ROSTRUM_RETURN_IF_ERROR(reply);
     Result<Object> object = LoadObject(session, *reply, options, attempt_number, call);
-    if (object.ok() && !pinned_input) {
-      session.read_versions.RecordRead(name, object->info.version, reply->message.object.id);
-    }
+    if (object_id != nullptr) *object_id = reply->message.object.id;
     if (object.code() != ErrorCode::kUnavailable || call.HasExpired()) return object;
     started_version = reply->message.info.version;
     ROSTRUM_RETURN_IF_ERROR(call.SleepBeforeRetry(attempt_number));

@@ -18,8 +18,9 @@ Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const G
 // Requests and loads an object, through failovers and corrupt copies.
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
                          CallContext& call);
-// For the library's own reads, which `session.version_checksums` does not record.
+// For the library's own reads, which `session` does not record. On success, sets `*object_id`.
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
-                         CallContext& call, std::optional<ObjectId> pinned_input);
+                         CallContext& call, std::optional<ObjectId> pinned_input,
+                         ObjectId* object_id = nullptr);
 
 }  // namespace rostrum::client

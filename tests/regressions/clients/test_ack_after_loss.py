@@ -1,5 +1,7 @@
 """A version that was read counts as consumed, although it is lost before its acknowledgement."""
 
+import threading
+
 import pytest
 
 import rostrum
@@ -65,6 +67,26 @@ def test_read_of_a_deleted_stream_does_not_consume_its_successor(cluster):
     client.delete_stream("field")
     client.create_stream("field", until_consumed=["analysis"], tolerated_failures=0)
     cluster.connect("n2").put("field/0", bytes(1000))
+    cluster.nodes[2].terminate()
+    cluster.wait_for_status(lambda status: status["versions"]["lost"] == 1)
+    client.ack("field/0", 1, "analysis")
+    assert count_retained_versions(cluster) == 1
+
+
+def test_input_of_a_recipe_sample_is_no_read_of_its_client(cluster):
+    client, producer = cluster.connect("n0"), cluster.connect("n1")
+    has_run_recipe = threading.Event()
+
+    def expand_input(inputs, _):
+        has_run_recipe.set()
+        return bytes(inputs[0].data) * 200
+
+    def put_output():
+        producer.put("output", bytes(200_000), lineage=rostrum.Lineage("expand", [("field/0", 1)]))
+        return has_run_recipe.wait(0.3)
+
+    client.register_recipe("expand", expand_input)
+    cluster.wait_until(put_output)
     cluster.nodes[2].terminate()
     cluster.wait_for_status(lambda status: status["versions"]["lost"] == 1)
     client.ack("field/0", 1, "analysis")
