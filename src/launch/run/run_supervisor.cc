@@ -88,6 +88,8 @@ class RunSupervisor {
       const Result<Run> run = client_.BeginRun(options_.stream, options_.name_count, run_, call_);
       ROSTRUM_RETURN_IF_ERROR(run);
       run_ = run->id;
+      // A recovery skips run ids.
+      if (run_ != next_run_) heartbeats_.SetHeartbeat(RunHeartbeat{run_});
       next_run_ = run_ + 1;
       ++attempt_count_;
       const Result<RunOutcome> outcome = ExecuteRun(*run);
@@ -147,7 +149,11 @@ class RunSupervisor {
   // These two checks succeed while the space does not answer: that is no reason to end the stage.
   Status CheckRunIsCurrent(Duration timeout) {
     const Result<RunStatus> run = ReadCurrentRun(timeout);
-    if (!run.ok() || run->id == run_) return {};
+    if (!run.ok()) return {};
+    if (run->id == run_) {
+      next_run_ = run->next_id;
+      return {};
+    }
     if (run->id != 0) Report(fmt::format("is superseded by run {}", run->id));
     return {ErrorCode::kFenced, "the run is superseded"};
   }
