@@ -66,8 +66,10 @@ class Broadcaster::Operation {
     co_return target.node.has_value();
   }
 
-  // These two return whether the node answered.
+  // These three return whether the node answered.
   Task<bool> CallTarget(size_t index) {
+    if (const std::optional<NodeId> relay = std::exchange(request_.targets[index].relay, {}))
+      co_return co_await CallRelay(*relay, Indexes(&index, 1));
     const bool is_resolved = co_await ResolveTarget(index);
     if (!is_resolved) co_return false;
     BroadcastTarget& target = request_.targets[index];
@@ -80,10 +82,14 @@ class Broadcaster::Operation {
   Task<bool> CallSubtree(Indexes indexes) {
     const std::optional<NodeId> relay = co_await FindRelay(indexes);
     if (!relay) co_return false;
+    co_return co_await CallRelay(*relay, indexes);
+  }
+
+  Task<bool> CallRelay(NodeId relay, Indexes indexes) {
     BroadcastRequest request{request_.plane, request_.type_name, {}, request_.options};
     request.options.timeout = rpc_.loop().GetTimeUntil(deadline_) / 4 * 3;
     for (const size_t index : indexes) request.targets.push_back(request_.targets[index]);
-    auto call = CallNode(*relay, BroadcastRequest::kType, Encode(request));
+    auto call = CallNode(relay, BroadcastRequest::kType, Encode(request));
     auto replies = co_await DecodeReply<BroadcastRequest::Reply>(std::move(call));
     if (!replies.ok() || replies->size() != indexes.size()) co_return false;
     for (size_t offset = 0; offset < indexes.size(); ++offset)

@@ -23,6 +23,7 @@ struct BroadcastTarget {
   std::optional<NodeId> node;        // If unset, the node that listens on `endpoint`.
   std::optional<Endpoint> endpoint;  // Required for a process that the map does not list.
   Bytes payload;                     // The encoded request.
+  std::optional<NodeId> relay;       // Makes the call, for a target behind a cut link.
 };
 
 struct BroadcastOptions {

@@ -18,11 +18,12 @@ struct Participant {
   NodeContact contact;
   bool is_mapped = true;             // The cluster map has the endpoint of `contact`.
   std::optional<ProcessId> process;  // Set once that process has flushed.
+  std::optional<NodeId> relay;
 
   template <typename Request>
   BroadcastTarget MakeTarget(const Request& request) const {
     return {contact.GetId(), is_mapped ? std::nullopt : std::optional(contact.endpoint),
-            Encode(request)};
+            Encode(request), relay};
   }
 };
 
@@ -68,6 +69,12 @@ Task<std::vector<Participant>> ListParticipants(AdminContext context, bool has_c
   co_return participants;
 }
 
+std::optional<NodeId> ChooseRelay(const AdminContext& context, const std::set<NodeId>& relays) {
+  if (relays.empty()) return std::nullopt;
+  const auto offset = static_cast<ptrdiff_t>(context.loop.GenerateRandom() % relays.size());
+  return *std::next(relays.begin(), offset);
+}
+
 // Returns the participants that have flushed. It omits those that have failed.
 Task<Result<std::vector<Participant>>> FlushNodes(AdminContext context,
                                                   std::vector<Participant> pending, bool discard,
@@ -84,6 +91,7 @@ Task<Result<std::vector<Participant>>> FlushNodes(AdminContext context,
                : context.loop.HasPassed(unmapped_deadline);
   };
   std::vector<Participant> flushed;
+  std::set<NodeId> relays;  // The other nodes that have answered directly.
   while (true) {
     std::vector<BroadcastTarget> targets;
     for (const Participant& node : pending) targets.push_back(node.MakeTarget(request));
@@ -91,6 +99,8 @@ Task<Result<std::vector<Participant>>> FlushNodes(AdminContext context,
     size_t index = 0;
     for (Participant& node : std::exchange(pending, {})) {
       const Result<FlushReply>& reply = replies[index++];
+      if (reply.ok() && !node.relay && node.contact.GetId() != view.local_node())
+        relays.insert(node.contact.GetId());
       if (reply.ok() && reply->is_complete) {
         node.process = reply->process;
         flushed.push_back(std::move(node));
@@ -104,6 +114,9 @@ Task<Result<std::vector<Participant>>> FlushNodes(AdminContext context,
                             node.contact.name,
                             reply.ok() ? "still writing at the timeout" : reply.status().message());
       }
+      // Nobody suspects a node that only this one cannot reach.
+      if (!reply.ok() && node.contact.GetId() != view.local_node())
+        node.relay = node.relay ? std::nullopt : ChooseRelay(context, relays);
       pending.push_back(std::move(node));
     }
     if (pending.empty()) co_return flushed;
@@ -219,7 +232,15 @@ Task<Result<ShutdownReport>> ShutDownSpace(AdminContext context, TaskGroup* serv
     redundancy = co_await QueryRedundancy(context, stopping->phase_epoch, *flushed);
   lease_task.CancelAll();
   *is_cancellable = false;
-  const auto stopped_names = co_await StopNodes(context, *flushed, request.discard);
+  // A relay must outlast the nodes that it calls.
+  std::vector<std::string> stopped_names;
+  for (int round = 0; round < 2; ++round) {
+    std::vector<Participant> nodes = *flushed;
+    std::erase_if(
+        nodes, [round](const Participant& node) { return node.relay.has_value() != (round == 0); });
+    const auto names = co_await StopNodes(context, std::move(nodes), request.discard);
+    stopped_names.insert(stopped_names.end(), names.begin(), names.end());
+  }
   co_return MakeReport(context.view.map(), redundancy, stopped_names);
 }
 
