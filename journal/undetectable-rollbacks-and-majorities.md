@@ -1,6 +1,6 @@
-# Two wrong answers that the nodes cannot detect
+# Wrong answers that the nodes cannot detect
 
-Found by a review of the documented limits. Both are open.
+Found by a review of the documented limits. All are open.
 
 ## Disks that are rolled back in more than `f` domains
 
@@ -24,3 +24,11 @@ would stop the majority, but also every healthy space whose filesystem hangs.
 when it reconnects. What the lost entries recorded, such as sequences and acknowledgements, exists nowhere else.
 
 **Test.** `RecoveryTest.AMajorityThatIsCutOffStopsServingAfterARecovery`, expected to fail.
+
+## Two recoveries without a node or space directory in common
+
+Found by a code review. The second recovery starts from the same bytes as if the first had not happened, so it takes the same
+generation, and version 2⁴⁰ + 1 repeats. A random generation would only make that rarer, since there are 4,095, and would let the
+abandoned history win half of the time when its nodes return.
+
+**Test.** `test_recoveries_from_separate_directories.py`, expected to fail.
