@@ -148,7 +148,10 @@ class RoundPlanner:
 
     def return_keys(self, keys: ReturnedKeys) -> None:
         """Have later rounds assign `keys` again. All ranks must call it."""
-        keys_by_rank = self.gather_values(keys)
+        keys_by_rank: list[Any] = [None]
+        # A rank that still loads a batch of the previous round ends that round, and then joins.
+        while not all(isinstance(rank_keys, ReturnedKeys) for rank_keys in keys_by_rank):
+            keys_by_rank = self.gather_values(keys)
         if self._get_rank() == 0:
             turns = itertools.zip_longest(*(rank_keys.untrained for rank_keys in keys_by_rank))
             self._unassigned_keys[:0] = [key for turn in turns for key in turn if key]

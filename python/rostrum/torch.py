@@ -17,7 +17,7 @@ import torch.utils.data
 from rostrum._arrays import find_extension_name
 from rostrum._batch_iterator import BatchIterator
 from rostrum._payload import decode_payload
-from rostrum._round_planner import RoundPlanner, SampleKey, is_in_backlog
+from rostrum._round_planner import ReturnedKeys, RoundPlanner, SampleKey, is_in_backlog
 from rostrum._sample_ledger import SampleLedger
 from rostrum._training_state import convert_to_tensor, get_state, put_state
 from rostrum.client import Client
@@ -39,6 +39,7 @@ class _LoadOutcome(enum.Enum):
     LOADED = enum.auto()
     EMPTY = enum.auto()
     ROLLED_BACK = enum.auto()
+    NEW_ITERATION = enum.auto()  # That rank plans a round instead of loading a batch.
 
 
 class _LostSample:
@@ -214,7 +215,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                 self._planner.gather_values(error_type(f"another rank failed: {error!r}"))
                 raise
             outcomes = self._gather_outcomes(outcome)
-            if _LoadOutcome.ROLLED_BACK in outcomes:
+            if outcomes & {_LoadOutcome.ROLLED_BACK, _LoadOutcome.NEW_ITERATION}:
                 return
             keys = plan[0].get_new_keys()
             new_keys = [key for index, key in enumerate(keys) if index not in lost_indexes]
@@ -237,7 +238,10 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         for other in outcomes:
             if isinstance(other, Error):
                 raise other
-        return set(outcomes)
+        return {
+            _LoadOutcome.NEW_ITERATION if isinstance(other, ReturnedKeys) else other
+            for other in outcomes
+        }
 
     def _handle_rollback(self) -> bool:
         """After a rollback, remove its samples from the window, and return True."""

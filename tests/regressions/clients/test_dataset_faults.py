@@ -246,3 +246,25 @@ print(json.dumps(steps))
     put_samples(client, stream, 12)
     client.close_stream(stream)
     assert run_torch_script(shared_cluster, script, stream=stream) == list(range(1, 13))
+
+
+def test_only_one_rank_wraps_the_batches_of_each_epoch(shared_cluster, stream):
+    script = """
+from itertools import islice
+
+def tqdm(iterable):
+    for item in iterable:
+        yield item
+
+dataset = StreamDataset(client, arguments["stream"] + "/*", "training", get_step)
+batches = dataset.load_batches(1)
+steps = []
+for epoch in range(3):
+    for batch in islice(tqdm(batches) if arguments["rank"] == 0 else batches, 2):
+        steps += batch.tolist()
+        dataset.commit()
+print(json.dumps(steps))
+"""
+    put_samples(shared_cluster.connect(), stream, 20)
+    first, second = run_two_ranks(shared_cluster, script, stream=stream)
+    assert (first, second) == ([1, 3, 5, 7, 9, 11], [2, 4, 6, 8, 10, 12])
