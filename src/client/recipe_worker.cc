@@ -143,9 +143,11 @@ Result<RecipeTask> RecipeWorker::Impl::TakeTask() {
 
 Result<RecipeTask> RecipeWorker::Impl::LoadInputs(const RecipeJob& job) {
   RecipeTask task{.parameters = job.lineage.parameters};
+  const std::vector<RunId>& runs = job.pins ? job.pins->input_runs : job.input_runs;
   while (task.inputs.size() < job.lineage.inputs.size()) {
     Result<Object> input = LoadInput(job, task.inputs.size());
     ROSTRUM_RETURN_IF_ERROR(input);
+    if (task.inputs.size() < runs.size()) input->info.run = runs[task.inputs.size()];
     task.inputs.push_back(std::move(*input));
   }
   return task;

@@ -37,6 +37,8 @@ struct InputPins {
   std::vector<ObjectId> inputs;  // One per element of Lineage::inputs.
   uint32_t replica_count = 0;    // The protection that the inputs keep.
   uint32_t depth = 0;            // The longest chain of regenerations that ends in this version.
+  // Those of `inputs`, which the deletion of their streams forgets. Release 0.2 stored none.
+  std::vector<RunId> input_runs;
 };
 
 // Assigns the next version of `object.name`. Fails with kBackpressure at the shard's memory budget.

@@ -31,6 +31,7 @@ struct PinOwner {
 struct PinInputReply {
   ObjectId input;
   uint32_t depth = 0;  // 0 if replicas protect the input.
+  RunId run = 0;
 };
 
 // Keeps the bytes of a version, even after it retires, until the owner's shard releases them. Fails
@@ -88,6 +89,7 @@ struct RecipeJob {
   // Without `pins`, one of these identifies the inputs.
   std::vector<ObjectId> input_objects;
   InputChecksums input_checksums;
+  std::vector<RunId> input_runs;  // Those of `input_objects`. See InputPins.
 
   std::string GetStream() const;
 };

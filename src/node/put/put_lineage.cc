@@ -70,6 +70,7 @@ Task<std::optional<InputPins>> PinInputs(PutServices& services, const CommitRequ
   for (const Result<PinInputReply>& reply : replies) {
     if (!reply.ok() || reply->depth >= kMaxLineageDepth) co_return std::nullopt;
     pins.inputs.push_back(reply->input);
+    pins.input_runs.push_back(reply->run);
     pins.depth = std::max(pins.depth, reply->depth + 1);
   }
   co_return pins;

@@ -81,7 +81,8 @@ std::vector<RecipeJob> RecipeMonitor::ListReferences(const std::string& recipe) 
     jobs.push_back({.lineage = output.lineage,
                     .output = record.object,
                     .checksum = record.checksum,
-                    .input_objects = output.pins.inputs});
+                    .input_objects = output.pins.inputs,
+.input_runs = output.pins.input_runs});
     byte_count += Encode(jobs.back()).size();
   }
   return jobs;
