@@ -21,8 +21,12 @@ std::optional<CutScope> CutPins::FindCut(uint64_t id) const {
 }
 
 void CutPins::OnCommandApplied(const ShardCommand& command, const ShardState& state) {
-  if (const auto* tick = std::get_if<TickCommand>(&command); tick != nullptr && tick->cut)
+  if (const auto* tick = std::get_if<TickCommand>(&command); tick != nullptr && tick->cut) {
     UpdateCut(*tick->cut);
+    if (const auto entry = cuts_.find(tick->cut->id); entry != cuts_.end())
+      entry->second.log_expiry = state.time() + kCutLifetime;
+  }
+  if (!cuts_.empty()) EndObsoleteCuts(command, state);
   const ShardEffects& effects = state.effects();
   if (cuts_.empty()) {
     if (drop_handler_) drop_handler_(effects.drops);
@@ -63,6 +67,16 @@ std::optional<VersionRecord> CutPins::FindPinnedRecord(const ClusterMap& map,
     }
   }
   return record.replicas.empty() ? std::nullopt : std::optional(std::move(record));
+}
+
+void CutPins::EndObsoleteCuts(const ShardCommand& command, const ShardState& state) {
+  const bool has_stopped = std::holds_alternative<UpdateMapCommand>(command) &&
+                           state.phase_change_time() == state.time() &&
+                           state.map().phase != SpacePhase::kRunning;
+  const size_t ended_count = std::erase_if(cuts_, [&](const auto& entry) {
+    return has_stopped || entry.second.log_expiry <= state.time();
+  });
+  if (ended_count > 0) cuts_changed_.NotifyAll();
 }
 
 const CutScope* CutPins::FindPinningCut(const RemovedVersion& version) const {

@@ -42,6 +42,7 @@ class CutPins {
   struct Cut {
     CutScope scope;
     TimePoint expiry;
+    Duration log_expiry = Duration::max();  // A replay of the log takes no real time.
   };
 
   struct PinnedVersion {
@@ -50,6 +51,8 @@ class CutPins {
     std::vector<DroppedReplica> drops;
   };
 
+  // Ends the cuts that have expired in log time, or whose space has stopped.
+  void EndObsoleteCuts(const ShardCommand& command, const ShardState& state);
   const CutScope* FindPinningCut(const RemovedVersion& version) const;
   void ReleaseObject(ObjectId object);
   // Returns false if it stopped at the limit of one step.
