@@ -14,7 +14,7 @@ So a copy is evicted only while the departure of the same workers would lose ano
 Removing eviction would not avoid that loss, and would leave those versions unreadable although their workers
 run.
 
-**Cost.** Regenerated versions can take the next stage's reserve until they retire. The readers of a recipe without a
+**Cost.** Regenerated versions can take the next stage's reserve, [until its put needs that](regenerations-took-the-next-stage-reserve.md). The readers of a recipe without a
 regenerated copy wait if another recipe's versions have taken it.
 
-**Test.** `test_reads_evict_no_output_of_another_recipe`, and the expected failure after it for that wait.
+**Test.** `test_reads_evict_no_output_of_another_recipe`. That wait has an expected failure in `test_reserved_replicas.py`.

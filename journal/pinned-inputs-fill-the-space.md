@@ -12,14 +12,10 @@ once.
 id. The state remains until outputs retire or a node joins. Dropping a replica of the inputs first would let
 one failure lose outputs. Reserving the replicas at the put would refuse the puts that lineage lets fit today.
 
-**Why the rest stays open.** The outputs of `test_outputs_take_replicas_when_their_workers_close` fill over half of the
-space, so no placement has two replicas of each. Only refusing those puts could avoid the state. But
-`test_consumer_drains_a_space_too_full_for_replicas` requires the same puts to succeed: 240 MB in 384 MB. At the put,
-nothing shows whether the workers will close. What was fixed instead is the consequence: after a failure in that state, a
-new worker [regenerates the versions](conversions-displace-regenerations.md).
+Puts [now make that reservation](reserved-replicas.md), so the state needs a node's restart or failure.
 
 **Cost.** A status request visits each retired input.
 
 **Test.** `test_pinned_inputs_are_reported_and_freed_as_outputs_retire` in
-`tests/regressions/lineage/test_lineage_in_full_space.py`, and the two expected failures there.
+`tests/regressions/lineage/test_lineage_in_full_space.py`.
 `ReplicaOverflowTest.MovesARetiredInputThatLineagePins` covers overflow.

@@ -56,6 +56,8 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ResolvePins);
     AddRoute(&Shard::ServeEvictionRequest<EvictOutputsRequest>);
     AddRoute(&Shard::ServeEvictionRequest<CheckRegenerableRequest>);
+    AddRoute(&Shard::ServeEvictionRequest<EvictCopyRequest>);
+    AddRoute(&Shard::ListDependents);
     AddRoute(&Shard::ServeRecipeRequest<AssessRecipeRequest>);
     AddRoute(&Shard::ServeRecipeRequest<ReportDependentsRequest>);
     AddRoute(&Shard::ServeRecipeRequest<RecipeStatusRequest>);

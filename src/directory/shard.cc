@@ -121,6 +121,17 @@ Task<Result<ResolvePinsRequest::Reply>> Shard::ResolvePins(ResolvePinsRequest re
   co_return co_await proposal;
 }
 
+Task<Result<ListDependentsRequest::Reply>> Shard::ListDependents(ListDependentsRequest request) {
+  const ReadClockRequest barrier{id_};
+  const Result<ShardClock> clock = co_await ReadState(barrier);
+  ROSTRUM_CO_RETURN_IF_ERROR(clock);
+  std::erase_if(request.objects, [this](ObjectId object) {
+    const OutputRow* output = state_->lineage().FindRegenerableOutput(object);
+    return output == nullptr || !output->failure.empty();
+  });
+  co_return std::move(request.objects);
+}
+
 Task<Result<RetireLostVersionsRequest::Reply>> Shard::RetireLostVersions(
     RetireLostVersionsRequest request) {
   const ListVersionsRequest list{id_, request.pattern, /*omits_live_versions=*/true,

@@ -99,6 +99,7 @@ class Shard : public raft::StateMachine {
   Task<Result<ReadChecksumRequest::Reply>> ReadChecksum(ReadChecksumRequest request);
   Task<Result<EmptyReply>> AckVersions(AckRequest request);
   Task<Result<ResolvePinsRequest::Reply>> ResolvePins(ResolvePinsRequest request);
+  Task<Result<ListDependentsRequest::Reply>> ListDependents(ListDependentsRequest request);
   Task<Result<RetireLostVersionsRequest::Reply>> RetireLostVersions(
       RetireLostVersionsRequest request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);

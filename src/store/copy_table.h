@@ -18,7 +18,7 @@ namespace rostrum {
 
 using CopyList = std::vector<std::shared_ptr<StoredCopy>>;
 
-// A stream's replicas on one node, in both tiers.
+// A stream's replicas on one node, in both tiers, and its ReplicaReservations.
 struct StreamHolding {
   uint64_t byte_count = 0;
   uint64_t copy_count = 0;
@@ -48,6 +48,9 @@ class CopyTable {
   void AppendToBacklog(StoredCopy& copy);
   void RecordRead(StoredCopy& copy);
   void RecordPrefetch(StoredCopy& copy);
+  // These change only `replica_bytes` and the stream's holding. A reservation has no copy.
+  void AddToStream(const ObjectDescriptor& object);
+  void SubtractFromStream(const ObjectDescriptor& object);
 
   // Returns the best quarter, in order, of a sample of the copies with `residencies` that pass
   // `filter`. Sampling needs no priority queue, whose keys would change with every step of a
@@ -77,8 +80,6 @@ class CopyTable {
     std::array<std::vector<StoredCopy*>, 2> copies;
   };
 
-  void AddToStream(const ObjectDescriptor& object);
-  void SubtractFromStream(const ObjectDescriptor& object);
   void RemoveFromBacklog(StoredCopy& copy);
   void UpdateAccessTime(StoredCopy& copy);
   Task<> ExpireCacheCopies();

@@ -31,6 +31,10 @@ uint64_t ClampCopyReserve(uint64_t reserve, CopyPurpose purpose, uint64_t stream
   return std::min(reserve, std::max<uint64_t>(put_reserve, 1));
 }
 
+bool MayTakeReservations(CopyPurpose purpose) {
+  return IsRepairPurpose(purpose) || purpose == CopyPurpose::kConversion;
+}
+
 }  // namespace
 
 Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose,
@@ -47,9 +51,19 @@ Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpos
        spiller_.GetExcessBytes(Watermark::kOverflow, size) > 0)) {
     return {ErrorCode::kBackpressure, "the node has no spare RAM"};
   }
+  ReclaimReservedCapacity();
   const std::string limit = FindExceededLimit(object, purpose, reserved_count);
-  if (limit.empty()) return {};
+  if (limit.empty()) {
+    if (MayTakeReservations(purpose)) reservations_.YieldCapacity(size);
+    return {};
+  }
   space_.RefreshFreeSpace();
+  if (refusal_handler_) {
+    const uint64_t held_bytes = table_.GetStreamHolding(GetStreamName(object.name)).byte_count;
+    refusal_handler_(object,
+                     purpose == CopyPurpose::kLaggingPut ||
+                         (IsPutPurpose(purpose) && held_bytes + size <= GetNextStageReserve(size)));
+  }
   if (IsPutPurpose(purpose) || IsRepairPurpose(purpose))
     last_refusal_ = Refusal{object, purpose, loop_.MakeDeadline(kReportTime), reserved_count};
   return {ErrorCode::kBackpressure, "the node " + limit};
@@ -72,7 +86,32 @@ std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object, 
   if (limit.empty()) limit = CheckBytes(stream, size, purpose, extra.capacity_bytes);
   if (limit.empty() && is_durable_ && is_durable_(stream))
     limit = CheckDiskBytes(stream, BlockLayout(object).GetLength(), purpose, extra.durable_bytes);
+  const uint64_t withheld_bytes = reservations_.withheld().byte_count;
+  if (!limit.empty() && withheld_bytes > 0 && !MayTakeReservations(purpose)) {
+    limit +=
+        fmt::format("; its reserve includes {} for the missing replicas of versions with lineage",
+                    FormatSize(withheld_bytes));
+  }
   return limit;
+}
+
+RepairReserve ReplicaAdmission::GetReserveForRepair(CopyPurpose purpose) const {
+  RepairReserve reserve = IsRepairPurpose(purpose) ? RepairReserve() : repair_reserve_;
+  if (MayTakeReservations(purpose)) return reserve;
+  reserve.capacity_bytes += reservations_.withheld().byte_count;
+  reserve.copy_count += reservations_.withheld().copy_count;
+  return reserve;
+}
+
+void ReplicaAdmission::ReclaimReservedCapacity() {
+  const StreamHolding& reserved = reservations_.reserved();
+  if (reserved.copy_count == 0) return;
+  const uint64_t reserve_bytes = GetNextStageReserve(reserved.byte_count / reserved.copy_count);
+  // A put leaves an eighth of its stream's copies, and up to a third for retaining streams.
+  const uint64_t reserve_count = (table_.replica_count() + reserved.copy_count) / 2;
+  reservations_.ReclaimCapacity(
+      {SubtractSaturating(GetFreeCapacity(), reserve_bytes),
+       SubtractSaturating(max_copy_count_, table_.replica_count() + reserve_count)});
 }
 
 uint64_t ReplicaAdmission::GetReserve(uint64_t StreamHolding::*resource, std::string_view stream,
@@ -203,6 +242,7 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
   for (const auto& [name, holding] : table_.stream_holdings()) {
     if (!is_durable_(name)) other_bytes += holding.byte_count;
   }
+  other_bytes = SubtractSaturating(other_bytes, reservations_.reserved().byte_count);
   const uint64_t movable_bytes =
       std::min(SubtractSaturating(other_bytes, GetUnwrittenBytes()), space_.used_bytes());
   // Admitted durable replicas take their disk space only once they are complete.

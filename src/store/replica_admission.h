@@ -6,6 +6,7 @@
 
 #include "store/admission.h"
 #include "store/arena.h"
+#include "store/replica_reservations.h"
 #include "store/spiller.h"
 #include "store/store.h"
 
@@ -14,18 +15,21 @@ namespace rostrum {
 // Applies the thresholds of store/admission.h to each of a node's resources. No call waits.
 class ReplicaAdmission {
  public:
-  ReplicaAdmission(EventLoop& loop, const Arena& arena, const CopyTable& table, DiskSpace& space,
+  ReplicaAdmission(EventLoop& loop, const Arena& arena, CopyTable& table, DiskSpace& space,
                    const Spiller& spiller, uint64_t max_copy_count)
       : loop_(loop),
         arena_(arena),
         table_(table),
         space_(space),
         spiller_(spiller),
-        max_copy_count_(max_copy_count) {}
+        max_copy_count_(max_copy_count),
+        reservations_(table) {}
 
   void set_repair_reserve(const RepairReserve& reserve) { repair_reserve_ = reserve; }
   void set_durable_stream_filter(Store::StreamFilter filter) { is_durable_ = std::move(filter); }
   void set_retained_counts(Store::RetainedCounts counts) { retained_counts_ = std::move(counts); }
+  void set_refusal_handler(Store::RefusalHandler handler) { refusal_handler_ = std::move(handler); }
+  ReplicaReservations& reservations() { return reservations_; }
   uint64_t max_copy_count() const { return max_copy_count_; }
 
   // Fails with kBackpressure. See Store::AdmitLeadingPut for `reserved_count`.
@@ -80,9 +84,10 @@ class ReplicaAdmission {
   uint64_t GetNextStageMemoryBytes() const { return arena_.GetCapacity() / 16; }
   // Once the disk is full, this part of the arena is all that readers have.
   uint64_t GetReadReserveBytes() const { return arena_.GetCapacity() / 8; }
-  RepairReserve GetReserveForRepair(CopyPurpose purpose) const {
-    return IsRepairPurpose(purpose) ? RepairReserve() : repair_reserve_;
-  }
+  // What `purpose` leaves to repairs, and to the missing replicas of versions with lineage.
+  RepairReserve GetReserveForRepair(CopyPurpose purpose) const;
+  // Gives the reservations what has become free, apart from the next stage's reserve.
+  void ReclaimReservedCapacity();
   // What all streams together leave to a new one with objects of `size`.
   uint64_t GetNextStageReserve(uint64_t size) const {
     return GetRequiredReserve(CopyPurpose::kPut, size, table_.replica_bytes());
@@ -98,6 +103,8 @@ class ReplicaAdmission {
   DiskSpace& space_;
   const Spiller& spiller_;
   const uint64_t max_copy_count_;
+  ReplicaReservations reservations_;
+  Store::RefusalHandler refusal_handler_;
   RepairReserve repair_reserve_;
   Store::StreamFilter is_durable_;
   Store::RetainedCounts retained_counts_;

@@ -132,6 +132,12 @@ class TieredStore final : public Store {
     admission_.set_retained_counts(std::move(counts));
   }
 
+  ReplicaReservations& GetReservations() override { return admission_.reservations(); }
+
+  void SetRefusalHandler(RefusalHandler handler) override {
+    admission_.set_refusal_handler(std::move(handler));
+  }
+
   std::shared_ptr<Copy> FindCopy(ObjectId object) const override { return table_.Find(object); }
 
   void RemoveCopy(ObjectId object) override {

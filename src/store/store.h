@@ -63,6 +63,7 @@ enum class ScanState : uint8_t { kUnfinished, kAtCopyLimit, kFinished };
 
 class DiskMonitor;
 class LogReserve;
+class ReplicaReservations;
 
 struct StoreOptions {
   uint64_t ram_bytes = 0;
@@ -99,6 +100,8 @@ class Store {
  public:
   using CopyFilter = std::function<bool(const Copy&)>;
   using StreamFilter = std::function<bool(std::string_view stream)>;
+  // `may_use_reserve` is true for a put for which the larger streams have to leave capacity (I19).
+  using RefusalHandler = std::function<void(const ObjectDescriptor&, bool may_use_reserve)>;
   // The open streams with `keep_last` or `keep_steps`, and that value.
   using RetainedCounts = std::vector<std::pair<std::string, uint64_t>>;
 
@@ -136,6 +139,9 @@ class Store {
   virtual void SetDurableStreamFilter(StreamFilter is_durable) = 0;
   // Other streams leave these enough of `max_copy_count` to reach their first retirement (I19).
   virtual void SetRetainedCounts(RetainedCounts counts) = 0;
+  virtual ReplicaReservations& GetReservations() = 0;
+  // `handler`, which may be null, runs when a replica is refused for lack of capacity.
+  virtual void SetRefusalHandler(RefusalHandler handler) = 0;
 
   // Returns a complete or incomplete copy, or null. Thread-safe.
   virtual std::shared_ptr<Copy> FindCopy(ObjectId object) const = 0;

@@ -230,8 +230,14 @@ def test_consumer_drains_a_space_too_full_for_replicas(
     client = cluster.connect("n0")
     client.create_stream("output", until_consumed=["analysis"])
     stage = start_stage(cluster)
-    for node in cluster.nodes:
+    nodes = list(cluster.nodes)
+    # The puts reserve their replicas, so the space has that capacity only until they are done.
+    spare_nodes = [cluster.add_node(ram="64MB", disk="256MB") for _ in range(2)]
+    for node in nodes:
         stage.put_dependents(stage.connect_producer(node.name), 40, 1_000_000, suffix=node.name)
+    for node in spare_nodes:
+        cluster.run_cli("drain", node.name)
+    assert stage.get_recipe_status()["dependent_versions"] > 120
     cluster.nodes[5].kill()
     stage.workers[0].kill()
     if do_all_workers_fail:
@@ -241,7 +247,7 @@ def test_consumer_drains_a_space_too_full_for_replicas(
         stage.start_worker("n3")
 
     for version in range(1, 41):
-        names = [f"output/{node.name}" for node in cluster.nodes]
+        names = [f"output/{node.name}" for node in nodes]
         for name in names:
             stage.check_output(client.get(name, version, timeout=30))
         for name in names:

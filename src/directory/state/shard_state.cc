@@ -443,7 +443,8 @@ Result<PinInputReply> ShardState::Apply(const PinInputRequest& request) {
   }
   Result<PinInputReply> reply = lineage_machine_.Apply(request, map_);
   if (reply.ok())
-    reply->run = runs_.GetRunOf(catalog_.FindObject(lineage_.GetCurrentId(reply->input)).value()).id;
+    reply->run =
+        runs_.GetRunOf(catalog_.FindObject(lineage_.GetCurrentId(reply->input)).value()).id;
   return reply;
 }
 

@@ -10,6 +10,7 @@
 #include "base/notifier.h"
 #include "node/put/put_target.h"
 #include "protocol/regeneration_options.h"
+#include "protocol/reservation_messages.h"
 
 namespace rostrum {
 
@@ -48,6 +49,10 @@ class PutCopies {
     progress_.target_changed.NotifyAll();
   }
   bool relies_on_lineage() const { return relies_on_lineage_; }
+  bool IsDomainCovered(DomainId domain) const;
+  ReserveReplicaRequest MakeReservationRequest() const {
+    return {object_, is_lagging_, is_replacement_, run_reserve_count_};
+  }
   // Call it before Start.
   void set_regeneration(const RegenerationOptions& options) { regeneration_ = options; }
   void set_is_restored(bool is_restored) { is_restored_ = is_restored; }
@@ -67,7 +72,6 @@ class PutCopies {
   }
   // The progress of a standby replica that is given up for a replica on the consumer's node.
   uint64_t GetMaxRestartBytes() const { return object_.size / 2; }
-  bool IsDomainCovered(DomainId domain) const;
   bool CoversEnoughDomains(TargetFilter filter) const;
   bool HasNoCandidate() const;
   bool LacksReservations() const;  // Stalled targets count, too.

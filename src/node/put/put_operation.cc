@@ -110,15 +110,30 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
   co_await copies_->Start(std::exchange(may_forward_, false));
   // While the space has capacity, the client writes without waiting for the remote reservations. An
   // allocation, which has no ticket yet, could not release its memory if they were refused.
-  if (copies_->local_copy() && ticket_ && !object_.IsInline() &&
-      object_.size <= session::kMaxOptimisticBytes &&
-      services_.loop.HasPassed(services_.capacity_shortage_end)) {
-    co_return Status();
-  }
-  const Status status = co_await copies_->AwaitReservations(deadline);
+  const bool is_optimistic = copies_->local_copy() && ticket_ && !object_.IsInline() &&
+                             object_.size <= session::kMaxOptimisticBytes &&
+                             services_.loop.HasPassed(services_.capacity_shortage_end);
+  Status status;
+  if (!is_optimistic) status = co_await copies_->AwaitReservations(deadline);
+  if (status.ok() && relies_on_lineage_ && !header_.regenerated_object)
+    status = co_await ReserveMissingReplicas(deadline);
   // Puts that each kept a part of their reservations could wait for one another forever.
-  if (!status.ok()) copies_.reset();
+  if (!status.ok()) ReleaseCopies();
   co_return status;
+}
+
+Task<Status> PutOperation::ReserveMissingReplicas(TimePoint deadline) {
+  reservations_.emplace(services_, copies_->MakeReservationRequest());
+  const Status status = co_await reservations_->ReserveReplicas(*copies_, deadline);
+  if (status.code() != ErrorCode::kUnavailable) co_return status;
+  reservations_.reset();
+  copies_->SetReliesOnLineage(false);
+  co_return co_await copies_->AwaitReservations(deadline);
+}
+
+void PutOperation::ReleaseCopies() {
+  copies_.reset();
+  reservations_.reset();
 }
 
 Task<Status> PutOperation::AttemptQuotaCharge(TimePoint deadline) {
@@ -172,7 +187,7 @@ Task<Status> PutOperation::AwaitPredecessors(TimePoint deadline) {
                           "an earlier put of {:?} by this client waits: {}", header_.name,
                           ticket.last_refusal().message());
     }
-    copies_.reset();
+    ReleaseCopies();
     ticket.MarkReleased();
     ROSTRUM_CO_RETURN_IF_ERROR(co_await Reserve(deadline));
   }
@@ -181,7 +196,7 @@ Task<Status> PutOperation::AwaitPredecessors(TimePoint deadline) {
 
 Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoint deadline) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitPredecessors(deadline));
-  if (awaits_sample_ && !decision_) {
+  if (awaits_sample_ && !decision_ && copies_->relies_on_lineage()) {
     auto verification =
         VerifyProducer(services_, MakeSample(services_, header_, object_, checksum), deadline);
     const bool is_verified = co_await verification;
@@ -249,6 +264,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       deadline - std::min(services_.loop.GetTimeUntil(deadline) / 2, kMinCommitRetryTimeout);
   Duration delay = kMinRetryDelay;
   while (true) {
+    if (!copies_->relies_on_lineage()) reservations_.reset();  // The replicas need their capacity.
     Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(claims);
     if (view.map().GetStream(header_.name).options.max_bytes) {
@@ -283,9 +299,12 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       quota_charge_->SetCommitPending(true);
     }
     ticket_.value().MarkCommitSent();
+    if (reservations_) reservations_->set_may_have_committed(true);
     Result<CommitReply> reply =
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
     if (quota_charge_) quota_charge_->SetCommitPending(has_unanswered_commit_);
+    if (reservations_ && reply.ok())
+      reservations_->set_may_have_committed(reply->relies_on_lineage);
     is_refused_ = IsFinalRefusal(reply.code());
     // A full shard gains room as versions retire and their names are reclaimed (P4).
     if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object &&

@@ -5,6 +5,7 @@
 #include "node/put/commit_order.h"
 #include "node/put/put_copies.h"
 #include "node/put/quota_charge.h"
+#include "node/put/reservation_leases.h"
 #include "protocol/directory_messages.h"
 #include "protocol/session_messages.h"
 
@@ -49,6 +50,9 @@ class PutOperation {
                                  TimePoint deadline);
   Task<Status> AttemptReservation(TimePoint deadline);
   Task<Status> AttemptCopyReservation(TimePoint deadline);
+  // The put takes its replicas instead if the nodes do not answer.
+  Task<Status> ReserveMissingReplicas(TimePoint deadline);
+  void ReleaseCopies();
   Task<Status> AttemptQuotaCharge(TimePoint deadline);
   Task<> QueryDecision();
   // Waits until the put may send its commit.
@@ -72,6 +76,7 @@ class PutOperation {
   std::optional<CommitOrder::Ticket> ticket_;
   std::optional<QuotaCharge> quota_charge_;
   std::optional<PutCopies> copies_;
+  std::optional<ReservationLeases> reservations_;  // Only while the put relies on lineage.
   std::optional<Result<CommitReply>> decision_;
   bool has_unanswered_commit_ = false;
   bool is_refused_ = false;  // The shard has decided that no attempt of the put commits.

@@ -11,6 +11,7 @@
 #include "node/replica/replica_overflow.h"
 #include "node/replica/replica_receiver.h"
 #include "node/replica/replica_scrubber.h"
+#include "node/replica/reservation_holder.h"
 #include "protocol/read_ahead_messages.h"
 #include "protocol/repair_messages.h"
 #include "store/disk_monitor.h"
@@ -32,13 +33,19 @@ class ReplicaService final : public ReplicaHolder {
         verifier_(loop_, view, leaders, store, claims_, offerer_, quarantine_),
         overflow_(rpc, view, leaders, store, claims_),
         repair_admission_(loop_, view, leaders, store, claims_, overflow_),
-        receiver_(rpc, view, store, transfer, claims_, verifier_, repair_admission_,
+        forced_copies_(loop_, view, leaders, store),
+        reservations_(rpc, view, leaders, store, claims_),
+        receiver_(rpc, view, store, transfer, claims_, verifier_, repair_admission_, forced_copies_,
                   inline_counters),
         flusher_(rpc, view, store, claims_),
         dropper_(rpc, view, claims_, offerer_),
         handlers_(rpc.dispatcher()) {
     store_.SetDurableStreamFilter([this](std::string_view stream) {
       return view_.map().GetProtection(stream).durability == Durability::kDisk;
+    });
+    store_.SetRefusalHandler([this](const ObjectDescriptor& object, bool may_use_reserve) {
+      reservations_.RequestCheck();
+      if (may_use_reserve) forced_copies_.RequestEviction(object.size);
     });
     retention_follower_.Spawn(FollowRetentions());
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
@@ -54,7 +61,10 @@ class ReplicaService final : public ReplicaHolder {
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
   }
 
-  ~ReplicaService() override { store_.SetDurableStreamFilter(nullptr); }
+  ~ReplicaService() override {
+    store_.SetDurableStreamFilter(nullptr);
+    store_.SetRefusalHandler(nullptr);
+  }
 
   Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability) override {
     return receiver_.ClaimCopy(std::move(copy), durability);
@@ -292,6 +302,8 @@ class ReplicaService final : public ReplicaHolder {
   ReplicaScrubber scrubber_{loop_, store_, claims_, verifier_, quarantine_};
   ReplicaOverflow overflow_;
   RepairAdmission repair_admission_;
+  ForcedCopyEvictor forced_copies_;
+  ReservationHolder reservations_;
   ReplicaReceiver receiver_;
   ReplicaFlusher flusher_;
   ReplicaDropper dropper_;

@@ -25,7 +25,8 @@ struct ReplicaReceiver::Lease {
 
 ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                                  ReplicaClaims& claims, ReplicaVerifier& verifier,
-                                 RepairAdmission& admission, TransferCounters& inline_counters)
+                                 RepairAdmission& admission, ForcedCopyEvictor& forced_copies,
+                                 TransferCounters& inline_counters)
     : loop_(rpc.loop()),
       view_(view),
       store_(store),
@@ -33,6 +34,7 @@ ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, Bulk
       claims_(claims),
       verifier_(verifier),
       admission_(admission),
+      forced_copies_(forced_copies),
       inline_counters_(inline_counters),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReplicaReceiver::HandleStoreReplica);
@@ -60,6 +62,8 @@ Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor
                       : store_.CreateCopy(object, purpose, now);
   Result<std::shared_ptr<Copy>> copy = co_await creation;
   if (copy.code() == ErrorCode::kBackpressure) admission_.HandleRefusedPut(object, purpose);
+  if (copy.ok() && purpose == CopyPurpose::kForcedRegeneration)
+    forced_copies_.RecordCopy(object.id);
   co_return copy;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster/domain_balance.h"
+#include "node/replica/forced_copy_evictor.h"
 #include "node/replica/repair_admission.h"
 #include "node/replica/replica_verifier.h"
 #include "protocol/replica_messages.h"
@@ -16,7 +17,7 @@ class ReplicaReceiver {
  public:
   ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                   ReplicaClaims& claims, ReplicaVerifier& verifier, RepairAdmission& admission,
-                  TransferCounters& inline_counters);
+                  ForcedCopyEvictor& forced_copies, TransferCounters& inline_counters);
   ~ReplicaReceiver();
 
   // See ReplicaHolder.
@@ -47,6 +48,7 @@ class ReplicaReceiver {
   ReplicaClaims& claims_;
   ReplicaVerifier& verifier_;
   RepairAdmission& admission_;
+  ForcedCopyEvictor& forced_copies_;
   TransferCounters& inline_counters_;
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
   Notifier arrival_notifier_{loop_};

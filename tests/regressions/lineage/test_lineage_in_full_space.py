@@ -55,6 +55,25 @@ def fill_space(clients, source, streams, size):
     return steps
 
 
+def fill_stream(client, name):
+    """Put versions without lineage until one is refused."""
+    with contextlib.suppress(rostrum.BackpressureError):
+        while True:
+            client.put(name, bytes(MIB), timeout=2)
+
+
+def restart_nodes(cluster, nodes):
+    """End the reservations on `nodes`. Return a client with a new worker on each."""
+    clients = []
+    for node in nodes:
+        node.terminate()
+        node.start()
+        clients.append(node.connect())
+        clients[-1].register_recipe("expand", expand_input)
+        cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
+    return clients
+
+
 def kill_last_node(cluster):
     """Return once the node is dead and the regeneration count has stopped increasing."""
     cluster.nodes[2].kill()
@@ -126,7 +145,6 @@ def test_reads_evict_no_output_of_another_recipe(start_cluster):
     assert list_stored_versions(infos["other/2"]) >= stored_versions
 
 
-@pytest.mark.xfail(reason="a recipe evicts only its own regenerated copies", strict=False)
 def test_second_recipe_regenerates_after_the_first_has_taken_the_reserve(start_cluster):
     is_failing = False
 
@@ -160,8 +178,8 @@ def test_consumer_drains_a_chain_after_a_failure(start_cluster):
                 clients[0].ack(info.name, info.version, group="training")
 
 
-def delete_shared_inputs(start_cluster):
-    """Leave outputs whose second replicas fit only without their deleted inputs."""
+def delete_shared_inputs(start_cluster, ends_reservations=False):
+    """With `ends_reservations`, the outputs' second replicas fit only without the inputs."""
     cluster, clients, _ = start_space(start_cluster, "32MiB")
     names = [f"snapshot/{index}" for index in range(45)]
     for name, client in zip(names, itertools.cycle(clients)):
@@ -175,6 +193,9 @@ def delete_shared_inputs(start_cluster):
                 infos.append(info)
             else:  # A slow shard makes a put take replicas.
                 clients[0].retire(info.name, info.version)
+    if ends_reservations:
+        clients = restart_nodes(cluster, cluster.nodes)
+        fill_stream(clients[0], "output/plain")
     clients[0].delete_stream("snapshot")
     return cluster, clients[0], infos
 
@@ -184,7 +205,7 @@ def is_replicated(status):
 
 
 def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
-    cluster, client, infos = delete_shared_inputs(start_cluster)
+    cluster, client, infos = delete_shared_inputs(start_cluster, ends_reservations=True)
     cluster.wait_for_status(
         lambda status: "lineage pins 47.2 MB" in str(status["problems"]), timeout=60
     )
@@ -194,13 +215,11 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
     client.put("output", bytes(16 * MIB))
 
 
-@pytest.mark.xfail(reason="a put with lineage reserves no capacity for its replicas", strict=False)
 def test_outputs_take_replicas_when_their_shared_inputs_are_deleted(start_cluster):
     cluster, _, _ = delete_shared_inputs(start_cluster)
     cluster.wait_for_status(is_replicated, timeout=10)
 
 
-@pytest.mark.xfail(reason="a put with lineage reserves no capacity for its replicas", strict=False)
 def test_outputs_take_replicas_when_their_workers_close(start_cluster):
     cluster, clients, source = start_space(start_cluster, "16MiB")
     fill_space(clients, source, ["output"], MIB)

@@ -63,6 +63,16 @@ Task<Result<uint64_t>> OutputEvictor::Serve(EvictOutputsRequest request) {
   co_return freed_bytes;
 }
 
+Task<Result<uint64_t>> OutputEvictor::Serve(EvictCopyRequest request) {
+  const OutputRow* output = table_.FindOutput(request.object);
+  if (!FindEvictableRecord(request.object) || output->object == output->original_object)
+    co_return 0;
+  const EvictOutputsRequest scope{.stream = output->stream};
+  if (!context_.loop().HasPassed(GetExemptionEnd(request.object, scope))) co_return 0;
+  const uint64_t freed_bytes = co_await EvictReplica(request.object, scope);
+  co_return freed_bytes;
+}
+
 std::optional<LineageTable::Dependent> OutputEvictor::FindCandidate(
     const LineageTable::Dependent& cursor, const EvictOutputsRequest& request) const {
   const std::set<LineageTable::Dependent>& outputs = table_.regenerated_outputs();

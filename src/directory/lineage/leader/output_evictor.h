@@ -5,6 +5,7 @@
 
 #include "cluster/leader_client.h"
 #include "directory/leader_context.h"
+#include "protocol/reservation_messages.h"
 
 namespace rostrum {
 
@@ -17,8 +18,8 @@ Task<bool> RequestEviction(const LeaderContext& context, LeaderClient& leaders,
 // regenerated again. After a failure the live nodes may be too small for one copy of every version,
 // and each must still be readable (P1). It never deletes a copy that a producer has put.
 //
-// It deletes only copies of the workers that the awaited version needs anyway. Other workers may
-// leave once all their versions have a copy.
+// For an awaited version, it deletes only copies of the workers which that needs anyway. Other
+// workers may leave once all their versions have a copy.
 class OutputEvictor {
  public:
   OutputEvictor(const LeaderContext& context, LeaderClient& leaders)
@@ -28,6 +29,7 @@ class OutputEvictor {
   void RecordLookup(const ObjectDescriptor& object, bool is_input);
 
   Task<Result<uint64_t>> Serve(EvictOutputsRequest request);
+  Task<Result<uint64_t>> Serve(EvictCopyRequest request);
   Task<Result<bool>> Serve(CheckRegenerableRequest request);
 
  private:

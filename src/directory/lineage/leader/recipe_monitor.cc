@@ -82,7 +82,7 @@ std::vector<RecipeJob> RecipeMonitor::ListReferences(const std::string& recipe) 
                     .output = record.object,
                     .checksum = record.checksum,
                     .input_objects = output.pins.inputs,
-.input_runs = output.pins.input_runs});
+                    .input_runs = output.pins.input_runs});
     byte_count += Encode(jobs.back()).size();
   }
   return jobs;

@@ -1,0 +1,50 @@
+# A put with lineage reserves its replicas
+
+Found by an independent tester (a model). Outputs with lineage filled more than half of a space. When their workers closed or their
+inputs were deleted, the second replicas did not fit, and one failure then lost outputs.
+
+**Cause.** Admission counted one copy of a version that can need `f + 1` at any later time.
+
+## Options
+
+Only the last was built.
+
+| Option | Result |
+| --- | --- |
+| The holder counts each such copy twice | That capacity is in the wrong failure domain. Other puts can fill the rest, if the producers are on few nodes. |
+| Convert all outputs once a node is 40% full | One busy node ends lineage for the whole space, and fast puts outrun the conversions. |
+| The shard records reservations, and replaces those of failed nodes | It closes the remaining gap, but is a second kind of replica in the log, in repair and in recovery. |
+| **The put reserves on other nodes, which ask the shard when to release** | No stored format changes. |
+
+## Design
+
+A reservation is admitted like a replica and counts towards its stream's holding. So a space fills exactly as it does with replicas, and the
+next stage's reserve follows from the same thresholds. A refused put releases its first copy, as it does when a replica is refused.
+
+Repairs and regenerations ignore reservations, or a half-empty space would leave versions under-protected. If puts still had to leave all
+reservations free afterwards, nothing would remain for the next stage. So each such replica lowers what is withheld from puts. That rises again as
+capacity becomes free, up to the next stage's reserve.
+
+## Cost
+
+A space holds as many outputs with lineage as with replicas, half as many as before at `f = 1`. RAM, traffic and disk writes are saved as before. A put makes
+one more round trip for each missing replica:
+1 kB puts took 1.95, 2.19 and 2.08 times as long as puts with replicas, against 1.92, 1.85 and 1.96 before (medians of 500, on a loaded machine).
+
+## What remains
+
+- Reservations end with their node's process, also at a drain.
+- If the workers fail with the node, the other outputs' conversions take the capacity of the lost ones, and so can repairs. Regenerated versions are then
+  evicted as before, and one recipe's can keep another's from fitting. Holding back only the failed holder's reservations was considered and not built: a regeneration lands on its
+  worker's node, so repairs would take the reservation that it releases on another.
+
+`test_reserved_replicas.py` has three expected failures for these.
+
+## Tests
+
+The three expected failures of `test_lineage_in_full_space.py` pass unchanged. `test_other_puts_leave_capacity_for_the_outputs_of_one_node`
+failed before the change.
+
+Two tests needed the state that puts can no longer reach. `test_consumer_drains_a_space_too_full_for_replicas` now makes its puts beside two spare nodes, and drains them.
+`test_pinned_inputs_are_reported_and_freed_as_outputs_retire` restarts the nodes and fills the space before the deletion. Their faults and checks are the same.
+The other tests of that file now have capacity for every regenerated version, so `test_reserved_replicas.py` reaches eviction through workers that restart.

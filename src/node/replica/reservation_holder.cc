@@ -1,0 +1,123 @@
+#include "node/replica/reservation_holder.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/errors.h"
+#include "node/replica/put_purpose.h"
+#include "store/replica_reservations.h"
+
+namespace rostrum {
+
+ReservationHolder::ReservationHolder(Rpc& rpc, ClusterView& view, LeaderClient& leaders,
+                                     Store& store, const ReplicaClaims& claims)
+    : loop_(rpc.loop()),
+      view_(view),
+      leaders_(leaders),
+      store_(store),
+      claims_(claims),
+      check_requested_(rpc.loop()),
+      handlers_(rpc.dispatcher()) {
+  handlers_.Register(this, &ReservationHolder::HandleReserveReplica);
+  handlers_.Register(this, &ReservationHolder::HandleEndLease);
+}
+
+Result<EmptyReply> ReservationHolder::HandleReserveReplica(ReserveReplicaRequest request) {
+  constexpr uint64_t kUncheckedShareDivisor = 16;
+  const ObjectDescriptor& object = request.object;
+  if (!reservations_.contains(object.id)) {
+    ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(object));
+    ROSTRUM_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
+    ROSTRUM_RETURN_IF_ERROR(store_.AdmitLeadingPut(object, request.run_reserve_count));
+    ROSTRUM_RETURN_IF_ERROR(
+        store_.AdmitReplica(object, GetPutPurpose(request.is_lagging, /*regeneration=*/std::nullopt,
+                                                  /*is_restored=*/false, request.is_replacement)));
+    store_.GetReservations().AddReservation(object);
+    reservations_.emplace(object.id, Reservation{object});
+    // The reservations of retired versions should be gone before they cause a refusal.
+    unchecked_bytes_ += object.size;
+    if (unchecked_bytes_ > store_.GetFreeCapacity() / kUncheckedShareDivisor) RequestCheck();
+  }
+  reservations_.at(object.id).lease_end_time =
+      loop_.MakeDeadline(4 * view_.settings().failure_timeout);
+  if (checks_.GetTaskCount() == 0) checks_.Spawn(RunChecks());
+  return EmptyReply{};
+}
+
+void ReservationHolder::HandleEndLease(const EndReservationLeaseNotice& notice) {
+  if (!notice.may_have_committed) return ReleaseReservation(notice.object);
+  if (const auto entry = reservations_.find(notice.object); entry != reservations_.end()) {
+    entry->second.lease_end_time = loop_.GetTime();
+  }
+}
+
+void ReservationHolder::ReleaseReservation(ObjectId object) {
+  if (const auto entry = reservations_.extract(object)) {
+    store_.GetReservations().RemoveReservation(entry.mapped().object);
+  }
+}
+
+void ReservationHolder::RequestCheck() {
+  is_check_requested_ = true;
+  check_requested_.NotifyAll();
+}
+
+Task<> ReservationHolder::RunChecks() {
+  // The pause between checks bounds their load on this node, and that of all nodes on a shard.
+  constexpr Duration kPausePerReservation = std::chrono::microseconds(5);
+  constexpr int64_t kNodesPerStep = 16;
+  while (!reservations_.empty()) {
+    if (!is_check_requested_) {
+      co_await check_requested_.Wait(loop_.MakeDeadline(2 * view_.settings().failure_timeout));
+    }
+    is_check_requested_ = false;
+    unchecked_bytes_ = 0;
+    co_await CheckReservations();
+    const Duration pause = view_.settings().GetSuspicionTimeout() / 32 *
+                           (1 + std::ssize(view_.map().nodes) / kNodesPerStep);
+    co_await Sleep(loop_, pause + std::ssize(reservations_) * kPausePerReservation);
+  }
+}
+
+Task<> ReservationHolder::CheckReservations() {
+  constexpr size_t kBatchSize = 4096;  // I13.
+  std::set<GroupId> silent_shards;
+  for (auto entry = reservations_.begin(); entry != reservations_.end();) {
+    std::vector<ListDependentsRequest> requests(view_.map().shards.size());
+    ObjectId last_object;
+    for (size_t count = 0; entry != reservations_.end() && count < kBatchSize; ++entry, ++count) {
+      last_object = entry->first;
+      const GroupId shard = view_.map().GetShard(entry->second.object.name);
+      if (!loop_.HasPassed(entry->second.lease_end_time) || silent_shards.contains(shard)) continue;
+      requests[ToInteger(shard)].shard = shard;
+      requests[ToInteger(shard)].objects.push_back(entry->first);
+    }
+    std::erase_if(requests, [](const auto& request) { return request.objects.empty(); });
+    co_await CheckBatch(std::move(requests), silent_shards);
+    co_await Sleep(loop_, Duration::zero());  // A batch without requests does not suspend.
+    entry = reservations_.upper_bound(last_object);
+  }
+}
+
+Task<> ReservationHolder::CheckBatch(std::vector<ListDependentsRequest> requests,
+                                     std::set<GroupId>& silent_shards) {
+  const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
+  std::vector<Task<Result<std::vector<ObjectId>>>> calls;
+  calls.reserve(requests.size());
+  for (const ListDependentsRequest& request : requests)
+    calls.push_back(leaders_.Call(request.shard, request, deadline));
+  auto all_calls = RunAll(loop_, std::move(calls));
+  const auto replies = co_await all_calls;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (!replies[index].ok()) {
+      silent_shards.insert(requests[index].shard);
+      continue;
+    }
+    for (const ObjectId object : requests[index].objects) {  // Both lists are sorted.
+      if (!std::ranges::binary_search(*replies[index], object)) ReleaseReservation(object);
+    }
+  }
+}
+
+}  // namespace rostrum

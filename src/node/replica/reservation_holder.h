@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/notifier.h"
+#include "cluster/leader_client.h"
+#include "node/replica/replica_claims.h"
+#include "protocol/reservation_messages.h"
+#include "store/store.h"
+
+namespace rostrum {
+
+// Holds the reservations that other nodes' puts with lineage have made here. No shard records them,
+// so this node asks which are still needed. They end with its process.
+class ReservationHolder {
+ public:
+  ReservationHolder(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
+                    const ReplicaClaims& claims);
+
+  // Releases the reservations that are no longer needed, sooner than it otherwise would.
+  void RequestCheck();
+
+ private:
+  struct Reservation {
+    ObjectDescriptor object;
+    TimePoint lease_end_time;  // Until then, the put may not have committed yet.
+  };
+
+  Result<EmptyReply> HandleReserveReplica(ReserveReplicaRequest request);
+  void HandleEndLease(const EndReservationLeaseNotice& notice);
+  void ReleaseReservation(ObjectId object);
+  Task<> RunChecks();
+  Task<> CheckReservations();
+  // Adds the shards that do not answer to `silent_shards`.
+  Task<> CheckBatch(std::vector<ListDependentsRequest> requests, std::set<GroupId>& silent_shards);
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  LeaderClient& leaders_;
+  Store& store_;
+  const ReplicaClaims& claims_;
+  std::map<ObjectId, Reservation> reservations_;
+  uint64_t unchecked_bytes_ = 0;  // Reserved since the last check began.
+  bool is_check_requested_ = false;
+  Notifier check_requested_;
+  TaskGroup checks_;
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,51 @@
+// Messages that reserve capacity for the replicas that a version with lineage lacks, so that it can
+// take them when its workers close or its inputs retire, and that free a node's reserve again.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/message.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+// From a put's coordinator. The node admits the reservation as it would a StoreReplicaRequest with
+// these fields. A repetition renews its lease.
+struct ReserveReplicaRequest {
+  static constexpr MessageType kType{Plane::kData, "ReserveReplica"};
+  using Reply = EmptyReply;
+
+  ObjectDescriptor object;
+  bool is_lagging = false;
+  bool is_replacement = false;
+  uint64_t run_reserve_count = 0;
+};
+
+struct EndReservationLeaseNotice {
+  static constexpr MessageType kType{Plane::kData, "EndReservationLease"};
+
+  ObjectId object;
+  bool may_have_committed = false;  // If so, the reservation stays until its shard denies that.
+};
+
+// Returns those of `objects` whose versions still rely on their recipes.
+struct ListDependentsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ListDependents"};
+  using Reply = std::vector<ObjectId>;
+
+  GroupId shard{};
+  std::vector<ObjectId> objects;
+};
+
+// From the holder of a regenerated copy. Deletes it if the version can be regenerated again and
+// nobody is reading it. Returns the freed bytes.
+struct EvictCopyRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "EvictCopy"};
+  using Reply = uint64_t;
+
+  GroupId shard{};
+  ObjectId object;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,142 @@
+"""A put with lineage reserves capacity for its missing replicas, and a full space still drains."""
+
+import collections
+import concurrent.futures
+import itertools
+
+import pytest
+from test_lineage_in_full_space import (
+    MIB,
+    check_readable,
+    expand_input,
+    fill_space,
+    fill_stream,
+    is_replicated,
+    kill_last_node,
+    put_output,
+    restart_nodes,
+    start_space,
+)
+
+
+def close_workers(clients):
+    for client in clients:
+        client.close(timeout=0.1)
+
+
+def fail_stage(cluster, clients):
+    """Kill a node with all workers, and let conversions fill the others. Return new clients."""
+    cluster.nodes[2].kill()
+    close_workers(clients)
+    cluster.nodes[2].wait_for_state("dead")
+    counts = collections.deque(maxlen=10)
+
+    def is_settled(status):
+        counts.append(status["recipes"]["expand"]["dependent_versions"])
+        return counts.count(counts[-1]) == counts.maxlen
+
+    cluster.wait_for_status(is_settled)
+    return [node.connect() for node in cluster.nodes[:2]]
+
+
+def start_workers(clients, recipe="expand"):
+    for client in clients:
+        client.register_recipe(recipe, expand_input)
+
+
+def test_other_puts_leave_capacity_for_the_outputs_of_one_node(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    for index in range(20):
+        put_output(clients[0], "output", [source], index)
+    fill_stream(clients[1], "output")
+    close_workers(clients)
+    cluster.wait_for_status(is_replicated)
+
+
+def test_reservations_end_with_their_versions(start_cluster):
+    _, clients, source = start_space(start_cluster, "16MiB")
+    clients[0].create_stream("output", keep_last=1)
+    for index in range(300):
+        put_output(clients[0], "output", [source], index)
+    for index in range(30):
+        put_output(clients[0], "deleted", [source], index)
+    clients[0].delete_stream("deleted")
+    for _ in range(30):
+        clients[0].put("plain", bytes(MIB))
+
+
+def test_repair_takes_reserved_capacity_and_leaves_the_next_stage_its_own(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    clients[0].create_stream("reduced", keep_last=1)
+    for index in range(12):
+        put_output(clients[0], "field/lineage", [source], index)
+    fill_stream(clients[2], "field/plain")
+    kill_last_node(cluster)
+    for _ in range(5):
+        clients[0].put("reduced", bytes(MIB))
+
+
+@pytest.mark.parametrize("do_workers_fail", [False, True])
+def test_next_stage_puts_after_a_reader_has_run_ahead(start_cluster, do_workers_fail):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    clients[0].create_stream("field", until_consumed=["analysis"])
+    clients[0].create_stream("reduced", keep_last=1)
+    infos = list(itertools.chain(*fill_space(clients, source, ["field"], MIB)))
+    if do_workers_fail:
+        clients = fail_stage(cluster, clients)
+        start_workers(clients)
+    else:
+        kill_last_node(cluster)
+    check_readable(clients[0], infos)
+    for info in infos:
+        check_readable(clients[0], [info])
+        clients[0].put("reduced", bytes(MIB))
+        clients[0].ack(info.name, info.version, group="analysis")
+
+
+def test_concurrent_readers_of_chains_finish_after_the_workers_have_restarted(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    steps = fill_space(clients, source, ["first", "second", "third"], MIB)
+    clients = fail_stage(cluster, clients)
+    start_workers(clients)
+    with concurrent.futures.ThreadPoolExecutor(len(steps)) as executor:
+        reads = [executor.submit(check_readable, clients[0], s[-1:], timeout=150) for s in steps]
+    for read in reads:
+        read.result()
+
+
+@pytest.mark.xfail(reason="a node's reservations end with its process", strict=False)
+def test_reservations_outlast_a_restart(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    for index in range(20):
+        put_output(clients[0], "output", [source], index)
+    clients += restart_nodes(cluster, cluster.nodes[1:])
+    fill_stream(clients[-1], "output")
+    close_workers(clients)
+    cluster.wait_for_status(is_replicated, timeout=3)
+
+
+@pytest.mark.xfail(reason="conversions take the capacity of the lost versions", strict=False)
+def test_every_version_has_a_copy_after_the_workers_have_restarted(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    infos = [step[-1] for step in fill_space(clients, source, ["output"], MIB)]
+    clients = fail_stage(cluster, clients)
+    start_workers(clients)
+    check_readable(clients[0], infos)
+    close_workers(clients)
+    check_readable(cluster.connect(), infos, timeout=3)
+
+
+@pytest.mark.xfail(reason="a recipe evicts only its own regenerated copies", strict=False)
+def test_second_recipe_regenerates_after_the_workers_have_restarted(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    start_workers(clients, "other")
+    cluster.wait_until(
+        lambda: put_output(clients[2], "other", [source], 0, MIB, "other").protection == "lineage"
+    )
+    infos = [step[-1] for step in fill_space(clients, source, ["output"], MIB)]
+    clients = fail_stage(cluster, clients)
+    start_workers(clients)
+    check_readable(clients[0], infos)
+    start_workers(clients, "other")
+    clients[0].get("other", timeout=5)
