@@ -70,6 +70,10 @@ void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string
   SetAction(command, [arguments]() -> Status {
     ROSTRUM_RETURN_IF_ERROR(ValidateLabel("node name", arguments->node_name));
     const TimePoint deadline = AddTimeout(Clock::now(), arguments->connection.call.timeout);
+    const Result<SpaceDirectory> space = OpenSpace(arguments->connection.connect.space);
+    ROSTRUM_RETURN_IF_ERROR(space);
+    const auto read_record = [&] { return ReadProcessRecord(space->path(), arguments->node_name); };
+    const Result<ProcessRecord> previous = read_record();
     // The node that serves the request may itself be drained meanwhile.
     for (ConnectOptions options = arguments->connection.connect;; options.node = {}) {
       const Duration timeout = GetRemainingTime(Clock::now(), deadline);
@@ -79,17 +83,24 @@ void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string
       if (status.ok()) break;
       if ((*admin)->IsConnected()) return status;
     }
-    const Result<SpaceDirectory> space = OpenSpace(arguments->connection.connect.space);
-    ROSTRUM_RETURN_IF_ERROR(space);
+    // A launcher can start the node again at once, and that process is a member.
+    const auto is_restarted = [&] {
+      const Result<ProcessRecord> record = read_record();
+      return record.ok() && previous.ok() && record->pid != 0 &&
+             (record->pid != previous->pid || record->start_stamp != previous->start_stamp);
+    };
+    if (is_restarted()) return {};
+    ROSTRUM_RETURN_IF_ERROR(space->MarkNodeRemoved(arguments->node_name));
     if constexpr (std::is_same_v<Request, session::DrainRequest>) {
       // An `up` that follows must not find the node still exiting.
       const auto has_exited = [&] {
-        const Result<ProcessRecord> record = ReadProcessRecord(space->path(), arguments->node_name);
+        const Result<ProcessRecord> record = read_record();
         return (!record.ok() || record->pid == 0) && !IsAnyProcessExiting(space->path());
       };
-      PollUntil(has_exited, std::min(GetRemainingTime(Clock::now(), deadline), kExitTimeout));
+      PollUntil([&] { return has_exited() || is_restarted(); },
+                std::min(GetRemainingTime(Clock::now(), deadline), kExitTimeout));
     }
-    return space->MarkNodeRemoved(arguments->node_name);
+    return {};
   });
 }
 

@@ -1,8 +1,9 @@
 """A drained node can be started again as soon as `drain` has returned."""
 
 import json
+import signal
 
-from harness import run_cli
+from harness import EXECUTABLE, run_cli, spawn_process
 
 
 def test_up_restarts_a_node_that_was_just_drained(disk_directory):
@@ -18,3 +19,21 @@ def test_up_restarts_a_node_that_was_just_drained(disk_directory):
             assert [node["state"] for node in nodes if node["name"] == name] == ["up"]
     finally:
         run_cli("down", space, "--discard", check=False)
+
+
+def test_drain_does_not_mark_a_restarted_node_as_removed(start_cluster):
+    cluster = start_cluster(4, ram="16MB", disk="16MB")
+    node = cluster.add_node(ram="128MB")
+    client = cluster.connect("n0")
+    client.create_stream("large", tolerated_failures=0)
+    # No other node has the capacity for it, so the drain waits until it retires.
+    node.connect().put("large/0", bytes(48 << 20))
+    drain = spawn_process([EXECUTABLE, "drain", f"--space={cluster.space}", "--node=n0", "n4"])
+    cluster.wait_until(lambda: node.get_status()["draining"])
+    drain.send_signal(signal.SIGSTOP)
+    client.retire("large/0", 1)
+    node.wait_for_exit()
+    node.start()
+    drain.send_signal(signal.SIGCONT)
+    assert drain.wait(timeout=60) == 0
+    assert not (cluster.space / "removed-nodes/n4").exists()
