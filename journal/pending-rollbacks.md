@@ -14,3 +14,8 @@ as long. Delivering spared versions again would break P3.
 wait about 1 s. If a shard is lost between the two revisions, they wait until it returns or is recovered.
 
 **Test.** `test_rollback_events.py` covers the case without a fault, and `LateRollbackTest` delays and changes of leader.
+
+**Beyond 1,024 holds.** A code review found that a shard then held nothing, and returned the id 0, which the home shard takes for a shard that
+cannot match. Refusing the hold would make the excess callers retry in a loop. They now share one hold of every event with a step, whose id ends with the
+first event that passes. A hold that begins meanwhile inherits the id, so a caller that finds room at its second read is not aborted. The cost is that other
+streams' events wait too. `RollbackBeyondTheLimitOfHoldsKeepsTheOrder` failed before.

@@ -16,6 +16,8 @@ PendingRollbacks::PendingRollbacks(EventLoop& loop, const EventSource& source, D
 uint64_t PendingRollbacks::AddRollback(const RollbackScope& scope) {
   constexpr size_t kMaxEntryCount = 1024;  // Each event is compared with all of them.
   constexpr uint32_t kMaxDoublingCount = 4;
+  const TimePoint expiry =
+      loop_.MakeDeadline(lifetime_ * (1 << std::min(scope.retry_count, kMaxDoublingCount)));
   auto entry = std::ranges::find_if(entries_, [&](const Entry& other) {
     return other.scope.step == scope.step && other.scope.pattern == scope.pattern;
   });
@@ -23,13 +25,17 @@ uint64_t PendingRollbacks::AddRollback(const RollbackScope& scope) {
     entry = entries_.size() < kMaxEntryCount
                 ? entries_.emplace(entry)
                 : std::ranges::min_element(entries_, {}, &Entry::expiry);
-    if (!loop_.HasPassed(entry->expiry)) return 0;
-    *entry = {.scope = scope, .id = loop_.GenerateRandom() | 1};
+    // This scope's earlier read may have had the shared hold, which has not been interrupted.
+    const uint64_t id = shared_id_ != 0 ? shared_id_ : loop_.GenerateRandom() | 1;
+    if (!loop_.HasPassed(entry->expiry)) {
+      shared_expiry_ = std::max(shared_expiry_, expiry);
+      return shared_id_ = id;
+    }
+    *entry = {.scope = scope, .id = id};
   }
   const std::span<const Rollback> rollbacks = source_.ListRollbacks(GetStreamName(scope.pattern));
   entry->previous_revision = rollbacks.empty() ? 0 : rollbacks.back().revision;
-  const Duration lifetime = lifetime_ * (1 << std::min(scope.retry_count, kMaxDoublingCount));
-  entry->expiry = std::max(entry->expiry, loop_.MakeDeadline(lifetime));
+  entry->expiry = std::max(entry->expiry, expiry);
   return entry->id;
 }
 
@@ -56,13 +62,14 @@ bool PendingRollbacks::AdmitVersion(std::string_view name, int64_t step) {
     return covers_version(entry) && !loop_.HasPassed(entry.expiry);
   };
   const Rollback* prepared = source_.FindPreparedRollback(name);
-  if (std::ranges::any_of(entries_, holds_version) ||
+  if (!loop_.HasPassed(shared_expiry_) || std::ranges::any_of(entries_, holds_version) ||
       (prepared != nullptr && step > prepared->step &&
        std::ranges::any_of(prepared->patterns, matches_name))) {
     has_waiting_events_ = true;
     if (expirer_.GetTaskCount() == 0) expirer_.Spawn(PollHolds());
     return false;
   }
+  shared_id_ = 0;
   std::erase_if(entries_, [&](const Entry& entry) {
     return covers_version(entry) || loop_.HasPassed(entry.expiry + kIdLifetimeFactor * lifetime_);
   });

@@ -22,7 +22,8 @@ class PendingRollbacks {
   PendingRollbacks(EventLoop& loop, const EventSource& source, Duration lifetime,
                    std::function<void()> on_release);
 
-  // Begins or renews the hold, and returns its id. Returns 0 at the limit of holds.
+  // Begins or renews the hold, and returns its id. At the limit of holds, one shared hold covers
+  // every version with a step.
   uint64_t AddRollback(const RollbackScope& scope);
   // Call it when a run record has applied.
   void RemoveAppliedRollbacks();
@@ -46,6 +47,8 @@ class PendingRollbacks {
   Duration lifetime_;
   std::function<void()> on_release_;
   std::vector<Entry> entries_;
+  TimePoint shared_expiry_;
+  uint64_t shared_id_ = 0;  // 0 once any event has been admitted.
   bool has_waiting_events_ = false;
   TaskGroup expirer_;
 };

@@ -55,5 +55,23 @@ TEST(LateRollbackTest, CrashOfALeaderAtAnyTimeKeepsTheOrder) {
   }
 }
 
+TEST(LateRollbackTest, RollbackBeyondTheLimitOfHoldsKeepsTheOrder) {
+  for (const bool is_delayed : {false, true}) {
+    RunSpace space;
+    RunSubscriber subscriber(space, /*complete_steps=*/false);
+    std::vector<Task<Result<std::vector<ShardClock>>>> reads;
+    for (int index = 0; index < 1'100; ++index) {
+      const RollbackScope scope{fmt::format("other/{}*", index), 0, /*retry_count=*/2};
+      reads.push_back(space.StartCall(session::ReadClocksRequest{.rollback = scope}, index % 8));
+    }
+    space.loop.RunTask(RunAll(space.loop, std::move(reads)));
+    const session::RetireAfterStepRequest request = BeginRollback(space);
+    ASSERT_EQ(space.Put(1, kStep, 0), ErrorCode::kOk);
+    if (is_delayed) subscriber.PollUntilIdle();
+    EXPECT_EQ(space.Call(request).code(), is_delayed ? ErrorCode::kStaleSequence : ErrorCode::kOk);
+    CheckDataIsLastEvent(subscriber);
+  }
+}
+
 }  // namespace
 }  // namespace rostrum
