@@ -30,7 +30,8 @@ that behaviour off.
 - Freeing a large table is a long step too, so that is spread over turns of the loop.
 - The leader splits a large acknowledgement into log entries. The state machine is unchanged, so old logs replay.
 
-## What remains
+## Stepping down
 
-A leader that steps down frees its repair queues in one step. A subscription with `start="latest"` receives its initial
-positions in one message.
+A code review suspected that a leader frees its repair backlog in one step. With 400,000 versions to repair, that took 125 ms with glibc, so over a second at
+the default `shard_memory`. Each entry owned a list of former holders. Entries now share equal lists, and the step takes 0.5 ms.
+`LeaderWithDegradedVersionsStepsDown` failed before.

@@ -12,7 +12,7 @@ void RepairBacklog::AddRepair(VersionId id, uint64_t size, NodeList former_holde
   if (is_new) repair.overdue_time = overdue_time;
   SubtractWaitingBytes(repair);
   repair.size = size;
-  repair.former_holders = std::move(former_holders);
+  repair.former_holders = *holder_lists_.insert(std::move(former_holders)).first;
   AddWaitingBytes(repair);
 }
 

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "base/clock.h"
@@ -21,7 +23,7 @@ class RepairBacklog {
     TimePoint overdue_time;
     uint32_t refusal_count = 0;  // For lack of capacity.
     bool is_active = false;
-    NodeList former_holders;
+    std::span<const NodeId> former_holders;  // In `holder_lists_`.
   };
 
   // An existing entry keeps its `overdue_time`.
@@ -56,7 +58,9 @@ class RepairBacklog {
   void SubtractWaitingBytes(const Repair& repair);
   void CountTargets(const ClusterMap& map);
 
+  // A Repair owns no memory, because a leader that steps down frees millions in one step.
   PartitionedMap<VersionId, Repair> repairs_;
+  std::set<NodeList> holder_lists_;
   uint64_t waiting_bytes_ = 0;
   uint64_t waiting_count_ = 0;  // Of the repairs that add to `waiting_bytes_`.
   std::map<NodeId, uint64_t> bytes_by_former_holder_;

@@ -87,6 +87,17 @@ TEST_F(LeaderStepsTest, NewLeaderInheritsDegradedVersions) {
   ExpectShortSteps();
 }
 
+TEST_F(LeaderStepsTest, LeaderWithDegradedVersionsStepsDown) {
+  GroupWithoutQuorum group;
+  const auto service = SubscriptionService::Create(rpc_, view_);
+  CutPins pins(loop_);
+  std::optional<ShardLeader> leader;
+  leader.emplace(LeaderContext({}, rpc_, view_, group, state), *service, pins);
+  loop_.RunFor(100ms);
+  RunStep(100ms, [&] { leader.reset(); });
+  ExpectShortSteps();
+}
+
 TEST_F(LeaderStepsTest, MembersLeaveABacklogTogether) {
   SubscriberTable table(loop_, view_, reader, {});
   for (uint64_t member = 0; member < 20; ++member) JoinGroup(table, member, 0s);
