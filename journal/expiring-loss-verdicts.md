@@ -21,3 +21,16 @@ Acknowledgements keep using the stored flag, because they must not consume a ver
 
 **Tests.** `ShardReplicasTest.LossExpiresWhenAHolderRejoinsOrTheSpaceRestarts`,
 `RunTraceTest.BeginRunWaitsForAHolderThatHasReturnedButNotRejoined`.
+
+## During the flush
+
+An independent tester (a model) found that the verdict also counted before the resume. A client of a node that still flushed got `LostError`, and its
+`begin_run` retired the newest step, whose holders had flushed and exited.
+
+**Fix.** A shard's leader that is exiting takes no silent holder's copies for lost, so reads and `begin_run` wait. Recording each clean stop in the map would also cover
+signals that are far apart, but the controller may have lost its quorum by then, and a single node that was stopped for good must still count as failed.
+
+**Cost.** While a leader's last flush lasts, its shard reports no loss that needs a dead holder. A node that gets SIGTERM twice `failure_timeout` after all holders of a version
+can still declare it lost.
+
+**Test.** `test_calls_during_the_last_flush.py` failed before.

@@ -41,6 +41,10 @@ class ClusterView {
   // True while the space is initialized and this process is a live member of it.
   bool IsReady() const { return map().is_ready && local_incarnation() != Incarnation{}; }
 
+  // True during this process's last flush. Only the consensus plane's view has it.
+  bool is_exiting() const { return is_exiting_; }
+  void BeginExit() { is_exiting_ = true; }
+
   // True if `node` is neither unknown, dead nor suspect.
   bool IsResponsive(NodeId node) const {
     const NodeEntry* entry = map().FindNode(node);
@@ -67,6 +71,7 @@ class ClusterView {
   NodeId local_node_;
   SpaceSettings settings_;
   ClusterSnapshot snapshot_;
+  bool is_exiting_ = false;
   Notifier changed_;
 };
 

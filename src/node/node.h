@@ -43,10 +43,12 @@ class Node {
   // These run on the data plane's loop.
   void AcceptSession(std::unique_ptr<SessionChannel> channel);
   void StopClaiming() { holder_->StopClaiming(); }
-  // From then on, the node takes no replicas and `rostrum status` does not count it as ready.
+  // From then on, the node takes no replicas, takes no silent holder's copies for lost, and
+  // `rostrum status` does not count it as ready.
   void BeginExit() {
     is_exiting_ = true;
     StopClaiming();
+    environment_.consensus_rpc.loop().Post([this] { consensus_view_.BeginExit(); });
   }
   Task<Status> SyncAllReplicas() { return holder_->SyncAllReplicas(); }
   NodeUsage GetUsage() const;

@@ -133,7 +133,9 @@ Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<O
   // A node that has rejoined will either answer or be declared dead again.
   const bool may_be_starting =
       context_.IsColdStart() && IsAwaitedByColdStart(context_.view().map(), node);
-  if (context_.state().map().IsDead(node) && !may_be_starting) objects.clear();
+  // The signal that stops this node may have stopped the whole space, and `node` has then flushed.
+  const bool may_have_flushed = context_.view().is_exiting();
+  if (context_.state().map().IsDead(node) && !may_be_starting && !may_have_flushed) objects.clear();
   co_return objects;
 }
 

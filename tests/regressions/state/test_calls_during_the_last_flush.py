@@ -1,0 +1,40 @@
+"""After SIGTERM to every node, those that still flush do not take flushed versions for lost."""
+
+import contextlib
+
+import pytest
+
+import rostrum
+
+
+def test_flushed_step_is_neither_lost_nor_rolled_back(create_cluster, fault_library):
+    cluster = create_cluster(9, rack_count=3, ram="16MB", shards=2, failure_timeout="2s")
+    for node in cluster.nodes:
+        node.preload_fault_library(fault_library)
+    cluster.start()
+    run = cluster.connect("n0").begin_run("field", name_count=1)
+    for step in range(1, 6):
+        info = cluster.connect(f"n{step}").put("field/0", bytes(100_000), step=step, run=run.id)
+    for node in cluster.nodes:  # Every node has something to flush.
+        node.connect().put(f"other/{node.name}", bytes(100_000))
+    fast_nodes = cluster.get_holders(info)
+    slow_nodes = [node for node in cluster.nodes if node not in fast_nodes]
+    client = slow_nodes[0].connect()
+
+    for node in slow_nodes:
+        node.fault_file.write_text("hang")
+    for node in cluster.nodes:
+        node.process.terminate()
+    assert [node.wait_for_exit() for node in fast_nodes] == [0, 0]
+    with pytest.raises(rostrum.UnavailableError):
+        client.get("field/0", step=5, timeout=8)
+    with contextlib.suppress(rostrum.UnavailableError):
+        client.begin_run("field", name_count=1, timeout=2)
+    for node in slow_nodes:
+        node.fault_file.write_text("")
+    assert [node.wait_for_exit() for node in slow_nodes] == [0] * len(slow_nodes)
+
+    for node in cluster.nodes:
+        node.start(wait=False)
+    cluster.wait_until_ready()
+    assert cluster.connect().begin_run("field", name_count=1, timeout=60).step == 5
