@@ -31,7 +31,7 @@ half of the less recently used half. These two were rejected by reasoning; `Evic
 inputs.
 
 What remains: more than 8,192 input names that feed one output name, consumed far from their order of creation, get
-`StaleSequenceError`. That is explicit, and the input stays unacknowledged.
+`StaleSequenceError`. That is explicit, and the input stays unacknowledged. `test_oldest_input_is_new_after_many_others` is expected to fail.
 
 ## Rollbacks
 

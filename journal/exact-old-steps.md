@@ -18,3 +18,7 @@ event unread.
 
 **Test.** `test_omitted_step_beyond_the_history.py`, `OldStepsThatWerePutOutOfOrderStayExact`,
 `ForgottenStepIsReportedAsSuch`, `FirstRunIsRefusedWhileAForgottenStepIsLive`.
+
+**After a restore.** A code review found that a retired step which 0.2 had forgotten read as not found. The restore puts the live versions first, and over 128 runs of them left
+`OldSteps` in the row. The archive's history had none, so those stayed, and beside them a full history no longer means that lower steps are forgotten. The history now replaces them.
+A space that an earlier build restored keeps the fault until its stream is deleted. `ImportKeepsTheStepsThatTheSecondReleaseForgot` failed before.

@@ -14,8 +14,14 @@ entry is marked as implicit, and the first creation sets its options.
 **Cost.** One stored field, and a read of the controller and of every shard per first creation. A lost shard is not
 counted if no other shard has a name of the stream.
 
-**Still open.** Refusing the creation instead would break the promise that a new stream can be created while a shard is lost
-(`test_recover.py` does so with `keep_last`). Keeping both needs the shard to store the time at which it applied an unchecked creation,
-and to exempt older versions. That is not built.
+**A lost shard.** A creation beside a shard that was only cut off retired that shard's versions on its return. Refusing the creation
+would break the promise that a new stream can be created while a shard is lost (`test_recover.py` does so with `keep_last`).
+The entry now records that a shard was not counted. A shard that applies such an entry, and has versions of the stream, stores its log time.
+Sweeps, age checks and floors skip the versions up to that time, until an update with `force` sets a condition. A put or a declared group's acknowledgement still
+releases the version that it concerns, as after a counted creation. Exempting them from those too would keep every consumed version, and
+one version of each name, for ever. Counting when the shard applies the entry would be an unbounded step.
 
-**Test.** `test_first_stream_creation.py`.
+It costs one field in the map and one in the shard's snapshot. Spared versions take capacity and quota, and nothing reports them. An archive has
+them, but its restore applies the stream's conditions.
+
+**Test.** `test_first_stream_creation.py`, whose last two tests failed before, and `UncountedCreationSparesEarlierVersionsAlsoAfterASnapshot`.

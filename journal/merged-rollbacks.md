@@ -12,3 +12,8 @@
 as before, so consumers of other names discarded valid data. A new pattern is now refused there, unless it is `STREAM/*`.
 
 **Test.** `ShardRollbackTest.OldRollbacksAreMergedOnlyWithinTheirPattern` and `PatternBeyondTheLimitIsRefusedInsteadOfMerged`.
+
+**After an import.** A code review found that an archive dropped `merged_revision`. A merged rollback then applied its lowest step to a name that had
+put between its parts, and that put's sequence committed twice. Restoring the revision would have disabled the exact rollbacks below it, because
+imported ones have no log times either. Each merged rollback now has a flag. Earlier archives lack it.
+`test_imported_merged_rollback_spares_a_later_sequence` failed before.

@@ -16,3 +16,10 @@ neither an entry nor a copy of a name survives, nothing in the space has its tex
 and it reads as not found after an import. An archive would have to mark its whole stream as recovered, which was not built.
 
 **Test.** `test_runs_after_recover.py`.
+
+**A name that never existed.** A code review suspected this, and `test_acknowledgement_adds_no_name_to_patterns` reproduced it. An acknowledgement of an exact name's
+`lost` event needs a row, and that row made listings, patterns and archives report the name, also if it was never put. The row is now
+unconfirmed, and hidden from them, until a put or an offered copy. Patterns in a recovered shard cost one more lookup per name.
+
+`retire --lost` omits the skipped numbers, as `ls --versions` does. That is unchanged: they have no row, hold no capacity and fail no checkpoint,
+and reading them as retired would hide the loss.

@@ -12,3 +12,19 @@ twice.
 **Cost.** One more stored field for a name with sequences and steps.
 
 **Test.** `ShardRollbackTest.SequencesBelowOneWithoutAStepCommitAgainOnce`.
+
+## Beyond the recorded steps
+
+Found by a code review. After a rollback across over 256 uneven integers of retired versions, the first repeat erases every integer from its own upwards, because their steps
+are unknown. That also erased one without a step, which then committed twice. If that one was the last live version, nothing was erased, and the repeats were stale,
+or passed for committed if the integers were evenly spaced. An integer whose step was put out of order had the same faults.
+
+**Fix.** `SurvivingIntegers` has the integers without a step in a history of their own, which no rollback changes. It also has two bounds for what remains unknown.
+Below the first, an erased integer commits only with a step above the rollback's, since it would have survived with any other. Below the second, an integer that could not be erased is
+stale for such a step, instead of passing for committed. Refusing all repeats below the highest integer without a step needs no history, but fails every restart of such a stage.
+
+**Cost.** Up to 3 KiB for a name that has both steps and integers without one. New `ShardRules`, so that earlier entries replay unchanged. An integer that survived beyond the
+recorded steps still commits again if its repeat has another step, above the rollback's: bounded memory cannot tell that from a rolled-back one.
+
+**Test.** `test_sequence_without_a_step_survives_a_long_rollback`, `SequenceWithoutAStepSurvivesARollbackBeyondTheHistory` and
+`RandomRepeatsNeitherCommitTwiceNorPassForCommitted`. All failed before.

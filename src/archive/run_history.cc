@@ -22,7 +22,10 @@ std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards) {
   history.record.prepared_rollback.reset();
   // Log times mean nothing in another space.
   history.record.rollback.log_times.clear();
-  for (Rollback& rollback : history.rollbacks) rollback.log_times.clear();
+  for (Rollback& rollback : history.rollbacks) {
+    rollback.is_merged = newest.IsMerged(rollback);
+    rollback.log_times.clear();
+  }
   for (const StreamRuns& shard : shards) {
     const Revision revision = shard.record.revision;
     if (revision < required_revision || revision + 1 < newest.record.revision) return std::nullopt;

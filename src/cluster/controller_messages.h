@@ -52,7 +52,8 @@ struct StreamChangeRequest {
   std::string stream;
   session::StreamChange change;
   uint64_t known_change_count = 0;
-  Epoch applied_epoch{};  // Every shard has applied this map.
+  Epoch applied_epoch{};                 // Every shard has applied this map.
+  bool spares_earlier_versions = false;  // For a creation. See StreamEntry.
 };
 
 // With kDraining, starts a drain. With kDead, ends it, after the process has stopped.

@@ -130,7 +130,8 @@ void MapWriter::PrepareStreamChange(PendingChange& pending, ClusterMap& next,
                                                   &RequestOutcome::stream) != new_outcomes.end();
   decltype(next.streams) previous_streams;
   if (has_later_change) previous_streams = next.streams;
-  pending.status = ChangeStream(next, request.stream, request.change, request.applied_epoch);
+  pending.status = ChangeStream(next, request.stream, request.change, request.applied_epoch,
+                                request.spares_earlier_versions);
   // A request without effect needs no retry, so hundreds of ranks can create one stream at once.
   pending.is_superseded = has_later_change && next.streams != previous_streams;
   if (pending.is_superseded) {

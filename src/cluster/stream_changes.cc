@@ -85,7 +85,7 @@ Status CheckGroupBytes(const ClusterMap& map, uint64_t added_bytes) {
 }
 
 Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntry* existing,
-                    const StreamOptions& requested) {
+                    const StreamOptions& requested, bool spares_earlier_versions = false) {
   const Result<StreamOptions> options = NormalizeOptions(map, requested);
   ROSTRUM_RETURN_IF_ERROR(options);
   if (existing != nullptr && !existing->is_implicit) {
@@ -108,6 +108,7 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
   StreamEntry& entry = map.streams.try_emplace(stream, new_entry).first->second;
   entry.options = *options;
   entry.is_implicit = false;
+  entry.spares_earlier_versions = spares_earlier_versions;
   if (existing == nullptr) entry.state = StreamState::kOpen;
   return {};
 }
@@ -121,6 +122,10 @@ Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdat
   if (!entry.initial_options) entry.initial_options = entry.options;
   entry.options = *options;
   entry.is_implicit = false;
+  // Forcing the removal of a group, or another setting, says nothing about the spared versions.
+  if (update.force &&
+      (update.keep_last || update.keep_steps || update.min_age || update.until_consumed))
+    entry.spares_earlier_versions = false;
   return {};
 }
 
@@ -181,7 +186,7 @@ Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
 }
 
 Status ChangeStream(ClusterMap& map, const std::string& stream, const session::StreamChange& change,
-                    std::optional<Epoch> applied_epoch) {
+                    std::optional<Epoch> applied_epoch, bool spares_earlier_versions) {
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
   const auto position = map.streams.find(stream);
   const bool is_declared =
@@ -189,7 +194,7 @@ Status ChangeStream(ClusterMap& map, const std::string& stream, const session::S
   StreamEntry* entry = is_declared ? &position->second : nullptr;
 
   if (const auto* options = std::get_if<StreamOptions>(&change))
-    return CreateStream(map, stream, entry, *options);
+    return CreateStream(map, stream, entry, *options, spares_earlier_versions);
   if (const auto* update = std::get_if<StreamUpdate>(&change)) {
     if (is_declared) return UpdateStream(map, *entry, *update);
     return MakeError(ErrorCode::kNotFound, "stream {:?} has not been created", stream);

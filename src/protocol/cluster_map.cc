@@ -80,11 +80,14 @@ const StreamEntry& ClusterMap::GetStream(std::string_view name) const {
   return entry == streams.end() ? kUndeclaredStream : entry->second;
 }
 
-bool ClusterMap::MayBeDeletedAfter(std::string_view name, Epoch reference_epoch) const {
+Epoch ClusterMap::GetDeletionEpochBound(std::string_view name) const {
   const auto entry = streams.find(GetStreamName(name));
-  if (entry == streams.end()) return forgotten_deletion_epoch > reference_epoch;
-  return std::max(entry->second.deletion_epoch, entry->second.forgotten_deletion_epoch) >
-         reference_epoch;
+  if (entry == streams.end()) return forgotten_deletion_epoch;
+  return std::max(entry->second.deletion_epoch, entry->second.forgotten_deletion_epoch);
+}
+
+bool ClusterMap::MayBeDeletedAfter(std::string_view name, Epoch reference_epoch) const {
+  return GetDeletionEpochBound(name) > reference_epoch;
 }
 
 Protection ClusterMap::GetProtection(std::string_view name) const {

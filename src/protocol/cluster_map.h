@@ -95,6 +95,10 @@ struct StreamEntry {
   Epoch forgotten_deletion_epoch{};  // That of the map when this entry was added.
   // A closure has added the entry, and no creation or update has set `options` yet.
   bool is_implicit = false;
+  // A shard did not answer the creation's count of the versions that it would retire. Until an
+  // update with `force` sets a condition, each shard spares those that it had before. See
+  // Retention::SpareVersions.
+  bool spares_earlier_versions = false;
 
   bool operator==(const StreamEntry&) const = default;
 };
@@ -152,6 +156,8 @@ struct ClusterMap {
 
   // `name` is an object name, a pattern or a stream. An undeclared stream has the default entry.
   const StreamEntry& GetStream(std::string_view name) const;
+  // The stream of `name` has not been deleted after the returned epoch.
+  Epoch GetDeletionEpochBound(std::string_view name) const;
   // False if a version number of `name` that was read at `reference_epoch` still means that
   // version.
   bool MayBeDeletedAfter(std::string_view name, Epoch reference_epoch) const;

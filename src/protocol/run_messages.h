@@ -147,6 +147,8 @@ struct CountStepsRequest {
   Epoch epoch{};                     // The shard first applies this map.
   std::vector<NodeId> suspects;      // Sorted. Their replicas do not make a version readable.
   bool lists_holders = false;
+  // Also lists the steps of the stream's superseded versions, without counting those versions.
+  bool lists_superseded_steps = false;
 };
 
 // A linearizable read of the names of the pinned inputs from which `object` can be regenerated. The

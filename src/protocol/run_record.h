@@ -26,6 +26,7 @@ struct Rollback {
   std::optional<int64_t> step;      // Without a value, every step is rolled back.
   std::vector<Duration> log_times;  // By shard. Versions that committed later are not retired.
   bool is_imported = false;         // It preceded the import of the stream, so it has no event.
+  bool is_merged = false;           // It stands for several, and has their lowest step.
 };
 
 struct RunDefinition {

@@ -18,6 +18,7 @@
 #include "directory/state/snapshot_table.h"
 #include "directory/state/sparse_field.h"
 #include "directory/state/step_history.h"
+#include "directory/state/surviving_integers.h"
 #include "protocol/recovery_generation.h"
 #include "protocol/run_record.h"
 #include "protocol/version_set.h"
@@ -65,6 +66,10 @@ struct NameDetails {
   SparseField<NumberHistory> valid_steps;  // See NameRow::GetValidSteps.
   SparseField<OldSteps> old_steps;         // Of NameRow::steps.
   SparseField<OldSteps> old_valid_steps;
+  SparseField<SurvivingIntegers> surviving_integers;
+  // Only an acknowledgement or a retirement of the numbers that a recovery skipped has added the
+  // name, so it may never have been put. Patterns omit it.
+  bool is_unconfirmed = false;
 };
 
 // What a shard remembers about a name until its stream is deleted.

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "directory/state/sequences.h"
+
 namespace rostrum {
 namespace {
 
@@ -122,7 +124,52 @@ void ForgetUntrackedEventSequences(Catalog& catalog, NameId name, int64_t step) 
                                [&](EventSequenceSet& set) { set.ForgetOthers(known_numbers); });
 }
 
+SurvivingIntegers& GetSurvivors(NameRow& name) {
+  return name.details.GetMutableValue().surviving_integers.GetMutableValue();
+}
+
+void RaiseBound(std::optional<SurvivingIntegers::Bound>& bound, SurvivingIntegers::Bound value) {
+  if (bound) value.max_number = std::max(value.max_number, bound->max_number);
+  bound = value;
+}
+
+// True if `number` or a higher integer is known to have survived the name's rollbacks, and
+// SurvivingIntegers would not remember it once it is erased.
+bool HasSurvivorFrom(const Catalog& catalog, NameId name, uint64_t number) {
+  const NameDetails& details = catalog.GetName(name).details.GetValue();
+  std::span<const VersionId> ids = catalog.GetVersions(name);
+  if (!ids.empty()) {
+    const std::optional<uint64_t> last = GetInteger(catalog.GetVersion(ids.back()));
+    if (last && details.surviving_integers->stepless_numbers.Contains(*last))
+      ids = catalog.GetVersionsByStep(name, kMaxStep);
+  }
+  return (!ids.empty() && GetInteger(catalog.GetVersion(ids.back())) >= number) ||
+         std::ranges::any_of(details.sequence_steps->runs, [&](const SequenceSteps::Run& run) {
+           return run.source_id == 0 && run.GetNumber(run.count - 1) >= number;
+         });
+}
+
 }  // namespace
+
+void RecordSteplessInteger(NameRow& name, const CommitRequest& request) {
+  if (name.steps.GetRunCount() == 0) {
+    // A name without steps has no rollback, and needs no details.
+    if (!request.metadata.step || !GetHighestInteger(name)) return;
+    GetSurvivors(name).max_forgotten_stepless_number = GetHighestInteger(name);
+    PrepareSequenceSteps(name);
+    return;
+  }
+  if (request.metadata.step || !request.sequence || request.sequence_source.id != 0) return;
+  PrepareSequenceSteps(name);
+  SurvivingIntegers& survivors = GetSurvivors(name);
+  NumberHistory& numbers = survivors.stepless_numbers;
+  // The insertion can add two runs.
+  while (numbers.GetRunCount() + 2 > NumberHistory::kMaxRunCount) {
+    survivors.max_forgotten_stepless_number = std::max(
+        survivors.max_forgotten_stepless_number, std::optional(numbers.ExtractFirstRun().last));
+  }
+  numbers.InsertNumber(*request.sequence);
+}
 
 void RecordStep(NameRow& name, const CommitRequest& request) {
   if (request.sequence && request.sequence_source.id == 0 &&
@@ -230,21 +277,43 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step) {
   steps.pending_rollback_step = std::min(step, steps.pending_rollback_step.value_or(step));
 }
 
-void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put) {
+void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put,
+                            ShardRules rules) {
   const std::optional<int64_t> step =
       catalog.GetName(name).details->sequence_steps->pending_rollback_step;
-  if (!step || !put.sequence || put.sequence_source.id != 0 || put.metadata.step <= step) return;
+  if (!step || !put.sequence || put.sequence_source.id != 0) return;
+  const bool protects_survivors = rules >= ShardRules::kRelease3Revision2;
   NameRow& row = catalog.GetMutableName(name);
+  if (protects_survivors) {
+    if (row.details->surviving_integers->erased) {
+      int64_t& erased_step = GetSurvivors(row).erased.value().step;
+      erased_step = std::min(erased_step, *step);
+    }
+    // The rollback has erased every integer that the name remembered.
+    const SequenceSteps& steps = row.details->sequence_steps.GetValue();
+    if (!GetHighestInteger(row) && steps.min_checkable_number > 0 &&
+        steps.min_repeatable_number > 0) {
+      RaiseBound(GetSurvivors(row).erased, {*steps.min_repeatable_number - 1, *step});
+    }
+    if (IsKnownSurvivor(row, *put.sequence)) return;
+  }
+  if (put.metadata.step <= step) return;
   SequenceSteps& steps = PrepareSequenceSteps(row);
   steps.pending_rollback_step.reset();
-  if (steps.max_untracked_step <= step && GetHighestInteger(row)) return;
+  const std::optional<uint64_t> highest = GetHighestInteger(row);
+  if (steps.max_untracked_step <= step && highest) return;
   steps.max_untracked_step = std::min(steps.max_untracked_step, step);
-  const std::span<const VersionId> ids = catalog.GetVersions(name);
-  const bool has_survived =
-      (!ids.empty() && GetInteger(catalog.GetVersion(ids.back())) >= put.sequence) ||
-      std::ranges::any_of(steps.runs, [&](const SequenceSteps::Run& run) {
-        return run.source_id == 0 && run.GetNumber(run.count - 1) >= put.sequence;
-      });
+  const bool has_survived = HasSurvivorFrom(catalog, name, *put.sequence);
+  if (protects_survivors && highest >= put.sequence) {
+    SurvivingIntegers& survivors = GetSurvivors(row);
+    if (has_survived) {
+      RaiseBound(
+          survivors.retained,
+          {*highest, std::min(*step, survivors.retained ? survivors.retained->step : *step)});
+    } else {
+      RaiseBound(survivors.erased, {*highest, *step});
+    }
+  }
   if (!has_survived) EraseIntegers(row, *put.sequence, UINT64_MAX);
 }
 

@@ -5,12 +5,15 @@
 #include <cstdint>
 
 #include "directory/state/catalog.h"
+#include "directory/state/shard_commands.h"
 #include "protocol/directory_messages.h"
 
 namespace rostrum {
 
 // Call before `request` adds a version to `name`.
 void RecordStep(NameRow& name, const CommitRequest& request);
+// Call before RecordStep, from ShardRules::kRelease3Revision2.
+void RecordSteplessInteger(NameRow& name, const CommitRequest& request);
 // Call before a version retires.
 void TrackRetirement(Catalog& catalog, VersionId id);
 // Call before a rollback forgets the sequence of a live version.
@@ -23,6 +26,7 @@ void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterSte
 void RollBackHistory(Catalog& catalog, NameId name, int64_t step);
 // Call before every put. Integers increase, so the first one above the step of a rollback shows
 // where the rolled-back ones begin that SequenceSteps does not track.
-void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put);
+void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put,
+                            ShardRules rules);
 
 }  // namespace rostrum

@@ -27,6 +27,7 @@ struct NameHistory {
   SparseField<NumberHistory> valid_steps;
   SparseField<OldSteps> old_steps;
   SparseField<OldSteps> old_valid_steps;
+  SparseField<SurvivingIntegers> surviving_integers;
 };
 
 boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog, NameId name,
@@ -61,6 +62,7 @@ NameState DescribeName(const Catalog& catalog, NameId name, const NameRow& row) 
   history.valid_steps = row.details->valid_steps;
   history.old_steps = row.details->old_steps;
   history.old_valid_steps = row.details->old_valid_steps;
+  history.surviving_integers = row.details->surviving_integers;
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
     state.live_versions.InsertRange({version.version, version.version});
@@ -83,6 +85,7 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
   catalog.VisitAllNames(request.pattern, request.start_after, [&](std::string_view text) {
     const NameId name = catalog.ReadName(text).value();
     NameRow row = catalog.GetName(name);
+    if (row.details->is_unconfirmed) return true;
     recovery.SkipUnknownVersions(row);
     page.names.push_back(DescribeName(catalog, name, row));
     for (const VersionRange range : row.details->recovery->skipped_versions.ListRanges())
@@ -95,7 +98,7 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
 }
 
 Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
-                                const RestoreNameRequest& request) {
+                                const RestoreNameRequest& request, ShardRules rules) {
   if (map.MayBeDeletedAfter(request.name, request.call_epoch)) {
     return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the import",
                      request.name);
@@ -110,7 +113,8 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   const Result<NameHistory> history =
       request.history.empty() ? NameHistory() : Decode<NameHistory>(request.history);
   if (!history.ok() || !history->sequences.IsValid() || !history->steps.IsValid() ||
-      !history->event_sequences.IsValid() || !history->valid_steps->IsValid()) {
+      !history->event_sequences.IsValid() || !history->valid_steps->IsValid() ||
+      !history->surviving_integers->stepless_numbers.IsValid()) {
     return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", request.name);
   }
 
@@ -129,15 +133,20 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
     row.details.GetMutableValue().rolled_back_versions = history->rolled_back_versions;
     row.details.GetMutableValue().record_revision = history->record_revision;
   }
-  if (history->retired_ranges.size() + history->sequence_steps.size() +
-          history->valid_steps.size() + history->old_steps.size() >
-      0) {
+  // The puts of the live versions can have added old steps. Beside the full `steps` of an earlier
+  // release, those would imply that no step is forgotten.
+  const bool has_added_steps =
+      rules >= ShardRules::kRelease3Revision2 && row.details->old_steps.size() > 0;
+  if (has_added_steps || history->retired_ranges.size() + history->sequence_steps.size() +
+                                 history->valid_steps.size() + history->old_steps.size() >
+                             0) {
     NameDetails& details = row.details.GetMutableValue();
     details.retired_ranges = history->retired_ranges;
     details.sequence_steps = history->sequence_steps;
     details.valid_steps = history->valid_steps;
     details.old_steps = history->old_steps;
     details.old_valid_steps = history->old_valid_steps;
+    details.surviving_integers = history->surviving_integers;
   }
   if (!history->event_sequences.entries.empty()) {
     catalog.UpdateEventSequences(name,

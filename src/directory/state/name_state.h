@@ -2,6 +2,7 @@
 
 #include "directory/state/catalog.h"
 #include "directory/state/recovery_table.h"
+#include "directory/state/shard_commands.h"
 #include "protocol/name_state_messages.h"
 
 namespace rostrum {
@@ -11,6 +12,6 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
 
 // Changes nothing if it fails.
 Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
-                                const RestoreNameRequest& request);
+                                const RestoreNameRequest& request, ShardRules rules);
 
 }  // namespace rostrum

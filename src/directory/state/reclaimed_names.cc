@@ -36,13 +36,52 @@ struct Release2NameRow {
   uint32_t reclaim_count = 0;
 };
 
+// A NameRow with only the fields of ShardRules::kRelease3.
+struct Release3NameRow {
+  struct Details {
+    decltype(NameDetails::acknowledgements) acknowledgements;
+    decltype(NameDetails::lost_acknowledgements) lost_acknowledgements;
+    Epoch previous_deletion_epoch{};
+    bool is_detached = false;
+    VersionSet rolled_back_versions;
+    Revision record_revision = 0;
+    SparseField<EventSequenceSet> event_sequences;
+    decltype(NameDetails::imported_origins) imported_origins;
+    SparseField<NameRecovery> recovery;
+    std::vector<RetiredRange> retired_ranges;
+    SparseField<SequenceSteps> sequence_steps;
+    SparseField<NumberHistory> valid_steps;
+    SparseField<OldSteps> old_steps;
+    SparseField<OldSteps> old_valid_steps;
+  };
+
+  std::string text;
+  Version latest_version = 0;
+  uint64_t put_horizon = 0;
+  NumberHistory sequences;
+  NumberHistory steps;
+  SparseField<Details> details;
+  uint64_t origin = 0;
+  uint32_t reclaim_count = 0;
+  Epoch creation_epoch{};
+};
+
+// Returns the encoded NameRow `value` as an EarlierRow, unless that would drop a value.
+template <typename EarlierRow>
+std::optional<Bytes> ShortenRow(const Bytes& value) {
+  Bytes shortened = Encode(*Decode<EarlierRow>(value));
+  if (Encode(*Decode<NameRow>(shortened)) != value) return std::nullopt;
+  return shortened;
+}
+
 // Omits the later fields if they have their default values. A replica that replays an entry of
-// release 0.2 must store the same bytes as one that has its result in a snapshot.
+// earlier ShardRules must store the same bytes as one that has its result in a snapshot.
 Bytes EncodeRow(const NameRow& row) {
   Bytes value = Encode(row);
-  if (row.creation_epoch != Epoch{}) return value;
-  Bytes shortened = Encode(*Decode<Release2NameRow>(value));
-  return Encode(*Decode<NameRow>(shortened)) == value ? shortened : value;
+  std::optional<Bytes> shortened;
+  if (row.creation_epoch == Epoch{}) shortened = ShortenRow<Release2NameRow>(value);
+  if (!shortened && row.details.size() > 0) shortened = ShortenRow<Release3NameRow>(value);
+  return std::move(shortened).value_or(std::move(value));
 }
 
 }  // namespace

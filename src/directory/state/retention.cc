@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/state/name_rollback.h"
+#include "protocol/names.h"
 
 namespace rostrum {
 namespace {
@@ -20,7 +21,7 @@ bool HasRetentionCondition(const StreamOptions& options) {
 
 bool Retention::AllowsRetirement(VersionId id, Duration now) const {
   const StreamOptions* options = FindOptions(catalog_.GetVersion(id).name);
-  return options != nullptr && AllowsRetirement(id, *options, now);
+  return options != nullptr && AllowsRetirement(id, *options, now) && !IsSpared(id);
 }
 
 bool Retention::AllowsRetirement(VersionId id, const StreamOptions& options, Duration now) const {
@@ -48,9 +49,11 @@ void Retention::RetireVersion(VersionId id) {
 }
 
 void Retention::RetireAllowedVersions(NameId name, VersionRange range, Duration now) {
+  const StreamOptions* options = FindOptions(name);
+  if (options == nullptr) return;
   boost::container::small_vector<VersionId, 8> ids;
   std::ranges::copy_if(catalog_.GetVersions(name, range), std::back_inserter(ids),
-                       [&](VersionId id) { return AllowsRetirement(id, now); });
+                       [&](VersionId id) { return AllowsRetirement(id, *options, now); });
   for (const VersionId id : ids) RetireVersion(id);
 }
 
@@ -102,6 +105,16 @@ void Retention::RecordRollback(VersionId id) {
       versions.ranges.begin(),
       std::ranges::lower_bound(versions.ranges, lowest_live, {}, &VersionRange::last));
   versions.InsertRange({row.version, row.version});
+}
+
+void Retention::SpareVersions(const std::string& stream, Duration now) {
+  if (catalog_.CountVersions(stream) > 0) spared_times_[stream] = now;
+}
+
+bool Retention::IsSpared(VersionId id) const {
+  if (spared_times_.empty()) return false;
+  const auto entry = spared_times_.find(GetStreamName(catalog_.GetNameOf(id).name()));
+  return entry != spared_times_.end() && catalog_.GetVersion(id).commit_time <= entry->second;
 }
 
 // Compaction moves the heap aside, and each later call takes a few of its valid entries back.

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <queue>
+#include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -22,6 +25,8 @@ class Retention {
   static constexpr size_t kMaxRetirementCount = 2048;
   static constexpr size_t kMaxVisitCount = 4 * kMaxRetirementCount;
 
+  using SparedTimeMap = std::map<std::string, Duration, std::less<>>;  // By stream.
+
   Retention(const ShardRules& rules, const ClusterMap& map, Catalog& catalog, LineageTable& lineage,
             ReplicaTracker& replicas, RunTable& runs)
       : rules_(rules),
@@ -31,14 +36,24 @@ class Retention {
         replicas_(replicas),
         runs_(runs) {}
 
-  // True if the version's stream declares a condition, and every declared condition is met.
+  // True if the version's stream declares a condition, every declared condition is met, and the
+  // version is not spared.
   bool AllowsRetirement(VersionId id, Duration now) const;
   bool AllowsRetirement(VersionId id, const StreamOptions& options, Duration now) const;
   // Retires the version whatever the conditions are. A pinned version is only detached; call this
   // again after a pin is released.
   void RetireVersion(VersionId id);
+  // For the versions that a put or an acknowledgement releases, whether or not they are spared.
   void RetireAllowedVersions(NameId name, VersionRange range, Duration now);
   RetireAfterStepRequest::Reply RetireAfterStep(const RetireAfterStepRequest& request);
+
+  // Keeps the stream's present versions until a further put or acknowledgement releases them.
+  void SpareVersions(const std::string& stream, Duration now);
+  // Returns false if the stream had no spared versions.
+  bool StopSparingVersions(const std::string& stream) { return spared_times_.erase(stream) > 0; }
+  // The versions of each stream that committed up to its time are spared.
+  const SparedTimeMap& spared_times() const { return spared_times_; }
+  void RestoreSparedTimes(SparedTimeMap times) { spared_times_ = std::move(times); }
 
   // Has RunAgeChecks check the version once it reaches its stream's min_age, unless it had by
   // `age_check_time()`.
@@ -56,6 +71,7 @@ class Retention {
 
   // Returns null for a detached or deleted name, to which no condition applies.
   const StreamOptions* FindOptions(NameId name) const;
+  bool IsSpared(VersionId id) const;
   std::optional<Duration> GetMinAgeTime(VersionId id) const;
   bool IsValid(const AgeCheck& check) const;
   void RecordRollback(VersionId id);
@@ -70,6 +86,7 @@ class Retention {
   AgeCheckHeap age_checks_;
   AgeCheckHeap uncompacted_checks_;
   Duration age_check_time_{};
+  SparedTimeMap spared_times_;
 };
 
 }  // namespace rostrum

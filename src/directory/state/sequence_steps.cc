@@ -31,6 +31,14 @@ void SequenceSteps::Append(const Sequence& sequence, int64_t step,
   runs.push_back({sequence.source.id, sequence.number, step});
 }
 
+bool SequenceSteps::HasInteger(uint64_t number) const {
+  return std::ranges::any_of(runs, [&](const Run& run) {
+    return run.source_id == 0 && run.first_number <= number &&
+           number <= run.GetNumber(run.count - 1) &&
+           (number - run.first_number) % std::max<uint64_t>(run.number_stride, 1) == 0;
+  });
+}
+
 void SequenceSteps::EvictRuns(size_t source_count) {
   // A put adds at most one run, so two evictions also follow a limit that has fallen.
   for (int count = 0; count < 2 && runs.size() > kMaxRunCount + kRunCountPerSource * source_count;

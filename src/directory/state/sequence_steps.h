@@ -49,6 +49,7 @@ struct SequenceSteps {
   // `previous_number` is the name's highest integer sequence below `sequence`. A run of integers
   // spans no other committed integer.
   void Append(const Sequence& sequence, int64_t step, std::optional<uint64_t> previous_number);
+  bool HasInteger(uint64_t number) const;
   // Evicts the runs that end with the lowest steps, down to the limit.
   void EvictRuns(size_t source_count);
   // Removes and returns the sequences whose step exceeds `step`.

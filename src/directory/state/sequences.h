@@ -5,6 +5,10 @@
 
 namespace rostrum {
 
+// True if the integer `number` has committed for certain, and no rollback up to the name's last
+// RollBackHistory has undone it.
+bool IsKnownSurvivor(const NameRow& name, uint64_t number);
+
 // Returns the final refusal of `request`, which has a sequence, if `name` may have committed that.
 Status CheckSequence(const NameRow& name, const CommitRequest& request, ShardRules rules);
 

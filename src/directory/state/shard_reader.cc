@@ -116,6 +116,7 @@ std::vector<VersionRecord> ShardReader::Read(const ListRequest& request) const {
   uint64_t byte_count = 0;
   const auto add_name = [&](NameId name) {
     const NameRow& row = catalog_.GetName(name);
+    if (row.details->is_unconfirmed) return true;
     if (const auto version = state_.recovery().FindLostLatest(row.name(), &row)) {
       records.push_back({.object = {.name = std::string(row.name())}, .version = *version});
     } else if (const auto id = catalog_.FindVersion(name, row.FindVersionFromEnd(0))) {
@@ -186,7 +187,7 @@ ReleasedVersionCount ShardReader::Read(const CountReleasedVersionsRequest& reque
 std::vector<std::string> ShardReader::Read(const SampleNamesRequest& request) const {
   std::vector<std::string> names;
   catalog_.VisitAllNames(request.pattern, "", [&](std::string_view name) {
-    names.emplace_back(name);
+    if (!IsUnconfirmed(name)) names.emplace_back(name);
     return names.size() < SampleNamesRequest::kMaxNameCount;
   });
   return names;
@@ -227,7 +228,14 @@ void ShardReader::VisitNames(std::string_view pattern, std::string_view start_af
     if (start_after < pattern) visit(pattern);
     return;
   }
-  catalog_.VisitAllNames(pattern, start_after, visit);
+  catalog_.VisitAllNames(pattern, start_after,
+                         [&](std::string_view name) { return IsUnconfirmed(name) || visit(name); });
+}
+
+bool ShardReader::IsUnconfirmed(std::string_view name) const {
+  if (state_.recovery().header().generation == RecoveryGeneration{}) return false;
+  const std::optional<NameId> id = catalog_.ReadName(name);
+  return id && catalog_.GetName(*id).details->is_unconfirmed;
 }
 
 bool ShardReader::HasConsumedName(std::string_view name, std::string_view group) const {

@@ -32,6 +32,7 @@ struct SnapshotHeader {
   RecoveryTable::Header recovery;
   RunTable::RunIdMap last_deleted_runs;
   Duration recovery_time{};
+  Retention::SparedTimeMap spared_times;
 };
 
 template <typename Row>
@@ -62,7 +63,8 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* chec
               state.lineage_.recipes(), state.catalog_.ListDeletions(),
               state.retention_.age_check_time(), state.runs_.streams(), state.catalog_.origins(),
               state.puts_.client_horizons().table(), state.catalog_.reclaimed_names().header(),
-              state.recovery_.header(), state.runs_.last_deleted_runs(), state.recovery_time_}))),
+              state.recovery_.header(), state.runs_.last_deleted_runs(), state.recovery_time_,
+              state.retention_.spared_times()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -178,6 +180,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.lineage_.recipes() = std::move(header.recipes);
   state.catalog_.RestoreDeletions(header.deletions);
   state.retention_.RestoreAgeCheckTime(header.age_check_time);
+  state.retention_.RestoreSparedTimes(std::move(header.spared_times));
   state.runs_.RestoreStreams(std::move(header.runs), std::move(header.last_deleted_runs));
   state.catalog_.RestoreOrigins(header.origins);
   state.catalog_.reclaimed_names().RestoreHeader(std::move(header.reclaimed_names));

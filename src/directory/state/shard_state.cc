@@ -12,6 +12,7 @@
 #include "directory/state/name_state.h"
 #include "directory/state/sequences.h"
 #include "protocol/codec.h"
+#include "protocol/deletion_tag.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -137,7 +138,7 @@ void ShardState::ForgetRolledBackSteps(const CommitRequest& request, NameId name
     const NameRow& row = catalog_.GetName(name);
     const int64_t step = runs_.GetRollbackStep(row.name(), row.details->record_revision);
     if (step != kMaxStep) RollBackHistory(catalog_, name, step);
-    EraseUntrackedIntegers(catalog_, name, request);
+    EraseUntrackedIntegers(catalog_, name, request, rules_);
     return;
   }
   // A sequence that equals its step shows that a retired version was rolled back.
@@ -249,6 +250,8 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
       !IsDeclared(map_, row.name()))
     row.creation_epoch = map_.epoch;
   recovery_.SkipUnknownVersions(row);
+  if (rules_ >= ShardRules::kRelease3Revision2) RecordSteplessInteger(row, request);
+  if (row.details->is_unconfirmed) row.details.GetMutableValue().is_unconfirmed = false;
   if (rules_ >= ShardRules::kRelease3) {
     recovery_.RecordGeneration(row);
     RecordStep(row, request);
@@ -296,14 +299,22 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   return reply;
 }
 
-void ShardState::AddLostName(const std::string& name) {
+void ShardState::AddLostName(const std::string& name, bool is_confirmed) {
   if (rules_ < ShardRules::kRelease3 || !recovery_.header().is_open ||
-      !recovery_.FindUnknownLatest(name, nullptr) || catalog_.ReadName(name) ||
-      !HasMemoryFor(name)) {
+      !recovery_.FindUnknownLatest(name, nullptr)) {
     return;
   }
-  catalog_.AddName(name);
-  effects_.lost_names.push_back(name);
+  if (const std::optional<NameId> id = catalog_.ReadName(name)) {
+    if (!is_confirmed || !catalog_.GetName(*id).details->is_unconfirmed) return;
+  } else if (HasMemoryFor(name)) {
+    catalog_.AddName(name);
+  } else {
+    return;
+  }
+  NameRow& row = catalog_.GetMutableName(catalog_.FindNameForUpdate(name).value());
+  if (row.details->is_unconfirmed == is_confirmed)
+    row.details.GetMutableValue().is_unconfirmed = !is_confirmed;
+  if (is_confirmed) effects_.lost_names.push_back(name);
 }
 
 bool ShardState::HasExistedSince(std::string_view name, Epoch epoch) const {
@@ -320,7 +331,8 @@ Result<NameId> ShardState::FindPublishedName(const std::string& name, Version ve
                      "ago to check that",
                      version, name);
   }
-  if (version == recovery_.FindUnknownLatest(name, nullptr)) AddLostName(name);
+  if (version == recovery_.FindUnknownLatest(name, nullptr))
+    AddLostName(name, /*is_confirmed=*/rules_ < ShardRules::kRelease3Revision2);
   const std::optional<NameId> id = catalog_.FindNameForUpdate(name);
   // A subscription has delivered these numbers as lost.
   if (rules_ >= ShardRules::kRelease3 && id && version > catalog_.GetName(*id).latest_version &&
@@ -340,7 +352,11 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
       FindPublishedName(request.name, request.last_version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
   ROSTRUM_RETURN_IF_ERROR(RecordAcknowledgement(catalog_, counters_, map_, *name, request, rules_));
-  retention_.RetireAllowedVersions(*name, {request.first_version, request.last_version}, time_);
+  // An acknowledgement releases a spared version only through until_consumed.
+  if (!retention_.spared_times().contains(GetStreamName(request.name)) ||
+      !map_.GetStream(request.name).options.until_consumed.empty()) {
+    retention_.RetireAllowedVersions(*name, {request.first_version, request.last_version}, time_);
+  }
   return EmptyReply{};
 }
 
@@ -367,7 +383,7 @@ Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
         "before the import",
         request.name);
   }
-  const Result<NameId> name = RestoreNameState(catalog_, map_, request);
+  const Result<NameId> name = RestoreNameState(catalog_, map_, request, rules_);
   ROSTRUM_RETURN_IF_ERROR(name);
   // An archive of release 0.1 has no origins, but the name's next put needs a new one.
   if (const NameRow& row = catalog_.GetName(*name); rules_ >= ShardRules::kRelease3 &&
@@ -425,8 +441,8 @@ Result<OfferReplicasRequest::Reply> ShardState::Apply(const OfferReplicasRequest
         !catalog_.FindObject(offer.object)) {
       decisions.back() = OfferReplicasRequest::kUnknownObject;
       // The copy may predate a deletion of its stream.
-      if (!offer.name.empty() && !map_.MayBeDeletedAfter(offer.name, Epoch{1}))
-        AddLostName(offer.name);
+      if (!offer.name.empty() && FollowsLastDeletion(offer.object, offer.name, map_))
+        AddLostName(offer.name, /*is_confirmed=*/true);
     }
   }
   claims_.FenceClaimsBelow(holder.node, request.decided_below);
@@ -518,10 +534,15 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   for (const auto& [stream, entry] : command.streams) {
     // Its sweep gives the stream counters of its own.
     const bool is_new = rules_ >= ShardRules::kRelease2 && !map_.streams.contains(stream);
+    const bool spares_versions = entry && entry->spares_earlier_versions;
+    const bool releases_versions = !spares_versions && retention_.StopSparingVersions(stream);
     if (WasStreamDeleted(map_, command.epoch, stream, entry)) {
       runs_.DeleteStream(stream);
       if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareHorizons();
-    } else if (is_new || entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
+    } else if (is_new || releases_versions ||
+               entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
+      if (spares_versions && !map_.GetStream(stream).spares_earlier_versions)
+        retention_.SpareVersions(stream, time_);
       sweeper_.StartSweep(stream);
     }
   }

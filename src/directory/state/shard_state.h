@@ -99,8 +99,9 @@ class ShardState {
                              const ReplicaList& replicas);
   // Fails with kNotFound unless `version` of `name` is live or retired.
   Result<NameId> FindPublishedName(const std::string& name, Version version, Epoch call_epoch);
-  // Adds a name that the shard lacks, if a recovery may have lost its versions.
-  void AddLostName(const std::string& name);
+  // Adds a name that the shard lacks, if a recovery may have lost its versions. `is_confirmed`
+  // means that the name has been put.
+  void AddLostName(const std::string& name, bool is_confirmed);
   void EndIncarnations(const UpdateMapCommand& command);
 
   ShardRules rules_{};  // Of the entry that is being applied.

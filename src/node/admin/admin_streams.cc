@@ -116,8 +116,10 @@ Task<Result<bool>> IsStreamCreated(AdminContext context, std::string stream, Tim
 }
 
 // Puts can precede the creation, and the default settings retain their versions for ever (P4).
+// Sets `has_uncounted_shard` if a shard that seems lost may have such versions.
 Task<Status> CheckCreation(AdminContext context, const std::string& stream,
-                           const StreamOptions& options, TimePoint deadline) {
+                           const StreamOptions& options, TimePoint deadline,
+                           bool& has_uncounted_shard) {
   if (!HasRetentionCondition(options)) co_return Status();
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateStreamName(stream));
   ROSTRUM_CO_RETURN_IF_ERROR(ApplyUpdate(context.view.map(), options, {}));
@@ -132,6 +134,7 @@ Task<Status> CheckCreation(AdminContext context, const std::string& stream,
     if (count.code() == ErrorCode::kLost) {
       // A stream with names in other shards probably has versions in this one too.
       const Result<StreamEntry> entry = co_await ReadStream(context, stream, deadline);
+      has_uncounted_shard = true;
       if (!entry.ok()) continue;
     }
     if (!count.ok()) co_return ConvertControllerError(count.status());
@@ -186,9 +189,10 @@ Task<Status> CheckUpdate(AdminContext context, const std::string& stream,
 
 // `request.known_change_count` ensures that the settings have not changed since this check.
 Task<Status> CheckChange(AdminContext context, const session::ChangeStreamRequest& request,
-                         TimePoint deadline) {
+                         TimePoint deadline, bool& has_uncounted_shard) {
   if (const auto* options = std::get_if<StreamOptions>(&request.change)) {
-    co_return co_await CheckCreation(context, request.stream, *options, deadline);
+    co_return co_await CheckCreation(context, request.stream, *options, deadline,
+                                     has_uncounted_shard);
   }
   const auto* update = std::get_if<StreamUpdate>(&request.change);
   if (update != nullptr && !update->force) {
@@ -232,14 +236,16 @@ Task<Epoch> ReadLowestAppliedEpoch(AdminContext context, TimePoint deadline) {
 Task<Result<session::ChangeStreamReply>> HandleChangeStream(AdminContext context,
                                                             session::ChangeStreamRequest request) {
   const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await CheckChange(context, request, deadline));
+  bool has_uncounted_shard = false;
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await CheckChange(context, request, deadline, has_uncounted_shard));
   Epoch applied_epoch{};
   if (std::holds_alternative<session::StreamDeletion>(request.change) &&
       context.view.map().streams.size() >= kMaxDeletedStreamCount / 2) {
     applied_epoch = co_await ReadLowestAppliedEpoch(context, deadline);
   }
-  const StreamChangeRequest change{request.id, request.stream, std::move(request.change),
-                                   request.known_change_count, applied_epoch};
+  const StreamChangeRequest change{
+      request.id,    request.stream,     std::move(request.change), request.known_change_count,
+      applied_epoch, has_uncounted_shard};
   const Result<MapChangeReply> reply =
       co_await context.leaders.Call(kControllerGroup, change, deadline);
   if (!reply.ok()) co_return ConvertControllerError(reply.status());

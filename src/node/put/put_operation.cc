@@ -6,6 +6,7 @@
 #include "node/get/version_info.h"
 #include "node/put/put_lineage.h"
 #include "protocol/attribute_text.h"
+#include "protocol/deletion_tag.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -102,7 +103,7 @@ Task<Status> PutOperation::AttemptReservation(TimePoint deadline) {
 }
 
 Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
-  object_.id = services_.GenerateObjectId();
+  object_.id = AddDeletionTag(services_.GenerateObjectId(), object_.name, services_.view.map());
   copies_.emplace(services_, object_, inline_data_);
   copies_->SetReliesOnLineage(relies_on_lineage_);
   if (header_.regenerated_object) copies_->set_regeneration(header_.regeneration);

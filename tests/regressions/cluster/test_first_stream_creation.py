@@ -6,6 +6,7 @@ import time
 import pytest
 
 import rostrum
+from harness import wait_until
 from versions import list_voters
 
 
@@ -40,7 +41,6 @@ def test_keep_steps_counts_the_steps_of_all_names(start_cluster):
     client.create_stream("field", keep_steps=5)
 
 
-@pytest.mark.xfail(reason="a creation skips a shard that seems lost", strict=False)
 def test_creation_beside_a_silent_shard_retires_nothing(start_cluster):
     cluster = start_cluster(10, shards=1, ram="16MB", failure_timeout="2s")
     controller_voters, shard_voters = list_voters(cluster.get_status())
@@ -56,3 +56,40 @@ def test_creation_beside_a_silent_shard_retires_nothing(start_cluster):
         cluster.get_node(name).resume()
     time.sleep(5)
     client.get("data/0", version=1)
+
+
+def test_spared_versions_retire_by_a_put_or_a_forced_update(start_cluster):
+    cluster = start_cluster(10, shards=1, ram="16MB", failure_timeout="2s")
+    controller_voters, shard_voters = list_voters(cluster.get_status())
+    names = sorted(shard_voters, key=lambda name: name in controller_voters)[:3]
+    client = next(node for node in cluster.nodes if node.name not in names).connect()
+    for _ in range(3):
+        client.put("data/0", b"state")
+    for name in names:
+        cluster.get_node(name).freeze()
+
+    def create_stream():
+        with contextlib.suppress(rostrum.UnavailableError):
+            client.create_stream("data", keep_last=1, timeout=10)
+            return True
+
+    def list_live_versions():
+        ranges = client.list_unacknowledged("data/*", "reader").ranges
+        return [version for _, versions in ranges for version in versions]
+
+    wait_until(create_stream)
+    for name in names:
+        cluster.get_node(name).resume()
+
+    def update_quota():  # It returns once every shard has applied the creation.
+        with contextlib.suppress(rostrum.UnavailableError):
+            client.update_stream("data", max_bytes=1_000_000)
+            return True
+
+    wait_until(update_quota)
+    client.ack("data/0", 1, "undeclared")
+    for _ in range(2):
+        client.put("data/0", b"state")
+    assert list_live_versions() == [1, 2, 5]
+    client.update_stream("data", keep_last=1, force=True)
+    assert list_live_versions() == [5]

@@ -2,7 +2,8 @@
 
 import time
 
-from operator_helpers import RECOVERY_OPTIONS
+from operator_helpers import RECOVERY_OPTIONS, stop_survivor
+from test_recover import start_nodes
 
 
 def test_deleted_names_stay_deleted(start_cluster):
@@ -24,3 +25,25 @@ def test_deleted_names_stay_deleted(start_cluster):
     names = [info.name for info in client.list("samples/*")]
     backlog = client.list_unacknowledged("samples/*", group="training").ranges
     assert not names and not backlog, (names, backlog)
+
+
+def test_copy_reveals_only_the_names_since_the_deletion(start_cluster):
+    cluster = start_cluster(3, **RECOVERY_OPTIONS)
+    client = cluster.connect("n0")
+    client.create_stream("field", durability="disk")
+    client.put("field/deleted", b"state")
+    client.delete_stream("field")
+    client.create_stream("field", durability="disk")
+    stop_survivor(cluster).put("field/lost", b"state")
+    survivor, *holders = cluster.nodes
+    for node in holders:
+        node.kill()
+    start_nodes([survivor])
+    cluster.run_cli("recover", "--accept-loss", "--timeout=80s")
+    client = survivor.connect()
+    with client.subscribe("field/*") as subscription:
+        for node in holders:
+            node.start()
+        event = subscription.poll(30)
+        assert event and (event.kind, event.name) == ("lost", "field/lost")
+    assert [info.name for info in client.list("field/*")] == ["field/lost"]

@@ -121,3 +121,15 @@ def test_surviving_copy_reveals_a_name_that_the_log_lacks(start_cluster, disk_di
     copy.run_cli("import", disk_directory / "archive")
     with pytest.raises(rostrum.LostError):
         copy.connect().get("field/1")
+
+
+def test_acknowledgement_adds_no_name_to_patterns(start_cluster):
+    _, client = lose_second_name(start_cluster)
+    with client.subscribe("field/never-put", group="analysis") as subscription:
+        subscription.poll(60).ack()
+    client.close_stream("field")
+    assert [info.name for info in client.list("field/*")] == ["field/0"]
+    assert {event.name for event in client.subscribe("field/*")} == {"field/0"}
+    assert {name for name, _ in client.list_unacknowledged("field/*", "other").ranges} == {
+        "field/0"
+    }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "directory/state/shard_snapshot.h"
+#include "protocol/deletion_tag.h"
 #include "support/shard_state_driver.h"
 
 namespace rostrum {
@@ -142,6 +143,39 @@ TEST_F(ShardRecoveryTest, SnapshotKeepsWhatIsUnknown) {
   EXPECT_EQ(restored_reader.Read(LookupRequest{.name = "s/a"})->version, kSkip + 1);
   EXPECT_EQ(restored_reader.FindNextEvent("s/a", "", 0)->kind, EventKind::kLost);
   EXPECT_EQ(restored_reader.Read(LookupRequest{.name = "s/b"}).code(), ErrorCode::kLost);
+}
+
+TEST_F(ShardRecoveryTest, AcknowledgedNameIsListedOnlyOnceItIsKnownToExist) {
+  Recover();
+  const auto count_names = [&] { return reader.Read(ListRequest{{}, "s/*", "", 10}).size(); };
+  for (const std::string name : {"s/offered", "s/put"})
+    ASSERT_EQ(AckVersions(name, "g", 1, kSkip), ErrorCode::kOk);
+  ASSERT_TRUE(Apply(TickCommand{.idle_names = {"s/offered"}}).ok());
+  EXPECT_EQ(count_names(), 0);
+  const CommitRequest lost_put = MakeCommit("s/offered");
+  OfferReplicasRequest request = MakeOffer(lost_put, lost_put.claims[0]);
+  request.offers[0].name = "s/offered";
+  ASSERT_TRUE(Apply(request).ok());
+  EXPECT_EQ(count_names(), 1);
+  PutVersion("s/put");
+  EXPECT_EQ(count_names(), 2);
+  EXPECT_FALSE(reader.FindNextEvent("s/offered", "g", 0));
+}
+
+TEST_F(ShardRecoveryTest, OnlyACopyFromAfterTheLastDeletionAddsItsName) {
+  std::vector<CommitRequest> lost_puts;
+  for (const std::string name : {"s/first", "s/second", "s/third"}) {
+    if (!lost_puts.empty()) DeleteStream("s");
+    ObjectId& id = lost_puts.emplace_back(MakeCommit(name)).object.id;
+    id = AddDeletionTag(id, name, map);
+  }
+  Recover();
+  for (const CommitRequest& put : lost_puts) {
+    OfferReplicasRequest request = MakeOffer(put, put.claims[0]);
+    request.offers[0].name = put.object.name;
+    ASSERT_TRUE(Apply(request).ok());
+    EXPECT_EQ(state.catalog().FindName(put.object.name).has_value(), put.object.name == "s/third");
+  }
 }
 
 }  // namespace

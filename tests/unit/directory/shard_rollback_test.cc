@@ -1,6 +1,10 @@
 // What a rollback undoes for the versions that had already retired.
 #include <gmock/gmock.h>
 
+#include <map>
+#include <random>
+#include <set>
+
 #include "support/shard_state_driver.h"
 
 namespace rostrum {
@@ -13,7 +17,7 @@ using testing::Pair;
 
 class ShardRollbackTest : public testing::Test, protected ShardStateDriver {
  protected:
-  ErrorCode PutStep(int64_t step, std::optional<Sequence> sequence = {},
+  ErrorCode PutStep(std::optional<int64_t> step, std::optional<Sequence> sequence = {},
                     const std::string& name = "s/a") {
     CommitRequest request = MakeCommit(name);
     request.metadata = {.step = step, .run = record_.run.id};
@@ -290,6 +294,79 @@ TEST_F(ShardRollbackTest, ForgottenStepIsReportedAsSuch) {
     EXPECT_LE(state.catalog().GetName(id).details->old_steps->packed_runs.size(),
               OldSteps::kMaxByteCount);
   }
+}
+
+TEST_F(ShardRollbackTest, SequenceWithoutAStepSurvivesARollbackBeyondTheHistory) {
+  for (const int64_t stepless_index : {20, 399, 400}) {
+    for (const bool is_retired : {false, true}) {
+      const std::string name = fmt::format("s/{}-{}", stepless_index, is_retired);
+      SCOPED_TRACE(name);
+      const auto put_from = [&](int64_t first_index, ErrorCode expected, ErrorCode stepless) {
+        for (int64_t index = first_index; index <= 400; ++index) {
+          ASSERT_EQ(PutStep(index * index, index * index, name), expected);
+          if (index != stepless_index) continue;
+          ASSERT_EQ(PutStep({}, index * index + 1, name), stepless);
+        }
+      };
+      put_from(1, kOk, kOk);
+      if (is_retired) RetireAllVersions(name);
+      RollBack(100);
+      put_from(11, kOk, kAlreadyExists);
+      EXPECT_EQ(PutStep(1'000, stepless_index * stepless_index + 1, name), kAlreadyExists);
+    }
+  }
+}
+
+// Each round repeats the puts from a random step, as a restarted stage does.
+TEST_F(ShardRollbackTest, RandomRepeatsNeitherCommitTwiceNorPassForCommitted) {
+  for (uint32_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const std::string name = "s/" + std::to_string(seed);
+    const bool is_ordered = seed % 5 != 0;
+    const uint32_t stepless_period = seed % 3 == 0 ? 3 : 100;
+    std::map<uint64_t, std::optional<int64_t>> steps;  // By sequence.
+    int64_t last_step = 0;
+    for (uint64_t number = 1; steps.size() < 600; number += seed % 2 == 0 ? 1 : 1 + random() % 9) {
+      last_step += static_cast<int64_t>(1 + random() % 9);
+      steps[number] = !is_ordered && random() % 100 == 0 ? 0 : last_step;
+      if (random() % stepless_period == 0) steps[number].reset();
+    }
+    std::set<uint64_t> committed;
+    uint64_t first_number = 0;
+    for (int round = 0; round < 4; ++round) {
+      for (auto put = steps.lower_bound(first_number); put != steps.end(); ++put) {
+        const auto [number, step] = *put;
+        const ErrorCode code = PutStep(step, number, name);
+        const bool was_committed = committed.contains(number);
+        ASSERT_NE(code, was_committed ? kOk : kAlreadyExists) << number << " in round " << round;
+        const bool may_be_stale = !is_ordered || stepless_period != 100 || was_committed;
+        ASSERT_TRUE(code == kOk || may_be_stale)
+            << number << " in round " << round << ": "
+            << DecodeResult<CommitReply>(replies.back()).status().message();
+        if (code == kOk) committed.insert(number);
+      }
+      if (random() % 4 != 0) RetireAllVersions(name);
+      const auto rollback_step = static_cast<int64_t>(random() % last_step);
+      RollBack(rollback_step, name);
+      std::erase_if(committed, [&](uint64_t number) { return steps[number] > rollback_step; });
+      first_number = random() % 2 == 0 ? 0 : std::ranges::find_if(steps, [&](const auto& put) {
+                                               return put.second > rollback_step;
+                                             })->first;
+    }
+  }
+}
+
+TEST_F(ShardRollbackTest, ImportKeepsTheStepsThatTheSecondReleaseForgot) {
+  rules = ShardRules::kRelease2;
+  for (int64_t index = 1; index <= 600; ++index) PutStep(index * index);
+  const NameState name = reader.Read(ListNameStatesRequest{.pattern = "s/*"}).names.at(0);
+  ShardStateDriver copy;
+  ASSERT_TRUE(copy.Apply(RestoreNameRequest{{}, "s/a", 0, 100}).ok());
+  for (int64_t index = 101; index <= 600; ++index) copy.PutVersion("s/a", index * index);
+  ASSERT_TRUE(copy.Apply(RestoreNameRequest{{}, "s/a", 600, 600, name.history}).ok());
+  for (int64_t index = 1; index <= 600; ++index)
+    ASSERT_EQ(copy.LookUp("s/a", {.step = index * index}).code(), index <= 100 ? kRetired : kOk);
 }
 
 }  // namespace

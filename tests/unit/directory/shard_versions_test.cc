@@ -374,5 +374,25 @@ TEST_F(ShardVersionsTest, OldEventIsAcknowledgedAfterOtherDeletionsAreForgotten)
             ErrorCode::kNotFound);
 }
 
+TEST_F(ShardVersionsTest, UncountedCreationSparesEarlierVersionsAlsoAfterASnapshot) {
+  PutVersion("s/earlier");
+  map.streams["s"].spares_earlier_versions = true;
+  DeclareStream("s", {.min_age = std::chrono::seconds(1)});
+  PutVersion("s/later");
+  ShardState restored;
+  ShardSnapshotSource source(state);
+  while (const auto part = source.ReadNextPart())
+    ASSERT_TRUE(ShardRestorer::RestorePart(*part, restored).ok());
+  AdvanceTime(std::chrono::seconds(2));
+  restored.ApplyEntry(log.back());
+  for (const ShardState* replica : {&state, &restored}) {
+    EXPECT_TRUE(ShardReader(*replica).Read(LookupRequest{.name = "s/earlier"}).ok());
+    EXPECT_FALSE(ShardReader(*replica).Read(LookupRequest{.name = "s/later"}).ok());
+  }
+  map.streams["s"].spares_earlier_versions = false;
+  PublishMap();
+  EXPECT_EQ(LookUp("s/earlier").code(), ErrorCode::kRetired);
+}
+
 }  // namespace
 }  // namespace rostrum

@@ -91,8 +91,10 @@ Task<Result<StepSearch::Floor>> StepSearch::FindFloor(std::string stream,
 
 Task<Result<std::vector<int64_t>>> StepSearch::FindIncompleteSteps(
     std::string stream, uint64_t name_count, std::optional<int64_t>& max_step) {
-  const CountStepsRequest live_request{
-      .patterns = MakeStreamPatterns(stream), .max_step = max_step.value(), .limit = kMaxPageSize};
+  const CountStepsRequest live_request{.patterns = MakeStreamPatterns(stream),
+                                       .max_step = max_step.value(),
+                                       .limit = kMaxPageSize,
+                                       .lists_superseded_steps = true};
   const Result<StepCounts> live_counts = co_await CountSteps(live_request, max_step);
   ROSTRUM_CO_RETURN_IF_ERROR(live_counts);
   std::vector<int64_t> steps;

@@ -165,7 +165,11 @@ void RunTable::AppendRollback(const std::string& stream, const Rollback& rollbac
     const auto second =
         std::ranges::find(std::min(first + 1, aged), aged, aged->patterns, &Rollback::patterns);
     if (second == aged) return;
-    runs.merged_revision = std::max(runs.merged_revision, second->revision);
+    if (rules_ >= ShardRules::kRelease3Revision2) {
+      second->is_merged = true;
+    } else {
+      runs.merged_revision = std::max(runs.merged_revision, second->revision);
+    }
     return MergeRollbacks(first, second, runs);
   }
   rollbacks[1].patterns = MakeStreamPatterns(stream);
@@ -276,6 +280,11 @@ void RunTable::RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) 
 
 bool RunTable::HasLiveVersion(const std::string& stream, int64_t step) const {
   if (catalog_.steps().GetSteps(stream).contains(step)) return true;
+  // A subscription also delivers a superseded version, whose repeat may have retired.
+  if (rules_ >= ShardRules::kRelease3Revision2 &&
+      catalog_.superseded_steps().GetSteps(stream).contains(step)) {
+    return true;
+  }
   const std::optional<NameId> name = catalog_.FindName(stream);
   return name && HasLiveVersion(*name, step);
 }
@@ -438,7 +447,7 @@ int64_t RunTable::GetRollbackStep(std::string_view name, Revision revision) cons
   for (auto rollback = std::ranges::upper_bound(runs.rollbacks, revision, {}, &Rollback::revision);
        rollback != runs.rollbacks.end(); ++rollback) {
     // A merged one can have the step of a rollback before `revision`, or of other names.
-    if (rollback->log_times.empty() && rollback->revision <= runs.merged_revision) continue;
+    if (runs.IsMerged(*rollback)) continue;
     if (std::ranges::any_of(rollback->patterns, matches))
       step = std::min(step, rollback->step.value_or(kMinStep));
   }

@@ -36,9 +36,15 @@ struct StreamRuns {
   // The current run's newest complete steps, in order. They judge the late put of a name beyond
   // `name_count`.
   std::vector<int64_t> complete_steps;
-  uint64_t import_id = 0;        // Only on the home shard. See RestoreRunsRequest.
-  uint64_t refusal_count = 0;    // Of BeginRunRequests. Only on the home shard.
-  Revision merged_revision = 0;  // Of the newest element of `rollbacks` that stands for several.
+  uint64_t import_id = 0;      // Only on the home shard. See RestoreRunsRequest.
+  uint64_t refusal_count = 0;  // Of BeginRunRequests. Only on the home shard.
+  // ShardRules::kRelease3 sets this instead of Rollback::is_merged, to the newest such revision.
+  Revision merged_revision = 0;
+
+  bool IsMerged(const Rollback& rollback) const {
+    return rollback.is_merged ||
+           (rollback.log_times.empty() && rollback.revision <= merged_revision);
+  }
 };
 
 // The replicated state of runs on one shard: the fence, the step counts and the rollbacks.

@@ -28,6 +28,7 @@ bool StepCounter::CountNextSlice() {
     const std::string_view stream = GetStreamName(pattern);
     const bool is_whole_stream = std::string_view(pattern).substr(stream.size()) == "/*";
     if (!(is_whole_stream ? CountIndexedSteps(stream) : CountNames(pattern))) return true;
+    if (is_whole_stream && request_.lists_superseded_steps) ListSupersededSteps(stream);
     cursor_ = {.step = request_.max_step};
   }
   return false;
@@ -68,6 +69,12 @@ bool StepCounter::CountNames(const std::string& pattern) {
   });
   cursor_.last_name = std::move(last_name);
   return cursor_.last_name.empty();
+}
+
+void StepCounter::ListSupersededSteps(std::string_view stream) {
+  const StepIndex::StepMap& steps = catalog_.superseded_steps().GetSteps(stream);
+  auto entry = std::make_reverse_iterator(steps.upper_bound(request_.max_step));
+  while (entry != steps.rend() && FindCount(entry->second[0]) != nullptr) ++entry;
 }
 
 StepCount* StepCounter::FindCount(VersionId id) {

@@ -39,6 +39,8 @@ class StepCounter {
   bool CountIndexedSteps(std::string_view stream);
   bool CountNames(const std::string& pattern);
 
+  void ListSupersededSteps(std::string_view stream);
+
   // Returns null for a step below the `limit` highest ones.
   StepCount* FindCount(VersionId id);
   void AssessVersion(VersionId id, StepCount& count);
