@@ -50,8 +50,13 @@ Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
 
 bool ShardReader::IsAwaitingRepeat(const LookupRequest& request) const {
   const std::optional<NameId> name = catalog_.ReadName(request.name);
-  return name && request.selector.step && request.wait_time > Duration::zero() &&
-         state_.runs().IsAwaitingRepeat(catalog_.GetName(*name), *request.selector.step);
+  if (!name || !request.selector.step || request.wait_time <= Duration::zero()) return false;
+  const NameRow& row = catalog_.GetName(*name);
+  const RunTable& runs = state_.runs();
+  // Only a run makes a name repeat its steps in order.
+  if (runs.GetStream(request.name).record.run.id == 0 && row.details->valid_steps.size() > 0)
+    return runs.SelectPublishedSteps(*name, {*request.selector.step}).empty();
+  return runs.IsAwaitingRepeat(row, *request.selector.step);
 }
 
 VersionRecord ShardReader::MakeRecord(VersionId id) const {
