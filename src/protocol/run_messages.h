@@ -94,6 +94,7 @@ struct SyncRunRecordReply {
   bool has_versions = false;
   bool is_derived = false;     // A version has had the sequence of an event.
   RunId last_deleted_run = 0;  // The highest id that ended with a deletion of the stream.
+  std::optional<int64_t> max_pending_step;
 };
 
 // Returns once the shard has applied `record` or a newer one, and finished its rollback.

@@ -66,6 +66,9 @@ struct RunRecord {
   // The next revision either has this rollback or aborts it. Until then, the events of the matching
   // versions wait.
   std::optional<Rollback> prepared_rollback;
+  // The highest step of `run` that was incomplete when `is_final` was set. Consumers may have
+  // skipped the steps up to it, so none of them may complete after a reopening.
+  std::optional<int64_t> max_abandoned_step;
 };
 
 // For each stream, the revision of the last rollback that a subscription has delivered or skipped.

@@ -242,6 +242,7 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
   }
   record.newest_complete_step = step;
   record.completed_steps.clear();
+  record.max_abandoned_step.reset();
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   ScheduleUpdate(request.stream);
   co_return std::optional(Run{record.run.id, record.run.resume_step});
@@ -438,6 +439,10 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
   AddCompleteSteps(*steps, record);
   // Every shard had applied the closure when it reported.
   record.is_final = transaction.settings.state == StreamState::kClosed && steps->empty();
+  if (record.is_final) {
+    for (const SyncRunRecordReply& reply : transaction.replies)
+      record.max_abandoned_step = std::max(record.max_abandoned_step, reply.max_pending_step);
+  }
 
   const std::optional<uint64_t> keep_steps = transaction.settings.options.keep_steps;
   if (keep_steps && record.newest_complete_step && !record.is_fenced) {
@@ -452,7 +457,8 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
   }
   if (!steps->empty()) delay = Duration::zero();  // They may have been only the first page.
   if (!steps->empty() || record.is_final != transaction.record.is_final ||
-      record.floor != transaction.record.floor) {
+      record.floor != transaction.record.floor ||
+      record.max_abandoned_step != transaction.record.max_abandoned_step) {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   }
   co_return delay;

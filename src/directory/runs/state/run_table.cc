@@ -342,11 +342,19 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
                      "name_count={} omits some of its names",
                      *metadata.step, name, kMaxCompleteStepCount, run.id, run.name_count);
   }
-  if (!name_id) return {};
-  const NameRow& row = catalog_.GetName(*name_id);
-  if (row.details->record_revision < run.revision || row.steps.GetRunCount() == 0) return {};
-  return CheckStepExceeds(request, name_id, static_cast<int64_t>(row.steps.GetLastNumber()),
-                          "its last step in");
+  const NameRow* row = name_id ? &catalog_.GetName(*name_id) : nullptr;
+  if (row != nullptr && row->details->record_revision >= run.revision &&
+      row->steps.GetRunCount() > 0) {
+    ROSTRUM_RETURN_IF_ERROR(CheckStepExceeds(
+        request, name_id, static_cast<int64_t>(row->steps.GetLastNumber()), "its last step in"));
+  }
+  // A step up to the newest complete one cannot complete anyway.
+  if (metadata.step <= record.newest_complete_step || metadata.step > record.max_abandoned_step)
+    return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "step {} of name {:?} must exceed {}, which was incomplete in run {} when the "
+                   "stream was closed; put a higher step, or call begin_run",
+                   *metadata.step, name, record.max_abandoned_step.value(), run.id);
 }
 
 Status RunTable::CheckStepExceeds(const CommitRequest& request, std::optional<NameId> name_id,
