@@ -11,3 +11,9 @@ An epoch would not do, because the reply to a get has none.
 **Cost.** One appended field in the request, and an object id per remembered read.
 
 **Test.** `test_read_of_a_deleted_stream_does_not_consume_its_successor`.
+
+## A regenerated version
+
+An independent tester (a model) found that the comparison of objects forgot a read if the version was regenerated afterwards, so a
+version that was then lost stayed unconsumed. The leader now replaces the read object with the current one before it logs the
+acknowledgement, which changes no log rule. `test_ack_of_a_regenerated_version.py` failed before.

@@ -102,6 +102,10 @@ Task<Result<EmptyReply>> Shard::AckVersions(AckRequest request) {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitWritableState(GetRequiredEpoch(request)));
     request.last_version =
         FindStepEnd(state_->catalog(), request.name, {request.first_version, last_version});
+    // A regeneration gives the version another object.
+    if (request.read_object) {
+      request.read_object = state_->lineage().GetCurrentId(*request.read_object);
+    }
     auto proposal = leader_->context().Propose(request);
     const Result<EmptyReply> reply = co_await proposal;
     ROSTRUM_CO_RETURN_IF_ERROR(reply);
