@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/status_report.h"
+#include "cli/status_source.h"
 #include "console/interrupt.h"
 #include "console/text.h"
 #include "launch/local_space.h"
@@ -254,7 +255,10 @@ Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::p
   const Result<SpaceDirectory> space = SpaceDirectory::Open(path);
   ROSTRUM_RETURN_IF_ERROR(space);
   ROSTRUM_RETURN_IF_ERROR(RestoreSpace(*space, directory, *manifest, arguments.timeout));
-  return status;
+  // A node may have failed during the restore, which has succeeded even without this answer.
+  const Result<SpaceStatus> later_status =
+      StatusSource({{.space = path}, {kStatusTimeout}}).FetchStatus();
+  return later_status.ok() ? later_status : status;
 }
 
 // Makes simultaneous commands run in turn, if the filesystem supports flock(2) and has room.

@@ -6,6 +6,7 @@
 #include "client/background_thread.h"
 #include "client/client_impl.h"
 #include "client/get/object_loader.h"
+#include "protocol/input_identity.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -167,7 +168,7 @@ Result<Object> RecipeWorker::Impl::LoadInput(const RecipeJob& job, size_t index)
       index < job.input_checksums.size() ? job.input_checksums[index] : std::nullopt;
   if (!checksum) options.epoch = 0;
   Result<Object> input = client::GetObject(*session_, name, options, call, std::nullopt);
-  if (!input.ok() || !checksum || input->info.checksum == *checksum) return input;
+  if (!input.ok() || !checksum || GetInputIdentity(input->info).Matches(*checksum)) return input;
   return MakeError(ErrorCode::kNotFound, "version {} of name {:?} was deleted with its stream",
                    version, name);
 }

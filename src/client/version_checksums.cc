@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "protocol/input_identity.h"
 
 namespace rostrum::client {
 namespace {
@@ -18,11 +19,12 @@ uint64_t HashVersion(std::string_view name, Version version) {
 }  // namespace
 
 void VersionChecksums::RecordVersion(const VersionInfo& info) {
+  const uint64_t fingerprint = GetInputIdentity(info).ComputeFingerprint();
   const std::lock_guard lock(mutex_);
   if (recent_checksums_.size() == kMinRememberedVersionCount) {
     older_checksums_ = std::exchange(recent_checksums_, {});
   }
-  recent_checksums_[HashVersion(info.name, info.version)] = info.checksum;
+  recent_checksums_[HashVersion(info.name, info.version)] = fingerprint;
 }
 
 InputChecksums VersionChecksums::FindInputChecksums(const Lineage& lineage) const {

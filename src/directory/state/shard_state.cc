@@ -457,11 +457,7 @@ Result<PinInputReply> ShardState::Apply(const PinInputRequest& request) {
     return MakeError(ErrorCode::kBackpressure, "the directory shard of name {:?} is full",
                      request.input.name);
   }
-  Result<PinInputReply> reply = lineage_machine_.Apply(request, map_);
-  if (reply.ok())
-    reply->run =
-        runs_.GetRunOf(catalog_.FindObject(lineage_.GetCurrentId(reply->input)).value()).id;
-  return reply;
+  return lineage_machine_.Apply(request, map_, runs_);
 }
 
 Result<EmptyReply> ShardState::Apply(const ReportBadReplicaRequest& request) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "directory/runs/state/run_table.h"
+#include "protocol/input_identity.h"
 
 namespace rostrum {
 namespace {
@@ -16,7 +18,8 @@ void ForgetWorkers(RecipeRow& row, const std::vector<WorkerId>& workers) {
 
 }  // namespace
 
-Result<PinInputReply> LineageMachine::Apply(const PinInputRequest& request, const ClusterMap& map) {
+Result<PinInputReply> LineageMachine::Apply(const PinInputRequest& request, const ClusterMap& map,
+                                            const RunTable& runs) {
   const auto& [name, version] = request.input;
   const std::optional<NameId> name_id = catalog_.FindName(name);
   const auto id = name_id ? catalog_.FindVersion(*name_id, version) : std::nullopt;
@@ -26,9 +29,11 @@ Result<PinInputReply> LineageMachine::Apply(const PinInputRequest& request, cons
                      "version {} of name {:?} is not live with the protection of {} replicas",
                      version, name, request.owner.replica_count);
   }
-  if (request.checks_identity &&
-      (request.checksum ? *request.checksum != catalog_.GetVersion(*id).checksum
-                        : map.MayBeDeletedAfter(name, Epoch{}))) {
+  const VersionRecord record = catalog_.MakeRecord(*id);
+  const InputIdentity identity{record.checksum, record.metadata.step, runs.GetRunOf(*id).id,
+                               record.metadata.attributes};
+  if (request.checks_identity && (request.checksum ? !identity.Matches(*request.checksum)
+                                                   : map.MayBeDeletedAfter(name, Epoch{}))) {
     return MakeError(ErrorCode::kNotFound,
                      "version {} of name {:?} may not be the one that the producer read", version,
                      name);
@@ -36,7 +41,7 @@ Result<PinInputReply> LineageMachine::Apply(const PinInputRequest& request, cons
   const ObjectId input = table_.GetOriginalId(catalog_.GetVersion(*id).object);
   table_.AddPin({input, request.owner, time_});
   const OutputRow* row = table_.FindRegenerableOutput(input);
-  return PinInputReply{input, row == nullptr ? 0 : row->pins.depth};
+  return PinInputReply{input, row == nullptr ? 0 : row->pins.depth, identity.run};
 }
 
 Result<EmptyReply> LineageMachine::Apply(const ReleasePinsCommand& command) {

@@ -5,6 +5,8 @@
 
 namespace rostrum {
 
+class RunTable;
+
 // The part of a shard's state machine that applies the lineage commands.
 class LineageMachine {
  public:
@@ -19,7 +21,8 @@ class LineageMachine {
         rules_(rules) {}
 
   // On an input's shard.
-  Result<PinInputReply> Apply(const PinInputRequest& request, const ClusterMap& map);
+  Result<PinInputReply> Apply(const PinInputRequest& request, const ClusterMap& map,
+                              const RunTable& runs);
   Result<EmptyReply> Apply(const ReleasePinsCommand& command);
 
   // On an output's shard.
