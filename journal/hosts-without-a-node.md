@@ -9,13 +9,18 @@ host's last segment from `TCP_INFO`. After 12 intervals it tells the controller'
 paused rank does not count; heartbeats of the client would have taken it for dead. The client's hello has its host name, because
 a next run that started on the dead host would use up the attempts. Only the next run avoids it, since nothing reports its return.
 
+**Two regressions of the first version.** An independent tester (a model) saw it restart healthy stages. A rank whose link to its node was
+cut continued through another node, while the first reported it. `run` now connects to the client's address and port, and takes a refusal for
+a live host. Looking for a newer session of that client would miss a rank that computes, and so has not changed its node yet. And a paused rank
+with a closed window gets no keepalive probes, but window probes that are soon over 12 s apart. Silence now also needs three unanswered ones.
+
 **A second bug**, from a code review: after any failure, `mpirun` got the hosts of the space, also those outside its job, and failed in every
 attempt. It now gets the hosts of the job without the failed ones.
 
 **Cost.** One keepalive probe a second for each idle TCP writer. A link between a writer and its node that stays cut for 12 s
-restarts the stage, although the client could have continued through another node.
+restarts a healthy stage if `run` cannot reach that host either, as on the node's own host or behind a firewall that drops packets.
 
 **What remains.** A host is not watched before its first put of the run, or while it has no connection.
 
-**Test.** `test_run_with_hosts_without_a_node.py`. The cases of a death, of `srun` and of `mpirun` failed before the fix. That of a host
-without a put is an expected failure.
+**Test.** `test_run_with_hosts_without_a_node.py`. The cases of a death, of `srun` and of `mpirun` failed before the fix. Those of a cut link and of
+a paused rank failed with its first version. That of a host without a put is an expected failure.

@@ -29,8 +29,9 @@ class SessionChannel {
   // Makes the kernel of a TCP client's host answer at every `interval`, also if the client is idle
   // or paused.
   virtual void StartHostProbes(std::chrono::seconds /*interval*/) {}
-  // Returns the time since that kernel last sent anything on this channel.
+  // Returns the time for which that kernel has left this channel's segments unanswered.
   virtual Duration GetHostSilence() const { return {}; }
+  virtual Endpoint GetClientEndpoint() const { return {}; }
   // Keeps `resource` alive, also beyond this channel, until the write end of the pipe that came
   // with the current message is closed.
   virtual void RetainUntilPipeCloses(std::shared_ptr<void> resource) = 0;

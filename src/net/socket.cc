@@ -199,8 +199,21 @@ Duration GetTimeSinceLastReceive(const FileDescriptor& socket) {
   return std::chrono::milliseconds(ReadTcpInfo(socket).tcpi_last_data_recv);
 }
 
-Duration GetTimeSinceLastSegment(const FileDescriptor& socket) {
+Endpoint GetPeerEndpoint(const FileDescriptor& socket) {
+  SocketAddress address{.size = sizeof(sockaddr_storage)};
+  std::array<char, NI_MAXHOST> text{};
+  if (getpeername(socket.get(), address.get(), &address.size) != 0 ||
+      getnameinfo(address.get(), address.size, text.data(), text.size(), nullptr, 0,
+                  NI_NUMERICHOST) != 0) {
+    return {};
+  }
+  return {text.data(), ntohs(reinterpret_cast<const sockaddr_in*>(address.get())->sin_port)};
+}
+
+Duration GetUnansweredTime(const FileDescriptor& socket) {
+  constexpr uint8_t kMinUnansweredCount = 3;
   const tcp_info info = ReadTcpInfo(socket);
+  if (std::max(info.tcpi_probes, info.tcpi_retransmits) < kMinUnansweredCount) return {};
   return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv));
 }
 

@@ -66,8 +66,11 @@ TcpPath GetTcpPath(const FileDescriptor& socket);
 // Returns the bytes that `socket` has accepted and its peer has not acknowledged.
 uint64_t GetSendQueueBytes(const FileDescriptor& socket);
 Duration GetTimeSinceLastReceive(const FileDescriptor& socket);
-// Also counts a segment without data, such as the answer to a keepalive probe.
-Duration GetTimeSinceLastSegment(const FileDescriptor& socket);
+// Returns the time since the peer's last segment, or 0 unless several probes or retransmissions
+// have had no answer. The probes of a closed window can be two minutes apart.
+Duration GetUnansweredTime(const FileDescriptor& socket);
+// Returns an empty address unless `socket` is a connected TCP socket.
+Endpoint GetPeerEndpoint(const FileDescriptor& socket);
 // The connection fails after 120 probes without an answer.
 void SetKeepaliveInterval(const FileDescriptor& socket, std::chrono::seconds interval);
 // Fails with kPermissionDenied unless the peer of a Unix socket runs as this process's user.

@@ -38,7 +38,11 @@ void SocketSessionChannel::StartHostProbes(std::chrono::seconds interval) {
 }
 
 Duration SocketSessionChannel::GetHostSilence() const {
-  return GetTimeSinceLastSegment(connection_->socket());
+  return GetUnansweredTime(connection_->socket());
+}
+
+Endpoint SocketSessionChannel::GetClientEndpoint() const {
+  return GetPeerEndpoint(connection_->socket());
 }
 
 void SocketSessionChannel::RetainUntilPipeCloses(std::shared_ptr<void> resource) {

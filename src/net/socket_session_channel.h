@@ -40,6 +40,7 @@ class SocketSessionChannel : public SessionChannel {
   Status CheckAdmission() const override { return admission_; }
   void StartHostProbes(std::chrono::seconds interval) override;
   Duration GetHostSilence() const override;
+  Endpoint GetClientEndpoint() const override;
   void RetainUntilPipeCloses(std::shared_ptr<void> resource) override;
 
  private:

@@ -22,6 +22,8 @@ struct RunHeartbeat {
 struct SilentWriter {
   RunId run = 0;
   std::string host;
+  std::string address;  // Of the client's end of the connection.
+  uint16_t port = 0;
 
   auto operator<=>(const SilentWriter&) const = default;
 };

@@ -10,6 +10,7 @@
 #include "launch/run/death_filter.h"
 #include "launch/run/exit_record.h"
 #include "launch/run/heartbeat_sender.h"
+#include "launch/run/host_probe.h"
 #include "launch/run/stage_process.h"
 #include "launch/run/standby.h"
 
@@ -18,6 +19,8 @@ namespace {
 
 // The exit code is repeated, so that a standby reads it before the job stops the space.
 constexpr int kFinalHeartbeatCount = 3;
+// Linux repeats a lost SYN after 1 s and after 3 s, or sooner.
+constexpr Duration kHostProbeTimeout = std::chrono::seconds(4);
 
 struct RunOutcome {
   int exit_code = 0;
@@ -167,9 +170,9 @@ class RunSupervisor {
     }
     const Result<RunObservation> observation = Observe();
     if (!observation.ok()) return {};
-    for (const SilentWriter& writer : observation->silent_writers) {
-      if (writer.run == run_) silent_hosts_.push_back(writer.host);
-    }
+    std::vector<SilentWriter> writers = observation->silent_writers;
+    std::erase_if(writers, [this](const SilentWriter& writer) { return writer.run != run_; });
+    silent_hosts_ = FindUnreachableHosts(writers, kHostProbeTimeout);
     if (!silent_hosts_.empty()) {
       return MakeError(ErrorCode::kUnavailable, "the writers on {} no longer answer their nodes",
                        SummarizeList(silent_hosts_));

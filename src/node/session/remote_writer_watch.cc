@@ -9,7 +9,6 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kMaxStreamCount = 256;
-// No other node confirms the silence, so it must last longer than that of a node.
 constexpr int kSilentProbeCount = 12;
 
 }  // namespace
@@ -24,6 +23,7 @@ void RemoteWriterWatch::RecordPut(std::string_view name, RunId run) {
 Task<> RemoteWriterWatch::ReportSilence() {
   const Duration report_interval = view_.settings().failure_timeout / 4;
   const auto probe_interval = std::chrono::ceil<std::chrono::seconds>(report_interval);
+  const Endpoint endpoint = channel_.GetClientEndpoint();
   channel_.StartHostProbes(probe_interval);
   while (true) {
     co_await Sleep(rpc_.loop(), report_interval);
@@ -31,7 +31,8 @@ Task<> RemoteWriterWatch::ReportSilence() {
     if (!leader || channel_.GetHostSilence() < kSilentProbeCount * probe_interval) continue;
     for (const auto& [stream, run] : runs_) {
       if (view_.map().GetStream(stream).deletion_epoch == run.first)
-        rpc_.Send(*leader, SilentWriterNotice{stream, {run.second, host_}});
+        rpc_.Send(*leader,
+                  SilentWriterNotice{stream, {run.second, host_, endpoint.address, endpoint.port}});
     }
   }
 }

@@ -1,22 +1,28 @@
 """`rostrum run` when the hosts of the stage and those of the space differ."""
 
 import concurrent.futures
+import os
 import subprocess
 import sys
 
 import pytest
 
-from harness import EXECUTABLE, wait_until
+from harness import EXECUTABLE, run_program, wait_until
 from launch_helpers import start_space_on_hosts, start_supervisor
-from network_helpers import remove_last_node
+from network_helpers import block_both_directions, remove_last_node
 from virtual_hosts import MPI_VARIABLES, NODE_OPTIONS
 
 # In run 1 it stops itself, like a rank of an MPI job that waits for another one.
 RANK_PROGRAM = """
-import os, pathlib, signal, sys, rostrum
+import os, pathlib, signal, sys, threading, time, rostrum
 with rostrum.connect() as client:
-    if sys.argv[1] == "put":
+    if sys.argv[1] != "connect":
         client.put("field/0", b"x", step=1)
+    if sys.argv[1] == "get":
+        for index in range(8):
+            options = {"wait": True, "timeout": 300}
+            threading.Thread(target=client.get, args=[f"input/{index}"], kwargs=options).start()
+        time.sleep(1)
     if os.environ["ROSTRUM_RUN"] == "field:1":
         pathlib.Path("waiting").touch()
         os.kill(os.getpid(), signal.SIGSTOP)
@@ -46,17 +52,38 @@ def test_death_of_a_host_without_a_node_begins_a_run(create_cluster, shape_netwo
         wait_until(lambda: client.get_run("field").id == 2, 30 if action == "put" else 16, "run 2")
 
 
-def test_paused_rank_on_a_host_without_a_node_keeps_its_run(create_cluster, shape_network):
+def check_run_continues(cluster, supervisor, duration):
+    with pytest.raises(subprocess.TimeoutExpired):
+        supervisor.wait(duration)
+    assert cluster.connect().get_run("field").id == 1
+
+
+def test_paused_rank_with_a_full_receive_buffer_keeps_its_run(create_cluster, shape_network):
     cluster = create_cluster(4, failure_timeout="2s")
     shape_network(cluster)
+    host = remove_last_node(cluster)
+    client = cluster.start().connect()
+    command = [*host.command_prefix, sys.executable, "-c", RANK_PROGRAM, "get"]
+    with start_supervisor(cluster, *command) as supervisor:
+        wait_until((cluster.directory / "waiting").exists)
+        for index in range(8):
+            client.put(f"input/{index}", os.urandom(60_000))
+        check_run_continues(cluster, supervisor, 30)  # The window probes are then 13 s apart.
+
+
+def test_rank_whose_link_to_its_node_is_cut_keeps_its_run(create_cluster, shape_network):
+    cluster = create_cluster(4, failure_timeout="2s")
+    network = shape_network(cluster)
     host = remove_last_node(cluster)
     cluster.start()
     command = [*host.command_prefix, sys.executable, "-c", RANK_PROGRAM, "put"]
     with start_supervisor(cluster, *command) as supervisor:
         wait_until((cluster.directory / "waiting").exists)
-        with pytest.raises(subprocess.TimeoutExpired):
-            supervisor.wait(15)  # A host is silent after 12 s.
-        assert cluster.connect().get_run("field").id == 1
+        with network.enter_host(host):
+            sockets = run_program("ss", "-tnH", "state", "established").stdout
+        node = next(node for node in cluster.nodes if f"{node.options['listen']}:" in sockets)
+        block_both_directions(network, [host], [node])
+        check_run_continues(cluster, supervisor, 16)  # A host is silent after 12 s.
 
 
 def test_srun_avoids_a_crashed_host_without_a_node(site):

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/supervision_messages.h"
+
+namespace rostrum {
+
+// Returns the hosts of those `writers` whose kernel does not answer this host either. A writer
+// whose link to one node is cut continues through another node.
+std::vector<std::string> FindUnreachableHosts(const std::vector<SilentWriter>& writers,
+                                              Duration timeout);
+
+}  // namespace rostrum
