@@ -13,7 +13,7 @@ namespace {
 
 // Constants instead of sizeof, so that every build makes the same backpressure decisions.
 int64_t EstimateMemory(const NameRow& row) {
-  return 400 + std::ssize(row.name()) + 128 * std::ssize(row.details->event_sequences->entries);
+  return 400 + std::ssize(row.name()) + row.details->event_sequences->EstimateMemory();
 }
 int64_t EstimateMemory(const VersionRow& row) {
   return 250 + std::ssize(row.attributes.GetValue());

@@ -32,6 +32,8 @@ struct EventSequenceSet {
   std::map<uint64_t, uint64_t> min_new_origins;
 
   Membership GetMembership(const Sequence& sequence) const;
+  // What the set counts against its shard's budget.
+  int64_t EstimateMemory() const { return 128 * std::ssize(entries); }
   // Checks a set from outside the shard.
   bool IsValid() const;
   // Requires kAbsent. `output` is the version that commits with `sequence`.

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/errors.h"
+#include "directory/name_progress.h"
 #include "directory/state/acknowledgements.h"
 #include "directory/state/map_update.h"
 #include "directory/state/name_lag.h"
@@ -55,6 +56,21 @@ bool ReplacesVersion(const Catalog& catalog, const ClusterMap& map, std::string_
   const std::optional<NameId> id = catalog.FindName(name);
   return id && options.keep_last && !options.keep_steps && !options.min_age &&
          options.until_consumed.empty() && catalog.GetVersions(*id).size() >= *options.keep_last;
+}
+
+// An output remembers each input name for good, while its inputs may free memory only in other
+// shards. So unless it has a backlog, its event sequences do not count against its next put, nor do
+// as many for each of a few other outputs (I19).
+uint64_t GetExemptBytes(const Catalog& catalog, const ClusterMap& map,
+                        const CommitRequest& request) {
+  constexpr uint64_t kMaxOutputCount = 16;
+  if (request.sequence_source.id == 0) return 0;
+  const std::string& name = request.object.name;
+  const std::optional<NameId> id = catalog.FindName(name);
+  if (!id ||
+      catalog.GetVersions(*id).size() >= GetRequiredVersionCount(map.GetStream(name).options))
+    return 0;
+  return kMaxOutputCount * catalog.GetName(*id).details->event_sequences->EstimateMemory();
 }
 
 }  // namespace
@@ -198,8 +214,10 @@ Status ShardState::CheckAdmission(const CommitRequest& request) const {
     return MakeError(ErrorCode::kInvalidArgument, "object {:x}-{} was committed by another put",
                      request.object.id.origin, request.object.id.counter);
   }
+  const uint64_t exempt_bytes =
+      rules_ > ShardRules::kRelease3 ? GetExemptBytes(catalog_, map_, request) : 0;
   if (!(request.restored_version ? HasMemoryForRestore(request.object.name)
-                                 : HasMemoryFor(request.object.name))) {
+                                 : HasMemoryFor(request.object.name, exempt_bytes))) {
     return MakeError(ErrorCode::kBackpressure,
                      "the directory shard of name {:?} has {} names and {} live versions, which "
                      "fill its memory budget of {} bytes",
@@ -213,8 +231,8 @@ Status ShardState::CheckAdmission(const CommitRequest& request) const {
 // A consumer puts its output before it acknowledges its input, so a full shard can drain only if no
 // stream takes the last of the budget. Within the reserve, a stream may grow until it has as large
 // a share of the memory as the reserve has free, or twice that for a lagging name.
-bool ShardState::HasMemoryFor(std::string_view name) const {
-  const uint64_t used_bytes = GetMemoryBytes();
+bool ShardState::HasMemoryFor(std::string_view name, uint64_t exempt_bytes) const {
+  const uint64_t used_bytes = SubtractSaturating(GetMemoryBytes(), exempt_bytes);
   if (used_bytes >= memory_budget_bytes_) return false;
   const uint64_t free_bytes = memory_budget_bytes_ - used_bytes;
   const uint64_t reserve_bytes = memory_budget_bytes_ / 16;

@@ -91,7 +91,7 @@ class ShardState {
   // An error of this check is final for the put. After one of CheckAdmission, a retry can commit.
   Status CheckSequenceAndStream(const CommitRequest& request, std::optional<NameId> name) const;
   Status CheckAdmission(const CommitRequest& request) const;
-  bool HasMemoryFor(std::string_view name) const;
+  bool HasMemoryFor(std::string_view name, uint64_t exempt_bytes = 0) const;
   bool HasMemoryForRestore(std::string_view name) const;
   void ForgetRolledBackSteps(const CommitRequest& request, NameId name);
   CommitReply MakeCommitReply(VersionId id) const;

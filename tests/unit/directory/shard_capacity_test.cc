@@ -53,6 +53,30 @@ TEST_F(ShardCapacityTest, FullShardAdmitsTheStreamWithFewerBytesAndALaggingName)
   EXPECT_TRUE(Apply(MakeCommit("output/a")).ok());
 }
 
+TEST_F(ShardCapacityTest, EventSequencesOfOutputsWithoutABacklogMayExceedTheBudget) {
+  memory_budget_bytes = 256 * kKiB;
+  DeclareStream("input", {.until_consumed = {"g"}});
+  DeclareStream("output", {.keep_last = 1});
+  DeclareStream("queue", {.until_consumed = {"g"}});
+  for (int index = 0; Apply(MakeCommit("input/" + std::to_string(index))).ok(); ++index) {
+  }
+  const auto put_output = [this](const std::string& name, uint64_t source) {
+    CommitRequest request = MakeCommit(name);
+    request.sequence = 1;
+    request.sequence_source = {source, source};
+    return Apply(request).code();
+  };
+  ASSERT_EQ(put_output("queue/0", 1), ErrorCode::kOk);
+  for (uint64_t source = 1; source <= 500; ++source) {
+    for (const char* name : {"output/0", "output/1", "output/2"})
+      ASSERT_EQ(put_output(name, source), ErrorCode::kOk) << source;
+  }
+  EXPECT_EQ(put_output("queue/0", 2), ErrorCode::kBackpressure);
+  EXPECT_EQ(Apply(MakeCommit("input/0")).code(), ErrorCode::kBackpressure);
+  rules = ShardRules::kRelease3;
+  EXPECT_EQ(put_output("output/0", 501), ErrorCode::kBackpressure);
+}
+
 TEST_F(ShardCapacityTest, RetiredNamesWithManySourcesAreReclaimed) {
   memory_budget_bytes = 350'000;
   DeclareStream("s", {.min_age = Duration::zero()});

@@ -1,0 +1,30 @@
+"""Full shards drain although an output's event sequences grow with each input name."""
+
+import itertools
+
+import rostrum
+
+
+def test_output_with_event_sequences_drains_full_shards(start_cluster):
+    client = start_cluster(3, shard_memory="256KiB").connect()
+    client.create_stream("input", until_consumed=["analysis"])
+    client.create_stream("output", keep_last=1)
+
+    def has_committed(future):
+        try:
+            return future.result() is not None
+        except rostrum.BackpressureError:
+            return False
+
+    input_count = 0
+    for batch in itertools.count():
+        futures = [client.put_async(f"input/{batch}.{i}", b"x", timeout=3) for i in range(400)]
+        committed_count = sum(map(has_committed, futures))
+        input_count += committed_count
+        if committed_count < len(futures) // 2:
+            break
+    with client.subscribe("input/*", group="analysis") as subscription:
+        for _ in range(input_count):
+            event = subscription.poll()
+            client.put("output/0", b"y", sequence=event.sequence, timeout=15)
+            event.ack()
