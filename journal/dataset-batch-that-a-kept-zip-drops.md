@@ -22,9 +22,11 @@ alone. 4,094 acknowledged an untrained batch before, and 1,383 do now; none lose
 unknown length, 351 nest two of known length, and most others commit without a preceding step.
 
 **Mistakes on the way.** Comparing `f_lasti` failed, because Python 3.11 changes it when it specializes a call. The length of a huge
-`range` overflows. Taking the statement of the first dropped batch for the `zip`'s own repeated all batches of a following loop.
+`range` overflows. Taking the statement of the first dropped batch for the `zip`'s own repeated all batches of a following loop. So did
+`chain(zip(batches, rates), zip(batches, repeat(rate)))`, as an independent tester (a model) found; a `zip` now counts as entered again
+only if no other built-in iterator shares the batches.
 
-**Cost.** 790 of the loops that lost nothing repeat more batches, and 1,076 acknowledge fewer by their end; most differ by at most four. A program
+**Cost.** 654 of the loops that lost nothing repeat more batches, and 1,004 acknowledge fewer by their end; most differ by at most four. A program
 that replaces its prefetching thread with batches uncommitted must pass `batch_count`.
 
 **Open.** A `zip` of unknown length that is entered again or created in advance, a `zip` around another one that keeps advancing, and a

@@ -19,6 +19,7 @@ from rostrum._iterator_wrappers import (
     InnerWrappers,
     OuterIterator,
     find_iterator,
+    has_several_consumers,
     is_argument,
     is_generator,
     is_iterator_frame,
@@ -195,6 +196,9 @@ class BatchCounter:
                 for argument in list_later_arguments(wrapper, iterators)
             ]
         )
+        # One statement can continue with another iterator, as in chain(zip(...), zip(...)).
+        if self.exhausted_zips.has_just_ended() and any(map(has_several_consumers, iterators)):
+            self.exhausted_zips.forget_exhausted_zip()
         if not wrappers and not self.inner_wrappers.has_wrapper:
             self._lossless_statements.add((frame.f_code, frame.f_lasti))
         self.has_dropping_wrapper = bool(wrappers) and not iterator_frames

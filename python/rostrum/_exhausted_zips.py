@@ -33,6 +33,10 @@ class ExhaustedZips:
         self._lengths = list(map(operator.length_hint, self._arguments))
         self._is_exhausted &= 0 in self._lengths
 
+    def forget_exhausted_zip(self) -> None:
+        """Assume that another iterator takes the next batch. The dropped ones stay recorded."""
+        self._is_exhausted = False
+
     def has_arguments(self) -> bool:
         return bool(self._arguments)
 

@@ -53,13 +53,25 @@ def list_dropping_wrappers(iterator: object) -> list[object]:
     return dropping_wrappers
 
 
-def _list_outer_wrappers(iterators: list[object]) -> list[object]:
-    """Return the built-in iterators that take items from `iterators`, directly or not."""
+def _list_direct_wrappers(iterators: list[object]) -> list[object]:
     referrers = gc.get_referrers(*iterators) if iterators else []
     tuples = [referrer for referrer in referrers if type(referrer) is tuple]
     referrers += gc.get_referrers(*tuples) if tuples else []
-    wrappers = [referrer for referrer in referrers if _is_builtin_wrapper(referrer)]
+    return [referrer for referrer in referrers if _is_builtin_wrapper(referrer)]
+
+
+def _list_outer_wrappers(iterators: list[object]) -> list[object]:
+    """Return the built-in iterators that take items from `iterators`, directly or not."""
+    wrappers = _list_direct_wrappers(iterators)
     return wrappers and wrappers + _list_outer_wrappers(wrappers)
+
+
+def has_several_consumers(iterator: object) -> bool:
+    """Whether several built-in iterators share `iterator`, or one around it."""
+    wrappers = [] if iterator is None else [iterator]
+    while len(wrappers) == 1:
+        wrappers = _list_direct_wrappers(wrappers)
+    return len(wrappers) > 1
 
 
 def _list_referents(wrapper: object) -> list[object]:

@@ -96,3 +96,20 @@ print("null")
     client.close_stream(stream)
     run_torch_script(shared_cluster, PRELUDE + script, stream=stream)
     assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []
+
+
+@pytest.mark.parametrize(
+    "second_phase", ["zip(batches, itertools.repeat(1))", "enumerate(batches)"]
+)
+def test_commit_covers_the_iterator_after_a_chained_zip(shared_cluster, stream, second_phase):
+    script = f"""
+for pair in itertools.chain(zip(batches, [0.1] * 3), {second_phase}):
+    del pair
+dataset.commit()
+print("null")
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 16)
+    client.close_stream(stream)
+    run_torch_script(shared_cluster, PRELUDE + script, stream=stream)
+    assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []
