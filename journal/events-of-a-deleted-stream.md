@@ -10,7 +10,7 @@ deletion without the stream's patterns, and each such cursor yields one `retired
 **Cost.** One more lookup per commit and subscription. A name that waits for its step keeps its cursor.
 
 **Open.** The cursors are soft state, so a change of leader or node between the deletion and the poll still loses the
-events, as do names that a new registration has not scanned yet. Keeping the names in the log instead has no bound, because a shard does not
+events. So does a rollback in another of its streams, which discards the node's queue and registers again, as do names that a new registration has not scanned yet. Keeping the names in the log instead has no bound, because a shard does not
 know the subscriptions that are disconnected. A group gets no such events: its acknowledgements are deleted too, and
 `event.ack()` would raise `NotFoundError` in loops that now end normally.
 

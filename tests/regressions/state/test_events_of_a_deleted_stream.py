@@ -36,3 +36,15 @@ def test_backlog_is_reported_without_the_versions_of_the_successor(shared_cluste
     ranges = [range(event.version, event.last_version + 1) for event in events]
     assert [version for versions in ranges for version in versions] == list(range(1, 1001))
     assert all(event.kind == "retired" or event.object.data == b"old" for event in events)
+
+
+@pytest.mark.xfail(reason="a rollback discards the queued events of every stream", strict=False)
+def test_versions_are_reported_after_a_rollback_of_another_stream(start_cluster):
+    client = start_cluster(3).connect()
+    with client.subscribe(["field/*", "other/*"]) as subscription:
+        client.put("field/0", b"state")
+        client.delete_stream("field")
+        client.put("other/0", b"state", step=1)
+        client.retire_after_step("other/*", 0)
+        client.close_stream("other")
+        assert "field/0" in [event.name for event in subscription]
