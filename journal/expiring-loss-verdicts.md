@@ -30,7 +30,10 @@ An independent tester (a model) found that the verdict also counted before the r
 **Fix.** A shard's leader that is exiting takes no silent holder's copies for lost, so reads and `begin_run` wait. Recording each clean stop in the map would also cover
 signals that are far apart, but the controller may have lost its quorum by then, and a single node that was stopped for good must still count as failed.
 
-**Cost.** While a leader's last flush lasts, its shard reports no loss that needs a dead holder. A node that gets SIGTERM twice `failure_timeout` after all holders of a version
+The tester also showed that `status` counted those versions as lost after the resume, and that the resume repaired the replicas of the nodes that had flushed first, because it awaits no dead node.
+An exiting leader of the controller therefore declares no death for 30 times `failure_timeout`.
+
+**Cost.** While a leader's last flush lasts, its shard reports no loss that needs a dead holder. If it leads the controller, the repair of another node's failure waits too. A node that gets SIGTERM twice `failure_timeout` after all holders of a version
 can still declare it lost.
 
-**Test.** `test_calls_during_the_last_flush.py` failed before.
+**Test.** Both tests of `test_calls_during_the_last_flush.py` failed before.

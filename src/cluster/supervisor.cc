@@ -17,6 +17,7 @@ constexpr int kStoppingLeaseTimeouts = 3;
 constexpr int kRestartGraceTimeouts = 8;   // Since the latest node came back.
 constexpr int kRecoveryGraceTimeouts = 4;  // Restarted voters first replay their logs.
 constexpr int kStalledLearnerTimeouts = 15;
+constexpr int kExitGraceTimeouts = 30;
 
 using ActiveVoters = decltype(GroupPlacement::active_voters);
 
@@ -145,10 +146,20 @@ Task<std::vector<NodeEntry>> FindSilentNodes(Rpc& rpc, const ClusterMap& map,
 // A death needs an unrefuted report of an observer and a failed probe from this node. Suspects that
 // expire during the probe share the epoch, which folds a rack into one.
 Task<> Supervisor::DeclareDeaths() {
+  std::optional<TimePoint> exit_grace_end;
   while (true) {
     const ClusterSnapshot& snapshot = view_.snapshot();
     if (snapshot.expired_suspects.empty() || map().phase != SpacePhase::kRunning) {
       co_await view_.WaitForChange();
+      continue;
+    }
+    // The signal that stops this node may have stopped the whole space, and a resume awaits only
+    // the nodes that are not dead. The grace ends, because a flush can wait for a hung disk for
+    // ever.
+    if (view_.is_exiting() && !exit_grace_end)
+      exit_grace_end = loop_.MakeDeadline(kExitGraceTimeouts * failure_timeout_);
+    if (exit_grace_end && !loop_.HasPassed(*exit_grace_end)) {
+      co_await view_.WaitForChange(*exit_grace_end);
       continue;
     }
     const TimePoint decision_time = loop_.MakeDeadline(suspicion_timeout_);

@@ -1,6 +1,7 @@
 """After SIGTERM to every node, those that still flush do not take flushed versions for lost."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -38,3 +39,25 @@ def test_flushed_step_is_neither_lost_nor_rolled_back(create_cluster, fault_libr
         node.start(wait=False)
     cluster.wait_until_ready()
     assert cluster.connect().begin_run("field", name_count=1, timeout=60).step == 5
+
+
+def test_node_that_flushes_first_is_not_declared_dead(create_cluster, fault_library):
+    cluster = create_cluster(6, rack_count=3, ram="16MB", shards=2, failure_timeout="1s")
+    for node in cluster.nodes:
+        node.preload_fault_library(fault_library)
+    cluster.start()
+    for node in cluster.nodes:
+        node.connect().put(f"field/{node.name}", bytes(100_000))
+    *slow_nodes, fast_node = cluster.nodes
+    log_offsets = [len(node.read_log()) for node in slow_nodes]
+    for node in slow_nodes:
+        node.fault_file.write_text("hang")
+    for node in cluster.nodes:
+        node.process.terminate()
+    assert fast_node.wait_for_exit() == 0
+    time.sleep(4)  # A silent node is dead after failure_timeout.
+    for node in slow_nodes:
+        node.fault_file.write_text("")
+    for node, offset in zip(slow_nodes, log_offsets, strict=True):
+        assert node.wait_for_exit() == 0
+        assert "declaring node" not in node.read_log()[offset:]
