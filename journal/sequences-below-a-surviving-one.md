@@ -28,3 +28,9 @@ recorded steps still commits again if its repeat has another step, above the rol
 
 **Test.** `test_sequence_without_a_step_survives_a_long_rollback`, `SequenceWithoutAStepSurvivesARollbackBeyondTheHistory` and
 `RandomRepeatsNeitherCommitTwiceNorPassForCommitted`. All failed before.
+
+## A spared put that retires
+
+An independent tester (a model) suspected this. A rollback spares a put that commits after its call began, but reaches the name's history only at the next put, and knows the spared
+ones from the live versions. One that had retired meanwhile lost its sequence, which then committed twice. Its retirement now applies the rollback first. That still misses a version which retires
+before the shard has the rollback's record, as under `keep_last`, or after a later `begin_run`. `SparedPutKeepsItsSequenceAfterItRetires` failed before.

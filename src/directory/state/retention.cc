@@ -37,6 +37,7 @@ bool Retention::AllowsRetirement(VersionId id, const StreamOptions& options, Dur
 }
 
 void Retention::RetireVersion(VersionId id) {
+  if (rules_ >= ShardRules::kRelease3Revision2) ApplyRollbacksThatSpared(id);
   if (rules_ >= ShardRules::kRelease3) TrackRetirement(catalog_, id);
   const ObjectId object = catalog_.GetVersion(id).object;
   if (lineage_.GetPinnedReplicaCount(object) == 0) {
@@ -105,6 +106,27 @@ void Retention::RecordRollback(VersionId id) {
       versions.ranges.begin(),
       std::ranges::lower_bound(versions.ranges, lowest_live, {}, &VersionRange::last));
   versions.InsertRange({row.version, row.version});
+}
+
+// A rollback otherwise reaches the name's history at its next put, when only the live versions show
+// what committed after the call.
+void Retention::ApplyRollbacksThatSpared(VersionId id) {
+  const VersionRow& row = catalog_.GetVersion(id);
+  if (row.sequence.size() == 0 || row.step_state == StepState::kAbsent) return;
+  const NameId name = row.name;
+  const NameRow& name_row = catalog_.GetName(name);
+  const RunRecord& record = runs_.GetStream(name_row.name()).record;
+  const Revision revision = name_row.details->record_revision;
+  // A name's revision also shows whether it has put in the current run.
+  if (record.rollback.revision <= revision || record.run.revision > revision ||
+      FindOptions(name) == nullptr ||
+      name_row.details->rolled_back_versions.Contains(row.version)) {
+    return;
+  }
+  const int64_t step = runs_.GetRollbackStep(name_row.name(), revision);
+  if (row.step <= step) return;
+  RollBackHistory(catalog_, name, step);
+  catalog_.GetMutableName(name).details.GetMutableValue().record_revision = record.revision;
 }
 
 void Retention::SpareVersions(const std::string& stream, Duration now) {

@@ -75,6 +75,7 @@ class Retention {
   std::optional<Duration> GetMinAgeTime(VersionId id) const;
   bool IsValid(const AgeCheck& check) const;
   void RecordRollback(VersionId id);
+  void ApplyRollbacksThatSpared(VersionId id);
 
   const ShardRules& rules_;
   const ClusterMap& map_;

@@ -183,6 +183,20 @@ TEST_F(ShardRollbackTest, PutThatTheRollbackSparesKeepsItsSequence) {
   EXPECT_EQ(PutStep(20, 2), kAlreadyExists);
 }
 
+TEST_F(ShardRollbackTest, SparedPutKeepsItsSequenceAfterItRetires) {
+  for (const SequenceSource source : {SequenceSource(), SequenceSource{7, 7}}) {
+    const std::string name = "s/" + std::to_string(source.id);
+    PutStep(20, Sequence(source, 1), name);
+    RetireAllVersions(name);
+    const Duration call_time = state.time();
+    PutStep(30, Sequence(source, 2), name);
+    AnnounceRollback(10, name, call_time);
+    RetireAllVersions(name);
+    EXPECT_EQ(PutStep(30, Sequence(source, 2), name), kAlreadyExists);
+    EXPECT_EQ(PutStep(20, Sequence(source, 1), name), kOk);
+  }
+}
+
 TEST_F(ShardRollbackTest, RollbackBeyondTheSequenceHistoryAcceptsOnlyTheRepeats) {
   for (const std::string name : {"s/live", "s/retired"}) {
     for (int64_t index = 1; index <= 400; ++index) PutStep(index * index, index * index, name);
