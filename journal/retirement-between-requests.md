@@ -7,8 +7,8 @@ received megabytes. Reading the code found a second case: concurrent gets of one
 some through relays that first have to fetch. Concurrent gets share three helper threads, so one of them
 requests its ranges one after another. The same gap followed the read of an array's header, and a change of holder.
 
-**Fix.** For an object of 2 MiB or more, the client takes a lease on every holder's copy, renews it from its interruption check,
-and ends it with the attempt. The notices go through its node, so they need no connection to the holders, and nothing waits for them.
+**Fix.** The client takes a lease on every holder's copy, renews it from its interruption check,
+and ends it with the get. The notices go through its node, so they need no connection to the holders, and nothing waits for them.
 
 | Option | Verdict |
 | --- | --- |
@@ -16,11 +16,16 @@ and ends it with the attempt. The notices go through its node, so they need no c
 | A pin of the session, as for a view | A paused client would hold capacity on other nodes without a limit. |
 | A lease with an explicit end | Chosen. |
 
+A tester (a model) broke the first version, which leased only objects of 2 MiB or more, and only for one attempt. An array's header is a
+request of its own at any size. An attempt also ends when the client returns to its own node, or stalls on a very slow link, and the next lookup said
+"retired". A get now keeps its lease through that lookup, and then tries the leased holders twice more. If both holders are silent, that delays its restart by about 4 s.
+
 **What remains.** The get restarts if the version retires while the client is paused for `failure_timeout`, or
-while its node has failed or cannot reach the holders. Smaller objects take one request after their header.
+while its node has failed or cannot reach the holders. A read of a part cannot repeat an attempt after the retirement, because it
+needs the chunk checksums from a listed copy. A subscription does not repeat one either.
 
 **Cost.** Two notices to the node and to each holder per download, and one more every 400 ms. A killed or paused client keeps
 a retired copy for up to 4.4 s.
 
 **Test.** `tests/regressions/capacity/test_retirement_during_relayed_get.py`. Without the fix, the first test failed in 3 of 6 runs,
-and the one with concurrent gets in 5 of 5. The third shows that a lease expires.
+and the one with concurrent gets in 5 of 5. The third shows that a lease expires. `test_retirement_between_attempts.py` has the cases that broke the first version.

@@ -81,23 +81,43 @@ bool IsVersionRemoved(const Result<ReceivedObject>& reply, const VersionSelector
   return reply.code() == ErrorCode::kRetired || reply.code() == ErrorCode::kNotFound;
 }
 
-}  // namespace
-
-Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const GetOptions& options,
-                          uint32_t attempt_number, CallContext& call) {
+// `lease` is null unless `reply` has a RemoteLocation.
+Result<Object> LoadUntilFailback(Session& session, const ReceivedObject& reply, ReadLease* lease,
+                                 const GetOptions& options, uint32_t attempt_number,
+                                 CallContext& call) {
   std::optional<Result<Object>> object =
       session.connections->ReadUntilFailback(*reply.connection, call, [&](CallContext& read_call) {
-        if (!ReadLease::IsRequired(reply))
+        if (lease == nullptr)
           return LoadFromSource(session, reply, options, attempt_number, read_call);
-        ReadLease lease(session, reply);
-        CallContext leased_call = read_call.WithInterruption([&](bool is_interrupted) {
-          lease.RenewIfDue();
-          return is_interrupted;
-        });
+        CallContext leased_call = lease->AddRenewal(read_call);
         return LoadFromSource(session, reply, options, attempt_number, leased_call);
       });
   if (object) return std::move(*object);
   return Status(ErrorCode::kUnavailable, "the client returned to its own node during the download");
+}
+
+// Repeats a failed download whose version no lookup finds any more. Its holders may have failed
+// too, so the attempts are few.
+Result<Object> LoadLeasedObject(Session& session, ReadLease& lease, const GetOptions& options,
+                                uint32_t first_attempt_number, CallContext& call) {
+  constexpr uint32_t kMaxAttemptCount = 2;
+  CallContext leased_call = lease.AddRenewal(call);
+  for (uint32_t index = 0;; ++index) {
+    Result<Object> object =
+        LoadFromSource(session, lease.reply(), options, first_attempt_number + index, leased_call);
+    if (object.code() != ErrorCode::kUnavailable || index + 1 == kMaxAttemptCount ||
+        call.HasExpired()) {
+      return object;
+    }
+  }
+}
+
+}  // namespace
+
+Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const GetOptions& options,
+                          uint32_t attempt_number, CallContext& call) {
+  const std::unique_ptr<ReadLease> lease = ReadLease::Acquire(session, reply);
+  return LoadUntilFailback(session, reply, lease.get(), options, attempt_number, call);
 }
 
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
@@ -120,6 +140,7 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
   request.pinned_input = pinned_input;
   if (options.epoch) request.start_epoch = Epoch{*options.epoch};
   std::optional<Version> started_version;
+  std::unique_ptr<ReadLease> lease;  // Of the latest attempt.
   for (uint32_t attempt_number = 1;; ++attempt_number) {
     // A client that cannot reach the holders has its node fetch the whole object instead.
     request.needs_node_copy = attempt_number > kMaxPartialAttemptCount;
@@ -128,12 +149,19 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
     request.wait_time = options.wait && !started_version ? kNoTimeout : Duration::zero();
     const Result<ReceivedObject> reply = session.connections->Call(request, call);
     if (started_version && IsVersionRemoved(reply, options.selector)) {
+      if (lease) {
+        Result<Object> object = LoadLeasedObject(session, *lease, options, attempt_number, call);
+        if (object.code() != ErrorCode::kUnavailable) return object;
+        lease.reset();
+      }
       // Every copy is gone, so the selector's current answer is the only correct one left.
       started_version.reset();
       continue;
     }
     ROSTRUM_RETURN_IF_ERROR(reply);
-    Result<Object> object = LoadObject(session, *reply, options, attempt_number, call);
+    lease = ReadLease::Acquire(session, *reply);
+    Result<Object> object =
+        LoadUntilFailback(session, *reply, lease.get(), options, attempt_number, call);
     if (object_id != nullptr) *object_id = reply->message.object.id;
     if (object.code() != ErrorCode::kUnavailable || call.HasExpired()) return object;
     started_version = reply->message.info.version;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "client/get/object_source.h"
 #include "protocol/read_lease_messages.h"
 
@@ -9,19 +11,22 @@ namespace rostrum::client {
 // version retires between two requests of the download. Only one thread may use it.
 class ReadLease {
  public:
-  // True if the download of `reply` can need several requests after its first bytes.
-  static bool IsRequired(const ReceivedObject& reply);
+  // Returns null unless `reply` has a RemoteLocation.
+  static std::unique_ptr<ReadLease> Acquire(Session& session, const ReceivedObject& reply);
 
-  // Requires IsRequired.
-  ReadLease(Session& session, const ReceivedObject& reply);
   ReadLease(const ReadLease&) = delete;
   ReadLease& operator=(const ReadLease&) = delete;
   ~ReadLease();
 
-  void RenewIfDue();
+  const ReceivedObject& reply() const { return reply_; }
+  // Returns `call` with an interruption check that renews the lease.
+  CallContext AddRenewal(const CallContext& call);
 
  private:
-  Connection& connection_;
+  ReadLease(Session& session, ReceivedObject reply);
+  void RenewIfDue();
+
+  const ReceivedObject reply_;
   const Duration renewal_interval_;
   session::ForwardReadLeaseNotice message_;
   TimePoint renewal_time_ = TimePoint::min();

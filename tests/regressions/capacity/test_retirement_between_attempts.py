@@ -1,0 +1,66 @@
+"""A get over TCP that has received bytes finishes although its version retires."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from network_helpers import remove_last_node, set_link_rate
+
+
+@pytest.mark.parametrize(("form", "link_rate"), [("array", 1e6), ("out", 1e6), ("out", 2e5)])
+def test_small_get_survives_retirement(create_cluster, shape_network, form, link_rate):
+    cluster = create_cluster(4)
+    network = shape_network(cluster)
+    client_host = remove_last_node(cluster)
+    producer = network.connect(cluster.start().nodes[0])
+    producer.create_stream("model", keep_last=1)
+    array = np.frombuffer(os.urandom(1_100_000), "u1")
+    producer.put("model", {"weights": array} if form == "array" else array)
+    options = {"array": "weights"} if form == "array" else {"out": np.empty_like(array)}
+    set_link_rate(network, [client_host], int(link_rate))
+    with network.enter_host(client_host):
+        reader = cluster.connect(shared_memory=False)
+
+    def read_received_bytes():
+        with network.enter_host(client_host):
+            return int(Path("/proc/thread-self/net/dev").read_text().split("eth0:")[1].split()[0])
+
+    def read_version():
+        with network.enter_host(client_host):
+            return reader.get("model", version=1, timeout=60, **options).data
+
+    initial_bytes = read_received_bytes()
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(read_version)
+        cluster.wait_until(lambda: read_received_bytes() > initial_bytes + 50_000)
+        producer.put("model", b"next")
+        assert np.array_equal(result.result(), array)
+
+
+def test_get_survives_the_return_to_its_own_node(create_cluster, shape_network):
+    cluster = create_cluster(5, ram="128MB")
+    network = shape_network(cluster)
+    producer = network.connect(cluster.start().nodes[0])
+    producer.create_stream("model", keep_last=1)
+    data = os.urandom(30_000_000)
+    holders = cluster.get_holders(producer.put("model", data))
+    node = next(node for node in cluster.nodes[1:] if node not in holders)
+    reader = network.connect(node)
+    set_link_rate(network, [node], 5_000_000)
+    buffer = bytearray(len(data))
+
+    def read_version():
+        with network.enter_host(node):
+            reader.get("model", version=1, timeout=60, out=buffer)
+        return buffer == data
+
+    node.freeze()  # The reader fails over, and downloads over TCP.
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(read_version)
+        cluster.wait_until(lambda: any(buffer[::50_000]))
+        producer.put("model", b"next")
+        node.resume()
+        assert result.result()
