@@ -30,3 +30,5 @@ Counting every drop would make a drain wait for the pins of a checkpoint.
 **Cost.** One more round of status requests, and for streams without a second replica the commit of a confirmation.
 
 **Test.** `SoleReplicaMoveTest.DrainOutlastsATargetThatFailsBeforeTheCommit`, which lost the version without the fix.
+
+Both checks test for one listed replica. Dead holders cannot hide that case, because the commit of the move removes them as surplus too.
