@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+import rostrum
+
 
 @pytest.mark.parametrize("is_link_cut", [True, False], ids=["cut_link", "intact_link"])
 @pytest.mark.parametrize("removal", ["retire_after_step", "delete_stream"])
@@ -30,3 +32,22 @@ def test_removal_covers_earlier_put(create_cluster, shape_network, removal, is_l
         versions = [(info.name, info.version, info.step) for info in client.list("field/*")]
         client.flush()
         assert all(step == 0 for _, _, step in versions)
+
+
+@pytest.mark.xfail(reason="a commit does not carry the epoch of its client", strict=True)
+def test_deletion_covers_put_with_unknown_outcome(create_cluster, shape_network):
+    cluster = create_cluster(4, failure_timeout="30s")
+    network = shape_network(cluster)
+    *cluster.nodes, writer_host = cluster.nodes
+    cluster.start()
+    client = network.connect(cluster.nodes[0])
+    with network.enter_host(writer_host):
+        writer = cluster.nodes[0].connect()
+        writer.put("field/0", b"first")
+        network.block_traffic([writer_host], cluster.nodes)
+        with pytest.raises(rostrum.OutcomeUnknownError):
+            writer.put("field/0", b"second", timeout=0.3)
+        client.delete_stream("field")
+        network.heal_partitions()
+        with client.subscribe("field/*") as subscription:
+            assert subscription.poll(20) is None

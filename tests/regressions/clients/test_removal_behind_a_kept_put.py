@@ -19,3 +19,17 @@ def test_rollback_in_a_full_shard(start_cluster):
         client.put_async("field/slow", b"x", step=step, attrs=attributes)
     time.sleep(0.5)
     client.retire_after_step("field/*", 5, timeout=5)
+
+
+@pytest.mark.xfail(reason="a retry waits for the client's earlier puts to its name", strict=True)
+def test_rollback_under_a_quota_after_a_failover(start_cluster):
+    cluster = start_cluster(4)
+    client = cluster.connect("n3")
+    client.create_stream("field", max_bytes=10_000)
+    for step in range(10, 20):
+        client.put("field/fast", bytes(1000), step=step)
+    for step in (5, 6):
+        client.put_async("field/slow", bytes(1000), step=step)
+    cluster.nodes[3].kill()
+    client.list("field/*")
+    client.retire_after_step("field/*", 5, timeout=5)

@@ -48,3 +48,29 @@ def test_versions_are_reported_after_a_rollback_of_another_stream(start_cluster)
         client.retire_after_step("other/*", 0)
         client.close_stream("other")
         assert "field/0" in [event.name for event in subscription]
+
+
+@pytest.mark.xfail(reason="only the leader's cursors record the deleted versions", strict=True)
+def test_versions_are_reported_after_a_failover(start_cluster):
+    cluster = start_cluster(3)
+    client = cluster.connect()
+    with client.subscribe("field/*") as subscription:
+        client.put("field/0", b"state")
+        client.delete_stream("field")
+        for node in cluster.nodes:
+            node.kill()
+            node.restart()
+            cluster.wait_until_ready()
+        assert [event.name for event in subscription] == ["field/0"]
+
+
+@pytest.mark.xfail(reason="a deletion frees the names that the scan has not reached", strict=False)
+def test_versions_of_unscanned_names_are_reported(start_cluster):
+    client = start_cluster(3, shards=1).connect()
+    name_count = 8000
+    for index in range(name_count):
+        client.put_async(f"field/{index}", b"x")
+    client.flush()
+    with client.subscribe("field/*") as subscription:
+        client.delete_stream("field")
+        assert len(list(subscription)) == name_count
