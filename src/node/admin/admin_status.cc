@@ -134,6 +134,23 @@ Task<std::vector<NodeStatus>> QueryNodes(AdminContext context, TimePoint deadlin
   co_return nodes;
 }
 
+bool HasDiskError(const NodeStatus& node) { return !node.usage.disk_error.empty(); }
+
+// Updates the usage of each node with a disk error until it has reported its damaged replicas to
+// their shards, or `deadline` passes.
+Task<> AwaitDamageReports(AdminContext context, std::vector<NodeStatus>& nodes,
+                          TimePoint deadline) {
+  const UsageRequest request;
+  for (NodeStatus& node : nodes) {
+    while (HasUnreportedLoss(node) && !context.loop.HasPassed(deadline)) {
+      co_await Sleep(context.loop, context.view.settings().GetSuspicionTimeout() / 16);
+      const Result<UsageReply> reply =
+          co_await context.rpc.Call(node.entry.contact.GetId(), request, deadline);
+      if (reply.ok()) node.usage = reply->usage;
+    }
+  }
+}
+
 // Returns what `rostrum init` still waits for.
 Status CheckReadiness(const SpaceStatus& status, const ClusterView& view,
                       uint32_t expected_node_count) {
@@ -185,10 +202,21 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
   });
   co_await controller.Wait();
   co_await shards.Wait();
+  std::vector<Result<ShardStatus>> shard_replies = shards.GetValue();
+  // The shards may have answered before a node reported its damaged replicas.
+  if (std::ranges::any_of(status.nodes, HasDiskError) && !context.loop.HasPassed(deadline)) {
+    const TimePoint report_deadline =
+        context.loop.MakeDeadline(context.loop.GetTimeUntil(deadline) / 2);
+    co_await AwaitDamageReports(context, status.nodes, report_deadline);
+    auto later_replies = co_await context.leaders.CallAllShards(shard_request, deadline);
+    for (size_t index = 0; index < later_replies.size(); ++index) {
+      if (later_replies[index].ok()) shard_replies[index] = std::move(later_replies[index]);
+    }
+  }
   status.controller =
       SummarizeGroup(view, kControllerGroup, controller.GetValue(), status.problems);
   std::set<std::string> shard_problems;
-  for (const Result<ShardStatus>& shard : shards.GetValue()) {
+  for (const Result<ShardStatus>& shard : shard_replies) {
     status.shards.push_back(
         SummarizeGroup(view, static_cast<GroupId>(status.shards.size()), shard, status.problems));
     if (!shard.ok()) continue;

@@ -62,10 +62,8 @@ uint32_t CountFailuresThatVersionsSurvive(const SpaceStatus& status) {
   }
   std::set<DomainId> silent_domains;
   for (const NodeStatus& node : status.nodes) {
-    const bool has_unreported_loss =
-        !node.usage.disk_error.empty() && node.usage.has_unreported_copies;
     if (node.entry.state != NodeState::kDead &&
-        (node.is_suspect || !node.is_ready || has_unreported_loss)) {
+        (node.is_suspect || !node.is_ready || HasUnreportedLoss(node))) {
       silent_domains.insert(node.entry.domain);
     }
   }
@@ -93,6 +91,10 @@ void AddVoterProblems(SpaceStatus& status, const ClusterView& view, GroupId grou
 }
 
 }  // namespace
+
+bool HasUnreportedLoss(const NodeStatus& node) {
+  return !node.usage.disk_error.empty() && node.usage.has_unreported_copies;
+}
 
 const GroupSummary& GetGroupSummary(const SpaceStatus& status, GroupId group) {
   return group == kControllerGroup ? status.controller : status.shards.at(ToInteger(group));

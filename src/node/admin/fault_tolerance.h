@@ -6,6 +6,9 @@
 
 namespace rostrum {
 
+// True if the shards may still count replicas that the node's disk error has damaged.
+bool HasUnreportedLoss(const NodeStatus& node);
+
 const GroupSummary& GetGroupSummary(const SpaceStatus& status, GroupId group);
 
 // Fails if a responsive node of the group's placement does not vote, because it has not caught up.
