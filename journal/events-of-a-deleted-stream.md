@@ -9,14 +9,20 @@ deletion without the stream's patterns, and each such cursor yields one `retired
 
 **Cost.** One more lookup per commit and subscription. A name that waits for its step keeps its cursor.
 
+**Rollbacks.** An independent tester (a model) lost these events with a rollback in another stream of the subscription: the node
+discards its queue and registers again, without the deleted patterns. The new registration now inherits the positions of the one that it replaces,
+scans them in steps, and reports what the node lacks. That costs one scan per registration after a deletion. Keeping the node's queue instead
+would miss the events that it had no credit for, and could deliver data that was rolled back before the deletion.
+
 **Open.** The cursors are soft state, so a change of leader or node between the deletion and the poll still loses the
-events. So does a rollback in another of its streams, which discards the node's queue and registers again, as do names that a new registration has not scanned yet. Keeping the names in the log instead has no bound, because a shard does not
+events. So do names that a new registration has not scanned yet. Keeping the names in the log instead has no bound, because a shard does not
 know the subscriptions that are disconnected. A group gets no such events: its acknowledgements are deleted too, and
 `event.ack()` would raise `NotFoundError` in loops that now end normally.
 
 A put with an unknown outcome can still commit after the deletion, as after any other call. Refusing it needs the client's
 epoch in each commit, since a paused node can learn the new map before it reads the old request. A client does not know the current
-epoch, so its first put after each deletion would be refused and copied again. That was not built.
+epoch, so its first put after each deletion would be refused and copied again. That was not built. `test_deletion_covers_put_with_unknown_outcome` shows the bug
+with a request that a cut link delays.
 
-**Test.** `test_events_of_a_deleted_stream.py`, in which two tests failed before and that of a group is expected to fail, and
+**Test.** `test_events_of_a_deleted_stream.py`, in which three tests failed before and those of the open cases are expected to fail, and
 `SubscriptionTest.DeletionReportsTheBacklogAndNoVersionOfTheSuccessor`.

@@ -37,6 +37,8 @@ Subscriber::~Subscriber() {
   NotifyChange();
   DestroyInSteps(loop_, std::move(cursors_));
   DestroyInSteps(loop_, std::move(pending_releases_));
+  for (FormerPositions& former : former_positions_)
+    DestroyInSteps(loop_, std::move(former.cursors));
 }
 
 void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
@@ -175,6 +177,47 @@ void Subscriber::RemoveDeletedPattern(const std::string& pattern) {
   ResumeDeferredNames();
 }
 
+std::list<Subscriber::FormerPositions> Subscriber::TakeFormerPositions(
+    const SubscriptionSpec& next_spec) {
+  // The node omits a pattern once it knows of the deletion, which may be before the shard does.
+  if (!spec_.group.empty() || (!has_deleted_pattern_ && spec_.patterns == next_spec.patterns)) {
+    return {};
+  }
+  former_positions_.push_back(
+      {std::move(cursors_), std::move(idle_positions_), deleted_stream_epoch_});
+  return std::exchange(former_positions_, {});
+}
+
+void Subscriber::InheritFormerPositions(std::list<FormerPositions> positions) {
+  if (positions.empty()) return;
+  has_deleted_pattern_ = true;
+  deleted_stream_epoch_ = positions.back().deleted_stream_epoch;
+  former_positions_ = std::move(positions);
+}
+
+void Subscriber::ScanFormerPositions() {
+  if (former_positions_.empty()) return;
+  FormerPositions& former = former_positions_.front();
+  for (size_t count = 0; count < kMaxNamesPerBatch && !former.cursors.empty(); ++count) {
+    const auto cursor = former.cursors.extract(former.cursors.begin());
+    GrantDeletedVersions(cursor.key(),
+                         std::max(cursor.mapped().position, cursor.mapped().latest_version));
+  }
+  const std::map<std::string, Version> page =
+      former.idle_positions.ReadPage(former.last_scanned_name, kMaxNamesPerBatch);
+  for (const auto& [name, position] : page) GrantDeletedVersions(name, position);
+  if (!page.empty()) former.last_scanned_name = page.rbegin()->first;
+  if (former.cursors.empty() && page.size() < kMaxNamesPerBatch) former_positions_.pop_front();
+}
+
+void Subscriber::GrantDeletedVersions(std::string_view name, Version latest_version) {
+  if (MatchesName(name) || latest_version <= GetPosition(name)) return;
+  const auto cursor = GetCursor(name);
+  cursor->second.latest_version = std::max(cursor->second.latest_version, latest_version);
+  cursor->second.is_granted = true;
+  MarkReady(cursor);
+}
+
 void Subscriber::OnRunRecordApplied(std::string_view stream) {
   for (const std::string& name : step_gate_.ReleaseNames(stream)) {
     const auto cursor = GetCursor(name);
@@ -236,6 +279,7 @@ EventBatch Subscriber::CollectBatch() {
   if (!step_gate_.HasSameRollbacks()) return {.rollbacks = step_gate_.ListNewRollbacks()};
   existing_names_.VisitNextNames(source_, [this](std::string_view name) { GrantName(name, 0); });
   ContinueRevocation();
+  ScanFormerPositions();
   EventBatch batch;
   uint64_t batch_cost = 0;
   const uint64_t credit = std::min(last_request_.credit_bytes, kMaxBatchCost);
@@ -320,7 +364,7 @@ void Subscriber::CollectDeletedVersions(CursorMap::iterator cursor, uint64_t& ba
                           .name = name,
                           .version = state.position + 1,
                           .last_version = state.latest_version,
-                          .epoch = spec_.start_epoch});
+                          .epoch = deleted_stream_epoch_});
   batch_cost += batch.events.back().GetCost();
   state.position = state.latest_version;
 }

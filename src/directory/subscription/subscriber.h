@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <optional>
 #include <string>
@@ -23,6 +24,8 @@ namespace rostrum {
 // never repeats or reorders a version (P3).
 class Subscriber {
  public:
+  struct FormerPositions;
+
   Subscriber(EventLoop& loop, const EventSource& source, PendingRollbacks& pending_rollbacks,
              const RegisterSubscriberRequest& request);
   Subscriber(const Subscriber&) = delete;
@@ -73,6 +76,11 @@ class Subscriber {
 
   // Outside a group: reports the undelivered versions of `pattern` as retired, and then ignores it.
   void RemoveDeletedPattern(const std::string& pattern);
+  // Outside a group, if `next_spec` may lack a deleted stream: moves the positions to the result.
+  // Only the destructor and the removal from the indexes may follow.
+  std::list<FormerPositions> TakeFormerPositions(const SubscriptionSpec& next_spec);
+  // Reports as retired the versions in `positions` that match no pattern and that the node lacks.
+  void InheritFormerPositions(std::list<FormerPositions> positions);
   void OnRunRecordApplied(std::string_view stream);
   void OnPendingRollbackEnded();
 
@@ -86,12 +94,15 @@ class Subscriber {
   // True if some name may have events that have not been collected.
   bool HasReadyNames() const {
     return !ready_names_.empty() || !deferred_names_.empty() || next_revoked_name_ ||
-           !existing_names_.IsFinished() || step_gate_.IsHoldingEvents();
+           !existing_names_.IsFinished() || !former_positions_.empty() ||
+           step_gate_.IsHoldingEvents();
   }
   // True if CollectBatch stopped at its work limit.
   bool CanCollectMore() const {
-    return (!ready_names_.empty() || !existing_names_.IsFinished() || next_revoked_name_) &&
-           last_request_.credit_bytes > 0 && step_gate_.HasSameRollbacks();
+    const bool has_names =
+        !ready_names_.empty() || !existing_names_.IsFinished() || next_revoked_name_;
+    return ((has_names && last_request_.credit_bytes > 0) || !former_positions_.empty()) &&
+           step_gate_.HasSameRollbacks();
   }
   // True if `batch` tells the node something that the last batch did not.
   bool HasUpdate(const EventBatch& batch) const;
@@ -119,6 +130,8 @@ class Subscriber {
   // RevokeAllNames visits no cursor, so this precedes each use of `is_granted`.
   void ApplyRevocation(CursorMap::iterator cursor);
   void ContinueRevocation();
+  void ScanFormerPositions();
+  void GrantDeletedVersions(std::string_view name, Version latest_version);
   // Erases some cursors of names that the group has finished, and reports them in `batch`.
   void CollectFinishedNames(EventBatch& batch);
   void ResumeDeferredNames();
@@ -145,6 +158,8 @@ class Subscriber {
   NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
   CursorMap cursors_;
   PositionTable idle_positions_;  // Outside a group, only lagging names have a cursor.
+  std::list<FormerPositions> former_positions_;     // Those that have not been scanned yet.
+  Epoch deleted_stream_epoch_ = spec_.start_epoch;  // Precedes each deletion that it reports.
   uint32_t revocation_count_ = 0;
   std::optional<std::string>
       next_revoked_name_;                        // Set until a revocation has reached every cursor.
@@ -159,6 +174,14 @@ class Subscriber {
   std::optional<EventBatch> unconfirmed_batch_;
   EventBatch last_summary_;  // The last batch, without its events and releases.
   Notifier changed_;
+};
+
+// The versions that a replaced registration has sent, or still had to send.
+struct Subscriber::FormerPositions {
+  CursorMap cursors;
+  PositionTable idle_positions;
+  Epoch deleted_stream_epoch{};
+  std::string last_scanned_name;  // Of `idle_positions`.
 };
 
 }  // namespace rostrum

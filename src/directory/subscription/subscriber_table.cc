@@ -149,11 +149,13 @@ Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRe
       closed != closed_attempts_.end() && spec.attempt <= closed->second) {
     return Status(ErrorCode::kCancelled, "the subscription is closed");
   }
+  std::list<Subscriber::FormerPositions> former_positions;
   if (const auto entry = subscribers_.find(spec.id); entry != subscribers_.end()) {
-    const Subscriber& existing = entry->second;
+    Subscriber& existing = entry->second;
     const std::strong_ordering order = CompareRegistrations(request, existing);
     if (std::is_lt(order)) return Status(ErrorCode::kCancelled, "the subscription is superseded");
     if (std::is_eq(order)) return existing.token();
+    former_positions = existing.TakeFormerPositions(spec);
     RemoveSubscriber(entry);
   }
   if (subscribers_.size() >= kMaxSubscriberCount) {
@@ -172,6 +174,7 @@ Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRe
   }
   Subscriber& subscriber =
       subscribers_.try_emplace(spec.id, loop_, source_, pending_rollbacks_, request).first->second;
+  subscriber.InheritFormerPositions(std::move(former_positions));
   if (spec.group.empty()) {
     for (const std::string& pattern : spec.patterns) {
       ungrouped_patterns_.AddPattern(pattern, spec.id);

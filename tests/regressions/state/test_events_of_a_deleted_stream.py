@@ -38,7 +38,6 @@ def test_backlog_is_reported_without_the_versions_of_the_successor(shared_cluste
     assert all(event.kind == "retired" or event.object.data == b"old" for event in events)
 
 
-@pytest.mark.xfail(reason="a rollback discards the queued events of every stream", strict=False)
 def test_versions_are_reported_after_a_rollback_of_another_stream(start_cluster):
     client = start_cluster(3).connect()
     with client.subscribe(["field/*", "other/*"]) as subscription:
@@ -48,6 +47,30 @@ def test_versions_are_reported_after_a_rollback_of_another_stream(start_cluster)
         client.retire_after_step("other/*", 0)
         client.close_stream("other")
         assert "field/0" in [event.name for event in subscription]
+
+
+def test_backlog_is_reported_once_through_several_rollbacks(start_cluster):
+    client = start_cluster(3, shards=1).connect()
+    names = [f"field/{index}" for index in range(5000)]
+    with client.subscribe(["field/*", "other/*"]) as subscription:
+        for name in names * 2:
+            client.put_async(name, b"old")
+        client.flush()
+        client.delete_stream("field")
+        for _ in range(3):
+            client.put("field/0", b"new")
+        events = []
+        for _ in range(3):
+            client.put("other/0", b"state", step=1)
+            client.retire_after_step("other/*", 0)
+            events += [subscription.poll(30) for _ in range(300)]
+        client.close_stream("other")
+        events += subscription
+    versions = {name: [] for name in names}
+    for event in events:
+        if event.name in versions:
+            versions[event.name] += range(event.version, event.last_version + 1)
+    assert versions == {name: [1, 2] for name in names}
 
 
 @pytest.mark.xfail(reason="only the leader's cursors record the deleted versions", strict=True)
