@@ -140,6 +140,7 @@ class BatchCounter:
         self.has_ended = False
         # Whether another iterator, such as a framework's fetcher, has taken a batch.
         self.is_wrapped = False
+        self.can_restart = True  # False once it has ended, unless every rank has wrapped it.
         self._loop: _TrainingLoop | None = None
         self._thread_ids: set[int] = set()
         self._fetching_threads = _FetchingThreads()

@@ -21,7 +21,7 @@ class BatchIterator:
         self._epoch = _Epoch(ledger, generate_batches)
 
     def __iter__(self) -> Iterator[Any]:
-        if self._epoch.counter.is_wrapped:
+        if self._epoch.counter.is_wrapped and self._epoch.counter.can_restart:
             self.close()
             self._epoch = _Epoch(self._ledger, self._generate_batches)
         return iter(self._epoch)

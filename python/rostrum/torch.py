@@ -133,6 +133,9 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                 except RuntimeError:
                     loader = create_loader()  # One of its persistent workers may have died.
                     raise
+            # The next collective after the end needs every rank to begin another iteration.
+            counter = self._ledger.counter
+            counter.can_restart = all(self._planner.gather_values(counter.is_wrapped))
 
         return BatchIterator(self._ledger, generate_batches)
 

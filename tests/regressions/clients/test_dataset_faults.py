@@ -268,3 +268,29 @@ print(json.dumps(steps))
     put_samples(shared_cluster.connect(), stream, 20)
     first, second = run_two_ranks(shared_cluster, script, stream=stream)
     assert (first, second) == ([1, 3, 5, 7, 9, 11], [2, 4, 6, 8, 10, 12])
+
+
+@pytest.mark.parametrize("wrapper", ["tqdm(batches)", "progress_bar"])
+def test_stream_ends_while_only_one_rank_wraps_the_batches(shared_cluster, stream, wrapper):
+    script = f"""
+from itertools import islice
+
+def tqdm(iterable):
+    for item in iterable:
+        yield item
+
+dataset = StreamDataset(client, arguments["stream"] + "/*", "training", get_step)
+batches = dataset.load_batches(1)
+progress_bar = tqdm(batches)
+steps = []
+for epoch in range(5):
+    for batch in islice({wrapper} if arguments["rank"] == 0 else batches, 2):
+        steps += batch.tolist()
+        dataset.commit()
+print(json.dumps(steps))
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 10)
+    client.close_stream(stream)
+    first, second = run_two_ranks(shared_cluster, script, stream=stream)
+    assert (first, second) == ([1, 3, 5, 7, 9], [2, 4, 6, 8, 10])
