@@ -23,7 +23,9 @@ A code review found two more cases, and both reproduced:
 
 **Cost.** A restore on fewer domains needs `--tolerated-failures`, and an import there needs `stream create` first.
 A space with `f = 2` on three or four racks needs that option or `--failure-domain` at each restore.
-Copies from 0.2 lack the value.
+Copies from 0.2 lack the value, so a space with 2 came back with 1, as another tester (a model) found. Nothing in such a copy
+gives it. Assuming the highest value could exceed the capacity, and a refusal would fail the first job after an upgrade, so `up` prints
+the value that it assumes (`test_unrecorded_protection.py`).
 
 **Test.** `test_restored_state.py`, `test_restore_lowers_protection_of_undeclared_streams.py` and
 `test_restore_of_lowered_protection.py`. The four tests of the last two failed before the change. The first of them had

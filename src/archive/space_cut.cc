@@ -110,6 +110,7 @@ class CutCopier {
       return {ErrorCode::kRetired, "a stream was being changed at the time of the cut"};
     }
     stream_table_ = state.map().streams;
+    generation_ = std::max(generation_, state.recovery().header().generation);
     tolerated_failures_ = state.map().tolerated_failures;
     for (const auto& [name, entry] : state.map().streams) {
       if (entry.state == StreamState::kDeleted) continue;
@@ -127,6 +128,14 @@ class CutCopier {
     return {};
   }
 
+  // True if a shard has been recovered since the latest deletion of `stream`.
+  bool WasRecovered(const ArchiveManifest& stream) const {
+    const auto entry = stream_table_.value().find(stream.stream_name);
+    const Epoch deletion_epoch =
+        entry == stream_table_.value().end() ? Epoch{} : entry->second.deletion_epoch;
+    return GetRecoveryGeneration(deletion_epoch) < generation_;
+  }
+
   Status FinishStreams() {
     for (auto& [name, shards] : shard_runs_) {
       shards.resize(lease_.shards().size());
@@ -135,8 +144,15 @@ class CutCopier {
         return MakeError(ErrorCode::kRetired,
                          "stream {:?} was being rolled back at the time of the cut", name);
       }
-      contents_.streams.at(name).runs = *std::move(history);
+      ArchiveManifest& stream = contents_.streams.at(name);
+      history->has_steps_before_recovery = stream.runs.has_steps_before_recovery;
+      history->has_run_before_recovery = std::ranges::any_of(shards, [&](const StreamRuns& runs) {
+        return runs.HasRunBeforeRecovery(WasRecovered(stream) ? generation_ : RecoveryGeneration{});
+      });
+      stream.runs = *std::move(history);
     }
+    for (ArchiveManifest* stream : streams_with_earlier_steps_)
+      stream->runs.has_steps_before_recovery |= WasRecovered(*stream);
     for (const std::string& name : selected_streams_) {
       if (contents_.streams.contains(name)) continue;
       return MakeError(ErrorCode::kNotFound, "stream {:?} has neither names nor settings", name);
@@ -188,6 +204,11 @@ class CutCopier {
       const LookupRequest lookup{.name = name.state.name, .selector = {row.version}};
       const Result<VersionRecord> record = ShardReader(state).Read(lookup);
       ROSTRUM_RETURN_IF_ERROR(record);
+      if (record->metadata.step) {
+        if (row.commit_time < state.recovery_time()) streams_with_earlier_steps_.insert(&stream);
+        stream.runs.has_steps_before_recovery |=
+            row.commit_time <= state.runs().GetStream(stream.stream_name).imported_recovery_time;
+      }
       name.versions.push_back({.version = row.version,
                                .metadata = record->metadata,
                                .size = row.size,
@@ -264,6 +285,9 @@ class CutCopier {
   CutLease& lease_;
   std::optional<decltype(ClusterMap::streams)> stream_table_;
   std::map<std::string, std::vector<StreamRuns>> shard_runs_;
+  RecoveryGeneration generation_{};  // The highest of the shards.
+  // These have a version with a step from before the latest recovery of any group.
+  std::set<ArchiveManifest*> streams_with_earlier_steps_;
   CutContents contents_;
   std::vector<PendingVersion> pending_versions_;
   uint64_t lost_count_ = 0;

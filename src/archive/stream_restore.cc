@@ -44,22 +44,55 @@ struct RunPhase {
   std::vector<NamePart> parts;
 };
 
-// Durable streams come first, because they fit only on the disks, to which the others would spill.
+// An oversized object needs a large share of single disks, which smaller objects would fill evenly.
+// Durable objects fit only on the disks, to which the volatile ones would spill.
+enum class Priority : uint8_t { kOversized, kDurable, kVolatile };
+
 struct PhaseKey {
-  bool is_volatile = false;
+  Priority priority = Priority::kOversized;
   RunId run = 0;
 
   auto operator<=>(const PhaseKey&) const = default;
 };
 
-std::map<PhaseKey, RunPhase> PlanPhases(std::span<const ArchiveManifest> streams) {
+RunId FindLastOversizedRun(const ArchiveManifest& stream, uint64_t max_regular_bytes) {
+  RunId run = 0;
+  for (const ArchivedName& name : stream.names) {
+    for (const ArchivedVersion& version : name.versions) {
+      if (version.size > max_regular_bytes) run = std::max(run, version.metadata.run);
+    }
+  }
+  return run;
+}
+
+// Counts the oversized versions of `name` and those that must commit before one of its stream.
+size_t CountLeadingVersions(const ArchivedName& name, RunId last_oversized_run,
+                            uint64_t max_regular_bytes) {
+  size_t count = 0;
+  for (size_t index = 0; index < name.versions.size(); ++index) {
+    const ArchivedVersion& version = name.versions[index];
+    if (version.size > max_regular_bytes || version.metadata.run < last_oversized_run)
+      count = index + 1;
+  }
+  return count;
+}
+
+std::map<PhaseKey, RunPhase> PlanPhases(std::span<const ArchiveManifest> streams,
+                                        uint64_t max_regular_bytes) {
   std::map<PhaseKey, RunPhase> phases;
   for (const ArchiveManifest& stream : streams) {
-    const bool is_volatile = stream.stream.options.durability != Durability::kDisk;
+    const bool is_durable = stream.stream.options.durability == Durability::kDisk;
+    const Priority priority = is_durable ? Priority::kDurable : Priority::kVolatile;
+    const RunId last_oversized_run = FindLastOversizedRun(stream, max_regular_bytes);
     for (const ArchivedName& name : stream.names) {
-      if (name.versions.empty()) phases[{is_volatile}].parts.push_back({&name});
+      if (name.versions.empty())
+        phases[{last_oversized_run == 0 ? priority : Priority::kOversized}].parts.push_back(
+            {&name});
+      const size_t leading_count =
+          CountLeadingVersions(name, last_oversized_run, max_regular_bytes);
       for (size_t index = 0; index < name.versions.size(); ++index) {
-        RunPhase& phase = phases[{is_volatile, name.versions[index].metadata.run}];
+        RunPhase& phase = phases[{index < leading_count ? Priority::kOversized : priority,
+                                  name.versions[index].metadata.run}];
         if (phase.streams.empty() || phase.streams.back() != &stream)
           phase.streams.push_back(&stream);
         if (phase.parts.empty() || phase.parts.back().name != &name) {
@@ -119,6 +152,8 @@ class StreamRestorer {
         NameStateAccess::GetImpl(client_).Call(session::StatusRequest(), options_.call);
     ROSTRUM_RETURN_IF_ERROR(status);
     map_.tolerated_failures = status->tolerated_failures;
+    for (const NodeStatus& node : status->nodes)
+      max_regular_bytes_ = std::max(max_regular_bytes_, node.usage.ram_capacity_bytes / 2);
     return RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty);
   }
 
@@ -127,7 +162,7 @@ class StreamRestorer {
   }
 
   Status RestoreContents(std::span<const ArchiveManifest> streams) {
-    std::map<PhaseKey, RunPhase> phases = PlanPhases(streams);
+    std::map<PhaseKey, RunPhase> phases = PlanPhases(streams, max_regular_bytes_);
     for (const auto& [key, phase] : phases) {
       for (const NamePart& part : phase.parts) {
         for (const auto& version : part.GetVersions()) progress_.total_byte_count += version.size;
@@ -246,8 +281,10 @@ class StreamRestorer {
       ROSTRUM_RETURN_IF_ERROR(client_.UpdateStream(
           stream.stream_name, MakeForcedUpdate(stream.stream.options), options_.call));
     }
-    if (stream.stream.state != StreamState::kClosed) return {};
-    return client_.CloseStream(stream.stream_name, options_.call);
+    if (stream.stream.state == StreamState::kClosed)
+      return client_.CloseStream(stream.stream_name, options_.call);
+    if (!stream.stream.is_implicit) return {};
+    return NameStateAccess::RegisterStream(client_, stream.stream_name, options_.call);
   }
 
   Status SendRuns(const RestoreRunsRequest& request) {
@@ -269,7 +306,10 @@ class StreamRestorer {
   }
 
   Status RestoreRunHistory(const ArchiveManifest& stream) {
-    if (stream.runs.record.revision == 0 && !stream.runs.is_derived) return {};
+    if (stream.runs.record.revision == 0 && !stream.runs.is_derived &&
+        !stream.runs.has_steps_before_recovery) {
+      return {};
+    }
     const std::vector<PendingSteps> pending_steps = DividePendingSteps(stream, map_);
     RestoreRunsRequest request{{}, stream.stream_name, map_.epoch, stream.runs.runs, stream.runs};
     request.history.value().record.rollback.log_times.resize(
@@ -361,6 +401,7 @@ class StreamRestorer {
   const PayloadReader& read_payload_;
   const ArchiveOptions& options_;
   ClusterMap map_;  // Has only the epoch at the start, the number of shards and the protection.
+  uint64_t max_regular_bytes_ = 0;  // A larger object is oversized: a node always spills it.
   ArchiveProgress progress_;
   std::mutex progress_mutex_;
 };

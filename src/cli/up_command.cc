@@ -249,6 +249,15 @@ Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::p
     const Result<uint32_t> value = ChooseToleratedFailures(restore_arguments, *manifest);
     ROSTRUM_RETURN_IF_ERROR(value);
     restore_arguments.settings.tolerated_failures = *value;
+    if (!std::ranges::all_of(manifest->streams, [](const ArchiveManifest& stream) {
+          return stream.space_tolerated_failures.has_value();
+        })) {
+      fmt::print(stderr,
+                 "warning: a checkpoint of release 0.2 does not record its space's "
+                 "tolerated_failures; this space gets {}, and --tolerated-failures sets another "
+                 "value\n",
+                 *value);
+    }
   }
   Result<SpaceStatus> status = StartNewSpace(restore_arguments, path);
   ROSTRUM_RETURN_IF_ERROR(status);

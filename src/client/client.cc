@@ -186,6 +186,11 @@ Result<PutFuture> Client::PutAsync(std::string_view name, const Payload& payload
   return impl_->GetAsyncPuts().Submit(std::move(*put), context);
 }
 
+Status client::NameStateAccess::RegisterStream(Client& client, std::string_view stream,
+                                               const CallOptions& call) {
+  return ChangeStream(*client.impl_, stream, session::StreamRegistration{}, call);
+}
+
 Result<PutFuture> client::NameStateAccess::RestoreVersion(Client& client, std::string_view name,
                                                           const Payload& payload, Version version,
                                                           const VersionMetadata& metadata,

@@ -29,6 +29,8 @@ struct NameStateAccess {
                                                const CallOptions& call);
   static Status RestoreName(Client& client, const RestoreNameRequest& request,
                             const CallOptions& call);
+  // See session::StreamRegistration.
+  static Status RegisterStream(Client& client, std::string_view stream, const CallOptions& call);
   // Like Client::PutAsync, for a version from an archive or a checkpoint.
   static Result<PutFuture> RestoreVersion(Client& client, std::string_view name,
                                           const Payload& payload, Version version,

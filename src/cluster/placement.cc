@@ -45,21 +45,24 @@ std::optional<NodeId> ReplicaPlacer::ChooseTarget(uint64_t object_size,
 }
 
 std::optional<NodeId> ReplicaPlacer::ChooseAmongPeers(uint64_t object_size, bool has_local_replica,
-                                                      const NodeFilter& is_allowed) {
+                                                      const NodeFilter& is_allowed,
+                                                      bool balances_disks) {
   RefreshCandidates();
   // Inline objects are so many that random placement balances them.
-  const bool is_balanced = balance_ != nullptr && object_size > kMaxInlineBytes;
+  const bool is_balanced = balance_ != nullptr && !balances_disks && object_size > kMaxInlineBytes;
   std::optional<NodeId> target;
   if (is_balanced) target = ChooseLeastSharedPeer(object_size, is_allowed);
-  if (!target) target = ChooseLessLoadedNode(peers_, object_size, is_allowed);
+  if (!target) target = ChooseLessLoadedNode(peers_, object_size, is_allowed, balances_disks);
   // Otherwise one producer fills the other domains, and its own cannot take two replicas.
   if (target && !has_local_replica) {
     const std::optional<NodeId> neighbor =
-        ChooseLessLoadedNode(domain_peers_, object_size, is_allowed);
-    if (neighbor && EstimateCost(*neighbor, object_size) < EstimateCost(*target, object_size))
+        ChooseLessLoadedNode(domain_peers_, object_size, is_allowed, balances_disks);
+    if (neighbor && EstimateCost(*neighbor, object_size, balances_disks) <
+                        EstimateCost(*target, object_size, balances_disks)) {
       target = neighbor;
+    }
   }
-  if (!target) target = ChooseLessLoadedNode(all_nodes_, object_size, is_allowed);
+  if (!target) target = ChooseLessLoadedNode(all_nodes_, object_size, is_allowed, balances_disks);
   if (!target) return std::nullopt;
   if (is_balanced) balance_->RecordSharedObject(*target, object_size);
   // A burst of puts is placed before any of their replies brings a new report.
@@ -71,17 +74,20 @@ std::optional<NodeId> ReplicaPlacer::ChooseAmongPeers(uint64_t object_size, bool
 
 std::optional<NodeId> ReplicaPlacer::ChooseTarget(uint64_t object_size,
                                                   const NodeFilter& is_allowed,
-                                                  const RackSpread::NodeList& holders) {
+                                                  const RackSpread::NodeList& holders,
+                                                  bool balances_disks) {
   const bool has_local_replica = std::ranges::count(holders, view_.local_node()) > 0;
   if (const RackSpread::RackList avoided_racks = racks_.ListAvoidedRacks(holders);
       !avoided_racks.empty()) {
-    const std::optional<NodeId> target =
-        ChooseAmongPeers(object_size, has_local_replica, [&](NodeId node, DomainId domain) {
+    const std::optional<NodeId> target = ChooseAmongPeers(
+        object_size, has_local_replica,
+        [&](NodeId node, DomainId domain) {
           return racks_.IsOutsideRacks(node, avoided_racks) && is_allowed(node, domain);
-        });
+        },
+        balances_disks);
     if (target) return target;
   }
-  return ChooseAmongPeers(object_size, has_local_replica, is_allowed);
+  return ChooseAmongPeers(object_size, has_local_replica, is_allowed, balances_disks);
 }
 
 std::optional<NodeId> ReplicaPlacer::ChooseLeastSharedPeer(uint64_t object_size,
@@ -118,13 +124,17 @@ std::optional<NodeId> ReplicaPlacer::ChooseLeastSharedPeer(uint64_t object_size,
 
 std::optional<NodeId> ReplicaPlacer::ChooseLessLoadedNode(const std::vector<NodeId>& nodes,
                                                           uint64_t object_size,
-                                                          const NodeFilter& is_allowed) {
+                                                          const NodeFilter& is_allowed,
+                                                          bool balances_disks) {
   const std::optional<NodeId> first = SampleNode(nodes, is_allowed);
   if (!first) return std::nullopt;
   const NodeId second = SampleNode(nodes, [&](NodeId node, DomainId domain) {
                           return node != *first && is_allowed(node, domain);
                         }).value_or(*first);
-  return EstimateCost(second, object_size) < EstimateCost(*first, object_size) ? second : *first;
+  return EstimateCost(second, object_size, balances_disks) <
+                 EstimateCost(*first, object_size, balances_disks)
+             ? second
+             : *first;
 }
 
 void ReplicaPlacer::RecordLoad(NodeId node, const LoadReport& load) {
@@ -141,12 +151,16 @@ std::optional<NodeId> ReplicaPlacer::SampleNode(const std::vector<NodeId>& nodes
   return std::nullopt;
 }
 
-double ReplicaPlacer::EstimateCost(NodeId node, uint64_t object_size) const {
+double ReplicaPlacer::EstimateCost(NodeId node, uint64_t object_size, bool balances_disks) const {
   // Disk capacity only orders the nodes that have no RAM left.
   constexpr double kDiskBytesPerRamByte = 1024;
   const auto entry = loads_.find(node);
   if (entry == loads_.end() || loop_.HasPassed(entry->second.expiry)) return 0;
   const LoadReport& load = entry->second.load;
+  if (balances_disks) {
+    return 1 / static_cast<double>(
+                   SubtractSaturating(load.available_disk_bytes, load.incoming_bytes) + 1);
+  }
   return static_cast<double>(load.incoming_bytes + object_size + 1) /
          (static_cast<double>(load.available_ram_bytes + 1) +
           static_cast<double>(load.available_disk_bytes) / kDiskBytesPerRamByte);

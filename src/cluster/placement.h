@@ -37,9 +37,11 @@ class ReplicaPlacer {
   // Looks beyond the peer set if no peer is eligible.
   std::optional<NodeId> ChooseTarget(uint64_t object_size, const NodeFilter& is_allowed);
   // Prefers the racks that have none of the `holders` of the object's other replicas. Unless the
-  // local node is one of them, the other nodes of its domain are candidates too.
+  // local node is one of them, the other nodes of its domain are candidates too. With
+  // `balances_disks`, only the free disk capacity decides between two candidates.
   std::optional<NodeId> ChooseTarget(uint64_t object_size, const NodeFilter& is_allowed,
-                                     const RackSpread::NodeList& holders);
+                                     const RackSpread::NodeList& holders,
+                                     bool balances_disks = false);
   bool IsInPreferredRack(NodeId node, const RackSpread::NodeList& holders) {
     return racks_.IsOutsideRacks(node, racks_.ListAvoidedRacks(holders));
   }
@@ -55,13 +57,13 @@ class ReplicaPlacer {
   };
 
   std::optional<NodeId> ChooseAmongPeers(uint64_t object_size, bool has_local_replica,
-                                         const NodeFilter& is_allowed);
+                                         const NodeFilter& is_allowed, bool balances_disks = false);
   std::optional<NodeId> ChooseLeastSharedPeer(uint64_t object_size, const NodeFilter& is_allowed);
   std::optional<NodeId> ChooseLessLoadedNode(const std::vector<NodeId>& nodes, uint64_t object_size,
-                                             const NodeFilter& is_allowed);
+                                             const NodeFilter& is_allowed, bool balances_disks);
   // Returns the first eligible element of `nodes`, starting at a random index.
   std::optional<NodeId> SampleNode(const std::vector<NodeId>& nodes, const NodeFilter& is_allowed);
-  double EstimateCost(NodeId node, uint64_t object_size) const;
+  double EstimateCost(NodeId node, uint64_t object_size, bool balances_disks = false) const;
   void RefreshCandidates();
 
   EventLoop& loop_;

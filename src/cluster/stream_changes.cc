@@ -211,7 +211,8 @@ Status ChangeStream(ClusterMap& map, const std::string& stream, const session::S
     ROSTRUM_RETURN_IF_ERROR(CreateStream(map, stream, nullptr, {}));
     map.streams.at(stream).is_implicit = true;
   }
-  map.streams.at(stream).state = StreamState::kClosed;
+  if (std::holds_alternative<session::StreamClosure>(change))
+    map.streams.at(stream).state = StreamState::kClosed;
   return {};
 }
 

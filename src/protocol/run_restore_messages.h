@@ -20,6 +20,10 @@ struct RunHistory {
   std::set<int64_t> incomplete_steps;
   bool is_derived = false;
   std::vector<int64_t> complete_steps;
+  // A recovery may have lost complete steps after the latest run or rollback began.
+  bool has_run_before_recovery = false;
+  // Likewise after the commit of a live version that has a step.
+  bool has_steps_before_recovery = false;
 };
 
 // Idempotent. Fails with kUnavailable if the stream was deleted after `call_epoch`.

@@ -275,9 +275,11 @@ struct RetireAfterStepRequest {
 struct StreamClosure {};
 struct StreamDeletion {};
 struct StreamReopening {};
+// Gives an undeclared stream the implicit entry that a closure adds, but leaves it open.
+struct StreamRegistration {};
 // StreamOptions creates the stream.
-using StreamChange =
-    std::variant<StreamOptions, StreamUpdate, StreamClosure, StreamDeletion, StreamReopening>;
+using StreamChange = std::variant<StreamOptions, StreamUpdate, StreamClosure, StreamDeletion,
+                                  StreamReopening, StreamRegistration>;
 
 struct ChangeStreamReply {
   // If set, the request had no effect, and the client repeats it with this `known_change_count`.

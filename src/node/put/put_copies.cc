@@ -333,8 +333,10 @@ bool PutCopies::AddConsumerTarget() {
 
 bool PutCopies::AddStandbyTarget() {
   if (failed_nodes_.size() >= kMaxFailedNodeCount) return false;
+  // A restore begins with the largest objects, which leave the disks unevenly filled.
+  const bool balances_disks = is_restored_ && GetProtection().durability == Durability::kDisk;
   const std::optional<NodeId> node = services_.placer.ChooseTarget(
-      object_.size, std::bind_front(&PutCopies::IsCandidate, this), ListHolders());
+      object_.size, std::bind_front(&PutCopies::IsCandidate, this), ListHolders(), balances_disks);
   if (node) AddTarget(*node, /*is_for_consumer=*/false);
   return node.has_value();
 }

@@ -186,12 +186,10 @@ Status StepSearch::CheckRecoveryLostNoStep(std::string_view pattern, const Outco
   }
   const bool was_recovered =
       GetRecoveryGeneration(map.GetStream(pattern).deletion_epoch) < generation;
-  const RunRecord& record = context_.state().runs().GetStream(pattern).record;
-  const bool has_earlier_run =
-      record.run.id != 0 &&
-      GetRecoveryGeneration(std::max(record.run.revision, record.rollback.revision)) < generation;
-  const bool may_lack_steps = outcome.precedes_skipped_versions ||
-                              (was_recovered && (has_earlier_run || outcome.precedes_recovery));
+  const bool has_earlier_run = context_.state().runs().GetStream(pattern).HasRunBeforeRecovery(
+      was_recovered ? generation : RecoveryGeneration{});
+  const bool may_lack_steps = outcome.precedes_skipped_versions || has_earlier_run ||
+                              (was_recovered && outcome.precedes_recovery);
   if (outcome.step || !may_lack_steps) return {};
   return MakeError(
       ErrorCode::kLost,

@@ -263,8 +263,11 @@ void RunTable::RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) 
   }
   const std::optional<RunHistory>& history = request.history;
   runs.is_derived |= history && history->is_derived;
+  if (history && history->has_steps_before_recovery && !runs.imported_recovery_time)
+    runs.imported_recovery_time = time_;
   if (!history || history->record.revision <= runs.record.revision) return;
   runs.record = history->record;
+  if (history->has_run_before_recovery) runs.imported_recovery_revision = runs.record.revision;
   // The job that had this id before the deletion may still be running.
   if (runs.record.run.id != 0 && runs.record.run.id <= GetLastDeletedRun(request.stream)) {
     runs.record.is_fenced = true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -14,6 +15,7 @@
 #include "directory/subscription/event_source.h"
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
+#include "protocol/recovery_generation.h"
 #include "protocol/run_restore_messages.h"
 
 namespace rostrum {
@@ -40,6 +42,17 @@ struct StreamRuns {
   uint64_t refusal_count = 0;  // Of BeginRunRequests. Only on the home shard.
   // ShardRules::kRelease3 sets this instead of Rollback::is_merged, to the newest such revision.
   Revision merged_revision = 0;
+  // The runs and rollbacks up to this revision, and the versions that committed up to this log
+  // time, were imported from a space in which a recovery may have lost later steps.
+  Revision imported_recovery_revision = 0;
+  std::optional<Duration> imported_recovery_time;
+
+  // `generation` is that of the stream's latest recovery in this space, or 0.
+  bool HasRunBeforeRecovery(RecoveryGeneration generation) const {
+    const Revision revision = std::max(record.run.revision, record.rollback.revision);
+    return record.run.id != 0 &&
+           (revision <= imported_recovery_revision || GetRecoveryGeneration(revision) < generation);
+  }
 
   bool IsMerged(const Rollback& rollback) const {
     return rollback.is_merged ||

@@ -89,7 +89,9 @@ StepCount* StepCounter::FindCount(VersionId id) {
   entry->second.precedes_recovery |= catalog_.GetVersion(id).commit_time < state_.recovery_time();
   const VersionSet& skipped = catalog_.GetNameOf(id).details->recovery->skipped_versions;
   entry->second.precedes_skipped_versions |=
-      skipped.FindNextGap(catalog_.GetVersion(id).version).last != kMaxVersion;
+      skipped.FindNextGap(catalog_.GetVersion(id).version).last != kMaxVersion ||
+      catalog_.GetVersion(id).commit_time <=
+          state_.runs().GetStream(catalog_.GetNameOf(id).name()).imported_recovery_time;
   return &entry->second;
 }
 

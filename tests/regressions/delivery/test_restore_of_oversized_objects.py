@@ -1,0 +1,50 @@
+"""An object that exceeds the arena and a durable stream share the disks of a restored space."""
+
+import pytest
+
+import rostrum
+from operator_helpers import open_local_space
+
+
+@pytest.mark.parametrize(
+    ("node_count", "model_bytes", "sample_count"), [(5, 50_000_000, 1450), (3, 40_000_000, 750)]
+)
+def test_both_fit_in_disks_that_they_fill_to_80_percent(
+    disk_directory, node_count, model_bytes, sample_count
+):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        up_command = ["up", "--nodes", node_count, "--shards=1", "--ram=16MB"]
+        up_command += ["--data-dir", space.data_directory]
+        space.run(*up_command, "--disk=256MB")  # The puts fit wherever they are placed.
+        with rostrum.connect(space.path) as client:
+            client.put("model", bytes(model_bytes))
+            client.create_stream("samples", durability="disk")
+            names = [f"samples/{index % 16}" for index in range(sample_count)]
+            for future in [client.put_async(name, bytes(50_000)) for name in names]:
+                future.result()
+        listing = space.run("ls").stdout
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+
+        space.run(*up_command, "--disk=64MB", "--restore", checkpoint, "--timeout=30s")
+        assert space.run("ls").stdout == listing
+
+
+def test_versions_around_an_oversized_object_keep_their_runs(start_cluster, disk_directory):
+    checkpoint = disk_directory / "checkpoint"
+    cluster = start_cluster(3)
+    client = cluster.connect()
+    for step, size in enumerate([1, 9_000_000, 1]):
+        run = client.begin_run("field", name_count=2)
+        client.put("field/0", bytes(size), step=2 * step, run=run.id)
+        client.put("field/1", b"small", step=2 * step, run=run.id)
+        for name in ("field/0", "field/1"):
+            client.put(name, b"small", step=2 * step + 1, run=run.id)
+    cluster.run_cli("checkpoint", checkpoint)
+    with open_local_space(disk_directory / "job") as space:
+        space.start("--restore", checkpoint, node_count=3)
+        with rostrum.connect(space.path) as restored:
+            for name in ("field/0", "field/1"):
+                runs = [restored.stat(name, step=step).run for step in range(6)]
+                assert runs == [client.stat(name, step=step).run for step in range(6)]
