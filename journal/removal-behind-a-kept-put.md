@@ -1,12 +1,19 @@
 # A rollback waits behind a put that it keeps
 
 Found by an independent tester (a model). A client has asynchronous puts of the steps 5 and 6 of one name waiting for a full shard, or
-for a quota after a failover. Its `retire_after_step(..., 5)` fails as unavailable, without effect. This is open.
+for a quota after a failover. Its `retire_after_step(..., 5)` fails as unavailable, without effect.
 
 **Cause.** The call waits for the outcome of step 6, and a shard decides that put only after step 5, which waits for the capacity that the call would free.
 
-**Options, none built.** Deciding step 6 first makes the id of step 5 expire. Ending the wait of step 5 too fails a put that the rollback
-keeps, before its timeout. Ending step 6 in the client alone lets an earlier attempt commit after the rollback, as in
-[a failed fix](removal-after-a-failover.md). A complete fix needs a refusal in the shard that does not order the client's other puts.
+**Fix, without a failover.** If every attempt of step 6 has been answered, none can commit later, so it needs no decision. The client ends such a put once its retry waits for one
+that the call keeps. A large put waits at its node instead, which now ends the attempt if the shard has lacked memory for an earlier put.
 
-**Test.** `test_removal_behind_a_kept_put.py` is expected to fail.
+**Cost.** A removed put also ends with `BackpressureError` if it waits to be retried for another reason than capacity.
+
+**Open: after a failover.** An attempt of step 6 is then unanswered. Deciding step 6 first makes the id of step 5 expire. Ending the wait of step 5 too fails a put that the rollback
+keeps, before its timeout. Ending step 6 in the client alone lets that attempt commit after the rollback, as in
+[a failed fix](removal-after-a-failover.md). Rolling back first and again afterwards would remove the versions that other clients put in between.
+A complete fix needs a refusal in the shard that does not order the client's other puts, such as a row of the put history under a second key, and a
+request that cancels a put without a running attempt. That changes the log's rules, and was not built.
+
+**Test.** `test_removal_behind_a_kept_put.py`. `test_rollback_in_a_full_shard` failed before, and the failover is expected to fail.

@@ -92,16 +92,30 @@ Status AsyncPutQueue::RunRemoval(const PutFilter& filter,
   return {};
 }
 
-void AsyncPutQueue::CancelCapacityWaits(const std::list<Put>& puts) {
+void AsyncPutQueue::CancelCapacityWaits(std::list<Put>& puts) {
   std::set<uint64_t> put_numbers;
   std::unique_lock lock(mutex_);
   for (const Removal& removal : removals_) {
     put_numbers.insert(removal.put_numbers.begin(), removal.put_numbers.end());
   }
   lock.unlock();
-  for (const Put& put : puts) {
-    if (put_numbers.contains(put.number)) put.operation->CancelCapacityWait();
-  }
+  std::set<std::string> cancelled_names;  // Their later puts follow one that ends by itself.
+  const size_t ended_count = puts.remove_if([&](Put& put) {
+    if (!put_numbers.contains(put.number)) return false;
+    const std::string& name = put.operation->name();
+    if (cancelled_names.contains(name) || !put.operation->IsRetryBlocked()) {
+      cancelled_names.insert(name);
+      put.operation->CancelCapacityWait();
+      return false;
+    }
+    // The earlier put may need the capacity that the removal frees.
+    EndPut(put,
+           MakeError(ErrorCode::kBackpressure,
+                     "the put of {:?} waited for an earlier one, and its client ended the wait",
+                     name));
+    return true;
+  });
+  if (ended_count > 0) slot_released_.notify_all();
 }
 
 void AsyncPutQueue::Close() {

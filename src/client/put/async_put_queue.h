@@ -64,7 +64,7 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
     std::vector<PutFuture> refused_puts;
   };
 
-  void CancelCapacityWaits(const std::list<Put>& puts);
+  void CancelCapacityWaits(std::list<Put>& puts);
   Status AcquireSlot(std::string_view stream, CallContext& call);
   void ReleaseSlot(std::string_view stream);  // Requires `mutex_`.
   void ResolveFuture(PutFuture::Impl& future, std::string_view name, Result<VersionInfo> result);

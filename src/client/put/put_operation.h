@@ -64,6 +64,10 @@ class PutOperation {
 
   // Has the node refuse the outstanding request, if there is one, instead of waiting for capacity.
   void CancelCapacityWait() const;
+  // True if no attempt can commit any more, and the next one waits for an earlier put of the name.
+  bool IsRetryBlocked() const {
+    return !commit_ && !reservation_ && !may_have_committed_ && !ticket_->CanBeginAttempt(nullptr);
+  }
 
   const std::string& name() const { return header_.name; }
   std::optional<int64_t> step() const { return header_.metadata.step; }

@@ -22,6 +22,7 @@ class CommitOrder {
     bool is_reserved = false;
     bool is_refused = false;
     bool is_commit_sent = false;
+    bool has_full_shard = false;
   };
   struct Queue {
     std::list<Entry> entries;
@@ -95,6 +96,12 @@ class CommitOrder {
     }
     Notifier::Waiter WaitForPredecessor(TimePoint deadline) {
       return position_->predecessor_changed.Wait(deadline);
+    }
+    void InterruptWait() { position_->predecessor_changed.NotifyAll(); }
+    void MarkShardFull() { position_->has_full_shard = true; }
+    // True if the shard has lacked memory for an earlier put that is still running.
+    bool HasPredecessorWithFullShard() const {
+      return std::ranges::any_of(entries().begin(), position_, &Entry::has_full_shard);
     }
     void MarkCommitSent() {
       position_->is_commit_sent = true;

@@ -179,6 +179,11 @@ Task<Status> PutOperation::AwaitPredecessors(TimePoint deadline) {
   const bool is_pipelined = header_.predecessor_timestamp && object_.IsInline();
   while (!decision_ && !ticket.CanCommit(is_pipelined)) {
     if (services_.loop.HasPassed(deadline)) co_return MakeOrderError();
+    if (!may_wait_for_capacity_ && ticket.HasPredecessorWithFullShard()) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "an earlier put of {:?} by this client waits for a full shard",
+                          header_.name);
+    }
     if (!ticket.HasRefusedPredecessor()) {
       co_await ticket.WaitForPredecessor(deadline);
       continue;
@@ -310,6 +315,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     // A full shard gains room as versions retire and their names are reclaimed (P4).
     if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object &&
         may_wait_for_capacity_ && services_.loop.MakeDeadline(delay) < last_retry_time) {
+      ticket_.value().MarkShardFull();
       co_await Sleep(services_.loop, delay);
       delay = std::min(2 * delay, kMaxRetryDelay);
       continue;

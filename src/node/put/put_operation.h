@@ -29,7 +29,10 @@ class PutOperation {
   }
 
   // Makes a refusal with kBackpressure final, as if the deadline had passed.
-  void CancelCapacityWait() { may_wait_for_capacity_ = false; }
+  void CancelCapacityWait() {
+    may_wait_for_capacity_ = false;
+    if (ticket_) ticket_->InterruptWait();
+  }
 
   // Reserves the copies and starts their replication. Must succeed before the calls below.
   Task<Status> Reserve(TimePoint deadline);

@@ -7,7 +7,6 @@ import pytest
 import rostrum
 
 
-@pytest.mark.xfail(reason="a shard decides a client's puts to a name in order", strict=True)
 def test_rollback_in_a_full_shard(start_cluster):
     client = start_cluster(3, shards=1, shard_memory="1MiB").connect()
     client.create_stream("field")
@@ -19,6 +18,22 @@ def test_rollback_in_a_full_shard(start_cluster):
         client.put_async("field/slow", b"x", step=step, attrs=attributes)
     time.sleep(0.5)
     client.retire_after_step("field/*", 5, timeout=5)
+
+
+@pytest.mark.parametrize("size", [1000, 100_000])
+def test_kept_put_commits_and_removed_puts_do_not(start_cluster, size):
+    client = start_cluster(3, shards=1, shard_memory="1MiB").connect()
+    client.create_stream("field")
+    attributes = {"padding": "x" * 20_000}
+    with pytest.raises(rostrum.BackpressureError):
+        for step in range(10, 1000):
+            client.put("field/fast", b"x", step=step, attrs=attributes, timeout=1)
+    for step in (5, 6, 7, 4, 8):
+        client.put_async("field/slow", bytes(size), step=step, attrs=attributes)
+    client.retire_after_step("field/*", 5, timeout=20)
+    client.put("field/slow", b"repeat", step=6)
+    client.flush()
+    assert [client.get("field/slow", version=index).step for index in (1, 2, 3)] == [5, 4, 6]
 
 
 @pytest.mark.xfail(reason="a retry waits for the client's earlier puts to its name", strict=True)
