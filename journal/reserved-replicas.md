@@ -25,6 +25,19 @@ Repairs and regenerations ignore reservations, or a half-empty space would leave
 reservations free afterwards, nothing would remain for the next stage. So each such replica lowers what is withheld from puts. That rises again as
 capacity becomes free, up to the next stage's reserve.
 
+## Faults of the first version
+
+An independent tester (a model) found four.
+
+| Fault | Fix |
+| --- | --- |
+| Conversions took any reservation, so the last outputs found capacity only in their own domain: up to 15 stayed without a replica. | A conversion takes only its own, which is admitted without a threshold. |
+| Each conversion lowered what is withheld several times, and plain puts got the difference: 75 of 158 stayed without a replica. | Only the release of its reservation does. A repair lowers it only if it needs the capacity. |
+| When other writers took the disk space behind the reservations, these covered the next stage's reserve, and the space never drained. | The node tracks how far its disk's capacity has fallen, and withholds up to that much less. Exempting small streams and lagging names always would let a stream of new names take every reservation. |
+| A put waited 0.4 s for a silent node. | It asks another after the hedge timeout. |
+
+Treating a drain's copy as a conversion made the drain wait for reserved capacity. It is a repair.
+
 ## Cost
 
 A space holds as many outputs with lineage as with replicas, half as many as before at `f = 1`. RAM, traffic and disk writes are saved as before. A put makes
@@ -34,11 +47,12 @@ one more round trip for each missing replica:
 ## What remains
 
 - Reservations end with their node's process, also at a drain.
-- If the workers fail with the node, the other outputs' conversions take the capacity of the lost ones, and so can repairs. Regenerated versions are then
+- Reservations cannot be honoured if other writers take the disk space, as when nodes share a filesystem smaller than the sum of their `--disk`.
+- If the workers fail with the node, repairs of versions without lineage take the capacity of the lost outputs. Regenerated versions are then
   evicted as before, and one recipe's can keep another's from fitting. Holding back only the failed holder's reservations was considered and not built: a regeneration lands on its
   worker's node, so repairs would take the reservation that it releases on another.
 
-`test_reserved_replicas.py` has three expected failures for these.
+`test_reserved_replicas.py` has expected failures for the first and the last.
 
 ## Tests
 
@@ -47,4 +61,4 @@ failed before the change.
 
 Two tests needed the state that puts can no longer reach. `test_consumer_drains_a_space_too_full_for_replicas` now makes its puts beside two spare nodes, and drains them.
 `test_pinned_inputs_are_reported_and_freed_as_outputs_retire` restarts the nodes and fills the space before the deletion. Their faults and checks are the same.
-The other tests of that file now have capacity for every regenerated version, so `test_reserved_replicas.py` reaches eviction through workers that restart.
+The other tests of that file now have capacity for every regenerated version, so `test_reserved_replicas.py` reaches eviction through repairs that take the reservations.

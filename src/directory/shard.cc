@@ -131,7 +131,8 @@ Task<Result<ListDependentsRequest::Reply>> Shard::ListDependents(ListDependentsR
   ROSTRUM_CO_RETURN_IF_ERROR(clock);
   std::erase_if(request.objects, [this](ObjectId object) {
     const OutputRow* output = state_->lineage().FindRegenerableOutput(object);
-    return output == nullptr || !output->failure.empty();
+    // A regenerated copy has taken the reserved capacity.
+    return output == nullptr || !output->failure.empty() || output->object != object;
   });
   co_return std::move(request.objects);
 }

@@ -31,10 +31,6 @@ uint64_t ClampCopyReserve(uint64_t reserve, CopyPurpose purpose, uint64_t stream
   return std::min(reserve, std::max<uint64_t>(put_reserve, 1));
 }
 
-bool MayTakeReservations(CopyPurpose purpose) {
-  return IsRepairPurpose(purpose) || purpose == CopyPurpose::kConversion;
-}
-
 }  // namespace
 
 Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose,
@@ -54,7 +50,12 @@ Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpos
   ReclaimReservedCapacity();
   const std::string limit = FindExceededLimit(object, purpose, reserved_count);
   if (limit.empty()) {
-    if (MayTakeReservations(purpose)) reservations_.YieldCapacity(size);
+    // The release of a conversion's own reservation accounts for its replica.
+    if (IsRepairPurpose(purpose) && reservations_.reserved().copy_count > 0 &&
+        reservations_.FindConversion(object.id) == nullptr &&
+        !CheckResources(object, purpose, reserved_count, reservations_.withheld()).empty()) {
+      reservations_.YieldCapacity(size);
+    }
     return {};
   }
   space_.RefreshFreeSpace();
@@ -71,9 +72,25 @@ Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpos
 
 std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object, CopyPurpose purpose,
                                                 uint64_t reserved_count) const {
+  const ReplicaReservations::Conversion* conversion = reservations_.FindConversion(object.id);
+  const bool has_reservation = conversion != nullptr && conversion->has_reservation;
+  const bool is_durable = is_durable_ && is_durable_(GetStreamName(object.name));
+  if (has_reservation && !is_durable && AreReservationsBacked()) return "";
+  const bool may_take_reservations =
+      has_reservation || (conversion == nullptr && IsRepairPurpose(purpose));
+  return CheckResources(
+      object, purpose, reserved_count,
+      may_take_reservations ? StreamHolding() : GetWithheldCapacity(Arena::GetFootprint(object)));
+}
+
+std::string ReplicaAdmission::CheckResources(const ObjectDescriptor& object, CopyPurpose purpose,
+                                             uint64_t reserved_count,
+                                             const StreamHolding& withheld) const {
   const std::string_view stream = GetStreamName(object.name);
   const uint64_t size = Arena::GetFootprint(object);
   RepairReserve extra = GetReserveForRepair(purpose);
+  extra.capacity_bytes += withheld.byte_count;
+  extra.copy_count += withheld.copy_count;
   if (reserved_count > 0) {
     const StreamHolding holding = table_.GetStreamHolding(stream);
     const uint64_t byte_count =
@@ -86,25 +103,38 @@ std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object, 
   if (limit.empty()) limit = CheckBytes(stream, size, purpose, extra.capacity_bytes);
   if (limit.empty() && is_durable_ && is_durable_(stream))
     limit = CheckDiskBytes(stream, BlockLayout(object).GetLength(), purpose, extra.durable_bytes);
-  const uint64_t withheld_bytes = reservations_.withheld().byte_count;
-  if (!limit.empty() && withheld_bytes > 0 && !MayTakeReservations(purpose)) {
+  if (!limit.empty() && withheld.byte_count > 0) {
     limit +=
         fmt::format("; its reserve includes {} for the missing replicas of versions with lineage",
-                    FormatSize(withheld_bytes));
+                    FormatSize(withheld.byte_count));
   }
   return limit;
 }
 
-RepairReserve ReplicaAdmission::GetReserveForRepair(CopyPurpose purpose) const {
-  RepairReserve reserve = IsRepairPurpose(purpose) ? RepairReserve() : repair_reserve_;
-  if (MayTakeReservations(purpose)) return reserve;
-  reserve.capacity_bytes += reservations_.withheld().byte_count;
-  reserve.copy_count += reservations_.withheld().copy_count;
-  return reserve;
+// A reservation occupies no disk space, so other writers can take what it counted on. That loss
+// must not come out of the next stage's reserve (I19).
+StreamHolding ReplicaAdmission::GetWithheldCapacity(uint64_t size) const {
+  StreamHolding withheld = reservations_.withheld();
+  if (withheld.byte_count == 0) return withheld;
+  const uint64_t lost_bytes = SubtractSaturating(max_disk_capacity_, GetDiskCapacity());
+  withheld.byte_count =
+      std::clamp(SubtractSaturating(GetFreeCapacity(), GetNextStageReserve(size)),
+                 SubtractSaturating(withheld.byte_count, lost_bytes), withheld.byte_count);
+  return withheld;
+}
+
+bool ReplicaAdmission::AreReservationsBacked() const {
+  const StreamHolding& reserved = reservations_.reserved();
+  return !reservations_.HasYieldedCapacity() && reserved.copy_count > 0 &&
+         reserved.byte_count <= GetFreeCapacity() &&
+         reserved.copy_count + table_.replica_count() <= max_copy_count_ &&
+         GetDiskCapacity() >= max_disk_capacity_;
 }
 
 void ReplicaAdmission::ReclaimReservedCapacity() {
   const StreamHolding& reserved = reservations_.reserved();
+  if (reserved.copy_count == 0) max_disk_capacity_ = 0;
+  max_disk_capacity_ = std::max(max_disk_capacity_, GetDiskCapacity());
   if (reserved.copy_count == 0) return;
   const uint64_t reserve_bytes = GetNextStageReserve(reserved.byte_count / reserved.copy_count);
   // A put leaves an eighth of its stream's copies, and up to a third for retaining streams.

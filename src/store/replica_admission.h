@@ -64,6 +64,8 @@ class ReplicaAdmission {
   // These return why the node refuses the replica, or an empty string.
   std::string FindExceededLimit(const ObjectDescriptor& object, CopyPurpose purpose,
                                 uint64_t reserved_count) const;
+  std::string CheckResources(const ObjectDescriptor& object, CopyPurpose purpose,
+                             uint64_t reserved_count, const StreamHolding& withheld) const;
   std::string CheckBytes(std::string_view stream, uint64_t size, CopyPurpose purpose,
                          uint64_t extra_bytes) const;
   std::string CheckDiskBytes(std::string_view stream, uint64_t length, CopyPurpose purpose,
@@ -84,8 +86,13 @@ class ReplicaAdmission {
   uint64_t GetNextStageMemoryBytes() const { return arena_.GetCapacity() / 16; }
   // Once the disk is full, this part of the arena is all that readers have.
   uint64_t GetReadReserveBytes() const { return arena_.GetCapacity() / 8; }
-  // What `purpose` leaves to repairs, and to the missing replicas of versions with lineage.
-  RepairReserve GetReserveForRepair(CopyPurpose purpose) const;
+  RepairReserve GetReserveForRepair(CopyPurpose purpose) const {
+    return IsRepairPurpose(purpose) ? RepairReserve() : repair_reserve_;
+  }
+  // What a replica that may not take the reservations leaves to them.
+  StreamHolding GetWithheldCapacity(uint64_t size) const;
+  bool AreReservationsBacked() const;
+  uint64_t GetDiskCapacity() const { return space_.used_bytes() + space_.GetAvailableBytes(); }
   // Gives the reservations what has become free, apart from the next stage's reserve.
   void ReclaimReservedCapacity();
   // What all streams together leave to a new one with objects of `size`.
@@ -104,6 +111,7 @@ class ReplicaAdmission {
   const Spiller& spiller_;
   const uint64_t max_copy_count_;
   ReplicaReservations reservations_;
+  uint64_t max_disk_capacity_ = 0;  // Since the node last had no reservations.
   Store::RefusalHandler refusal_handler_;
   RepairReserve repair_reserve_;
   Store::StreamFilter is_durable_;

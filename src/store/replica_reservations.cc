@@ -21,6 +21,18 @@ void ReplicaReservations::RemoveReservation(const ObjectDescriptor& object) {
   YieldCapacity(Arena::GetFootprint(object));
 }
 
+std::shared_ptr<void> ReplicaReservations::RegisterConversion(ObjectId object,
+                                                              Conversion conversion) {
+  return {this, [entry = conversions_.emplace(object, conversion)](ReplicaReservations* self) {
+            self->conversions_.erase(entry);
+          }};
+}
+
+const ReplicaReservations::Conversion* ReplicaReservations::FindConversion(ObjectId object) const {
+  const auto entry = conversions_.find(object);
+  return entry == conversions_.end() ? nullptr : &entry->second;
+}
+
 void ReplicaReservations::YieldCapacity(uint64_t size) {
   withheld_ = {SubtractSaturating(withheld_.byte_count, size),
                SubtractSaturating(withheld_.copy_count, 1)};

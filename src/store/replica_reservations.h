@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 
 #include "store/copy_table.h"
 
@@ -9,8 +11,8 @@ namespace rostrum {
 // The capacity that a node reserves for the missing replicas of versions with lineage. A
 // reservation counts towards its stream's holding, and puts leave it free.
 //
-// Repairs, regenerations and conversions take that capacity. It is then no longer withheld from
-// puts, which would otherwise lose the next stage's reserve (I19).
+// A conversion may take only its own reservation. Repairs and regenerations may take any. That is
+// then no longer withheld from puts, which would otherwise lose the next stage's reserve (I19).
 class ReplicaReservations {
  public:
   explicit ReplicaReservations(CopyTable& table) : table_(table) {}
@@ -20,6 +22,19 @@ class ReplicaReservations {
 
   const StreamHolding& reserved() const { return reserved_; }
   const StreamHolding& withheld() const { return withheld_; }  // At most `reserved()`.
+  bool HasYieldedCapacity() const {
+    return withheld_.byte_count < reserved_.byte_count ||
+           withheld_.copy_count < reserved_.copy_count;
+  }
+
+  struct Conversion {
+    bool has_reservation = false;  // On this node.
+  };
+
+  // While the result exists, a replica of `object` is admitted as that of `conversion`.
+  std::shared_ptr<void> RegisterConversion(ObjectId object, Conversion conversion);
+  const Conversion* FindConversion(ObjectId object) const;  // May return null.
+
   // Records that a replica of `size` bytes has been admitted regardless of the reservations.
   void YieldCapacity(uint64_t size);
   // Withholds yielded capacity again, up to a total of `limit`.
@@ -29,6 +44,7 @@ class ReplicaReservations {
   CopyTable& table_;
   StreamHolding reserved_;
   StreamHolding withheld_;
+  std::multimap<ObjectId, Conversion> conversions_;
 };
 
 }  // namespace rostrum

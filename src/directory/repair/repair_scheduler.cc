@@ -246,8 +246,9 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   request.former_holders.assign(repair.former_holders.begin(), repair.former_holders.end());
   request.may_compact = repair.refusal_count >= kRefusalCountBeforeCompaction;
   request.yields_to_puts = state_.lineage().YieldsToPuts(request.record.object.id);
-  request.record.relies_on_lineage =
-      state_.lineage().FindRegenerableOutput(request.record.object.id) != nullptr;
+  // The replacement of a dependent version's only replica, as in a drain, is no conversion.
+  const OutputRow* output = state_.lineage().FindRegenerableOutput(request.record.object.id);
+  request.record.relies_on_lineage = output != nullptr && output->state != OutputState::kDependent;
   request.reserved_bytes =
       backlog_.GetBytesPerTarget(state_.map(), ListProtectingDomains(transfer.version));
   request.reserved_copy_count = backlog_.EstimateRepairCount(request.reserved_bytes);

@@ -25,17 +25,24 @@ Task<Status> ReservationLeases::ReserveReplicas(const PutCopies& copies, TimePoi
            !asked_nodes.contains(node);
   };
   Status failure(ErrorCode::kUnavailable, "too few nodes have reserved the missing replicas");
+  // A silent node delays the put only briefly. It is asked again once no other is left.
+  Duration call_timeout = services_.hedge.GetTimeout();
+  std::vector<NodeId> silent_nodes;
   while (nodes_.size() + 1 < replica_count) {
     // No bytes are sent, so the size must not enter the placer's estimates of the links' load.
     const std::optional<NodeId> node =
         services_.placer.ChooseTarget(/*object_size=*/0, is_candidate, /*holders=*/{});
+    if (!node && !silent_nodes.empty() && call_timeout < view.settings().GetSuspicionTimeout()) {
+      for (const NodeId silent_node : silent_nodes) asked_nodes.erase(silent_node);
+      call_timeout = view.settings().GetSuspicionTimeout();
+      continue;
+    }
     if (!node || asked_nodes.size() == kMaxAskedNodeCount || loop.HasPassed(deadline))
       co_return failure;
     asked_nodes.insert(*node);
     const DomainId domain = view.map().FindNode(*node)->domain;
     nodes_.push_back(*node);  // The destructor also notifies it if this task is cancelled.
-    const TimePoint call_deadline =
-        std::min(deadline, loop.MakeDeadline(view.settings().GetSuspicionTimeout()));
+    const TimePoint call_deadline = std::min(deadline, loop.MakeDeadline(call_timeout));
     const Result<EmptyReply> reply = co_await services_.rpc.Call(*node, request_, call_deadline);
     if (reply.ok()) {
       domains.insert(domain);
@@ -45,6 +52,7 @@ Task<Status> ReservationLeases::ReserveReplicas(const PutCopies& copies, TimePoi
     services_.placer.RecordFailure(*node);
     if (reply.code() != ErrorCode::kBackpressure) {
       services_.rpc.Send(*node, EndReservationLeaseNotice{object.id});
+      silent_nodes.push_back(*node);
       continue;
     }
     services_.capacity_shortage_end = loop.MakeDeadline(view.settings().failure_timeout);

@@ -167,8 +167,12 @@ class ReplicaService final : public ReplicaHolder {
     }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
     const RepairAdmission::Attempt attempt = [&] { return CopyAndOfferVersion(request); };
+    std::shared_ptr<void> conversion;
+    if (request.record.relies_on_lineage && !request.replaces)
+      conversion = reservations_.RegisterConversion(request.record.object.id);
     auto replication = repair_admission_.RunRepair(request, attempt);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await replication);
+    if (conversion) reservations_.ReleaseReservation(request.record.object.id);
     co_return store_.GetLoad();
   }
 

@@ -52,6 +52,10 @@ void ReservationHolder::HandleEndLease(const EndReservationLeaseNotice& notice) 
   }
 }
 
+std::shared_ptr<void> ReservationHolder::RegisterConversion(ObjectId object) {
+  return store_.GetReservations().RegisterConversion(object, {reservations_.contains(object)});
+}
+
 void ReservationHolder::ReleaseReservation(ObjectId object) {
   if (const auto entry = reservations_.extract(object)) {
     store_.GetReservations().RemoveReservation(entry.mapped().object);

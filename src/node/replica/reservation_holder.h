@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -21,6 +22,9 @@ class ReservationHolder {
 
   // Releases the reservations that are no longer needed, sooner than it otherwise would.
   void RequestCheck();
+  // Keep the result while this node stores a further replica of a version that relies on lineage.
+  std::shared_ptr<void> RegisterConversion(ObjectId object);
+  void ReleaseReservation(ObjectId object);  // There may be none.
 
  private:
   struct Reservation {
@@ -30,7 +34,6 @@ class ReservationHolder {
 
   Result<EmptyReply> HandleReserveReplica(ReserveReplicaRequest request);
   void HandleEndLease(const EndReservationLeaseNotice& notice);
-  void ReleaseReservation(ObjectId object);
   Task<> RunChecks();
   Task<> CheckReservations();
   // Adds the shards that do not answer to `silent_shards`.

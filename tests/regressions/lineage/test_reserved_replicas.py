@@ -2,7 +2,9 @@
 
 import collections
 import concurrent.futures
+import contextlib
 import itertools
+import os
 
 import pytest
 from test_lineage_in_full_space import (
@@ -18,6 +20,9 @@ from test_lineage_in_full_space import (
     start_space,
 )
 
+import rostrum
+from mounts import start_on_ext4
+
 
 def close_workers(clients):
     for client in clients:
@@ -25,14 +30,14 @@ def close_workers(clients):
 
 
 def fail_stage(cluster, clients):
-    """Kill a node with all workers, and let conversions fill the others. Return new clients."""
+    """Kill a node with all workers, and let repairs fill the others. Return new clients."""
     cluster.nodes[2].kill()
     close_workers(clients)
     cluster.nodes[2].wait_for_state("dead")
     counts = collections.deque(maxlen=10)
 
     def is_settled(status):
-        counts.append(status["recipes"]["expand"]["dependent_versions"])
+        counts.append((status["recipes"]["expand"]["dependent_versions"], status["versions"]))
         return counts.count(counts[-1]) == counts.maxlen
 
     cluster.wait_for_status(is_settled)
@@ -42,6 +47,47 @@ def fail_stage(cluster, clients):
 def start_workers(clients, recipe="expand"):
     for client in clients:
         client.register_recipe(recipe, expand_input)
+
+
+def fill_mixed_space(clients, source, stream):
+    """Put outputs on the last node, and versions whose repair would take their reservations."""
+    infos = [put_output(clients[2], f"{stream}/lineage", [source], index) for index in range(8)]
+    with contextlib.suppress(rostrum.BackpressureError):
+        for client in itertools.cycle(clients):
+            client.put(f"{stream}/plain", bytes(MIB), timeout=2)
+    return infos
+
+
+def test_conversions_keep_to_their_own_reservations(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "32MiB")
+    for stream in ("model", "reduced"):
+        clients[0].create_stream(stream, keep_last=1)
+    fill_space(clients, source, ["field"], MIB // 2)
+    with contextlib.suppress(rostrum.BackpressureError):
+        for step, client in enumerate(itertools.cycle(clients)):
+            client.put("model", b"%d" % step)
+            put_output(client, "reduced", [client.get("model")], step, MIB // 2, timeout=2)
+            client.put("model", b"")  # The input retires, so the output takes replicas.
+            cluster.wait_until(lambda: clients[0].stat("reduced").protection == "replicas")
+            client.put("log", bytes(MIB // 2), timeout=2)
+    close_workers(clients)
+    cluster.wait_for_status(is_replicated)
+
+
+def test_space_drains_after_another_file_has_taken_reserved_disk_space(create_cluster):
+    cluster = create_cluster(3, rack_count=3, ram="32MiB", disk="128MiB")
+    with start_on_ext4(cluster, "200M"):
+        _, clients, source = start_space(lambda *_arguments, **_options: cluster, None)
+        clients[0].create_stream("reduced", keep_last=1)
+        for index in range(150):
+            put_output(clients[index % 3], f"field/{index % 3}", [source], index)
+        for node in cluster.nodes:
+            usage = os.statvfs(node.data_directory)
+            with open(node.data_directory / "other", "wb") as file:
+                os.posix_fallocate(file.fileno(), 0, usage.f_bavail * usage.f_frsize - 30 * MIB)
+        fill_space(clients, source, ["field"], MIB)
+        for _ in range(5):
+            clients[0].put("reduced", bytes(MIB // 4))
 
 
 def test_other_puts_leave_capacity_for_the_outputs_of_one_node(start_cluster):
@@ -81,11 +127,12 @@ def test_next_stage_puts_after_a_reader_has_run_ahead(start_cluster, do_workers_
     cluster, clients, source = start_space(start_cluster, "16MiB")
     clients[0].create_stream("field", until_consumed=["analysis"])
     clients[0].create_stream("reduced", keep_last=1)
-    infos = list(itertools.chain(*fill_space(clients, source, ["field"], MIB)))
     if do_workers_fail:
+        infos = fill_mixed_space(clients, source, "field")
         clients = fail_stage(cluster, clients)
         start_workers(clients)
     else:
+        infos = list(itertools.chain(*fill_space(clients, source, ["field"], MIB)))
         kill_last_node(cluster)
     check_readable(clients[0], infos)
     for info in infos:
@@ -116,10 +163,10 @@ def test_reservations_outlast_a_restart(start_cluster):
     cluster.wait_for_status(is_replicated, timeout=3)
 
 
-@pytest.mark.xfail(reason="conversions take the capacity of the lost versions", strict=False)
+@pytest.mark.xfail(reason="repairs take the capacity of the lost versions", strict=False)
 def test_every_version_has_a_copy_after_the_workers_have_restarted(start_cluster):
     cluster, clients, source = start_space(start_cluster, "16MiB")
-    infos = [step[-1] for step in fill_space(clients, source, ["output"], MIB)]
+    infos = fill_mixed_space(clients, source, "output")
     clients = fail_stage(cluster, clients)
     start_workers(clients)
     check_readable(clients[0], infos)
@@ -134,7 +181,7 @@ def test_second_recipe_regenerates_after_the_workers_have_restarted(start_cluste
     cluster.wait_until(
         lambda: put_output(clients[2], "other", [source], 0, MIB, "other").protection == "lineage"
     )
-    infos = [step[-1] for step in fill_space(clients, source, ["output"], MIB)]
+    infos = fill_mixed_space(clients, source, "output")
     clients = fail_stage(cluster, clients)
     start_workers(clients)
     check_readable(clients[0], infos)
