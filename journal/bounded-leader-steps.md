@@ -34,4 +34,15 @@ that behaviour off.
 
 A code review suspected that a leader frees its repair backlog in one step. With 400,000 versions to repair, that took 125 ms with glibc, so over a second at
 the default `shard_memory`. Each entry owned a list of former holders. Entries now share equal lists, and the step takes 0.5 ms.
-`LeaderWithDegradedVersionsStepsDown` failed before.
+`LeaderWithDegradedVersionsStepsDown` failed before. Real nodes use jemalloc, and there the fault did not show: with 521,000 such versions, the unfixed leader's consensus
+thread used 25 ms in the second in which it lost its quorum. The fixed one used 20 ms with 1,228,000.
+
+## Suspicions that did not reproduce
+
+One run each, on three real nodes with one shard of a million reclaimed names, at a load average of 65 on 32 cores. A second client called `stat` every 5 ms.
+
+| Call | Duration | Slowest `stat` | Elections | Why |
+| --- | --- | --- | --- | --- |
+| `subscribe(start="latest")` | 6.4 s | 0.65 s | 0 | The positions travel in pages of 4,096. The subscriber's node still indexes them in one step, but on its data plane. |
+| `list` after `recover` | 6.8 s | 0.012 s | 0 | A page ends after 512 names. |
+| `recover` after a crash of every node | 2.6 s, with the survivor's start | | | The scan for stream changes is one step, but covers only the entries after the snapshot. No lost group has a leader to depose. |

@@ -12,3 +12,14 @@ Accepting them as incomplete would have needed the same exception in every step 
 milliseconds after the closure, can still precede that revision.
 
 **Test.** `test_incomplete_step_after_a_reopening.py` failed before.
+
+## Finality belongs to one closure
+
+A second tester (a model) delayed the home shard's updates by cutting a link between two leaders. A delayed report then counted puts after a reopening as abandoned, which was a
+regression of the fix above. An older fault had the same cause: `is_final` of the first closure still held at the second, so a complete step arrived as `incomplete`, and its acknowledgement retired it unread.
+
+**Fix.** The map stores the epoch of each closure. A record is final only if every shard reported within that closure, and only while the shard's map still has it.
+
+**Cost.** One field in the map and one in the record.
+
+**Test.** `test_closures_across_a_cut_link.py`, reduced from the tester's script. Its first case failed before both fixes, and the tester's second between them.

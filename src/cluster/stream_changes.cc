@@ -211,8 +211,10 @@ Status ChangeStream(ClusterMap& map, const std::string& stream, const session::S
     ROSTRUM_RETURN_IF_ERROR(CreateStream(map, stream, nullptr, {}));
     map.streams.at(stream).is_implicit = true;
   }
-  if (std::holds_alternative<session::StreamClosure>(change))
-    map.streams.at(stream).state = StreamState::kClosed;
+  if (!std::holds_alternative<session::StreamClosure>(change)) return {};
+  StreamEntry& closed_entry = map.streams.at(stream);
+  if (closed_entry.state != StreamState::kClosed) closed_entry.closure_epoch = map.epoch;
+  closed_entry.state = StreamState::kClosed;
   return {};
 }
 

@@ -99,6 +99,7 @@ struct StreamEntry {
   // update with `force` sets a condition, each shard spares those that it had before. See
   // Retention::SpareVersions.
   bool spares_earlier_versions = false;
+  Epoch closure_epoch{};  // Of the latest closure. 0 if an earlier build made it.
 
   bool operator==(const StreamEntry&) const = default;
 };

@@ -95,6 +95,7 @@ struct SyncRunRecordReply {
   bool is_derived = false;     // A version has had the sequence of an event.
   RunId last_deleted_run = 0;  // The highest id that ended with a deletion of the stream.
   std::optional<int64_t> max_pending_step;
+  std::optional<Epoch> closure_epoch;  // Set if the stream is closed in the shard's map.
 };
 
 // Returns once the shard has applied `record` or a newer one, and finished its rollback.

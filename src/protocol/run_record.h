@@ -69,6 +69,7 @@ struct RunRecord {
   // The highest step of `run` that was incomplete when `is_final` was set. Consumers may have
   // skipped the steps up to it, so none of them may complete after a reopening.
   std::optional<int64_t> max_abandoned_step;
+  Epoch closure_epoch{};  // `is_final` holds only for the closure with this epoch.
 };
 
 // For each stream, the revision of the last rollback that a subscription has delivered or skipped.

@@ -51,12 +51,12 @@ Result<VersionRecord> ShardReader::Read(const LookupRequest& request) const {
 bool ShardReader::IsAwaitingRepeat(const LookupRequest& request) const {
   const std::optional<NameId> name = catalog_.ReadName(request.name);
   if (!name || !request.selector.step || request.wait_time <= Duration::zero()) return false;
-  const NameRow& row = catalog_.GetName(*name);
   const RunTable& runs = state_.runs();
+  const int64_t step = *request.selector.step;
+  if (!runs.SelectPublishedSteps(*name, {step}).empty()) return false;
   // Only a run makes a name repeat its steps in order.
-  if (runs.GetStream(request.name).record.run.id == 0 && row.details->valid_steps.size() > 0)
-    return runs.SelectPublishedSteps(*name, {*request.selector.step}).empty();
-  return runs.IsAwaitingRepeat(row, *request.selector.step);
+  return runs.GetStream(request.name).record.run.id == 0 ||
+         runs.IsAwaitingRepeat(catalog_.GetName(*name), step);
 }
 
 VersionRecord ShardReader::MakeRecord(VersionId id) const {

@@ -58,38 +58,49 @@ def test_creation_beside_a_silent_shard_retires_nothing(start_cluster):
     client.get("data/0", version=1)
 
 
-def test_spared_versions_retire_by_a_put_or_a_forced_update(start_cluster):
+def create_stream_with_spared_versions(start_cluster):
+    """Return a cluster with keep_last=1 and three spared versions of data/0, and a client."""
     cluster = start_cluster(10, shards=1, ram="16MB", failure_timeout="2s")
     controller_voters, shard_voters = list_voters(cluster.get_status())
     names = sorted(shard_voters, key=lambda name: name in controller_voters)[:3]
     client = next(node for node in cluster.nodes if node.name not in names).connect()
     for _ in range(3):
         client.put("data/0", b"state")
+
+    def try_call(function, **options):
+        with contextlib.suppress(rostrum.UnavailableError):
+            function("data", timeout=10, **options)
+            return True
+
     for name in names:
         cluster.get_node(name).freeze()
-
-    def create_stream():
-        with contextlib.suppress(rostrum.UnavailableError):
-            client.create_stream("data", keep_last=1, timeout=10)
-            return True
-
-    def list_live_versions():
-        ranges = client.list_unacknowledged("data/*", "reader").ranges
-        return [version for _, versions in ranges for version in versions]
-
-    wait_until(create_stream)
+    wait_until(lambda: try_call(client.create_stream, keep_last=1))
     for name in names:
         cluster.get_node(name).resume()
+    # An update returns once every shard has applied the creation.
+    wait_until(lambda: try_call(client.update_stream, max_bytes=1_000_000))
+    return cluster, client
 
-    def update_quota():  # It returns once every shard has applied the creation.
-        with contextlib.suppress(rostrum.UnavailableError):
-            client.update_stream("data", max_bytes=1_000_000)
-            return True
 
-    wait_until(update_quota)
+def list_live_versions(client):
+    ranges = client.list_unacknowledged("data/*", "reader").ranges
+    return [version for _, versions in ranges for version in versions]
+
+
+def test_spared_versions_retire_by_a_put_or_a_forced_update(start_cluster):
+    _, client = create_stream_with_spared_versions(start_cluster)
     client.ack("data/0", 1, "undeclared")
     for _ in range(2):
         client.put("data/0", b"state")
-    assert list_live_versions() == [1, 2, 5]
+    assert list_live_versions(client) == [1, 2, 5]
     client.update_stream("data", keep_last=1, force=True)
-    assert list_live_versions() == [5]
+    assert list_live_versions(client) == [5]
+
+
+@pytest.mark.xfail(reason="an import applies the conditions to every version", strict=True)
+def test_import_keeps_spared_versions(start_cluster, tmp_path):
+    cluster, client = create_stream_with_spared_versions(start_cluster)
+    cluster.run_cli("export", "data", tmp_path / "archive")
+    client.delete_stream("data")
+    cluster.run_cli("import", tmp_path / "archive")
+    assert list_live_versions(client) == [1, 2, 3]

@@ -437,9 +437,14 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
   ROSTRUM_CO_RETURN_IF_ERROR(steps);
   RunRecord record = transaction.record;
   AddCompleteSteps(*steps, record);
-  // Every shard had applied the closure when it reported.
-  record.is_final = transaction.settings.state == StreamState::kClosed && steps->empty();
+  // A delayed report can follow a reopening, and count later puts.
+  const auto is_in_closure = [&](const SyncRunRecordReply& reply) {
+    return reply.closure_epoch == transaction.settings.closure_epoch;
+  };
+  record.is_final = transaction.settings.state == StreamState::kClosed && steps->empty() &&
+                    std::ranges::all_of(transaction.replies, is_in_closure);
   if (record.is_final) {
+    record.closure_epoch = transaction.settings.closure_epoch;
     for (const SyncRunRecordReply& reply : transaction.replies)
       record.max_abandoned_step = std::max(record.max_abandoned_step, reply.max_pending_step);
   }
@@ -458,6 +463,7 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
   if (!steps->empty()) delay = Duration::zero();  // They may have been only the first page.
   if (!steps->empty() || record.is_final != transaction.record.is_final ||
       record.floor != transaction.record.floor ||
+      record.closure_epoch != transaction.record.closure_epoch ||
       record.max_abandoned_step != transaction.record.max_abandoned_step) {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   }

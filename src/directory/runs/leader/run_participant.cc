@@ -43,6 +43,8 @@ Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest
       .is_derived = runs.is_derived,
       .last_deleted_run = table.GetLastDeletedRun(request.stream)};
   if (runs.record.revision > request.record.revision) reply.newer_record = runs.record;
+  const StreamEntry& settings = context_.state().map().GetStream(request.stream);
+  if (settings.state == StreamState::kClosed) reply.closure_epoch = settings.closure_epoch;
   if (!runs.pending_steps.empty()) reply.max_pending_step = runs.pending_steps.rbegin()->first;
   for (auto entry = runs.pending_steps.upper_bound(request.start_after_step);
        entry != runs.pending_steps.end() &&

@@ -498,7 +498,9 @@ StepCompleteness RunTable::GetCompleteness(std::string_view name, int64_t step) 
     return runs.incomplete_steps.contains(step) ? StepCompleteness::kIncomplete
                                                 : StepCompleteness::kComplete;
   }
-  const bool is_final = runs.record.is_final && map_.GetStream(name).state == StreamState::kClosed;
+  const StreamEntry& entry = map_.GetStream(name);
+  const bool is_final = runs.record.is_final && entry.state == StreamState::kClosed &&
+                        entry.closure_epoch == runs.record.closure_epoch;
   return is_final ? StepCompleteness::kIncomplete : StepCompleteness::kPending;
 }
 
