@@ -97,6 +97,7 @@ struct ControllerStatus {
   NodeId leader{};
   std::vector<NodeId> voters;
   QuorumStatus quorum;
+  Epoch epoch{};  // Of the leader's map.
 };
 
 struct ControllerStatusRequest {

@@ -257,8 +257,10 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   Result<ControllerStatus> HandleStatus(ControllerStatusRequest /*request*/) {
     if (!writer_) return MakeNotLeaderError();
     const raft::GroupStatus status = group_->GetStatus();
-    return ControllerStatus{
-        rpc_.local_node(), status.voters, {status.voter_count, status.stalled_nodes}};
+    return ControllerStatus{rpc_.local_node(),
+                            status.voters,
+                            {status.voter_count, status.stalled_nodes},
+                            state_.map.epoch};
   }
 
   Rpc& rpc_;

@@ -134,6 +134,18 @@ Task<std::vector<NodeStatus>> QueryNodes(AdminContext context, TimePoint deadlin
   co_return nodes;
 }
 
+// Applies the deaths and rejoins that `map` has, and `nodes` lack.
+void UpdateMembership(std::vector<NodeStatus>& nodes, const ClusterMap& map) {
+  for (NodeStatus& node : nodes) {
+    const NodeEntry* entry = map.FindNode(node.entry.contact.GetId());
+    if (entry == nullptr ||
+        (entry->incarnation == node.entry.incarnation &&
+         (entry->state == NodeState::kDead) == (node.entry.state == NodeState::kDead)))
+      continue;
+    node = {.entry = *entry};
+  }
+}
+
 bool HasDiskError(const NodeStatus& node) { return !node.usage.disk_error.empty(); }
 
 // Updates the usage of each node with a disk error until it has reported its damaged replicas to
@@ -213,6 +225,10 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
       if (later_replies[index].ok()) shard_replies[index] = std::move(later_replies[index]);
     }
   }
+  // A node that returns from a partition has an older map than the leaders that have answered.
+  if (controller.GetValue().ok())
+    co_await context.AwaitLocalMap(controller.GetValue()->epoch, deadline);
+  UpdateMembership(status.nodes, view.map());
   status.controller =
       SummarizeGroup(view, kControllerGroup, controller.GetValue(), status.problems);
   std::set<std::string> shard_problems;
