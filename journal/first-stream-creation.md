@@ -22,6 +22,6 @@ releases the version that it concerns, as after a counted creation. Exempting th
 one version of each name, for ever. Counting when the shard applies the entry would be an unbounded step.
 
 It costs one field in the map and one in the shard's snapshot. Spared versions take capacity and quota, and nothing reports them. An archive has
-them, but its restore applies the stream's conditions; `test_import_keeps_spared_versions` is expected to fail.
+them, and [so does its restore](import-of-spared-versions.md).
 
 **Test.** `test_first_stream_creation.py`, whose last two tests failed before, and `UncountedCreationSparesEarlierVersionsAlsoAfterASnapshot`.

@@ -21,6 +21,10 @@ A code review found two more cases, and both reproduced:
   exceeded the new space's, and the restore failed. It is now capped. The new space also keeps the old space's value where it has the domains, so that
   a restarted stage can repeat its `create_stream`.
 
+A tester (a model) found the reverse. A stream created with 0 in a space with 0 was restored with 1, and the repeated `create_stream`
+raised `AlreadyExistsError`. Storing 0 in the initial options would have refused a creation without the value after the next update. So the entry now keeps
+its first space's lower value, and a creation may give either (`test_repeated_calls_after_a_restore.py`, which failed before).
+
 **Cost.** A restore on fewer domains needs `--tolerated-failures`, and an import there needs `stream create` first.
 A space with `f = 2` on three or four racks needs that option or `--failure-domain` at each restore.
 Copies from 0.2 lack the value, so a space with 2 came back with 1, as another tester (a model) found. Nothing in such a copy

@@ -278,13 +278,19 @@ class StreamRestorer {
   Status FinishStream(const ArchiveManifest& stream) {
     ROSTRUM_RETURN_IF_ERROR(RestoreRunHistory(stream));
     if (stream.HasSettings()) {
-      ROSTRUM_RETURN_IF_ERROR(client_.UpdateStream(
-          stream.stream_name, MakeForcedUpdate(stream.stream.options), options_.call));
+      const StreamEntry& entry = stream.stream;
+      const session::StreamRestoration restoration{
+          MakeForcedUpdate(entry.options), entry.spares_earlier_versions,
+          entry.source_tolerated_failures ? entry.source_tolerated_failures
+                                          : stream.space_tolerated_failures};
+      ROSTRUM_RETURN_IF_ERROR(
+          NameStateAccess::ChangeStream(client_, stream.stream_name, restoration, options_.call));
     }
     if (stream.stream.state == StreamState::kClosed)
       return client_.CloseStream(stream.stream_name, options_.call);
     if (!stream.stream.is_implicit) return {};
-    return NameStateAccess::RegisterStream(client_, stream.stream_name, options_.call);
+    return NameStateAccess::ChangeStream(client_, stream.stream_name, session::StreamRegistration{},
+                                         options_.call);
   }
 
   Status SendRuns(const RestoreRunsRequest& request) {

@@ -186,9 +186,10 @@ Result<PutFuture> Client::PutAsync(std::string_view name, const Payload& payload
   return impl_->GetAsyncPuts().Submit(std::move(*put), context);
 }
 
-Status client::NameStateAccess::RegisterStream(Client& client, std::string_view stream,
-                                               const CallOptions& call) {
-  return ChangeStream(*client.impl_, stream, session::StreamRegistration{}, call);
+Status client::NameStateAccess::ChangeStream(Client& client, std::string_view stream,
+                                             const session::StreamChange& change,
+                                             const CallOptions& call) {
+  return rostrum::ChangeStream(*client.impl_, stream, change, call);
 }
 
 Result<PutFuture> client::NameStateAccess::RestoreVersion(Client& client, std::string_view name,

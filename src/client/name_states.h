@@ -7,6 +7,7 @@
 
 #include "protocol/name_state_messages.h"
 #include "protocol/records.h"
+#include "protocol/session_messages.h"
 #include "rostrum/client.h"
 
 namespace rostrum::client {
@@ -29,8 +30,8 @@ struct NameStateAccess {
                                                const CallOptions& call);
   static Status RestoreName(Client& client, const RestoreNameRequest& request,
                             const CallOptions& call);
-  // See session::StreamRegistration.
-  static Status RegisterStream(Client& client, std::string_view stream, const CallOptions& call);
+  static Status ChangeStream(Client& client, std::string_view stream,
+                             const session::StreamChange& change, const CallOptions& call);
   // Like Client::PutAsync, for a version from an archive or a checkpoint.
   static Result<PutFuture> RestoreVersion(Client& client, std::string_view name,
                                           const Payload& payload, Version version,

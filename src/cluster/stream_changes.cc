@@ -91,10 +91,14 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
   if (existing != nullptr && !existing->is_implicit) {
     StreamOptions unheld_options = existing->options;
     std::erase(unheld_options.until_consumed, kRecoveryHoldGroup);
-    if (existing->options == *options || unheld_options == *options ||
-        existing->initial_options == *options) {
-      return {};
-    }
+    const auto is_repeated = [&](const StreamOptions& candidate) {
+      return existing->options == candidate || unheld_options == candidate ||
+             existing->initial_options == candidate;
+    };
+    StreamOptions source_options = *options;
+    if (source_options.tolerated_failures == existing->source_tolerated_failures)
+      source_options.tolerated_failures.reset();
+    if (is_repeated(*options) || is_repeated(source_options)) return {};
     return MakeError(ErrorCode::kAlreadyExists, "stream {:?} exists with {}; the request has {}",
                      stream, FormatOptions(map, existing->options), FormatOptions(map, *options));
   }
@@ -126,6 +130,15 @@ Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdat
   if (update.force &&
       (update.keep_last || update.keep_steps || update.min_age || update.until_consumed))
     entry.spares_earlier_versions = false;
+  return {};
+}
+
+Status RestoreStream(const ClusterMap& map, StreamEntry& entry,
+                     const session::StreamRestoration& restoration) {
+  ROSTRUM_RETURN_IF_ERROR(UpdateStream(map, entry, restoration.update));
+  entry.spares_earlier_versions = restoration.spares_earlier_versions;
+  if (restoration.source_tolerated_failures < map.tolerated_failures)
+    entry.source_tolerated_failures = restoration.source_tolerated_failures;
   return {};
 }
 
@@ -195,9 +208,13 @@ Status ChangeStream(ClusterMap& map, const std::string& stream, const session::S
 
   if (const auto* options = std::get_if<StreamOptions>(&change))
     return CreateStream(map, stream, entry, *options, spares_earlier_versions);
-  if (const auto* update = std::get_if<StreamUpdate>(&change)) {
-    if (is_declared) return UpdateStream(map, *entry, *update);
-    return MakeError(ErrorCode::kNotFound, "stream {:?} has not been created", stream);
+  const auto* update = std::get_if<StreamUpdate>(&change);
+  const auto* restoration = std::get_if<session::StreamRestoration>(&change);
+  if (update != nullptr || restoration != nullptr) {
+    if (!is_declared)
+      return MakeError(ErrorCode::kNotFound, "stream {:?} has not been created", stream);
+    return update != nullptr ? UpdateStream(map, *entry, *update)
+                             : RestoreStream(map, *entry, *restoration);
   }
   // A put to an undeclared stream uses the defaults, so that stream can be closed and deleted too.
   if (std::holds_alternative<session::StreamDeletion>(change)) {

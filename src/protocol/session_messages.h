@@ -277,9 +277,15 @@ struct StreamDeletion {};
 struct StreamReopening {};
 // Gives an undeclared stream the implicit entry that a closure adds, but leaves it open.
 struct StreamRegistration {};
+// Ends an import or a restore: applies `update`, and then sets these fields of the StreamEntry.
+struct StreamRestoration {
+  StreamUpdate update;
+  bool spares_earlier_versions = false;
+  std::optional<uint32_t> source_tolerated_failures;
+};
 // StreamOptions creates the stream.
 using StreamChange = std::variant<StreamOptions, StreamUpdate, StreamClosure, StreamDeletion,
-                                  StreamReopening, StreamRegistration>;
+                                  StreamReopening, StreamRegistration, StreamRestoration>;
 
 struct ChangeStreamReply {
   // If set, the request had no effect, and the client repeats it with this `known_change_count`.

@@ -49,6 +49,7 @@ class Retention {
 
   // Keeps the stream's present versions until a further put or acknowledgement releases them.
   void SpareVersions(const std::string& stream, Duration now);
+  bool IsSpared(VersionId id) const;
   // Returns false if the stream had no spared versions.
   bool StopSparingVersions(const std::string& stream) { return spared_times_.erase(stream) > 0; }
   // The versions of each stream that committed up to its time are spared.
@@ -71,7 +72,6 @@ class Retention {
 
   // Returns null for a detached or deleted name, to which no condition applies.
   const StreamOptions* FindOptions(NameId name) const;
-  bool IsSpared(VersionId id) const;
   std::optional<Duration> GetMinAgeTime(VersionId id) const;
   bool IsValid(const AgeCheck& check) const;
   void RecordRollback(VersionId id);

@@ -97,10 +97,16 @@ def test_spared_versions_retire_by_a_put_or_a_forced_update(start_cluster):
     assert list_live_versions(client) == [5]
 
 
-@pytest.mark.xfail(reason="an import applies the conditions to every version", strict=True)
 def test_import_keeps_spared_versions(start_cluster, tmp_path):
     cluster, client = create_stream_with_spared_versions(start_cluster)
     cluster.run_cli("export", "data", tmp_path / "archive")
     client.delete_stream("data")
     cluster.run_cli("import", tmp_path / "archive")
     assert list_live_versions(client) == [1, 2, 3]
+
+    cluster.run_cli("export", "data", tmp_path / "archive")
+    client.delete_stream("data")
+    cluster.run_cli("import", tmp_path / "archive")
+    assert list_live_versions(client) == [1, 2, 3]
+    client.update_stream("data", keep_last=1, force=True)
+    assert list_live_versions(client) == [3]

@@ -23,11 +23,6 @@ def test_reopened_undeclared_stream_accepts_settings(start_cluster, disk_directo
     assert client.put("frame/0", b"second").version == 2
 
 
-@pytest.mark.xfail(
-    reason="a tolerated_failures equal to the space's is stored as unset",
-    raises=rostrum.AlreadyExistsError,
-    strict=True,
-)
 def test_creation_repeats_in_a_space_that_tolerates_more_failures(start_cluster, disk_directory):
     cluster = start_cluster(1, tolerated_failures=0)
     cluster.connect().create_stream("frame", tolerated_failures=0)
@@ -35,4 +30,10 @@ def test_creation_repeats_in_a_space_that_tolerates_more_failures(start_cluster,
     with open_local_space(disk_directory / "job") as space:
         space.start("--restore", disk_directory / "checkpoint", node_count=3)
         with rostrum.connect(space.path) as client:
-            client.create_stream("frame", tolerated_failures=0)
+            for _ in range(2):
+                client.create_stream("frame", tolerated_failures=0)
+                client.create_stream("frame")
+                assert client.get_stream("frame").tolerated_failures == 1
+                client.update_stream("frame", max_bytes=1000)
+            with pytest.raises(rostrum.AlreadyExistsError):
+                client.create_stream("frame", tolerated_failures=0, keep_last=1)
