@@ -9,4 +9,4 @@ space, none of them is evicted for an awaited one.
 
 **Cost.** `stat` no longer gives a regeneration priority.
 
-**Test.** `test_polling_stat_keeps_no_version_from_being_read`.
+**Test.** `test_polling_stat_blocks_no_eviction`.

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 
 from test_lineage_in_full_space import MIB, check_readable, put_output, start_space
 from test_reserved_replicas import fail_stage, fill_mixed_space, start_workers
@@ -36,8 +37,12 @@ def test_eviction_spares_the_outputs_of_another_recipe(start_cluster):
         clients[2].retire(info.name, info.version)
         return None
 
-    infos = {"other": [cluster.wait_until(put_other_output) for _ in range(2)]}
-    infos["expand"] = fill_mixed_space(clients, source, "output")
+    # Eviction takes the newest copies first, so the other recipe's outputs come last.
+    infos = {"expand": [put_output(clients[2], "output/0", [source], index) for index in range(7)]}
+    infos["other"] = [cluster.wait_until(put_other_output) for _ in range(7)]
+    with contextlib.suppress(rostrum.BackpressureError):
+        for client in itertools.cycle(clients):
+            client.put("output/plain", bytes(MIB), timeout=2)
     clients = fail_stage(cluster, clients)
     start_workers(clients, "other")
     check_readable(clients[0], infos["other"])
@@ -48,3 +53,23 @@ def test_eviction_spares_the_outputs_of_another_recipe(start_cluster):
     with contextlib.suppress(rostrum.UnavailableError):
         check_readable(clients[0], infos["expand"], timeout=5)
     assert list_stored_versions(clients[0], infos["other"]) >= stored_versions
+
+
+def test_concurrent_readers_of_chains_evict_regenerated_inputs(start_cluster):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    infos = []
+    for index in range(4):
+        parent = source
+        for depth in range(3):
+            info = put_output(clients[2], f"output/{depth}", [parent], index)
+            parent = clients[2].get(info.name, copy=True)
+        infos.append(info)
+    with contextlib.suppress(rostrum.BackpressureError):
+        for client in itertools.cycle(clients):
+            client.put("output/plain", bytes(MIB), timeout=2)
+    clients = fail_stage(cluster, clients)
+    start_workers(clients)
+    with concurrent.futures.ThreadPoolExecutor(len(infos)) as executor:
+        reads = [executor.submit(check_readable, clients[0], [info], timeout=150) for info in infos]
+    for read in reads:
+        read.result()
