@@ -7,9 +7,12 @@ of 50 kB. The checkpoint did not restore into an equal space.
 The earlier order, large objects first, failed 6 of 6 times with three nodes, 80 MB and 1,500 durable objects. Placement compares free
 RAM, which a durable replica does not use up, so two disks filled while the third was half empty.
 
-**Fix.** Objects above half of the arena come first, with only those versions that must commit before them: the stream's earlier runs
+**Fix.** Objects that cannot stay in RAM, above seven eighths of the arena, come first, with only those versions that must commit before them: the stream's earlier runs
 and the name's earlier versions. Durable streams follow, and a restored durable replica goes to the candidate with more free disk.
 Both cases restored in every try, and so did six objects of 20 MB beside 1,200 durable ones.
+
+The first threshold was half of the arena. A tester (a model) found that an object of 17 MB, which fits in 32 MB of RAM, then spilled with its
+name's earlier versions and took the disks from a durable stream, in 6 of 7 tries. That case is now a test too.
 
 **Cost.** This remains a heuristic for bin packing. A space whose disks are nearly full of large objects can still need larger ones.
 

@@ -153,7 +153,7 @@ class StreamRestorer {
     ROSTRUM_RETURN_IF_ERROR(status);
     map_.tolerated_failures = status->tolerated_failures;
     for (const NodeStatus& node : status->nodes)
-      max_regular_bytes_ = std::max(max_regular_bytes_, node.usage.ram_capacity_bytes / 2);
+      max_regular_bytes_ = std::max(max_regular_bytes_, node.usage.ram_capacity_bytes / 8 * 7);
     return RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty);
   }
 
@@ -407,7 +407,7 @@ class StreamRestorer {
   const PayloadReader& read_payload_;
   const ArchiveOptions& options_;
   ClusterMap map_;  // Has only the epoch at the start, the number of shards and the protection.
-  uint64_t max_regular_bytes_ = 0;  // A larger object is oversized: a node always spills it.
+  uint64_t max_regular_bytes_ = 0;  // Of an arena, less the share of readers. More is oversized.
   ArchiveProgress progress_;
   std::mutex progress_mutex_;
 };

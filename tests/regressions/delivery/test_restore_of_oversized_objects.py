@@ -35,7 +35,7 @@ def test_versions_around_an_oversized_object_keep_their_runs(start_cluster, disk
     checkpoint = disk_directory / "checkpoint"
     cluster = start_cluster(3)
     client = cluster.connect()
-    for step, size in enumerate([1, 9_000_000, 1]):
+    for step, size in enumerate([1, 17_000_000, 1]):
         run = client.begin_run("field", name_count=2)
         client.put("field/0", bytes(size), step=2 * step, run=run.id)
         client.put("field/1", b"small", step=2 * step, run=run.id)
@@ -48,3 +48,23 @@ def test_versions_around_an_oversized_object_keep_their_runs(start_cluster, disk
             for name in ("field/0", "field/1"):
                 runs = [restored.stat(name, step=step).run for step in range(6)]
                 assert runs == [client.stat(name, step=step).run for step in range(6)]
+
+
+def test_object_that_fits_in_ram_leaves_the_disks_to_a_durable_stream(disk_directory):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=48MB"]
+        up_command += ["--data-dir", space.data_directory]
+        space.run(*up_command)
+        with rostrum.connect(space.path) as client:
+            client.create_stream("samples", durability="disk")
+            for index in range(100):
+                client.put(f"samples/{index % 8}", bytes(500_000))
+            for size in [500_000] * 30 + [17_000_000]:
+                client.put("field/0", bytes(size))
+        listing = space.run("ls").stdout
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+
+        space.run(*up_command, "--restore", checkpoint, "--timeout=30s")
+        assert space.run("ls").stdout == listing
