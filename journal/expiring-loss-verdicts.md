@@ -37,3 +37,5 @@ An exiting leader of the controller therefore declares no death for 30 times `fa
 can still declare it lost.
 
 **Test.** Both tests of `test_calls_during_the_last_flush.py` failed before.
+`test_begin_run_between_staggered_sigterms_keeps_a_flushed_step` is an expected failure: a `begin_run` after the holders have exited, and before
+the other nodes get SIGTERM, retires the flushed step. It is not strict, because the remaining nodes must have every quorum.

@@ -23,3 +23,9 @@ regression of the fix above. An older fault had the same cause: `is_final` of th
 **Cost.** One field in the map and one in the record.
 
 **Test.** `test_closures_across_a_cut_link.py`, reduced from the tester's script. Its first case failed before both fixes, and the tester's second between them.
+
+## What remains
+
+One shard can deliver `incomplete` while another still lacks the final record. After a reopening, that one accepts the missing put, and `begin_run` resumes from the step.
+A link between two leaders that is cut after a shard's report delays the record enough. Without a fault, 260 closures did not show it.
+`test_step_that_arrived_as_incomplete_does_not_complete` is an expected failure that hits this interval only in some runs.

@@ -33,3 +33,4 @@ the new map, for a few seconds of its log time.
 **Test.** `test_recover_keeps_stream_settings.py`. Its cases of a slow write, a missing file and unshared directories failed before
 this fix. The case of a refused write is an expected failure. The earlier case of a missing file required the lost group itself,
 which nothing stores; it now requires that the group's versions are retained.
+`test_recover_with_unshared_space_directories_keeps_the_protection` is an expected failure for `durability` and `tolerated_failures`.

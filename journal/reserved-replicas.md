@@ -52,7 +52,8 @@ one more round trip for each missing replica:
   evicted as before, and one recipe's can keep another's from fitting. Holding back only the failed holder's reservations was considered and not built: a regeneration lands on its
   worker's node, so repairs would take the reservation that it releases on another.
 
-`test_reserved_replicas.py` has expected failures for the first and the last.
+`test_reserved_replicas.py` has expected failures for the first, the last and a shared filesystem. With three nodes on one of 400 MB, 121 outputs of 1 MiB
+still had no replica 20 s after their workers had closed.
 
 ## Tests
 

@@ -27,10 +27,14 @@ stale for such a step, instead of passing for committed. Refusing all repeats be
 recorded steps still commits again if its repeat has another step, above the rollback's: bounded memory cannot tell that from a rolled-back one.
 
 **Test.** `test_sequence_without_a_step_survives_a_long_rollback`, `SequenceWithoutAStepSurvivesARollbackBeyondTheHistory` and
-`RandomRepeatsNeitherCommitTwiceNorPassForCommitted`. All failed before.
+`RandomRepeatsNeitherCommitTwiceNorPassForCommitted`. All failed before. `test_surviving_sequence_is_refused_with_a_higher_step` is an expected failure for
+the remaining case. With 40 steps instead of 400, the repeat is refused.
 
 ## A spared put that retires
 
 An independent tester (a model) suspected this. A rollback spares a put that commits after its call began, but reaches the name's history only at the next put, and knows the spared
 ones from the live versions. One that had retired meanwhile lost its sequence, which then committed twice. Its retirement now applies the rollback first. That still misses a version which retires
 before the shard has the rollback's record, as under `keep_last`, or after a later `begin_run`. `SparedPutKeepsItsSequenceAfterItRetires` failed before.
+
+`test_sequences_of_spared_puts.py` has an expected failure for each case. They need no fault, only a `retire_after_step` that times out: under `keep_last=1`, 28 of 60 streams
+committed a sequence twice. Both pass if the call completes before the puts.

@@ -94,8 +94,8 @@ def test_recover_without_the_saved_streams_retires_nothing(start_cluster):
     check_operator_releases_the_stream(cluster, client, check_added_group_retains_a_version(client))
 
 
-def test_recover_with_unshared_space_directories_retires_nothing(create_cluster):
-    cluster = create_cluster(3, **RECOVERY_OPTIONS)
+def recover_with_unshared_directories(cluster, initial_options, **changes):
+    """Update `frame` with `changes` while n0 is stopped, and recover from n0. Return its client."""
     cluster.run_cli("create", "--shards=2", "--failure-timeout=2s", "--failure-domain=node")
     survivor, *others = cluster.nodes
     survivor.start(wait=False)
@@ -104,10 +104,10 @@ def test_recover_with_unshared_space_directories_retires_nothing(create_cluster)
         node.options["join"] = f"127.0.0.1:{survivor.wait_for_port()}"
         node.start(wait=False)
     cluster.wait_until_ready()
-    survivor.connect().create_stream("frame", until_consumed=["analysis"])
+    survivor.connect().create_stream("frame", **initial_options)
     survivor.terminate()
     with rostrum.connect(others[0].options["space"]) as client:
-        client.update_stream("frame", add_groups=["archive"])
+        client.update_stream("frame", **changes)
     for node in others:
         node.kill()
 
@@ -117,8 +117,25 @@ def test_recover_with_unshared_space_directories_retires_nothing(create_cluster)
     for node in others:
         node.options["join"] = f"127.0.0.1:{port}"
         node.restart(disk="empty")
-    client = survivor.connect()
+    return survivor.connect()
+
+
+def test_recover_with_unshared_space_directories_retires_nothing(create_cluster):
+    cluster = create_cluster(3, **RECOVERY_OPTIONS)
+    client = recover_with_unshared_directories(
+        cluster, {"until_consumed": ["analysis"]}, add_groups=["archive"]
+    )
     check_operator_releases_the_stream(cluster, client, check_added_group_retains_a_version(client))
+
+
+@pytest.mark.xfail(reason="no surviving file has the change", raises=AssertionError, strict=True)
+def test_recover_with_unshared_space_directories_keeps_the_protection(create_cluster):
+    cluster = create_cluster(3, **RECOVERY_OPTIONS)
+    client = recover_with_unshared_directories(
+        cluster, {"tolerated_failures": 0}, durability="disk", tolerated_failures=1
+    )
+    stream = client.get_stream("frame")
+    assert (stream.durability, stream.tolerated_failures) == ("disk", 1)
 
 
 @pytest.mark.xfail(reason="the saved streams look current", raises=AssertionError, strict=True)

@@ -21,7 +21,7 @@ from test_lineage_in_full_space import (
 )
 
 import rostrum
-from mounts import start_on_ext4
+from mounts import mount_ext4, start_on_ext4
 
 
 def close_workers(clients):
@@ -187,3 +187,13 @@ def test_second_recipe_regenerates_after_the_workers_have_restarted(start_cluste
     check_readable(clients[0], infos)
     start_workers(clients, "other")
     clients[0].get("other", timeout=5)
+
+
+@pytest.mark.xfail(reason="each node reserves the same free disk space", strict=False)
+def test_outputs_on_one_filesystem_take_replicas(create_cluster):
+    cluster = create_cluster(3, rack_count=3, ram="16MiB", disk="1GB", worker_timeout="5s")
+    with mount_ext4(cluster.directory / "data", "400M"):
+        _, clients, source = start_space(lambda *_arguments, **_options: cluster.start(), None)
+        fill_space(clients, source, ["field"], MIB)
+        close_workers(clients)
+        cluster.wait_for_status(is_replicated, timeout=5)

@@ -61,3 +61,34 @@ def test_node_that_flushes_first_is_not_declared_dead(create_cluster, fault_libr
     for node, offset in zip(slow_nodes, log_offsets, strict=True):
         assert node.wait_for_exit() == 0
         assert "declaring node" not in node.read_log()[offset:]
+
+
+@pytest.mark.xfail(
+    reason="a node that has flushed and exited counts as failed",
+    raises=(AssertionError, rostrum.LostError),
+    strict=False,
+)
+def test_begin_run_between_staggered_sigterms_keeps_a_flushed_step(start_cluster):
+    cluster = start_cluster(9, rack_count=3, ram="16MB", shards=1, failure_timeout="1s")
+    run = cluster.connect().begin_run("field", name_count=1)
+    cluster.connect("n0").put("field/0", b"state", step=1, run=run.id)
+    info = cluster.connect("n4").put("field/0", b"state", step=2, run=run.id)
+    early_nodes = cluster.get_holders(info)
+    late_nodes = [node for node in cluster.nodes if node not in early_nodes]
+    client = late_nodes[0].connect()
+
+    for node in early_nodes:
+        node.process.terminate()
+    for node in early_nodes:
+        node.wait_for_exit()
+    with contextlib.suppress(rostrum.UnavailableError):
+        client.begin_run("field", name_count=1, timeout=8)
+    for node in late_nodes:
+        node.process.terminate()
+    for node in late_nodes:
+        node.wait_for_exit()
+
+    for node in cluster.nodes:
+        node.start(wait=False)
+    cluster.wait_until_ready()
+    assert cluster.connect().begin_run("field", name_count=1, timeout=60).step == 2

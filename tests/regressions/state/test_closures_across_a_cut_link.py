@@ -1,9 +1,12 @@
 """The steps of a closed stream are final for that closure only, also if its run record lags."""
 
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+
+import rostrum
 
 NAME_COUNT = 8
 STREAMS = [f"field{index}" for index in range(8)]  # Some have their home shard at the cut link.
@@ -65,3 +68,42 @@ def test_step_that_begins_after_the_reopening_is_accepted(client_and_cut):
             client.put(f"{stream}/{rank}", b"state", step=1, run=1)
 
     map_streams(produce)
+
+
+@pytest.mark.xfail(
+    reason="a shard accepts the put before it has the final record",
+    raises=AssertionError,
+    strict=False,
+)
+def test_step_that_arrived_as_incomplete_does_not_complete(client_and_cut):
+    client, cut_link = client_and_cut
+    thread_count = 128  # The cut must fall between a shard's report and the final record.
+
+    def is_incomplete_step_completed(stream):
+        run = client.begin_run(stream, name_count=2)
+        client.put(f"{stream}/0", b"state", step=1, run=run.id)
+        with client.subscribe(f"{stream}/0", complete_steps=True) as subscription:
+            client.close_stream(stream)
+            kind = subscription.poll(60).kind
+        client.reopen_stream(stream)
+        try:
+            client.put(f"{stream}/1", b"state", step=1, run=run.id)
+        except rostrum.InvalidArgumentError:
+            return False
+        return kind == "incomplete" and client.begin_run(stream, name_count=2).step == 1
+
+    def find_affected_streams(thread_index):
+        streams = []
+        for index in itertools.count():
+            stream = f"race{thread_index}-{index}"
+            if is_incomplete_step_completed(stream):
+                streams.append(stream)
+            if cut.done():
+                break
+        return streams
+
+    with ThreadPoolExecutor(thread_count + 1) as pool:
+        cut = pool.submit(cut_link)
+        results = list(pool.map(find_affected_streams, range(thread_count)))
+    cut.result()
+    assert list(itertools.chain(*results)) == []

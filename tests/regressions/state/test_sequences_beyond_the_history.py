@@ -54,3 +54,19 @@ def test_imported_merged_rollback_spares_a_later_sequence(start_cluster, tmp_pat
     cluster.run_cli("import", tmp_path / "archive")
     with pytest.raises(rostrum.AlreadyExistsError):
         client.put("output/0", b"repeat", step=10, sequence=10)
+
+
+@pytest.mark.xfail(
+    reason="the history no longer has the step of the sequence",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_surviving_sequence_is_refused_with_a_higher_step(start_cluster):
+    client = start_cluster(3).connect()
+    client.create_stream("output", keep_last=1)
+    steps = [index * index for index in range(1, 401)]
+    for step in steps:
+        client.put("output/0", b"state", step=step, sequence=step)
+    client.retire_after_step("output/*", steps[9])
+    with pytest.raises((rostrum.AlreadyExistsError, rostrum.StaleSequenceError)):
+        client.put("output/0", b"repeat", step=steps[10], sequence=steps[9])
