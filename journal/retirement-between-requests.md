@@ -20,6 +20,9 @@ A tester (a model) broke the first version, which leased only objects of 2 MiB o
 request of its own at any size. An attempt also ends when the client returns to its own node, or stalls on a very slow link, and the next lookup said
 "retired". A get now keeps its lease through that lookup, and then tries the leased holders twice more. If both holders are silent, that delays its restart by about 4 s.
 
+Another tester (a model) showed that these attempts delayed a client that reaches no holder: with a new version twice a second, its node fetched
+the object after 22 s instead of 5 s. They now require that a chunk's header has arrived (`test_get_without_bytes_skips_the_leased_attempts`).
+
 **What remains.** The get restarts if the version retires while the client is paused for `failure_timeout`, or
 while its node has failed or cannot reach the holders. On a link of 200 kB/s that happened in 5 of 9 runs: the pings queued behind the chunks, the session
 failed, and the lease expired before the last attempt. That case is an expected failure. A read of a part cannot repeat an attempt after the retirement, because it

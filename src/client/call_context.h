@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <functional>
@@ -48,7 +49,13 @@ class CallContext {
   void ExemptTransfers() { exempts_transfers_ = true; }
   TimePoint GetTransferDeadline() const { return exempts_transfers_ ? kNoDeadline : deadline_; }
 
-  // Unlike the other methods, this one is thread-safe.
+  // `flag` becomes true when a download of this call, or of a later copy, receives bytes.
+  void SetReceiveFlag(std::atomic<bool>* flag) { receive_flag_ = flag; }
+
+  // Unlike the other methods, these two are thread-safe.
+  void RecordReceive() const {
+    if (receive_flag_ != nullptr) *receive_flag_ = true;
+  }
   void AddProgress(uint64_t copied_bytes, uint64_t object_bytes) const {
     if (progress_ == nullptr) return;
     progress_->object_bytes = object_bytes;
@@ -96,6 +103,7 @@ class CallContext {
   std::function<bool()> is_interrupted_;
   bool exempts_transfers_ = false;
   TransferProgress* progress_ = nullptr;
+  std::atomic<bool>* receive_flag_ = nullptr;
   TimePoint next_check_time_ = Clock::now() + kCheckInterval;
 };
 

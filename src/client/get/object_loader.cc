@@ -1,5 +1,7 @@
 #include "client/get/object_loader.h"
 
+#include <atomic>
+
 #include "client/get/output_binding.h"
 #include "client/get/partial_read.h"
 #include "client/get/read_lease.h"
@@ -84,12 +86,13 @@ bool IsVersionRemoved(const Result<ReceivedObject>& reply, const VersionSelector
 // `lease` is null unless `reply` has a RemoteLocation.
 Result<Object> LoadUntilFailback(Session& session, const ReceivedObject& reply, ReadLease* lease,
                                  const GetOptions& options, uint32_t attempt_number,
-                                 CallContext& call) {
+                                 CallContext& call, std::atomic<bool>* receive_flag = nullptr) {
   std::optional<Result<Object>> object =
       session.connections->ReadUntilFailback(*reply.connection, call, [&](CallContext& read_call) {
         if (lease == nullptr)
           return LoadFromSource(session, reply, options, attempt_number, read_call);
         CallContext leased_call = lease->AddRenewal(read_call);
+        leased_call.SetReceiveFlag(receive_flag);
         return LoadFromSource(session, reply, options, attempt_number, leased_call);
       });
   if (object) return std::move(*object);
@@ -140,7 +143,8 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
   request.pinned_input = pinned_input;
   if (options.epoch) request.start_epoch = Epoch{*options.epoch};
   std::optional<Version> started_version;
-  std::unique_ptr<ReadLease> lease;  // Of the latest attempt.
+  std::unique_ptr<ReadLease> lease;              // Of the latest attempt.
+  std::atomic<bool> has_received_bytes = false;  // Of `started_version`.
   for (uint32_t attempt_number = 1;; ++attempt_number) {
     // A client that cannot reach the holders has its node fetch the whole object instead.
     request.needs_node_copy = attempt_number > kMaxPartialAttemptCount;
@@ -149,19 +153,20 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
     request.wait_time = options.wait && !started_version ? kNoTimeout : Duration::zero();
     const Result<ReceivedObject> reply = session.connections->Call(request, call);
     if (started_version && IsVersionRemoved(reply, options.selector)) {
-      if (lease) {
+      // Without any bytes the holders are probably unreachable, and each attempt would time out.
+      if (has_received_bytes.exchange(false) && lease) {
         Result<Object> object = LoadLeasedObject(session, *lease, options, attempt_number, call);
         if (object.code() != ErrorCode::kUnavailable) return object;
-        lease.reset();
       }
+      lease.reset();
       // Every copy is gone, so the selector's current answer is the only correct one left.
       started_version.reset();
       continue;
     }
     ROSTRUM_RETURN_IF_ERROR(reply);
     lease = ReadLease::Acquire(session, *reply);
-    Result<Object> object =
-        LoadUntilFailback(session, *reply, lease.get(), options, attempt_number, call);
+    Result<Object> object = LoadUntilFailback(session, *reply, lease.get(), options, attempt_number,
+                                              call, &has_received_bytes);
     if (object_id != nullptr) *object_id = reply->message.object.id;
     if (object.code() != ErrorCode::kUnavailable || call.HasExpired()) return object;
     started_version = reply->message.info.version;

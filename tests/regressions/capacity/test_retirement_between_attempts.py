@@ -1,13 +1,15 @@
 """A get over TCP that has received bytes finishes although its version retires."""
 
 import os
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from network_helpers import remove_last_node, set_link_rate
+from network_helpers import block_both_directions, remove_last_node, set_link_rate
 
 LEASE_EXPIRES = pytest.mark.xfail(reason="the session that renews the lease fails", strict=False)
 
@@ -69,3 +71,34 @@ def test_get_survives_the_return_to_its_own_node(create_cluster, shape_network):
         producer.put("model", b"next")
         node.resume()
         assert result.result()
+
+
+def test_get_without_bytes_skips_the_leased_attempts(create_cluster, shape_network):
+    cluster = create_cluster(7, tolerated_failures=2)
+    network = shape_network(cluster)
+    host = remove_last_node(cluster)
+    producer = network.connect(cluster.start().nodes[0])
+    producer.create_stream("model", keep_last=1)
+    data = os.urandom(1_000_000)
+    holders = cluster.get_holders(producer.put("model", data))
+    node = next(node for node in cluster.nodes if node not in holders)
+    with network.enter_host(host):
+        reader = node.connect(shared_memory=False)
+    block_both_directions(network, [host], [other for other in cluster.nodes if other is not node])
+    stop = threading.Event()
+
+    def publish_models():
+        with network.enter_host(cluster.nodes[0]):
+            while not stop.wait(0.5):
+                while node in cluster.get_holders(producer.put("model", data)):
+                    pass  # The reader's node must not be a holder.
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(publish_models)
+        try:
+            with network.enter_host(host):
+                start_time = time.monotonic()
+                assert reader.get("model", timeout=60).data == data
+                assert time.monotonic() - start_time < 12  # 5 s without those attempts.
+        finally:
+            stop.set()
