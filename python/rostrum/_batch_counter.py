@@ -19,7 +19,7 @@ from rostrum._iterator_wrappers import (
     InnerWrappers,
     OuterIterator,
     find_iterator,
-    has_several_consumers,
+    has_chained_consumers,
     is_argument,
     is_generator,
     is_iterator_frame,
@@ -198,7 +198,7 @@ class BatchCounter:
             ]
         )
         # One statement can continue with another iterator, as in chain(zip(...), zip(...)).
-        if self.exhausted_zips.has_just_ended() and any(map(has_several_consumers, iterators)):
+        if self.exhausted_zips.has_just_ended() and any(map(has_chained_consumers, iterators)):
             self.exhausted_zips.forget_exhausted_zip()
         if not wrappers and not self.inner_wrappers.has_wrapper:
             self._lossless_statements.add((frame.f_code, frame.f_lasti))

@@ -66,12 +66,18 @@ def _list_outer_wrappers(iterators: list[object]) -> list[object]:
     return wrappers and wrappers + _list_outer_wrappers(wrappers)
 
 
-def has_several_consumers(iterator: object) -> bool:
-    """Whether several built-in iterators share `iterator`, or one around it."""
-    wrappers = [] if iterator is None else [iterator]
-    while len(wrappers) == 1:
-        wrappers = _list_direct_wrappers(wrappers)
-    return len(wrappers) > 1
+def has_chained_consumers(iterator: object) -> bool:
+    """Whether a running chain has several arguments over `iterator`, and none of them twice."""
+    consumers = [] if iterator is None else [iterator, *_list_outer_wrappers([iterator])]
+    consumer_ids = set(map(id, consumers))
+    chains = [consumer for consumer in consumers if type(consumer) is itertools.chain]
+    sources = [item for item in gc.get_referents(*chains) if id(item) not in consumer_ids]
+    for arguments in gc.get_referents(*sources):
+        if type(arguments) in (tuple, list):
+            argument_ids = [id(item) for item in arguments if id(item) in consumer_ids]
+            if len(argument_ids) == len(set(argument_ids)) > 1:
+                return True
+    return False
 
 
 def _list_referents(wrapper: object) -> list[object]:

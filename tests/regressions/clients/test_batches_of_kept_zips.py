@@ -40,6 +40,15 @@ for _ in range(3):
         del batch
 dataset.commit()
 """,
+    "entered_again_beside_an_unused_wrapper": """
+later_phase = enumerate(batches)
+pairs = zip(batches, range(3))
+for _ in range(3):
+    for batch, _ in pairs:
+        train_batch(batch.clone())
+        del batch
+dataset.commit()
+""",
     "beneath_the_zip_of_each_epoch": """
 pairs = zip(batches, itertools.count())
 for _ in range(3):

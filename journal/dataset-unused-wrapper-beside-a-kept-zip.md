@@ -1,0 +1,14 @@
+# An unused wrapper made `commit` acknowledge a batch that a kept `zip` had dropped
+
+Found by an independent tester (a model). A loop entered an exhausted `zip(batches, range(3))` again while an `enumerate(batches)` existed
+that it never advanced. One untrained batch was acknowledged.
+
+**Cause.** To let `chain(zip(...), zip(...))` continue, [the guard for kept zips](dataset-batch-that-a-kept-zip-drops.md) was switched off
+whenever several built-in iterators shared the batches, whether or not the statement used them.
+
+**Fix.** It is switched off only if a running `chain` has several arguments over the batches, and none of them twice.
+
+**Cost.** Other ways to continue within one statement, such as `chain.from_iterable` over a generator, can repeat batches instead of
+acknowledging them. The generated loops of that entry were not run again.
+
+**Test.** `test_only_trained_samples_retire[entered_again_beside_an_unused_wrapper]`. Its loop failed before the fix.
