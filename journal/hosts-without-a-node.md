@@ -14,13 +14,19 @@ cut continued through another node, while the first reported it. `run` now conne
 a live host. Looking for a newer session of that client would miss a rank that computes, and so has not changed its node yet. And a paused rank
 with a closed window gets no keepalive probes, but window probes that are soon over 12 s apart. Silence now also needs three unanswered ones.
 
+**Firewalls that reject.** Another tester (a model) showed that the error number does not say who answered: firewalld on a live host gives
+`EHOSTUNREACH`, and a firewall in front of a dead one `ECONNREFUSED`. `run` now reads the sender of the ICMP error from the socket's error queue.
+`test_only_the_icmp_error_of_the_host_is_an_answer` has both cases. A firewall that forges a TCP reset still passes for the host.
+
 **A second bug**, from a code review: after any failure, `mpirun` got the hosts of the space, also those outside its job, and failed in every
 attempt. It now gets the hosts of the job without the failed ones.
 
 **Cost.** One keepalive probe a second for each idle TCP writer. A link between a writer and its node that stays cut for 12 s
-restarts a healthy stage if `run` cannot reach that host either, as on the node's own host or behind a firewall that drops packets.
+restarts a healthy stage if `run` cannot reach that host either, as on the node's own host or behind a firewall that drops packets or rejects them on the way.
 
-**What remains.** A host is not watched before its first put of the run, or while it has no connection.
+**What remains.** A host is not watched before its first put of the run, or while it has no connection. If a paused rank's window is closed,
+three probes take up to 6 minutes (98 s after a pause of 15 s), which is an expected failure. Without that count, `run` would restart a paused
+rank whenever a firewall blocks its own probe, so the count stays.
 
 **Test.** `test_run_with_hosts_without_a_node.py`. The cases of a death, of `srun` and of `mpirun` failed before the fix. Those of a cut link and of
 a paused rank failed with its first version. That of a host without a put is an expected failure.

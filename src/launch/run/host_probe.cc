@@ -1,11 +1,16 @@
 #include "launch/run/host_probe.h"
 
+#include <linux/errqueue.h>
+#include <netdb.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cerrno>
 #include <chrono>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/clock.h"
@@ -14,8 +19,30 @@
 namespace rostrum {
 namespace {
 
-// Nothing listens on the port of a client, so a running host refuses the connection.
-bool AwaitAnswer(const FileDescriptor& socket, TimePoint deadline) {
+// Returns the sender's address if the connection attempt of `socket` has received an ICMP error.
+// Linux queues that error also without IP_RECVERR.
+std::optional<std::string> ReadIcmpSender(const FileDescriptor& socket) {
+  alignas(cmsghdr) std::array<char, 512> control{};
+  msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+  if (recvmsg(socket.get(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr;
+       header = CMSG_NXTHDR(&message, header)) {
+    const bool is_error = (header->cmsg_level == IPPROTO_IP && header->cmsg_type == IP_RECVERR) ||
+                          (header->cmsg_level == IPPROTO_IPV6 && header->cmsg_type == IPV6_RECVERR);
+    if (!is_error) continue;
+    auto* error = reinterpret_cast<sock_extended_err*>(CMSG_DATA(header));
+    std::array<char, NI_MAXHOST> address{};
+    if (getnameinfo(SO_EE_OFFENDER(error), header->cmsg_len - CMSG_LEN(sizeof(*error)),
+                    address.data(), address.size(), nullptr, 0, NI_NUMERICHOST) == 0) {
+      return address.data();
+    }
+  }
+  return std::nullopt;
+}
+
+// Nothing listens on the port of a client, so a running host refuses the connection, with a reset
+// or with an ICMP error from `address`. An ICMP error from another address is no answer.
+bool AwaitAnswer(const FileDescriptor& socket, const std::string& address, TimePoint deadline) {
   pollfd events{.fd = socket.get(), .events = POLLOUT};
   int ready_count = 0;
   do {
@@ -24,8 +51,10 @@ bool AwaitAnswer(const FileDescriptor& socket, TimePoint deadline) {
   } while (ready_count < 0 && errno == EINTR);
   int error = 0;
   socklen_t size = sizeof(error);
-  return ready_count == 1 && getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
-         (error == 0 || error == ECONNREFUSED);
+  if (ready_count != 1 || getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size) != 0)
+    return false;
+  if (const std::optional<std::string> sender = ReadIcmpSender(socket)) return *sender == address;
+  return error == 0 || error == ECONNREFUSED;
 }
 
 }  // namespace
@@ -39,7 +68,7 @@ std::vector<std::string> FindUnreachableHosts(const std::vector<SilentWriter>& w
       sockets.emplace(writer.address, StartTcpConnection({writer.address, writer.port}, ""));
   }
   std::erase_if(sockets, [deadline](const auto& entry) {
-    return entry.second.ok() && AwaitAnswer(*entry.second, deadline);
+    return entry.second.ok() && AwaitAnswer(*entry.second, entry.first, deadline);
   });
   std::set<std::string> hosts;
   for (const SilentWriter& writer : writers) {

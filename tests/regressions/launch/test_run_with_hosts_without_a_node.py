@@ -86,6 +86,55 @@ def test_rank_whose_link_to_its_node_is_cut_keeps_its_run(create_cluster, shape_
         check_run_continues(cluster, supervisor, 16)  # A host is silent after 12 s.
 
 
+def reject_new_connections(hook, match, answer):
+    rule = f"{match} tcp flags & (syn|ack) == syn reject with icmpx {answer}"
+    chain = f"chain c {{\n type filter hook {hook} priority 0;\n {rule}\n }}"
+    run_program("nft", "-f", "-", input=f"table inet firewall {{\n {chain}\n}}\n")
+
+
+@pytest.mark.parametrize("rejecting_host", ["rank", "supervisor"])
+def test_only_the_icmp_error_of_the_host_is_an_answer(
+    create_cluster, shape_network, rejecting_host
+):
+    cluster = create_cluster(4, failure_timeout="2s")
+    network = shape_network(cluster)
+    host = remove_last_node(cluster)
+    client = cluster.start().connect()
+    command = [*host.command_prefix, sys.executable, "-c", RANK_PROGRAM, "put"]
+    with start_supervisor(cluster, *command) as supervisor:
+        wait_until((cluster.directory / "waiting").exists)
+        if rejecting_host == "rank":
+            with network.enter_host(host):
+                reject_new_connections("input", "", "admin-prohibited")
+                sockets = run_program("ss", "-tnH", "state", "established").stdout
+            node = next(node for node in cluster.nodes if f"{node.options['listen']}:" in sockets)
+            block_both_directions(network, [host], [node])
+            check_run_continues(cluster, supervisor, 16)  # A host is silent after 12 s.
+        else:
+            match = f"ip daddr {host.options['listen']}"
+            reject_new_connections("output", match, "port-unreachable")
+            with network.enter_host(host):
+                run_program("ip", "link", "set", "eth0", "down")
+            wait_until(lambda: client.get_run("field").id >= 2, 40, "run 2")
+
+
+@pytest.mark.xfail(reason="the probes of a closed window back off", strict=False)
+def test_death_of_the_host_of_a_paused_rank_begins_a_run(create_cluster, shape_network):
+    cluster = create_cluster(4, failure_timeout="2s")
+    network = shape_network(cluster)
+    host = remove_last_node(cluster)
+    client = cluster.start().connect()
+    command = [*host.command_prefix, sys.executable, "-c", RANK_PROGRAM, "get"]
+    with start_supervisor(cluster, *command) as supervisor:
+        wait_until((cluster.directory / "waiting").exists)
+        for index in range(8):
+            client.put(f"input/{index}", os.urandom(60_000))
+        check_run_continues(cluster, supervisor, 8)  # The third next probe is then 44 s away.
+        with network.enter_host(host):
+            run_program("ip", "link", "set", "eth0", "down")
+        wait_until(lambda: client.get_run("field").id >= 2, 20, "run 2")
+
+
 def test_srun_avoids_a_crashed_host_without_a_node(site):
     site.start_slurm(rack_count=3)
     run_in_job = site.allocate_job()
