@@ -15,7 +15,11 @@ event sequences from its usage. That covers 16 similar outputs in one shard. Ent
 | A fixed allowance above the budget | A stage with many names would take it with versions, and block the stage after it. |
 | Alternate the shards' events | With many shards, an output still grows faster than its shard's inputs retire. |
 
-**Cost.** A shard can exceed its budget, by up to 16 MiB if it has 16 outputs with 8,192 input names each. Meanwhile it refuses other puts, and a checkpoint of it may need a
+**A second output.** Another tester (a model) had the consumer also replace a `keep_last=1` name without a sequence, which the shard then refused for good.
+A put without an event sequence that retires a version with at least as many bytes of attributes is now admitted at any usage
+(`test_second_output_without_a_sequence`, which failed in 1 of 2 runs without it, and the unit test below). One that needs memory, such as a name's first or one with larger attributes, is still refused, which is an expected failure.
+
+**Cost.** A shard can exceed its budget, by up to 16 MiB if it has 16 outputs with 8,192 input names each. Meanwhile it refuses other puts that need memory, and a checkpoint of it may need a
 larger `shard_memory`. A budget below what its outputs remember, up to 1 MiB each, stays full.
 
 **Test.** `test_event_sequences_in_full_shard.py`, which failed in 3 of 3 runs without the fix, and

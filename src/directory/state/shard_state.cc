@@ -58,6 +58,15 @@ bool ReplacesVersion(const Catalog& catalog, const ClusterMap& map, std::string_
          options.until_consumed.empty() && catalog.GetVersions(*id).size() >= *options.keep_last;
 }
 
+// True if `request` takes no more memory than the version that it retires.
+bool IsMemoryNeutral(const Catalog& catalog, const ClusterMap& map, const CommitRequest& request) {
+  const std::string& name = request.object.name;
+  if (request.sequence_source.id != 0 || !ReplacesVersion(catalog, map, name)) return false;
+  const VersionId oldest = catalog.GetVersions(catalog.FindName(name).value()).front();
+  return request.metadata.attributes.size() <=
+         catalog.GetVersion(oldest).attributes.GetValue().size();
+}
+
 // An output remembers each input name for good, while its inputs may free memory only in other
 // shards. So unless it has a backlog, its event sequences do not count against its next put, nor do
 // as many for each of a few other outputs (I19).
@@ -216,8 +225,12 @@ Status ShardState::CheckAdmission(const CommitRequest& request) const {
   }
   const uint64_t exempt_bytes =
       rules_ > ShardRules::kRelease3 ? GetExemptBytes(catalog_, map_, request) : 0;
-  if (!(request.restored_version ? HasMemoryForRestore(request.object.name)
-                                 : HasMemoryFor(request.object.name, exempt_bytes))) {
+  const bool has_memory =
+      request.restored_version
+          ? HasMemoryForRestore(request.object.name)
+          : HasMemoryFor(request.object.name, exempt_bytes) ||
+                (rules_ > ShardRules::kRelease3 && IsMemoryNeutral(catalog_, map_, request));
+  if (!has_memory) {
     return MakeError(ErrorCode::kBackpressure,
                      "the directory shard of name {:?} has {} names and {} live versions, which "
                      "fill its memory budget of {} bytes",

@@ -2,10 +2,12 @@
 
 import itertools
 
+import pytest
+
 import rostrum
 
 
-def test_output_with_event_sequences_drains_full_shards(start_cluster):
+def create_full_shards(start_cluster):
     client = start_cluster(3, shard_memory="256KiB").connect()
     client.create_stream("input", until_consumed=["analysis"])
     client.create_stream("output", keep_last=1)
@@ -23,8 +25,31 @@ def test_output_with_event_sequences_drains_full_shards(start_cluster):
         input_count += committed_count
         if committed_count < len(futures) // 2:
             break
+    return client, input_count
+
+
+def test_output_with_event_sequences_drains_full_shards(start_cluster):
+    client, input_count = create_full_shards(start_cluster)
     with client.subscribe("input/*", group="analysis") as subscription:
         for _ in range(input_count):
             event = subscription.poll()
             client.put("output/0", b"y", sequence=event.sequence, timeout=15)
+            event.ack()
+
+
+GROWING_OUTPUT = pytest.mark.xfail(
+    reason="the event sequences of output/0 exceed the budget", raises=rostrum.BackpressureError
+)
+
+
+@pytest.mark.parametrize("growth_bytes", [0, pytest.param(1, marks=GROWING_OUTPUT)])
+def test_second_output_without_a_sequence(start_cluster, growth_bytes):
+    client, _ = create_full_shards(start_cluster)
+    with client.subscribe("input/*", group="analysis") as subscription:
+        for index in range(200):
+            event = subscription.poll()
+            client.put("output/0", b"y", sequence=event.sequence, timeout=15)
+            attributes = {"progress": "x" * growth_bytes * index}
+            timeout = 3 if growth_bytes else 15
+            client.put("output/6", b"z", attrs=attributes, timeout=timeout)  # The same shard.
             event.ack()

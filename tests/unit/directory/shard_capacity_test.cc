@@ -67,14 +67,17 @@ TEST_F(ShardCapacityTest, EventSequencesOfOutputsWithoutABacklogMayExceedTheBudg
     return Apply(request).code();
   };
   ASSERT_EQ(put_output("queue/0", 1), ErrorCode::kOk);
+  ASSERT_EQ(Apply(MakeCommit("output/progress")).code(), ErrorCode::kOk);
   for (uint64_t source = 1; source <= 500; ++source) {
     for (const char* name : {"output/0", "output/1", "output/2"})
       ASSERT_EQ(put_output(name, source), ErrorCode::kOk) << source;
   }
   EXPECT_EQ(put_output("queue/0", 2), ErrorCode::kBackpressure);
   EXPECT_EQ(Apply(MakeCommit("input/0")).code(), ErrorCode::kBackpressure);
+  EXPECT_EQ(Apply(MakeCommit("output/progress")).code(), ErrorCode::kOk);
   rules = ShardRules::kRelease3;
   EXPECT_EQ(put_output("output/0", 501), ErrorCode::kBackpressure);
+  EXPECT_EQ(Apply(MakeCommit("output/progress")).code(), ErrorCode::kBackpressure);
 }
 
 TEST_F(ShardCapacityTest, RetiredNamesWithManySourcesAreReclaimed) {
