@@ -23,8 +23,8 @@ unknown length, 351 nest two of known length, and most others commit without a p
 
 **Mistakes on the way.** Comparing `f_lasti` failed, because Python 3.11 changes it when it specializes a call. The length of a huge
 `range` overflows. Taking the statement of the first dropped batch for the `zip`'s own repeated all batches of a following loop. So did
-`chain(zip(batches, rates), zip(batches, repeat(rate)))`, as an independent tester (a model) found; a `zip` now counts as entered again
-only if no other built-in iterator shares the batches.
+`chain(zip(batches, rates), zip(batches, repeat(rate)))`, as an independent tester (a model) found.
+[Another entry](dataset-unused-wrapper-beside-a-kept-zip.md) has the current rule.
 
 **Cost.** 654 of the loops that lost nothing repeat more batches, and 1,004 acknowledge fewer by their end; most differ by at most four. A program
 that replaces its prefetching thread with batches uncommitted must pass `batch_count`.

@@ -63,4 +63,3 @@ failed before the change.
 Two tests needed the state that puts can no longer reach. `test_consumer_drains_a_space_too_full_for_replicas` now makes its puts beside two spare nodes, and drains them.
 `test_pinned_inputs_are_reported_and_freed_as_outputs_retire` restarts the nodes and fills the space before the deletion. Their faults and checks are the same.
 The other tests of that file now have capacity for every regenerated version, so `test_reserved_replicas.py` and `test_eviction_after_restarted_workers.py` reach eviction through repairs that take the reservations.
-No process test is known to reach eviction within a chain any more.

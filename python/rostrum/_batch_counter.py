@@ -138,7 +138,7 @@ class BatchCounter:
         self.yielded_count = 0
         self.trained_count = 0
         self.has_ended = False
-        # Whether another iterator, such as a framework's fetcher, has taken a batch.
+        # Whether another iterator, such as a framework's fetcher, has asked for a batch.
         self.is_wrapped = False
         self.can_restart = True  # False once it has ended, unless every rank has wrapped it.
         self._loop: _TrainingLoop | None = None
@@ -159,6 +159,11 @@ class BatchCounter:
         self.lightning_epoch = LightningEpoch()
         self.has_unfinished_commit = False
         self.max_prefetch_count = 0
+
+    def record_request(self, receiver: types.FrameType) -> None:
+        """Call it before a fetch, because an iteration can end without a batch."""
+        if self.yielded_count == 0:
+            self.is_wrapped |= is_iterator_frame(receiver) or _is_creating_iterator(receiver)
 
     def record_batch(self, batch: Any, receiver: types.FrameType, has_called_iter: bool) -> None:
         frame = _list_receivers(receiver)[-1]

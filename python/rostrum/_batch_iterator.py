@@ -65,6 +65,7 @@ class _Epoch:
             counter.inspect_wrappers(self, receiver)
             counter.indirect_loop.record_reference_counts()
         counter.lightning_epoch.record_fetch(receiver)
+        counter.record_request(receiver)
         try:
             batch = next(self.batches)
         except StopIteration:

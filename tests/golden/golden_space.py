@@ -16,6 +16,8 @@ import rostrum
 from harness import TEST_DIRECTORY, Cluster
 
 NODE_COUNT = 3
+# All copies of an archive have one token, so none may listen at an endpoint that it has recorded.
+COPY_ADDRESS = "127.0.0.2"
 GROUPS = ["fast", "slow"]
 # A group takes a snapshot after 4 MiB of log entries.
 SNAPSHOT_PATTERNS = ["group-0/snapshot", "group-1/snapshot", "group-65535/snapshot"]

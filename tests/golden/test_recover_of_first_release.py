@@ -3,12 +3,12 @@
 import json
 import tarfile
 
-from golden_space import NODE_COUNT, describe_names
+from golden_space import COPY_ADDRESS, NODE_COUNT, describe_names
 from test_upgrade import GOLDEN_PATHS, remove_owner
 
 
 def test_recover_keeps_the_committed_versions(create_cluster):
-    cluster = create_cluster(NODE_COUNT)
+    cluster = create_cluster(NODE_COUNT, listen=COPY_ADDRESS)
     with tarfile.open(GOLDEN_PATHS[0]) as archive:
         archive.extractall(cluster.directory, members=map(remove_owner, archive))
     survivor, *others = cluster.nodes

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import rostrum
-from golden_space import NODE_COUNT, describe_backlogs, describe_names
+from golden_space import COPY_ADDRESS, NODE_COUNT, describe_backlogs, describe_names
 from harness import run_cli
 from versions import wait_for_protection
 
@@ -25,7 +25,7 @@ for_releases_with_runs = pytest.mark.parametrize(
 
 @pytest.fixture(params=GOLDEN_PATHS, ids=lambda path: path.name)
 def stopped_cluster(request, create_cluster):
-    cluster = create_cluster(NODE_COUNT)
+    cluster = create_cluster(NODE_COUNT, listen=COPY_ADDRESS)
     with tarfile.open(request.param) as archive:
         archive.extractall(cluster.directory, members=map(remove_owner, archive))
     return cluster

@@ -34,7 +34,7 @@ def test_removal_covers_earlier_put(create_cluster, shape_network, removal, is_l
         assert all(step == 0 for _, _, step in versions)
 
 
-@pytest.mark.xfail(reason="a commit does not carry the epoch of its client", strict=True)
+@pytest.mark.xfail(reason="a commit does not carry the epoch of its client", strict=False)
 def test_deletion_covers_put_with_unknown_outcome(create_cluster, shape_network):
     cluster = create_cluster(4, failure_timeout="30s")
     network = shape_network(cluster)

@@ -1,0 +1,32 @@
+"""A full space with one smaller disk drains after its nodes restart one at a time."""
+
+import pytest
+
+import rostrum
+
+MIB = 1 << 20
+
+
+# About a third of the runs stall.
+@pytest.mark.xfail(reason="repairs take the reserve of restarted nodes", strict=False)
+def test_next_stage_can_put(create_cluster):
+    cluster = create_cluster(3, ram="16MiB", disk="40MiB", failure_timeout="2s", shards=2)
+    cluster.nodes[1].options["disk"] = "16MiB"
+    cluster.start()
+    clients = [node.connect() for node in cluster.nodes]
+    consumer = clients[0]
+    consumer.create_stream("field", until_consumed=["analysis"])
+    consumer.create_stream("reduced", keep_last=1)
+    for client in clients:  # The next stage has been running.
+        client.put("reduced", bytes(MIB))
+    infos = []
+    with pytest.raises(rostrum.BackpressureError):
+        while True:
+            rank = len(infos) % 3
+            infos.append(clients[rank].put(f"field/{rank}", bytes(MIB), timeout=1))
+    for node in cluster.nodes:
+        node.terminate()
+        node.start()
+    for info in infos[:10]:
+        consumer.put("reduced", bytes(MIB), timeout=20)
+        consumer.ack(info.name, info.version, group="analysis")
