@@ -20,3 +20,11 @@ Commit 6e4be59 has nearly all later fixes. Its machine was noisy: the virtual co
 | `handoff --size 300MB`, CPU-seconds per GB | 0.920, 0.921, 0.904 | 0.935, 0.939, 0.886 |
 | `handoff --size 4KiB`, CPU-seconds per GB | 9,570, 10,200, 8,280 | 11,790, 9,090, 10,410 |
 | `put-rate --duration 3s`, puts per second | 42,200, 60,400, 97,300 | 63,400, 73,800, 69,600 |
+
+Commit 6b60a31 adds read leases and reservations for lineage, among others. The ranges overlap in every row.
+
+| `rostrum bench` | 0.2 | 6b60a31 |
+| --- | --- | --- |
+| `handoff --size 300MB`, p50 in ms | 28.5, 29.2, 29.8 | 27.8, 29.9, 28.7 |
+| `handoff --size 4KiB`, p50 in ms | 1.87, 1.99, 2.21 | 2.07, 1.94, 2.29 |
+| `put-rate --duration 3s`, puts per second | 72,500, 78,300, 79,500 | 78,500, 76,700, 74,200 |

@@ -12,3 +12,7 @@ whenever several built-in iterators shared the batches, whether or not the state
 acknowledging them. The generated loops of that entry were not run again.
 
 **Test.** `test_only_trained_samples_retire[entered_again_beside_an_unused_wrapper]`. Its loop failed before the fix.
+
+**Open.** An independent tester (a model) found that the rule misses chains over a dict's values and nested chains. A single `commit()` after such a loop
+leaves its later batches unacknowledged, so they are trained again after a restart. The fix stays, because the old bug lost a sample.
+`test_commit_covers_phases_that_are_chained_from_a_dict` is the expected failure.

@@ -29,3 +29,5 @@ An exemption for that would also hide [the bug of a move](move-of-a-sole-replica
 
 The trace also showed that the drain finished within half a second, which is less than the source's check can take. That was
 [a real loss](move-of-a-sole-replica.md#a-drain-ended-before-that-check) in another order of events.
+
+**Later runs.** 24,358 further seeds between 200001 and 226000 passed: 3,981 on b716ccc, 8,099 on 272a8c1 and 12,278 on 5236ed3.

@@ -14,6 +14,9 @@ Both cases restored in every try, and so did six objects of 20 MB beside 1,200 d
 The first threshold was half of the arena. A tester (a model) found that an object of 17 MB, which fits in 32 MB of RAM, then spilled with its
 name's earlier versions and took the disks from a durable stream, in 6 of 7 tries. That case is now a test too.
 
+Another found that seven eighths fails with two objects of 26 MB on three such nodes: one of the four replicas needs a disk. So the threshold is half of the arena
+if the replicas above that outnumber the nodes.
+
 **Cost.** This remains a heuristic for bin packing. A space whose disks are nearly full of large objects can still need larger ones.
 
 **Test.** `test_restore_of_oversized_objects.py`. The case of five nodes failed with durable streams first, and that of three with large objects first.

@@ -135,6 +135,26 @@ StreamOptions GetOptionsDuringRestore(const StreamOptions& options) {
   return {.tolerated_failures = options.tolerated_failures, .durability = options.durability};
 }
 
+// Returns the size above which an object can need a disk. An arena holds only one replica above
+// half of its size, and leaves an eighth to readers.
+uint64_t ComputeMaxRegularBytes(std::span<const ArchiveManifest> streams,
+                                const SpaceStatus& status) {
+  uint64_t arena_bytes = 0;
+  for (const NodeStatus& node : status.nodes)
+    arena_bytes = std::max(arena_bytes, node.usage.ram_capacity_bytes);
+  const auto is_large = [&](const ArchivedVersion& version) {
+    return version.size > arena_bytes / 2;
+  };
+  size_t large_replica_count = 0;
+  for (const ArchiveManifest& stream : streams) {
+    const size_t replica_count =
+        stream.stream.options.tolerated_failures.value_or(status.tolerated_failures) + 1;
+    for (const ArchivedName& name : stream.names)
+      large_replica_count += replica_count * std::ranges::count_if(name.versions, is_large);
+  }
+  return large_replica_count > status.nodes.size() ? arena_bytes / 2 : arena_bytes / 8 * 7;
+}
+
 class StreamRestorer {
  public:
   StreamRestorer(Client& client, const PayloadReader& read_payload, const ArchiveOptions& options)
@@ -152,8 +172,7 @@ class StreamRestorer {
         NameStateAccess::GetImpl(client_).Call(session::StatusRequest(), options_.call);
     ROSTRUM_RETURN_IF_ERROR(status);
     map_.tolerated_failures = status->tolerated_failures;
-    for (const NodeStatus& node : status->nodes)
-      max_regular_bytes_ = std::max(max_regular_bytes_, node.usage.ram_capacity_bytes / 8 * 7);
+    max_regular_bytes_ = ComputeMaxRegularBytes(streams, *status);
     return RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty);
   }
 
@@ -407,7 +426,7 @@ class StreamRestorer {
   const PayloadReader& read_payload_;
   const ArchiveOptions& options_;
   ClusterMap map_;  // Has only the epoch at the start, the number of shards and the protection.
-  uint64_t max_regular_bytes_ = 0;  // Of an arena, less the share of readers. More is oversized.
+  uint64_t max_regular_bytes_ = 0;  // A larger object is oversized, and is restored first.
   ArchiveProgress progress_;
   std::mutex progress_mutex_;
 };

@@ -132,3 +132,19 @@ print("null")
     client.close_stream(stream)
     run_torch_script(shared_cluster, PRELUDE + script, stream=stream)
     assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []
+
+
+@pytest.mark.xfail(reason="only a tuple or list counts as the source of a chain", strict=True)
+def test_commit_covers_phases_that_are_chained_from_a_dict(shared_cluster, stream):
+    script = """
+phases = dict(warmup=zip(batches, [0.1] * 3), main=zip(batches, itertools.repeat(1)))
+for pair in itertools.chain.from_iterable(phases.values()):
+    del pair
+dataset.commit()
+print("null")
+"""
+    client = shared_cluster.connect()
+    put_samples(client, stream, 16)
+    client.close_stream(stream)
+    run_torch_script(shared_cluster, PRELUDE + script, stream=stream)
+    assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []

@@ -68,3 +68,20 @@ def test_object_that_fits_in_ram_leaves_the_disks_to_a_durable_stream(disk_direc
 
         space.run(*up_command, "--restore", checkpoint, "--timeout=30s")
         assert space.run("ls").stdout == listing
+
+
+def test_large_replicas_outnumber_the_nodes(disk_directory):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=40MB"]
+        up_command += ["--data-dir", space.data_directory]
+        space.run(*up_command)
+        with rostrum.connect(space.path) as client:
+            for _ in range(2):
+                client.put("model", bytes(26_000_000), timeout=5)
+            client.create_stream("samples", durability="disk")
+            for index in range(56):
+                client.put(f"samples/{index % 8}", bytes(500_000), timeout=5)
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+        space.run(*up_command, "--restore", checkpoint, "--timeout=30s")
