@@ -22,18 +22,40 @@ def test_rollback_in_a_full_shard(start_cluster):
 
 @pytest.mark.parametrize("size", [1000, 100_000])
 def test_kept_put_commits_and_removed_puts_do_not(start_cluster, size):
-    client = start_cluster(3, shards=1, shard_memory="1MiB").connect()
+    cluster = start_cluster(3, shards=1, shard_memory="1MiB", failure_timeout="60s")
+    client = cluster.connect("n0")
     client.create_stream("field")
     attributes = {"padding": "x" * 20_000}
     with pytest.raises(rostrum.BackpressureError):
         for step in range(10, 1000):
             client.put("field/fast", b"x", step=step, attrs=attributes, timeout=1)
+    if size == 1000:  # An early reply to one small put would block the next call, as shown below.
+        cluster.nodes[0].freeze()
     for step in (5, 6, 7, 4, 8):
         client.put_async("field/slow", bytes(size), step=step, attrs=attributes)
+    cluster.nodes[0].resume()
     client.retire_after_step("field/*", 5, timeout=20)
     client.put("field/slow", b"repeat", step=6)
     client.flush()
     assert [client.get("field/slow", version=index).step for index in (1, 2, 3)] == [5, 4, 6]
+
+
+@pytest.mark.xfail(reason="a first attempt waits for the retries of earlier puts", strict=False)
+def test_put_async_returns_behind_two_waiting_puts(start_cluster):
+    client = start_cluster(3, shards=1, shard_memory="1MiB").connect()
+    attributes = {"padding": "x" * 20_000}
+    with pytest.raises(rostrum.BackpressureError):
+        for _ in range(1000):
+            client.put("field/fast", b"x", attrs=attributes, timeout=1)
+    futures = [client.put_async("field/slow", b"x", attrs=attributes, timeout=4) for _ in range(2)]
+    time.sleep(0.5)
+    start_time = time.monotonic()
+    futures.append(client.put_async("field/slow", b"x", attrs=attributes, timeout=4))
+    elapsed_time = time.monotonic() - start_time
+    for future in futures:
+        with pytest.raises(rostrum.BackpressureError):
+            future.result()
+    assert elapsed_time < 1
 
 
 @pytest.mark.xfail(reason="a retry waits for the client's earlier puts to its name", strict=True)
