@@ -15,7 +15,7 @@ The first threshold was half of the arena. A tester (a model) found that an obje
 name's earlier versions and took the disks from a durable stream, in 6 of 7 tries. That case is now a test too.
 
 Another found that seven eighths fails with two objects of 26 MB on three such nodes: one of the four replicas needs a disk. So the threshold is half of the arena
-if the replicas above that outnumber the nodes.
+if the replicas above that outnumber the nodes. Those of durable streams do not count: a third tester showed that they brought the earlier failure back.
 
 **Cost.** This remains a heuristic for bin packing. A space whose disks are nearly full of large objects can still need larger ones.
 

@@ -10,3 +10,6 @@ the real run for one that a program had begun, or for one without a heartbeat.
 **Cost.** None.
 
 **Test.** `test_standby_after_recover.py`, which failed before the fix.
+
+That test once timed out: its nodes returned 0.2 s after the recovery, before the supervisor had seen them dead, and so the run rightly continued.
+It now starts them after the supervisor has ended the command. Its checks are unchanged.

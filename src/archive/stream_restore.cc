@@ -147,6 +147,7 @@ uint64_t ComputeMaxRegularBytes(std::span<const ArchiveManifest> streams,
   };
   size_t large_replica_count = 0;
   for (const ArchiveManifest& stream : streams) {
+    if (stream.stream.options.durability == Durability::kDisk) continue;  // They need no arena.
     const size_t replica_count =
         stream.stream.options.tolerated_failures.value_or(status.tolerated_failures) + 1;
     for (const ArchivedName& name : stream.names)

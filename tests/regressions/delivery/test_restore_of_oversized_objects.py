@@ -85,3 +85,22 @@ def test_large_replicas_outnumber_the_nodes(disk_directory):
         space.run("checkpoint", checkpoint)
         space.run("down", "--discard")
         space.run(*up_command, "--restore", checkpoint, "--timeout=30s")
+
+
+def test_large_durable_object_does_not_change_the_order(disk_directory):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=64MB"]
+        up_command += ["--data-dir", space.data_directory]
+        space.run(*up_command)
+        with rostrum.connect(space.path) as client:
+            client.create_stream("samples", durability="disk")
+            client.put("samples/big", bytes(17_000_000))
+            for index in range(130):
+                client.put(f"samples/{index % 8}", bytes(500_000))
+            run = client.begin_run("field", name_count=1)
+            for step, size in enumerate([500_000] * 45 + [17_000_000]):
+                client.put("field/0", bytes(size), step=step, run=run.id)
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+        space.run(*up_command, "--restore", checkpoint, "--timeout=30s")

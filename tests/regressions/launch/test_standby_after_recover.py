@@ -2,12 +2,13 @@
 
 import shutil
 import time
+from pathlib import Path
 
 from harness import wait_until
 from launch_helpers import start_supervisor
 
 SCRIPT = """echo | rostrum put field/0 - --node n1 --step $((${ROSTRUM_START_STEP:-0} + 1))
-    echo $PPID >> owners; exec sleep 100"""
+    echo $$ > command; echo $PPID >> owners; exec sleep 100"""
 
 
 def test_standby_takes_over_after_a_recovery(start_cluster):
@@ -26,10 +27,13 @@ def test_standby_takes_over_after_a_recovery(start_cluster):
         wait_until(list_owner_pids)
         time.sleep(2)  # A voter records a commit within 200 ms.
         run_count = len(list_owner_pids())
+        command_path = Path("/proc", (cluster.directory / "command").read_text().strip())
         for node in cluster.nodes[1:]:
             node.kill()
             shutil.rmtree(next(node.data_directory.rglob("raft")))
         cluster.run_cli("recover", "--accept-loss")
+        # The run would rightly continue if its nodes returned before the supervisor saw them dead.
+        wait_until(lambda: not command_path.exists())
         for node in cluster.nodes[1:]:
             node.start()
         wait_until(lambda: len(list_owner_pids()) > run_count)
