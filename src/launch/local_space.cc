@@ -62,6 +62,8 @@ Result<SpaceStatus> LocalSpace::Start(const CallOptions& call) {
 }
 
 Status LocalSpace::StartNode(uint32_t node_index) {
+  // A process that has recorded its exit still locks its directory until it ends.
+  PollUntil([this] { return !IsAnyProcessExiting(space_.path()); }, std::chrono::seconds(5));
   const std::string name = MakeNodeName(node_index);
   const Result<std::filesystem::path> data_directory = PrepareDataDirectory(options_.data_root);
   ROSTRUM_RETURN_IF_ERROR(data_directory);

@@ -89,7 +89,8 @@ WorkerInstruction RecipeWorkerPool::InstructWorker(const WorkerReport& report) {
     return instruction;
   }
   if (report.IsBusy()) {
-    instruction.should_abort_sample = ChooseRegeneration(report.worker) != nullptr;
+    instruction.should_abort_sample = ChooseRegeneration(report.worker) != nullptr ||
+                                      !context_.loop().HasPassed(worker_shortage_end_);
     if (!instruction.should_abort_sample) return instruction;
     // The sample runs again after the regenerations.
     for (Sample& sample : samples_) sample.tried_workers.erase(report.worker);
@@ -352,6 +353,7 @@ void RecipeWorkerPool::ConcludeRegeneration(Regeneration& job) {
         job.result.message += " whose output has the right checksum";
       } else if (std::ranges::any_of(workers_.entries(), is_overdue)) {
         job.result.message += " that finishes its task in time";
+        worker_shortage_end_ = context_.loop().MakeDeadline(context_.GetFailureTimeout());
       }
     }
   }

@@ -105,6 +105,8 @@ class RecipeWorkerPool {
   TimePoint next_sample_time_;
   // By stream: its output did not fit, so until then only awaited versions are regenerated.
   std::map<std::string, TimePoint> backpressure_end_times_;
+  // Until then, samples are aborted: an overdue one may await the version that found no worker.
+  TimePoint worker_shortage_end_;
   Notifier job_added_;
   Notifier sample_ended_{context_.loop()};
 };
