@@ -168,8 +168,14 @@ using ShardCommand = std::variant<
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.
-enum class ShardRules : uint8_t { kRelease1, kRelease2, kRelease3, kRelease3Revision2 };
-inline constexpr ShardRules kCurrentShardRules = ShardRules::kRelease3Revision2;
+enum class ShardRules : uint8_t {
+  kRelease1,
+  kRelease2,
+  kRelease3,
+  kRelease3Revision2,
+  kRelease3Revision3
+};
+inline constexpr ShardRules kCurrentShardRules = ShardRules::kRelease3Revision3;
 
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic
