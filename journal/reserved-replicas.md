@@ -46,13 +46,13 @@ one more round trip for each missing replica:
 
 ## What remains
 
-- Reservations end with their node's process, also at a drain.
+- Reservations ended with their node's process, also at a drain. [The shards now make them again](reservations-after-a-restart.md).
 - Reservations cannot be honoured if other writers take the disk space, as when nodes share a filesystem smaller than the sum of their `--disk`.
 - If the workers fail with the node, repairs of versions without lineage take the capacity of the lost outputs. Regenerated versions are then
   evicted as before, and one recipe's can keep another's from fitting. Holding back only the failed holder's reservations was considered and not built: a regeneration lands on its
   worker's node, so repairs would take the reservation that it releases on another.
 
-`test_reserved_replicas.py` has expected failures for the first, the last and a shared filesystem. With three nodes on one of 400 MB, 121 outputs of 1 MiB
+`test_reserved_replicas.py` has expected failures for the last and a shared filesystem. With three nodes on one of 400 MB, 121 outputs of 1 MiB
 still had no replica 20 s after their workers had closed.
 
 ## Tests
@@ -61,5 +61,5 @@ The three expected failures of `test_lineage_in_full_space.py` pass unchanged. `
 failed before the change.
 
 Two tests needed the state that puts can no longer reach. `test_consumer_drains_a_space_too_full_for_replicas` now makes its puts beside two spare nodes, and drains them.
-`test_pinned_inputs_are_reported_and_freed_as_outputs_retire` restarts the nodes and fills the space before the deletion. Their faults and checks are the same.
+`test_pinned_inputs_are_reported_and_freed_as_outputs_retire` does the same. Their faults and checks are the same.
 The other tests of that file now have capacity for every regenerated version, so `test_reserved_replicas.py` and `test_eviction_after_restarted_workers.py` reach eviction through repairs that take the reservations.

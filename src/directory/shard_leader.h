@@ -11,6 +11,7 @@
 #include "directory/lineage/leader/recipe_monitor.h"
 #include "directory/lineage/leader/recipe_registry.h"
 #include "directory/lineage/leader/regenerator.h"
+#include "directory/lineage/leader/reservation_restorer.h"
 #include "directory/quota_ledger.h"
 #include "directory/repair/loss_detector.h"
 #include "directory/repair/repair_scheduler.h"
@@ -77,6 +78,7 @@ class ShardLeader {
   RecipeMonitor recipe_monitor_{context_, leaders_};
   Regenerator regenerator_{context_, leaders_};
   OutputEvictor output_evictor_{context_, leaders_};
+  ReservationRestorer reservation_restorer_{context_};
   RecipeRegistry recipes_{context_, regenerator_};
   QuotaLedger quotas_{context_, leaders_};
   ChecksumMonitor checksums_{context_};

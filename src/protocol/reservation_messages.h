@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "protocol/message.h"
@@ -20,6 +21,23 @@ struct ReserveReplicaRequest {
   bool is_lagging = false;
   bool is_replacement = false;
   uint64_t run_reserve_count = 0;
+  // From the version's shard instead. The node admits it as it would a conversion, without a lease.
+  bool is_committed = false;
+};
+
+struct ReservationPage {
+  std::vector<ObjectId> objects;
+  std::optional<ObjectId> next_cursor;  // Empty on the last page.
+  uint64_t unreserved_bytes = 0;  // Of the node's free capacity.
+};
+
+// Returns the node's reservations for the versions of `shard`, starting at `cursor`.
+struct ListReservationsRequest {
+  static constexpr MessageType kType{Plane::kData, "ListReservations"};
+  using Reply = ReservationPage;
+
+  GroupId shard{};
+  ObjectId cursor;
 };
 
 struct EndReservationLeaseNotice {

@@ -9,6 +9,11 @@
 #include "store/replica_reservations.h"
 
 namespace rostrum {
+namespace {
+
+constexpr size_t kBatchSize = 4096;  // I13.
+
+}  // namespace
 
 ReservationHolder::ReservationHolder(Rpc& rpc, ClusterView& view, LeaderClient& leaders,
                                      Store& store, const ReplicaClaims& claims)
@@ -21,6 +26,7 @@ ReservationHolder::ReservationHolder(Rpc& rpc, ClusterView& view, LeaderClient& 
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReservationHolder::HandleReserveReplica);
   handlers_.Register(this, &ReservationHolder::HandleEndLease);
+  handlers_.Register(this, &ReservationHolder::HandleListReservations);
 }
 
 Result<EmptyReply> ReservationHolder::HandleReserveReplica(ReserveReplicaRequest request) {
@@ -29,10 +35,7 @@ Result<EmptyReply> ReservationHolder::HandleReserveReplica(ReserveReplicaRequest
   if (!reservations_.contains(object.id)) {
     ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(object));
     ROSTRUM_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
-    ROSTRUM_RETURN_IF_ERROR(store_.AdmitLeadingPut(object, request.run_reserve_count));
-    ROSTRUM_RETURN_IF_ERROR(
-        store_.AdmitReplica(object, GetPutPurpose(request.is_lagging, /*regeneration=*/std::nullopt,
-                                                  /*is_restored=*/false, request.is_replacement)));
+    ROSTRUM_RETURN_IF_ERROR(AdmitReservation(request));
     store_.GetReservations().AddReservation(object);
     reservations_.emplace(object.id, Reservation{object});
     // The reservations of retired versions should be gone before they cause a refusal.
@@ -40,9 +43,35 @@ Result<EmptyReply> ReservationHolder::HandleReserveReplica(ReserveReplicaRequest
     if (unchecked_bytes_ > store_.GetFreeCapacity() / kUncheckedShareDivisor) RequestCheck();
   }
   reservations_.at(object.id).lease_end_time =
-      loop_.MakeDeadline(4 * view_.settings().failure_timeout);
+      loop_.MakeDeadline(request.is_committed ? Duration() : 4 * view_.settings().failure_timeout);
   if (checks_.GetTaskCount() == 0) checks_.Spawn(RunChecks());
   return EmptyReply{};
+}
+
+Status ReservationHolder::AdmitReservation(const ReserveReplicaRequest& request) {
+  const ObjectDescriptor& object = request.object;
+  if (request.is_committed) {
+    // Unlike other repairs, a conversion does not take the reservations of other versions.
+    const std::shared_ptr<void> conversion = RegisterConversion(object.id);
+    return store_.AdmitReplica(object, CopyPurpose::kRepair);
+  }
+  ROSTRUM_RETURN_IF_ERROR(store_.AdmitLeadingPut(object, request.run_reserve_count));
+  return store_.AdmitReplica(object, GetPutPurpose(request.is_lagging, /*regeneration=*/std::nullopt,
+                                                  /*is_restored=*/false, request.is_replacement));
+}
+
+Result<ReservationPage> ReservationHolder::HandleListReservations(
+    const ListReservationsRequest& request) {
+  if (view_.map().shards.empty()) return Status(ErrorCode::kUnavailable, "the node is joining");
+  ReservationPage page{.unreserved_bytes = SubtractSaturating(
+      store_.GetFreeCapacity(), store_.GetReservations().reserved().byte_count)};
+  auto entry = reservations_.lower_bound(request.cursor);
+  for (size_t count = 0; entry != reservations_.end() && count < kBatchSize; ++entry, ++count) {
+    if (view_.map().GetShard(entry->second.object.name) == request.shard)
+      page.objects.push_back(entry->first);
+  }
+  if (entry != reservations_.end()) page.next_cursor = entry->first;
+  return page;
 }
 
 void ReservationHolder::HandleEndLease(const EndReservationLeaseNotice& notice) {
@@ -85,7 +114,6 @@ Task<> ReservationHolder::RunChecks() {
 }
 
 Task<> ReservationHolder::CheckReservations() {
-  constexpr size_t kBatchSize = 4096;  // I13.
   std::set<GroupId> silent_shards;
   for (auto entry = reservations_.begin(); entry != reservations_.end();) {
     std::vector<ListDependentsRequest> requests(view_.map().shards.size());

@@ -14,7 +14,8 @@
 namespace rostrum {
 
 // Holds the reservations that other nodes' puts with lineage have made here. No shard records them,
-// so this node asks which are still needed. They end with its process.
+// so this node asks which are still needed. They end with its process, and the shards then make
+// them again (ReservationRestorer).
 class ReservationHolder {
  public:
   ReservationHolder(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
@@ -33,6 +34,8 @@ class ReservationHolder {
   };
 
   Result<EmptyReply> HandleReserveReplica(ReserveReplicaRequest request);
+  Status AdmitReservation(const ReserveReplicaRequest& request);
+  Result<ReservationPage> HandleListReservations(const ListReservationsRequest& request);
   void HandleEndLease(const EndReservationLeaseNotice& notice);
   Task<> RunChecks();
   Task<> CheckReservations();

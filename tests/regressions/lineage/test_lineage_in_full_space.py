@@ -62,18 +62,6 @@ def fill_stream(client, name):
             client.put(name, bytes(MIB), timeout=2)
 
 
-def restart_nodes(cluster, nodes):
-    """End the reservations on `nodes`. Return a client with a new worker on each."""
-    clients = []
-    for node in nodes:
-        node.terminate()
-        node.start()
-        clients.append(node.connect())
-        clients[-1].register_recipe("expand", expand_input)
-        cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
-    return clients
-
-
 def kill_last_node(cluster):
     """Return once the node is dead and the regeneration count has stopped increasing."""
     cluster.nodes[2].kill()
@@ -178,24 +166,24 @@ def test_consumer_drains_a_chain_after_a_failure(start_cluster):
                 clients[0].ack(info.name, info.version, group="training")
 
 
-def delete_shared_inputs(start_cluster, ends_reservations=False):
-    """With `ends_reservations`, the outputs' second replicas fit only without the inputs."""
+def delete_shared_inputs(start_cluster, drains_spare_nodes=False):
+    """With `drains_spare_nodes`, the outputs' second replicas fit only without the inputs."""
     cluster, clients, _ = start_space(start_cluster, "32MiB")
     names = [f"snapshot/{index}" for index in range(45)]
     for name, client in zip(names, itertools.cycle(clients)):
         client.put(name, bytes(MIB))
     inputs = [clients[0].get(name, copy=True) for name in names]
+    spare_nodes = [cluster.add_node(disk="256MiB") for _ in range(2 * drains_spare_nodes)]
     infos = []
     with contextlib.suppress(rostrum.BackpressureError):
-        while True:
+        while not drains_spare_nodes or len(infos) < 54:
             info = put_output(clients[len(infos) % 3], "output", inputs, len(infos), timeout=5)
             if info.protection == "lineage":
                 infos.append(info)
             else:  # A slow shard makes a put take replicas.
                 clients[0].retire(info.name, info.version)
-    if ends_reservations:
-        clients = restart_nodes(cluster, cluster.nodes)
-        fill_stream(clients[0], "output/plain")
+    for node in spare_nodes:
+        cluster.run_cli("drain", node.name)
     clients[0].delete_stream("snapshot")
     return cluster, clients[0], infos
 
@@ -205,7 +193,7 @@ def is_replicated(status):
 
 
 def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
-    cluster, client, infos = delete_shared_inputs(start_cluster, ends_reservations=True)
+    cluster, client, infos = delete_shared_inputs(start_cluster, drains_spare_nodes=True)
     cluster.wait_for_status(
         lambda status: "lineage pins 47.2 MB" in str(status["problems"]), timeout=60
     )

@@ -16,7 +16,6 @@ from test_lineage_in_full_space import (
     is_replicated,
     kill_last_node,
     put_output,
-    restart_nodes,
     start_space,
 )
 
@@ -42,6 +41,18 @@ def fail_stage(cluster, clients):
 
     cluster.wait_for_status(is_settled)
     return [node.connect() for node in cluster.nodes[:2]]
+
+
+def restart_nodes(cluster, nodes):
+    """End the reservations on `nodes`. Return a client with a new worker on each."""
+    clients = []
+    for node in nodes:
+        node.terminate()
+        node.start()
+        clients.append(node.connect())
+        clients[-1].register_recipe("expand", expand_input)
+        cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
+    return clients
 
 
 def start_workers(clients, recipe="expand"):
@@ -152,7 +163,6 @@ def test_concurrent_readers_of_chains_finish_after_the_workers_have_restarted(st
         read.result()
 
 
-@pytest.mark.xfail(reason="a node's reservations end with its process", strict=False)
 def test_reservations_outlast_a_restart(start_cluster):
     cluster, clients, source = start_space(start_cluster, "16MiB")
     for index in range(20):
@@ -161,6 +171,25 @@ def test_reservations_outlast_a_restart(start_cluster):
     fill_stream(clients[-1], "output")
     close_workers(clients)
     cluster.wait_for_status(is_replicated, timeout=3)
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_reservations_outlast_the_replacement_of_their_nodes(start_cluster, is_drained):
+    cluster, clients, source = start_space(start_cluster, "16MiB")
+    for index in range(20):
+        put_output(clients[0], "output", [source], index)
+    for node in cluster.nodes[1:]:
+        clients.append(cluster.add_node(rack=node.rack).connect())
+        start_workers(clients[-1:])
+        if is_drained:
+            cluster.run_cli("drain", node.name)
+        else:
+            node.kill()
+            node.wait_for_state("dead")
+        cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
+    fill_stream(clients[-1], "output")
+    close_workers(clients)
+    cluster.wait_for_status(is_replicated)
 
 
 @pytest.mark.xfail(reason="repairs take the capacity of the lost versions", strict=False)
