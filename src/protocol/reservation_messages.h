@@ -28,7 +28,7 @@ struct ReserveReplicaRequest {
 struct ReservationPage {
   std::vector<ObjectId> objects;
   std::optional<ObjectId> next_cursor;  // Empty on the last page.
-  uint64_t unreserved_bytes = 0;  // Of the node's free capacity.
+  uint64_t unreserved_bytes = 0;        // Of the node's free capacity.
 };
 
 // Returns the node's reservations for the versions of `shard`, starting at `cursor`.

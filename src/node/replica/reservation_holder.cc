@@ -56,15 +56,17 @@ Status ReservationHolder::AdmitReservation(const ReserveReplicaRequest& request)
     return store_.AdmitReplica(object, CopyPurpose::kRepair);
   }
   ROSTRUM_RETURN_IF_ERROR(store_.AdmitLeadingPut(object, request.run_reserve_count));
-  return store_.AdmitReplica(object, GetPutPurpose(request.is_lagging, /*regeneration=*/std::nullopt,
-                                                  /*is_restored=*/false, request.is_replacement));
+  return store_.AdmitReplica(object,
+                             GetPutPurpose(request.is_lagging, /*regeneration=*/std::nullopt,
+                                           /*is_restored=*/false, request.is_replacement));
 }
 
 Result<ReservationPage> ReservationHolder::HandleListReservations(
     const ListReservationsRequest& request) {
   if (view_.map().shards.empty()) return Status(ErrorCode::kUnavailable, "the node is joining");
-  ReservationPage page{.unreserved_bytes = SubtractSaturating(
-      store_.GetFreeCapacity(), store_.GetReservations().reserved().byte_count)};
+  ReservationPage page{.unreserved_bytes =
+                           SubtractSaturating(store_.GetFreeCapacity(),
+                                              store_.GetReservations().reserved().byte_count)};
   auto entry = reservations_.lower_bound(request.cursor);
   for (size_t count = 0; entry != reservations_.end() && count < kBatchSize; ++entry, ++count) {
     if (view_.map().GetShard(entry->second.object.name) == request.shard)
