@@ -13,4 +13,4 @@ repair.
 
 **Test.** The same test. It shows the bug too rarely to prove the fix.
 
-**Open.** The test has failed once more since, on a loaded machine, and left no trace of the nodes' usage. 176 further runs passed. So either the fix is incomplete, or there is a second cause.
+The test kept failing for a [second cause](restoration-faster-than-spill.md).

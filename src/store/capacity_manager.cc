@@ -62,6 +62,17 @@ bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
   return has_ample_memory || AllocateMemory(object, CopyPurpose::kPut) != nullptr;
 }
 
+bool CapacityManager::ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose) {
+  if (purpose != CopyPurpose::kRestoration || !PackBatch::IsPackable(object)) return false;
+  // Concurrent repairs can fill a small arena before any of them is complete.
+  const bool will_spill = table_.GetResidentBytes(Residency::kFilling) > 0 &&
+                          BlockLayout(object).GetLength() <= space_.GetAvailableBytes();
+  if (!will_spill && table_.GetResidentBytes(Residency::kWriting) == 0) return false;
+  // With more available memory the cause is fragmentation or pins, which spill may never resolve.
+  return GetAvailableMemory() < Arena::GetFootprint(object) + arena_.GetCapacity() / 16 &&
+         AllocateMemory(object, purpose) == nullptr;
+}
+
 void CapacityManager::Evict(StoredCopy& copy) {
   if (copy.is_cache) return table_.Remove(copy.GetDescriptor().id);
   if (DiskLocation location = copy.GetDiskLocation(); space_.HasFailedSync(*location.block)) {

@@ -38,6 +38,10 @@ class CapacityManager {
   // although GetAvailableMemory suffices.
   bool ReclaimMemoryFor(const ObjectDescriptor& object);
 
+  // True if a restoration should wait for the RAM that spill is about to free. Reserve would give
+  // it a file of its own, which takes more disk space than the replaced node's pack block did.
+  bool ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose);
+
   // Free, or reclaimable without a disk write.
   uint64_t GetAvailableMemory() const;
   // False if neither a running spill nor the release of pins can free capacity for `object`.

@@ -394,7 +394,12 @@ class TieredStore final : public Store {
         co_return Status(ErrorCode::kBackpressure, "the node is scanning its spill files");
       }
     }
-    while (!table_.Find(object.id)) {
+    for (bool is_disk_hung = false; !table_.Find(object.id);) {
+      if (!is_disk_hung && capacity_.ShouldAwaitSpill(object, purpose)) {
+        auto wait = queue_.RunUnlessHung(AwaitCapacityChange(), IoClass::kWrite, object.size);
+        is_disk_hung = !(co_await wait).ok();
+        continue;
+      }
       Result<Reservation> reservation = capacity_.Reserve(object, purpose);
       if (reservation.ok())
         co_return InsertCopy(std::move(object), purpose, std::move(*reservation));
@@ -454,6 +459,11 @@ class TieredStore final : public Store {
 
   Notifier::Waiter WaitForCapacity(TimePoint deadline) {
     return capacity_changed_.Wait(std::min(deadline, loop_.MakeDeadline(kAdmissionPollInterval)));
+  }
+
+  Task<Status> AwaitCapacityChange() {
+    co_await WaitForCapacity(kNoDeadline);
+    co_return Status();
   }
 
   void OnCapacityChanged() {

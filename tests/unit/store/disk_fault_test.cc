@@ -497,6 +497,28 @@ TEST_F(DiskFaultTest, RestorationFitsAlthoughRetainingStreamsWereAdded) {
     ASSERT_TRUE(PutObject(kKiB, "input/0", CopyPurpose::kRestoration).ok()) << index;
 }
 
+TEST_F(DiskFaultTest, RestorationFitsAlthoughItIsFasterThanSpill) {
+  for (const uint64_t size : {kKiB, uint64_t{200'000}}) {
+    options_ = {.ram_bytes = 4 * kMiB, .disk_bytes = 20 * kMiB};
+    ObjectList objects;
+    disk_ = {};
+    RestartStore();
+    for (const char* name : {"a/0", "b/0", "c/0", "d/0"})
+      std::ranges::copy(PutObjects(size, SIZE_MAX, name), std::back_inserter(objects));
+
+    disk_ = {};
+    disk_.conditions.min_delay = disk_.conditions.max_delay = std::chrono::milliseconds(20);
+    RestartStore();
+    std::vector<Task<Result<std::shared_ptr<Copy>>>> restorations;
+    for (const ObjectDescriptor& object : objects)
+      restorations.push_back(StoreTestObject(loop_, *store_, object, CopyPurpose::kRestoration));
+    for (const auto& copy : loop_.RunTask(RunAll(loop_, std::move(restorations))))
+      ASSERT_TRUE(copy.ok()) << size << ": " << copy.status().message();
+    ExpectIntact(objects);
+    store_.reset();
+  }
+}
+
 TEST_F(DiskFaultTest, ForcedRegenerationIgnoresTheRetentionReserve) {
   options_.max_copy_count = 48;
   RestartStore();
