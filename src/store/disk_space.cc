@@ -144,10 +144,23 @@ SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
   free_space_.flush_only_bytes -= SubtractSaturating(size, free_space_.byte_count);
   free_space_.byte_count = SubtractSaturating(free_space_.byte_count, size);
   --free_space_.file_count;
-  queue_.Submit({.io_class = IoClass::kMetadata,
-                 .run = [id, size](Disk& disk) { return disk.CreateFile(id, size); }},
-                [this, creation, size](const Status& status) {
-                  if (status.code() == ErrorCode::kBackpressure) {
+  // Other writers may have taken what `free_space_` counts, and the filesystem would grant the
+  // logs' reserve. A flush may use part of that, and a durable put the bytes just freed for it.
+  const uint64_t required_bytes =
+      is_capacity_enforced_ ? std::min(size, SubtractSaturating(used_bytes_, measured_used_bytes_))
+                            : 0;
+  const auto insufficient_space = std::make_shared<std::optional<FreeSpace>>();
+  const auto create_file = [id, size, required_bytes, insufficient_space](Disk& disk) {
+    const Result<FreeSpace> space = disk.GetFreeSpace();
+    if (!space.ok() || space->byte_count >= required_bytes) return disk.CreateFile(id, size);
+    *insufficient_space = *space;
+    return Status(ErrorCode::kBackpressure, "the filesystem of the data directory is full");
+  };
+  queue_.Submit({.io_class = IoClass::kMetadata, .run = create_file},
+                [this, id, creation, size, insufficient_space](const Status& status) {
+                  if (status.code() == ErrorCode::kBackpressure && *insufficient_space) {
+                    RecordInsufficientSpace(id, **insufficient_space);
+                  } else if (status.code() == ErrorCode::kBackpressure) {
                     RecordFullFilesystem(size);
                   } else if (!status.ok()) {
                     RecordWriteError(status);
@@ -292,6 +305,16 @@ void DiskSpace::RecordFullFilesystem(uint64_t refused_size) {
   ClosePack();
 }
 
+// Unlike RecordFullFilesystem, it leaves a flush its part of the logs' reserve.
+void DiskSpace::RecordInsufficientSpace(SpillFileId refused_file, const FreeSpace& free_space) {
+  // The file was never created, so its removal must not add to the free space.
+  if (const auto entry = files_.find(refused_file); entry != files_.end())
+    used_bytes_ -= std::exchange(entry->second.allocated_bytes, 0);
+  free_space_ = free_space;
+  measured_used_bytes_ = used_bytes_;
+  if (refused_file == open_pack_) ClosePack();
+}
+
 void DiskSpace::RecordWriteError(const Status& error) {
   if (!write_error_.ok()) return;
   write_error_ = error;
@@ -328,6 +351,7 @@ void DiskSpace::RefreshFreeSpace() {
                   free_space_refreshed_.NotifyAll();
                   if (!status.ok()) return RecordWriteError(status);
                   free_space_ = **free_space;
+                  measured_used_bytes_ = used_bytes_;
                   if (loop_.HasPassed(discovery_expiry_time_)) discovered_capacity_ = UINT64_MAX;
                   StartPunchingHoles();
                   on_space_freed_();

@@ -120,6 +120,7 @@ class DiskSpace {
   // What the free inodes can hold, in files of the average size.
   uint64_t EstimateInodeCapacity() const;
   void RecordFullFilesystem(uint64_t refused_size);
+  void RecordInsufficientSpace(SpillFileId refused_file, const FreeSpace& free_space);
   SpillFileId CreateFile(bool is_pack, uint64_t size);
   std::shared_ptr<DiskBlock> MakeBlock(SpillFileId id, Extent range);
   void ReleaseBlock(SpillFileId id, Extent range, size_t object_count);
@@ -153,6 +154,7 @@ class DiskSpace {
   size_t removal_count_ = 0;      // Of the files whose removal has not finished.
 
   FreeSpace free_space_;
+  uint64_t measured_used_bytes_ = 0;  // `used_bytes_` when `free_space_` was last read.
   Notifier free_space_refreshed_{loop_};
   // What the files had when the filesystem, which may hide a quota, last refused another.
   uint64_t discovered_capacity_ = UINT64_MAX;

@@ -1,5 +1,8 @@
 """Whichever resource a stream exhausts, `status` names it and the next stage drains it (I19)."""
 
+import os
+import shutil
+
 import pytest
 
 import rostrum
@@ -92,6 +95,25 @@ def test_logs_use_their_ballast_after_another_program_takes_every_inode(create_c
         client, infos = fill_space(cluster, MIB)
         for node in cluster.nodes:
             exhaust_inodes(node.data_directory)
+        grow_log_by_a_segment(client)
+        run_next_stage(client, infos)
+
+
+@pytest.mark.parametrize("size", [200 * KIB, 2 * MIB])
+def test_spill_leaves_the_log_reserve_after_another_program_takes_disk_space(create_cluster, size):
+    cluster = create_cluster(3, ram="16MiB", disk="64MiB", shards=1)
+    with start_on_ext4(cluster, "256M"):
+        client = cluster.connect("n0", timeout=20)
+        client.create_stream("input", until_consumed=["analysis"])
+        # Spill has just read the free space when the other program takes it.
+        infos = [put_payload(client, "input/1", step, size) for step in range(24 * MIB // size)]
+        for node in cluster.nodes:
+            with (node.data_directory / "other").open("wb") as file:
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(file.name).free - 36 * MIB)
+        infos += put_until_backpressure(client, "input/0", size)[0]
+        # The log reserve is 28 MiB, of which the ballast takes 4 MiB.
+        free_bytes = [shutil.disk_usage(node.data_directory).free for node in cluster.nodes]
+        assert min(free_bytes) > 12 * MIB
         grow_log_by_a_segment(client)
         run_next_stage(client, infos)
 

@@ -25,8 +25,11 @@ class SimulatedDisk::Handle final : public Disk {
   }
 
   Result<FreeSpace> GetFreeSpace() override {
+    const uint64_t reserve = disk_.conditions.log_reserve_bytes;
+    const uint64_t spill_bytes = SubtractSaturating(GetFreeBytes(), reserve);
     return FreeSpace{
-        SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes())};
+        .byte_count = spill_bytes,
+        .flush_only_bytes = SubtractSaturating(GetFreeBytes(), reserve / 2) - spill_bytes};
   }
 
   std::optional<WriteLimit> ReadWriteLimit() override { return disk_.conditions.write_limit; }
@@ -34,8 +37,7 @@ class SimulatedDisk::Handle final : public Disk {
   Status Probe() override {
     const Conditions& conditions = disk_.conditions;
     if (conditions.fails_writes) return MakeIoError();
-    if (GetFreeSpace()->byte_count < kSectorBytes)
-      return {ErrorCode::kBackpressure, "No space left on device"};
+    if (GetFreeBytes() < kSectorBytes) return {ErrorCode::kBackpressure, "No space left on device"};
     return conditions.fails_syncs || conditions.fails_reads ? MakeIoError() : Status();
   }
 
@@ -46,8 +48,7 @@ class SimulatedDisk::Handle final : public Disk {
 
   Status CreateFile(SpillFileId file, uint64_t size) override {
     if (disk_.conditions.fails_writes) return MakeIoError();
-    if (size > GetFreeSpace()->byte_count)
-      return {ErrorCode::kBackpressure, "No space left on device"};
+    if (size > GetFreeBytes()) return {ErrorCode::kBackpressure, "No space left on device"};
     ROSTRUM_CHECK(disk_.files.emplace(file, File{Bytes(size), size}).second);
     return {};
   }
@@ -108,6 +109,10 @@ class SimulatedDisk::Handle final : public Disk {
 
  private:
   static Status MakeIoError() { return {ErrorCode::kIoError, "Input/output error"}; }
+
+  uint64_t GetFreeBytes() const {
+    return SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes());
+  }
 
   Task<> RunJob(std::function<void()> job) {
     const Conditions& conditions = disk_.conditions;

@@ -21,6 +21,7 @@ class SimulatedDisk {
     Duration min_delay = std::chrono::microseconds(100);
     Duration max_delay = std::chrono::milliseconds(1);
     uint64_t filesystem_bytes = 1024 * kGiB;
+    uint64_t log_reserve_bytes = 0;         // Of the filesystem. It is only declared, not enforced.
     std::optional<WriteLimit> write_limit;  // It is only declared, not enforced.
     bool fails_reads = false;
     bool fails_writes = false;  // Also creations and syncs.

@@ -75,6 +75,41 @@ TEST_F(DiskFaultTest, FullFilesystemGivesBackpressureUntilThereIsSpace) {
   ExpectIntact(objects);
 }
 
+TEST_F(DiskFaultTest, SpillLeavesTheLogReserveOfAFilesystemThatHasShrunk) {
+  for (const uint64_t size : {100 * kKiB, kMiB}) {
+    disk_ = {};
+    disk_.conditions.log_reserve_bytes = 8 * kMiB;
+    RestartStore();
+    ObjectList objects = PutObjects(size, 5 * kMiB / size);
+    const uint64_t max_spill_bytes = disk_.GetAllocatedBytes() + kMiB / 2;
+    disk_.conditions.filesystem_bytes = max_spill_bytes + 8 * kMiB;
+    std::ranges::copy(PutObjects(size), std::back_inserter(objects));
+    EXPECT_LE(disk_.GetAllocatedBytes(), max_spill_bytes) << size;
+    EXPECT_EQ(store_->GetUsage().disk_used_bytes, disk_.GetAllocatedBytes()) << size;
+    ExpectIntact(objects);
+
+    store_->SetDiskLimitEnforced(false);
+    const auto unwritten_object = std::ranges::find_if(
+        objects, [&](const auto& object) { return !store_->IsOnDisk(*FindCopy(object)); });
+    EXPECT_TRUE(loop_.RunTask(store_->FlushCopy(FindCopy(*unwritten_object))).ok()) << size;
+    store_.reset();
+  }
+}
+
+TEST_F(DiskFaultTest, SyncReusesFreedBytesWhileTheLogsUseTheirReserve) {
+  const ObjectList objects = PutObjects(kMiB, 8);
+  disk_.conditions.log_reserve_bytes = 8 * kMiB;
+  disk_.conditions.filesystem_bytes = disk_.GetAllocatedBytes() + 2 * kMiB;
+  loop_.RunTask(store_->MeasureFlushSpace());
+  const ObjectDescriptor output = *PutObject(kMiB / 2, "output/0");
+  store_->SetRepairReserve({.disk_bytes = kMiB});
+  const auto spilled_object = std::ranges::find_if(
+      objects, [&](const auto& object) { return store_->IsOnDisk(*FindCopy(object)); });
+  store_->RemoveCopy(spilled_object->id);
+  loop_.RunFor(std::chrono::milliseconds(10));
+  EXPECT_TRUE(SyncObject(output).ok());
+}
+
 TEST_F(DiskFaultTest, HungDiskFailsReadsWithoutDeletingTheCopy) {
   const ObjectDescriptor object = *PutObject(10 * kMiB);
   store_->SetReadErrorHandler([](ObjectId /*object*/) { ADD_FAILURE(); });
