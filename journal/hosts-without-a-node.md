@@ -18,6 +18,10 @@ with a closed window gets no keepalive probes, but window probes that are soon o
 `EHOSTUNREACH`, and a firewall in front of a dead one `ECONNREFUSED`. `run` now reads the sender of the ICMP error from the socket's error queue.
 `test_only_the_icmp_error_of_the_host_is_an_answer` has both cases. A firewall that forges a TCP reset still passes for the host.
 
+**Local errors.** A code review suspected that a probe which cannot create its socket counts as a dead host. With the link between a rank and its node cut, and `run` at its
+limit of descriptors, it did restart a healthy stage. Now only an error of the routing table or the firewall counts; after any other, the next poll probes again. A dead host
+therefore goes unnoticed while the shortage lasts. `test_rank_whose_link_to_its_node_is_cut_keeps_its_run[False]` failed before.
+
 **A second bug**, from a code review: after any failure, `mpirun` got the hosts of the space, also those outside its job, and failed in every
 attempt. It now gets the hosts of the job without the failed ones.
 

@@ -148,7 +148,7 @@ Result<FileDescriptor> ListenOnAbstractSocket(std::string_view name) {
 }
 
 Result<FileDescriptor> StartTcpConnection(const Endpoint& endpoint,
-                                          const std::string& source_address) {
+                                          const std::string& source_address, int* connect_errno) {
   Result<SocketAddress> address = ParseEndpoint(endpoint);
   ROSTRUM_RETURN_IF_ERROR(address);
   Result<FileDescriptor> socket = CreateSocket(*address);
@@ -163,6 +163,7 @@ Result<FileDescriptor> StartTcpConnection(const Endpoint& endpoint,
     }
   }
   if (connect(socket->get(), address->get(), address->size) != 0 && errno != EINPROGRESS) {
+    if (connect_errno != nullptr) *connect_errno = errno;
     return MakeSocketError("connect");
   }
   return socket;

@@ -50,8 +50,10 @@ Result<FileDescriptor> ListenOnTcp(Endpoint& endpoint);
 Result<FileDescriptor> ListenOnAbstractSocket(std::string_view name);
 
 // The connection's outcome is reported by the first send or receive. `source_address` may be empty.
+// Sets `*connect_errno` if the system call `connect` fails at once.
 Result<FileDescriptor> StartTcpConnection(const Endpoint& endpoint,
-                                          const std::string& source_address);
+                                          const std::string& source_address,
+                                          int* connect_errno = nullptr);
 // Fails with kBackpressure while the listener's backlog is full.
 Result<FileDescriptor> ConnectToAbstractSocket(std::string_view name);
 

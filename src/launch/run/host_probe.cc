@@ -57,6 +57,13 @@ bool AwaitAnswer(const FileDescriptor& socket, const std::string& address, TimeP
   return error == 0 || error == ECONNREFUSED;
 }
 
+// True if the routing table or the firewall of this host has refused the destination. A blackhole
+// route gives EINVAL. Other errors, such as a lack of descriptors or ports, say nothing about it.
+bool IsRoutingError(int connect_errno) {
+  return connect_errno == ENETUNREACH || connect_errno == EHOSTUNREACH || connect_errno == EACCES ||
+         connect_errno == EPERM || connect_errno == EINVAL;
+}
+
 }  // namespace
 
 std::vector<std::string> FindUnreachableHosts(const std::vector<SilentWriter>& writers,
@@ -64,8 +71,12 @@ std::vector<std::string> FindUnreachableHosts(const std::vector<SilentWriter>& w
   const TimePoint deadline = AddTimeout(Clock::now(), timeout);
   std::map<std::string, Result<FileDescriptor>> sockets;  // By address.
   for (const SilentWriter& writer : writers) {
-    if (!sockets.contains(writer.address))
-      sockets.emplace(writer.address, StartTcpConnection({writer.address, writer.port}, ""));
+    if (sockets.contains(writer.address)) continue;
+    int connect_errno = 0;
+    Result<FileDescriptor> socket =
+        StartTcpConnection({writer.address, writer.port}, "", &connect_errno);
+    if (socket.ok() || IsRoutingError(connect_errno))
+      sockets.emplace(writer.address, std::move(socket));
   }
   std::erase_if(sockets, [deadline](const auto& entry) {
     return entry.second.ok() && AwaitAnswer(*entry.second, entry.first, deadline);

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import resource
 import subprocess
 import sys
 
@@ -71,7 +72,10 @@ def test_paused_rank_with_a_full_receive_buffer_keeps_its_run(create_cluster, sh
         check_run_continues(cluster, supervisor, 30)  # The window probes are then 13 s apart.
 
 
-def test_rank_whose_link_to_its_node_is_cut_keeps_its_run(create_cluster, shape_network):
+@pytest.mark.parametrize("has_free_descriptors", [True, False])
+def test_rank_whose_link_to_its_node_is_cut_keeps_its_run(
+    create_cluster, shape_network, has_free_descriptors
+):
     cluster = create_cluster(4, failure_timeout="2s")
     network = shape_network(cluster)
     host = remove_last_node(cluster)
@@ -83,6 +87,8 @@ def test_rank_whose_link_to_its_node_is_cut_keeps_its_run(create_cluster, shape_
             sockets = run_program("ss", "-tnH", "state", "established").stdout
         node = next(node for node in cluster.nodes if f"{node.options['listen']}:" in sockets)
         block_both_directions(network, [host], [node])
+        if not has_free_descriptors:  # The supervisor cannot create the socket of its probe.
+            resource.prlimit(supervisor.pid, resource.RLIMIT_NOFILE, (3, 3))
         check_run_continues(cluster, supervisor, 16)  # A host is silent after 12 s.
 
 
