@@ -68,16 +68,26 @@ class SpaceStopper {
   }
 
   Result<std::vector<std::string>> Discard() {
-    if (const std::unique_ptr<AdminClient> admin = ConnectToAnyNode())
-      std::ignore = RequestShutdown(*admin, true, std::min(GetTimeLeft(), kResponseTimeout));
+    std::set<std::string> remaining_names;
+    if (const std::unique_ptr<AdminClient> admin = ConnectToAnyNode()) {
+      const Result<ShutdownReport> report =
+          RequestShutdown(*admin, true, std::min(GetTimeLeft(), kResponseTimeout));
+      // A node with its own copy of the space directory has no process record in this one.
+      if (report.ok()) {
+        for (const UnconfirmedNode& node : report->unconfirmed_nodes)
+          remaining_names.insert(node.name);
+      }
+    }
     ROSTRUM_RETURN_IF_ERROR(EndLocalProcesses(SIGKILL));
-    std::vector<std::string> remaining_names;
     for (const ProcessRecord& record : ListProcessRecords(space_.path())) {
-      if (record.host != GetHostName() && !stopped_names_.contains(record.name))
-        remaining_names.push_back(record.name);
+      if (record.host == GetHostName()) {
+        remaining_names.erase(record.name);
+      } else if (!stopped_names_.contains(record.name)) {
+        remaining_names.insert(record.name);
+      }
     }
     ROSTRUM_RETURN_IF_ERROR(DeleteSpace(space_));
-    return remaining_names;
+    return std::vector(remaining_names.begin(), remaining_names.end());
   }
 
  private:

@@ -90,24 +90,34 @@ Task<Result<std::vector<Participant>>> FlushNodes(AdminContext context,
                ? view.snapshot().expired_suspects.contains(node) || view.map().IsDead(node)
                : context.loop.HasPassed(unmapped_deadline);
   };
+  // A discard waits for no node, but tries one relay if only the link to this node may have failed.
+  bool is_first_round = true;
+  const auto can_try_relay = [&](const Participant& participant) {
+    return is_first_round && participant.is_mapped &&
+           view.IsResponsive(participant.contact.GetId()) &&
+           context.loop.GetTimeUntil(deadline) > 2 * options.timeout;
+  };
   std::vector<Participant> flushed;
   std::set<NodeId> relays;  // The other nodes that have answered directly.
-  while (true) {
+  for (;; is_first_round = false) {
     std::vector<BroadcastTarget> targets;
     for (const Participant& node : pending) targets.push_back(node.MakeTarget(request));
     const auto replies = co_await Broadcast<FlushRequest>(context.rpc, std::move(targets), options);
+    for (size_t index = 0; const Participant& node : pending) {
+      if (replies[index++].ok() && !node.relay && node.contact.GetId() != view.local_node())
+        relays.insert(node.contact.GetId());
+    }
     size_t index = 0;
     for (Participant& node : std::exchange(pending, {})) {
       const Result<FlushReply>& reply = replies[index++];
-      if (reply.ok() && !node.relay && node.contact.GetId() != view.local_node())
-        relays.insert(node.contact.GetId());
       if (reply.ok() && reply->is_complete) {
         node.process = reply->process;
         flushed.push_back(std::move(node));
         continue;
       }
       const bool has_io_error = reply.code() == ErrorCode::kIoError;
-      if (!reply.ok() && !has_io_error && (discard || has_failed(node))) continue;
+      if (!reply.ok() && !has_io_error && (discard ? !can_try_relay(node) : has_failed(node)))
+        continue;
       if (has_io_error || context.loop.HasPassed(deadline)) {
         co_return MakeError(ErrorCode::kIoError,
                             "node {:?} has not flushed its replicas ({}); the space keeps running",
