@@ -26,11 +26,24 @@ Each node reports the inode number and change time of its token when it joins, w
 **Cost.** A stream change takes one synced write longer, and up to `failure_timeout` when the directory begins to hang. A held
 stream fills the space until it is released. A `chmod` of the token, or a log of an earlier release, causes a needless hold.
 
-**What remains.** If the directory refuses the write from the change until every group is lost, the old file looks current.
-A lost `durability` or `tolerated_failures` is not restored. From reading: a recovered shard applies its old `min_age` until it has
+**What remains.** A lost `durability` or `tolerated_failures` is not restored. From reading: a recovered shard applies its old `min_age` until it has
 the new map, for a few seconds of its log time.
 
 **Test.** `test_recover_keeps_stream_settings.py`. Its cases of a slow write, a missing file and unshared directories failed before
-this fix. The case of a refused write is an expected failure. The earlier case of a missing file required the lost group itself,
+this fix. The earlier case of a missing file required the lost group itself,
 which nothing stores; it now requires that the group's versions are retained.
 `test_recover_with_unshared_space_directories_keeps_the_protection` is an expected failure for `durability` and `tolerated_failures`.
+
+## A write that the directory refuses
+
+`test_recover_after_a_change_that_the_space_directory_refused` showed that after `ENOSPC` the old file looked current, so the recovery undid the change without a hold.
+
+**Fix.** Before the leader confirms such a change, it renames the old file, or removes it if that fails too. Neither needs free space. The recovery uses a renamed table, which can
+be newer than the surviving logs, but holds retirement. The new name has the refused epoch, so a deposed leader's late write of an earlier table does not look current.
+
+**Cost.** A new leader saves the table also without a change, so a directory that is full from then until every group is lost causes a needless hold.
+
+**What remains.** A hung, read-only or unmounted directory takes no rename either. The survivor's disk and the directory then have the same bytes as without the change, so
+no recovery can tell. Only refusing the change, or holding after every such recovery, would avoid it; see the table above.
+
+**Test.** That test and `test_refused_change_keeps_the_change_that_was_saved_before` failed before. `test_recover_after_a_change_while_the_space_directory_hung` is an expected failure.

@@ -30,6 +30,7 @@ struct StreamTable {
   Epoch epoch{};
   decltype(ClusterMap::streams) streams;
   Epoch forgotten_deletion_epoch{};
+  bool is_outdated = false;  // It was read from a space directory that has refused a later table.
 };
 
 // Returns the newest table in the recipient's shard logs, if it is after `known_epoch`. Fails

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cerrno>
 #include <string_view>
+#include <system_error>
+#include <tuple>
 #include <vector>
 
 #include "base/checksum.h"
@@ -36,9 +38,40 @@ std::string MakeStreamTablePrefix(std::string_view space_id) {
   return fmt::format("streams-{}-", space_id);
 }
 
+// The number after this prefix is the epoch of the table that could not be written.
+std::string MakeOutdatedTablePrefix(std::string_view space_id) {
+  return fmt::format("outdated-{}-", space_id);
+}
+
 // The name has the epoch, so the late write of a deposed leader cannot replace a newer table.
-std::string MakeStreamTableName(std::string_view space_id, uint64_t epoch) {
-  return MakeStreamTablePrefix(space_id) + std::to_string(epoch);
+std::filesystem::path MakeTablePath(const std::filesystem::path& directory,
+                                    const std::string& prefix, uint64_t epoch) {
+  return directory / (prefix + std::to_string(epoch));
+}
+
+Status RemoveTables(const std::filesystem::path& directory, const std::string& prefix,
+                    uint64_t end_epoch) {
+  const auto epochs = raft::ListNumberedFiles(directory, prefix);
+  ROSTRUM_RETURN_IF_ERROR(epochs);
+  for (const uint64_t epoch : *epochs) {
+    if (epoch < end_epoch) unlink(MakeTablePath(directory, prefix, epoch).c_str());
+  }
+  return {};
+}
+
+// A full filesystem or an exhausted quota still permits a rename, or at least a removal.
+Status MarkTablesOutdated(const std::filesystem::path& directory, std::string_view space_id,
+                          uint64_t refused_epoch) {
+  const std::string prefix = MakeStreamTablePrefix(space_id);
+  const auto epochs = raft::ListNumberedFiles(directory, prefix);
+  ROSTRUM_RETURN_IF_ERROR(epochs);
+  if (epochs->empty() || epochs->back() >= refused_epoch) return {};
+  std::error_code error;
+  std::filesystem::rename(
+      MakeTablePath(directory, prefix, epochs->back()),
+      MakeTablePath(directory, MakeOutdatedTablePrefix(space_id), refused_epoch), error);
+  ROSTRUM_RETURN_IF_ERROR(RemoveTables(directory, prefix, refused_epoch));
+  return SyncDirectory(directory);
 }
 
 // Unlike CreatePrivateDirectory, it does not restore a parent that has been removed.
@@ -79,29 +112,39 @@ Status WriteStreamTable(const std::filesystem::path& directory, std::string_view
   ROSTRUM_RETURN_IF_ERROR(CreateSubdirectory(directory));
   StreamTableFile file{Encode(table)};
   file.checksum = ComputeChecksum(file.table);
-  ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(
-      directory / MakeStreamTableName(space_id, ToInteger(table.epoch)), Encode(file)));
-  const auto epochs = raft::ListNumberedFiles(directory, MakeStreamTablePrefix(space_id));
-  ROSTRUM_RETURN_IF_ERROR(epochs);
-  for (const uint64_t epoch : *epochs) {
-    if (epoch < ToInteger(table.epoch))
-      unlink((directory / MakeStreamTableName(space_id, epoch)).c_str());
+  const uint64_t table_epoch = ToInteger(table.epoch);
+  Status status = WriteFileAtomically(
+      MakeTablePath(directory, MakeStreamTablePrefix(space_id), table_epoch), Encode(file));
+  if (!status.ok()) {
+    std::ignore = MarkTablesOutdated(directory, space_id, table_epoch);
+    return status;
   }
-  return {};
+  ROSTRUM_RETURN_IF_ERROR(RemoveTables(directory, MakeStreamTablePrefix(space_id), table_epoch));
+  return RemoveTables(directory, MakeOutdatedTablePrefix(space_id), table_epoch + 1);
 }
 
 Result<StreamTable> ReadStreamTable(const std::filesystem::path& directory,
                                     std::string_view space_id) {
   const auto epochs = raft::ListNumberedFiles(directory, MakeStreamTablePrefix(space_id));
   ROSTRUM_RETURN_IF_ERROR(epochs);
-  if (epochs->empty()) return Status(ErrorCode::kNotFound, "no stream table has been saved");
-  const Result<Bytes> bytes =
-      ReadFile(directory / MakeStreamTableName(space_id, epochs->back()), kGiB);
+  const auto refused_epochs = raft::ListNumberedFiles(directory, MakeOutdatedTablePrefix(space_id));
+  ROSTRUM_RETURN_IF_ERROR(refused_epochs);
+  const bool is_outdated =
+      !refused_epochs->empty() && (epochs->empty() || epochs->back() < refused_epochs->back());
+  if (!is_outdated && epochs->empty())
+    return Status(ErrorCode::kNotFound, "no stream table has been saved");
+  const Result<Bytes> bytes = ReadFile(
+      is_outdated
+          ? MakeTablePath(directory, MakeOutdatedTablePrefix(space_id), refused_epochs->back())
+          : MakeTablePath(directory, MakeStreamTablePrefix(space_id), epochs->back()),
+      kGiB);
   ROSTRUM_RETURN_IF_ERROR(bytes);
   const Result<StreamTableFile> file = Decode<StreamTableFile>(*bytes);
   if (!file.ok() || ComputeChecksum(file->table) != file->checksum)
     return Status(ErrorCode::kCorruption, "the saved stream table is damaged");
-  return Decode<StreamTable>(file->table);
+  Result<StreamTable> table = Decode<StreamTable>(file->table);
+  if (table.ok()) table->is_outdated = is_outdated;
+  return table;
 }
 
 }  // namespace rostrum

@@ -20,6 +20,7 @@ Status ReadGenerationMarkers(const std::filesystem::path& directory, std::string
 Status WriteGenerationMarkers(const std::filesystem::path& directory, std::string_view space_id,
                               const GroupGenerations& generations);
 
+// After a failure, it marks the earlier tables as outdated, if the directory still permits that.
 Status WriteStreamTable(const std::filesystem::path& directory, std::string_view space_id,
                         const StreamTable& table);
 Result<StreamTable> ReadStreamTable(const std::filesystem::path& directory,

@@ -37,7 +37,7 @@ Task<> StreamTableSaver::SaveLatestTable() {
   for (bool has_failed = false; saved_.epoch != view_.map().epoch;) {
     StreamTable table{view_.map().epoch, view_.map().streams, view_.map().forgotten_deletion_epoch};
     Status status;
-    if (table.streams != saved_.streams) {
+    if (table.streams != saved_.streams || has_failed) {
       stall_time_ = std::min(stall_time_, loop_.MakeDeadline(failure_timeout));
       auto write = seeds_.SaveStreamTable(table);
       status = co_await write;
@@ -51,8 +51,9 @@ Task<> StreamTableSaver::SaveLatestTable() {
           status.message());
     }
     co_await Sleep(loop_, failure_timeout);
-    if (!LeadsController()) co_return;
+    if (!LeadsController()) break;
   }
+  stall_time_ = kNoDeadline;
 }
 
 Task<Result<EmptyReply>> StreamTableSaver::HandleAwait(AwaitStreamTableRequest request) {

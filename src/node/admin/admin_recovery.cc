@@ -92,7 +92,7 @@ class Recovery {
     const Result<StreamTable> stream_table = co_await table_fetch;
     ROSTRUM_CO_RETURN_IF_ERROR(stream_table);
     StreamEvidence evidence{!IsEveryGroupLost(inspection, context_.view)};
-    if (saved.ok() && saved->table.streams == stream_table->streams)
+    if (saved.ok() && !saved->table.is_outdated && saved->table.streams == stream_table->streams)
       evidence.space_directory_id = saved->space_directory_id;
     const RefoundControllerRequest request{generation_, newest->map.value_or(ClusterMap()),
                                            *stream_table, evidence};

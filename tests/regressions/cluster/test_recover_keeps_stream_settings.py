@@ -138,11 +138,34 @@ def test_recover_with_unshared_space_directories_keeps_the_protection(create_clu
     assert (stream.durability, stream.tolerated_failures) == ("disk", 1)
 
 
-@pytest.mark.xfail(reason="the saved streams look current", raises=AssertionError, strict=True)
 def test_recover_after_a_change_that_the_space_directory_refused(create_cluster, fault_library):
     cluster = start_with_fault_library(create_cluster, fault_library)
     client = stop_survivor(cluster)
     for node in cluster.nodes[1:]:
         node.fault_file.write_text("full")
     client.update_stream("frame", add_groups=["archive"])
+    check_added_group_retains_a_version(recover_from_survivor(cluster))
+
+
+def test_refused_change_keeps_the_change_that_was_saved_before(create_cluster, fault_library):
+    cluster = start_with_fault_library(create_cluster, fault_library)
+    client = stop_survivor(cluster)
+    client.update_stream("frame", durability="disk")
+    for node in cluster.nodes[1:]:
+        node.fault_file.write_text("full")
+    client.update_stream("frame", add_groups=["archive"])
+    stream = recover_from_survivor(cluster).get_stream("frame")
+    assert (stream.durability, "recovery-hold" in stream.until_consumed) == ("disk", True)
+
+
+@pytest.mark.xfail(reason="the saved streams look current", raises=AssertionError, strict=True)
+def test_recover_after_a_change_while_the_space_directory_hung(create_cluster, fault_library):
+    cluster = start_with_fault_library(create_cluster, fault_library)
+    client = stop_survivor(cluster)
+    for node in cluster.nodes[1:]:
+        node.fault_file.write_text("hang")
+    client.update_stream("frame", add_groups=["archive"])
+    for node in cluster.nodes[1:]:
+        node.kill()
+        node.fault_file.unlink()
     check_added_group_retains_a_version(recover_from_survivor(cluster))
