@@ -33,9 +33,31 @@ signals that are far apart, but the controller may have lost its quorum by then,
 The tester also showed that `status` counted those versions as lost after the resume, and that the resume repaired the replicas of the nodes that had flushed first, because it awaits no dead node.
 An exiting leader of the controller therefore declares no death for 30 times `failure_timeout`.
 
-**Cost.** While a leader's last flush lasts, its shard reports no loss that needs a dead holder. If it leads the controller, the repair of another node's failure waits too. A node that gets SIGTERM twice `failure_timeout` after all holders of a version
-can still declare it lost.
+**Cost.** While a leader's last flush lasts, its shard reports no loss that needs a dead holder. If it leads the controller, the repair of another node's failure waits too.
 
 **Test.** Both tests of `test_calls_during_the_last_flush.py` failed before.
-`test_begin_run_between_staggered_sigterms_keeps_a_flushed_step` is an expected failure: a `begin_run` after the holders have exited, and before
-the other nodes get SIGTERM, retires the flushed step. It is not strict, because the remaining nodes must have every quorum.
+
+## Signals that are far apart
+
+`test_begin_run_between_staggered_sigterms_keeps_a_flushed_step` showed what remained. If the holders of a step got SIGTERM more than twice `failure_timeout` before
+the other nodes, those declared them dead, and a `begin_run` in that interval retired the step, whose replicas were intact on two disks.
+
+**Cause.** Nothing recorded that a dead node had stopped cleanly, so the step search could not tell it from a crashed one.
+
+**Fix.** After the flush that a signal causes, a node has the controller set `NodeEntry::has_flushed`. A step search takes the copies of such a dead holder for
+present, until it rejoins, `node-remove` removes it or `recover` abandons it. The two objections above do not apply: a controller without a quorum declares no death,
+and the node still counts as failed for repair and for reads, whose `LostError` a returning disk undoes.
+
+| Option | Verdict |
+| --- | --- |
+| Read the node's shutdown record in the space directory | It needs a shared directory that answers, and a starting node deletes the record before it listens. A waiting `begin_run` would retire the step just then. |
+| Wait for a fixed time | The other nodes can be signalled later than any limit. |
+| Never declare such a version lost | Gets and subscriptions would stall, although their verdict is reversible. |
+| Wait for crashed holders too | Every stage would need an operator after more than `f` crashes, also if the replicas were only in RAM. |
+
+**Cost.** A signalled node exits one commit of the controller later, or after about a suspicion timeout if the controller has just lost its quorum, and at most after `failure_timeout`.
+If all holders of the newest step were signalled and never return, the stage does not restart until `node-remove`. With `tolerated_failures=0`, one node suffices for that.
+
+**What remains.** A node that cannot reach the controller after its flush counts as crashed. So does the crashed holder of an output with lineage, whose inputs only flushed nodes have.
+
+**Test.** That test, and three in the same file for a holder that returns with its disk, without it, or never. All four failed before.

@@ -47,6 +47,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     handlers_.Register(this, &ControllerServiceImpl::HandleReadStream);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetNodeState);
     handlers_.Register(this, &ControllerServiceImpl::HandleReportVoterFault);
+    handlers_.Register(this, &ControllerServiceImpl::HandleReportFlush);
     handlers_.Register(this, &ControllerServiceImpl::HandleRemoveDeadNode);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetStopping);
     handlers_.Register(this, &ControllerServiceImpl::HandleStatus);
@@ -232,6 +233,15 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
       if (map.IsLive(request.node, request.incarnation)) {
         map.nodes.at(request.node).voter_fault = request.fault;
       }
+      return Status();
+    });
+  }
+
+  ChangeTask HandleReportFlush(ReportFlushRequest request) {
+    return CommitChange([request](ClusterMap& map) {
+      const auto entry = map.nodes.find(request.node);
+      if (entry != map.nodes.end() && entry->second.incarnation == request.incarnation)
+        entry->second.has_flushed = true;
       return Status();
     });
   }

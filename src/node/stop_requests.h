@@ -18,6 +18,7 @@ struct StopRequest {
 
   Cause cause = Cause::kShutdown;
   Status status;
+  bool is_signal = false;
 };
 
 // The queue on which a node's main thread waits.

@@ -42,8 +42,12 @@ struct NodeEntry {
   uint64_t directory_memory_bytes = 0;  // For all the shards that it votes in. 0 is no limit.
   Epoch death_epoch{};                  // 0 unless it was declared dead for its silence.
   uint64_t space_directory_id = 0;      // SpaceDirectory::GetDirectoryId on the node's host.
+  bool has_flushed = false;  // A signal has stopped `process`, and it has synced its replicas.
 
   bool operator==(const NodeEntry&) const = default;
+
+  // True if it has stopped with its replicas on disk, and no operator has given it up.
+  bool IsExpectedToReturn() const { return has_flushed && !was_drained && !was_abandoned; }
 };
 
 // The steps by which `rostrum recover` founds a shard again.

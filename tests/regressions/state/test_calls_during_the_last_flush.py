@@ -63,11 +63,6 @@ def test_node_that_flushes_first_is_not_declared_dead(create_cluster, fault_libr
         assert "declaring node" not in node.read_log()[offset:]
 
 
-@pytest.mark.xfail(
-    reason="a node that has flushed and exited counts as failed",
-    raises=(AssertionError, rostrum.LostError),
-    strict=False,
-)
 def test_begin_run_between_staggered_sigterms_keeps_a_flushed_step(start_cluster):
     cluster = start_cluster(9, rack_count=3, ram="16MB", shards=1, failure_timeout="1s")
     run = cluster.connect().begin_run("field", name_count=1)
@@ -92,3 +87,39 @@ def test_begin_run_between_staggered_sigterms_keeps_a_flushed_step(start_cluster
         node.start(wait=False)
     cluster.wait_until_ready()
     assert cluster.connect().begin_run("field", name_count=1, timeout=60).step == 2
+
+
+def stop_holder_of_newest_step(start_cluster):
+    """Return a cluster, a client, and the dead node that has flushed the only replica of step 2."""
+    cluster = start_cluster(4, ram="16MB", shards=1, failure_timeout="2s")
+    client = cluster.connect("n0")
+    client.create_stream("field", tolerated_failures=0)
+    run = client.begin_run("field", name_count=1)
+    client.put("field/0", b"first", step=1, run=run.id)
+    info = cluster.connect("n1").put("field/0", b"second", step=2, run=run.id)
+    (holder,) = cluster.get_holders(info)
+    holder.terminate()
+    with pytest.raises(rostrum.LostError):
+        client.get("field/0", step=2, timeout=60)
+    with pytest.raises(rostrum.UnavailableError, match=f"{holder.name}.*node-remove"):
+        client.begin_run("field", name_count=1, timeout=3)
+    return cluster, client, holder
+
+
+def test_run_resumes_from_a_flushed_step_when_its_holder_returns(start_cluster):
+    _, client, holder = stop_holder_of_newest_step(start_cluster)
+    holder.start(wait=False)
+    assert client.begin_run("field", name_count=1, timeout=60).step == 2
+    assert client.get("field/0", step=2).data == b"second"
+
+
+def test_run_skips_a_flushed_step_after_node_remove(start_cluster):
+    cluster, client, holder = stop_holder_of_newest_step(start_cluster)
+    cluster.run_cli("node-remove", holder.name)
+    assert client.begin_run("field", name_count=1, timeout=60).step == 1
+
+
+def test_run_skips_a_flushed_step_when_its_holder_returns_without_its_disk(start_cluster):
+    _, client, holder = stop_holder_of_newest_step(start_cluster)
+    holder.restart(disk="empty")
+    assert client.begin_run("field", name_count=1, timeout=60).step == 1

@@ -1,5 +1,7 @@
 #include "directory/runs/leader/step_search.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -34,6 +36,23 @@ void AddCount(const StepCount& count, StepCount& total) {
   total.inputs.insert(count.inputs.begin(), count.inputs.end());
   total.precedes_skipped_versions |= count.precedes_skipped_versions;
   total.precedes_recovery |= count.precedes_recovery;
+}
+
+// Returns the end of an error message, which is empty if no dead node is expected to return.
+std::string DescribeStoppedNodes(const ClusterMap& map) {
+  constexpr size_t kMaxNameCount = 16;
+  std::vector<std::string> names;
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.state == NodeState::kDead && entry.IsExpectedToReturn())
+      names.push_back(entry.contact.name);
+  }
+  if (names.empty()) return {};
+  std::ranges::sort(names);
+  names.resize(std::min(names.size(), kMaxNameCount));
+  return fmt::format(
+      ". Nodes have flushed their replicas and stopped, including {}; start them, or run `rostrum "
+      "node-remove` for those that will not return",
+      names);
 }
 
 }  // namespace
@@ -166,8 +185,9 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
     // A lower step would be wrong too, because the caller retires the versions above it.
     co_return MakeError(ErrorCode::kUnavailable,
                         "step {} of {:?} has versions that are not lost, but no holder of them "
-                        "returned before the timeout",
-                        outcome->step.value(), query.patterns.front());
+                        "returned before the timeout{}",
+                        outcome->step.value(), query.patterns.front(),
+                        DescribeStoppedNodes(context_.view().map()));
   }
   co_return ResumeStep{outcome->step, outcome->skipped_step,
                        CheckRecoveryLostNoStep(query.patterns.front(), *outcome)};
@@ -276,8 +296,11 @@ Task<std::vector<ObjectId>> StepSearch::ProbeCopies(NodeId node, std::vector<Obj
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
   Result<std::vector<ObjectId>> reply = co_await context_.rpc().Call(node, request, deadline);
   if (reply.ok()) co_return std::move(*reply);
-  // A node that is not dead will either answer or be declared dead.
-  if (!context_.view().map().IsDead(node)) co_return request.objects;
+  // A node that is not dead will either answer or be declared dead. One that has flushed has the
+  // copies on its disk, and the caller would retire them.
+  const NodeEntry* entry = context_.view().map().FindNode(node);
+  if (entry != nullptr && (entry->state != NodeState::kDead || entry->IsExpectedToReturn()))
+    co_return request.objects;
   co_return std::vector<ObjectId>();
 }
 
