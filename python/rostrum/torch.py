@@ -135,7 +135,10 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                     raise
             # The next collective after the end needs every rank to begin another iteration.
             counter = self._ledger.counter
-            counter.can_restart = all(self._planner.gather_values(counter.is_wrapped))
+            states = self._planner.gather_values((counter.is_wrapped, counter.yielded_count))
+            # The counts differ if a rank has kept its wrapper, which the end exhausts for good.
+            is_final = self._ledger.has_stream_ended and len(set(states)) > 1
+            counter.can_restart = not is_final and all(is_wrapped for is_wrapped, _ in states)
 
         return BatchIterator(self._ledger, generate_batches)
 

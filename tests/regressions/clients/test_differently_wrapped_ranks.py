@@ -5,8 +5,17 @@ import pytest
 from clients_helpers import put_samples, run_torch_ranks
 
 
-@pytest.mark.xfail(reason="only the rank that renews its wrapper begins again", strict=True)
-def test_ranks_end_together(shared_cluster, stream):
+@pytest.mark.parametrize(
+    "epoch_length",
+    [
+        2,
+        pytest.param(
+            None,
+            marks=pytest.mark.xfail(reason="the ranks' calls are equal until the end", strict=True),
+        ),
+    ],
+)
+def test_ranks_end_together(shared_cluster, stream, epoch_length):
     script = """
 from itertools import islice
 signal.alarm(10)
@@ -20,7 +29,8 @@ batches = dataset.load_batches(1)
 progress_bar = tqdm(batches)
 steps = []
 for epoch in range(5):
-    for batch in islice(progress_bar if arguments["rank"] == 0 else tqdm(batches), 2):
+    wrapper = progress_bar if arguments["rank"] == 0 else tqdm(batches)
+    for batch in islice(wrapper, arguments["epoch_length"]):
         steps += batch.tolist()
         dataset.commit()
     torch.distributed.barrier()
@@ -30,5 +40,5 @@ os._exit(0)
     client = shared_cluster.connect()
     put_samples(client, stream, 10)
     client.close_stream(stream)
-    steps = run_torch_ranks(shared_cluster, script, 2, stream=stream)
+    steps = run_torch_ranks(shared_cluster, script, 2, stream=stream, epoch_length=epoch_length)
     assert steps == [[1, 3, 5, 7, 9], [2, 4, 6, 8, 10]]
