@@ -13,6 +13,7 @@ acknowledging them. The generated loops of that entry were not run again.
 
 **Test.** `test_only_trained_samples_retire[entered_again_beside_an_unused_wrapper]`. Its loop failed before the fix.
 
-**Open.** An independent tester (a model) found that the rule misses chains over a dict's values and nested chains. A single `commit()` after such a loop
-leaves its later batches unacknowledged, so they are trained again after a restart. The fix stays, because the old bug lost a sample.
-`test_commit_covers_phases_that_are_chained_from_a_dict` is the expected failure.
+**Dicts and nested chains.** An independent tester (a model) found that the rule missed chains over a dict's values and nested chains. A single `commit()` after such a loop
+leaves its later batches unacknowledged, so they are trained again after a restart. A dict's values now count like a list
+(`test_commit_covers_phases_that_are_chained_from_a_dict[values]`, which failed before; `repeated_in_a_dict` checks the guard).
+Nested chains remain an expected failure of that test: an exhausted inner chain no longer refers to its `zip`.

@@ -66,17 +66,26 @@ def _list_outer_wrappers(iterators: list[object]) -> list[object]:
     return wrappers and wrappers + _list_outer_wrappers(wrappers)
 
 
+def _list_source_items(source: object) -> list[object]:
+    """Return all items of the tuple, list or dict values over which `source` iterates."""
+    for container in gc.get_referents(source):
+        if type(container) in (tuple, list):
+            return list(container)
+        if type(container) is dict and type(source) is type(iter({}.values())):
+            return list(container.values())
+    return []
+
+
 def has_chained_consumers(iterator: object) -> bool:
     """Whether a running chain has several arguments over `iterator`, and none of them twice."""
     consumers = [] if iterator is None else [iterator, *_list_outer_wrappers([iterator])]
     consumer_ids = set(map(id, consumers))
     chains = [consumer for consumer in consumers if type(consumer) is itertools.chain]
     sources = [item for item in gc.get_referents(*chains) if id(item) not in consumer_ids]
-    for arguments in gc.get_referents(*sources):
-        if type(arguments) in (tuple, list):
-            argument_ids = [id(item) for item in arguments if id(item) in consumer_ids]
-            if len(argument_ids) == len(set(argument_ids)) > 1:
-                return True
+    for source in sources:
+        argument_ids = [id(item) for item in _list_source_items(source) if id(item) in consumer_ids]
+        if len(argument_ids) == len(set(argument_ids)) > 1:
+            return True
     return False
 
 

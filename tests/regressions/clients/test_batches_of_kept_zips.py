@@ -49,6 +49,13 @@ for _ in range(3):
         del batch
 dataset.commit()
 """,
+    "repeated_in_a_dict": """
+pairs = zip(batches, range(3))
+for batch, _ in itertools.chain.from_iterable(dict.fromkeys("abc", pairs).values()):
+    train_batch(batch.clone())
+    del batch
+dataset.commit()
+""",
     "beneath_the_zip_of_each_epoch": """
 pairs = zip(batches, itertools.count())
 for _ in range(3):
@@ -134,11 +141,21 @@ print("null")
     assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []
 
 
-@pytest.mark.xfail(reason="only a tuple or list counts as the source of a chain", strict=True)
-def test_commit_covers_phases_that_are_chained_from_a_dict(shared_cluster, stream):
-    script = """
+@pytest.mark.parametrize(
+    "chain",
+    [
+        "itertools.chain.from_iterable(phases.values())",
+        pytest.param(
+            "itertools.chain(itertools.chain(phases['warmup']), phases['main'])",
+            marks=pytest.mark.xfail(reason="no single chain has both zips", strict=True),
+        ),
+    ],
+    ids=["values", "nested"],
+)
+def test_commit_covers_phases_that_are_chained_from_a_dict(shared_cluster, stream, chain):
+    script = f"""
 phases = dict(warmup=zip(batches, [0.1] * 3), main=zip(batches, itertools.repeat(1)))
-for pair in itertools.chain.from_iterable(phases.values()):
+for pair in {chain}:
     del pair
 dataset.commit()
 print("null")
