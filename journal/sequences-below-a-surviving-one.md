@@ -33,8 +33,19 @@ the remaining case. With 40 steps instead of 400, the repeat is refused.
 ## A spared put that retires
 
 An independent tester (a model) suspected this. A rollback spares a put that commits after its call began, but reaches the name's history only at the next put, and knows the spared
-ones from the live versions. One that had retired meanwhile lost its sequence, which then committed twice. Its retirement now applies the rollback first. That still misses a version which retires
-before the shard has the rollback's record, as under `keep_last`, or after a later `begin_run`. `SparedPutKeepsItsSequenceAfterItRetires` failed before.
+ones from the live versions. One that had retired meanwhile lost its sequence, which then committed twice. Its retirement now applies the rollback first. `SparedPutKeepsItsSequenceAfterItRetires` failed before.
 
-`test_sequences_of_spared_puts.py` has an expected failure for each case. They need no fault, only a `retire_after_step` that times out: under `keep_last=1`, 28 of 60 streams
-committed a sequence twice. Both pass if the call completes before the puts.
+That missed a version which retires before the shard has the rollback's record, as under `keep_last`, or after a later `begin_run`. It needed no fault, only a `retire_after_step`
+that times out: under `keep_last=1`, 28 of 60 streams committed a sequence twice.
+
+**Fix.** The [hold](pending-rollbacks.md) that delays a spared version's event now also delays a put with a sequence, which then commits after the rollback. If the hold has expired,
+the leader counts the put, and the home shard aborts the rollback. A caller that still waits repeats its request with the first log times, so it still spares that put.
+For a put that is concurrent with the call, a retirement in a later run now applies the rollback too, under new `ShardRules`.
+
+**Rejected by reasoning.** Treating such a put like an admitted event needs no counter. But of two ranks that roll back the same pattern, the slower would then begin again,
+and retire the faster one's next put. Storing the time of the call with each progression delays nothing, but changes snapshots, archives and reclaimed rows, and adds a progression per rollback.
+
+**Cost.** Such a put waits for the rollback, or about 1 s after a call that fails early, and longer if that call had been repeated. If a shard is lost between the rollback's two revisions, it waits until
+that shard returns or is recovered. One more field in `ShardClock`, which is not stored. A put that commits while the call is still running, and retires before the record applies, counts as rolled back.
+
+**Test.** `test_sequences_of_spared_puts.py`, `SparedPutKeepsItsSequenceIfItRetiresInTheNextRun` and the two `LateRollbackTest.PutWithASequence*`.

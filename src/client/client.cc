@@ -55,6 +55,17 @@ Status RemoveAfterEarlierPuts(Client::Impl& impl,
   });
 }
 
+// Prepares the next attempt of a rollback. If no shard has sent an event since `clocks` were read,
+// the rollback keeps their log times, and so still spares the puts that have committed since.
+void RenewClocks(const std::vector<ShardClock>& current_clocks, std::vector<ShardClock>& clocks) {
+  if (!std::ranges::equal(clocks, current_clocks, {}, &ShardClock::hold_id, &ShardClock::hold_id)) {
+    clocks = current_clocks;
+    return;
+  }
+  for (size_t index = 0; index < clocks.size(); ++index)
+    clocks[index].admitted_put_count = current_clocks[index].admitted_put_count;
+}
+
 Status SendStreamChange(Client::Impl& impl, std::string_view stream, session::StreamChange change,
                         client::CallContext& context) {
   session::ChangeStreamRequest request{.id = impl.GetSession()->put_sequencer.CreateId(),
@@ -282,10 +293,11 @@ Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const Cal
   };
   return RemoveAfterEarlierPuts(*impl_, is_removed, context, [&]() -> Status {
     auto& connections = *impl_->GetSession()->connections;
-    for (RollbackScope scope{std::string(pattern), step};; ++scope.retry_count) {
+    session::RetireAfterStepRequest request{std::string(pattern), step};
+    for (RollbackScope scope{request.pattern, step};; ++scope.retry_count) {
       const auto clocks = connections.Call(session::ReadClocksRequest{.rollback = scope}, context);
       ROSTRUM_RETURN_IF_ERROR(clocks);
-      const session::RetireAfterStepRequest request{scope.pattern, step, clocks->message};
+      RenewClocks(clocks->message, request.clocks);
       Status status = connections.Call(request, context).status();
       if (status.code() != ErrorCode::kStaleSequence) return status;
     }

@@ -58,6 +58,18 @@ Task<Result<CommitReply>> Shard::CommitVersion(CommitRequest request) {
   const ObjectDescriptor object = request.object;
   const NodeId coordinator = request.coordinator;
   ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitWritableState(GetRequiredEpoch(request)));
+  for (std::optional<TimePoint> deadline; !AdmitCommit(request);) {
+    EventLoop& loop = rpc_.loop();
+    if (!deadline) deadline = loop.MakeDeadline(view_.settings().failure_timeout);
+    if (loop.HasPassed(*deadline)) {
+      // This code makes the caller retry.
+      co_return MakeError(ErrorCode::kNotLeader, "the put of {:?} waits for a rollback",
+                          object.name);
+    }
+    // A hold can also expire.
+    co_await run_record_applied_.Wait(loop.MakeDeadline(leader_->context().GetRetryDelay()));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitWritableState(GetRequiredEpoch(request)));
+  }
   leader_->quotas().CheckToken(request);
   auto proposal = leader_->context().Propose(std::move(request));
   Result<CommitReply> reply = co_await proposal;
@@ -66,6 +78,15 @@ Task<Result<CommitReply>> Shard::CommitVersion(CommitRequest request) {
         leader_->subscriptions().FindConsumers(object.name, object.size, coordinator);
   }
   co_return reply;
+}
+
+bool Shard::AdmitCommit(const CommitRequest& request) {
+  // A request without claims only queries a decision.
+  if (!request.sequence || !request.metadata.step || request.claims.empty() ||
+      request.regenerated_object) {
+    return true;
+  }
+  return leader_->subscriptions().AdmitPut(request.object.name, *request.metadata.step);
 }
 
 Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
@@ -277,6 +298,7 @@ Bytes Shard::Apply(ByteView command) {
   if (!leader_) return reply;
 
   leader_->OnCommandApplied(entry.command);
+  if (std::holds_alternative<ApplyRunRecordCommand>(entry.command)) run_record_applied_.NotifyAll();
   if (state_->effects().has_new_version) {
     const auto notifier =
         version_notifiers_.find(std::get<CommitRequest>(entry.command).object.name);

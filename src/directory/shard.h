@@ -46,8 +46,11 @@ class Shard : public raft::StateMachine {
     if (!leader_) co_return MakeNotLeaderError(id_);  // A restore may have begun.
     Result<typename Request::Reply> reply = ShardReader(*state_).Read(request);
     if constexpr (requires { request.rollback; }) {
-      if (request.rollback)
-        reply->hold_id = leader_->subscriptions().ExpectRollback(*request.rollback);
+      if (request.rollback) {
+        const RollbackHold hold = leader_->subscriptions().ExpectRollback(*request.rollback);
+        reply->hold_id = hold.id;
+        reply->admitted_put_count = hold.admitted_put_count;
+      }
     }
     co_return reply;
   }
@@ -127,6 +130,8 @@ class Shard : public raft::StateMachine {
   // Also waits while a cut holds the shard's changes.
   Task<Status> AwaitWritableState(Epoch epoch);
   Task<Status> AwaitHoldEnd(Epoch epoch);
+  // Returns false if `request` must wait for a rollback. See PendingRollbacks.
+  bool AdmitCommit(const CommitRequest& request);
   void ScheduleHealthRefresh();
   Task<> RefreshHealth();
   // Also returns at `deadline`, and when the leadership ends.
@@ -145,6 +150,7 @@ class Shard : public raft::StateMachine {
   bool is_taking_snapshot_ = false;
   Epoch leadership_epoch_{};  // Of the node's map when it began to lead.
   Notifier map_applied_;
+  Notifier run_record_applied_{rpc_.loop()};
   std::map<std::string, Notifier> version_notifiers_;  // By name, while a lookup waits.
   size_t waiting_lookup_count_ = 0;
   std::unique_ptr<raft::Group> group_;

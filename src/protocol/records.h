@@ -102,6 +102,8 @@ struct ShardClock {
   // For a RollbackScope that the shard can match. Two reads return the same id only if the shard
   // has sent no matching event between them.
   uint64_t hold_id = 0;
+  // Of the matching puts with a sequence that the shard has admitted while that hold had expired.
+  uint64_t admitted_put_count = 0;
 };
 
 // The versions of the matching names whose step exceeds `step`.

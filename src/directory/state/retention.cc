@@ -118,15 +118,17 @@ void Retention::ApplyRollbacksThatSpared(VersionId id) {
   const RunRecord& record = runs_.GetStream(name_row.name()).record;
   const Revision revision = name_row.details->record_revision;
   // A name's revision also shows whether it has put in the current run.
-  if (record.rollback.revision <= revision || record.run.revision > revision ||
-      FindOptions(name) == nullptr ||
+  const bool precedes_run = record.run.revision > revision;
+  if (record.rollback.revision <= revision ||
+      (precedes_run && rules_ < ShardRules::kRelease3Revision3) || FindOptions(name) == nullptr ||
       name_row.details->rolled_back_versions.Contains(row.version)) {
     return;
   }
   const int64_t step = runs_.GetRollbackStep(name_row.name(), revision);
   if (row.step <= step) return;
   RollBackHistory(catalog_, name, step);
-  catalog_.GetMutableName(name).details.GetMutableValue().record_revision = record.revision;
+  catalog_.GetMutableName(name).details.GetMutableValue().record_revision =
+      precedes_run ? record.run.revision - 1 : record.revision;
 }
 
 void Retention::SpareVersions(const std::string& stream, Duration now) {

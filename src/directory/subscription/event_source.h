@@ -20,6 +20,12 @@ struct VersionEvent {
   bool is_returned = false;             // The group has acknowledged the version as lost.
 };
 
+// See ShardClock::hold_id and ShardClock::admitted_put_count.
+struct RollbackHold {
+  uint64_t id = 0;
+  uint64_t admitted_put_count = 0;
+};
+
 enum class StepCompleteness : uint8_t {
   kUndefined,  // The stream has had no run, and so has no name_count.
   kPending,

@@ -8,12 +8,19 @@
 #include "protocol/names.h"
 
 namespace rostrum {
+namespace {
+
+bool CoversVersion(const RollbackScope& scope, std::string_view name, int64_t step) {
+  return step > scope.step && MatchesPattern(scope.pattern, name);
+}
+
+}  // namespace
 
 PendingRollbacks::PendingRollbacks(EventLoop& loop, const EventSource& source, Duration lifetime,
                                    std::function<void()> on_release)
     : loop_(loop), source_(source), lifetime_(lifetime), on_release_(std::move(on_release)) {}
 
-uint64_t PendingRollbacks::AddRollback(const RollbackScope& scope) {
+RollbackHold PendingRollbacks::AddRollback(const RollbackScope& scope) {
   constexpr size_t kMaxEntryCount = 1024;  // Each event is compared with all of them.
   constexpr uint32_t kMaxDoublingCount = 4;
   const TimePoint expiry =
@@ -29,14 +36,15 @@ uint64_t PendingRollbacks::AddRollback(const RollbackScope& scope) {
     const uint64_t id = shared_id_ != 0 ? shared_id_ : loop_.GenerateRandom() | 1;
     if (!loop_.HasPassed(entry->expiry)) {
       shared_expiry_ = std::max(shared_expiry_, expiry);
-      return shared_id_ = id;
+      shared_id_ = id;
+      return {id};
     }
-    *entry = {.scope = scope, .id = id};
+    *entry = {.scope = scope, .hold = {id}};
   }
   const std::span<const Rollback> rollbacks = source_.ListRollbacks(GetStreamName(scope.pattern));
   entry->previous_revision = rollbacks.empty() ? 0 : rollbacks.back().revision;
   entry->expiry = std::max(entry->expiry, expiry);
-  return entry->id;
+  return entry->hold;
 }
 
 void PendingRollbacks::RemoveAppliedRollbacks() {
@@ -52,27 +60,42 @@ void PendingRollbacks::RemoveAppliedRollbacks() {
   ReleaseEvents();
 }
 
-bool PendingRollbacks::AdmitVersion(std::string_view name, int64_t step) {
-  constexpr int kIdLifetimeFactor = 60;
+bool PendingRollbacks::IsHeld(std::string_view name, int64_t step) const {
   const auto matches_name = [&](std::string_view pattern) { return MatchesPattern(pattern, name); };
-  const auto covers_version = [&](const Entry& entry) {
-    return step > entry.scope.step && matches_name(entry.scope.pattern);
-  };
   const auto holds_version = [&](const Entry& entry) {
-    return covers_version(entry) && !loop_.HasPassed(entry.expiry);
+    return CoversVersion(entry.scope, name, step) && !loop_.HasPassed(entry.expiry);
   };
   const Rollback* prepared = source_.FindPreparedRollback(name);
-  if (!loop_.HasPassed(shared_expiry_) || std::ranges::any_of(entries_, holds_version) ||
-      (prepared != nullptr && step > prepared->step &&
-       std::ranges::any_of(prepared->patterns, matches_name))) {
+  return !loop_.HasPassed(shared_expiry_) || std::ranges::any_of(entries_, holds_version) ||
+         (prepared != nullptr && step > prepared->step &&
+          std::ranges::any_of(prepared->patterns, matches_name));
+}
+
+bool PendingRollbacks::IsObsolete(const Entry& entry) const {
+  constexpr int kIdLifetimeFactor = 60;
+  return loop_.HasPassed(entry.expiry + kIdLifetimeFactor * lifetime_);
+}
+
+bool PendingRollbacks::AdmitVersion(std::string_view name, int64_t step) {
+  if (IsHeld(name, step)) {
     has_waiting_events_ = true;
     if (expirer_.GetTaskCount() == 0) expirer_.Spawn(PollHolds());
     return false;
   }
   shared_id_ = 0;
   std::erase_if(entries_, [&](const Entry& entry) {
-    return covers_version(entry) || loop_.HasPassed(entry.expiry + kIdLifetimeFactor * lifetime_);
+    return CoversVersion(entry.scope, name, step) || IsObsolete(entry);
   });
+  return true;
+}
+
+bool PendingRollbacks::AdmitPut(std::string_view name, int64_t step) {
+  if (IsHeld(name, step)) return false;
+  shared_id_ = 0;
+  std::erase_if(entries_, [&](const Entry& entry) { return IsObsolete(entry); });
+  for (Entry& entry : entries_) {
+    if (CoversVersion(entry.scope, name, step)) ++entry.hold.admitted_put_count;
+  }
   return true;
 }
 

@@ -11,34 +11,39 @@
 namespace rostrum {
 
 // The rollbacks that a shard's leader expects. A rollback spares the versions that commit after its
-// call, but its event would make a consumer discard them, so their events wait for it.
+// call, but its event would make a consumer discard them, so their events wait for it. So do the
+// puts with a sequence, because a name's history does not record that a retired version was spared.
 //
 // A hold begins as soft state, when the call reads the shard's clock. Once the rollback is
 // prepared, the log has it. The home shard then aborts the rollback unless every hold still has its
-// id.
+// id, and has admitted no such put.
 class PendingRollbacks {
  public:
   // The caller may fail, so a hold expires after `lifetime`. `on_release` follows its end.
   PendingRollbacks(EventLoop& loop, const EventSource& source, Duration lifetime,
                    std::function<void()> on_release);
 
-  // Begins or renews the hold, and returns its id. At the limit of holds, one shared hold covers
-  // every version with a step.
-  uint64_t AddRollback(const RollbackScope& scope);
+  // Begins or renews the hold. At the limit of holds, one shared hold covers every version with a
+  // step.
+  RollbackHold AddRollback(const RollbackScope& scope);
   // Call it when a run record has applied.
   void RemoveAppliedRollbacks();
   // Returns false if the version's event must wait. Otherwise forgets the ids of the matching
   // holds.
   bool AdmitVersion(std::string_view name, int64_t step);
+  // Returns false if a put with a sequence must wait. Otherwise counts it in the matching holds.
+  bool AdmitPut(std::string_view name, int64_t step);
 
  private:
   struct Entry {
     RollbackScope scope;
     Revision previous_revision = 0;  // Of the stream's last rollback when the entry was added.
     TimePoint expiry;                // Of the hold. The entry stays longer, for its id.
-    uint64_t id = 0;
+    RollbackHold hold;
   };
 
+  bool IsHeld(std::string_view name, int64_t step) const;
+  bool IsObsolete(const Entry& entry) const;
   void ReleaseEvents();
   Task<> PollHolds();
 
@@ -48,7 +53,7 @@ class PendingRollbacks {
   std::function<void()> on_release_;
   std::vector<Entry> entries_;
   TimePoint shared_expiry_;
-  uint64_t shared_id_ = 0;  // 0 once any event has been admitted.
+  uint64_t shared_id_ = 0;  // 0 once any event or put has been admitted.
   bool has_waiting_events_ = false;
   TaskGroup expirer_;
 };

@@ -112,8 +112,8 @@ void SubscriberTable::OnRunRecordApplied(std::string_view stream) {
   pending_rollbacks_.RemoveAppliedRollbacks();
 }
 
-uint64_t SubscriberTable::ExpectRollback(const RollbackScope& scope) {
-  if (!source_.GetAppliedMap().CanMatch(scope.pattern, shard_)) return 0;
+RollbackHold SubscriberTable::ExpectRollback(const RollbackScope& scope) {
+  if (!source_.GetAppliedMap().CanMatch(scope.pattern, shard_)) return {};
   return pending_rollbacks_.AddRollback(scope);
 }
 

@@ -24,7 +24,10 @@ class SubscriberTable : public ShardSubscriptions {
   void OnVersionReturned(std::string_view name) override;
   void OnMapApplied() override;
   void OnRunRecordApplied(std::string_view stream) override;
-  uint64_t ExpectRollback(const RollbackScope& scope) override;
+  RollbackHold ExpectRollback(const RollbackScope& scope) override;
+  bool AdmitPut(std::string_view name, int64_t step) override {
+    return pending_rollbacks_.AdmitPut(name, step);
+  }
   std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size, NodeId producer) override;
   std::set<NodeId> ListSubscriberNodes() const override;
 

@@ -25,8 +25,9 @@ class ShardSubscriptions {
   virtual void OnVersionReturned(std::string_view name) = 0;
   virtual void OnMapApplied() = 0;
   virtual void OnRunRecordApplied(std::string_view stream) = 0;
-  // Returns ShardClock::hold_id.
-  virtual uint64_t ExpectRollback(const RollbackScope& scope) = 0;
+  virtual RollbackHold ExpectRollback(const RollbackScope& scope) = 0;
+  // See PendingRollbacks::AdmitPut.
+  virtual bool AdmitPut(std::string_view name, int64_t step) = 0;
   // A recovered shard serves no request until it has been opened.
   virtual void SetShardOpen(bool /*is_open*/) {}
 

@@ -8,12 +8,6 @@ import rostrum
 
 STREAMS = [f"output{index}" for index in range(60)]
 
-pytestmark = pytest.mark.xfail(
-    reason="only live versions show that a put followed the rollback's call",
-    raises=pytest.fail.Exception,
-    strict=False,
-)
-
 
 def start_rollback(client, stream):
     """Call `retire_after_step` with a timeout of 0.2 to 12 ms, so that some calls end early."""

@@ -33,6 +33,38 @@ TEST(LateRollbackTest, DelayedRequestIsRefusedAndItsRepeatSucceeds) {
   EXPECT_EQ(space.StatStep(1, kStep).code(), ErrorCode::kRetired);
 }
 
+session::PutInlineRequest MakePutWithSequence(RunSpace& space) {
+  session::PutInlineRequest put = space.MakePut(1, kStep, 0);
+  put.header.sequence = 1;
+  return put;
+}
+
+TEST(LateRollbackTest, PutWithASequenceCommitsAfterTheRollback) {
+  RunSpace space;
+  const session::RetireAfterStepRequest request = BeginRollback(space);
+  const Future<Result<session::PutReply>> reply(space.loop);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(space.StartCall(MakePutWithSequence(space)), reply));
+  space.loop.RunFor(100ms);
+  EXPECT_EQ(space.StatStep(1, kStep).code(), ErrorCode::kNotFound);
+  ASSERT_TRUE(space.Call(request).ok());
+  space.loop.RunFor(20ms);
+  space.RetireStep(1, kStep);
+  EXPECT_EQ(space.Call(MakePutWithSequence(space))->refusal.code(), ErrorCode::kAlreadyExists);
+}
+
+TEST(LateRollbackTest, PutWithASequenceThatOutlastsTheHoldAbortsTheRequest) {
+  RunSpace space;
+  const session::RetireAfterStepRequest delayed = BeginRollback(space);
+  ASSERT_TRUE(space.Call(MakePutWithSequence(space))->refusal.ok());
+  space.RetireStep(1, kStep);
+  EXPECT_EQ(space.Call(delayed).code(), ErrorCode::kStaleSequence);
+  EXPECT_EQ(space.Call(MakePutWithSequence(space))->refusal.code(), ErrorCode::kAlreadyExists);
+  // With the same ids, a caller that still waits keeps its log times.
+  EXPECT_TRUE(std::ranges::equal(BeginRollback(space).clocks, delayed.clocks, {},
+                                 &ShardClock::hold_id, &ShardClock::hold_id));
+}
+
 TEST(LateRollbackTest, CrashOfALeaderAtAnyTimeKeepsTheOrder) {
   for (uint32_t seed = 1; seed <= 120; ++seed) {
     SCOPED_TRACE(seed);

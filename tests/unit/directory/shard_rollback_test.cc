@@ -197,6 +197,16 @@ TEST_F(ShardRollbackTest, SparedPutKeepsItsSequenceAfterItRetires) {
   }
 }
 
+TEST_F(ShardRollbackTest, SparedPutKeepsItsSequenceIfItRetiresInTheNextRun) {
+  const Duration call_time = state.time();
+  PutStep(10, 1);
+  AnnounceRollback(0, "s/*", call_time);
+  BeginRun();
+  RetireAllVersions();
+  EXPECT_EQ(PutStep(20, 1), kInvalidArgument);
+  EXPECT_EQ(PutStep(20, 2), kOk);
+}
+
 TEST_F(ShardRollbackTest, RollbackBeyondTheSequenceHistoryAcceptsOnlyTheRepeats) {
   for (const std::string name : {"s/live", "s/retired"}) {
     for (int64_t index = 1; index <= 400; ++index) PutStep(index * index, index * index, name);

@@ -368,12 +368,16 @@ Task<Status> RunCoordinator::PrepareRollback(Transaction& transaction,
   const auto clocks = co_await leaders_.CallAllShards(read, deadline);
   for (size_t index = 0; index < clocks.size(); ++index) {
     ROSTRUM_CO_RETURN_IF_ERROR(clocks[index]);
-    const uint64_t hold_id = request.clocks[index].hold_id;
-    if (hold_id == 0 || hold_id == clocks[index]->hold_id) continue;
+    const ShardClock& call_clock = request.clocks[index];
+    if (call_clock.hold_id == 0 ||
+        (call_clock.hold_id == clocks[index]->hold_id &&
+         call_clock.admitted_put_count == clocks[index]->admitted_put_count)) {
+      continue;
+    }
     co_return MakeError(
         ErrorCode::kStaleSequence,
-        "shard {} may have delivered a version that the rollback of {:?} would spare", index,
-        request.pattern);
+        "shard {} may have delivered or committed a version that the rollback of {:?} would spare",
+        index, request.pattern);
   }
   co_return Status();
 }
