@@ -24,8 +24,13 @@ regression of the fix above. An older fault had the same cause: `is_final` of th
 
 **Test.** `test_closures_across_a_cut_link.py`, reduced from the tester's script. Its first case failed before both fixes, and the tester's second between them.
 
-## What remains
+## The refusal precedes the verdict
 
-One shard can deliver `incomplete` while another still lacks the final record. After a reopening, that one accepts the missing put, and `begin_run` resumes from the step.
-A link between two leaders that is cut after a shard's report delays the record enough. Without a fault, 260 closures did not show it.
-`test_step_that_arrived_as_incomplete_does_not_complete` is an expected failure that hits this interval only in some runs.
+One shard could deliver `incomplete` while another still lacked the final record. After a reopening, that one accepted the missing put, and `begin_run` resumed from the step.
+A link between two leaders that is cut after a shard's report delayed the record enough. Without a fault, 260 closures did not show it.
+
+**Fix.** One revision stores the highest incomplete step, and only the next one is final. Every shard has then applied the first, and has reported again within the same closure.
+
+**Cost.** One more revision for a closure that leaves a step incomplete, which delays those events by about 5 ms.
+
+**Test.** `test_step_that_arrived_as_incomplete_does_not_complete` hit this interval only in some runs. `ClosureTest.LinkCutAtAnyTimeLetsNoIncompleteStepComplete` varies the time of the cut.

@@ -66,8 +66,8 @@ struct RunRecord {
   // The next revision either has this rollback or aborts it. Until then, the events of the matching
   // versions wait.
   std::optional<Rollback> prepared_rollback;
-  // The highest step of `run` that was incomplete when `is_final` was set. Consumers may have
-  // skipped the steps up to it, so none of them may complete after a reopening.
+  // The highest step of `run` that a closure left incomplete. Consumers may have skipped the steps
+  // up to it, so none of them may complete after a reopening. A later revision sets `is_final`.
   std::optional<int64_t> max_abandoned_step;
   Epoch closure_epoch{};  // `is_final` holds only for the closure with this epoch.
 };

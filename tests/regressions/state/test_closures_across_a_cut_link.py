@@ -70,11 +70,6 @@ def test_step_that_begins_after_the_reopening_is_accepted(client_and_cut):
     map_streams(produce)
 
 
-@pytest.mark.xfail(
-    reason="a shard accepts the put before it has the final record",
-    raises=AssertionError,
-    strict=False,
-)
 def test_step_that_arrived_as_incomplete_does_not_complete(client_and_cut):
     client, cut_link = client_and_cut
     thread_count = 128  # The cut must fall between a shard's report and the final record.

@@ -451,6 +451,11 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
     record.closure_epoch = transaction.settings.closure_epoch;
     for (const SyncRunRecordReply& reply : transaction.replies)
       record.max_abandoned_step = std::max(record.max_abandoned_step, reply.max_pending_step);
+    // Every shard must refuse the abandoned steps before any delivers one as incomplete.
+    if (record.max_abandoned_step != transaction.record.max_abandoned_step) {
+      record.is_final = false;
+      delay = Duration::zero();
+    }
   }
 
   const std::optional<uint64_t> keep_steps = transaction.settings.options.keep_steps;
@@ -462,7 +467,7 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
     if (floor->step && (floor->step > record.floor.step || keep_steps != record.floor.keep_steps)) {
       record.floor = {*floor->step, *keep_steps};
     }
-    if (floor->has_skipped_step) delay = retry_delay;
+    if (floor->has_skipped_step && !delay) delay = retry_delay;
   }
   if (!steps->empty()) delay = Duration::zero();  // They may have been only the first page.
   if (!steps->empty() || record.is_final != transaction.record.is_final ||
