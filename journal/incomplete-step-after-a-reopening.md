@@ -34,3 +34,12 @@ A link between two leaders that is cut after a shard's report delayed the record
 **Cost.** One more revision for a closure that leaves a step incomplete, which delays those events by about 5 ms.
 
 **Test.** `test_step_that_arrived_as_incomplete_does_not_complete` hit this interval only in some runs. `ClosureTest.LinkCutAtAnyTimeLetsNoIncompleteStepComplete` varies the time of the cut.
+
+## An imported closure
+
+A code review found that an import kept `is_final` with the exporting space's epoch. If the home shard's update is delayed until a closure here has the same epoch,
+a step that was completed meanwhile arrives as `incomplete`. This was reproduced only on one shard's state, not with nodes.
+
+**Fix.** An imported record is not final, under new `ShardRules`. The home shard decides that again, as it did for any other epoch, so there is no cost.
+
+**Test.** `ImportedRecordIsNotFinalForAClosureWithTheSameEpoch` failed before.

@@ -108,6 +108,18 @@ TEST_F(ShardRunsTest, OneRetainedIncompleteStepDoesNotKeepTheRetiredOnes) {
   EXPECT_EQ(state.runs().GetCompleteness("s", 99), StepCompleteness::kIncomplete);
 }
 
+TEST_F(ShardRunsTest, ImportedRecordIsNotFinalForAClosureWithTheSameEpoch) {
+  const Epoch closure_epoch = GetSuccessor(map.epoch);
+  RunHistory history;
+  history.record = {
+      .revision = 1, .run = first_run_, .is_final = true, .closure_epoch = closure_epoch};
+  ASSERT_TRUE(Apply(RestoreRunsRequest{.stream = "s", .history = history}).ok());
+  for (const std::string name : {"s/a", "s/b"}) ASSERT_EQ(PutInRun(name, 1, 1), ErrorCode::kOk);
+  map.streams["s"] = {.state = StreamState::kClosed, .closure_epoch = closure_epoch};
+  PublishMap();
+  EXPECT_EQ(state.runs().GetCompleteness("s", 1), StepCompleteness::kPending);
+}
+
 TEST_F(ShardRunsTest, PutThatIsTooLateToJudgeIsRefused) {
   RunRecord record{.revision = 1, .run = first_run_, .newest_complete_step = 1025};
   for (int64_t step = 1; step <= 1025; ++step) record.completed_steps.push_back(step);

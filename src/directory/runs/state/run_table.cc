@@ -267,6 +267,8 @@ void RunTable::RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) 
     runs.imported_recovery_time = time_;
   if (!history || history->record.revision <= runs.record.revision) return;
   runs.record = history->record;
+  // Its closure_epoch is one of the exporting space, and can equal that of a later closure here.
+  if (rules_ >= ShardRules::kRelease3Revision3) runs.record.is_final = false;
   if (history->has_run_before_recovery) runs.imported_recovery_revision = runs.record.revision;
   // The job that had this id before the deletion may still be running.
   if (runs.record.run.id != 0 && runs.record.run.id <= GetLastDeletedRun(request.stream)) {
