@@ -19,10 +19,7 @@ events. So do names that a new registration has not scanned yet. Keeping the nam
 know the subscriptions that are disconnected. A group gets no such events: its acknowledgements are deleted too, and
 `event.ack()` would raise `NotFoundError` in loops that now end normally.
 
-A put with an unknown outcome can still commit after the deletion, as after any other call. Refusing it needs the client's
-epoch in each commit, since a paused node can learn the new map before it reads the old request. A client does not know the current
-epoch, so its first put after each deletion would be refused and copied again. That was not built. `test_deletion_covers_put_with_unknown_outcome` shows the bug
-with a request that a cut link delays.
+A put with an unknown outcome could also commit after the deletion. That [was fixed later](put-after-a-deletion.md).
 
 **Test.** `test_events_of_a_deleted_stream.py`, in which three tests failed before and those of the open cases are expected to fail, and
 `SubscriptionTest.DeletionReportsTheBacklogAndNoVersionOfTheSuccessor`.

@@ -19,6 +19,7 @@ enum class CommitOutcome : uint8_t {
   kCommitted,    // By this request, or by an earlier one with the same PutId.
   kUnprotected,  // The valid claims do not meet the stream's protection.
   kExpired,      // The PutId is too old to check, or a later put of its client is decided.
+  kStaleEpoch,   // The stream may have been deleted after `call_epoch`. The put stays undecided.
 };
 
 struct CommitReply {
@@ -30,6 +31,7 @@ struct CommitReply {
   uint64_t min_timestamp = 0;  // kExpired: the lowest PutId timestamp that the name accepts.
   std::vector<NodeId> consumer_nodes;  // Nodes whose subscribers will read the name's next version.
   bool relies_on_lineage = false;      // kCommitted: of the record, whichever attempt committed it.
+  Epoch map_epoch{};                   // kStaleEpoch: the shard's.
 };
 
 // States that the shard of every input of a lineage has committed a pin.
@@ -75,6 +77,9 @@ struct CommitRequest {
   uint64_t quota_token = 0;
   // Refuses an undecided put with kCancelled, so that no attempt on another node commits later.
   bool cancels_put = false;
+  // An epoch that the client knew when it sent this attempt. The attempt does not commit after a
+  // later deletion of the stream, because the client's call may have ended before that deletion.
+  std::optional<Epoch> call_epoch;
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.

@@ -44,6 +44,7 @@ struct HelloReply {
   NodeContact node;                         // Set if `is_ready`.
   bool is_ready = false;                    // The space is initialized and this node has joined it.
   std::vector<NodeContact> failover_nodes;  // A few live nodes, other failure domains first.
+  Epoch map_epoch{};
 };
 
 struct HelloRequest {
@@ -98,6 +99,9 @@ struct PutReply {
   // this timestamp, unless an earlier attempt may have committed.
   uint64_t min_timestamp = 0;
   Status refusal;  // If it is an error, no attempt of the put has committed or ever will.
+  Epoch map_epoch{};
+  // The attempt has not committed, and the client repeats it with `map_epoch` as its `call_epoch`.
+  bool is_epoch_stale = false;
 };
 
 struct PutInlineRequest {
@@ -108,6 +112,7 @@ struct PutInlineRequest {
   Bytes data;
   uint64_t checksum = 0;
   Duration timeout{};
+  std::optional<Epoch> call_epoch;  // See CommitRequest.
 };
 
 // Up to this size, the round trip for the remote reservations is a noticeable part of a put. The
@@ -120,6 +125,7 @@ struct BeginPutReply {
   DataLocation location;  // Shared or remote.
   // The put has committed or was refused. It has no copy, and CommitPut returns the decision.
   bool is_decided = false;
+  Epoch map_epoch{};
 };
 
 // Reserves the first copy of an object. CommitPut or AbortPut must follow a successful reply.
@@ -153,6 +159,8 @@ struct CommitPutRequest {
   // These two replace the values in the header of BeginPut.
   PutId final_id;
   std::optional<uint64_t> predecessor_timestamp;
+
+  std::optional<Epoch> call_epoch;  // See CommitRequest.
 };
 
 struct AbortPutNotice {
@@ -290,6 +298,7 @@ using StreamChange = std::variant<StreamOptions, StreamUpdate, StreamClosure, St
 struct ChangeStreamReply {
   // If set, the request had no effect, and the client repeats it with this `known_change_count`.
   std::optional<uint64_t> retry_change_count;
+  Epoch map_epoch{};
 };
 
 // Has no effect if the stream has had a change beyond the space's first `known_change_count`. A

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
@@ -80,6 +81,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Ends the session's calls, here and on the node.
   void Fail(std::string_view cause);
 
+  // The newest epoch of the cluster map that a reply has reported.
+  Epoch known_epoch() const { return known_epoch_; }
+  // Only a ReplyHandler may call it.
+  void RecordEpoch(Epoch epoch) { known_epoch_ = std::max(known_epoch(), epoch); }
+
   // Takes ownership of a pin in a reply. Only a ReplyHandler may call it.
   Pin AdoptPin(PinId pin);
 
@@ -113,6 +119,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const LivenessPolicy liveness_;
   std::unique_ptr<ArenaMapping> arena_;
   FileDescriptor wakeup_event_;  // An eventfd that interrupts the reader.
+  std::atomic<Epoch> known_epoch_{};
   std::atomic<bool> sends_heartbeats_ = false;
   std::atomic<bool> has_failed_ = false;
   Status failure_;  // Immutable once `has_failed_` is set.

@@ -80,6 +80,9 @@ class PendingReply {
     void SetReply(Connection& connection, ByteView payload) {
       reply = DecodeResult<Reply>(payload);
       if (reply->ok()) AdoptPins(connection, **reply);
+      if constexpr (requires { (*reply)->map_epoch; }) {
+        if (reply->ok()) connection.RecordEpoch((*reply)->map_epoch);
+      }
       has_reply = true;
     }
 

@@ -261,6 +261,7 @@ Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, C
   ROSTRUM_RETURN_IF_ERROR(VerifySource(request->checksum));
   request->timeout =
       std::max(call.GetRemainingTime(), attempt_count_ > 1 ? kMinCommitTimeout : Duration::zero());
+  request->call_epoch = connection->known_epoch();
   source_ = ObjectMemory(request->data);
   source_.SetOwner(request);
   source_checksum_ = request->checksum;
@@ -336,13 +337,19 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
     return MakeFinalError(wait_status);
   }
   Result<Received<session::PutReply>> reply = commit.TakeReply();
+  if (reply.ok() && reply->message.is_epoch_stale) {
+    reply =
+        MakeError(ErrorCode::kUnavailable,
+                  "the put of {:?} met a deletion of its stream, and had no time left for a retry",
+                  header_.name);
+  }
   if (!reply.ok()) {
     may_have_committed_ |= reply.code() == ErrorCode::kOutcomeUnknown;
     if (!CanRetry(reply.status(), call)) return MakeFinalError(reply.status());
     ReleasePinnedSource();
     return std::nullopt;
   }
-  auto& [info, min_timestamp, refusal] = reply->message;
+  auto& [info, min_timestamp, refusal, map_epoch, is_epoch_stale] = reply->message;
   if (info) {
     session_->version_checksums.RecordVersion(*info);
     return std::move(*info);

@@ -135,7 +135,7 @@ Result<PendingReply<session::PutReply>> PutReservation::SendCommit(
   abort_guard_->connection.reset();
   return PendingReply<session::PutReply>::Start(
       connection(), session::CommitPutRequest{abort_guard_->put, checksum, timeout, final_id,
-                                              predecessor_timestamp});
+                                              predecessor_timestamp, connection()->known_epoch()});
 }
 
 }  // namespace rostrum::client

@@ -155,6 +155,10 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
     return CommitReply{.outcome = CommitOutcome::kUnprotected,
                        .replicas = ListReplicaIds(replicas)};
   }
+  if (rules_ >= ShardRules::kRelease3Revision3 && request.call_epoch &&
+      map_.MayBeDeletedAfter(name, *request.call_epoch)) {
+    return CommitReply{.outcome = CommitOutcome::kStaleEpoch, .map_epoch = map_.epoch};
+  }
   return PublishVersion(request, name_id ? *name_id : catalog_.AddName(name), replicas);
 }
 

@@ -249,7 +249,7 @@ Task<Result<session::ChangeStreamReply>> HandleChangeStream(AdminContext context
   const Result<MapChangeReply> reply =
       co_await context.leaders.Call(kControllerGroup, change, deadline);
   if (!reply.ok()) co_return ConvertControllerError(reply.status());
-  const session::ChangeStreamReply client_reply{reply->retry_change_count};
+  const session::ChangeStreamReply client_reply{reply->retry_change_count, reply->epoch};
   if (reply->retry_change_count) co_return client_reply;
   Status status(ErrorCode::kUnavailable, "the node has not received the new cluster map");
   const bool has_map = co_await context.AwaitLocalMap(reply->epoch, deadline);

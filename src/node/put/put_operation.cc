@@ -229,6 +229,11 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
     if (!has_unanswered_commit_) co_return session::PutReply{.min_timestamp = reply->min_timestamp};
     co_return TranslateCommitError(Status(ErrorCode::kUnavailable, "the put is too old to check"));
   }
+  if (reply->outcome == CommitOutcome::kStaleEpoch) {
+    if (!has_unanswered_commit_)
+      co_return session::PutReply{.map_epoch = reply->map_epoch, .is_epoch_stale = true};
+    co_return TranslateCommitError(Status(ErrorCode::kUnavailable, "its stream was deleted"));
+  }
   services_.hints.RecordConsumers(header_.name, std::move(reply->consumer_nodes));
   if (copies_) copies_->MarkCommitted(reply->version, reply->replicas);
   const VersionRecord record{.object = object_,
@@ -239,7 +244,8 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
                              .lineage = header_.lineage,
                              .relies_on_lineage = reply->relies_on_lineage};
   if (header_.lineage) OfferSample(services_, MakeSample(services_, header_, object_, checksum));
-  co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record)};
+  co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record),
+                              .map_epoch = services_.view.map().epoch};
 }
 
 CommitRequest PutOperation::MakeCommitRequest(uint64_t checksum) const {
@@ -257,6 +263,7 @@ CommitRequest PutOperation::MakeCommitRequest(uint64_t checksum) const {
                         .predecessor_timestamp = header_.predecessor_timestamp,
                         .sequence_source = header_.sequence_source};
   request.restored_version = header_.restored_version;
+  request.call_epoch = call_epoch_;
   return request;
 }
 

@@ -28,6 +28,9 @@ class PutOperation {
     header_.predecessor_timestamp = predecessor_timestamp;
   }
 
+  // See CommitRequest.
+  void set_call_epoch(std::optional<Epoch> epoch) { call_epoch_ = epoch; }
+
   // Makes a refusal with kBackpressure final, as if the deadline had passed.
   void CancelCapacityWait() {
     may_wait_for_capacity_ = false;
@@ -71,6 +74,7 @@ class PutOperation {
   PutServices& services_;
   session::PutHeader header_;
   const Bytes inline_data_;
+  std::optional<Epoch> call_epoch_;
   ObjectDescriptor object_;
   bool awaits_sample_ = false;  // The producer was unverified at the reservation.
   bool relies_on_lineage_ = false;

@@ -50,7 +50,8 @@ Result<session::HelloReply> ClientSession::AnswerHello(const session::HelloReque
   if (!operations_) operations_.emplace(context_, services_);
   return session::HelloReply{.node = view.map().FindNode(view.local_node())->contact,
                              .is_ready = true,
-                             .failover_nodes = ChooseFailoverNodes(context_.loop, view)};
+                             .failover_nodes = ChooseFailoverNodes(context_.loop, view),
+                             .map_epoch = view.map().epoch};
 }
 
 Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*request*/) {

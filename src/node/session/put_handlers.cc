@@ -37,6 +37,7 @@ Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest
   RecordWriter(context_, services_, request.header);
   const PutId id = request.header.id;
   OpenPut put(*this, std::move(request.header), std::move(request.data));
+  put.operation.set_call_epoch(request.call_epoch);
   const auto running = running_operations_.emplace(id, &put.operation);
   const ScopeExit erase_running([&] { running_operations_.erase(running); });
   ROSTRUM_CO_RETURN_IF_ERROR(co_await put.operation.Reserve(deadline));
@@ -61,7 +62,7 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
     co_return session::BeginPutReply{.is_decided = true};
   }
   const PutCopies& copies = put->operation.copies();
-  session::BeginPutReply reply{.object = copies.object()};
+  session::BeginPutReply reply{.object = copies.object(), .map_epoch = context_.view.map().epoch};
   std::shared_ptr<ArenaBuffer> memory;
   if (context_.is_local && copies.local_copy()) memory = copies.local_copy()->PinMemory();
   put->is_in_shared_memory = memory != nullptr;
@@ -108,6 +109,7 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   PutOperation& operation = entry.mapped()->operation;
   operation.EnterOrder(order_);
   operation.SetId(request.final_id, request.predecessor_timestamp);
+  operation.set_call_epoch(request.call_epoch);
   const auto running = running_operations_.emplace(request.final_id, &operation);
   const ScopeExit erase_running([&] { running_operations_.erase(running); });
   co_return co_await operation.Commit(request.checksum, deadline);

@@ -34,7 +34,6 @@ def test_removal_covers_earlier_put(create_cluster, shape_network, removal, is_l
         assert all(step == 0 for _, _, step in versions)
 
 
-@pytest.mark.xfail(reason="a commit does not carry the epoch of its client", strict=False)
 def test_deletion_covers_put_with_unknown_outcome(create_cluster, shape_network):
     cluster = create_cluster(4, failure_timeout="30s")
     network = shape_network(cluster)
@@ -51,3 +50,23 @@ def test_deletion_covers_put_with_unknown_outcome(create_cluster, shape_network)
         network.heal_partitions()
         with client.subscribe("field/*") as subscription:
             assert subscription.poll(20) is None
+
+
+@pytest.mark.parametrize("shared_memory", [True, False])
+@pytest.mark.parametrize("size", [100, 1_000_000])
+def test_puts_follow_a_deletion_by_another_client(start_cluster, size, shared_memory):
+    cluster = start_cluster(3)
+    writer = cluster.connect("n0", shared_memory=shared_memory)
+    cluster.connect("n1").delete_stream("field")
+    futures = [writer.put_async("field/0", bytes(size), step=step) for step in range(50)]
+    assert [future.result().version for future in futures] == list(range(1, 51))
+
+
+@pytest.mark.parametrize("size", [1_000_000, 80_000_000])
+def test_allocation_commits_after_a_deletion_by_another_client(start_cluster, size):
+    cluster = start_cluster(3, ram="128MB", disk="0")
+    writer = cluster.connect("n0")
+    with writer.allocate("field/0", (size,), "u1", timeout=10) as allocation:
+        allocation.data[:] = 7
+        cluster.connect("n1").delete_stream("field")
+    assert (writer.get("field/0", version=1).data == 7).all()
