@@ -23,12 +23,17 @@ request of its own at any size. An attempt also ends when the client returns to 
 Another tester (a model) showed that these attempts delayed a client that reaches no holder: with a new version twice a second, its node fetched
 the object after 22 s instead of 5 s. They now require that a chunk's header has arrived (`test_get_without_bytes_skips_the_leased_attempts`).
 
-**What remains.** The get restarts if the version retires while the client is paused for `failure_timeout`, or
-while its node has failed or cannot reach the holders. On a link of 200 kB/s that happened in 5 of 9 runs: the pings queued behind the chunks, the session
-failed, and the lease expired before the last attempt. That case is an expected failure. A read of a part cannot repeat an attempt after the retirement, because it
+**A lease that expired with its session.** On a link of 200 kB/s, 5 of 9 gets still failed: the pings queued behind the chunks, the session
+failed, and the lease expired before the last attempt. The same followed the death of the client's node. Renewing only through a new session cannot cover the slow link, where
+a handshake outlasts its timeout. So a failed connection keeps its socket open for the lease, and its node still forwards the notices. They also go through the client's next node,
+and continue during the lookup between two attempts. A download does not wait on its session, so each renewal pings the node, and four intervals without a reply end that session.
+`test_lease_survives_the_failure_of_the_node` and the 200 kB/s case failed before.
+
+**What remains.** The get restarts if the version retires while the client is paused or reaches no node for `failure_timeout`, or
+while its node cannot reach the holders. A read of a part cannot repeat an attempt after the retirement, because it
 needs the chunk checksums from a listed copy. A subscription does not repeat one either.
 
-**Cost.** Two notices to the node and to each holder per download, and one more every 400 ms. A killed or paused client keeps
+**Cost.** Two notices to the node and to each holder per download, and one more and a ping every 400 ms. A killed or paused client keeps
 a retired copy for up to 4.4 s.
 
 **Test.** `tests/regressions/capacity/test_retirement_during_relayed_get.py`. Without the fix, the first test failed in 3 of 6 runs,

@@ -250,7 +250,7 @@ void Connection::MarkFailed(std::string_view cause) {
 
 void Connection::ShutDownIfUnused() {
   // A reader may be about to adopt a pin.
-  if (!HasFailed() || live_pin_count_ > 0 || has_reader_) return;
+  if (!HasFailed() || live_pin_count_ > 0 || socket_user_count_ > 0 || has_reader_) return;
   inherited_pins_ = {};
   if (is_socket_usable_ && permanent_pin_count_ == 0) shutdown(socket_.descriptor(), SHUT_RDWR);
   is_socket_usable_ = false;
@@ -261,6 +261,17 @@ Pin Connection::AdoptPin(PinId pin) {
   ++live_pin_count_;
   return {this, [self = shared_from_this(), pin, pin_number = adopted_pin_count_++](const void*) {
             self->ReleasePin(pin, pin_number);
+          }};
+}
+
+std::shared_ptr<const void> Connection::KeepSocketOpen() {
+  const std::lock_guard lock(mutex_);
+  ++socket_user_count_;
+  return {this, [self = shared_from_this()](const void*) {
+            if (IsExitingDuringCall()) return;
+            const std::lock_guard release_lock(self->mutex_);
+            --self->socket_user_count_;
+            self->ShutDownIfUnused();
           }};
 }
 

@@ -88,6 +88,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Takes ownership of a pin in a reply. Only a ReplyHandler may call it.
   Pin AdoptPin(PinId pin);
+  // Until the result is destroyed, Send also works after a failure that leaves the socket usable.
+  std::shared_ptr<const void> KeepSocketOpen();
 
  private:
   struct Waiter {
@@ -135,6 +137,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t last_call_id_ = 0;
   boost::unordered_flat_map<uint64_t, ReplyHandler> reply_handlers_;
 
+  uint64_t socket_user_count_ = 0;  // Of KeepSocketOpen.
   uint64_t live_pin_count_ = 0;
   uint64_t adopted_pin_count_ = 0;
   uint64_t permanent_pin_count_ = 0;  // The first pins adopted, which last until the socket closes.

@@ -151,7 +151,8 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
     request.is_partial = !options.part.IsWholeObject() && !request.needs_node_copy;
     request.selector = started_version ? VersionSelector{started_version} : options.selector;
     request.wait_time = options.wait && !started_version ? kNoTimeout : Duration::zero();
-    const Result<ReceivedObject> reply = session.connections->Call(request, call);
+    CallContext lookup_call = lease ? lease->AddRenewal(call) : call;
+    const Result<ReceivedObject> reply = session.connections->Call(request, lookup_call);
     if (started_version && IsVersionRemoved(reply, options.selector)) {
       // Without any bytes the holders are probably unreachable, and each attempt would time out.
       if (has_received_bytes.exchange(false) && lease) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "client/get/object_source.h"
 #include "protocol/read_lease_messages.h"
@@ -25,11 +26,20 @@ class ReadLease {
  private:
   ReadLease(Session& session, ReceivedObject reply);
   void RenewIfDue();
+  void CheckConnection();
+  void SendNotice() const;
 
+  ConnectionManager& connections_;
   const ReceivedObject reply_;
+  // On a congested link, the first connection fails although its node still receives the notices,
+  // and no other can be opened. So they go through both that and `connection_`.
+  const std::shared_ptr<const void> open_socket_;
+  std::shared_ptr<Connection> connection_;
+  std::optional<PendingReply<EmptyReply>> ping_;  // On `connection_`.
+  uint32_t missed_reply_count_ = 0;
   const Duration renewal_interval_;
   session::ForwardReadLeaseNotice message_;
-  TimePoint renewal_time_ = TimePoint::min();
+  TimePoint renewal_time_;
 };
 
 }  // namespace rostrum::client

@@ -40,6 +40,7 @@ ClientSession::ClientSession(std::unique_ptr<SessionChannel> channel, PutService
   handlers_.Register(this, &ClientSession::RecordHeartbeat);
   handlers_.Register(this, &ClientSession::EndOperations);
   handlers_.Register(this, &ClientSession::ReleasePins);
+  handlers_.Register(this, &ClientSession::ForwardReadLease);
   handlers_.Register(this, &ClientSession::SharePinsWithChild);
 }
 
@@ -80,6 +81,11 @@ void ClientSession::EndOperations(const session::CloseNotice& /*notice*/) { oper
 
 void ClientSession::ReleasePins(const session::ReleasePinsNotice& notice) {
   for (const PinId pin : notice.pins) context_.pins.ReleasePin(pin);
+}
+
+// Like a pin, a lease outlasts the session's operations.
+void ClientSession::ForwardReadLease(const session::ForwardReadLeaseNotice& message) {
+  for (const NodeId holder : message.holders) context_.rpc.Send(holder, message.notice);
 }
 
 void ClientSession::SharePinsWithChild(const session::ForkNotice& /*notice*/) {

@@ -15,6 +15,7 @@
 #include "node/session/subscription_handlers.h"
 #include "node/session/worker_handlers.h"
 #include "protocol/heartbeat_messages.h"
+#include "protocol/read_lease_messages.h"
 
 namespace rostrum {
 
@@ -56,6 +57,7 @@ class ClientSession {
   Task<> WatchHeartbeats();
   void EndOperations(const session::CloseNotice& notice);
   void ReleasePins(const session::ReleasePinsNotice& notice);
+  void ForwardReadLease(const session::ForwardReadLeaseNotice& message);
   void SharePinsWithChild(const session::ForkNotice& notice);
 
   PutServices& services_;

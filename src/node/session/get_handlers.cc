@@ -13,7 +13,6 @@ GetHandlers::GetHandlers(SessionContext& context, ReplicaHolder& holder)
   handlers_.Register(&context.reader.fetcher(), &ObjectFetcher::LocateSegments);
   handlers_.Register(this, &GetHandlers::ListChunkChecksums);
   handlers_.Register(this, &GetHandlers::ReportCorruption);
-  handlers_.Register(this, &GetHandlers::ForwardReadLease);
 }
 
 Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest request) {
@@ -58,10 +57,6 @@ Task<Result<EmptyReply>> GetHandlers::ReportCorruption(session::ReportCorruption
     context_.rpc.Send(request.source, VerifyCopyNotice{request.object});
   }
   co_return EmptyReply{};
-}
-
-void GetHandlers::ForwardReadLease(const session::ForwardReadLeaseNotice& message) {
-  for (const NodeId holder : message.holders) context_.rpc.Send(holder, message.notice);
 }
 
 Task<Result<VersionRecord>> GetHandlers::AwaitRecord(const session::GetRequest& request,

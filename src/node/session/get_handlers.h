@@ -4,7 +4,6 @@
 #include "node/get/read_ahead.h"
 #include "node/replica/replica_holder.h"
 #include "node/session/session_context.h"
-#include "protocol/read_lease_messages.h"
 
 namespace rostrum {
 
@@ -18,7 +17,6 @@ class GetHandlers {
   Task<Result<std::vector<uint64_t>>> ListChunkChecksums(
       session::ListChunkChecksumsRequest request);
   Task<Result<EmptyReply>> ReportCorruption(session::ReportCorruptionRequest request);
-  void ForwardReadLease(const session::ForwardReadLeaseNotice& message);
 
   Task<Result<VersionRecord>> AwaitRecord(const session::GetRequest& request,
                                           TimePoint wait_deadline, TimePoint deadline);

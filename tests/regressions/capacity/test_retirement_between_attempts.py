@@ -11,12 +11,10 @@ import pytest
 
 from network_helpers import block_both_directions, remove_last_node, set_link_rate
 
-LEASE_EXPIRES = pytest.mark.xfail(reason="the session that renews the lease fails", strict=False)
-
 
 @pytest.mark.parametrize(
     ("form", "link_rate"),
-    [("array", 1e6), ("out", 1e6), pytest.param("out", 2e5, marks=LEASE_EXPIRES)],
+    [("array", 1e6), ("out", 1e6), ("out", 2e5)],
 )
 def test_small_get_survives_retirement(create_cluster, shape_network, form, link_rate):
     cluster = create_cluster(4)
@@ -45,6 +43,39 @@ def test_small_get_survives_retirement(create_cluster, shape_network, form, link
         cluster.wait_until(lambda: read_received_bytes() > initial_bytes + 50_000)
         producer.put("model", b"next")
         assert np.array_equal(result.result(), array)
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_lease_survives_the_failure_of_the_node(create_cluster, shape_network, fault):
+    cluster = create_cluster(5, ram="128MB")
+    network = shape_network(cluster)
+    host = remove_last_node(cluster)
+    producer = network.connect(cluster.start().nodes[0])
+    producer.create_stream("model", keep_last=1)
+    data = os.urandom(40_000_000)
+    holders = cluster.get_holders(producer.put("model", data))
+    node = next(node for node in cluster.nodes if node not in holders)
+    set_link_rate(network, [host], 4_000_000)
+    with network.enter_host(host):
+        reader = node.connect(shared_memory=False)
+    buffer = bytearray(len(data))
+
+    def read_version():
+        with network.enter_host(host):
+            reader.get("model", version=1, timeout=60, out=buffer)
+        return buffer == data
+
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(read_version)
+        cluster.wait_until(lambda: any(buffer[::50_000]))
+        producer.put("model", b"next")
+        getattr(node, fault)()
+        block_both_directions(network, [host], holders[:1])
+        # The first holder has had no request for longer than a lease lasts.
+        cluster.wait_until(lambda: result.done() or buffer[::50_000].count(0) < 200)
+        network.heal_partitions()
+        block_both_directions(network, [host], holders[1:])
+        assert result.result()
 
 
 def test_get_survives_the_return_to_its_own_node(create_cluster, shape_network):
