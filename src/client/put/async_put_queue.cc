@@ -42,7 +42,7 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
     return PutFuture(std::move(future));
   }
 
-  const PendingReply<session::PutReply> commit = operation->commit().value();
+  const std::optional<PendingReply<session::PutReply>> commit = operation->commit();
   {
     const std::lock_guard lock(mutex_);
     running_puts_.emplace_hint(running_puts_.end(), ++submitted_count_,
@@ -54,7 +54,7 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
   }
   put_submitted_.notify_one();
   // If the thread has read this reply already, no further reply would wake it.
-  if (commit.HasReply()) commit.connection()->WakeWaiters();
+  if (commit && commit->HasReply()) commit->connection()->WakeWaiters();
   return PutFuture(std::move(future));
 }
 

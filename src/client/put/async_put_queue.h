@@ -31,8 +31,8 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
 
   using PutFilter = std::function<bool(std::string_view name, std::optional<int64_t> step)>;
 
-  // Sends the put's first attempt on the calling thread, and returns once the memory of its payload
-  // is reusable.
+  // Sends the put's first attempt on the calling thread unless it is deferred, and returns once
+  // the memory of its payload is reusable.
   Result<PutFuture> Submit(std::unique_ptr<PutOperation> operation, CallContext& call);
   // Waits for the puts whose Submit has returned, and that pass `filter` if that is set.
   // Fails with kOutcomeUnknown at the deadline.

@@ -144,7 +144,11 @@ Status PutOperation::FinishContinuation(CallContext& call) {
 }
 
 Status PutOperation::SendAttempt(CallContext& call) {
-  return RunSuspendably(call, std::bind_front(&PutOperation::SendUnlessOutstanding, this));
+  return RunSuspendably(call, [this](CallContext& put_call) {
+    if (!IsInline()) return SendUnlessOutstanding(put_call);
+    return RunWithFailover(
+        put_call, [&](const auto& connection) { return SendInlineOrDefer(connection, put_call); });
+  });
 }
 
 Status PutOperation::SendUnlessOutstanding(CallContext& call) {
@@ -200,7 +204,7 @@ Status PutOperation::AdvanceAttempt(const std::shared_ptr<Connection>& connectio
   if (!reservation_) {
     if (Clock::now() < retry_time_) return {};
     if (!ticket_->CanBeginAttempt(connection.get()) && !call.HasExpired()) return {};
-    if (IsInline()) return SendInline(connection, call);
+    if (IsInline()) return SendInlineOrDefer(connection, call);
     ROSTRUM_RETURN_IF_ERROR(RequestCopy(connection, call));
   }
   if (reservation_->IsPending(call.deadline())) return {};
@@ -253,18 +257,39 @@ Status PutOperation::SendOnConnection(const std::shared_ptr<Connection>& connect
 
 Status PutOperation::SendInline(const std::shared_ptr<Connection>& connection, CallContext& call) {
   ROSTRUM_RETURN_IF_ERROR(BeginAttempt(*connection, call));
+  return SendInlineRequest(connection, call);
+}
+
+Status PutOperation::SendInlineOrDefer(const std::shared_ptr<Connection>& connection,
+                                       CallContext& call) {
+  if (call.HasExpired() || !ticket_->CanDefer()) return SendInline(connection, call);
+  CallContext poll_call(Clock::now(), {});
+  if (BeginAttempt(*connection, poll_call).ok()) return SendInlineRequest(connection, call);
+  ticket_->MarkDeferred();
+  return CopyInlineSource().status();
+}
+
+Result<std::shared_ptr<session::PutInlineRequest>> PutOperation::CopyInlineSource() {
   auto request = std::make_shared<session::PutInlineRequest>();
-  request->header = header_;
-  request->header.predecessor_timestamp = ticket_->GetPredecessorTimestamp();
   request->data.resize(header_.size);
   request->checksum = source_.ReadWithChecksum(0, request->data);
   ROSTRUM_RETURN_IF_ERROR(VerifySource(request->checksum));
-  request->timeout =
-      std::max(call.GetRemainingTime(), attempt_count_ > 1 ? kMinCommitTimeout : Duration::zero());
-  request->call_epoch = connection->known_epoch();
   source_ = ObjectMemory(request->data);
   source_.SetOwner(request);
   source_checksum_ = request->checksum;
+  return request;
+}
+
+Status PutOperation::SendInlineRequest(const std::shared_ptr<Connection>& connection,
+                                       const CallContext& call) {
+  const Result<std::shared_ptr<session::PutInlineRequest>> copy = CopyInlineSource();
+  ROSTRUM_RETURN_IF_ERROR(copy);
+  const std::shared_ptr<session::PutInlineRequest>& request = *copy;
+  request->header = header_;
+  request->header.predecessor_timestamp = ticket_->GetPredecessorTimestamp();
+  request->timeout =
+      std::max(call.GetRemainingTime(), attempt_count_ > 1 ? kMinCommitTimeout : Duration::zero());
+  request->call_epoch = connection->known_epoch();
 
   connection->DetectClosure();
   auto commit = PendingReply<session::PutReply>::Start(connection, *request);

@@ -52,7 +52,8 @@ class PutOperation {
   Status RunSuspendably(CallContext& call, const std::function<Status(CallContext&)>& function);
 
   // Writes the object and sends its commit, unless that is outstanding or the put has its outcome.
-  // An error ends the put.
+  // An error ends the put. An inline put that would wait for the retry of an earlier one only
+  // copies its payload, and Advance or Finish sends it.
   Status SendAttempt(CallContext& call);
   // True if further attempts do not need the memory of the payload.
   bool OwnsSource() const { return source_checksum_.has_value(); }
@@ -66,7 +67,7 @@ class PutOperation {
   void CancelCapacityWait() const;
   // True if no attempt can commit any more, and the next one waits for an earlier put of the name.
   bool IsRetryBlocked() const {
-    return !commit_ && !reservation_ && !may_have_committed_ && !ticket_->CanBeginAttempt(nullptr);
+    return !commit_ && !reservation_ && !may_have_committed_ && ticket_->HasPredecessor();
   }
 
   const std::string& name() const { return header_.name; }
@@ -94,6 +95,11 @@ class PutOperation {
   Status ReserveCopy(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status SendOnConnection(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status SendInline(const std::shared_ptr<Connection>& connection, CallContext& call);
+  Status SendInlineOrDefer(const std::shared_ptr<Connection>& connection, CallContext& call);
+  // Makes the request's data the source of further attempts.
+  Result<std::shared_ptr<session::PutInlineRequest>> CopyInlineSource();
+  // Requires BeginAttempt.
+  Status SendInlineRequest(const std::shared_ptr<Connection>& connection, const CallContext& call);
   Status AdvanceAttempt(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status WriteCopy(CallContext& call);
   Status WriteAndCommit(CallContext& call);

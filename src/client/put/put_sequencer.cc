@@ -57,6 +57,23 @@ Status PutSequencer::Ticket::ShareBackpressure(Status error) {
   return error;
 }
 
+bool PutSequencer::Ticket::HasPredecessor() const {
+  const std::lock_guard lock(sequencer_.mutex_);
+  return entry_ != queue_->second.begin();
+}
+
+bool PutSequencer::Ticket::CanDefer() const {
+  const std::lock_guard lock(sequencer_.mutex_);
+  if (entry_ == queue_->second.begin()) return true;
+  const Entry& predecessor = *std::prev(entry_);  // The same held for its own predecessors.
+  return predecessor.timestamp != 0 || predecessor.is_deferred;
+}
+
+void PutSequencer::Ticket::MarkDeferred() {
+  const std::lock_guard lock(sequencer_.mutex_);
+  entry_->is_deferred = true;
+}
+
 bool PutSequencer::Ticket::IsUnblocked(const Connection* connection) const {
   if (entry_->timestamp != 0) return entry_ == queue_->second.begin();
   return std::all_of(queue_->second.begin(), entry_,

@@ -28,6 +28,7 @@ class PutSequencer {
     uint64_t timestamp = 0;                  // Of the latest attempt. 0 before the first.
     bool needs_timestamp = true;             // Before the first attempt, and after an expiry.
     const Connection* connection = nullptr;  // Set once the running attempt's request is sent.
+    bool is_deferred = false;                // The background thread sends the first attempt.
     Status backpressure;  // The refusal of an earlier put that this one has waited for.
   };
   using Queues = std::map<std::string, std::list<Entry>>;
@@ -43,6 +44,12 @@ class PutSequencer {
 
     // Leaves the order. Only EndAttempt may follow.
     void Release();
+
+    bool HasPredecessor() const;
+    // True if every earlier put has begun an attempt or is deferred, and so needs no free slot of
+    // the AsyncPutQueue. It then stays true.
+    bool CanDefer() const;
+    void MarkDeferred();
 
     // True if BeginAttempt would not block.
     bool CanBeginAttempt(const Connection* connection) const;

@@ -40,7 +40,6 @@ def test_kept_put_commits_and_removed_puts_do_not(start_cluster, size):
     assert [client.get("field/slow", version=index).step for index in (1, 2, 3)] == [5, 4, 6]
 
 
-@pytest.mark.xfail(reason="a first attempt waits for the retries of earlier puts", strict=False)
 def test_put_async_returns_behind_two_waiting_puts(start_cluster):
     client = start_cluster(3, shards=1, shard_memory="1MiB").connect()
     attributes = {"padding": "x" * 20_000}
@@ -56,6 +55,24 @@ def test_put_async_returns_behind_two_waiting_puts(start_cluster):
         with pytest.raises(rostrum.BackpressureError):
             future.result()
     assert elapsed_time < 1
+
+
+def test_deferred_puts_keep_their_order_and_their_bytes(start_cluster):
+    client = start_cluster(3, shards=1, shard_memory="1MiB").connect()
+    client.create_stream("field")
+    attributes = {"padding": "x" * 20_000}
+    with pytest.raises(rostrum.BackpressureError):
+        for step in range(10, 1000):
+            client.put("field/fast", b"x", step=step, attrs=attributes, timeout=1)
+    buffer = bytearray(1)
+    for index in range(20):
+        buffer[0] = index
+        client.put_async("field/slow", buffer, step=5 + index % 2, attrs=attributes)
+        time.sleep(0.02)  # The node refuses the second put meanwhile.
+    client.retire_after_step("field/*", 5, timeout=20)
+    client.flush()
+    contents = [client.get("field/slow", version=version).data[0] for version in range(1, 11)]
+    assert contents == list(range(0, 20, 2))
 
 
 @pytest.mark.xfail(reason="a retry waits for the client's earlier puts to its name", strict=True)
