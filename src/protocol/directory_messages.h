@@ -80,6 +80,8 @@ struct CommitRequest {
   // An epoch that the client knew when it sent this attempt. The attempt does not commit after a
   // later deletion of the stream, because the client's call may have ended before that deletion.
   std::optional<Epoch> call_epoch;
+  // Like `cancels_put`, but needs no decided predecessor, and makes no earlier id expire.
+  bool cancels_put_out_of_order = false;
 };
 
 // A linearizable read. Fails with kNotFound, kRetired or kLost.

@@ -6,6 +6,7 @@
 #include "base/scope_exit.h"
 #include "client/background_thread.h"
 #include "protocol/names.h"
+#include "protocol/put_messages.h"
 
 namespace rostrum::client {
 namespace {
@@ -108,11 +109,11 @@ void AsyncPutQueue::CancelCapacityWaits(std::list<Put>& puts) {
       put.operation->CancelCapacityWait();
       return false;
     }
-    // The earlier put may need the capacity that the removal frees.
-    EndPut(put,
-           MakeError(ErrorCode::kBackpressure,
-                     "the put of {:?} waited for an earlier one, and its client ended the wait",
-                     name));
+    if (put.operation->may_have_committed()) {
+      put.operation->SendCancellation(put.call);
+      return false;
+    }
+    EndPut(put, session::MakeEndedWaitError(name));
     return true;
   });
   if (ended_count > 0) slot_released_.notify_all();

@@ -199,6 +199,17 @@ void PutOperation::CancelCapacityWait() const {
   if (reservation_) reservation_->connection()->Send(notice);
 }
 
+void PutOperation::SendCancellation(const CallContext& call) {
+  CallContext poll_call(Clock::now(), {});
+  const auto connection = session_->connections->GetConnection(poll_call);
+  if (!connection.ok()) return;
+  auto cancellation = PendingReply<session::PutReply>::Start(
+      *connection, session::CancelPutRequest{header_.id, header_.name});
+  if (!cancellation.ok()) return;
+  commit_ = std::move(*cancellation);
+  commit_deadline_ = call.deadline();
+}
+
 Status PutOperation::AdvanceAttempt(const std::shared_ptr<Connection>& connection,
                                     CallContext& call) {
   if (!reservation_) {

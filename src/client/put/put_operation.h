@@ -65,10 +65,12 @@ class PutOperation {
 
   // Has the node refuse the outstanding request, if there is one, instead of waiting for capacity.
   void CancelCapacityWait() const;
-  // True if no attempt can commit any more, and the next one waits for an earlier put of the name.
-  bool IsRetryBlocked() const {
-    return !commit_ && !reservation_ && !may_have_committed_ && ticket_->HasPredecessor();
-  }
+  // True if no request is outstanding, and the next one waits for an earlier put of the name.
+  bool IsRetryBlocked() const { return !commit_ && !reservation_ && ticket_->HasPredecessor(); }
+  bool may_have_committed() const { return may_have_committed_; }
+  // Asks the shard to refuse the unanswered attempts, unless no node is connected. Advance handles
+  // the reply like that to a commit. Requires IsRetryBlocked.
+  void SendCancellation(const CallContext& call);
 
   const std::string& name() const { return header_.name; }
   std::optional<int64_t> step() const { return header_.metadata.step; }

@@ -9,6 +9,10 @@ uint64_t MakeKey(std::string_view name, ClientId client) {
   return HashText(name) ^ ToInteger(client);
 }
 
+uint64_t MakeCancellationKey(std::string_view name, PutId put) {
+  return MakeKey(name, put.client) ^ (MixBits(put.timestamp) | 1);
+}
+
 }  // namespace
 
 const PutHistory::Row* PutHistory::FindPut(std::string_view name, PutId put) const {
@@ -50,6 +54,21 @@ void PutHistory::AddRefusal(PutId put, std::string_view name, std::optional<Name
              .name = name_id.value_or(kNoName),
              .refusal = refusal},
             put.client, now);
+}
+
+// The row's eviction makes the id expire, as that of a decision does.
+void PutHistory::AddCancellation(PutId put, std::string_view name, std::optional<NameId> name_id,
+                                 Duration now) {
+  AppendRow({.key = MakeCancellationKey(name, put),
+             .timestamp = put.timestamp,
+             .name = name_id.value_or(kNoName),
+             .refusal = ErrorCode::kCancelled},
+            put.client, now);
+}
+
+bool PutHistory::IsCancelled(std::string_view name, PutId put) const {
+  const std::optional<RowId> id = newest_rows_.FindId(MakeCancellationKey(name, put));
+  return id && rows_.GetRow(*id).timestamp == put.timestamp;
 }
 
 void PutHistory::AppendRow(Row row, ClientId client, Duration now) {

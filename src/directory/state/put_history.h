@@ -30,6 +30,7 @@ class PutHistory {
 
   struct Row {
     // The hash of the name and the client. It outlives the deletion of the stream, unlike `name`.
+    // That of a cancellation includes the timestamp.
     uint64_t key = 0;
     uint64_t timestamp = 0;  // Of the PutId.
     Version version = 0;
@@ -68,6 +69,10 @@ class PutHistory {
   void AddPut(PutId put, const VersionRow& version);
   void AddRefusal(PutId put, std::string_view name, std::optional<NameId> name_id,
                   ErrorCode refusal, Duration now);
+  // A cancellation decides nothing. It turns the put's later decision into a refusal.
+  void AddCancellation(PutId put, std::string_view name, std::optional<NameId> name_id,
+                       Duration now);
+  bool IsCancelled(std::string_view name, PutId put) const;
   // Call when names are deleted, because their horizons are.
   void ShareHorizons();
   // Call before the name is reclaimed.

@@ -50,6 +50,10 @@ Status MakeConcurrentPutError(const std::string& name) {
   return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import", name);
 }
 
+Status MakeCancellationError(const std::string& name) {
+  return MakeError(ErrorCode::kCancelled, "the put of {:?} was cancelled", name);
+}
+
 // True if `keep_last` retires a version of `name` as soon as its next one commits.
 bool ReplacesVersion(const Catalog& catalog, const ClusterMap& map, std::string_view name) {
   const StreamOptions& options = map.GetStream(name).options;
@@ -128,6 +132,10 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   if (request.put.timestamp < min_timestamp) {
     return CommitReply{.outcome = CommitOutcome::kExpired, .min_timestamp = min_timestamp};
   }
+  if (rules_ >= ShardRules::kRelease3Revision3 && request.cancels_put_out_of_order) {
+    puts_.AddCancellation(request.put, name, name_id, time_);
+    return MakeCancellationError(name);
+  }
   // A decision on this put would make the id of its predecessor expire.
   if (request.predecessor_timestamp &&
       puts_.FindPut(name, {request.put.client, *request.predecessor_timestamp}) == nullptr) {
@@ -135,8 +143,8 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
   }
   if (name_id) ForgetRolledBackSteps(request, *name_id);
   Status refusal = CheckSequenceAndStream(request, name_id);
-  if (refusal.ok() && request.cancels_put)
-    refusal = MakeError(ErrorCode::kCancelled, "the put of {:?} was cancelled", name);
+  if (refusal.ok() && (request.cancels_put || puts_.IsCancelled(name, request.put)))
+    refusal = MakeCancellationError(name);
   if (!refusal.ok()) {
     puts_.AddRefusal(request.put, name, name_id, refusal.code(), time_);
     return refusal;

@@ -25,6 +25,7 @@ PutHandlers::PutHandlers(SessionContext& context, PutServices& services)
   handlers_.Register(this, &PutHandlers::CommitPut);
   handlers_.Register(this, &PutHandlers::AbortPut);
   handlers_.Register(this, &PutHandlers::CancelCapacityWait);
+  handlers_.Register(this, &PutHandlers::CancelPut);
 }
 
 Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest request) {
@@ -127,6 +128,25 @@ void PutHandlers::CancelCapacityWait(const session::CancelCapacityWaitNotice& no
   for (auto [entry, end] = running_operations_.equal_range(notice.put); entry != end; ++entry) {
     entry->second->CancelCapacityWait();
   }
+}
+
+Task<Result<session::PutReply>> PutHandlers::CancelPut(session::CancelPutRequest request) {
+  const ClusterView& view = context_.view;
+  CommitRequest commit{.shard = view.map().GetShard(request.name),
+                       .epoch = view.map().epoch,
+                       .put = request.put,
+                       .coordinator = view.local_node(),
+                       .object = {.id = services_.GenerateObjectId(),
+                                  .name = request.name,
+                                  .chunk_size = ChooseChunkSize(0)}};
+  commit.cancels_put_out_of_order = true;
+  const Result<CommitReply> reply = co_await context_.leaders.Call(
+      commit.shard, commit, context_.loop.MakeDeadline(view.settings().failure_timeout));
+  if (reply.code() != ErrorCode::kCancelled) {
+    co_return MakeError(ErrorCode::kUnavailable, "its shard has not cancelled the put of {:?}",
+                        request.name);
+  }
+  co_return session::PutReply{.refusal = session::MakeEndedWaitError(request.name)};
 }
 
 }  // namespace rostrum

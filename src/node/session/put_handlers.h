@@ -42,6 +42,7 @@ class PutHandlers {
   Task<Result<session::PutReply>> CommitPut(session::CommitPutRequest request);
   void AbortPut(const session::AbortPutNotice& notice);
   void CancelCapacityWait(const session::CancelCapacityWaitNotice& notice);
+  Task<Result<session::PutReply>> CancelPut(session::CancelPutRequest request);
 
   SessionContext& context_;
   PutServices& services_;

@@ -75,7 +75,6 @@ def test_deferred_puts_keep_their_order_and_their_bytes(start_cluster):
     assert contents == list(range(0, 20, 2))
 
 
-@pytest.mark.xfail(reason="a retry waits for the client's earlier puts to its name", strict=True)
 def test_rollback_under_a_quota_after_a_failover(start_cluster):
     cluster = start_cluster(4)
     client = cluster.connect("n3")
@@ -87,3 +86,25 @@ def test_rollback_under_a_quota_after_a_failover(start_cluster):
     cluster.nodes[3].kill()
     client.list("field/*")
     client.retire_after_step("field/*", 5, timeout=5)
+
+
+def test_attempts_behind_a_cut_link_commit_only_the_kept_puts(create_cluster, shape_network):
+    cluster = create_cluster(4)
+    network = shape_network(cluster)
+    *cluster.nodes, client_host = cluster.nodes
+    cluster.start()
+    with network.enter_host(client_host):
+        client = cluster.nodes[0].connect()
+        client.create_stream("field", max_bytes=10_000)
+        for step in range(10, 20):
+            client.put("field/fast", bytes(1000), step=step)
+        for step in (5, 6, 7, 4, 8):
+            client.put_async("field/slow", bytes(1000), step=step)
+        network.block_traffic([client_host], cluster.nodes[:1])
+        network.block_traffic(cluster.nodes[:1], [client_host])
+        client.list("field/*")  # Fails over. The first node continues its attempts.
+        client.retire_after_step("field/*", 5, timeout=20)
+        client.flush()
+        assert [client.get("field/slow", version=index).step for index in (1, 2)] == [5, 4]
+        with pytest.raises(rostrum.NotFoundError):
+            client.get("field/slow", version=3, wait=True, timeout=2)

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "protocol/put_messages.h"
 #include "support/simulated_session.h"
 
 namespace rostrum {
@@ -57,6 +58,23 @@ TEST_F(PutDecisionTest, DelayedAttemptOfARefusedPutIsRefusedAfterADeletion) {
   EXPECT_EQ(loop_.RunTask(StartPut(1, refused))->refusal.code(), ErrorCode::kAlreadyExists);
   const auto reply = loop_.RunTask(StartPut(0, {.id = {kClient, 4}, .name = "s", .sequence = 5}));
   EXPECT_EQ(reply->info.value().version, 1);
+}
+
+TEST_F(PutDecisionTest, CancellationRefusesOnePutAndKeepsTheOrderOfTheOthers) {
+  const auto cancel_put = [&](uint64_t timestamp) {
+    const session::CancelPutRequest request{{kClient, timestamp}, "s"};
+    return loop_.RunTask(sessions_[1].Call(request, kTimeout));
+  };
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(cancel_put(2)->refusal.code(), ErrorCode::kBackpressure);
+  EXPECT_EQ(loop_.RunTask(StartPut(0, MakeChainedHeader(2))).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(loop_.RunTask(StartPut(0, MakeChainedHeader(3))).code(), ErrorCode::kUnavailable);
+
+  EXPECT_EQ(loop_.RunTask(StartPut(0, MakeChainedHeader(1)))->info.value().version, 1);
+  EXPECT_EQ(loop_.RunTask(StartPut(0, MakeChainedHeader(2)))->refusal.code(),
+            ErrorCode::kBackpressure);
+  EXPECT_EQ(loop_.RunTask(StartPut(0, MakeChainedHeader(3)))->info.value().version, 2);
+  EXPECT_EQ(cancel_put(3).code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(PutDecisionTest, PutBehindAnAbortedAttemptWaitsForItsRetry) {
