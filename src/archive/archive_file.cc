@@ -34,6 +34,15 @@ Result<std::unique_ptr<ArchiveWriter>> ArchiveWriter::Create(const std::filesyst
   if (std::filesystem::exists(path, error) && !std::filesystem::is_regular_file(path, error)) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a regular file", path.string());
   }
+  // A path such as /dev/stdout can stand for a log, which the rename would replace.
+  const auto descriptor_link = FollowSymbolicLinks(path, /*stops_at_descriptor=*/true);
+  ROSTRUM_RETURN_IF_ERROR(descriptor_link);
+  if (std::filesystem::is_symlink(*descriptor_link, error) &&
+      !std::filesystem::is_empty(path, error)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{:?} is the descriptor of a file that is not empty; pass the archive's path",
+                     path.string());
+  }
   std::unique_ptr<ArchiveWriter> writer(new ArchiveWriter());
   const Result<std::filesystem::path> target = FollowSymbolicLinks(path);
   ROSTRUM_RETURN_IF_ERROR(target);

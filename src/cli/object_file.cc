@@ -5,8 +5,10 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <charconv>
 #include <filesystem>
 #include <limits>
+#include <optional>
 #include <random>
 
 #include "base/checksum.h"
@@ -43,11 +45,34 @@ Status WriteParts(int descriptor, const FileParts& parts, const std::string& pat
   return {};
 }
 
+// Returns N if `link` is this process's /proc/self/fd/N, under any name of that directory.
+std::optional<int> FindOwnDescriptor(const fs::path& link) {
+  std::error_code error;
+  const std::string name = link.filename();
+  int descriptor = 0;
+  if (!fs::equivalent(link.parent_path(), "/proc/self/fd", error) ||
+      std::from_chars(name.data(), name.data() + name.size(), descriptor).ec != std::errc()) {
+    return std::nullopt;
+  }
+  return descriptor;
+}
+
+// Opening the path of a regular file again would ignore the descriptor's offset and O_APPEND.
+Status WriteInheritedFile(int descriptor, const FileParts& parts, const std::string& path) {
+  if ((fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0)  // This process has opened it.
+    return MakeError(ErrorCode::kIoError, "{:?} is not an inherited file descriptor", path);
+  return WriteParts(descriptor, parts, path);
+}
+
 Status WriteFile(const FileParts& parts, const std::string& path) {
   if (path == "-") return WriteParts(STDOUT_FILENO, parts, "standard output");
   const Result<fs::path> target = FollowSymbolicLinks(path, /*stops_at_descriptor=*/true);
   ROSTRUM_RETURN_IF_ERROR(target);
   std::error_code error;
+  if (const std::optional<int> descriptor = FindOwnDescriptor(*target);
+      descriptor && fs::is_regular_file(*target, error)) {
+    return WriteInheritedFile(*descriptor, parts, path);
+  }
   const fs::file_status type = fs::symlink_status(*target, error);
   if (fs::exists(type) && !fs::is_regular_file(type)) {
     const FileDescriptor file(open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC));
