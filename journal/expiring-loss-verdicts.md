@@ -61,3 +61,18 @@ If all holders of the newest step were signalled and never return, the stage doe
 **What remains.** A node that cannot reach the controller after its flush counts as crashed. So does the crashed holder of an output with lineage, whose inputs only flushed nodes have.
 
 **Test.** That test, and three in the same file for a holder that returns with its disk, without it, or never. All four failed before.
+
+**The error lost its remedy.** If the holder's host is silent, each search lasts a quarter of `failure_timeout`, so the call's timeout usually interrupts one, and the error said only
+that no leader had answered. It now includes the previous attempt's error (`test_timeout_names_a_stopped_holder_whose_host_is_silent`).
+
+## A partition that outlasts the verdict
+
+An independent tester (a model) showed that a `begin_run` on the half with the quorums retires the complete steps that only the other half holds. This is open.
+
+That half receives the same messages as if the others had crashed for good. So `begin_run` either skips the step after some time in both cases, or awaits an operator in both.
+
+**An attempt, reverted.** The step search awaited every dead holder until `node-remove`, as it does a flushed one. `test_run_during_even_partition.py` passed. Both cases of
+`test_unreachable_holders_are_reported_as_a_loss_not_as_no_step` failed: after more than `f` failures, the search no longer reported the loss that it promises. No stage would restart
+without an operator after such crashes, also if the replicas had been only in RAM, although it can recompute those steps. A longer wait would only move the limit.
+
+**Test.** `test_run_during_even_partition.py`, an expected failure.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -24,9 +25,15 @@ Task<Result<typename Request::Reply>> RunHandlers::CallHomeShard(std::string pat
                                                                  Duration timeout) {
   const TimePoint deadline = loop_.MakeDeadline(timeout);
   request.shard = view_.map().GetShard(GetStreamName(pattern));
-  while (true) {
+  for (Status previous_error;;) {
     auto reply = co_await leaders_.Call(request.shard, request, deadline);
+    // An attempt that the deadline has interrupted does not say what the shard is waiting for.
+    if (reply.code() == ErrorCode::kOutcomeUnknown && !previous_error.ok()) {
+      co_return MakeError(reply.code(), "{}; its previous answer was: {}", reply.status().message(),
+                          previous_error.message());
+    }
     if (reply.code() != ErrorCode::kUnavailable) co_return reply;
+    previous_error = reply.status();
     const Duration retry_delay = view_.settings().GetSuspicionTimeout() / 4;
     co_await Sleep(loop_, std::min(retry_delay, loop_.GetTimeUntil(deadline)));
     if (loop_.HasPassed(deadline)) co_return reply;

@@ -123,3 +123,19 @@ def test_run_skips_a_flushed_step_when_its_holder_returns_without_its_disk(start
     _, client, holder = stop_holder_of_newest_step(start_cluster)
     holder.restart(disk="empty")
     assert client.begin_run("field", name_count=1, timeout=60).step == 1
+
+
+def test_timeout_names_a_stopped_holder_whose_host_is_silent(create_cluster, shape_network):
+    cluster = create_cluster(4, ram="16MB", shards=1, failure_timeout="2s")
+    network = shape_network(cluster)
+    client = cluster.start().connect("n0")
+    client.create_stream("field", tolerated_failures=0)
+    info = network.connect(cluster.nodes[1]).put("field/0", b"state", step=1)
+    (holder,) = cluster.get_holders(info)
+    holder.terminate()
+    network.isolate_nodes([holder])
+    with pytest.raises(rostrum.LostError):
+        client.get("field/0", step=1, timeout=60)
+    # Each search probes the holder for 0.5 s, so the timeout interrupts the last one.
+    with pytest.raises(rostrum.UnavailableError, match=f"{holder.name}.*node-remove"):
+        client.find_complete_step("field/*", name_count=1, timeout=4)
