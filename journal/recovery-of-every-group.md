@@ -47,3 +47,11 @@ be newer than the surviving logs, but holds retirement. The new name has the ref
 no recovery can tell. Only refusing the change, or holding after every such recovery, would avoid it; see the table above.
 
 **Test.** That test and `test_refused_change_keeps_the_change_that_was_saved_before` failed before. `test_recover_after_a_change_while_the_space_directory_hung` is an expected failure.
+
+## A lost `durability` or `tolerated_failures`
+
+With unshared directories, the survivor has the same bytes whether or not the change was made, so a recovery can only guess.
+
+**An attempt, reverted.** The hold also raised every declared stream to `durability="disk"` and to the space's `tolerated_failures`. `test_recover_with_unshared_space_directories_keeps_the_protection`
+passed, as did the file's other cases with a hold. But in `test_recoveries_from_separate_directories.py`, where no change was lost, a stream with `tolerated_failures=0` refused every put
+on its only node as *unavailable*. The guess overwrites confirmed settings that the log does have, which the manual promises to keep, and unlike a group it cannot be removed to get them back.

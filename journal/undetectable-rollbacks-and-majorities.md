@@ -12,7 +12,10 @@ Only a record outside the disks can tell the histories apart. A complete one put
 every commit, and makes the shared filesystem a single point of failure. A periodic one would detect older copies only,
 and only if the space directory is not restored with them. It was not built.
 
-**Test.** `test_rollback_of_every_disk.py`, expected to fail.
+The proof needs the space directory to be equal in both histories too. It is, unless a node starts or a stream changes after t: a put writes nothing there.
+A count of each node's starts in that directory would detect a copy from before a restart, which is the case of the first test below. It would not detect the second, and was not built.
+
+**Test.** Both tests of `test_rollback_of_every_disk.py` are expected to fail. In the second, the files of the space directory were compared once, and were the same before the copy and after the crash.
 
 ## A majority that is only cut off during `recover --accept-loss`
 
@@ -30,5 +33,16 @@ when it reconnects. What the lost entries recorded, such as sequences and acknow
 Found by a code review. The second recovery starts from the same bytes as if the first had not happened, so it takes the same
 generation, and version 2⁴⁰ + 1 repeats. A random generation would only make that rarer, since there are 4,095, and would let the
 abandoned history win half of the time when its nodes return.
+
+**An attempt, reverted.** Once the recovered controller had a map, the recovery raised the shards' generation until it was congruent to the rank of its own `space_directory_id`,
+modulo the number of distinct ids. A shared directory kept its numbers, and the test passed. Two experiments showed that it is unsound:
+
+| Experiment | Result |
+| --- | --- |
+| A fourth node joined while the first survivor was stopped, so the two maps differed | Both recoveries took generation 3 in one of 8 runs. |
+| The node of the first recovery returned to the second | With the lower generation, the second kept serving. With the higher one, the second's node lost its membership and served nothing. Without the change, the shard had no leader in both orders. |
+
+A space of N directories would also use up to N generations for each recovery. No choice of generations can work for every space: 4,096 nodes can each recover alone, and only 4,095 generations keep
+version numbers below 2⁵³. Ordering two such recoveries needs a clock or a record that both can read.
 
 **Test.** `test_recoveries_from_separate_directories.py`, expected to fail.

@@ -28,3 +28,20 @@ def test_latest_version_is_not_stale(start_cluster):
     restart_nodes(snapshots)
     with contextlib.suppress(rostrum.Error):
         assert cluster.connect().get("model", timeout=30).data == b"new"
+
+
+@pytest.mark.xfail(reason="every file equals that of a crash at the time of the copy", strict=False)
+def test_latest_version_is_not_stale_after_a_copy_of_running_nodes(start_cluster):
+    cluster = start_cluster(3, shards=1)
+    client = cluster.connect()
+    client.create_stream("model", durability="disk")
+    client.put("model", b"old")
+    snapshots = [node.snapshot_disk() for node in cluster.nodes]
+    client.put("model", b"new")
+    for node in cluster.nodes:
+        node.kill()
+    for node, snapshot in zip(cluster.nodes, snapshots, strict=True):
+        node.restart(disk=snapshot, wait=False)
+    cluster.wait_until_ready()
+    with contextlib.suppress(rostrum.Error):
+        assert cluster.connect().get("model", timeout=30).data == b"new"
