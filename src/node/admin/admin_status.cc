@@ -134,8 +134,9 @@ Task<std::vector<NodeStatus>> QueryNodes(AdminContext context, TimePoint deadlin
   co_return nodes;
 }
 
-// Applies the deaths and rejoins that `map` has, and `nodes` lack.
-void UpdateMembership(std::vector<NodeStatus>& nodes, const ClusterMap& map) {
+// Applies the deaths and rejoins that `map` has, and `nodes` lack. Returns true if there are any.
+bool UpdateMembership(std::vector<NodeStatus>& nodes, const ClusterMap& map) {
+  bool has_changed = false;
   for (NodeStatus& node : nodes) {
     const NodeEntry* entry = map.FindNode(node.entry.contact.GetId());
     if (entry == nullptr ||
@@ -143,7 +144,9 @@ void UpdateMembership(std::vector<NodeStatus>& nodes, const ClusterMap& map) {
          (entry->state == NodeState::kDead) == (node.entry.state == NodeState::kDead)))
       continue;
     node = {.entry = *entry};
+    has_changed = true;
   }
+  return has_changed;
 }
 
 bool HasDiskError(const NodeStatus& node) { return !node.usage.disk_error.empty(); }
@@ -190,10 +193,13 @@ Status CheckReadiness(const SpaceStatus& status, const ClusterView& view,
 
 }  // namespace
 
-Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
+Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint call_deadline) {
   const ClusterView& view = context.view;
   // Long enough for an election, so that the version counts rarely lack a shard.
-  deadline = std::min(deadline, context.loop.MakeDeadline(view.settings().failure_timeout / 2));
+  const auto make_deadline = [&] {
+    return std::min(call_deadline, context.loop.MakeDeadline(view.settings().failure_timeout / 2));
+  };
+  const TimePoint deadline = make_deadline();
   const ControllerStatusRequest controller_request;
   ShardStatusRequest shard_request{.epoch = view.map().epoch};
   const Future<Result<ControllerStatus>> controller(context.loop);
@@ -228,7 +234,12 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline) {
   // A node that returns from a partition has an older map than the leaders that have answered.
   if (controller.GetValue().ok())
     co_await context.AwaitLocalMap(controller.GetValue()->epoch, deadline);
-  UpdateMembership(status.nodes, view.map());
+  // A caller that sees a node dead or restarted must see its versions under-protected.
+  if (UpdateMembership(status.nodes, view.map())) {
+    shard_request.epoch = view.map().epoch;
+    const TimePoint recount_deadline = make_deadline();
+    shard_replies = co_await context.leaders.CallAllShards(shard_request, recount_deadline);
+  }
   status.controller =
       SummarizeGroup(view, kControllerGroup, controller.GetValue(), status.problems);
   std::set<std::string> shard_problems;

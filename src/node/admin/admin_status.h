@@ -5,7 +5,7 @@
 namespace rostrum {
 
 // Asks every group and every responsive node for its state. Requires a cluster map.
-Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint deadline);
+Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint call_deadline);
 
 // Serves `rostrum init`.
 Task<Result<SpaceStatus>> InitializeSpace(AdminContext context, session::InitRequest request);

@@ -104,6 +104,19 @@ TEST_P(SlowRepairTest, HedgesCostLittleIfTheSourceIsSlow) {
   EXPECT_LT(WaitUntilUnderProtected(0) - fast_seconds, 1.15 * min_seconds);
 }
 
+TEST_P(SlowRepairTest, StatusThatShowsADeathCountsItsVersions) {
+  space_.CrashNode(space_.hosts()[kVictim]);
+  while (true) {
+    const Result<SpaceStatus> status =
+        loop_.RunTask(session_->Call(session::StatusRequest{kTimeout}, kTimeout));
+    ASSERT_TRUE(status.ok());
+    if (status->nodes[kVictim].entry.state != NodeState::kDead) continue;
+    EXPECT_EQ(status->survivable_failures, 0);
+    EXPECT_GT(status->streams.at("snapshot").under_protected_count, 0);
+    break;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowRepairTest, testing::Range(0, 3));
 
 }  // namespace
