@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <new>
 #include <thread>
 
 #include "base/standard_descriptors.h"
@@ -16,6 +17,8 @@
 
 namespace rostrum::client {
 namespace {
+
+constexpr size_t kMaxQueuedForkCount = 256;  // Each holds a descriptor.
 
 // Returns false at the timeout.
 bool PollDescriptors(std::span<pollfd> descriptors, Duration timeout) {
@@ -87,10 +90,11 @@ void Connection::SendRequest(MessageType type, ByteView payload, ReplyHandler on
   SendFrame(type, last_call_id_, payload);
 }
 
-void Connection::SendFrame(MessageType type, uint64_t call_id, ByteView payload) {
+void Connection::SendFrame(MessageType type, uint64_t call_id, ByteView payload,
+                           FileDescriptor attachment) {
   if (!is_socket_usable_) return;
   const bool had_queued_bytes = socket_.HasQueuedBytes();
-  socket_.QueueFrame(type.id, call_id, payload);
+  socket_.QueueFrame(type.id, call_id, payload, std::move(attachment));
   SendQueuedBytes();
   if (!had_queued_bytes && socket_.HasQueuedBytes()) InterruptReader();
 }
@@ -155,6 +159,7 @@ void Connection::DetectClosure() {
 }
 
 void Connection::ReadSocket(std::unique_lock<std::mutex>& lock, Duration max_wait_time) {
+  if (FailIfInputIsLost()) return;
   const int16_t socket_events = socket_.HasQueuedBytes() ? POLLIN | POLLOUT : POLLIN;
   std::array<pollfd, 2> descriptors = {{{.fd = socket_.descriptor(), .events = socket_events},
                                         {.fd = wakeup_event_.get(), .events = POLLIN}}};
@@ -164,11 +169,19 @@ void Connection::ReadSocket(std::unique_lock<std::mutex>& lock, Duration max_wai
 
   PollDescriptors(descriptors, timeout);
   if (eventfd_t count = 0; descriptors[1].revents != 0) eventfd_read(wakeup_event_.get(), &count);
-  const Result<size_t> byte_count = socket_.ReceiveFrames(
-      [this](const FrameHeader& header, ByteView payload) { DispatchReply(header, payload); });
+  Result<size_t> byte_count = 0;
+  bool has_lost_input = false;
+  try {
+    byte_count = socket_.ReceiveFrames(
+        [this](const FrameHeader& header, ByteView payload) { DispatchReply(header, payload); });
+  } catch (const std::bad_alloc&) {
+    has_lost_input = true;
+  }
 
   lock.lock();
   has_reader_ = false;
+  has_lost_input_ = has_lost_input;
+  if (FailIfInputIsLost()) return;
   if (!byte_count.ok()) {
     is_socket_usable_ = false;
     MarkFailed(byte_count.status().message());
@@ -181,6 +194,14 @@ void Connection::ReadSocket(std::unique_lock<std::mutex>& lock, Duration max_wai
     HandleSilence();
   }
   ShutDownIfUnused();
+}
+
+// MarkFailed allocates too, so this can take several calls.
+bool Connection::FailIfInputIsLost() {
+  if (!has_lost_input_) return false;
+  MarkFailed("the client had no memory for a reply");
+  ShutDownIfUnused();
+  return true;
 }
 
 void Connection::DispatchReply(const FrameHeader& header, ByteView payload) {
@@ -252,21 +273,27 @@ void Connection::ShutDownIfUnused() {
   // A reader may be about to adopt a pin.
   if (!HasFailed() || live_pin_count_ > 0 || socket_user_count_ > 0 || has_reader_) return;
   inherited_pins_ = {};
-  if (is_socket_usable_ && permanent_pin_count_ == 0) shutdown(socket_.descriptor(), SHUT_RDWR);
+  inherited_socket_ = {};
+  const bool child_needs_socket =
+      permanent_pin_count_ > 0 || socket_.GetQueuedAttachmentCount() > 0;
+  if (is_socket_usable_ && !child_needs_socket) shutdown(socket_.descriptor(), SHUT_RDWR);
   is_socket_usable_ = false;
 }
 
 Pin Connection::AdoptPin(PinId pin) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   ++live_pin_count_;
-  return {this, [self = shared_from_this(), pin, pin_number = adopted_pin_count_++](const void*) {
+  const uint64_t pin_number = adopted_pin_count_++;
+  lock.unlock();  // A failed allocation calls the deleter.
+  return {this, [self = shared_from_this(), pin, pin_number](const void*) {
             self->ReleasePin(pin, pin_number);
           }};
 }
 
 std::shared_ptr<const void> Connection::KeepSocketOpen() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   ++socket_user_count_;
+  lock.unlock();  // A failed allocation calls the deleter.
   return {this, [self = shared_from_this()](const void*) {
             if (IsExitingDuringCall()) return;
             const std::lock_guard release_lock(self->mutex_);
@@ -292,16 +319,12 @@ void Connection::SharePinsWithChild() {
   if (live_pin_count_ == 0 || !is_socket_usable_) return;
   ReserveStandardDescriptors();
   std::array<int, 2> pipe_ends{};
-  if (!socket_.HasQueuedBytes() && pipe2(pipe_ends.data(), O_CLOEXEC) == 0) {
-    const FileDescriptor read_end(pipe_ends[0]);
-    FileDescriptor write_end(pipe_ends[1]);
-    socket_.QueueFrame(session::ForkNotice::kType.id, 0, Encode(session::ForkNotice{}));
-    const Result<size_t> byte_count = socket_.SendQueuedBytes(read_end);
-    if (!socket_.HasQueuedBytes()) {
-      fork_pipe_ = std::move(write_end);
-      return;
-    }
-    if (!byte_count.ok() || *byte_count == 0) socket_.DiscardQueuedBytes();
+  if (socket_.GetQueuedAttachmentCount() < kMaxQueuedForkCount &&
+      pipe2(pipe_ends.data(), O_CLOEXEC) == 0) {
+    fork_pipe_ = FileDescriptor(pipe_ends[1]);
+    SendFrame(session::ForkNotice::kType, 0, Encode(session::ForkNotice{}),
+              FileDescriptor(pipe_ends[0]));
+    return;
   }
   // A fork can neither fail nor wait here. The child keeps the socket open instead of the pipe.
   permanent_pin_count_ = adopted_pin_count_;
@@ -313,9 +336,11 @@ void Connection::DetachFromParent() {
   waiters_.clear();
   MarkFailed("the connection belongs to the parent process");
   FileDescriptor socket = socket_.ReleaseDescriptor();
-  if (live_pin_count_ > 0 && socket.IsOpen()) {
-    inherited_pins_ = fork_pipe_.IsOpen() ? std::move(fork_pipe_) : std::move(socket);
-  }
+  if (live_pin_count_ == 0 || !socket.IsOpen()) return;
+  // The parent can exit before it has sent a queued ForkNotice.
+  if (!fork_pipe_.IsOpen() || socket_.GetQueuedAttachmentCount() > 0)
+    inherited_socket_ = std::move(socket);
+  inherited_pins_ = std::move(fork_pipe_);
 }
 
 }  // namespace rostrum::client

@@ -105,9 +105,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // These require `mutex_`. Those that take its lock release it while they block.
   void ReadSocket(std::unique_lock<std::mutex>& lock, Duration max_wait_time);
   void FlushOutput(std::unique_lock<std::mutex>& lock);
-  void SendFrame(MessageType type, uint64_t call_id, ByteView payload);
+  void SendFrame(MessageType type, uint64_t call_id, ByteView payload,
+                 FileDescriptor attachment = {});
   void SendRequest(MessageType type, ByteView payload, ReplyHandler on_reply);
   void SendQueuedBytes();
+  bool FailIfInputIsLost();
   void HandleSilence();
   void SendPing();
   void MarkFailed(std::string_view cause);
@@ -131,6 +133,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_socket_usable_ = true;
   bool is_output_stalled_ = false;
   bool has_reader_ = false;
+  bool has_lost_input_ = false;   // An allocation failed within a read, so no later one can parse.
   std::vector<Waiter*> waiters_;  // Excludes the reader.
   SilenceDetector silence_detector_;
   TimePoint last_ping_time_ = Clock::now();
@@ -143,6 +146,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t permanent_pin_count_ = 0;  // The first pins adopted, which last until the socket closes.
   FileDescriptor fork_pipe_;          // Open during a fork: the write end for the child.
   FileDescriptor inherited_pins_;     // In a child: holds the pins of the views that it inherited.
+  FileDescriptor inherited_socket_;   // Holds them if the node may lack the pipe.
   ForkGuard fork_guard_;
 };
 
