@@ -142,7 +142,8 @@ Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request,
                     const boost::container::flat_set<NodeId>& suspects) {
   if (!map.IsLive(request.node, request.incarnation)) return {};
   NodeEntry& entry = map.nodes.at(request.node);
-  if (request.state == NodeState::kDraining)
+  // A refusal would not end a drain that has begun.
+  if (request.state == NodeState::kDraining && entry.state != NodeState::kDraining)
     ROSTRUM_RETURN_IF_ERROR(CheckDrain(map, entry, suspects));
   entry.was_drained = entry.state == NodeState::kDraining && request.state == NodeState::kDead;
   entry.state = request.state;
