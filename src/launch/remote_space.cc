@@ -132,15 +132,19 @@ Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSp
   for (const Host& host : hosts) names.insert(host.name);
   const Result<std::vector<std::string>> previous_names = space.ListNodeNames();
   ROSTRUM_RETURN_IF_ERROR(previous_names);
+  std::set<std::string> running_names;
   if (!previous_names->empty()) {
-    const std::set<std::string> running_names = ListRunningNodes(space);
+    running_names = ListRunningNodes(space);
     if (running_names.empty())
       ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, *previous_names, hosts));
-    std::erase_if(hosts, [&](const Host& host) { return running_names.contains(host.name); });
   }
   const uint32_t min_node_count =
       LimitMinNodeCount(options.min_node_count, options.hosts.size(), names.size());
   StartupMonitor monitor(space, std::move(names), min_node_count, call);
+  for (const Host& host : hosts) {
+    if (running_names.contains(host.name)) monitor.AddRunningNode(host.name);
+  }
+  std::erase_if(hosts, [&](const Host& host) { return running_names.contains(host.name); });
   return RemoteLaunch(space, options).StartNodes(std::move(hosts), monitor);
 }
 
