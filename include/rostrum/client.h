@@ -209,6 +209,8 @@ class ROSTRUM_EXPORT RecipeWorker {
   void ReportFailure(std::string_view message);
 
  private:
+  friend class Client;
+
   std::shared_ptr<Impl> impl_;
 };
 
@@ -289,7 +291,7 @@ class ROSTRUM_EXPORT Client {
   Status RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call = {});
 
   // Serves `recipe` on a background thread. `function` must be deterministic. Close waits until no
-  // version relies on this worker.
+  // version relies on this worker and `function` has returned, for at most 60 s.
   Status RegisterRecipe(std::string_view recipe, RecipeFunction function,
                         const CallOptions& call = {});
   // Like RegisterRecipe, for a caller that runs the tasks on its own thread.

@@ -21,8 +21,26 @@ if TYPE_CHECKING:
 
 _EXIT_THREAD_NAME = "rostrum-exit"
 _POLL_INTERVAL = 0.05
+_TASK_TIMEOUT = 60.0
 
 _recipe_clients: weakref.WeakSet[Client] = weakref.WeakSet()
+_task_locks: weakref.WeakKeyDictionary[threading.Thread, threading.Lock] = (
+    weakref.WeakKeyDictionary()
+)
+
+
+@atexit.register  # It runs after the hook below.
+def _wait_for_tasks() -> None:
+    """Finalization unwinds a daemon thread at the GIL, which aborts in C++ code such as PyTorch."""
+    deadline = time.monotonic() + _TASK_TIMEOUT
+    for thread, lock in tuple(_task_locks.items()):
+        if thread.is_alive():  # In a forked child it is not.
+            lock.acquire(timeout=max(deadline - time.monotonic(), 0))
+
+
+def create_task_lock(thread: threading.Thread) -> threading.Lock:
+    """Return a lock for `thread` to hold during each task. The exit takes it, and keeps it."""
+    return _task_locks.setdefault(thread, threading.Lock())
 
 
 @atexit.register

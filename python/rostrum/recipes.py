@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import threading
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 from rostrum._attributes import encode_attributes
+from rostrum._exit import create_task_lock
 from rostrum._payload import decode_payload, encode_payload
 from rostrum.errors import CancelledError, InvalidArgumentError
 from rostrum.objects import Lineage, Object, decode_info_fields, decode_json_object
@@ -40,10 +42,16 @@ def start_recipe_thread(
     worker = client.start_worker(recipe, timeout)
 
     def run_tasks() -> None:
-        while _run_next_task(worker, recipe, function):
-            pass
+        with contextlib.suppress(CancelledError):  # The client is closed.
+            while True:
+                task = worker.take_task()
+                with task_lock:
+                    _run_task(worker, recipe, function, *task)
+                    del task  # It pins the inputs.
 
-    threading.Thread(target=run_tasks, name=f"rostrum-recipe-{recipe}", daemon=True).start()
+    thread = threading.Thread(target=run_tasks, name=f"rostrum-recipe-{recipe}", daemon=True)
+    task_lock = create_task_lock(thread)
+    thread.start()
 
 
 def _describe_error(error: BaseException) -> str:
@@ -53,16 +61,16 @@ def _describe_error(error: BaseException) -> str:
         return ascii(type(error))
 
 
-def _run_next_task(worker: _native.RecipeWorker, recipe: str, function: RecipeFunction) -> bool:
-    """Return False once the client is closed."""
-    try:
-        inputs, parameters = worker.take_task()
-    except CancelledError:
-        return False
+def _run_task(
+    worker: _native.RecipeWorker,
+    recipe: str,
+    function: RecipeFunction,
+    inputs: list[tuple[_native.Info, _native.Payload]],
+    parameters: str,
+) -> None:
     try:
         objects = [Object(*decode_info_fields(info), decode_payload(data)) for info, data in inputs]
         worker.submit_output(encode_payload(function(objects, decode_json_object(parameters))))
     except BaseException as error:  # Also asyncio.CancelledError, or the panic of an extension.
         _logger.exception("recipe %r failed", recipe)
         worker.report_failure(_describe_error(error))
-    return True

@@ -35,20 +35,6 @@ bool IsJobObsolete(ErrorCode code) {
          code == ErrorCode::kCancelled;
 }
 
-void RunTasks(RecipeWorker worker, const RecipeFunction& function) {
-  while (true) {
-    const Result<RecipeTask> task = worker.TakeTask();
-    if (!task.ok()) return;
-    try {
-      const Status status = function(*task, std::bind_front(&RecipeWorker::SubmitOutput, &worker));
-      // This has no effect after an output.
-      worker.ReportFailure(status.ok() ? "the function submitted no output" : status.message());
-    } catch (const std::exception& error) {
-      worker.ReportFailure(error.what());
-    }
-  }
-}
-
 }  // namespace
 
 RecipeWorker::Impl::Impl(std::shared_ptr<client::Session> session, std::string recipe)
@@ -74,6 +60,31 @@ void RecipeWorker::Impl::FinishLeaving(client::CallContext& call) {
   std::unique_lock lock(mutex_);
   std::ignore = wait.WaitUntil(lock, changed_, [this] { return is_stopped_.load(); });
   is_stopped_ = true;
+  changed_.notify_all();
+  // The caller may destroy what the function uses, unless the function is the caller.
+  std::ignore = wait.WaitUntil(lock, changed_, [this] {
+    return !task_thread_ || task_thread_ == std::this_thread::get_id();
+  });
+}
+
+void RecipeWorker::Impl::RunTasks(const RecipeFunction& function) {
+  std::unique_lock lock(mutex_);
+  task_thread_ = std::this_thread::get_id();
+  lock.unlock();
+  while (true) {
+    const Result<RecipeTask> task = TakeTask();
+    if (!task.ok()) break;
+    try {
+      const Status status = function(*task, std::bind_front(&Impl::SubmitOutput, this));
+      // This has no effect after an output.
+      FinishJob(JobOutcome::kFailed,
+                status.ok() ? "the function submitted no output" : status.message());
+    } catch (const std::exception& error) {
+      FinishJob(JobOutcome::kFailed, error.what());
+    }
+  }
+  lock.lock();
+  task_thread_.reset();
   changed_.notify_all();
 }
 
@@ -245,8 +256,9 @@ Status Client::RegisterRecipe(std::string_view recipe, RecipeFunction function,
   if (!function) return {ErrorCode::kInvalidArgument, "function is empty"};
   const Result<RecipeWorker> worker = StartWorker(recipe, call);
   ROSTRUM_RETURN_IF_ERROR(worker);
-  return client::StartBackgroundThread("rostrum-recipe",
-                                       std::bind_front(RunTasks, *worker, std::move(function)));
+  return client::StartBackgroundThread(
+      "rostrum-recipe",
+      std::bind_front(&RecipeWorker::Impl::RunTasks, worker->impl_, std::move(function)));
 }
 
 }  // namespace rostrum

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include "client/memory/object_encoding.h"
 #include "client/session.h"
@@ -22,9 +23,12 @@ class RecipeWorker::Impl : public std::enable_shared_from_this<Impl> {
   // Returns once the recipe's shard counts the worker.
   Status Start(client::CallContext& call);
   void BeginLeaving();
-  // Waits until no version relies on the worker, or the space does not answer. Then stops it.
+  // Waits until no version relies on the worker, or the space does not answer. Then stops it,
+  // and waits for the function of RunTasks to return.
   void FinishLeaving(client::CallContext& call);
 
+  // Passes each task to `function` until the worker stops.
+  void RunTasks(const RecipeFunction& function);
   Result<RecipeTask> TakeTask();
   Status SubmitOutput(const Payload& output);
   // Ends the running job, if there is one.
@@ -48,8 +52,9 @@ class RecipeWorker::Impl : public std::enable_shared_from_this<Impl> {
   std::mutex mutex_;
   std::condition_variable changed_;
   WorkerReport report_;
-  std::optional<RecipeJob> assigned_job_;  // Until TakeTask.
-  std::optional<RecipeJob> running_job_;   // From then until FinishJob.
+  std::optional<RecipeJob> assigned_job_;       // Until TakeTask.
+  std::optional<RecipeJob> running_job_;        // From then until FinishJob.
+  std::optional<std::thread::id> task_thread_;  // While it is in RunTasks.
 };
 
 }  // namespace rostrum
