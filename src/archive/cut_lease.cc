@@ -23,11 +23,12 @@ CutLease::CutLease(Client& client, const ArchiveOptions& options, std::vector<Sh
 void CutLease::SetLiveBytes(ReplicaBytes live_bytes) {
   free_bytes_ = SubtractSaturating(capacity_.total, live_bytes.total);
   free_disk_bytes_ = SubtractSaturating(capacity_.durable, live_bytes.durable);
+  free_copy_count_ = SubtractSaturating(capacity_.replica_count, live_bytes.replica_count);
 }
 
 void CutLease::RecordProgress(Duration max_age) {
   max_age_ = max_age;
-  stall_check_time_ = Clock::now() + kCutLifetime;
+  if (!has_many_pinned_copies_) stall_check_time_ = Clock::now() + kCutLifetime;
 }
 
 Status CutLease::CheckLimit() const { return has_exceeded_limit_ ? limit_error_ : Status(); }
@@ -56,10 +57,13 @@ Status CutLease::CheckStall() {
         node.usage.limits, [](const std::string& limit) { return limit.starts_with("refuses"); });
   };
   if (!status.ok() || std::ranges::none_of(status->nodes, is_refusing)) return {};
-  return MakeError(ErrorCode::kBackpressure,
-                   "{:?} has taken no version for {} while nodes refuse puts, so the retired "
-                   "versions are unpinned; --max-pinned keeps them",
-                   options_.path.string(), FormatDuration(kCutLifetime));
+  return MakeError(
+      ErrorCode::kBackpressure,
+      "{:?} has {} for {} while nodes refuse puts, so the retired versions are "
+      "unpinned; --max-pinned keeps them",
+      options_.path.string(),
+      has_many_pinned_copies_ ? "pinned over a quarter of the free copies" : "taken no version",
+      FormatDuration(kCutLifetime));
 }
 
 void CutLease::RenewUntilStopped(const std::stop_token& stop) {
@@ -71,6 +75,8 @@ void CutLease::RenewUntilStopped(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Result<ReplicaBytes> pinned_bytes =
         impl.Call(session::RenewCutRequest{shards_, max_age_}, call);
+    if (pinned_bytes.ok())
+      has_many_pinned_copies_ = pinned_bytes->replica_count > free_copy_count_ / 4;
     if (pinned_bytes.ok() && pinned_bytes->total > 0) {
       limit_error_ = CheckPinnedBytes(*pinned_bytes);
       if (limit_error_.ok()) limit_error_ = CheckStall();

@@ -37,6 +37,8 @@ class CutLease {
   const ReplicaBytes capacity_;
   std::atomic<uint64_t> free_bytes_ = capacity_.total;
   std::atomic<uint64_t> free_disk_bytes_ = capacity_.durable;
+  std::atomic<uint64_t> free_copy_count_ = capacity_.replica_count;
+  std::atomic<bool> has_many_pinned_copies_ = false;  // Over a quarter of the free ones.
   std::atomic<TimePoint> stall_check_time_ = Clock::now() + kCutLifetime;
   Status limit_error_;  // Final once `has_exceeded_limit_` is set.
   std::atomic<Duration> max_age_ = Duration::max();

@@ -32,6 +32,7 @@ Result<ReplicaBytes> GetCapacity(Client::Impl& client, const ArchiveOptions& opt
   for (const NodeStatus& node : status->nodes) {
     capacity.AddReplicas(node.usage.ram_capacity_bytes, Durability::kMemory);
     capacity.AddReplicas(node.usage.disk_capacity_bytes, Durability::kDisk);
+    capacity.replica_count += node.usage.max_copy_count;
   }
   return capacity;
 }
@@ -187,6 +188,7 @@ class CutCopier {
       const uint64_t replica_count =
           std::min<uint64_t>(row.replicas.size(), protection.replica_count);
       live_bytes_.AddReplicas(row.size * replica_count, protection.durability);
+      live_bytes_.replica_count += replica_count;
     }
   }
 

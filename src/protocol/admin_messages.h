@@ -34,6 +34,7 @@ struct NodeUsage {
   uint64_t flush_required_bytes = 0;  // Of the replicas that are only in RAM.
   uint64_t flush_free_bytes = 0;      // What a flush can write to the filesystem.
   uint64_t filesystem_id = 0;         // Equal on the nodes that share a filesystem. 0 is unknown.
+  uint64_t max_copy_count = 0;
 };
 
 struct NodeStatus {

@@ -63,6 +63,7 @@ struct ReadCutRequest {
 struct ReplicaBytes {
   uint64_t total = 0;
   uint64_t durable = 0;  // Of the streams with disk durability, which RAM cannot hold instead.
+  uint64_t replica_count = 0;
 
   void AddReplicas(uint64_t byte_count, Durability durability) {
     total += byte_count;

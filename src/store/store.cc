@@ -336,7 +336,8 @@ class TieredStore final : public Store {
             .limits = admission_.DescribeLimits(),
             .flush_required_bytes = flush_space.required_bytes,
             .flush_free_bytes = flush_space.free_bytes,
-            .filesystem_id = filesystem_id_};
+            .filesystem_id = filesystem_id_,
+            .max_copy_count = admission_.max_copy_count()};
   }
 
  private:

@@ -44,6 +44,7 @@ void CutPins::OnCommandApplied(const ShardCommand& command, const ShardState& st
     if (const auto entry = pinned_versions_.find(drop.object); entry != pinned_versions_.end()) {
       entry->second.drops.push_back(drop);
       pinned_bytes_.AddReplicas(entry->second.version.size, entry->second.durability);
+      ++pinned_bytes_.replica_count;
     } else {
       unpinned_drops.push_back(drop);
     }
@@ -97,6 +98,7 @@ void CutPins::ReleaseObject(ObjectId object) {
   if (drop_handler_) drop_handler_(pinned.drops);
   const uint64_t byte_count = pinned.version.size * pinned.drops.size();
   pinned_bytes_.total -= byte_count;
+  pinned_bytes_.replica_count -= pinned.drops.size();
   if (pinned.durability == Durability::kDisk) pinned_bytes_.durable -= byte_count;
   pinned_versions_.erase(entry);
 }

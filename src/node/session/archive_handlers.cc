@@ -132,6 +132,7 @@ Task<Result<ReplicaBytes>> ArchiveHandlers::RenewCut(session::RenewCutRequest re
     if (!reply.ok()) continue;
     pinned_bytes.total += reply->total;
     pinned_bytes.durable += reply->durable;
+    pinned_bytes.replica_count += reply->replica_count;
   }
   co_return pinned_bytes;
 }
