@@ -27,8 +27,18 @@ stale for such a step, instead of passing for committed. Refusing all repeats be
 recorded steps still commits again if its repeat has another step, above the rollback's: bounded memory cannot tell that from a rolled-back one.
 
 **Test.** `test_sequence_without_a_step_survives_a_long_rollback`, `SequenceWithoutAStepSurvivesARollbackBeyondTheHistory` and
-`RandomRepeatsNeitherCommitTwiceNorPassForCommitted`. All failed before. `test_surviving_sequence_is_refused_with_a_higher_step` is an expected failure for
+`RandomRepeatsNeitherCommitTwiceNorPassForCommitted`. All failed before. `test_surviving_sequence_is_refused_with_a_higher_step` shows
 the remaining case. With 40 steps instead of 400, the repeat is refused.
+
+### Integers that equal their steps
+
+**Fix, of a part.** If every tracked integer equals its step, the rollback erases from its own step upwards, instead of trusting the first repeat. The two bounds above
+still apply, so a name whose older integers differed from their steps gets `StaleSequenceError` for some repeats, and no new wrong answer. It stores nothing, and has new `ShardRules`.
+
+**What remains.** With any other numbering, such as a counter, the repeat still commits, if the version of the rollback's step has retired too. An exact answer needs the number of puts up to every uneven step, so memory that grows with the name's
+age. Refusing every integer that may have survived was rejected by reasoning: it also refuses the rolled-back ones, which `RandomRepeatsNeitherCommitTwiceNorPassForCommitted` requires to commit.
+
+**Test.** That Python test, with offset 0, failed before, and is an expected failure with offset 1. `SurvivingStepIsRefusedAsTheSequenceOfAnyStep` has random steps.
 
 ## A spared put that retires
 

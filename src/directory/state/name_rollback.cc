@@ -133,6 +133,15 @@ void RaiseBound(std::optional<SurvivingIntegers::Bound>& bound, SurvivingInteger
   bound = value;
 }
 
+// True if `steps` tracks integers, and each one equals its step.
+bool TracksStepsAsIntegers(const SequenceSteps& steps) {
+  const auto equals_steps = [](const SequenceSteps::Run& run) {
+    return run.source_id == 0 && std::cmp_equal(run.first_number, run.first_step) &&
+           (run.count == 1 || run.number_stride == run.step_stride);
+  };
+  return !steps.runs.empty() && std::ranges::all_of(steps.runs, equals_steps);
+}
+
 // True if `number` or a higher integer is known to have survived the name's rollbacks, and
 // SurvivingIntegers would not remember it once it is erased.
 bool HasSurvivorFrom(const Catalog& catalog, NameId name, uint64_t number) {
@@ -250,7 +259,7 @@ void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterSte
   std::erase_if(details.retired_ranges, is_covered);
 }
 
-void RollBackHistory(Catalog& catalog, NameId name, int64_t step) {
+void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rules) {
   if (catalog.GetName(name).GetValidSteps().GetBounds().highest <= step &&
       catalog.GetName(name).details->sequence_steps->max_untracked_step <= step) {
     return;
@@ -271,10 +280,17 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step) {
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row) &&
       row.details->event_sequences->entries.empty())
     return;
+  const bool uses_steps_as_integers = TracksStepsAsIntegers(row.details->sequence_steps.GetValue());
   EraseTrackedSequences(catalog, name, step, spared_ids);
   ForgetUntrackedEventSequences(catalog, name, step);
   SequenceSteps& steps = PrepareSequenceSteps(row);
   steps.pending_rollback_step = std::min(step, steps.pending_rollback_step.value_or(step));
+  // The rolled-back integers then begin right above `step`, whichever one the next put has.
+  if (rules >= ShardRules::kRelease3Revision3 && uses_steps_as_integers && step >= 0 &&
+      steps.pending_rollback_step == step && steps.max_untracked_step > step) {
+    const CommitRequest first_repeat{.metadata = {.step = step + 1}, .sequence = step + 1};
+    EraseUntrackedIntegers(catalog, name, first_repeat, rules);
+  }
 }
 
 void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put,

@@ -23,7 +23,7 @@ void TrackRollback(Catalog& catalog, VersionId id);
 void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterStepRequest& request);
 // Forgets the retired steps above `step`, and their sequences. It runs before the name's first put
 // since the rollback, so that a rollback visits no reclaimed name. Idempotent.
-void RollBackHistory(Catalog& catalog, NameId name, int64_t step);
+void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rules);
 // Call before every put. Integers increase, so the first one above the step of a rollback shows
 // where the rolled-back ones begin that SequenceSteps does not track.
 void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put,

@@ -126,7 +126,7 @@ void Retention::ApplyRollbacksThatSpared(VersionId id) {
   }
   const int64_t step = runs_.GetRollbackStep(name_row.name(), revision);
   if (row.step <= step) return;
-  RollBackHistory(catalog_, name, step);
+  RollBackHistory(catalog_, name, step, rules_);
   catalog_.GetMutableName(name).details.GetMutableValue().record_revision =
       precedes_run ? record.run.revision - 1 : record.revision;
 }

@@ -174,7 +174,7 @@ void ShardState::ForgetRolledBackSteps(const CommitRequest& request, NameId name
   if (rules_ >= ShardRules::kRelease3) {
     const NameRow& row = catalog_.GetName(name);
     const int64_t step = runs_.GetRollbackStep(row.name(), row.details->record_revision);
-    if (step != kMaxStep) RollBackHistory(catalog_, name, step);
+    if (step != kMaxStep) RollBackHistory(catalog_, name, step, rules_);
     EraseUntrackedIntegers(catalog_, name, request, rules_);
     return;
   }

@@ -56,17 +56,20 @@ def test_imported_merged_rollback_spares_a_later_sequence(start_cluster, tmp_pat
         client.put("output/0", b"repeat", step=10, sequence=10)
 
 
-@pytest.mark.xfail(
+UNTRACKED_STEP_XFAIL = pytest.mark.xfail(
     reason="the history no longer has the step of the sequence",
     raises=pytest.fail.Exception,
     strict=True,
 )
-def test_surviving_sequence_is_refused_with_a_higher_step(start_cluster):
+
+
+@pytest.mark.parametrize("offset", [0, pytest.param(1, marks=UNTRACKED_STEP_XFAIL)])
+def test_surviving_sequence_is_refused_with_a_higher_step(start_cluster, offset):
     client = start_cluster(3).connect()
     client.create_stream("output", keep_last=1)
     steps = [index * index for index in range(1, 401)]
     for step in steps:
-        client.put("output/0", b"state", step=step, sequence=step)
+        client.put("output/0", b"state", step=step, sequence=step + offset)
     client.retire_after_step("output/*", steps[9])
     with pytest.raises((rostrum.AlreadyExistsError, rostrum.StaleSequenceError)):
-        client.put("output/0", b"repeat", step=steps[10], sequence=steps[9])
+        client.put("output/0", b"repeat", step=steps[10], sequence=steps[9] + offset)

@@ -218,6 +218,29 @@ TEST_F(ShardRollbackTest, RollbackBeyondTheSequenceHistoryAcceptsOnlyTheRepeats)
   }
 }
 
+// Each integer is its step. Repeats of the surviving ones have random steps.
+TEST_F(ShardRollbackTest, SurvivingStepIsRefusedAsTheSequenceOfAnyStep) {
+  for (uint32_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const std::string name = "s/" + std::to_string(seed);
+    std::vector<int64_t> steps = {1};
+    while (steps.size() < 600) steps.push_back(steps.back() + 1 + static_cast<int>(random() % 9));
+    size_t survivor_count = 0;
+    for (int round = 0; round < 4; ++round) {
+      for (size_t index = survivor_count; index < steps.size(); ++index)
+        ASSERT_EQ(PutStep(steps[index], steps[index], name), kOk);
+      if (random() % 4 != 0) RetireAllVersions(name);
+      survivor_count = 1 + random() % (steps.size() - 1);
+      RollBack(steps[survivor_count - 1], name);
+      for (int count = 0; count < 20; ++count) {
+        const int64_t step = steps[random() % steps.size()];
+        ASSERT_NE(PutStep(step, steps[random() % survivor_count], name), kOk);
+      }
+    }
+  }
+}
+
 TEST_F(ShardRollbackTest, RetiredVersionLeavesThePendingCountOnce) {
   BeginRun();
   for (const std::string name : {"s/a", "s/b"}) {
