@@ -22,3 +22,16 @@ now stays pending. Lowering the counts visited every name in one log entry, whic
 counts the live versions instead, which is exact for a whole stream and otherwise errs toward an incomplete step.
 
 **What remains.** An integer that committed without a step survives a rollback, so the lower ones stay stale.
+
+## After a restore or import
+
+An independent tester (a model) had a group consume one name's version of a pending step, restored the stream, and rolled that step back. The other name's put then completed it:
+it arrived as data, and `begin_run` raised `RetiredError` instead of making a first start.
+
+**Cause.** The restore gave the counts of retired versions to the home shard, but a shard subtracts only those of its own names.
+
+**Fix.** The restore finds the names of those counts in the archived step histories, with the function that the rollback uses. Resetting the counts to the live versions would be exact only for a whole stream.
+
+**Cost.** If a pending step has a retired version, the restoring process decodes the stream's histories once more. A space that an earlier build restored keeps the wrong counts until its next `begin_run`.
+
+**Test.** `test_rollback_of_a_restored_step.py`, from the tester's script, failed before.

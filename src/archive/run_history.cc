@@ -2,7 +2,40 @@
 
 #include <algorithm>
 
+#include "directory/state/name_state.h"
+
 namespace rostrum {
+namespace {
+
+// Selects the steps of archived names as their shards will, so that a rollback finds the counts.
+class PublishedStepSelector {
+ public:
+  PublishedStepSelector(const ArchiveManifest& stream, const ClusterMap& map) : map_(map) {
+    runs_.RestoreStreams({{stream.stream_name, {.rollbacks = stream.runs.rollbacks}}}, {});
+  }
+
+  // Returns the steps of `counts` that the history of `name` has, without the rolled-back ones.
+  std::vector<int64_t> SelectSteps(const NameState& name, const PendingSteps& counts) {
+    if (counts.empty()) return {};
+    const RestoreNameRequest request{.name = name.name,
+                                     .latest_version = name.latest_version,
+                                     .history = name.history,
+                                     .call_epoch = map_.epoch};
+    const Result<NameId> id = RestoreNameState(catalog_, map_, request, kCurrentShardRules);
+    if (!id.ok()) return {};  // Its shard refuses it too.
+    std::vector<int64_t> steps;
+    for (const auto& [step, count] : counts) steps.push_back(step);
+    return runs_.SelectPublishedSteps(*id, std::move(steps));
+  }
+
+ private:
+  const ClusterMap& map_;
+  Duration time_{};
+  Catalog catalog_;
+  RunTable runs_{kCurrentShardRules, time_, map_, catalog_};
+};
+
+}  // namespace
 
 std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards) {
   const StreamRuns& newest =
@@ -46,12 +79,28 @@ std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards) {
 std::vector<PendingSteps> DividePendingSteps(const ArchiveManifest& stream, const ClusterMap& map) {
   std::vector<PendingSteps> shares(map.shards.size());
   PendingSteps remainder = stream.runs.pending_steps;
-  for (const ArchivedName& name : stream.names) {
+  const auto assign_count = [&](const ArchivedName& name, int64_t step) {
+    const auto count = remainder.find(step);
+    if (count == remainder.end()) return;
+    ++shares[ToInteger(map.GetShard(name.state.name))][step];
+    if (--count->second == 0) remainder.erase(count);
+  };
+  const auto list_live_steps = [&](const ArchivedName& name) {
+    std::set<int64_t> steps;
     for (const ArchivedVersion& version : name.versions) {
-      const auto count = remainder.find(version.metadata.step.value_or(kMinStep));
-      if (count == remainder.end() || version.metadata.run != stream.runs.record.run.id) continue;
-      ++shares[ToInteger(map.GetShard(name.state.name))][count->first];
-      if (--count->second == 0) remainder.erase(count);
+      if (version.metadata.step && version.metadata.run == stream.runs.record.run.id)
+        steps.insert(*version.metadata.step);
+    }
+    return steps;
+  };
+  for (const ArchivedName& name : stream.names) {
+    for (const int64_t step : list_live_steps(name)) assign_count(name, step);
+  }
+  PublishedStepSelector selector(stream, map);
+  for (const ArchivedName& name : stream.names) {
+    const std::set<int64_t> live_steps = list_live_steps(name);
+    for (const int64_t step : selector.SelectSteps(name.state, remainder)) {
+      if (!live_steps.contains(step)) assign_count(name, step);
     }
   }
   PendingSteps& home_share = shares[ToInteger(map.GetShard(stream.stream_name))];

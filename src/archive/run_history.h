@@ -12,8 +12,8 @@ namespace rostrum {
 // Returns no value while a new run or a rollback has reached only some of `shards`.
 std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards);
 
-// Returns the pending steps of each shard of `map`. A rollback subtracts the live versions on their
-// own shards, so only the counts of retired versions can go to the home shard.
+// Returns the pending steps of each shard of `map`. A rollback subtracts a version, live or
+// retired, on the shard of its name. The home shard takes the counts for which no name is found.
 std::vector<PendingSteps> DividePendingSteps(const ArchiveManifest& stream, const ClusterMap& map);
 
 }  // namespace rostrum
