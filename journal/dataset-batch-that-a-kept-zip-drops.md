@@ -29,8 +29,16 @@ unknown length, 351 nest two of known length, and most others commit without a p
 **Cost.** 654 of the loops that lost nothing repeat more batches, and 1,004 acknowledge fewer by their end; most differ by at most four. A program
 that replaces its prefetching thread with batches uncommitted must pass `batch_count`.
 
-**Open.** A `zip` of unknown length that is entered again or created in advance, a `zip` around another one that keeps advancing, and a
-long-lived thread whose batches are discarded, can make the same calls as a loop that trains them.
+**A `zip` around another one.** An exhausted outer `zip` still advances the inner one, whose falling length counted as a batch passed on
+(`test_zip_around_a_longer_zip`, which failed before). That length now counts only while the outer `zip` has items left, or when it reaches 0.
+Of 384 generated loops over two nested `zip`s, run against the ledger alone, 24 acknowledged an untrained batch before, and none does now. 19 leave more batches unacknowledged, and 8 repeat one:
+in all of these, one statement goes on from the exhausted outer `zip` to the inner one. Not watching the inner length at all was built first. It made 3 loops lose batches, beside an outer `zip` that they never advance.
+
+**Failed attempt for unknown lengths.** A finished generator was given the length 0, and a running one 1. The expected failure's loop then lost one batch instead of two.
+Of 396 generated loops, 36 lost batches instead of 37, one of them for the first time, and 43 left more unacknowledged. It was reverted: a generator's end shows only after the drop, and an iterator class shows none.
+
+**Open.** A `zip` of unknown length that is entered again or created in advance, and a long-lived thread whose batches are discarded, can make the same calls as a loop that trains them.
+So can a loop whose body skips a batch. No rule that sees only fetches and commits is right for both programs, so only `batch_count` is exact.
 
 **Test.** `test_batches_of_kept_zips.py` and `test_commit_is_refused_after_a_prefetching_thread_has_been_replaced`, which
-failed before. The open cases are expected failures in the same files.
+failed before. The open cases of a `zip` and a thread are expected failures in the same files.

@@ -24,7 +24,6 @@ from rostrum._iterator_wrappers import (
     is_generator,
     is_iterator_frame,
     list_dropping_wrappers,
-    list_later_arguments,
 )
 from rostrum._lightning_epoch import LightningEpoch
 from rostrum.errors import InvalidArgumentError
@@ -196,11 +195,7 @@ class BatchCounter:
             wrappers = list_dropping_wrappers(outer_iterator)
         self.inner_wrappers = InnerWrappers(inner_iterators, previous_ids)
         self.exhausted_zips.watch_arguments(
-            [
-                argument
-                for wrapper in wrappers + self.inner_wrappers.get_wrappers()
-                for argument in list_later_arguments(wrapper, iterators)
-            ]
+            wrappers + self.inner_wrappers.get_wrappers(), iterators
         )
         # One statement can continue with another iterator, as in chain(zip(...), zip(...)).
         if self.exhausted_zips.has_just_ended() and any(map(has_chained_consumers, iterators)):

@@ -5,6 +5,8 @@ from __future__ import annotations
 import operator
 import types
 
+from rostrum._iterator_wrappers import is_argument, list_later_arguments
+
 
 def _is_sized(iterator: object) -> bool:
     is_builtin = type(iterator).__module__ in ("builtins", "itertools")
@@ -23,13 +25,25 @@ class ExhaustedZips:
     def __init__(self) -> None:
         self._arguments: list[object] = []
         self._lengths: list[int] = []
+        # For each argument, the indexes of those of the zips directly around its own zip.
+        self._outer_indexes: list[list[int]] = []
         self._is_exhausted = False  # The zip that has passed a batch on most recently.
         self._drop_count = 0  # Since then.
         self._statement: tuple[types.CodeType, int] | None = None  # Has received that batch.
         self._dropped_indexes: list[int] = []
 
-    def watch_arguments(self, later_arguments: list[object]) -> None:
-        self._arguments = list(filter(_is_sized, later_arguments))
+    def watch_arguments(self, wrappers: list[object], iterators: list[object]) -> None:
+        """Watch what `wrappers` advance after they have taken an item of `iterators`."""
+        pairs = [
+            (wrapper, argument)
+            for wrapper in wrappers
+            for argument in filter(_is_sized, list_later_arguments(wrapper, iterators))
+        ]
+        self._arguments = [argument for _, argument in pairs]
+        self._outer_indexes = [
+            [index for index, (outer, _) in enumerate(pairs) if is_argument(inner, outer)]
+            for inner, _ in pairs
+        ]
         self._lengths = list(map(operator.length_hint, self._arguments))
         self._is_exhausted &= 0 in self._lengths
 
@@ -66,7 +80,12 @@ class ExhaustedZips:
 
     def _check_progress(self) -> None:
         lengths = list(map(operator.length_hint, self._arguments))
-        changed = [new for new, old in zip(lengths, self._lengths, strict=False) if new != old]
+        # An exhausted zip still advances the one inside it, but passes nothing on.
+        changed = [
+            new
+            for new, old, indexes in zip(lengths, self._lengths, self._outer_indexes, strict=False)
+            if new != old and (new == 0 or all(self._lengths[index] for index in indexes))
+        ]
         self._lengths = lengths
         if not changed:
             return

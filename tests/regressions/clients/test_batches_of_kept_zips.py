@@ -96,7 +96,6 @@ def test_zip_of_unknown_length_that_is_entered_again(shared_cluster, stream):
     check_only_trained_samples_retire(shared_cluster, stream, script)
 
 
-@pytest.mark.xfail(reason="the inner zip has not reached its length", strict=True)
 def test_zip_around_a_longer_zip(shared_cluster, stream):
     script = """
 for pairs in [zip(zip(batches, range(100)), range(3)) for _ in range(3)]:
