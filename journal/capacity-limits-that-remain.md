@@ -10,6 +10,8 @@ regardless needs memory that the node does not have, and retiring its input firs
 hold two replicas of at most *c* bytes, and three had accepted up to 4*c*/3. Only refusing those puts would help. That would take a third
 of the capacity of three nodes, and of three racks of any size, and the next failure would bring the case back. No version is lost
 unless another failure follows while `status` reports the problem, which P1 counts as concurrent.
+That refusal was tried, with puts that leave three quarters of their stream's holding free. The expected failure passed, but 2 of the 16 tests of `test_full_space.py` failed,
+because data that fits today was refused. It was reverted.
 
 **Repair and a first output.** Repair takes up to a quarter of what puts leave free, because protection comes first. It
 leaves enough for the objects that the node holds of smaller streams. An output that the node has never seen can be of
@@ -32,6 +34,8 @@ one replica of each version.
 **The OOM killer** takes the process with the highest score. Lowering a node's `oom_score_adj` needs `CAP_SYS_RESOURCE`, and
 a node does not know the ranks that have not connected. It can only stay small, which it does by polling. Even without its arena,
 it is larger than a small rank. `rostrum run` raises the score of the ranks that it starts. Lowering the node's where the capability exists would help only privileged
-jobs. The test machine lacks it even as root, so I did not add that untested.
+jobs. It was tried: each node wrote -500 at its start and got `EACCES`, because the test machine lacks the capability even as root. The node and the rank both scored 666,
+so it was reverted. Whether it helps a privileged job is untested. Without the privilege, a node can only raise the scores of other processes, and a rank
+that has never connected cannot be told from any other process of its user.
 
 `tests/regressions/capacity/test_capacity_limits.py` has an expected failure for each of these, and for repair without capacity.

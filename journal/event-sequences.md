@@ -33,6 +33,9 @@ inputs.
 What remains: more than 8,192 input names that feed one output name, consumed far from their order of creation, get
 `StaleSequenceError`. That is explicit, and the input stays unacknowledged. `test_oldest_input_is_new_after_many_others` is expected to fail.
 
+Removing the eviction was tried, and that test passed. But nothing frees a source: a pipeline with unique input names and one shard of 4 MiB had its input refused after
+27,957 names, with fewer than 500 live versions. With eviction, it finished all 40,000. It was reverted, and any higher limit only moves the refusal.
+
 ## Rollbacks
 
 A live version stores its sequence, for 8 bytes in every row, and a rollback erases it. That misses a version which was

@@ -55,6 +55,19 @@ one more round trip for each missing replica:
 `test_reserved_replicas.py` has expected failures for the last and a shared filesystem. With three nodes on one of 400 MB, 121 outputs of 1 MiB
 still had no replica 20 s after their workers had closed.
 
+## Failed attempts on these
+
+Both were built, run and reverted.
+
+**Repairs leave the reservations while regenerations are pending.** A reservation named the holder of its version. While a node had one of an unresponsive holder, and for two
+`failure_timeout`s after releasing one, it admitted no repair into reserved capacity. Both expected failures with restarted workers passed in 3 of 3 runs.
+But with the workers gone, 1 to 3 of 8 versions *without* lineage still had a single copy after 8 s in 4 of 7 runs, against 0 of 7 without the change.
+That can last for `worker_timeout`. The capacity does not suffice for both, and a version that cannot be recomputed has to come first.
+
+**No reservation on disk space that other writers can take.** A node whose filesystem had less free than its `--disk` reserved at most half of its RAM, and further puts took replicas.
+Three nodes shared 400 MB. With a `--disk` of 1 GB or 300 MB, only 23 to 45 outputs relied on lineage, but 1 to 42 of them still got no replica (136 to 161 before).
+With 160 MB, the filesystem became the limit only late, and 70 to 83 got none (95 to 143 before). Only allocating the space would secure it, which was not built.
+
 ## Tests
 
 The three expected failures of `test_lineage_in_full_space.py` pass unchanged. `test_other_puts_leave_capacity_for_the_outputs_of_one_node`

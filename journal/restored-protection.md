@@ -29,7 +29,8 @@ its first space's lower value, and a creation may give either (`test_repeated_ca
 A space with `f = 2` on three or four racks needs that option or `--failure-domain` at each restore.
 Copies from 0.2 lack the value, so a space with 2 came back with 1, as another tester (a model) found. Nothing in such a copy
 gives it. Assuming the highest value could exceed the capacity, and a refusal would fail the first job after an upgrade, so `up` prints
-the value that it assumes (`test_unrecorded_protection.py`).
+the value that it assumes (`test_unrecorded_protection.py`). The refusal was later built and run. `test_a_checkpoint_restores_whole` then failed for 0.2, as any job script
+of that release would unless it passes the option, so it was reverted.
 
 **Test.** `test_restored_state.py`, `test_restore_lowers_protection_of_undeclared_streams.py` and
 `test_restore_of_lowered_protection.py`. The four tests of the last two failed before the change. The first of them had
