@@ -17,3 +17,12 @@ would list a deleted name as lost. A copy still reveals no name if an earlier bu
 since forgotten a deletion that may be its stream's.
 
 **Test.** `test_deleted_names_after_recover.py`, whose second test failed before, and `OnlyACopyFromAfterTheLastDeletionAddsItsName`.
+
+**Open: forgotten deletions.** A code review noted that beyond 1,024 deletions, each further one changes the tag of every undeclared stream.
+`test_copies_after_forgotten_deletions.py` confirms it: one deletion between the put and the offer hid the name in most runs. Its case with five is expected to fail.
+
+A fix was tried and reverted. It accepted every copy of a stream that has no deletion of its own in the map. That revealed the name, but
+`test_names_of_a_forgotten_deletion_stay_deleted` then received a `lost` event for a deleted name, so it exchanges one wrong answer for another.
+
+An exact answer for the last 1,024 deletions needs an ordered tag. The epoch and its recovery generation do not fit in 20 bits, and a truncated one would accept old copies. A count of the forgotten
+deletions would do, but must be added to the map, the shards' logs and snapshots, and the saved stream table. Neither was built.
