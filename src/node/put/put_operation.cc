@@ -120,6 +120,8 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
     status = co_await ReserveMissingReplicas(deadline);
   // Puts that each kept a part of their reservations could wait for one another forever.
   if (!status.ok()) ReleaseCopies();
+  if (header_.restored_version && status.code() == ErrorCode::kBackpressure)
+    services_.holder.HandleRefusedRestore(object_);
   co_return status;
 }
 

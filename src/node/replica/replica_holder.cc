@@ -75,6 +75,12 @@ class ReplicaService final : public ReplicaHolder {
     return receiver_.CreateCopy(std::move(object), std::move(inline_data), purpose);
   }
 
+  void RecordRestoredObject(ObjectId object) override { overflow_.RecordRestoredObject(object); }
+
+  void HandleRefusedRestore(const ObjectDescriptor& object) override {
+    overflow_.HandleRefusedRestore(object);
+  }
+
   void EndPut(const PutEndedNotice& notice) override { receiver_.EndPut(notice); }
 
   std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const override {
@@ -162,7 +168,8 @@ class ReplicaService final : public ReplicaHolder {
       co_await view_.WaitForChange(deadline);
     if (!claims_.CanClaim()) co_return claims_.CheckAcceptsReplicas();
     // With a failed disk, a node takes only a missing replica that may stay in RAM.
-    if (!request.time_until_overdue || request.durability == Durability::kDisk) {
+    if (!request.time_until_overdue || request.replaces ||
+        request.durability == Durability::kDisk) {
       ROSTRUM_CO_RETURN_IF_ERROR(store_.GetDiskMonitor().failure());
     }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
@@ -170,10 +177,16 @@ class ReplicaService final : public ReplicaHolder {
     std::shared_ptr<void> conversion;
     if (request.record.relies_on_lineage && !request.replaces)
       conversion = reservations_.RegisterConversion(request.record.object.id);
-    auto replication = repair_admission_.RunRepair(request, attempt);
+    auto replication =
+        IsMoveForRestore(request) ? attempt() : repair_admission_.RunRepair(request, attempt);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await replication);
     if (conversion) reservations_.ReleaseReservation(request.record.object.id);
     co_return store_.GetLoad();
+  }
+
+  CopyPurpose GetPurpose(const ReplicateVersionRequest& request) const {
+    return IsMoveForRestore(request) ? CopyPurpose::kRestoration
+                                     : repair_admission_.GetPurpose(request);
   }
 
   Task<Status> CopyAndOfferVersion(const ReplicateVersionRequest& request) {
@@ -188,7 +201,7 @@ class ReplicaService final : public ReplicaHolder {
     const CopyResult copy = co_await FetchUnlessCancelled(request);
     if (copy.code() == ErrorCode::kCancelled) cleanups_.Spawn(RemoveUnclaimedCopy(object));
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
-    ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, repair_admission_.GetPurpose(request)));
+    ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, GetPurpose(request)));
 
     const Result<ReplicaClaim> claim = co_await verifier_.ClaimCopy(*copy, request.durability);
     const HeldReplica* replica = claims_.Find(object);
@@ -237,9 +250,9 @@ class ReplicaService final : public ReplicaHolder {
     const auto entry = fetch_results_.emplace(request.record.object.id, Future<CopyResult>(loop_));
     const ScopeExit remove_entry([&] { fetch_results_.erase(entry); });
     TaskGroup fetch;
-    fetch.Spawn(ResolveFuture(fetcher_.Fetch(request.record, repair_admission_.GetPurpose(request),
-                                             loop_.GetTime(), overdue_time),
-                              entry->second));
+    fetch.Spawn(ResolveFuture(
+        fetcher_.Fetch(request.record, GetPurpose(request), loop_.GetTime(), overdue_time),
+        entry->second));
     co_return co_await AwaitValue(entry->second);
   }
 

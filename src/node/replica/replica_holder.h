@@ -32,6 +32,10 @@ class ReplicaHolder {
   virtual Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, Bytes inline_data,
                                                          CopyPurpose purpose) = 0;
 
+  // See ReplicaOverflow.
+  virtual void RecordRestoredObject(ObjectId object) = 0;
+  virtual void HandleRefusedRestore(const ObjectDescriptor& object) = 0;
+
   // Handles `notice` for the first copy, claimed or not, of a put that this node coordinates.
   virtual void EndPut(const PutEndedNotice& notice) = 0;
 

@@ -63,3 +63,45 @@ def test_durable_stream_gets_the_disks_before_another(disk_directory):
 
         space.run(*up_command, "--restore", checkpoint)
         assert space.run("ls").stdout == listing
+
+
+def test_replicas_move_to_the_only_node_with_free_copies(disk_directory):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=32MB"]
+        up_command += ["--data-dir", space.data_directory]
+        space.run(*up_command)
+        samples = [os.urandom(100) for _ in range(275)]
+        with rostrum.connect(space.path) as client:
+            # It is restored first, so the samples avoid the node with its second replica.
+            client.put("model", bytes(8_000_000))
+            for step, sample in enumerate(samples):
+                client.put("samples", sample, step=step)
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+
+        space.run(*up_command, "--max-copies=200", "--restore", checkpoint, "--timeout=30s")
+        with rostrum.connect(space.path) as client:
+            assert [client.get("samples", step=step).data for step in range(275)] == samples
+
+
+@pytest.mark.xfail(reason="the small durable objects leave no tier 6 MB", strict=False)
+def test_large_volatile_objects_fit_beside_small_durable_ones(disk_directory):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        up_command = ["up", "--nodes=4", "--shards=2", "--ram=24MB", "--disk=32MB"]
+        up_command += ["--data-dir", space.data_directory]
+        space.run(*up_command)
+        with contextlib.ExitStack() as stack:
+            clients = [
+                stack.enter_context(rostrum.connect(space.path, node=name))
+                for name in space.list_nodes()
+            ]
+            clients[0].create_stream("samples", durability="disk")
+            for name, size in (("field", 6_000_000), ("samples/0", 50_000)):
+                with contextlib.suppress(rostrum.BackpressureError):
+                    for client in itertools.cycle(clients):
+                        client.put(name, bytes(size), timeout=2)
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+        space.run(*up_command, "--restore", checkpoint, "--timeout=4s")
