@@ -30,7 +30,10 @@ CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) 
   // Every node joins at a cold start, so only the shards know which of them lack their replicas.
   const bool is_former_holder = std::ranges::any_of(
       reservations_, [](const auto& entry) { return entry.second.formerly_held_bytes > 0; });
-  if ((is_restoring_ || is_former_holder) && request.time_until_overdue)
+  const bool awaits_former_holder =
+      !loop_.HasPassed(foreign_restoration_time_) && !request.former_holders.empty() &&
+      std::ranges::count(request.former_holders, view_.local_node()) == 0;
+  if ((is_restoring_ || is_former_holder) && request.time_until_overdue && !awaits_former_holder)
     return CopyPurpose::kRestoration;
   // A name without versions counts as lagging.
   return request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
@@ -123,6 +126,7 @@ void RepairAdmission::UpdateReserve() {
 Task<> RepairAdmission::ReserveAfterJoining() {
   // Puts may take as much as repair may exceed their threshold by (store/admission.h).
   constexpr uint64_t kPutShareDivisor = 32;
+  constexpr int kMaxRestartTimeoutCount = 30;
   for (Incarnation incarnation{};;) {
     while (view_.local_incarnation() == incarnation) co_await view_.WaitForChange();
     incarnation = view_.local_incarnation();
@@ -133,8 +137,13 @@ Task<> RepairAdmission::ReserveAfterJoining() {
       continue;
     is_restoring_ = true;
     common_former_holders_.reset();
-    if (const NodeUsage usage = store_.GetUsage(); usage.ram_used_bytes + usage.disk_used_bytes > 0)
+    const Duration failure_timeout = view_.settings().failure_timeout;
+    foreign_restoration_time_ = {};
+    if (const NodeUsage usage = store_.GetUsage();
+        usage.ram_used_bytes + usage.disk_used_bytes > 0) {
       common_former_holders_ = std::vector{view_.local_node()};
+      foreign_restoration_time_ = loop_.MakeDeadline(kMaxRestartTimeoutCount * failure_timeout);
+    }
     const auto get_repair_share = [](uint64_t amount) {
       return amount - amount / kPutShareDivisor;
     };
@@ -143,7 +152,6 @@ Task<> RepairAdmission::ReserveAfterJoining() {
                         .durable_bytes = get_repair_share(store_.GetLoad().available_disk_bytes)};
     UpdateReserve();
     if (has_empty_disk) co_await ReserveDuringColdStart();
-    const Duration failure_timeout = view_.settings().failure_timeout;
     // This node may replace one whose repair starts only when it has been declared dead.
     const TimePoint deadline = loop_.MakeDeadline(2 * failure_timeout);
     for (TimePoint end_time = loop_.MakeDeadline(failure_timeout / 2);

@@ -86,6 +86,9 @@ class RepairAdmission {
   // The nodes that held every version that this one has been asked for since it joined. Only a node
   // that joined empty can replace another, and it has no value here until its first request.
   std::optional<std::vector<NodeId>> common_former_holders_;
+  // Until then, a node that rejoined with its data restores only its own replicas. In a rolling
+  // restart, those of the next node would take the next stage's reserve, and never move back.
+  TimePoint foreign_restoration_time_;
   uint64_t inline_bytes_ = 0;  // Of the active repairs.
   uint64_t inline_count_ = 0;
   uint64_t reserved_disk_bytes_ = 0;

@@ -7,8 +7,6 @@ import rostrum
 MIB = 1 << 20
 
 
-# About a third of the runs stall.
-@pytest.mark.xfail(reason="repairs take the reserve of restarted nodes", strict=False)
 def test_next_stage_can_put(create_cluster):
     cluster = create_cluster(3, ram="16MiB", disk="40MiB", failure_timeout="2s", shards=2)
     cluster.nodes[1].options["disk"] = "16MiB"

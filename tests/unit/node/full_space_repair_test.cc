@@ -148,6 +148,38 @@ TEST_P(FullSpaceRepairTest, RepairThatCannotFitLetsTheSpaceDrain) {
   EXPECT_EQ(CountUnrepairedVersions(), 0);
 }
 
+TEST_P(FullSpaceRepairTest, RollingRestartLeavesTheReserveOfTheNextStage) {
+  StartSpace(3);
+  const Version version_count = PutUntilRefused("snapshot/0", kSmallBytes);
+  for (SimulatedHost& host : space_->hosts()) {
+    space_->TerminateNode(host);
+    ASSERT_TRUE(loop_.RunUntil([&] { return host.process == nullptr; }, 60s));
+    loop_.RunFor(20s);
+    space_->StartNode(host);
+    ASSERT_TRUE(loop_.RunUntil([&] { return host.process->node->view().IsReady(); }, 60s));
+  }
+  ConnectClient();
+  EXPECT_EQ(CountUnrepairedVersions(), 0);
+  for (SimulatedHost& host : space_->hosts()) {
+    const ObjectDescriptor output = MakeTestObject(1, 2 * kSmallBytes, "reduced/0");
+    EXPECT_TRUE(host.process->store->AdmitReplica(output, CopyPurpose::kPut).ok());
+  }
+  ExpectReadable("snapshot/0", version_count);
+}
+
+TEST_P(FullSpaceRepairTest, RestartedNodeEventuallyRestoresTheReplicasOfADeadOne) {
+  StartSpace(4);
+  PutUntilRefused("snapshot/0", kSmallBytes);
+  space_->TerminateNode(GetHost(1));
+  ASSERT_TRUE(loop_.RunUntil([&] { return GetHost(1).process == nullptr; }, 60s));
+  space_->StartNode(GetHost(1));
+  ASSERT_TRUE(loop_.RunUntil([&] { return GetHost(1).process->node->view().IsReady(); }, 60s));
+  space_->CrashNode(GetHost(3));
+  const uint64_t version_count = CountUnrepairedVersions();
+  loop_.RunFor(30 * space_->options().settings.failure_timeout);
+  EXPECT_LT(CountUnrepairedVersions(), version_count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FullSpaceRepairTest, testing::Range(1, 4));
 
 }  // namespace
