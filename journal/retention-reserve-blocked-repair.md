@@ -18,8 +18,7 @@ node, so it leaves no more than a lagging put had to leave there. The first requ
 16, which the next stage needs after two failures. Lowering the reserve for every restoration would break
 `CopyLimitHasSpaceForRepairedAndNewOutputs`.
 
-A drain to an equal, empty node still stops at that reserve, as a tester (a model) showed. Its versions stay protected, and it
-continues once versions retire or another node joins. I left it as an expected failure.
+A [drain to an equal node](drain-to-an-equal-node.md) stopped at that reserve too.
 
 **Cost.** A restored node may have less than the full allowance for retaining streams.
 

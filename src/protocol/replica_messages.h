@@ -107,9 +107,10 @@ struct ReplicateVersionRequest {
   uint64_t reserved_bytes = 0;  // What puts have to leave free for the shard's further repairs.
   bool may_compact =
       false;  // Other nodes have refused, so this one may move smaller replicas away.
-  bool yields_to_puts = false;         // Lineage still protects the version in part (I19).
-  uint64_t reserved_copy_count = 0;    // The number of repairs in `reserved_bytes`.
-  std::vector<NodeId> former_holders;  // The nodes whose replicas of the version are not live.
+  bool yields_to_puts = false;       // Lineage still protects the version in part (I19).
+  uint64_t reserved_copy_count = 0;  // The number of repairs in `reserved_bytes`.
+  // The nodes whose replicas of the version are not live or, in a drain, are draining.
+  std::vector<NodeId> former_holders;
 };
 
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.

@@ -255,6 +255,12 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   // A drain lowers no version's protection, so it is never overdue.
   if (state_.replicas().GetHealth(transfer.version) == Health::kUnderProtected) {
     request.time_until_overdue = context_.loop().GetTimeUntil(repair.overdue_time);
+  } else {
+    request.former_holders.clear();
+    for (const Replica& replica : state_.catalog().GetVersion(transfer.version).replicas) {
+      if (ClassifyReplica(replica, state_.map()) == ReplicaState::kDraining)
+        request.former_holders.push_back(replica.node);
+    }
   }
   return request;
 }

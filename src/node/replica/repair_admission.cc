@@ -10,6 +10,15 @@
 #include "store/spill_format.h"
 
 namespace rostrum {
+namespace {
+
+// Returns nothing unless `request` replaces the replica of exactly one draining node.
+std::optional<NodeId> FindDrainingHolder(const ReplicateVersionRequest& request) {
+  if (request.time_until_overdue || request.former_holders.size() != 1) return std::nullopt;
+  return request.former_holders.front();
+}
+
+}  // namespace
 
 RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders,
                                  Store& store, ReplicaClaims& claims, ReplicaOverflow& overflow)
@@ -27,6 +36,8 @@ CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) 
   if (request.yields_to_puts) return CopyPurpose::kConversion;
   // The lower reserves below would leave no capacity to regenerate the stream's other versions.
   if (request.record.relies_on_lineage) return CopyPurpose::kRepair;
+  if (drained_node_ && FindDrainingHolder(request) == drained_node_)
+    return CopyPurpose::kRestoration;
   // Every node joins at a cold start, so only the shards know which of them lack their replicas.
   const bool is_former_holder = std::ranges::any_of(
       reservations_, [](const auto& entry) { return entry.second.formerly_held_bytes > 0; });
@@ -56,6 +67,8 @@ Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
   if (request.yields_to_puts) co_return co_await AttemptWithDiskSpace(request, attempt);
   ShardReservation& reservation = reservations_[view_.map().GetShard(request.record.object.name)];
   IntersectFormerHolders(request.former_holders);
+  if (const std::optional<NodeId> holder = FindDrainingHolder(request); holder != drained_node_)
+    drained_node_ = claims_.IsEmpty() ? holder : std::nullopt;
   reservation.share_bytes = request.reserved_bytes;
   reservation.share_count = request.reserved_copy_count;
   reservation.has_durable_repair |= request.durability == Durability::kDisk;
@@ -105,8 +118,8 @@ void RepairAdmission::IntersectFormerHolders(const std::vector<NodeId>& former_h
 
 void RepairAdmission::UpdateReserve() {
   RepairReserve reserve = joining_reserve_;
-  reserve.replaces_one_node =
-      is_restoring_ && common_former_holders_ && !common_former_holders_->empty();
+  reserve.replaces_one_node = drained_node_ || (is_restoring_ && common_former_holders_ &&
+                                                !common_former_holders_->empty());
   reserve.capacity_bytes += inline_bytes_ + compaction_bytes_;
   reserve.copy_count += inline_count_;
   reserve.disk_bytes = reserved_disk_bytes_;

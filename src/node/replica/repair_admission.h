@@ -89,6 +89,8 @@ class RepairAdmission {
   // Until then, a node that rejoined with its data restores only its own replicas. In a rolling
   // restart, those of the next node would take the next stage's reserve, and never move back.
   TimePoint foreign_restoration_time_;
+  // Set while this node, since it was empty, has been asked only for that draining node's replicas.
+  std::optional<NodeId> drained_node_;
   uint64_t inline_bytes_ = 0;  // Of the active repairs.
   uint64_t inline_count_ = 0;
   uint64_t reserved_disk_bytes_ = 0;

@@ -29,6 +29,7 @@ class ReplicaClaims {
   // Claim.
   HeldReplica* Find(ObjectId object);
   HeldReplica* Find(ObjectId object, ReplicaId id);
+  bool IsEmpty() const { return replicas_.size() == 0; }
   // Suspends between large partitions (I13), so it may miss a new replica or list a deleted one.
   Task<std::vector<ObjectId>> ListObjects(EventLoop& loop) const;
 

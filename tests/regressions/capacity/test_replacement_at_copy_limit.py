@@ -26,7 +26,6 @@ def test_replacement_fits_beside_a_later_retaining_stream(start_cluster, has_sam
     cluster.wait_for_status(lambda status: status["versions"]["under_protected"] == 0, timeout=30)
 
 
-@pytest.mark.xfail(reason="a drain's moves leave the reserve for retaining streams", strict=False)
 def test_drain_to_an_equal_node_beside_a_later_retaining_stream(start_cluster):
     cluster = fill_copies_and_create_retaining_stream(start_cluster)
     cluster.add_node()

@@ -1,0 +1,21 @@
+"""An empty node takes all replicas of an equal one that several streams have filled."""
+
+import itertools
+
+import pytest
+
+import rostrum
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_drain_to_an_equal_node_finishes(start_cluster, durability):
+    cluster = start_cluster(3, ram="32MB", disk="64MB")
+    clients = [node.connect() for node in cluster.nodes]
+    clients[0].create_stream("first", until_consumed=["analysis"])
+    clients[0].create_stream("second", until_consumed=["analysis"], durability=durability)
+    for stream, size, name_count in [("first", 300_000, 8), ("second", 1_000_000, 1)]:
+        with pytest.raises(rostrum.BackpressureError):
+            for index in itertools.count():
+                clients[index % 3].put(f"{stream}/{index % name_count}", bytes(size), timeout=2)
+    cluster.add_node()
+    cluster.run_cli("drain", "n0", "--timeout=30s")
