@@ -28,24 +28,19 @@ Task<std::optional<NodeId>> IndirectFetcher::RequestCopy(const VersionRecord& re
       co_await CanReachHolder(record, failure_count >= kFailureCountForPadding);
   if (can_reach_holder || !HasResponsiveHolder(record)) co_return std::nullopt;
 
-  std::vector<NodeId> peers = ChoosePeerSet(view_.map(), view_.local_node());
-  std::erase_if(peers, [&](NodeId peer) {
-    return !view_.IsResponsive(peer) ||
-           std::ranges::count(record.replicas, peer, &ReplicaId::node) > 0;
-  });
-  if (peers.empty()) co_return std::nullopt;
+  const std::optional<NodeId> peer = co_await FindReachablePeer(record);
+  if (!peer) co_return std::nullopt;
   EventLoop& loop = rpc_.loop();
-  const NodeId peer = peers[loop.GenerateRandom() % peers.size()];
   const TimePoint deadline =
       loop.MakeDeadline(view_.settings().failure_timeout +
                         FromSeconds(static_cast<double>(record.object.size) / kMinBytesPerSecond));
   const IndirectFetchRequest request{record};
   const Future<Result<IndirectFetchReply>> reply(loop);
   TaskGroup tasks;
-  tasks.Spawn(ResolveFuture(rpc_.Call(peer, request, deadline), reply));
-  tasks.Spawn(ResolveFuture(FailAtSuspicion(peer, record), reply));
+  tasks.Spawn(ResolveFuture(rpc_.Call(*peer, request, deadline), reply));
+  tasks.Spawn(ResolveFuture(FailAtSuspicion(*peer, record), reply));
   co_await reply.Wait();
-  co_return reply.GetValue().ok() ? std::optional(peer) : std::nullopt;
+  co_return reply.GetValue().ok() ? peer : std::nullopt;
 }
 
 bool IndirectFetcher::HasResponsiveHolder(const VersionRecord& record) const {
@@ -72,6 +67,36 @@ Task<> IndirectFetcher::ProbeHolder(NodeId holder, bool requests_padding,
   const IndirectFetchRequest request{.requests_padding = requests_padding};
   const Result<IndirectFetchReply> reply = co_await rpc_.Call(holder, request, kNoDeadline);
   if (reply.ok()) has_answered.SetValue(true);
+}
+
+// The probes start one by one in a random order. If the fastest peer always won, one that cannot
+// reach the holders either would be chosen again at each attempt.
+Task<std::optional<NodeId>> IndirectFetcher::FindReachablePeer(const VersionRecord& record) {
+  EventLoop& loop = rpc_.loop();
+  std::vector<NodeId> peers = ChoosePeerSet(view_.map(), view_.local_node());
+  std::erase_if(peers, [&](NodeId peer) {
+    return !view_.IsResponsive(peer) ||
+           std::ranges::count(record.replicas, peer, &ReplicaId::node) > 0;
+  });
+  if (peers.empty()) co_return std::nullopt;
+  const TimePoint deadline = loop.MakeDeadline(view_.settings().failure_timeout);
+  const Future<NodeId> first_peer(loop);
+  TaskGroup probes;
+  while (!first_peer.IsReady() && !loop.HasPassed(deadline) && HasResponsiveHolder(record)) {
+    if (!peers.empty()) {
+      std::swap(peers[loop.GenerateRandom() % peers.size()], peers.back());
+      probes.Spawn(ProbePeer(peers.back(), first_peer));
+      peers.pop_back();
+    }
+    co_await first_peer.Wait(loop.MakeDeadline(view_.settings().GetSuspicionTimeout() / 4));
+  }
+  co_return first_peer.IsReady() ? std::optional(first_peer.GetValue()) : std::nullopt;
+}
+
+Task<> IndirectFetcher::ProbePeer(NodeId peer, Future<NodeId> first_peer) {
+  const IndirectFetchRequest request;
+  const Result<IndirectFetchReply> reply = co_await rpc_.Call(peer, request, kNoDeadline);
+  if (reply.ok()) first_peer.SetValue(peer);
 }
 
 Task<Result<IndirectFetchReply>> IndirectFetcher::FailAtSuspicion(NodeId peer,

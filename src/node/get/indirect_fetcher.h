@@ -33,6 +33,9 @@ class IndirectFetcher {
   bool HasResponsiveHolder(const VersionRecord& record) const;
   Task<bool> CanReachHolder(const VersionRecord& record, bool requests_padding);
   Task<> ProbeHolder(NodeId holder, bool requests_padding, Future<bool> has_answered);
+  // Returns a peer that holds no replica of `record`, and answers this node now.
+  Task<std::optional<NodeId>> FindReachablePeer(const VersionRecord& record);
+  Task<> ProbePeer(NodeId peer, Future<NodeId> first_peer);
   Task<Result<IndirectFetchReply>> FailAtSuspicion(NodeId peer, const VersionRecord& record);
   Task<Result<IndirectFetchReply>> FetchForPeer(IndirectFetchRequest request);
 
