@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "cluster/overload_detector.h"
+#include "cluster/relay_sample.h"
 #include "cluster/request_forwarder.h"
 
 namespace rostrum {
@@ -46,22 +47,6 @@ Duration GetMinPollInterval(const ClusterView& view) {
   constexpr int64_t kMaxStepCount = 16;
   return view.settings().GetSuspicionTimeout() / 4 *
          std::min(std::ssize(view.map().nodes) / kNodesPerStep, kMaxStepCount);
-}
-
-// Returns a few responsive nodes that do not vote in `group`.
-std::vector<NodeId> SampleRelays(const ClusterView& view, GroupId group, uint32_t seed) {
-  constexpr size_t kMaxRelayCount = 3;
-  const auto& nodes = view.map().nodes;
-  std::vector<NodeId> relays;
-  if (!view.map().HasGroup(group)) return relays;
-  for (size_t offset = 0; offset < nodes.size() && relays.size() < kMaxRelayCount; ++offset) {
-    const NodeId node = nodes.nth((seed + offset) % nodes.size())->first;
-    if (node != view.local_node() && view.IsResponsive(node) &&
-        std::ranges::count(view.map().GetPlacement(group).voters, node) == 0) {
-      relays.push_back(node);
-    }
-  }
-  return relays;
 }
 
 // One request's attempts. An attempt stays outstanding while later ones are sent, because a request

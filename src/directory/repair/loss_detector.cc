@@ -4,6 +4,7 @@
 
 #include "base/future.h"
 #include "base/log.h"
+#include "directory/forwarded_call.h"
 
 namespace rostrum {
 namespace {
@@ -126,7 +127,7 @@ Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<O
   if (loop.HasPassed(next_probe_times_[node])) {
     const ProbeCopiesRequest request{objects};
     Result<std::vector<ObjectId>> reply =
-        co_await context_.rpc().Call(node, request, loop.MakeDeadline(timeout));
+        co_await ProbeNode(context_, node, request, loop.MakeDeadline(timeout));
     if (reply.ok()) co_return std::move(*reply);
     next_probe_times_[node] = loop.MakeDeadline(timeout);
   }

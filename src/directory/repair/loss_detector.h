@@ -13,7 +13,7 @@
 namespace rostrum {
 
 // Declares a version lost (P5) once it has had no live replica for a grace period, a last
-// direct request finds no copy on its former holders, and its lineage has failed to regenerate it.
+// probe finds no copy on its former holders, and its lineage has failed to regenerate it.
 class LossDetector {
  public:
   explicit LossDetector(const LeaderContext& context) : context_(context) {}

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "cluster/holder_liveness.h"
+#include "directory/forwarded_call.h"
 #include "directory/lineage/leader/input_lookup.h"
 #include "directory/lineage/leader/output_evictor.h"
 #include "directory/lineage/leader/worker_table.h"
@@ -164,8 +165,8 @@ Task<bool> Regenerator::MayRecoverCopy(ObjectId object) {
     if (state.map().IsDead(replica.node) || state.map().IsLive(replica.node, replica.incarnation)) {
       continue;
     }
-    const Result<std::vector<ObjectId>> copies = co_await context_.rpc().Call(
-        replica.node, request, context_.loop().MakeDeadline(GetReportLifetime(context_)));
+    const Result<std::vector<ObjectId>> copies = co_await ProbeNode(
+        context_, replica.node, request, context_.loop().MakeDeadline(GetReportLifetime(context_)));
     // A node that does not answer is either declared dead, or answers the next probe.
     if (!copies.ok() || !copies->empty()) co_return true;
   }

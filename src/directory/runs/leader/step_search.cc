@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "cluster/broadcaster.h"
 #include "cluster/membership_messages.h"
+#include "directory/forwarded_call.h"
 #include "protocol/replica_messages.h"
 
 namespace rostrum {
@@ -294,7 +295,7 @@ Task<std::optional<int64_t>> StepSearch::FindReturningStep(const std::vector<Los
 Task<std::vector<ObjectId>> StepSearch::ProbeCopies(NodeId node, std::vector<ObjectId> objects) {
   const ProbeCopiesRequest request{std::move(objects)};
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
-  Result<std::vector<ObjectId>> reply = co_await context_.rpc().Call(node, request, deadline);
+  Result<std::vector<ObjectId>> reply = co_await ProbeNode(context_, node, request, deadline);
   if (reply.ok()) co_return std::move(*reply);
   // A node that is not dead will either answer or be declared dead. One that has flushed has the
   // copies on its disk, and the caller would retire them.
@@ -311,8 +312,24 @@ Task<std::set<NodeId>> StepSearch::FindUnresponsiveNodes(const std::set<NodeId>&
     targets.push_back({.node = node, .payload = Encode(ProbeRequest{})});
   const BroadcastOptions options{.timeout = context_.GetFailureTimeout() / 4,
                                  .skips_suspects = true};
-  const auto replies =
-      co_await Broadcast<ProbeRequest>(context_.rpc(), std::move(targets), options);
+  auto replies = co_await Broadcast<ProbeRequest>(context_.rpc(), std::move(targets), options);
+
+  // Nobody suspects a node whose only fault is a cut link to this node or to a broadcast relay.
+  const TimePoint deadline = context_.loop().MakeDeadline(options.timeout);
+  std::vector<size_t> retried_indexes;
+  std::vector<Task<Result<ProcessId>>> retries;
+  for (size_t index = 0; const NodeId node : nodes) {
+    if (!replies[index].ok() && context_.view().IsResponsive(node)) {
+      retried_indexes.push_back(index);
+      retries.push_back(ProbeNode(context_, node, ProbeRequest{}, deadline));
+    }
+    ++index;
+  }
+  auto all_retries = RunAll(context_.loop(), std::move(retries));
+  const std::vector<Result<ProcessId>> retry_replies = co_await all_retries;
+  for (size_t index = 0; index < retry_replies.size(); ++index)
+    replies[retried_indexes[index]] = retry_replies[index];
+
   std::set<NodeId> unresponsive_nodes;
   for (size_t index = 0; const NodeId node : nodes) {
     const Result<ProcessId>& process = replies[index++];
