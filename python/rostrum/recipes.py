@@ -41,13 +41,17 @@ def start_recipe_thread(
         raise InvalidArgumentError(f"function is {function!r:.200}; it must be callable")
     worker = client.start_worker(recipe, timeout)
 
+    functions = [function]
+
     def run_tasks() -> None:
         with contextlib.suppress(CancelledError):  # The client is closed.
             while True:
                 task = worker.take_task()
                 with task_lock:
-                    _run_task(worker, recipe, function, *task)
+                    _run_task(worker, recipe, functions[0], *task)
                     del task  # It pins the inputs.
+        with task_lock:
+            functions.clear()  # This can be the last reference to a model.
 
     thread = threading.Thread(target=run_tasks, name=f"rostrum-recipe-{recipe}", daemon=True)
     task_lock = create_task_lock(thread)

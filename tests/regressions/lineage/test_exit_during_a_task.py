@@ -5,7 +5,7 @@ import sys
 import threading
 
 import rostrum
-from harness import EXECUTABLE, make_environment, spawn_process
+from harness import EXECUTABLE, make_environment, run_program, spawn_process
 
 # An interpreter that finalizes during the task aborts the process if that runs PyTorch code.
 WORKER_SCRIPT = """
@@ -28,6 +28,26 @@ with rostrum.connect(node="n1") as client:
 has_closed.set()
 """
 
+MODEL_OWNER_SCRIPT = """
+import threading, time
+import rostrum
+
+is_freeing = threading.Event()
+
+class Recipe:
+    def __call__(self, inputs, parameters):
+        return b""
+
+    def __del__(self):
+        is_freeing.set()
+        time.sleep(1)
+        print("freed", flush=True)
+
+with rostrum.connect() as client:
+    client.register_recipe("copy", Recipe())
+is_freeing.wait()
+"""
+
 
 def request_check(cluster):
     client = cluster.connect("n0")
@@ -44,6 +64,13 @@ def test_python_exit_waits_for_the_task(start_cluster):
         request_check(cluster)
         assert worker.stdout.read() == "finished\n"
         assert worker.wait() == 0
+
+
+def test_python_exit_waits_while_the_function_is_freed(shared_cluster):
+    environment = make_environment(shared_cluster.space)
+    assert (
+        run_program(sys.executable, "-c", MODEL_OWNER_SCRIPT, env=environment).stdout == "freed\n"
+    )
 
 
 def test_native_close_waits_for_the_function(start_cluster, tmp_path):
