@@ -29,7 +29,7 @@ def test_kept_put_commits_and_removed_puts_do_not(start_cluster, size):
     with pytest.raises(rostrum.BackpressureError):
         for step in range(10, 1000):
             client.put("field/fast", b"x", step=step, attrs=attributes, timeout=1)
-    if size == 1000:  # An early reply to one small put would block the next call, as shown below.
+    if size == 1000:  # All small puts are then sent before any reply.
         cluster.nodes[0].freeze()
     for step in (5, 6, 7, 4, 8):
         client.put_async("field/slow", bytes(size), step=step, attrs=attributes)
@@ -40,7 +40,16 @@ def test_kept_put_commits_and_removed_puts_do_not(start_cluster, size):
     assert [client.get("field/slow", version=index).step for index in (1, 2, 3)] == [5, 4, 6]
 
 
-def test_put_async_returns_behind_two_waiting_puts(start_cluster):
+@pytest.mark.parametrize(
+    "size",
+    [
+        1,
+        pytest.param(
+            100_000, marks=pytest.mark.xfail(reason="only a small put is queued", strict=False)
+        ),
+    ],
+)
+def test_put_async_returns_behind_two_waiting_puts(start_cluster, size):
     client = start_cluster(3, shards=1, shard_memory="1MiB").connect()
     attributes = {"padding": "x" * 20_000}
     with pytest.raises(rostrum.BackpressureError):
@@ -49,7 +58,7 @@ def test_put_async_returns_behind_two_waiting_puts(start_cluster):
     futures = [client.put_async("field/slow", b"x", attrs=attributes, timeout=4) for _ in range(2)]
     time.sleep(0.5)
     start_time = time.monotonic()
-    futures.append(client.put_async("field/slow", b"x", attrs=attributes, timeout=4))
+    futures.append(client.put_async("field/slow", b"x" * size, attrs=attributes, timeout=4))
     elapsed_time = time.monotonic() - start_time
     for future in futures:
         with pytest.raises(rostrum.BackpressureError):
