@@ -15,6 +15,19 @@ assumed that the first put after each deletion would be copied twice. The replie
 learns it before its copy. The check is the shard's last one, so a put that waits for capacity waits as before.
 
 **Cost.** A few bytes per commit. After another client's deletion, the first small put takes two round trips, and the asynchronous puts behind it are repeated
-one at a time. A large put or an allocation that is open during the deletion is copied again, for which it needs capacity.
+one at a time.
 
 **Test.** `test_deletion_covers_put_with_unknown_outcome` failed before. The two tests after it cover the repeats.
+
+## The repeat needed capacity for a second copy
+
+Found by an independent tester (a model). An allocation of 40 MB in 64 MB of RAM that was open during a deletion waited for its whole timeout, and raised `BackpressureError`.
+
+**Cause.** The fix above repeated the whole attempt, while the client pinned the first copy as its source. A private copy would not help, because a `Writer` keeps the first one mapped.
+
+**Fix.** After a stale epoch the node keeps the put open, and the client repeats only `CommitPut`. A client that gives up sends `AbortPut`, which also counts while the commit runs.
+
+**Cost.** One more round trip instead of a copy. The object keeps the deletion tag of its reservation, as it did before the fix above. If `recover` loses every record of its name,
+that copy alone does not mark the name as lost. A commit whose timeout has passed is still not repeated, and one that also met a change of the shard's leader can still be copied again.
+
+**Test.** The tester's script failed before. `test_commit_after_a_deletion_needs_no_second_copy` follows it, and `StaleEpochTest` covers the node's side.

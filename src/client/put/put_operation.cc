@@ -179,7 +179,7 @@ PutOperation::Outcome PutOperation::Advance(CallContext& call) {
   if (commit_) {
     const Status progress = commit_->CheckProgress(commit_deadline_);
     if (progress.ok() && !commit_->HasReply()) return std::nullopt;
-    if (Outcome outcome = EndAttempt(progress, call)) return outcome;
+    if (Outcome outcome = EndAttempt(progress, call); outcome || commit_) return outcome;
   }
   CallContext poll_call = call.WithDeadline(Clock::now());
   const Result<std::shared_ptr<Connection>> connection =
@@ -332,8 +332,11 @@ Status PutOperation::WriteCopy(CallContext& call) {
 }
 
 Status PutOperation::WriteAndCommit(CallContext& call) {
-  PutReservation& reservation = reservation_.value();
-  if (!reservation.is_decided()) ROSTRUM_RETURN_IF_ERROR(WriteCopy(call));
+  if (!reservation_.value().is_decided()) ROSTRUM_RETURN_IF_ERROR(WriteCopy(call));
+  return SendCommit(std::exchange(reservation_, std::nullopt).value(), call);
+}
+
+Status PutOperation::SendCommit(PutReservation reservation, const CallContext& call) {
   const Duration timeout = std::max(call.GetRemainingTime(), kMinCommitTimeout);
   // The wait for capacity and the write can outlast the shard's deduplication window.
   if (!may_have_committed_) header_.id = ticket_->RenewId();
@@ -344,7 +347,7 @@ Status PutOperation::WriteAndCommit(CallContext& call) {
   ticket_->MarkRequestSent(reservation.connection().get());
   commit_ = std::move(*commit);
   commit_deadline_ = AddTimeout(Clock::now(), timeout);
-  reservation_.reset();
+  commit_reservation_ = std::move(reservation);
   return {};
 }
 
@@ -363,8 +366,10 @@ bool PutOperation::AbortAttempt(const Status& error, const Connection& connectio
 
 PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const CallContext& call) {
   PendingReply<session::PutReply> commit = std::exchange(commit_, std::nullopt).value();
-  MarkAttemptEnded();
+  std::optional<PutReservation> reservation = std::exchange(commit_reservation_, std::nullopt);
   if (!commit.HasReply()) {
+    if (reservation) reservation->Abort();
+    MarkAttemptEnded();
     may_have_committed_ = true;
     if (wait_status.code() == ErrorCode::kCancelled) {  // Later puts to the name wait for this one.
       commit.connection()->Send(session::CancelCapacityWaitNotice{header_.id});
@@ -373,7 +378,16 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
     return MakeFinalError(wait_status);
   }
   Result<Received<session::PutReply>> reply = commit.TakeReply();
-  if (reply.ok() && reply->message.is_epoch_stale) {
+  const bool needs_newer_epoch = reply.ok() && reply->message.is_epoch_stale;
+  if (reservation && needs_newer_epoch) {
+    if (!call.HasExpired() && SendCommit(*reservation, call).ok()) return std::nullopt;
+    reservation->Abort();
+  } else if (reservation) {
+    reservation->MarkClosed();
+  }
+  reservation.reset();
+  MarkAttemptEnded();
+  if (needs_newer_epoch) {
     reply =
         MakeError(ErrorCode::kUnavailable,
                   "the put of {:?} met a deletion of its stream, and had no time left for a retry",

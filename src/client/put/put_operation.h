@@ -105,10 +105,12 @@ class PutOperation {
   Status AdvanceAttempt(const std::shared_ptr<Connection>& connection, CallContext& call);
   Status WriteCopy(CallContext& call);
   Status WriteAndCommit(CallContext& call);
+  Status SendCommit(PutReservation reservation, const CallContext& call);
   Status VerifySource(uint64_t checksum) const;
   // Ends an attempt that failed before its commit was sent. Returns true if another may follow.
   bool AbortAttempt(const Status& error, const Connection& connection, const CallContext& call);
-  // Ends the attempt whose commit has a reply, or has none because of `wait_status`.
+  // Ends the attempt whose commit has a reply, or has none because of `wait_status`. After a stale
+  // epoch, a put that is not inline only repeats its commit.
   Outcome EndAttempt(const Status& wait_status, const CallContext& call);
   void ReleasePinnedSource();
   void MarkAttemptEnded();
@@ -123,6 +125,7 @@ class PutOperation {
   std::function<Status(uint64_t)> verify_source_;
   std::optional<PutReservation> reservation_;
   std::optional<PendingReply<session::PutReply>> commit_;
+  std::optional<PutReservation> commit_reservation_;  // Set if `commit_` is a CommitPut.
   TimePoint commit_deadline_;
   std::shared_ptr<PutSequencer::Ticket> ticket_;
   uint32_t attempt_count_ = 0;

@@ -52,7 +52,7 @@ struct PutReservation::AbortGuard {
   }
 
   PutId put;
-  std::weak_ptr<Connection> connection;  // Empty once the commit is sent.
+  std::weak_ptr<Connection> connection;  // Empty once the attempt has ended.
 };
 
 Result<PutReservation> PutReservation::Request(const std::shared_ptr<Connection>& connection,
@@ -71,6 +71,8 @@ bool PutReservation::IsPending(TimePoint deadline) const {
 }
 
 void PutReservation::Abort() { abort_guard_->Abort(); }
+
+void PutReservation::MarkClosed() { abort_guard_->connection.reset(); }
 
 Status PutReservation::Wait(CallContext& call) {
   ROSTRUM_RETURN_IF_ERROR(pending_.Wait(call));
@@ -132,7 +134,6 @@ Result<uint64_t> PutReservation::WriteSharedMemory(const ObjectMemory& source,
 Result<PendingReply<session::PutReply>> PutReservation::SendCommit(
     PutId final_id, std::optional<uint64_t> predecessor_timestamp, uint64_t checksum,
     Duration timeout) {
-  abort_guard_->connection.reset();
   return PendingReply<session::PutReply>::Start(
       connection(), session::CommitPutRequest{abort_guard_->put, checksum, timeout, final_id,
                                               predecessor_timestamp, connection()->known_epoch()});

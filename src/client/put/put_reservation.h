@@ -10,7 +10,7 @@
 namespace rostrum::client {
 
 // The first copy of an object that is too large to be inline, from BeginPut to CommitPut.
-// Destroying it before SendCommit aborts the attempt.
+// Destroying it before MarkClosed aborts the attempt, but does not stop a commit that was sent.
 class PutReservation {
  public:
   // Sends BeginPut.
@@ -20,6 +20,9 @@ class PutReservation {
   bool IsPending(TimePoint deadline) const;
   // Ends the attempt on the node. The memory stays pinned.
   void Abort();
+  // The node has ended the attempt with its reply to CommitPut. It has not if `is_epoch_stale` is
+  // set, and SendCommit may then be repeated.
+  void MarkClosed();
   // Waits until the node has reserved the copy. The methods below require its success.
   Status Wait(CallContext& call);
 

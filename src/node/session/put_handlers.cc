@@ -104,7 +104,7 @@ void PutHandlers::MarkChunksWritten(const session::ChunksWrittenNotice& notice) 
 }
 
 Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest request) {
-  const auto entry = open_puts_.extract(request.put);
+  auto entry = open_puts_.extract(request.put);
   if (!entry) co_return Status(ErrorCode::kInvalidArgument, "CommitPut names no open put");
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
   PutOperation& operation = entry.mapped()->operation;
@@ -113,11 +113,21 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   operation.set_call_epoch(request.call_epoch);
   const auto running = running_operations_.emplace(request.final_id, &operation);
   const ScopeExit erase_running([&] { running_operations_.erase(running); });
-  co_return co_await operation.Commit(request.checksum, deadline);
+  const auto committing = committing_puts_.emplace(request.put, entry.mapped().get());
+  const ScopeExit erase_committing([&] { committing_puts_.erase(committing); });
+  Result<session::PutReply> reply = co_await operation.Commit(request.checksum, deadline);
+  // The client pins the first copy, so a new attempt would need capacity for a second one. It
+  // sends CommitPut again, or AbortPut.
+  if (reply.ok() && reply->is_epoch_stale && !entry.mapped()->is_aborted)
+    open_puts_.insert(std::move(entry));
+  co_return reply;
 }
 
 void PutHandlers::AbortPut(const session::AbortPutNotice& notice) {
   open_puts_.erase(notice.put);
+  for (auto [entry, end] = committing_puts_.equal_range(notice.put); entry != end; ++entry) {
+    entry->second->is_aborted = true;
+  }
   for (auto [entry, end] = pending_reservations_.equal_range(notice.put); entry != end; ++entry) {
     entry->second.is_aborted = true;
     entry->second.result.SetValue(Status());

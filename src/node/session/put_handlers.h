@@ -27,6 +27,7 @@ class PutHandlers {
 
     PutOperation operation;
     bool is_in_shared_memory = false;
+    bool is_aborted = false;  // AbortPut has arrived during CommitPut.
   };
 
   struct PendingReservation {
@@ -48,6 +49,7 @@ class PutHandlers {
   PutServices& services_;
   CommitOrder order_;
   std::map<PutId, std::unique_ptr<OpenPut>> open_puts_;  // Between BeginPut and CommitPut.
+  std::multimap<PutId, OpenPut*> committing_puts_;       // During CommitPut, by the same key.
   std::multimap<PutId, PendingReservation> pending_reservations_;
   std::multimap<PutId, PutOperation*> running_operations_;  // Those with an unanswered request.
   RpcHandlers handlers_;

@@ -70,3 +70,14 @@ def test_allocation_commits_after_a_deletion_by_another_client(start_cluster, si
         allocation.data[:] = 7
         cluster.connect("n1").delete_stream("field")
     assert (writer.get("field/0", version=1).data == 7).all()
+
+
+@pytest.mark.parametrize("shared_memory", [True, False])
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_commit_after_a_deletion_needs_no_second_copy(start_cluster, node_count, shared_memory):
+    cluster = start_cluster(node_count, ram="64MB", disk="0", tolerated_failures=node_count // 2)
+    client = cluster.connect("n0", shared_memory=shared_memory)
+    with client.allocate("field/0", 40_000_000, "u1") as allocation:
+        allocation.data[:] = 7
+        cluster.connect().delete_stream("field")
+    assert (client.get("field/0", version=1).data == 7).all()

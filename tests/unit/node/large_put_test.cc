@@ -106,6 +106,34 @@ TEST_F(LargePutTest, ReplicaGoesToTheConsumer) {
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
 }
 
+class StaleEpochTest : public LargePutTest {
+ protected:
+  void SetUp() override {
+    LargePutTest::SetUp();
+    WriteObject();
+    const session::ChangeStreamRequest deletion{
+        {ClientId{2}, 1}, "snapshot", session::StreamDeletion{}, kTimeout};
+    ASSERT_TRUE(loop_.RunTask(producer_->Call(deletion, kTimeout)).ok());
+  }
+
+  void ExpectStaleEpoch() {
+    const session::CommitPutRequest request{put_, checksum_, kTimeout, put_, {}, Epoch{1}};
+    const Result<session::PutReply> reply = loop_.RunTask(producer_->Call(request, kTimeout));
+    EXPECT_TRUE(reply.ok() && reply->is_epoch_stale);
+  }
+};
+
+TEST_F(StaleEpochTest, PutStaysOpen) {
+  ExpectStaleEpoch();
+  EXPECT_EQ(CommitAndListHolders().size(), 2U);
+}
+
+TEST_F(StaleEpochTest, AbortDuringTheCommitClosesThePut) {
+  loop_.Post([&] { producer_->Send(session::AbortPutNotice{put_}); });
+  ExpectStaleEpoch();
+  EXPECT_EQ(CommitPut().code(), ErrorCode::kInvalidArgument);
+}
+
 TEST_F(LargePutTest, CommitsIfEveryDiskNeedsSecondsToSync) {
   CreateStream({.durability = Durability::kDisk});
   for (SimulatedHost& host : space_.hosts()) {
