@@ -160,6 +160,7 @@ void Connection::DetectClosure() {
 
 void Connection::ReadSocket(std::unique_lock<std::mutex>& lock, Duration max_wait_time) {
   if (FailIfInputIsLost()) return;
+  if (std::exchange(has_lost_notice_, false)) return FailAfterLostNotice();
   const int16_t socket_events = socket_.HasQueuedBytes() ? POLLIN | POLLOUT : POLLIN;
   std::array<pollfd, 2> descriptors = {{{.fd = socket_.descriptor(), .events = socket_events},
                                         {.fd = wakeup_event_.get(), .events = POLLIN}}};
@@ -202,6 +203,16 @@ bool Connection::FailIfInputIsLost() {
   MarkFailed("the client had no memory for a reply");
   ShutDownIfUnused();
   return true;
+}
+
+// The node would keep what the notice releases, or wait for what it announces.
+void Connection::FailAfterLostNotice() {
+  try {
+    MarkFailed("the client had no memory for a notice");
+  } catch (const std::bad_alloc&) {
+    has_lost_notice_ = true;
+  }
+  ShutDownIfUnused();
 }
 
 void Connection::DispatchReply(const FrameHeader& header, ByteView payload) {
@@ -306,13 +317,16 @@ void Connection::ReleasePin(PinId pin, uint64_t pin_number) {
   if (IsExitingDuringCall()) return;
   CallScope scope;
   scope.Enter();
-  const Bytes payload = Encode(session::ReleasePinsNotice{{pin}});
   std::unique_lock lock(mutex_);
   --live_pin_count_;
   ShutDownIfUnused();
   if (pin_number < permanent_pin_count_) return;
-  SendFrame(session::ReleasePinsNotice::kType, 0, payload);
-  FlushOutput(lock);
+  try {
+    SendFrame(session::ReleasePinsNotice::kType, 0, Encode(session::ReleasePinsNotice{{pin}}));
+    FlushOutput(lock);
+  } catch (const std::bad_alloc&) {
+    FailAfterLostNotice();
+  }
 }
 
 void Connection::SharePinsWithChild() {

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <new>
 #include <vector>
 
 #include "client/call_scope.h"
@@ -51,15 +52,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Fails if the request was not sent.
   Status StartCall(MessageType type, ByteView payload, ReplyHandler on_reply);
+  // A failed allocation fails the connection and does not throw, because destructors send notices.
   template <typename Notice>
   void Send(const Notice& notice) {
     if (IsExitingDuringCall()) return;
     CallScope scope;
     scope.Enter();
-    const Bytes payload = Encode(notice);
-    std::unique_lock lock(mutex_);
-    SendFrame(Notice::kType, 0, payload);
-    FlushOutput(lock);
+    try {
+      const Bytes payload = Encode(notice);
+      std::unique_lock lock(mutex_);
+      SendFrame(Notice::kType, 0, payload);
+      FlushOutput(lock);
+    } catch (const std::bad_alloc&) {
+      const std::lock_guard lock(mutex_);
+      FailAfterLostNotice();
+    }
   }
 
   // Sends heartbeats from a background thread until the connection fails. Idempotent.
@@ -110,6 +117,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void SendRequest(MessageType type, ByteView payload, ReplyHandler on_reply);
   void SendQueuedBytes();
   bool FailIfInputIsLost();
+  void FailAfterLostNotice();
   void HandleSilence();
   void SendPing();
   void MarkFailed(std::string_view cause);
@@ -134,6 +142,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_output_stalled_ = false;
   bool has_reader_ = false;
   bool has_lost_input_ = false;   // An allocation failed within a read, so no later one can parse.
+  bool has_lost_notice_ = false;  // So did one in FailAfterLostNotice, which a read repeats.
   std::vector<Waiter*> waiters_;  // Excludes the reader.
   SilenceDetector silence_detector_;
   TimePoint last_ping_time_ = Clock::now();

@@ -62,5 +62,21 @@ TEST_F(AllocationFailureTest, FailsTheConnectionAndKeepsItsPins) {
   EXPECT_FALSE(is_socket_open());
 }
 
+struct UnsendableNotice {
+  // Stands for the growth of the output queue, which also happens under the connection's mutex.
+  struct ThrowingType {
+    // NOLINTNEXTLINE(google-explicit-constructor)
+    operator MessageType() const { throw std::bad_alloc(); }
+  };
+  static constexpr ThrowingType kType{};
+};
+
+TEST_F(AllocationFailureTest, LostNoticeFailsTheConnectionWithoutAnException) {
+  const std::shared_ptr<Connection> connection =
+      *Connection::Create({}, std::move(client_end_), {}, {.silence_timeout = 60s});
+  EXPECT_NO_THROW(connection->Send(UnsendableNotice{}));
+  EXPECT_EQ(connection->GetFailure().code(), ErrorCode::kUnavailable);
+}
+
 }  // namespace
 }  // namespace rostrum::client
