@@ -9,8 +9,11 @@ namespace rostrum {
 Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, CopyPurpose purpose) {
   if (!IsCachePurpose(purpose)) ROSTRUM_RETURN_IF_ERROR(admission_.AdmitReplica(object, purpose));
   ROSTRUM_RETURN_IF_ERROR(LimitCopyCount());
-  if (auto memory = AllocateMemory(object, purpose))
+  if (auto memory = AllocateMemory(object, purpose)) {
+    constexpr Duration kMaxFillTime = std::chrono::seconds(1);
+    if (purpose == CopyPurpose::kRestoration) fill_deadline_ = loop_.MakeDeadline(kMaxFillTime);
     return Reservation{.memory = std::move(memory)};
+  }
 
   const bool may_use_disk = (IsPutPurpose(purpose) && purpose != CopyPurpose::kDelivery) ||
                             purpose == CopyPurpose::kConversion || IsRepairPurpose(purpose);
@@ -64,8 +67,12 @@ bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
 
 bool CapacityManager::ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose) {
   if (purpose != CopyPurpose::kRestoration || !PackBatch::IsPackable(object)) return false;
-  // Concurrent repairs can fill a small arena before any of them is complete.
-  const bool will_spill = table_.GetResidentBytes(Residency::kFilling) > 0 &&
+  // Below this watermark, views of retired versions hold the RAM, and spill is paced or idle.
+  if (spiller_.GetExcessBytes(Watermark::kOverflow) == 0) return false;
+  // Concurrent restorations can fill a small arena before any of them is complete. Other incomplete
+  // copies, such as a rank's open allocation, may stay so for a long time.
+  const bool will_spill = !loop_.HasPassed(fill_deadline_) &&
+                          table_.GetResidentBytes(Residency::kFilling) > 0 &&
                           BlockLayout(object).GetLength() <= space_.GetAvailableBytes();
   if (!will_spill && table_.GetResidentBytes(Residency::kWriting) == 0) return false;
   // With more available memory the cause is fragmentation or pins, which spill may never resolve.

@@ -59,6 +59,7 @@ class CapacityManager {
   DiskTier& disk_;
   const Spiller& spiller_;
   ReplicaAdmission& admission_;
+  TimePoint fill_deadline_;  // The last restoration that got RAM should be complete by then.
 };
 
 }  // namespace rostrum

@@ -554,6 +554,28 @@ TEST_F(DiskFaultTest, RestorationFitsAlthoughItIsFasterThanSpill) {
   }
 }
 
+TEST_F(DiskFaultTest, RestorationDoesNotWaitForAnOpenAllocationBesideRetiredViews) {
+  // The allocation is below the watermark for spill, or above that for overflow.
+  for (const uint64_t allocation_size : {2 * kMiB, 6 * kMiB}) {
+    RestartStore();
+    const ObjectDescriptor retired_object = *PutObject(options_.ram_bytes - allocation_size, "a/0");
+    const auto view = FindCopy(retired_object)->PinMemory();
+    RemoveObjects({retired_object});
+    const ObjectDescriptor output = MakeTestObject(++object_count_, allocation_size, "b/0");
+    const auto allocation =
+        loop_.RunTask(store_->CreateCopy(output, CopyPurpose::kPut, loop_.GetTime()));
+    ASSERT_TRUE(view && (*allocation)->PinMemory());
+
+    const Future<Result<std::shared_ptr<Copy>>> restoration(loop_);
+    TaskGroup tasks;
+    const ObjectDescriptor object = MakeTestObject(++object_count_, 100 * kKiB, "c/0");
+    tasks.Spawn(ResolveFuture(StoreTestObject(loop_, *store_, object, CopyPurpose::kRestoration),
+                              restoration));
+    loop_.RunFor(std::chrono::milliseconds(100));
+    EXPECT_TRUE(restoration.IsReady() && restoration.GetValue().ok()) << allocation_size;
+  }
+}
+
 TEST_F(DiskFaultTest, ForcedRegenerationIgnoresTheRetentionReserve) {
   options_.max_copy_count = 48;
   RestartStore();
