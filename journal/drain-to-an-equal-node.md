@@ -12,7 +12,11 @@ Treating every drain so would take the next stage's reserve on the remaining ful
 
 **What failed.** My first version lowered only the reserve for retaining streams. It passed the first case, but left the thresholds for bytes, which stop the second.
 
-**Cost.** A drain to an empty node that is too small takes its reserve for the next stage. The `2f` other domains keep theirs. A target that
-already holds a replica of a put keeps the threshold of a repair.
+**A regression of the second version.** It also applied to a smaller node. A tester (a model) replaced two of three full nodes by smaller
+ones. Both drains finished by taking the next stage's reserve, and the space could not drain. The empty node now asks the draining one for its
+limits, and keeps the threshold of a repair if one of its own is lower, or if there is no answer.
 
-**Test.** `test_drain_to_an_equal_node_beside_a_later_retaining_stream` and `test_drain_of_full_node.py`.
+**Cost.** That request. A target that already holds a replica of a put keeps the threshold of a repair too. The comparison does not
+cover a filesystem that has less space than `--disk`.
+
+**Test.** `test_drain_to_an_equal_node_beside_a_later_retaining_stream`, `test_drain_of_full_node.py` and `test_drain_of_a_full_node.py`.

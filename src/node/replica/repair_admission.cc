@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "directory/stream_usage.h"
+#include "node/admin/admin_context.h"
 #include "store/disk_monitor.h"
 #include "store/pack_batch.h"
 #include "store/spill_format.h"
@@ -20,9 +21,10 @@ std::optional<NodeId> FindDrainingHolder(const ReplicateVersionRequest& request)
 
 }  // namespace
 
-RepairAdmission::RepairAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders,
-                                 Store& store, ReplicaClaims& claims, ReplicaOverflow& overflow)
-    : loop_(loop),
+RepairAdmission::RepairAdmission(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
+                                 ReplicaClaims& claims, ReplicaOverflow& overflow)
+    : loop_(rpc.loop()),
+      rpc_(rpc),
       view_(view),
       leaders_(leaders),
       store_(store),
@@ -65,10 +67,9 @@ Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
     co_return co_await AttemptWithDiskSpace(request, attempt);
   }
   if (request.yields_to_puts) co_return co_await AttemptWithDiskSpace(request, attempt);
+  co_await UpdateDrainedNode(FindDrainingHolder(request));
   ShardReservation& reservation = reservations_[view_.map().GetShard(request.record.object.name)];
   IntersectFormerHolders(request.former_holders);
-  if (const std::optional<NodeId> holder = FindDrainingHolder(request); holder != drained_node_)
-    drained_node_ = claims_.IsEmpty() ? holder : std::nullopt;
   reservation.share_bytes = request.reserved_bytes;
   reservation.share_count = request.reserved_copy_count;
   reservation.has_durable_repair |= request.durability == Durability::kDisk;
@@ -114,6 +115,25 @@ void RepairAdmission::IntersectFormerHolders(const std::vector<NodeId>& former_h
   if (!common_former_holders_) common_former_holders_ = former_holders;
   std::erase_if(*common_former_holders_,
                 [&](NodeId node) { return std::ranges::count(former_holders, node) == 0; });
+}
+
+// On a smaller node, the replicas would take a reserve that the next stage had on `holder`.
+Task<> RepairAdmission::UpdateDrainedNode(std::optional<NodeId> holder) {
+  // Default limits differ with the hosts' memory. Of this many, a restoration leaves enough.
+  constexpr uint64_t kAmpleCopyCount = 4096;
+  if (holder == drained_node_) co_return;
+  drained_node_.reset();
+  if (!holder || !claims_.IsEmpty()) co_return;
+  const uint64_t free_copy_count = store_.GetFreeCopyCount();
+  const UsageRequest request;
+  const Result<UsageReply> reply =
+      co_await rpc_.Call(*holder, request, loop_.MakeDeadline(view_.settings().failure_timeout));
+  const NodeUsage usage = store_.GetUsage();
+  if (reply.ok() && reply->usage.ram_capacity_bytes <= usage.ram_capacity_bytes &&
+      reply->usage.disk_capacity_bytes <= usage.disk_capacity_bytes &&
+      std::min(reply->usage.max_copy_count, kAmpleCopyCount) <= free_copy_count) {
+    drained_node_ = holder;
+  }
 }
 
 void RepairAdmission::UpdateReserve() {

@@ -20,7 +20,7 @@ class RepairAdmission {
   // Copies and offers the version. Fails with kBackpressure if it does not fit.
   using Attempt = std::function<Task<Status>()>;
 
-  RepairAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store,
+  RepairAdmission(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
                   ReplicaClaims& claims, ReplicaOverflow& overflow);
 
   CopyPurpose GetPurpose(const ReplicateVersionRequest& request) const;
@@ -51,6 +51,7 @@ class RepairAdmission {
 
   TimePoint MakeExpiryTime() const;
   void IntersectFormerHolders(const std::vector<NodeId>& former_holders);
+  Task<> UpdateDrainedNode(std::optional<NodeId> holder);
   void UpdateReserve();
   Task<> ReserveAfterJoining();
   Task<> ReserveDuringColdStart();
@@ -75,6 +76,7 @@ class RepairAdmission {
   Task<std::shared_ptr<Copy>> TakeCandidate(TimePoint scan_start_time);
 
   EventLoop& loop_;
+  Rpc& rpc_;
   ClusterView& view_;
   LeaderClient& leaders_;
   Store& store_;
@@ -90,6 +92,7 @@ class RepairAdmission {
   // restart, those of the next node would take the next stage's reserve, and never move back.
   TimePoint foreign_restoration_time_;
   // Set while this node, since it was empty, has been asked only for that draining node's replicas.
+  // This node is at least as large.
   std::optional<NodeId> drained_node_;
   uint64_t inline_bytes_ = 0;  // Of the active repairs.
   uint64_t inline_count_ = 0;

@@ -32,7 +32,7 @@ class ReplicaService final : public ReplicaHolder {
         offerer_(loop_, view, leaders, claims_),
         verifier_(loop_, view, leaders, store, claims_, offerer_, quarantine_),
         overflow_(rpc, view, leaders, store, claims_),
-        repair_admission_(loop_, view, leaders, store, claims_, overflow_),
+        repair_admission_(rpc, view, leaders, store, claims_, overflow_),
         forced_copies_(loop_, view, leaders, store),
         reservations_(rpc, view, leaders, store, claims_),
         receiver_(rpc, view, store, transfer, claims_, verifier_, repair_admission_, forced_copies_,

@@ -3,13 +3,10 @@
 import contextlib
 import itertools
 
-import pytest
-
 import rostrum
 from operator_helpers import open_local_space
 
 
-@pytest.mark.xfail(reason="a drain leaves the reserve of a repair; fails at times", strict=False)
 def test_drain_to_an_equal_node_beside_a_second_stream(disk_directory):
     with open_local_space(disk_directory / "job") as space:
         space.run(

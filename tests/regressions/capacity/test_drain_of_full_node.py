@@ -19,3 +19,17 @@ def test_drain_to_an_equal_node_finishes(start_cluster, durability):
                 clients[index % 3].put(f"{stream}/{index % name_count}", bytes(size), timeout=2)
     cluster.add_node()
     cluster.run_cli("drain", "n0", "--timeout=30s")
+
+
+def test_drains_to_smaller_nodes_leave_the_reserve_of_the_next_stage(start_cluster):
+    cluster = start_cluster(3, 3, ram="32MB", disk="64MB")
+    clients = [node.connect() for node in cluster.nodes]
+    clients[0].create_stream("input", until_consumed=["analysis"])
+    with pytest.raises(rostrum.BackpressureError):
+        for rank in itertools.cycle(range(3)):
+            clients[rank].put(f"input/{rank}", bytes(1_000_000), timeout=2)
+    for node in cluster.nodes[:2]:
+        cluster.add_node(rack=node.rack, disk="50MB")
+        if cluster.run_cli("drain", node.name, "--timeout=6s", check=False).returncode != 0:
+            break
+    clients[2].put("output", bytes(3_000_000), timeout=20)
