@@ -16,7 +16,8 @@ Treating every drain so would take the next stage's reserve on the remaining ful
 ones. Both drains finished by taking the next stage's reserve, and the space could not drain. The empty node now asks the draining one for its
 limits, and keeps the threshold of a repair if one of its own is lower, or if there is no answer.
 
-**Cost.** That request. A target that already holds a replica of a put keeps the threshold of a repair too. The comparison does not
+**Cost.** That request. A target that already holds a replica of a put keeps the threshold of a repair too, for which
+`test_drain_to_an_equal_node_that_has_taken_a_put` is the expected failure. The comparison does not
 cover a filesystem that has less space than `--disk`.
 
 **Test.** `test_drain_to_an_equal_node_beside_a_later_retaining_stream`, `test_drain_of_full_node.py` and `test_drain_of_a_full_node.py`.

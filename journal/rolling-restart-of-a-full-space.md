@@ -19,6 +19,7 @@ none. Other nodes' replicas get the threshold of any repair.
 
 **Cost.** In those two cases, the last replicas of a completely full node are restored two minutes later, by default. A node that stays down
 for longer, directly after the others have restarted, still counts as replaced by them, and its replicas can take their reserve.
+`test_next_stage_can_put_while_the_last_node_stays_down` is the expected failure for that.
 
 **Test.** `test_rolling_restart_of_full_space.py`, whose steps passed 120 times under load.
 `FullSpaceRepairTest.RollingRestartLeavesTheReserveOfTheNextStage` fails without the fix for the first of its seeds, and

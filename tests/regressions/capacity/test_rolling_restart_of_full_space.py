@@ -1,8 +1,11 @@
 """A full space with one smaller disk drains after its nodes restart one at a time."""
 
+import time
+
 import pytest
 
 import rostrum
+from payloads import put_until_backpressure
 
 MIB = 1 << 20
 
@@ -28,3 +31,17 @@ def test_next_stage_can_put(create_cluster):
     for info in infos[:10]:
         consumer.put("reduced", bytes(MIB), timeout=20)
         consumer.ack(info.name, info.version, group="analysis")
+
+
+@pytest.mark.xfail(reason="restarted nodes replace one that stays down for long", strict=False)
+def test_next_stage_can_put_while_the_last_node_stays_down(start_cluster):
+    cluster = start_cluster(3, ram="16MiB", disk="16MiB", failure_timeout="1s")
+    clients = [node.connect() for node in cluster.nodes]
+    for client in clients:
+        put_until_backpressure(client, "field/0", MIB)
+    for node in cluster.nodes[:2]:
+        node.terminate()
+        node.start()
+    cluster.nodes[2].terminate()
+    time.sleep(40)  # Over 30 times `failure_timeout`.
+    cluster.connect("n0").put("reduced", bytes(MIB), timeout=5)
