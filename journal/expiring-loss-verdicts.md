@@ -76,3 +76,25 @@ That half receives the same messages as if the others had crashed for good. So `
 without an operator after such crashes, also if the replicas had been only in RAM, although it can recompute those steps. A longer wait would only move the limit.
 
 **Test.** `test_run_during_even_partition.py`, an expected failure.
+
+## Holders that miss a resume
+
+An independent tester (a model) found that the report did not cover the usual ways to stop. After `rostrum down`, or SIGTERM to all nodes, the space resumed without the holders
+of the newest step. Once the cold start's wait had ended, `begin_run` retired that step.
+
+**Cause.** `down` causes no report, and a report needs a controller, which exits at the same time. The resumed controller then declared the holders dead as if they had crashed.
+
+**Fix.** A leader whose process started with a shutdown record sets `has_flushed` for the nodes that it declares dead at the end of a restart. A holder that returns
+answers for itself, with or without its copies, and `node-remove` and `recover` end the wait as before.
+
+| Option (by reasoning; only the fix was built) | Verdict |
+| --- | --- |
+| Await the absent nodes of every cold start | After a power loss, one host that stays down would block every stage whose newest step it had in RAM. |
+| Set the flag when the cold start begins | A partition can make a leader assume a cold start. The surviving processes would keep the flag, and be awaited after a later crash. |
+| Have `down` record the nodes that flushed | It does not cover signals, nor a `down` without a controller. |
+
+**Cost.** A node that crashed just before the stop, or during the resume, is awaited too. So are the absent nodes of a later cold start that the leader's process survives. That matters only for a step of which no returned node has a copy.
+
+**What remains.** The leader at the end of the restart has no shutdown record if it was killed during the stop or crashed during the resume. Absent nodes then count as crashed.
+
+**Test.** `test_holders_that_resume_late.py`, in which the crash during the resume is an expected failure.

@@ -136,7 +136,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     }
     initial_map_ = {};
     Log(LogLevel::kInfo, "leading the controller in term {}", ToInteger(term));
-    supervisor_ = std::make_unique<Supervisor>(rpc_, view_, *writer_);
+    supervisor_ = std::make_unique<Supervisor>(rpc_, view_, *writer_, host_.HasShutdownRecord());
     announce_leader_(kControllerGroup, term);
   }
 

@@ -103,11 +103,12 @@ void DeclareDeath(ClusterMap& map, const NodeEntry& entry) {
 
 }  // namespace
 
-Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer)
+Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer, bool follows_clean_stop)
     : rpc_(rpc),
       loop_(rpc.loop()),
       view_(view),
       writer_(writer),
+      follows_clean_stop_(follows_clean_stop),
       leaders_(rpc, view),
       failure_timeout_(view.settings().failure_timeout),
       suspicion_timeout_(view.settings().GetSuspicionTimeout()) {
@@ -196,10 +197,17 @@ Task<> Supervisor::SupervisePhase() {
       continue;
     }
     // An abandoned shutdown may have stopped some nodes, so it continues as a restart.
-    auto commit = writer_.CommitChange([phase, phase_epoch, absent_entries](ClusterMap& map) {
+    auto commit = writer_.CommitChange([this, phase, phase_epoch, absent_entries](ClusterMap& map) {
       if (map.phase_epoch != phase_epoch) return Status();
       SetPhase(map,
                phase == SpacePhase::kStopping ? SpacePhase::kRestarting : SpacePhase::kRunning);
+      // Nodes that stop together cannot report their flushes. They are assumed to have stopped as
+      // this node did.
+      for (const NodeEntry& entry : absent_entries) {
+        const NodeId node = entry.contact.GetId();
+        if (follows_clean_stop_ && map.IsLive(node, entry.incarnation))
+          map.nodes.at(node).has_flushed = true;
+      }
       // In a running space their replicas would count as verified, and make real ones surplus.
       for (const NodeEntry& entry : absent_entries) DeclareDeath(map, entry);
       return Status();

@@ -16,7 +16,8 @@ Task<std::vector<NodeEntry>> FindSilentNodes(Rpc& rpc, const ClusterMap& map,
 // while the space is healthy.
 class Supervisor {
  public:
-  Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer);
+  // `follows_clean_stop` is true if this node's previous process flushed and exited.
+  Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer, bool follows_clean_stop);
 
   // Keeps the space in kStopping for at least another failure_timeout.
   void RenewStoppingLease();
@@ -37,6 +38,7 @@ class Supervisor {
   EventLoop& loop_;
   ClusterView& view_;
   MapWriter& writer_;
+  bool follows_clean_stop_;
   LeaderClient leaders_;
   Duration failure_timeout_;
   Duration suspicion_timeout_;

@@ -42,7 +42,7 @@ struct NodeEntry {
   uint64_t directory_memory_bytes = 0;  // For all the shards that it votes in. 0 is no limit.
   Epoch death_epoch{};                  // 0 unless it was declared dead for its silence.
   uint64_t space_directory_id = 0;      // SpaceDirectory::GetDirectoryId on the node's host.
-  bool has_flushed = false;  // A signal has stopped `process`, and it has synced its replicas.
+  bool has_flushed = false;  // `process` reported its last flush, or stopped with the space.
 
   bool operator==(const NodeEntry&) const = default;
 
