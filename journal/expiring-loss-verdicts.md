@@ -98,3 +98,15 @@ answers for itself, with or without its copies, and `node-remove` and `recover` 
 **What remains.** The leader at the end of the restart has no shutdown record if it was killed during the stop or crashed during the resume. Absent nodes then count as crashed.
 
 **Test.** `test_holders_that_resume_late.py`, in which the crash during the resume is an expected failure.
+
+## A rejoin during the last flush
+
+The same tester paused a holder until it was declared dead, and sent SIGTERM and SIGCONT. In 2 of 8 runs, `begin_run` retired the step that it had flushed.
+
+**Cause.** The exiting process rejoins. It skipped the report while it had no incarnation, took an ignored report for a success, or had the flag cleared by its join.
+
+**Fix.** The report waits for the rejoin, the controller refuses one of an earlier incarnation, and a join of the same process keeps the flag.
+
+**Cost.** A known node that is signalled before it has joined can exit up to `failure_timeout` later.
+
+**Test.** `test_holder_that_rejoins_during_its_last_flush_counts_as_flushed` and `JoinNodeTest.OnlyANewProcessClearsTheFlushReport`.

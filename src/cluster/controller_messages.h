@@ -76,7 +76,7 @@ struct ReportVoterFaultRequest {
   std::string fault;
 };
 
-// Sets NodeEntry::has_flushed, if `incarnation` is the node's latest.
+// Sets NodeEntry::has_flushed. Fails with kNotFound unless `incarnation` is the node's latest.
 struct ReportFlushRequest {
   static constexpr MessageType kType{Plane::kConsensus, "controller.ReportFlush"};
   using Reply = MapChangeReply;

@@ -240,8 +240,9 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   ChangeTask HandleReportFlush(ReportFlushRequest request) {
     return CommitChange([request](ClusterMap& map) {
       const auto entry = map.nodes.find(request.node);
-      if (entry != map.nodes.end() && entry->second.incarnation == request.incarnation)
-        entry->second.has_flushed = true;
+      if (entry == map.nodes.end() || entry->second.incarnation != request.incarnation)
+        return Status(ErrorCode::kNotFound, "the reported incarnation is not the node's latest");
+      entry->second.has_flushed = true;
       return Status();
     });
   }

@@ -4,20 +4,26 @@
 
 namespace rostrum {
 
-Task<> ReportFlush(EventLoop& loop, const ClusterView& view, LeaderClient& leaders) {
+Task<> ReportFlush(EventLoop& loop, ClusterView& view, LeaderClient& leaders) {
   const TimePoint deadline = loop.MakeDeadline(view.settings().failure_timeout);
   const auto is_unresponsive = [&view](NodeId node, Incarnation /*incarnation*/) {
     return !view.IsResponsive(node);
   };
-  while (view.IsReady() && !view.map().nodes.at(view.local_node()).has_flushed &&
-         !view.map().HasLostQuorum(kControllerGroup, is_unresponsive) &&
+  while (view.map().is_ready && !view.map().HasLostQuorum(kControllerGroup, is_unresponsive) &&
          !loop.HasPassed(deadline)) {
-    const ReportFlushRequest request{view.local_node(), view.local_incarnation()};
+    const NodeEntry* entry = view.map().FindNode(view.local_node());
+    if (entry == nullptr || entry->has_flushed || entry->was_drained) break;
+    const Incarnation incarnation = view.local_incarnation();
     const TimePoint retry_time = loop.MakeDeadline(view.settings().GetSuspicionTimeout());
-    const Result<MapChangeReply> reply =
-        co_await leaders.Call(kControllerGroup, request, retry_time);
-    if (reply.ok()) break;
-    co_await Sleep(loop, loop.GetTimeUntil(retry_time));
+    // A node that was declared dead reports after it has rejoined.
+    if (view.IsReady()) {
+      const ReportFlushRequest request{view.local_node(), incarnation};
+      const Result<MapChangeReply> reply =
+          co_await leaders.Call(kControllerGroup, request, retry_time);
+      if (reply.ok()) break;
+    }
+    while (view.local_incarnation() == incarnation && !loop.HasPassed(retry_time))
+      co_await view.WaitForChange(retry_time);
   }
 }
 

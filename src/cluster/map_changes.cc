@@ -122,13 +122,17 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request) {
   if (request.previous_incarnation != current) return {};
   const Incarnation incarnation =
       std::max(GetSuccessor(current), GetFirstIncarnation(GetRecoveryGeneration(map.epoch)));
+  // A process that was declared dead can rejoin between its flush report and its exit.
+  const bool has_flushed =
+      entry != nullptr && entry->has_flushed && entry->process == request.process;
   map.nodes[contact.GetId()] = {.contact = contact,
                                 .domain = DomainId{HashText(domain_name)},
                                 .incarnation = incarnation,
                                 .process = request.process,
                                 .join_epoch = map.epoch,
                                 .directory_memory_bytes = request.directory_memory_bytes,
-                                .space_directory_id = request.space_directory_id};
+                                .space_directory_id = request.space_directory_id,
+                                .has_flushed = has_flushed};
   return {};
 }
 

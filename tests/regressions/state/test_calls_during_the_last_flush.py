@@ -89,7 +89,7 @@ def test_begin_run_between_staggered_sigterms_keeps_a_flushed_step(start_cluster
     assert cluster.connect().begin_run("field", name_count=1, timeout=60).step == 2
 
 
-def stop_holder_of_newest_step(start_cluster):
+def stop_holder_of_newest_step(start_cluster, is_paused=False):
     """Return a cluster, a client, and the dead node that has flushed the only replica of step 2."""
     cluster = start_cluster(4, ram="16MB", shards=1, failure_timeout="2s")
     client = cluster.connect("n0")
@@ -98,7 +98,14 @@ def stop_holder_of_newest_step(start_cluster):
     client.put("field/0", b"first", step=1, run=run.id)
     info = cluster.connect("n1").put("field/0", b"second", step=2, run=run.id)
     (holder,) = cluster.get_holders(info)
-    holder.terminate()
+    if is_paused:
+        holder.freeze()
+        holder.wait_for_state("dead")
+        holder.process.terminate()
+        holder.resume()
+        assert holder.wait_for_exit() == 0
+    else:
+        holder.terminate()
     with pytest.raises(rostrum.LostError):
         client.get("field/0", step=2, timeout=60)
     with pytest.raises(rostrum.UnavailableError, match=f"{holder.name}.*node-remove"):
@@ -139,3 +146,9 @@ def test_timeout_names_a_stopped_holder_whose_host_is_silent(create_cluster, sha
     # Each search probes the holder for 0.5 s, so the timeout interrupts the last one.
     with pytest.raises(rostrum.UnavailableError, match=f"{holder.name}.*node-remove"):
         client.find_complete_step("field/*", name_count=1, timeout=4)
+
+
+def test_holder_that_rejoins_during_its_last_flush_counts_as_flushed(start_cluster):
+    _, client, holder = stop_holder_of_newest_step(start_cluster, is_paused=True)
+    holder.start(wait=False)
+    assert client.begin_run("field", name_count=1, timeout=60).step == 2
