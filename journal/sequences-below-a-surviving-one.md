@@ -59,3 +59,28 @@ and retire the faster one's next put. Storing the time of the call with each pro
 that shard returns or is recovered. One more field in `ShardClock`, which is not stored. A put that commits while the call is still running, and retires before the record applies, counts as rolled back.
 
 **Test.** `test_sequences_of_spared_puts.py`, `SparedPutKeepsItsSequenceIfItRetiresInTheNextRun` and the two `LateRollbackTest.PutWithASequence*`.
+
+## The fix stalled concurrent rollbacks
+
+An independent tester (a model) had 128 ranks each call `retire_after_step("field/*", 1)`, 1 ms apart, and then put with sequences. The slowest call took 45 s instead of 1.1 s.
+
+**Cause.** Calls of one scope share a hold, which the first rollback ends. That rank's next put then aborted every queued call, each after two revisions, and each retry doubled the hold.
+
+**Fix.** A caller that still waits repeats its request with the same log times, so the abort only established that it was still waiting. The request now carries the rest of its timeout,
+and the shard's leader measures the time between its two clock reads. Puts that another call's rollback has released are counted separately, and abort only a call whose timeout may have passed.
+So do the puts that follow the shared hold, which ends regardless of the queue. A put that outlasts a hold of its own scope still aborts the call, because its caller may have been interrupted.
+
+| Slowest rollback, 3 nodes and 4 shards, alternating runs on a loaded machine | Before the first fix (8ba5498) | Now |
+| --- | --- | --- |
+| 128 ranks | 1.05 s, 0.77 s | 0.82 s, 0.78 s |
+| 512 ranks | 6.65 s, 5.56 s | 3.79 s, 3.36 s |
+
+**Rejected by reasoning.** Ignoring the released puts restores the wrong answer for a rank that times out while another succeeds. Keeping the hold until the queue is empty delays each put by the whole queue.
+
+**Still open.** With a matching subscriber, the released events abort the queued calls, as they did before the first fix. With 128 ranks and `timeout=25`, 8ba5498 took 23 s in one run and 35 calls timed out in another;
+this change took 22 s, and 37 timed out. Puts with a sequence now wait in that stall too: a rank's ten puts took up to 18 s instead of 0.4 s. Two variants were built and dropped: a hold of puts that retries
+do not lengthen (23 and 28 calls timed out), and one that only a call's first read begins (39 and 43). Those runs did not measure the puts separately.
+
+**Cost.** Three more fields in `ShardClock`. A call that is interrupted or killed counts as running until its timeout, if a concurrent call of the same scope has ended its hold or it had the shared one.
+
+**Test.** `test_concurrent_rollbacks.py`, and `PutAfterAConcurrentRollbackAbortsOnlyATimedOutCall` in simulated time.

@@ -50,6 +50,8 @@ class Shard : public raft::StateMachine {
         const RollbackHold hold = leader_->subscriptions().ExpectRollback(*request.rollback);
         reply->hold_id = hold.id;
         reply->admitted_put_count = hold.admitted_put_count;
+        reply->released_put_count = hold.released_put_count;
+        reply->read_time = leader_->context().GetLogTime();
       }
     }
     co_return reply;

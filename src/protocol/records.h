@@ -104,6 +104,11 @@ struct ShardClock {
   uint64_t hold_id = 0;
   // Of the matching puts with a sequence that the shard has admitted while that hold had expired.
   uint64_t admitted_put_count = 0;
+  // Of those that it has admitted after another call's rollback, or the shared hold, had ended it.
+  uint64_t released_put_count = 0;
+  Duration read_time{};  // Of a read with a RollbackScope. Unlike `log_time`, it needs no entry.
+  // Set by the caller: its timeout ends no earlier than this long after `read_time`.
+  Duration remaining_call_time{};
 };
 
 // The versions of the matching names whose step exceeds `step`.

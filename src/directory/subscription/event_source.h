@@ -20,10 +20,11 @@ struct VersionEvent {
   bool is_returned = false;             // The group has acknowledged the version as lost.
 };
 
-// See ShardClock::hold_id and ShardClock::admitted_put_count.
+// See ShardClock::hold_id and the fields after it.
 struct RollbackHold {
   uint64_t id = 0;
   uint64_t admitted_put_count = 0;
+  uint64_t released_put_count = 0;
 };
 
 enum class StepCompleteness : uint8_t {

@@ -34,16 +34,18 @@ RollbackHold PendingRollbacks::AddRollback(const RollbackScope& scope) {
                 : std::ranges::min_element(entries_, {}, &Entry::expiry);
     // This scope's earlier read may have had the shared hold, which has not been interrupted.
     const uint64_t id = shared_id_ != 0 ? shared_id_ : loop_.GenerateRandom() | 1;
+    const RollbackHold hold{.id = id, .released_put_count = total_put_count_};
     if (!loop_.HasPassed(entry->expiry)) {
       shared_expiry_ = std::max(shared_expiry_, expiry);
       shared_id_ = id;
-      return {id};
+      return hold;
     }
-    *entry = {.scope = scope, .hold = {id}};
+    *entry = {.scope = scope, .hold = hold};
   }
   const std::span<const Rollback> rollbacks = source_.ListRollbacks(GetStreamName(scope.pattern));
   entry->previous_revision = rollbacks.empty() ? 0 : rollbacks.back().revision;
   entry->expiry = std::max(entry->expiry, expiry);
+  entry->is_released = false;
   return entry->hold;
 }
 
@@ -55,6 +57,7 @@ void PendingRollbacks::RemoveAppliedRollbacks() {
         rollbacks.back().step.value_or(kMinStep) == entry.scope.step &&
         std::ranges::count(rollbacks.back().patterns, entry.scope.pattern) > 0) {
       entry.expiry = loop_.GetTime();  // A concurrent call can have the same id.
+      entry.is_released = true;
     }
   }
   ReleaseEvents();
@@ -91,10 +94,11 @@ bool PendingRollbacks::AdmitVersion(std::string_view name, int64_t step) {
 
 bool PendingRollbacks::AdmitPut(std::string_view name, int64_t step) {
   if (IsHeld(name, step)) return false;
-  shared_id_ = 0;
+  ++total_put_count_;
   std::erase_if(entries_, [&](const Entry& entry) { return IsObsolete(entry); });
   for (Entry& entry : entries_) {
-    if (CoversVersion(entry.scope, name, step)) ++entry.hold.admitted_put_count;
+    if (!CoversVersion(entry.scope, name, step)) continue;
+    ++(entry.is_released ? entry.hold.released_put_count : entry.hold.admitted_put_count);
   }
   return true;
 }

@@ -16,7 +16,8 @@ namespace rostrum {
 //
 // A hold begins as soft state, when the call reads the shard's clock. Once the rollback is
 // prepared, the log has it. The home shard then aborts the rollback unless every hold still has its
-// id, and has admitted no such put.
+// id, and has admitted no such put. Calls of one scope share a hold, which ends with the first of
+// their rollbacks. The puts that this releases abort only the calls that have timed out.
 class PendingRollbacks {
  public:
   // The caller may fail, so a hold expires after `lifetime`. `on_release` follows its end.
@@ -40,6 +41,7 @@ class PendingRollbacks {
     Revision previous_revision = 0;  // Of the stream's last rollback when the entry was added.
     TimePoint expiry;                // Of the hold. The entry stays longer, for its id.
     RollbackHold hold;
+    bool is_released = false;  // A rollback has ended the hold before its expiry.
   };
 
   bool IsHeld(std::string_view name, int64_t step) const;
@@ -53,7 +55,8 @@ class PendingRollbacks {
   std::function<void()> on_release_;
   std::vector<Entry> entries_;
   TimePoint shared_expiry_;
-  uint64_t shared_id_ = 0;  // 0 once any event or put has been admitted.
+  uint64_t shared_id_ = 0;        // 0 once any event has been admitted.
+  uint64_t total_put_count_ = 0;  // The shared hold's released_put_count.
   bool has_waiting_events_ = false;
   TaskGroup expirer_;
 };

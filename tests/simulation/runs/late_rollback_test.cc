@@ -55,7 +55,9 @@ TEST(LateRollbackTest, PutWithASequenceCommitsAfterTheRollback) {
 
 TEST(LateRollbackTest, PutWithASequenceThatOutlastsTheHoldAbortsTheRequest) {
   RunSpace space;
-  const session::RetireAfterStepRequest delayed = BeginRollback(space);
+  session::RetireAfterStepRequest delayed = BeginRollback(space);
+  // The caller may have been interrupted before its timeout.
+  for (ShardClock& clock : delayed.clocks) clock.remaining_call_time = 30s;
   ASSERT_TRUE(space.Call(MakePutWithSequence(space))->refusal.ok());
   space.RetireStep(1, kStep);
   EXPECT_EQ(space.Call(delayed).code(), ErrorCode::kStaleSequence);
@@ -63,6 +65,24 @@ TEST(LateRollbackTest, PutWithASequenceThatOutlastsTheHoldAbortsTheRequest) {
   // With the same ids, a caller that still waits keeps its log times.
   EXPECT_TRUE(std::ranges::equal(BeginRollback(space).clocks, delayed.clocks, {},
                                  &ShardClock::hold_id, &ShardClock::hold_id));
+}
+
+TEST(LateRollbackTest, PutAfterAConcurrentRollbackAbortsOnlyATimedOutCall) {
+  for (const bool has_timed_out : {false, true}) {
+    SCOPED_TRACE(has_timed_out);
+    RunSpace space;
+    const session::RetireAfterStepRequest first = BeginRollback(space);
+    // The later log time keeps the second request from being a repeat.
+    ASSERT_EQ(space.Put(1, kStep - 1, 0), ErrorCode::kOk);
+    session::RetireAfterStepRequest second = BeginRollback(space);
+    for (ShardClock& clock : second.clocks) clock.remaining_call_time = has_timed_out ? 10ms : 30s;
+    ASSERT_TRUE(space.Call(first).ok());
+    space.loop.RunFor(20ms);
+    ASSERT_TRUE(space.Call(MakePutWithSequence(space))->refusal.ok());
+    EXPECT_EQ(space.Call(second).code(),
+              has_timed_out ? ErrorCode::kStaleSequence : ErrorCode::kOk);
+    EXPECT_TRUE(space.StatStep(1, kStep).ok());
+  }
 }
 
 TEST(LateRollbackTest, CrashOfALeaderAtAnyTimeKeepsTheOrder) {

@@ -68,6 +68,17 @@ bool Includes(const Rollback& earlier, const Rollback& rollback) {
          });
 }
 
+// False if the shard may have sent a matching event since `call_clock`, or committed a put with a
+// sequence that began after the call had ended. `clock` is read once the rollback is prepared.
+bool IsHoldValid(const ShardClock& call_clock, const ShardClock& clock) {
+  if (call_clock.hold_id == 0) return true;
+  const bool is_within_timeout =
+      clock.read_time - call_clock.read_time < call_clock.remaining_call_time;
+  return clock.hold_id == call_clock.hold_id &&
+         clock.admitted_put_count == call_clock.admitted_put_count &&
+         (is_within_timeout || clock.released_put_count == call_clock.released_put_count);
+}
+
 }  // namespace
 
 // The job of a deleted stream may still be running, so its id is never used again.
@@ -368,12 +379,7 @@ Task<Status> RunCoordinator::PrepareRollback(Transaction& transaction,
   const auto clocks = co_await leaders_.CallAllShards(read, deadline);
   for (size_t index = 0; index < clocks.size(); ++index) {
     ROSTRUM_CO_RETURN_IF_ERROR(clocks[index]);
-    const ShardClock& call_clock = request.clocks[index];
-    if (call_clock.hold_id == 0 ||
-        (call_clock.hold_id == clocks[index]->hold_id &&
-         call_clock.admitted_put_count == clocks[index]->admitted_put_count)) {
-      continue;
-    }
+    if (IsHoldValid(request.clocks[index], *clocks[index])) continue;
     co_return MakeError(
         ErrorCode::kStaleSequence,
         "shard {} may have delivered or committed a version that the rollback of {:?} would spare",
