@@ -50,7 +50,9 @@ std::optional<int> FindOwnDescriptor(const fs::path& link) {
   std::error_code error;
   const std::string name = link.filename();
   int descriptor = 0;
-  if (!fs::equivalent(link.parent_path(), "/proc/self/fd", error) ||
+  const bool is_own_directory = fs::equivalent(link.parent_path(), "/proc/self/fd", error) ||
+                                fs::equivalent(link.parent_path(), "/proc/thread-self/fd", error);
+  if (!is_own_directory ||
       std::from_chars(name.data(), name.data() + name.size(), descriptor).ec != std::errc()) {
     return std::nullopt;
   }

@@ -18,7 +18,7 @@ def cluster(start_cluster):
 
 
 def test_get_writes_at_the_offset_of_the_descriptor(cluster, tmp_path):
-    for path in ("-", "/dev/stdout", "/dev/fd/3", "/proc/self/fd/3"):
+    for path in ("-", "/dev/stdout", "/dev/fd/3", "/proc/self/fd/3", "/proc/thread-self/fd/3"):
         get_command = f'"$0" get model -o {path} 3>&1'
         for script in (
             f"printf head, > log && {get_command} >> log 3>&1 && printf tail >> log",
