@@ -35,4 +35,8 @@ of that release would unless it passes the option, so it was reverted.
 **Test.** `test_restored_state.py`, `test_restore_lowers_protection_of_undeclared_streams.py` and
 `test_restore_of_lowered_protection.py`. The four tests of the last two failed before the change. The first of them had
 required the silent lowering, and now requires the refusal and then the same result with the option.
-`test_partial_checkpoint.py` passes that option too.
+
+**Undeclared streams on too few nodes.** The refusal broke the original reproduction of [the partial checkpoint](partial-checkpoint-guard.md), a script that
+restores an undeclared stream of a space with 2 on three nodes, as 0.2 allowed. Such a stream has never asked for a value, so it follows the new space
+again, with the warning, but only if that has fewer than `2f + 1` nodes in all. Too few racks, and declared streams, are still refused. This is weaker
+than the refusal: `test_restore_keeps_protection` now expects the warning, and a new case covers the declared stream.

@@ -177,12 +177,16 @@ Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path) {
   return manifest;
 }
 
-uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t space_limit) {
+uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t space_limit,
+                                 uint32_t undeclared_limit) {
   uint32_t max_value = 0;
   for (const ArchiveManifest& stream : manifest.streams) {
     const uint32_t space_value = stream.space_tolerated_failures.value_or(0);
-    max_value = std::max({max_value, stream.stream.options.tolerated_failures.value_or(space_value),
-                          std::min(space_value, space_limit)});
+    const uint32_t default_value =
+        stream.HasSettings() ? space_value : std::min(space_value, undeclared_limit);
+    max_value =
+        std::max({max_value, stream.stream.options.tolerated_failures.value_or(default_value),
+                  std::min(space_value, space_limit)});
   }
   return max_value;
 }

@@ -225,7 +225,10 @@ uint32_t GetToleratedFailuresLimit(const UpArguments& arguments) {
 Result<uint32_t> ChooseToleratedFailures(const UpArguments& arguments,
                                          const CheckpointManifest& manifest) {
   const uint32_t limit = GetToleratedFailuresLimit(arguments);
-  const uint32_t value = GetMaxToleratedFailures(manifest, limit);
+  // Undeclared streams follow a space that has too few nodes for any failure domain.
+  const uint32_t node_limit =
+      SubtractSaturating(std::max<size_t>(arguments.node_count, arguments.hosts.size()), 1) / 2;
+  const uint32_t value = GetMaxToleratedFailures(manifest, limit, node_limit);
   if (value <= arguments.settings.tolerated_failures) return arguments.settings.tolerated_failures;
   if (value <= limit) return value;
   return MakeError(ErrorCode::kInvalidArgument,

@@ -23,7 +23,7 @@ def test_partial_checkpoint_keeps_the_last_copy(start_cluster, disk_directory):
     result = cluster.run_cli("checkpoint", checkpoint, "--stream=log", check=False)
 
     with open_local_space(disk_directory / "next job") as space:
-        space.start("--restore", checkpoint, "--tolerated-failures=1", node_count=3)
+        space.start("--restore", checkpoint, node_count=3)
         with rostrum.connect(space.path) as client:
             restored = read_or_get_error(client, "model/weights")
     is_intact = restored == WEIGHTS

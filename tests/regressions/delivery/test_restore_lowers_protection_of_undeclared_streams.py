@@ -1,4 +1,4 @@
-"""A restore or an import lowers the protection of undeclared streams only if the user asks."""
+"""A restore or an import lowers the protection of undeclared streams only at the user's choice."""
 
 import pytest
 
@@ -33,10 +33,18 @@ def test_restore_keeps_protection(space, disk_directory):
     assert count_replicas(space) == 3
     space.run("down", "--discard")
 
-    check_refusal(space.start(*restore, node_count=3, check=False))
-    result = space.start(*restore, "--tolerated-failures=1", node_count=3)
-    assert "had tolerated_failures=2" in result.stderr
-    assert count_replicas(space) == 2
+    for options in ([], ["--tolerated-failures=1"]):
+        assert "had tolerated_failures=2" in space.start(*restore, *options, node_count=3).stderr
+        assert count_replicas(space) == 2
+        space.run("down", "--discard")
+
+
+def test_restore_on_too_few_nodes_refuses_a_declared_stream(space, disk_directory):
+    space.start("--restore", disk_directory / "checkpoint", node_count=5)
+    space.run("stream", "create", "result")
+    space.run("checkpoint", disk_directory / "declared")
+    space.run("down", "--discard")
+    check_refusal(space.start("--restore", disk_directory / "declared", node_count=3, check=False))
 
 
 def test_restore_keeps_the_rack_as_failure_domain(space, disk_directory):
