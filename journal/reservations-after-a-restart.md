@@ -24,3 +24,23 @@ while a reservation does not fit. A suspect node delays the restoration until it
 
 **Test.** `test_reservations_outlast_a_restart` and `test_reservations_outlast_the_replacement_of_their_nodes`, which failed before.
 `test_pinned_inputs_are_reported_and_freed_as_outputs_retire` used this bug to reach a space too full for replicas. It now drains two spare nodes, with the same checks.
+
+## Restored reservations blocked regenerated versions
+
+A regression of this fix, found by an independent tester (a model). A node of a full space crashed and restarted. The versions in its RAM were regenerated
+on the other nodes, and 2 to 6 of them got no second replica, while the node held 17 of its 48 MiB. `survivable_failures` stayed 0.
+
+**Cause.** A regeneration takes the version's reservation. The further replicas were admitted as conversions without one, so they had to leave all others free,
+and the shards had just restored those on the only node with capacity.
+
+**Fix.** `ReplicateVersionRequest` gains `is_regenerated`. Such a replica keeps its threshold, but may take reserved capacity. While a node is dead, it takes only as much as
+the shards have restored: the rest may be all that pending regenerations can get, and a first copy precedes a second.
+
+| Alternative | Result |
+| --- | --- |
+| Restore only while the shard has no such version | Not built: the reservations of other shards would still block it. |
+| Take any reservation, also while a node is dead | Not built: eviction cannot free a version that has all its replicas. |
+
+**Cost.** A reservation that has yielded returns only as capacity becomes free. Until then, its output may find none for a replica.
+
+**Test.** `test_regenerated_versions_precede_restored_reservations`. The tester's script failed in 2 of 3 runs before, and in 0 of 3 after.

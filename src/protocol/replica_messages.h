@@ -111,6 +111,7 @@ struct ReplicateVersionRequest {
   uint64_t reserved_copy_count = 0;  // The number of repairs in `reserved_bytes`.
   // The nodes whose replicas of the version are not live or, in a drain, are draining.
   std::vector<NodeId> former_holders;
+  bool is_regenerated = false;  // Its first copy has then taken the version's reservation.
 };
 
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.

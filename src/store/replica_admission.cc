@@ -31,6 +31,15 @@ uint64_t ClampCopyReserve(uint64_t reserve, CopyPurpose purpose, uint64_t stream
   return std::min(reserve, std::max<uint64_t>(put_reserve, 1));
 }
 
+using Access = ReplicaReservations::Access;
+
+// `conversion` may be null.
+Access GetReservationAccess(const ReplicaReservations::Conversion* conversion,
+                            CopyPurpose purpose) {
+  if (conversion != nullptr) return conversion->access;
+  return IsRepairPurpose(purpose) ? Access::kAll : Access::kNone;
+}
+
 }  // namespace
 
 Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose,
@@ -51,8 +60,8 @@ Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpos
   const std::string limit = FindExceededLimit(object, purpose, reserved_count);
   if (limit.empty()) {
     // The release of a conversion's own reservation accounts for its replica.
-    if (IsRepairPurpose(purpose) && reservations_.reserved().copy_count > 0 &&
-        reservations_.FindConversion(object.id) == nullptr &&
+    if (reservations_.reserved().copy_count > 0 &&
+        GetReservationAccess(reservations_.FindConversion(object.id), purpose) != Access::kNone &&
         !CheckResources(object, purpose, reserved_count, reservations_.withheld()).empty()) {
       reservations_.YieldCapacity(size);
     }
@@ -76,11 +85,10 @@ std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object, 
   const bool has_reservation = conversion != nullptr && conversion->has_reservation;
   const bool is_durable = is_durable_ && is_durable_(GetStreamName(object.name));
   if (has_reservation && !is_durable && AreReservationsBacked()) return "";
-  const bool may_take_reservations =
-      has_reservation || (conversion == nullptr && IsRepairPurpose(purpose));
+  const Access access = has_reservation ? Access::kAll : GetReservationAccess(conversion, purpose);
   return CheckResources(
       object, purpose, reserved_count,
-      may_take_reservations ? StreamHolding() : GetWithheldCapacity(Arena::GetFootprint(object)));
+      reservations_.GetExcludedCapacity(GetWithheldCapacity(Arena::GetFootprint(object)), access));
 }
 
 std::string ReplicaAdmission::CheckResources(const ObjectDescriptor& object, CopyPurpose purpose,

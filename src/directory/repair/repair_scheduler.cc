@@ -249,6 +249,7 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   // The replacement of a dependent version's only replica, as in a drain, is no conversion.
   const OutputRow* output = state_.lineage().FindRegenerableOutput(request.record.object.id);
   request.record.relies_on_lineage = output != nullptr && output->state != OutputState::kDependent;
+  request.is_regenerated = output != nullptr && output->object != output->original_object;
   request.reserved_bytes =
       backlog_.GetBytesPerTarget(state_.map(), ListProtectingDomains(transfer.version));
   request.reserved_copy_count = backlog_.EstimateRepairCount(request.reserved_bytes);

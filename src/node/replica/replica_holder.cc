@@ -176,7 +176,8 @@ class ReplicaService final : public ReplicaHolder {
     const RepairAdmission::Attempt attempt = [&] { return CopyAndOfferVersion(request); };
     std::shared_ptr<void> conversion;
     if (request.record.relies_on_lineage && !request.replaces)
-      conversion = reservations_.RegisterConversion(request.record.object.id);
+      conversion =
+          reservations_.RegisterConversion(request.record.object.id, request.is_regenerated);
     auto replication =
         IsMoveForRestore(request) ? attempt() : repair_admission_.RunRepair(request, attempt);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await replication);

@@ -24,12 +24,13 @@ class ReservationHolder {
   // Releases the reservations that are no longer needed, sooner than it otherwise would.
   void RequestCheck();
   // Keep the result while this node stores a further replica of a version that relies on lineage.
-  std::shared_ptr<void> RegisterConversion(ObjectId object);
+  std::shared_ptr<void> RegisterConversion(ObjectId object, bool is_regenerated = false);
   void ReleaseReservation(ObjectId object);  // There may be none.
 
  private:
   struct Reservation {
     ObjectDescriptor object;
+    bool is_restored = false;
     TimePoint lease_end_time;  // Until then, the put may not have committed yet.
   };
 

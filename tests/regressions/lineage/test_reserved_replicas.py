@@ -173,6 +173,31 @@ def test_reservations_outlast_a_restart(start_cluster):
     cluster.wait_for_status(is_replicated, timeout=3)
 
 
+@pytest.mark.parametrize("has_dead_node", [False, True])
+def test_regenerated_versions_precede_restored_reservations(start_cluster, has_dead_node):
+    cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="32MiB")
+    if has_dead_node:
+        spare_node = cluster.add_node()
+        spare_node.kill()
+        spare_node.wait_for_state("dead")
+    clients = [node.connect() for node in cluster.nodes[:3]]
+    start_workers(clients[1:])
+    clients[1].put("input", b"seed")
+    source = clients[1].get("input")
+    clients[1].create_stream("warmup", keep_last=1)
+    cluster.wait_until(
+        lambda: put_output(clients[1], "warmup", [source], 0, 32).protection == "lineage"
+    )
+    infos = list(itertools.chain(*fill_space(clients, source, ["output"], MIB)))
+    cluster.nodes[0].restart()
+    check_readable(clients[1], infos)
+    cluster.wait_for_status(
+        lambda status: (
+            status["versions"]["under_protected"] == 0 and status["survivable_failures"] == 1
+        )
+    )
+
+
 @pytest.mark.parametrize("is_drained", [False, True])
 def test_reservations_outlast_the_replacement_of_their_nodes(start_cluster, is_drained):
     cluster, clients, source = start_space(start_cluster, "16MiB")
