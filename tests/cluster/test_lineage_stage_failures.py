@@ -163,8 +163,9 @@ def test_redeployment_does_not_affect_another_campaign_with_the_same_recipe_name
     start_space, start_stage
 ):
     cluster = start_space()
-    stable, redeployed = start_stage(cluster), start_stage(cluster, ("n3", "n4"), stream="other")
-    producer = stable.connect_producer("n5")
+    stable = start_stage(cluster)
+    producer = stable.connect_producer("n5")  # Both of its workers have then checked its stream.
+    redeployed = start_stage(cluster, ("n3", "n4"), stream="other")
     infos = stable.put_dependents(producer, 50)
     redeployed.connect_producer("n5")
     redeployed.kill_workers()
