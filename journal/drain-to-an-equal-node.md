@@ -16,6 +16,9 @@ Treating every drain so would take the next stage's reserve on the remaining ful
 ones. Both drains finished by taking the next stage's reserve, and the space could not drain. The empty node now asks the draining one for its
 limits, and keeps the threshold of a repair if one of its own is lower, or if there is no answer.
 
+Another tester (a model) found that comparison too exact: the default `--disk` follows the free space, so equal hosts failed it. It now allows 1/128
+(`test_drain_with_default_disk.py`, the tester's script).
+
 **Cost.** That request. A target that already holds a replica of a put keeps the threshold of a repair too, for which
 `test_drain_to_an_equal_node_that_has_taken_a_put` is the expected failure. The comparison does not
 cover a filesystem that has less space than `--disk`.

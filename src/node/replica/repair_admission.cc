@@ -129,8 +129,10 @@ Task<> RepairAdmission::UpdateDrainedNode(std::optional<NodeId> holder) {
   const Result<UsageReply> reply =
       co_await rpc_.Call(*holder, request, loop_.MakeDeadline(view_.settings().failure_timeout));
   const NodeUsage usage = store_.GetUsage();
-  if (reply.ok() && reply->usage.ram_capacity_bytes <= usage.ram_capacity_bytes &&
-      reply->usage.disk_capacity_bytes <= usage.disk_capacity_bytes &&
+  // Defaults follow the free space and memory at a node's start, so equal hosts differ slightly.
+  const auto add_tolerance = [](uint64_t byte_count) { return byte_count + byte_count / 128; };
+  if (reply.ok() && reply->usage.ram_capacity_bytes <= add_tolerance(usage.ram_capacity_bytes) &&
+      reply->usage.disk_capacity_bytes <= add_tolerance(usage.disk_capacity_bytes) &&
       std::min(reply->usage.max_copy_count, kAmpleCopyCount) <= free_copy_count) {
     drained_node_ = holder;
   }
