@@ -44,3 +44,8 @@ the shards have restored: the rest may be all that pending regenerations can get
 **Cost.** A reservation that has yielded returns only as capacity becomes free. Until then, its output may find none for a replica.
 
 **Test.** `test_regenerated_versions_precede_restored_reservations`. The tester's script failed in 2 of 3 runs before, and in 0 of 3 after.
+
+**That fix lost outputs,** as another independent tester (a model) found. After a rolling restart every reservation is a restored one, so second replicas took the
+capacity of a dead node's pending regenerations. 4 to 6 versions had no copy, and were lost when the workers closed (3 of 3 runs). While a node is dead and not removed, such
+a replica now takes no other reservation. The stall above therefore remains beside a dead node, and that case of its test is an expected failure.
+`test_regeneration_after_a_rolling_restart.py` is the tester's script.

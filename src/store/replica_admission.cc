@@ -31,13 +31,10 @@ uint64_t ClampCopyReserve(uint64_t reserve, CopyPurpose purpose, uint64_t stream
   return std::min(reserve, std::max<uint64_t>(put_reserve, 1));
 }
 
-using Access = ReplicaReservations::Access;
-
 // `conversion` may be null.
-Access GetReservationAccess(const ReplicaReservations::Conversion* conversion,
-                            CopyPurpose purpose) {
-  if (conversion != nullptr) return conversion->access;
-  return IsRepairPurpose(purpose) ? Access::kAll : Access::kNone;
+bool MayTakeOtherReservations(const ReplicaReservations::Conversion* conversion,
+                              CopyPurpose purpose) {
+  return conversion != nullptr ? conversion->may_take_any : IsRepairPurpose(purpose);
 }
 
 }  // namespace
@@ -61,7 +58,7 @@ Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, CopyPurpos
   if (limit.empty()) {
     // The release of a conversion's own reservation accounts for its replica.
     if (reservations_.reserved().copy_count > 0 &&
-        GetReservationAccess(reservations_.FindConversion(object.id), purpose) != Access::kNone &&
+        MayTakeOtherReservations(reservations_.FindConversion(object.id), purpose) &&
         !CheckResources(object, purpose, reserved_count, reservations_.withheld()).empty()) {
       reservations_.YieldCapacity(size);
     }
@@ -85,10 +82,11 @@ std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object, 
   const bool has_reservation = conversion != nullptr && conversion->has_reservation;
   const bool is_durable = is_durable_ && is_durable_(GetStreamName(object.name));
   if (has_reservation && !is_durable && AreReservationsBacked()) return "";
-  const Access access = has_reservation ? Access::kAll : GetReservationAccess(conversion, purpose);
+  const bool may_take_reservations =
+      has_reservation || MayTakeOtherReservations(conversion, purpose);
   return CheckResources(
       object, purpose, reserved_count,
-      reservations_.GetExcludedCapacity(GetWithheldCapacity(Arena::GetFootprint(object)), access));
+      may_take_reservations ? StreamHolding() : GetWithheldCapacity(Arena::GetFootprint(object)));
 }
 
 std::string ReplicaAdmission::CheckResources(const ObjectDescriptor& object, CopyPurpose purpose,

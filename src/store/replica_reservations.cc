@@ -6,33 +6,19 @@
 
 namespace rostrum {
 
-void ReplicaReservations::AddReservation(const ObjectDescriptor& object, bool is_restored) {
+void ReplicaReservations::AddReservation(const ObjectDescriptor& object) {
   table_.AddToStream(object);
   for (StreamHolding* total : {&reserved_, &withheld_}) {
     total->byte_count += Arena::GetFootprint(object);
     ++total->copy_count;
   }
-  if (is_restored) return;
-  unrestored_.byte_count += Arena::GetFootprint(object);
-  ++unrestored_.copy_count;
 }
 
-void ReplicaReservations::RemoveReservation(const ObjectDescriptor& object, bool is_restored) {
+void ReplicaReservations::RemoveReservation(const ObjectDescriptor& object) {
   table_.SubtractFromStream(object);
   reserved_.byte_count -= Arena::GetFootprint(object);
   --reserved_.copy_count;
   YieldCapacity(Arena::GetFootprint(object));
-  if (is_restored) return;
-  unrestored_.byte_count -= Arena::GetFootprint(object);
-  --unrestored_.copy_count;
-}
-
-StreamHolding ReplicaReservations::GetExcludedCapacity(const StreamHolding& withheld,
-                                                       Access access) const {
-  if (access == Access::kNone) return withheld;
-  if (access == Access::kAll) return {};
-  return {std::min(withheld.byte_count, unrestored_.byte_count),
-          std::min(withheld.copy_count, unrestored_.copy_count)};
 }
 
 std::shared_ptr<void> ReplicaReservations::RegisterConversion(ObjectId object,

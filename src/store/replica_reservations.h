@@ -11,16 +11,14 @@ namespace rostrum {
 // The capacity that a node reserves for the missing replicas of versions with lineage. A
 // reservation counts towards its stream's holding, and puts leave it free.
 //
-// A conversion may take only its own reservation, unless its version was regenerated. Repairs and
-// regenerations may take any. That is then no longer withheld from puts, which would otherwise lose
-// the next stage's reserve (I19).
+// A conversion usually takes only its own reservation. Repairs and regenerations may take any. That
+// is then no longer withheld from puts, which would otherwise lose the next stage's reserve (I19).
 class ReplicaReservations {
  public:
   explicit ReplicaReservations(CopyTable& table) : table_(table) {}
 
-  // `is_restored` means that the version's shard has made the reservation, instead of its put.
-  void AddReservation(const ObjectDescriptor& object, bool is_restored);
-  void RemoveReservation(const ObjectDescriptor& object, bool is_restored);
+  void AddReservation(const ObjectDescriptor& object);
+  void RemoveReservation(const ObjectDescriptor& object);
 
   const StreamHolding& reserved() const { return reserved_; }
   const StreamHolding& withheld() const { return withheld_; }  // At most `reserved()`.
@@ -29,15 +27,9 @@ class ReplicaReservations {
            withheld_.copy_count < reserved_.copy_count;
   }
 
-  // Which reservations of other versions a replica may take.
-  enum class Access : uint8_t { kNone, kRestored, kAll };
-
-  // Returns the part of `withheld`, a capacity that puts leave free, which `access` excludes.
-  StreamHolding GetExcludedCapacity(const StreamHolding& withheld, Access access) const;
-
   struct Conversion {
     bool has_reservation = false;  // On this node.
-    Access access = Access::kNone;
+    bool may_take_any = false;     // It may take the reservations of other versions.
   };
 
   // While the result exists, a replica of `object` is admitted as that of `conversion`.
@@ -53,7 +45,6 @@ class ReplicaReservations {
   CopyTable& table_;
   StreamHolding reserved_;
   StreamHolding withheld_;
-  StreamHolding unrestored_;  // The part of `reserved_` that puts have made.
   std::multimap<ObjectId, Conversion> conversions_;
 };
 

@@ -36,8 +36,8 @@ Result<EmptyReply> ReservationHolder::HandleReserveReplica(ReserveReplicaRequest
     ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(object));
     ROSTRUM_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
     ROSTRUM_RETURN_IF_ERROR(AdmitReservation(request));
-    store_.GetReservations().AddReservation(object, request.is_committed);
-    reservations_.emplace(object.id, Reservation{object, request.is_committed});
+    store_.GetReservations().AddReservation(object);
+    reservations_.emplace(object.id, Reservation{object});
     // The reservations of retired versions should be gone before they cause a refusal.
     unchecked_bytes_ += object.size;
     if (unchecked_bytes_ > store_.GetFreeCapacity() / kUncheckedShareDivisor) RequestCheck();
@@ -84,22 +84,20 @@ void ReservationHolder::HandleEndLease(const EndReservationLeaseNotice& notice) 
 }
 
 std::shared_ptr<void> ReservationHolder::RegisterConversion(ObjectId object, bool is_regenerated) {
-  using Access = ReplicaReservations::Access;
   ReplicaReservations::Conversion conversion{.has_reservation = reservations_.contains(object)};
   if (is_regenerated && !conversion.has_reservation) {
     // The version is under-protected, so it precedes the reservations of protected ones. While a
-    // node is dead, those that puts have made may be the only capacity for pending regenerations.
-    const bool has_dead_node = std::ranges::any_of(view_.map().nodes, [](const auto& entry) {
-      return entry.second.state == NodeState::kDead;
+    // node is dead, those may be the only capacity for pending regenerations.
+    conversion.may_take_any = std::ranges::none_of(view_.map().nodes, [](const auto& entry) {
+      return entry.second.state == NodeState::kDead && !entry.second.was_drained;
     });
-    conversion.access = has_dead_node ? Access::kRestored : Access::kAll;
   }
   return store_.GetReservations().RegisterConversion(object, conversion);
 }
 
 void ReservationHolder::ReleaseReservation(ObjectId object) {
   if (const auto entry = reservations_.extract(object)) {
-    store_.GetReservations().RemoveReservation(entry.mapped().object, entry.mapped().is_restored);
+    store_.GetReservations().RemoveReservation(entry.mapped().object);
   }
 }
 

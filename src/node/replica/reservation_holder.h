@@ -30,7 +30,6 @@ class ReservationHolder {
  private:
   struct Reservation {
     ObjectDescriptor object;
-    bool is_restored = false;
     TimePoint lease_end_time;  // Until then, the put may not have committed yet.
   };
 

@@ -173,7 +173,15 @@ def test_reservations_outlast_a_restart(start_cluster):
     cluster.wait_for_status(is_replicated, timeout=3)
 
 
-@pytest.mark.parametrize("has_dead_node", [False, True])
+@pytest.mark.parametrize(
+    "has_dead_node",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="a dead node's versions may need the capacity")
+        ),
+    ],
+)
 def test_regenerated_versions_precede_restored_reservations(start_cluster, has_dead_node):
     cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="32MiB")
     if has_dead_node:
