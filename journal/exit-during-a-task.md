@@ -8,7 +8,7 @@ destructor of PyTorch. In C++, the function of `RegisterRecipe` could outlive `C
 **Fix.** Python's thread holds a lock during each task, which the exit takes and keeps. Joining the thread would wait in vain if its client was never closed.
 `Close` waits for the function of `RegisterRecipe`, unless that function calls it.
 
-A second tester found that the thread still dropped its function, and with it a model, during finalization. It now does so under the lock.
+Another tester found that the thread still dropped its function, and with it a model, during finalization. It now does so under the lock.
 
 **Cost.** A hung recipe delays the exit, or `Close` and `rostrum worker`, by up to 60 s. A task that takes longer can still abort the process.
 

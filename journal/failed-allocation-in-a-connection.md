@@ -15,7 +15,7 @@ They are not in the suite, because the allocation that fails differs between run
 
 ## A notice from a destructor still aborted the process
 
-A second tester (a model) mixed small and large `put_async` calls near the limit, and 3 of 12 runs ended in `std::terminate`. Destructors send notices, such as the release of
+Another tester (a model) mixed small and large `put_async` calls near the limit, and 3 of 12 runs ended in `std::terminate`. Destructors send notices, such as the release of
 a pin or the abort of a put, and the output queue could fail to grow for them. A notice that cannot be queued now fails the connection, at the cost of a reconnection.
 If the notice that closes the session cannot be queued either, the node keeps the session's open puts until the connection's last pin is released.
 The tester's script failed before and passes now. `LostNoticeFailsTheConnectionWithoutAnException` was written with the fix.

@@ -8,3 +8,4 @@ and its outputs take replicas. This is from reading the code; a copy of the test
 
 **Decision.** The system is unchanged. It follows the manual, loses nothing, and the reservations hold the capacity. Delaying the conversion would leave outputs
 with one worker for longer. The test assumed that both workers had checked their stream, and now starts the second campaign only then (8 of 8 runs). Its assertions are the same.
+A reviewer (a model) confirmed the cause from the code, and had the test await the second campaign's first workers.

@@ -8,7 +8,7 @@ Found by an independent tester (a model). A stream created with 2 in a space wit
 space unless the stream was created there.
 
 A first fix exempted undeclared streams, so that a checkpoint still restored on three nodes: they followed the new space, with
-a warning. A batch job's warning is read after the failure, if at all. They are now refused like the others, and
+a warning. A batch job's warning is read after the failure, if at all. They were then refused like the others, and
 `--tolerated-failures` or `stream create` is the user's consent.
 
 A code review found two more cases, and both reproduced:

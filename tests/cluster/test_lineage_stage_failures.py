@@ -168,6 +168,7 @@ def test_redeployment_does_not_affect_another_campaign_with_the_same_recipe_name
     redeployed = start_stage(cluster, ("n3", "n4"), stream="other")
     infos = stable.put_dependents(producer, 50)
     redeployed.connect_producer("n5")
+    redeployed.wait_for_worker_count(4)
     redeployed.kill_workers()
     redeployed.code = "corrected"
     for node in ("n3", "n4"):

@@ -1,4 +1,4 @@
-"""A restore or an import lowers the protection of undeclared streams only at the user's choice."""
+"""A restore lowers an undeclared stream's protection only with a warning; an import on request."""
 
 import pytest
 
