@@ -349,6 +349,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
   Outcome outcome;
   uint64_t remaining_count = query.step_count;
   std::optional<int64_t> candidate;  // It had enough versions, which were not assessed.
+  bool has_versions = false;
   for (std::optional<int64_t> max_step = query.max_step; max_step;) {
     request.max_step = *max_step;
     request.assessed_step_count =
@@ -357,6 +358,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
     const Result<StepCounts> totals = co_await CountSteps(request, max_step);
     ROSTRUM_CO_RETURN_IF_ERROR(totals);
     request.limit = std::min(4 * request.limit, kMaxPageSize);
+    has_versions |= !totals->empty();
 
     for (const auto& [step, total] : *totals) {
       outcome.precedes_skipped_versions |= total.precedes_skipped_versions;
@@ -385,7 +387,10 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
       }
     }
   }
-  outcome.has_raced_retention |= candidate.has_value();
+  // A shard that answers late may have retired every step that an earlier answer has. A run's
+  // search follows its fence, so no step completes meanwhile.
+  const bool may_be_skewed = has_versions && !query.uses_run_name_counts;
+  outcome.has_raced_retention |= candidate.has_value() || may_be_skewed;
   co_return outcome;
 }
 

@@ -70,7 +70,7 @@ class StepSearch {
     std::optional<int64_t> step;
     bool is_decided = true;
     std::optional<int64_t> skipped_step;  // The newest that has enough versions, but is unusable.
-    bool has_raced_retention = false;     // A candidate retired between two requests.
+    bool has_raced_retention = false;     // A step may have retired between two answers.
     std::set<NodeId> holders;             // The nodes that make `step` readable.
     std::vector<LostStep> lost_steps;     // Those above `step`, newest first.
     bool precedes_recovery = false;       // See StepCount.
