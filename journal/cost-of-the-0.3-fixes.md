@@ -28,3 +28,11 @@ Commit 6b60a31 adds read leases and reservations for lineage, among others. The 
 | `handoff --size 300MB`, p50 in ms | 28.5, 29.2, 29.8 | 27.8, 29.9, 28.7 |
 | `handoff --size 4KiB`, p50 in ms | 1.87, 1.99, 2.21 | 2.07, 1.94, 2.29 |
 | `put-rate --duration 3s`, puts per second | 72,500, 78,300, 79,500 | 78,500, 76,700, 74,200 |
+
+Commit 82586f9 adds the epoch of a put and the cancellations, among others. The ranges overlap, but its median put rate is 10% lower; its slowest run had the longest wait for virtual cores.
+
+| `rostrum bench` | 0.2 | 82586f9 |
+| --- | --- | --- |
+| `handoff --size 300MB`, p50 in ms | 32.3, 30.1, 30.2 | 31.0, 32.2, 28.7 |
+| `handoff --size 4KiB`, p50 in ms | 2.02, 2.37, 2.31 | 2.17, 2.30, 2.15 |
+| `put-rate --duration 3s`, puts per second | 80,800, 70,200, 92,500 | 54,300, 85,300, 72,700 |

@@ -1,0 +1,48 @@
+# The last checks of 0.3
+
+Each tester was a model that had not written the code. [Earlier checks](independent-checks-of-0.3.md) have their own entry; one between the two covered 743,497 records under 405 faults.
+
+| Code | Part | Coverage | Finds | Regressions |
+| --- | --- | --- | --- | --- |
+| 8ba5498 | Core | 2.38 million records under 365 faults of 37 kinds; 58 full-space campaigns; 164 seeds of an exact model | 4, and one known | |
+| 8ba5498 | Clients | 11 checked loads, 377 seeds of a group model, about 150 of datasets | 4 | |
+| 8ba5498 | Operator's tools | About 1,500 stream histories across restores; 27 checkpoints and 12 recoveries during partitions | 5 | |
+| Fixes | Sequences, closures, flushed nodes | Directed tests, 200 seeds against the earlier build | 3 | 1 |
+| Fixes | Clients | About 28,000 asynchronous puts under faults | 3 | 1 |
+| Fixes | Capacity, status, cut links | 175 rounds of failing the next rack; 58 across cut links | 3 | 3 |
+| Corrections | All of these | Directed tests | 2 | 2 |
+
+No tester has tried the corrections of the last row, the repeated step search, or the restore of undeclared streams on too few nodes.
+
+## The check of the promises
+
+The first tester's load and checker cover commits, order, reads, loss, retention, stream changes, capacity, subscriptions, steps, runs, lineage, stops and progress.
+They do not cover scale, checkpoints, archives, `recover`, Slurm, PyTorch, native clients, security or formats, which have only directed tests.
+
+They ran again on 82586f9, three commits of code before the end: 16 jobs, 12 of them loads of four minutes. No acknowledged version was lost within the protection, and no byte was wrong. Four loads failed:
+
+| Load | Report | Outcome |
+| --- | --- | --- |
+| Small `shard_memory` | `find_complete_step` returned no step. | [Fixed](step-search-with-skewed-answers.md). |
+| The same | The final `status` said that a shard was near its budget. | It was, by 959 kB of 1.05 MB. What held the memory was not examined. |
+| Beyond `f` failures | Puts were fenced without a new run. | Their `begin_run` had fenced the run and then failed as *lost*. The checker counts only successful calls. |
+| `--max-copies=400` | Two asynchronous puts ended with an unknown outcome after 30 s, while nodes reserved more copies for repair than their limit. | Open. It came during a series of faults, and was not traced. |
+| Long faults | One get timed out after 30 s while a holder had cut links. | Open. It fits the remainder of the indirect get: a peer that answers need not reach a holder. |
+
+## Other runs
+
+- Fault-pair seeds 300001 to 308000 passed on 347edb6.
+- The Python tests of 8ba5498 ran without root, in three parts on two cores each, beside other load. 27 could not write to root's build directory, and were not repeated.
+  One found [a wrong status](status-with-outdated-counts.md). In `test_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files`, clients gave up on nodes that answered no ping in time, while the machine's load average was above 200.
+
+## Leads that were not examined
+
+- `rostrum run` omits the writers behind a cut link from its count, so an unrelated death could end a healthy run.
+- A put that was open during `delete_stream` keeps the earlier deletion's tag, so `recover` could omit its name.
+- A crash of all nodes directly after `node-remove` can block `up`.
+- `export` accepts a space with an unfinished restore, and `checkpoint` a half-imported stream.
+- After `recover` and a restore, `find_complete_step` can return `None` where the source raised `LostError`, or the reverse.
+- A shard that is lost between a rollback's two revisions may block puts with a sequence on the others.
+- In one of 200 seeds, `begin_run` raised `RetiredError` where the earlier build reported a first start.
+- Near `--max-copies`, a slow target may fail every periodic checkpoint.
+- A C++ recipe that throws something other than `std::exception` ends its process.
