@@ -33,7 +33,7 @@ They ran again on 82586f9, three commits of code before the end: 16 jobs, 12 of 
 
 - Fault-pair seeds 300001 to 308000 passed on 347edb6.
 - The Python tests of 8ba5498 ran without root, in three parts on two cores each, beside other load. 27 could not write to root's build directory, and were not repeated.
-  One found [a wrong status](status-with-outdated-counts.md). In `test_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files`, clients gave up on nodes that answered no ping in time, while the machine's load average was above 200.
+  One found [a wrong status](status-with-outdated-counts.md). In `test_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files`, clients gave up on nodes that answered no ping in time, while the machine's load average was above 200. It passes on two cores at a load average of 60.
 
 ## Leads that were not examined
 

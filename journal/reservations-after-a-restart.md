@@ -49,5 +49,5 @@ the shards have restored: the rest may be all that pending regenerations can get
 capacity of a dead node's pending regenerations. 4 to 6 versions had no copy, and were lost when the workers closed (3 of 3 runs). While a node is dead and not removed, such
 a replica now takes no other reservation. The stall above therefore remains beside a dead node, and that case of its test is an expected failure.
 `test_regeneration_after_a_rolling_restart.py` is the tester's script. It still failed in 2 of 112 runs. In the one that was examined, the space had taken 26 plain versions, the most of any run.
-Their repairs filled the two remaining nodes, and one output had no copy while another had two. That is the known issue of repairs that take the capacity of lost versions.
-So the unchanged case is an expected failure, and a second one stops at 23 plain versions.
+Their repairs filled the two remaining nodes, and one output had no copy while another had two. Repairs were known to take the capacity of lost versions, but only if the workers failed too.
+So the unchanged case is an expected failure, and a second one stops at 23 plain versions (48 of 48 runs pass, and 0 of 3 without the fix).
