@@ -16,7 +16,7 @@ copies before any spill starts, and the new test then still wrote nearly every o
 
 **A regression of the first fix.** It took any incomplete copy as a sign that spill would start. A tester (a model) filled the arena with views of retired
 versions and an open `allocate`, and the repair took 33 s instead of 0.7 s. A restoration now waits only if unwritten replicas exceed 70% of the arena, where
-spill runs at the disk's rate. Without a running spill, it waits only for a second after the last restoration got RAM.
+spill runs at the disk's rate. Without a running spill, it waits only for a limited time after the last restoration got RAM.
 `DiskFaultTest.RestorationDoesNotWaitForAnOpenAllocationBesideRetiredViews` shows it.
 
 **Cost.** Such a restoration runs at the rate of spill, instead of the rate of direct writes. This includes `rostrum restore`.

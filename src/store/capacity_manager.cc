@@ -10,7 +10,8 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, Cop
   if (!IsCachePurpose(purpose)) ROSTRUM_RETURN_IF_ERROR(admission_.AdmitReplica(object, purpose));
   ROSTRUM_RETURN_IF_ERROR(LimitCopyCount());
   if (auto memory = AllocateMemory(object, purpose)) {
-    constexpr Duration kMaxFillTime = std::chrono::seconds(1);
+    // Longer than a source takes to give up on its stalled disk.
+    constexpr Duration kMaxFillTime = std::chrono::seconds(5);
     if (purpose == CopyPurpose::kRestoration) fill_deadline_ = loop_.MakeDeadline(kMaxFillTime);
     return Reservation{.memory = std::move(memory)};
   }
@@ -68,7 +69,9 @@ bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
 bool CapacityManager::ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose) {
   if (purpose != CopyPurpose::kRestoration || !PackBatch::IsPackable(object)) return false;
   // Below this watermark, views of retired versions hold the RAM, and spill is paced or idle.
-  if (spiller_.GetExcessBytes(Watermark::kOverflow) == 0) return false;
+  // A move to another node frees no RAM until it succeeds, and spill continues meanwhile.
+  const uint64_t moving_bytes = table_.GetResidentBytes(Residency::kMoving);
+  if (spiller_.GetExcessBytes(Watermark::kOverflow, moving_bytes) == 0) return false;
   // Concurrent restorations can fill a small arena before any of them is complete. Other incomplete
   // copies, such as a rank's open allocation, may stay so for a long time.
   const bool will_spill = !loop_.HasPassed(fill_deadline_) &&

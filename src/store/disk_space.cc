@@ -237,6 +237,7 @@ Task<> DiskSpace::PunchHoles() {
     file.dead_ranges.AllocateExtent(range);
     dead_bytes_ -= range.length;
     if (file.dead_ranges.free_bytes() == 0) files_with_dead_ranges_.erase(id);
+    co_await file.creation.Wait();  // The creation is a job of another class.
     auto punch = queue_.Run({.io_class = IoClass::kReclaim,
                              .run = [id, range](Disk& disk) { return disk.PunchHole(id, range); }});
     const Status status = co_await punch;

@@ -398,7 +398,10 @@ class TieredStore final : public Store {
     for (bool is_disk_hung = false; !table_.Find(object.id);) {
       if (!is_disk_hung && capacity_.ShouldAwaitSpill(object, purpose)) {
         auto wait = queue_.RunUnlessHung(AwaitCapacityChange(), IoClass::kWrite, object.size);
-        is_disk_hung = !(co_await wait).ok();
+        const Status status = co_await wait;
+        is_disk_hung = !status.ok();
+        // Otherwise the copy would get a file of its own, which stays if the disk resumes.
+        if (is_disk_hung) space_.RecordWriteError(status);
         continue;
       }
       Result<Reservation> reservation = capacity_.Reserve(object, purpose);

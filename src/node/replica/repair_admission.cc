@@ -46,8 +46,10 @@ CopyPurpose RepairAdmission::GetPurpose(const ReplicateVersionRequest& request) 
   const bool awaits_former_holder =
       !loop_.HasPassed(foreign_restoration_time_) && !request.former_holders.empty() &&
       std::ranges::count(request.former_holders, view_.local_node()) == 0;
-  if ((is_restoring_ || is_former_holder) && request.time_until_overdue && !awaits_former_holder)
+  if ((is_restoring_ || is_former_holder || IsReplacingOneNode()) && request.time_until_overdue &&
+      !awaits_former_holder) {
     return CopyPurpose::kRestoration;
+  }
   // A name without versions counts as lagging.
   return request.record.version == 1 ? CopyPurpose::kLaggingRepair : CopyPurpose::kRepair;
 }
@@ -57,8 +59,9 @@ Task<Status> RepairAdmission::RunRepair(const ReplicateVersionRequest& request,
   if (request.replaces) {
     // A replaced node of a full space needs all of its capacity for its former replicas.
     const auto is_active = [](const auto& entry) { return entry.second.share_bytes > 0; };
-    if (is_restoring_ &&
-        (joining_reserve_.capacity_bytes > 0 || std::ranges::any_of(reservations_, is_active))) {
+    const bool has_reserve =
+        joining_reserve_.capacity_bytes > 0 || std::ranges::any_of(reservations_, is_active);
+    if ((is_restoring_ && has_reserve) || (request.is_overflow && MayAwaitLateRepairs())) {
       co_return Status(ErrorCode::kBackpressure, "the node is restoring its replicas");
     }
     if (request.is_overflow) co_return co_await attempt();
@@ -111,6 +114,16 @@ TimePoint RepairAdmission::MakeExpiryTime() const {
   return loop_.MakeDeadline(2 * view_.settings().GetSuspicionTimeout());
 }
 
+bool RepairAdmission::IsReplacingOneNode() const {
+  return (is_restoring_ || !loop_.HasPassed(late_repair_deadline_)) && common_former_holders_ &&
+         !common_former_holders_->empty();
+}
+
+bool RepairAdmission::MayAwaitLateRepairs() const {
+  return !loop_.HasPassed(late_repair_deadline_) &&
+         (view_.local_incarnation() > Incarnation{1} || IsReplacingOneNode());
+}
+
 void RepairAdmission::IntersectFormerHolders(const std::vector<NodeId>& former_holders) {
   if (!common_former_holders_) common_former_holders_ = former_holders;
   std::erase_if(*common_former_holders_,
@@ -140,8 +153,7 @@ Task<> RepairAdmission::UpdateDrainedNode(std::optional<NodeId> holder) {
 
 void RepairAdmission::UpdateReserve() {
   RepairReserve reserve = joining_reserve_;
-  reserve.replaces_one_node = drained_node_ || (is_restoring_ && common_former_holders_ &&
-                                                !common_former_holders_->empty());
+  reserve.replaces_one_node = drained_node_ || IsReplacingOneNode();
   reserve.capacity_bytes += inline_bytes_ + compaction_bytes_;
   reserve.copy_count += inline_count_;
   reserve.disk_bytes = reserved_disk_bytes_;
@@ -173,11 +185,12 @@ Task<> RepairAdmission::ReserveAfterJoining() {
     is_restoring_ = true;
     common_former_holders_.reset();
     const Duration failure_timeout = view_.settings().failure_timeout;
+    late_repair_deadline_ = loop_.MakeDeadline(kMaxRestartTimeoutCount * failure_timeout);
     foreign_restoration_time_ = {};
     if (const NodeUsage usage = store_.GetUsage();
         usage.ram_used_bytes + usage.disk_used_bytes > 0) {
       common_former_holders_ = std::vector{view_.local_node()};
-      foreign_restoration_time_ = loop_.MakeDeadline(kMaxRestartTimeoutCount * failure_timeout);
+      foreign_restoration_time_ = late_repair_deadline_;
     }
     const auto get_repair_share = [](uint64_t amount) {
       return amount - amount / kPutShareDivisor;

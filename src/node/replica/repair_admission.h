@@ -35,6 +35,8 @@ class RepairAdmission {
   // Call it after the store has refused a put's copy. If that was admitted, the free RAM is
   // fragmented or pinned, so this provides disk space for the put's next attempts.
   void HandleRefusedPut(const ObjectDescriptor& object, CopyPurpose purpose);
+  // Call it after the store has admitted a put's copy.
+  void RecordAdmittedPut() { late_repair_deadline_ = {}; }
   void HandleReserveNotice(const ReserveForRepairNotice& notice);
 
  private:
@@ -50,6 +52,9 @@ class RepairAdmission {
   };
 
   TimePoint MakeExpiryTime() const;
+  bool IsReplacingOneNode() const;
+  // True if shards that have not asked yet may need all of this node's free capacity.
+  bool MayAwaitLateRepairs() const;
   void IntersectFormerHolders(const std::vector<NodeId>& former_holders);
   Task<> UpdateDrainedNode(std::optional<NodeId> holder);
   void UpdateReserve();
@@ -84,6 +89,9 @@ class RepairAdmission {
   ReplicaOverflow& overflow_;
   std::map<GroupId, ShardReservation> reservations_;
   bool is_restoring_ = false;  // From joining until the repairs stop arriving.
+  // Until then, the restoration of one node's replicas continues after a pause, as when a shard's
+  // log stalls. A put ends it, because the restoration would then take the next stage's reserve.
+  TimePoint late_repair_deadline_;
   RepairReserve joining_reserve_;
   // The nodes that held every version that this one has been asked for since it joined. Only a node
   // that joined empty can replace another, and it has no value here until its first request.

@@ -62,6 +62,7 @@ Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor
                       : store_.CreateCopy(object, purpose, now);
   Result<std::shared_ptr<Copy>> copy = co_await creation;
   if (copy.code() == ErrorCode::kBackpressure) admission_.HandleRefusedPut(object, purpose);
+  if (copy.ok()) admission_.RecordAdmittedPut();
   if (copy.ok() && purpose == CopyPurpose::kForcedRegeneration)
     forced_copies_.RecordCopy(object.id);
   co_return copy;

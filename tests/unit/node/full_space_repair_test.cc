@@ -84,6 +84,11 @@ class FullSpaceRepairTest : public testing::TestWithParam<int> {
     ASSERT_TRUE(loop_.RunUntil([&] { return host.process->node->view().IsReady(); }, 60s));
   }
 
+  void SetLogsHung(bool is_hung) {
+    for (SimulatedHost& host : space_->hosts())
+      host.process->raft_storage->SetConditions({.is_hung = is_hung});
+  }
+
   // Returns the number of under-protected versions after repair has had a minute.
   uint64_t CountUnrepairedVersions() {
     loop_.RunFor(60s);
@@ -112,6 +117,20 @@ TEST_P(FullSpaceRepairTest, PutsDoNotTakeTheCapacityOfAReturnedNode) {
   for (int round = 0; round < 20; ++round) PutUntilRefused("scratch/0", kSmallBytes);
   EXPECT_EQ(CountUnrepairedVersions(), 0);
   EXPECT_TRUE(TryPut("model", kSmallBytes));
+}
+
+// The stalled logs delay the shards' repairs beyond the time for which a joining node awaits them.
+TEST_P(FullSpaceRepairTest, ReplacedNodeIsRestoredAfterTheLogsHaveStalled) {
+  StartSpace(3);
+  for (const char* name : {"a/0", "b/0", "c/0"}) PutUntilRefused(name, kSmallBytes);
+  for (const Duration delay : {0ms, 2ms, 20ms, 100ms, 300ms}) {
+    RestartWithoutCopies(GetHost(1));
+    loop_.RunFor(delay);
+    SetLogsHung(true);
+    loop_.RunFor(3s);
+    SetLogsHung(false);
+    ASSERT_EQ(CountUnrepairedVersions(), 0) << "stall after " << ToSeconds(delay) << " s";
+  }
 }
 
 TEST_P(FullSpaceRepairTest, DurableReplicaDisplacesSpilledOnesFromAFullDisk) {
