@@ -1,5 +1,7 @@
 #include "client/recipe_worker.h"
 
+#include <cxxabi.h>
+
 #include <exception>
 
 #include "base/checksum.h"
@@ -81,6 +83,10 @@ void RecipeWorker::Impl::RunTasks(const RecipeFunction& function) {
                 status.ok() ? "the function submitted no output" : status.message());
     } catch (const std::exception& error) {
       FinishJob(JobOutcome::kFailed, error.what());
+    } catch (const abi::__forced_unwind&) {
+      throw;  // glibc aborts the process if the unwinding of pthread_exit is not resumed.
+    } catch (...) {
+      FinishJob(JobOutcome::kFailed, "the function threw an exception that is no std::exception");
     }
   }
   lock.lock();
