@@ -51,3 +51,26 @@ a replica now takes no other reservation. The stall above therefore remains besi
 `test_regeneration_after_a_rolling_restart.py` is the tester's script. It still failed in 2 of 112 runs. In the one that was examined, the space had taken 26 plain versions, the most of any run.
 Their repairs filled the two remaining nodes, and one output had no copy while another had two. Repairs were known to take the capacity of lost versions, but only if the workers failed too.
 So the unchanged case is an expected failure, and a second one stops at 23 plain versions (48 of 48 runs pass, and 0 of 3 without the fix).
+
+## Membership does not show whether regenerations are pending
+
+An independent tester (a model) found that the last fix errs in both directions.
+
+- `node-remove` directly after a death allowed second replicas to take the reservations again. 4 or 5 of 34 outputs got no copy, and were lost when their workers closed.
+- Without `node-remove`, they never could. After an equal node had replaced the dead one, 1 to 6 regenerated versions stayed under-protected beside its restored reservations.
+
+**Fix.** If the map has a dead node, removed or not, the node that refuses such a replica asks all shards for their status. The replica may take reservations once
+no version is unavailable. The answer holds for one `failure_timeout`, and only for the same dead incarnations. A shard that does not answer counts as having such a version.
+A lost version counts too, because its workers may return, but not after `node-remove`, since it may stay lost for good. No message or format changes.
+
+| Alternative | Result |
+| --- | --- |
+| The version's own shard decides | Not built: the pending regenerations can be another shard's. |
+| `RecipeStatus::has_regenerations` | Not built: it is soft state, empty on a new leader and while an input is unavailable. The health counts reflect the requested map. |
+| `node-remove` waits for the regenerations | Not built: it leaves the second fault. |
+
+**Cost.** While a node refuses such replicas, it sends each shard up to four status requests per `failure_timeout`. After a drain or `node-remove`,
+these replicas now also wait for the regenerations that a later restart causes, if only reserved capacity is left.
+
+**Test.** `test_outputs_are_readable_after_one_failure[23-True]` and `test_regenerated_versions_take_replicas_on_a_replacement_node` failed before.
+The case of `test_regenerated_versions_precede_restored_reservations` with a dead node now passes. Repairs can still take the capacity of a lost version.

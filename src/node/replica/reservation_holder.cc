@@ -6,12 +6,22 @@
 
 #include "base/errors.h"
 #include "node/replica/put_purpose.h"
+#include "protocol/directory_messages.h"
 #include "store/replica_reservations.h"
 
 namespace rostrum {
 namespace {
 
 constexpr size_t kBatchSize = 4096;  // I13.
+
+// Includes removed nodes, whose versions may still await regeneration.
+std::vector<std::pair<NodeId, Incarnation>> ListDeadNodes(const ClusterMap& map) {
+  std::vector<std::pair<NodeId, Incarnation>> dead_nodes;
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.state == NodeState::kDead) dead_nodes.emplace_back(node, entry.incarnation);
+  }
+  return dead_nodes;
+}
 
 }  // namespace
 
@@ -85,14 +95,21 @@ void ReservationHolder::HandleEndLease(const EndReservationLeaseNotice& notice) 
 
 std::shared_ptr<void> ReservationHolder::RegisterConversion(ObjectId object, bool is_regenerated) {
   ReplicaReservations::Conversion conversion{.has_reservation = reservations_.contains(object)};
-  if (is_regenerated && !conversion.has_reservation) {
-    // The version is under-protected, so it precedes the reservations of protected ones. While a
-    // node is dead, those may be the only capacity for pending regenerations.
-    conversion.may_take_any = std::ranges::none_of(view_.map().nodes, [](const auto& entry) {
-      return entry.second.state == NodeState::kDead && !entry.second.was_drained;
-    });
-  }
+  // The version is under-protected, so it precedes the reservations of protected ones.
+  if (is_regenerated && !conversion.has_reservation)
+    conversion.may_take_any = MayYieldToRegeneratedVersions();
   return store_.GetReservations().RegisterConversion(object, conversion);
+}
+
+// The refusal of a replica wakes RunChecks, and the shard retries the replica.
+bool ReservationHolder::MayYieldToRegeneratedVersions() {
+  const RegenerationCheck& check = regeneration_check_;
+  const auto dead_nodes = ListDeadNodes(view_.map());
+  const bool may_yield =
+      dead_nodes.empty() || (check.are_all_finished && check.dead_nodes == dead_nodes &&
+                             !loop_.HasPassed(check.expiry_time));
+  is_regeneration_check_needed_ |= !may_yield;
+  return may_yield;
 }
 
 void ReservationHolder::ReleaseReservation(ObjectId object) {
@@ -117,10 +134,36 @@ Task<> ReservationHolder::RunChecks() {
     is_check_requested_ = false;
     unchecked_bytes_ = 0;
     co_await CheckReservations();
+    if (is_regeneration_check_needed_ && loop_.HasPassed(regeneration_check_.next_check_time))
+      co_await CheckRegenerations();
     const Duration pause = view_.settings().GetSuspicionTimeout() / 32 *
                            (1 + std::ssize(view_.map().nodes) / kNodesPerStep);
     co_await Sleep(loop_, pause + std::ssize(reservations_) * kPausePerReservation);
   }
+}
+
+Task<> ReservationHolder::CheckRegenerations() {
+  is_regeneration_check_needed_ = false;
+  // A lost output is still regenerated if its workers return, but one that never does must not
+  // block replicas after `node-remove`.
+  const bool awaits_lost_versions = std::ranges::any_of(view_.map().nodes, [](const auto& entry) {
+    return entry.second.state == NodeState::kDead && !entry.second.was_drained;
+  });
+  const auto has_pending_versions = [&](const auto& entry) {
+    const StreamStatus& stream = entry.second;
+    return stream.unavailable_count > 0 || (awaits_lost_versions && stream.lost_count > 0);
+  };
+  const Duration timeout = view_.settings().failure_timeout;
+  auto dead_nodes = ListDeadNodes(view_.map());
+  ShardStatusRequest request{.epoch = view_.map().epoch};
+  const auto replies = co_await leaders_.CallAllShards(request, loop_.MakeDeadline(timeout));
+  const auto is_finished = [&](const Result<ShardStatus>& reply) {
+    return reply.ok() && std::ranges::none_of(reply->streams, has_pending_versions);
+  };
+  regeneration_check_ = {.dead_nodes = std::move(dead_nodes),
+                         .are_all_finished = std::ranges::all_of(replies, is_finished),
+                         .expiry_time = loop_.MakeDeadline(timeout),
+                         .next_check_time = loop_.MakeDeadline(timeout / 4)};
 }
 
 Task<> ReservationHolder::CheckReservations() {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/notifier.h"
@@ -33,11 +34,22 @@ class ReservationHolder {
     TimePoint lease_end_time;  // Until then, the put may not have committed yet.
   };
 
+  // The shards' last answer on the versions that have no live replica.
+  struct RegenerationCheck {
+    std::vector<std::pair<NodeId, Incarnation>> dead_nodes;  // The answer reflects their deaths.
+    bool are_all_finished = false;
+    TimePoint expiry_time;
+    TimePoint next_check_time;
+  };
+
   Result<EmptyReply> HandleReserveReplica(ReserveReplicaRequest request);
   Status AdmitReservation(const ReserveReplicaRequest& request);
   Result<ReservationPage> HandleListReservations(const ListReservationsRequest& request);
   void HandleEndLease(const EndReservationLeaseNotice& notice);
+  // False while the reserved capacity may be all that the regenerations after a death can get.
+  bool MayYieldToRegeneratedVersions();
   Task<> RunChecks();
+  Task<> CheckRegenerations();
   Task<> CheckReservations();
   // Adds the shards that do not answer to `silent_shards`.
   Task<> CheckBatch(std::vector<ListDependentsRequest> requests, std::set<GroupId>& silent_shards);
@@ -50,6 +62,8 @@ class ReservationHolder {
   std::map<ObjectId, Reservation> reservations_;
   uint64_t unchecked_bytes_ = 0;  // Reserved since the last check began.
   bool is_check_requested_ = false;
+  RegenerationCheck regeneration_check_;
+  bool is_regeneration_check_needed_ = false;
   Notifier check_requested_;
   TaskGroup checks_;
   RpcHandlers handlers_;

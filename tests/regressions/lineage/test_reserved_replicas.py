@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import os
+import time
 
 import pytest
 from test_lineage_in_full_space import (
@@ -173,15 +174,7 @@ def test_reservations_outlast_a_restart(start_cluster):
     cluster.wait_for_status(is_replicated, timeout=3)
 
 
-@pytest.mark.parametrize(
-    "has_dead_node",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="a dead node's versions may need the capacity")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_dead_node", [False, True])
 def test_regenerated_versions_precede_restored_reservations(start_cluster, has_dead_node):
     cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="32MiB")
     if has_dead_node:
@@ -204,6 +197,31 @@ def test_regenerated_versions_precede_restored_reservations(start_cluster, has_d
             status["versions"]["under_protected"] == 0 and status["survivable_failures"] == 1
         )
     )
+
+
+def test_regenerated_versions_take_replicas_on_a_replacement_node(start_cluster):
+    cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="32MiB")
+
+    def expand_slowly(inputs, parameters):
+        # The shards restore the reservations before most regenerations have finished.
+        time.sleep(0.4 if parameters["size"] == MIB else 0)
+        return expand_input(inputs, parameters)
+
+    clients = [node.connect() for node in cluster.nodes]
+    for client in clients:
+        client.register_recipe("expand", expand_slowly)
+    clients[1].put("input", b"seed")
+    source = clients[1].get("input")
+    clients[1].create_stream("warmup", keep_last=1)
+    cluster.wait_until(
+        lambda: put_output(clients[1], "warmup", [source], 0, 32).protection == "lineage"
+    )
+    infos = list(itertools.chain(*fill_space(clients, source, ["output"], MIB)))
+    cluster.nodes[0].kill()
+    cluster.nodes[0].wait_for_state("dead")
+    cluster.add_node(rack="r0").connect().register_recipe("expand", expand_slowly)
+    check_readable(clients[1], infos)
+    cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
 
 
 @pytest.mark.parametrize("is_drained", [False, True])
