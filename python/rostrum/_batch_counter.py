@@ -13,11 +13,13 @@ import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from rostrum._batch_groups import BatchGroups
 from rostrum._exhausted_zips import ExhaustedZips
 from rostrum._iterator_wrappers import (
     IndirectLoop,
     InnerWrappers,
     OuterIterator,
+    find_group_size,
     find_iterator,
     has_chained_consumers,
     is_argument,
@@ -149,6 +151,7 @@ class BatchCounter:
         self.indirect_loop = IndirectLoop()
         self.inner_wrappers = InnerWrappers()
         self.exhausted_zips = ExhaustedZips()
+        self._groups = BatchGroups()
         self._outer_iterator = OuterIterator()
         # An iterator that has been replaced can have kept any of the batches below this index.
         self._abandoned_count = 0
@@ -167,6 +170,7 @@ class BatchCounter:
     def record_batch(self, batch: Any, receiver: types.FrameType, has_called_iter: bool) -> None:
         frame = _list_receivers(receiver)[-1]
         self.exhausted_zips.record_fetch(self.yielded_count, frame, has_called_iter)
+        self._groups.record_fetch(self.yielded_count, receiver)
         self._fetching_threads.record_fetch(self.yielded_count, has_called_iter)
         self._last_batches.append(_refer_weakly(batch))
         self._loop = self._loop or _TrainingLoop(receiver)
@@ -183,6 +187,9 @@ class BatchCounter:
         *iterator_frames, frame = _list_receivers(receiver)
         self.indirect_loop = IndirectLoop()
         self._has_commit_after_loop = False
+        # A commit in any other loop acknowledges at most one batch, the oldest.
+        if not iterator_frames and _find_loop_body(frame.f_code, frame.f_lasti):
+            self._groups = BatchGroups(find_group_size(iterator), frame)
         previous_ids = frozenset(map(id, self.inner_wrappers.get_wrappers()))
         self.inner_wrappers = InnerWrappers()
         if self._outer_iterator.is_replaced_by(iterator_frames):
@@ -245,6 +252,14 @@ class BatchCounter:
         """Keep a dropped batch from counting as a prefetched one, which would delay each commit."""
         if self.max_prefetch_count == 0 and 0 < self.trained_count == self.yielded_count - 1:
             self.trained_count = self._count_at_last_commit = self.yielded_count
+
+    def take_incomplete_group(self) -> list[int]:
+        """Return the indexes of the batches that a zip has taken for a group, and then dropped."""
+        if self._loop is None or self._uses_other_thread():
+            return []
+        indexes = self._groups.take_incomplete_indexes()
+        # The body runs only with a complete group, so its statement does not advance that zip.
+        return [] if indexes and self._loop.is_body_running() else indexes
 
     def is_same_loop(self, receiver: types.FrameType) -> bool:
         return self._loop is not None and self._loop.is_advanced_by(receiver)

@@ -74,6 +74,7 @@ class _Epoch:
         except BaseException:
             # The exception has ended the generator, but not the stream.
             self.batches = self._generate_batches()
+            self._ledger.return_incomplete_group()
             raise
         counter.record_batch(batch, receiver, has_called_iter)
         return batch

@@ -10,7 +10,7 @@ import operator
 import sys
 import types
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 
 def is_generator(frame: types.FrameType) -> bool:
@@ -42,7 +42,7 @@ def list_dropping_wrappers(iterator: object) -> list[object]:
     dropping_wrappers: list[object] = []
     for referrer in gc.get_referrers(iterator):
         kind = type(referrer)
-        if kind is tuple and all(isinstance(item, Iterator) for item in referrer):
+        if kind is tuple and all(hasattr(type(item), "__next__") for item in referrer):
             wrappers = [owner for owner in gc.get_referrers(referrer) if type(owner) in (zip, map)]
             can_drop = referrer[-1] is not iterator
         else:
@@ -56,7 +56,8 @@ def list_dropping_wrappers(iterator: object) -> list[object]:
 def _list_direct_wrappers(iterators: list[object]) -> list[object]:
     referrers = gc.get_referrers(*iterators) if iterators else []
     tuples = [referrer for referrer in referrers if type(referrer) is tuple]
-    referrers += gc.get_referrers(*tuples) if tuples else []
+    # With +=, the list would contain itself, and keep the wrappers until a garbage collection.
+    referrers = referrers + (gc.get_referrers(*tuples) if tuples else [])
     return [referrer for referrer in referrers if _is_builtin_wrapper(referrer)]
 
 
@@ -93,6 +94,19 @@ def _list_referents(wrapper: object) -> list[object]:
     referents = gc.get_referents(wrapper)
     tuples = [referent for referent in referents if type(referent) is tuple]
     return list(itertools.chain(referents, *tuples))
+
+
+def _count_taken_items(wrapper: object, iterator: object) -> int:
+    """Return how many items of `iterator` make one of `wrapper`, or 0 if that is not known."""
+    if type(wrapper) not in (enumerate, itertools.islice, map, zip):
+        return int(wrapper is iterator)
+    return sum(_count_taken_items(item, iterator) for item in _list_referents(wrapper))
+
+
+def find_group_size(iterator: object) -> int:
+    """Return the most items of `iterator` that a wrapper combines, as in zip(*[iterator] * n)."""
+    wrappers = [iterator, *_list_outer_wrappers([iterator])]
+    return max(_count_taken_items(wrapper, iterator) for wrapper in wrappers)
 
 
 def is_argument(iterator: object, wrapper: object) -> bool:

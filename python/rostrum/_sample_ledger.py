@@ -57,6 +57,7 @@ class SampleLedger:
     def switch_iteration(self, counter: BatchCounter) -> None:
         """Settle the uncommitted batches of the current iteration, which `counter` replaces."""
         self.return_batches(self.counter.exhausted_zips.take_dropped_indexes())
+        self.return_incomplete_group()
         previous, self.counter = self.counter, counter
         self._first_batch_index = counter.yielded_count
         previous.indirect_loop.release_discarded_wrapper()
@@ -72,6 +73,7 @@ class SampleLedger:
     def return_dropped_batch(self) -> None:
         """Return each batch that the wrapper of the previous loop may have dropped."""
         counter = self.counter
+        self.return_incomplete_group()
         inner_wrappers, zips = counter.inner_wrappers, counter.exhausted_zips
         has_inner_drop = inner_wrappers.has_ended() or (
             inner_wrappers.has_wrapper and zips.has_just_ended()
@@ -87,6 +89,10 @@ class SampleLedger:
             self.return_last_batch()
         if counter.indirect_loop.has_wrapper or has_inner_drop:
             counter.skip_dropped_batch()
+
+    def return_incomplete_group(self) -> None:
+        if indexes := self.counter.take_incomplete_group():
+            self.return_batches(indexes)
 
     def return_batches(self, indexes: Container[int]) -> None:
         for index, keys in enumerate(self._yielded_batches.copy(), self._first_batch_index):

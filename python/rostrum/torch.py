@@ -157,6 +157,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
             batch_count = counter.lightning_epoch.convert_batch_count(batch_count)
         if batch_count is None:
             ledger.return_batches(counter.skip_abandoned_batches())
+            ledger.return_incomplete_group()
             counter.record_commit()
         elif 0 <= batch_count <= counter.yielded_count:
             counter.trained_count = max(counter.trained_count, batch_count)

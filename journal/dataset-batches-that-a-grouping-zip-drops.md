@@ -1,0 +1,19 @@
+# A commit acknowledged the incomplete group of `zip(*[batches] * n)`
+
+Found by an independent tester (a model). Of 11 samples in groups of four, 8 were trained, and the commit after the loop retired all.
+
+**Cause.** A `zip` counted as dropping only if the batches were not its last argument, then for one batch, and never at the end of the stream.
+
+**Fix.** When a `for` statement begins, the search for wrappers also counts how many batches make one of their items. The batches that the statement has taken since its
+last complete group are yielded again after an error, and when a commit outside its body, another loop or another iteration follows.
+Returning the last `n - 1` batches without counting was not built: it would repeat trained batches after a complete group.
+
+The same tester hid a `zip` with an argument that has `__next__` but no `__iter__`. The search now requires only `__next__`.
+
+**A mistake on the way.** The first version made every such loop look as if it held its previous batch, so a commit acknowledged only one.
+The search for outer wrappers built a list that contained itself, and so kept the `zip` and its last result until a garbage collection. It no longer does.
+
+**Cost.** At least two more scans of the Python heap per `for` statement. If the program keeps such a `zip` but loops over the batches in another way, a commit after that loop
+can repeat up to `n - 1` batches. A group is not recognized through other wrappers, such as `filter` or `chain`.
+
+**Test.** `test_batches_of_a_grouping_zip.py`. Seven of its nine cases failed before.
