@@ -1,6 +1,8 @@
 // What exports, imports, checkpoints and restores have in common.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
@@ -41,6 +43,12 @@ struct ArchiveOptions {
 inline Status CheckNotInterrupted(const ArchiveOptions& options) {
   const bool is_interrupted = options.call.is_interrupted && options.call.is_interrupted();
   return is_interrupted ? Status(ErrorCode::kCancelled, "interrupted") : Status();
+}
+
+inline std::string DescribeInterruptedImport(const std::string& stream) {
+  return fmt::format(
+      "the import of stream {:?} was interrupted, so it may lack versions, runs and settings",
+      stream);
 }
 
 // Adds a copied version to `progress`, and reports it. Returns kCancelled if the copy should stop.

@@ -73,6 +73,12 @@ class CheckpointWriter : public CutSink {
     return must_keep_files.status();
   }
 
+  // A refusal would end the checkpoints of all streams, and of later puts to this one.
+  Status CheckInterruptedImport(const std::string& stream) override {
+    if (options_.on_warning) options_.on_warning(DescribeInterruptedImport(stream));
+    return {};
+  }
+
   bool must_keep_previous() const { return must_keep_previous_; }
 
   Status WriteObject(const Object& object, ArchivedVersion& version) override {

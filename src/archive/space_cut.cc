@@ -24,6 +24,8 @@ namespace {
 // A change of leader ends a shard's pins. Each attempt keeps the objects of the earlier ones.
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(50);
+// The attempts outlast the lease of an import that was killed before the first one.
+static_assert(kFirstRetryDelay * ((1 << (kMaxAttemptCount - 1)) - 1) > kImportLeaseTime);
 
 Result<ReplicaBytes> GetCapacity(Client::Impl& client, const ArchiveOptions& options) {
   const Result<SpaceStatus> status = client.Call(session::StatusRequest(), options.call);
@@ -59,11 +61,16 @@ class CutCopier {
       lease_.RecordProgress(Duration::max());
     }
     ROSTRUM_RETURN_IF_ERROR(FinishStreams());
+    for (const auto& [name, stream] : contents_.streams) {
+      if (stream.has_unfinished_import) ROSTRUM_RETURN_IF_ERROR(sink.CheckInterruptedImport(name));
+    }
     lease_.SetLiveBytes(live_bytes_);
     progress.lost_count = lost_count_;
     ROSTRUM_RETURN_IF_ERROR(CopyObjects(stored_objects, sink, progress));
     return std::move(contents_);
   }
+
+  bool has_running_import() const { return has_running_import_; }
 
  private:
   struct PendingVersion {
@@ -124,7 +131,14 @@ class CutCopier {
       contents_.last_deleted_runs[name] = std::max(contents_.last_deleted_runs[name], run);
     }
     for (const auto& [name, runs] : state.runs().streams()) {
-      if (OpenStream(name) != nullptr) shard_runs_[name].push_back(runs);
+      ArchiveManifest* stream = OpenStream(name);
+      if (stream == nullptr) continue;
+      shard_runs_[name].push_back(runs);
+      if (!runs.import_renewal_time) continue;
+      stream->has_unfinished_import = true;
+      has_running_import_ = state.time() - *runs.import_renewal_time < kImportLeaseTime;
+      if (has_running_import_)
+        return MakeError(ErrorCode::kRetired, "stream {:?} is being imported", name);
     }
     return {};
   }
@@ -297,6 +311,7 @@ class CutCopier {
   std::set<ArchiveManifest*> streams_with_spared_versions_;
   CutContents contents_;
   std::vector<PendingVersion> pending_versions_;
+  bool has_running_import_ = false;
   uint64_t lost_count_ = 0;
   uint32_t tolerated_failures_ = 0;
   ReplicaBytes live_bytes_;  // Also of the omitted streams.
@@ -318,11 +333,14 @@ Result<CutContents> CopyCut(Client& client, const std::set<std::string>& streams
     ROSTRUM_RETURN_IF_ERROR(cut);
     progress.lost_shard_count = cut->lost_shard_count;
     CutLease lease(client, options, std::move(cut->shards), *capacity);
-    Result<CutContents> contents =
-        CutCopier(client, streams, options, lease).CopyContents(stored_objects, sink, progress);
+    CutCopier copier(client, streams, options, lease);
+    Result<CutContents> contents = copier.CopyContents(stored_objects, sink, progress);
     if (contents.code() != ErrorCode::kRetired) return contents;
     ROSTRUM_RETURN_IF_ERROR(lease.CheckLimit());
-    if (attempt_number == kMaxAttemptCount) return contents;
+    if (attempt_number == kMaxAttemptCount) {
+      if (!copier.has_running_import()) return contents;
+      return Status(ErrorCode::kUnavailable, contents.status().message());
+    }
     std::this_thread::sleep_for(kFirstRetryDelay * (1 << (attempt_number - 1)));
   }
 }

@@ -29,6 +29,8 @@ class CutSink {
 
   // It precedes the objects. An error cancels the copy.
   virtual Status CheckShard(GroupId /*shard*/, const ShardState& /*state*/) { return {}; }
+  // Likewise, for each stream whose import has stopped before its end.
+  virtual Status CheckInterruptedImport(const std::string& stream) = 0;
   // Stores `object`, and sets the location in `version`. Thread-safe.
   virtual Status WriteObject(const Object& object, ArchivedVersion& version) = 0;
 };

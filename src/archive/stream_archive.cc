@@ -11,7 +11,17 @@ namespace {
 
 class ArchiveSink : public CutSink {
  public:
-  explicit ArchiveSink(ArchiveWriter& writer) : writer_(writer) {}
+  ArchiveSink(ArchiveWriter& writer, const ArchiveOptions& options)
+      : writer_(writer), options_(options) {}
+
+  // The export could replace the whole archive from which the stream came.
+  Status CheckInterruptedImport(const std::string& stream) override {
+    const std::string text = DescribeInterruptedImport(stream);
+    if (!options_.skip_lost)
+      return MakeError(ErrorCode::kUnavailable, "{}; --skip-lost exports it as it is", text);
+    if (options_.on_warning) options_.on_warning(text);
+    return {};
+  }
 
   Status WriteObject(const Object& object, ArchivedVersion& version) override {
     const Result<uint64_t> offset = writer_.AppendObject(object);
@@ -21,6 +31,7 @@ class ArchiveSink : public CutSink {
 
  private:
   ArchiveWriter& writer_;
+  const ArchiveOptions& options_;
 };
 
 }  // namespace
@@ -29,7 +40,7 @@ Result<ArchiveProgress> ExportStream(Client& client, const std::string& stream,
                                      const ArchiveOptions& options) {
   const auto writer = ArchiveWriter::Create(options.path);
   ROSTRUM_RETURN_IF_ERROR(writer);
-  ArchiveSink sink(**writer);
+  ArchiveSink sink(**writer, options);
   ArchiveProgress progress;
   const Result<CutContents> contents = CopyCut(client, {stream}, options, {}, sink, progress);
   ROSTRUM_RETURN_IF_ERROR(contents);

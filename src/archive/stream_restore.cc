@@ -10,6 +10,7 @@
 #include "archive/run_history.h"
 #include "base/errors.h"
 #include "base/parallel.h"
+#include "base/polling_thread.h"
 #include "client/client_impl.h"
 #include "client/name_states.h"
 #include "protocol/admin_messages.h"
@@ -182,6 +183,7 @@ class StreamRestorer {
   }
 
   Status RestoreContents(std::span<const ArchiveManifest> streams) {
+    const std::jthread renewal_thread = StartRenewals(streams);
     std::map<PhaseKey, RunPhase> phases = PlanPhases(streams, max_regular_bytes_);
     for (const auto& [key, phase] : phases) {
       for (const NamePart& part : phase.parts) {
@@ -197,7 +199,8 @@ class StreamRestorer {
           RestoreParts({phase.parts.begin(), small_parts.begin()}, options_.thread_count));
       ROSTRUM_RETURN_IF_ERROR(RestoreParts(small_parts, options_.GetSmallObjectThreadCount()));
     }
-    return RunForEachStream(streams, &StreamRestorer::FinishStream);
+    ROSTRUM_RETURN_IF_ERROR(RunForEachStream(streams, &StreamRestorer::FinishStream));
+    return RunForEachStream(streams, &StreamRestorer::FinishImport);
   }
 
  private:
@@ -268,11 +271,41 @@ class StreamRestorer {
 
   // Two imports can both find the stream empty, so its home shard admits one.
   Status ReserveStream(const ArchiveManifest& stream) {
+    if (options_.is_new_space && !stream.has_unfinished_import) return {};
+    return SendImportState(stream, ImportState::kUnfinished, options_.call);
+  }
+
+  // The renewals let a cut distinguish a running import from an interrupted one.
+  std::jthread StartRenewals(std::span<const ArchiveManifest> streams) {
     if (options_.is_new_space) return {};
-    return SendRuns({.shard = map_.GetShard(stream.stream_name),
-                     .stream = stream.stream_name,
-                     .call_epoch = map_.epoch,
-                     .import_id = client::GenerateRandomId() | 1});
+    return StartPollingThread("import-lease", [this, streams] {
+      for (const ArchiveManifest& stream : streams)
+        std::ignore = SendImportState(stream, ImportState::kUnfinished, {kImportLeaseTime / 2});
+      return kImportLeaseTime / 10;
+    });
+  }
+
+  Status SendImportState(const ArchiveManifest& stream, ImportState state,
+                         const CallOptions& call) {
+    const RestoreRunsRequest request{
+        .shard = map_.GetShard(stream.stream_name),
+        .stream = stream.stream_name,
+        .call_epoch = map_.epoch,
+        .import_id = state == ImportState::kUnfinished ? import_id_ : 0,
+        .import_state = state};
+    return NameStateAccess::GetImpl(client_)
+        .Call(session::RestoreRunsRequest{request}, call)
+        .status();
+  }
+
+  // The copy of an interrupted import stays unfinished.
+  Status FinishImport(const ArchiveManifest& stream) {
+    if (stream.has_unfinished_import) {
+      if (options_.on_warning) options_.on_warning(DescribeInterruptedImport(stream.stream_name));
+      return {};
+    }
+    if (options_.is_new_space) return {};
+    return SendImportState(stream, ImportState::kFinished, options_.call);
   }
 
   Status DeclareStream(const ArchiveManifest& stream) {
@@ -426,6 +459,7 @@ class StreamRestorer {
   Client& client_;
   const PayloadReader& read_payload_;
   const ArchiveOptions& options_;
+  const uint64_t import_id_ = client::GenerateRandomId() | 1;
   ClusterMap map_;  // Has only the epoch at the start, the number of shards and the protection.
   uint64_t max_regular_bytes_ = 0;  // A larger object is oversized, and is restored first.
   ArchiveProgress progress_;

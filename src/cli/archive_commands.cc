@@ -7,6 +7,8 @@
 #include "cli/checkpoint_command.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "client/client_impl.h"
+#include "client/name_states.h"
 
 namespace rostrum {
 namespace {
@@ -30,6 +32,17 @@ void SetCopyAction(CLI::App& command, const std::shared_ptr<ArchiveOptions>& opt
   });
 }
 
+Result<ArchiveProgress> CheckRestoreAndExport(Client& client, const std::string& stream,
+                                              const ArchiveOptions& options) {
+  if (!options.skip_lost) {
+    const Result<SpaceDirectory> space = SpaceDirectory::Open(
+        client::NameStateAccess::GetImpl(client).GetSession()->connections->space_path());
+    ROSTRUM_RETURN_IF_ERROR(space);
+    ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(*space));
+  }
+  return ExportStream(client, stream, options);
+}
+
 }  // namespace
 
 void AddArchiveCommands(CLI::App& app) {
@@ -42,7 +55,7 @@ void AddArchiveCommands(CLI::App& app) {
                    "Omit lost versions, which import as retired, and the names of lost shards");
   AddPinLimitOption(command, *options);
   SetCopyAction(command, options, [stream](Client& client, const ArchiveOptions& given_options) {
-    return ExportStream(client, *stream, given_options);
+    return CheckRestoreAndExport(client, *stream, given_options);
   });
   SetCopyAction(*app.add_subcommand("import", "Recreate an exported stream"), options,
                 ImportStream);

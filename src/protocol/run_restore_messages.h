@@ -26,6 +26,11 @@ struct RunHistory {
   bool has_steps_before_recovery = false;
 };
 
+// A running import repeats its reservation several times within this time.
+inline constexpr Duration kImportLeaseTime = std::chrono::seconds(5);
+
+enum class ImportState : uint8_t { kUnchanged, kUnfinished, kFinished };
+
 // Idempotent. Fails with kUnavailable if the stream was deleted after `call_epoch`.
 struct RestoreRunsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RestoreRuns"};
@@ -43,6 +48,8 @@ struct RestoreRunsRequest {
   uint64_t import_id = 0;
   // If not 0, the request only records that this run ended with a deletion of the stream.
   RunId last_deleted_run = 0;
+  // For the home shard. kUnfinished needs `import_id`, and has no effect after kFinished.
+  ImportState import_state = ImportState::kUnchanged;
 };
 
 namespace session {

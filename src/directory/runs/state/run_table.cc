@@ -250,13 +250,19 @@ Result<EmptyReply> RunTable::Apply(const RestoreRunsRequest& request) {
                        "stream {:?} has had {}; `rostrum stream delete` resets it", request.stream,
                        current.import_id != 0 ? "another import" : "a run or a rollback");
     }
-    UpdateStream(request.stream, [&](StreamRuns& runs) { runs.import_id = request.import_id; });
+    UpdateStream(request.stream, [&](StreamRuns& runs) {
+      runs.import_id = request.import_id;
+      if (request.import_state == ImportState::kUnfinished) runs.import_renewal_time = time_;
+    });
   }
   UpdateStream(request.stream, [&](StreamRuns& runs) { RestoreRuns(request, runs); });
   return EmptyReply{};
 }
 
 void RunTable::RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) const {
+  if (request.import_state == ImportState::kFinished) runs.import_renewal_time.reset();
+  if (request.import_state == ImportState::kUnfinished && runs.import_renewal_time)
+    runs.import_renewal_time = time_;
   for (const RunDefinition& run : request.started_runs) {
     if (runs.runs.empty() || run.id > runs.runs.back().definition.id)
       runs.runs.push_back({run, time_});

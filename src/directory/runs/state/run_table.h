@@ -46,6 +46,8 @@ struct StreamRuns {
   // time, were imported from a space in which a recovery may have lost later steps.
   Revision imported_recovery_revision = 0;
   std::optional<Duration> imported_recovery_time;
+  // While an import is unfinished, the log time of its last reservation. Only on the home shard.
+  std::optional<Duration> import_renewal_time;
 
   // `generation` is that of the stream's latest recovery in this space, or 0.
   bool HasRunBeforeRecovery(RecoveryGeneration generation) const {
