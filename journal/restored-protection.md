@@ -40,3 +40,7 @@ required the silent lowering, and now requires the refusal and then the same res
 restores an undeclared stream of a space with 2 on three nodes, as 0.2 allowed. Such a stream has never asked for a value, so it follows the new space
 again, with the warning, but only if that has fewer than `2f + 1` nodes in all. Too few racks, and declared streams, are still refused. This is weaker
 than the refusal: `test_restore_keeps_protection` now expects the warning, and a new case covers the declared stream.
+
+**A value between the two limits.** An independent tester (a model) restored an undeclared stream with 3 on five nodes in three racks. `up` refused it, and said that the checkpoint had 2.
+The change above had lowered the stream to what the nodes allow, which the racks did not. Such a stream now requires nothing, and follows the new space as documented.
+`test_undeclared_stream_follows_a_space_with_more_nodes_than_racks` failed before.

@@ -189,7 +189,7 @@ uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t sp
   for (const ArchiveManifest& stream : manifest.streams) {
     const uint32_t space_value = stream.space_tolerated_failures.value_or(0);
     const uint32_t default_value =
-        stream.HasSettings() ? space_value : std::min(space_value, undeclared_limit);
+        stream.HasSettings() || space_value <= undeclared_limit ? space_value : 0;
     max_value =
         std::max({max_value, stream.stream.options.tolerated_failures.value_or(default_value),
                   std::min(space_value, space_limit)});

@@ -26,7 +26,7 @@ Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& spa
 Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path);
 
 // Returns the highest tolerated_failures of the streams, or their space's if that is higher. The
-// latter counts only up to `space_limit`, and an undeclared stream up to `undeclared_limit`.
+// latter counts only up to `space_limit`, also for an undeclared stream above `undeclared_limit`.
 uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t space_limit,
                                  uint32_t undeclared_limit);
 

@@ -59,3 +59,15 @@ def test_import_keeps_protection(space, disk_directory):
     space.run("stream", "create", "model")
     assert "had tolerated_failures=2" in space.run("import", disk_directory / "archive").stderr
     assert count_replicas(space) == 2
+
+
+def test_undeclared_stream_follows_a_space_with_more_nodes_than_racks(
+    start_cluster, disk_directory
+):
+    cluster = start_cluster(7, tolerated_failures=3, ram="16MB")
+    cluster.connect().put("model/weights", b"trained")
+    cluster.run_cli("checkpoint", disk_directory / "checkpoint")
+    with open_local_space(disk_directory / "job") as space:
+        result = space.start("--restore", disk_directory / "checkpoint", "--racks=3", node_count=5)
+        assert "had tolerated_failures=3" in result.stderr
+        assert count_replicas(space) == 2
