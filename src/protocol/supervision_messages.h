@@ -55,7 +55,8 @@ struct ObserveRunRequest {
   Duration timeout{};
 };
 
-// Returns the number of names that clients on the hosts of live nodes have put in `run`.
+// Returns the number of names that clients on the hosts of live nodes have put in `run`. Half of
+// `timeout` is for asking through relays.
 struct CountLiveWritersRequest {
   static constexpr MessageType kType{Plane::kSession, "session.CountLiveWriters"};
   using Reply = uint64_t;

@@ -181,7 +181,7 @@ class RunSupervisor {
         deaths.SelectNewDeaths(observation->dead_node_names);
     if (dead_names.empty()) return {};
     const Result<uint64_t> writer_count = admin_.Call(
-        session::CountLiveWritersRequest{options_.stream, run_, settings_.failure_timeout / 2});
+        session::CountLiveWritersRequest{options_.stream, run_, settings_.failure_timeout});
     if (!writer_count.ok()) return {};
     if (*writer_count < options_.name_count) {
       return MakeError(ErrorCode::kUnavailable,

@@ -1,6 +1,7 @@
 #include "node/admin/run_monitor.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "cluster/broadcaster.h"
 #include "node/put/local_writers.h"
@@ -11,6 +12,7 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kMaxStreamCount = 4096;
+constexpr size_t kMaxRelayCount = 3;
 
 }  // namespace
 
@@ -97,9 +99,25 @@ Task<Result<uint64_t>> RunMonitor::CountLiveWriters(session::CountLiveWritersReq
   std::vector<BroadcastTarget> targets;
   for (const NodeId node : context_.view.map().ListLiveNodes())
     targets.push_back({.node = node, .payload = payload});
-  const BroadcastOptions options{.timeout = request.timeout, .skips_suspects = true};
-  const auto replies =
-      co_await Broadcast<ListLocalWritersRequest>(context_.rpc, std::move(targets), options);
+  const BroadcastOptions options{.timeout = request.timeout / 2, .skips_suspects = true};
+  auto replies = co_await Broadcast<ListLocalWritersRequest>(context_.rpc, targets, options);
+
+  // Nobody suspects a node whose only fault is a cut link to this node or to a broadcast relay.
+  std::vector<NodeId> relays;
+  for (size_t index = 0; index < targets.size() && relays.size() < kMaxRelayCount; ++index) {
+    if (replies[index].ok() && targets[index].node != context_.view.local_node())
+      relays.push_back(targets[index].node.value());
+  }
+  std::vector<BroadcastTarget> retries;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (replies[index].ok()) continue;
+    for (const NodeId relay : relays)
+      retries.push_back({.node = targets[index].node, .payload = payload, .relay = relay});
+  }
+  auto relayed_replies =
+      co_await Broadcast<ListLocalWritersRequest>(context_.rpc, std::move(retries), options);
+  std::ranges::move(relayed_replies, std::back_inserter(replies));
+
   boost::unordered_flat_set<uint64_t> name_hashes;
   for (const Result<std::vector<uint64_t>>& reply : replies) {
     if (reply.ok()) name_hashes.insert(reply->begin(), reply->end());
