@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/cluster_map.h"
 #include "protocol/message.h"
 #include "rostrum/types.h"
 
@@ -35,6 +36,11 @@ struct SilentWriterNotice {
   std::string stream;
   SilentWriter writer;
 };
+
+// False after `node-remove`, whose node has died first and may have taken writers with it.
+inline bool HasLeftByDrain(const NodeEntry& entry) {
+  return entry.was_drained && entry.process != ProcessId{};
+}
 
 struct RunObservation {
   std::optional<RunHeartbeat> heartbeat;  // The stream's latest. A change of leader forgets it.

@@ -2,17 +2,20 @@
 
 #include <utility>
 
+#include "protocol/supervision_messages.h"
+
 namespace rostrum {
 
 DeathFilter::DeathFilter(const std::vector<NodeStatus>& nodes) {
   for (const NodeStatus& node : nodes) {
-    if (!node.is_ready && !node.entry.was_drained) silent_names_.insert(node.entry.contact.name);
+    if (!node.is_ready && !HasLeftByDrain(node.entry))
+      silent_names_.insert(node.entry.contact.name);
   }
 }
 
 void DeathFilter::ObserveStatus(const std::vector<NodeStatus>& nodes) {
   for (const NodeStatus& node : nodes) {
-    if (node.is_ready || node.entry.was_drained) silent_names_.erase(node.entry.contact.name);
+    if (node.is_ready || HasLeftByDrain(node.entry)) silent_names_.erase(node.entry.contact.name);
   }
 }
 

@@ -62,7 +62,7 @@ Result<RunObservation> RunMonitor::HandleObserve(const ForwardedRequest& forward
   if (const auto entry = heartbeats_.find(request.stream); entry != heartbeats_.end())
     observation = {entry->second.heartbeat, context_.loop.GetTime() - entry->second.time};
   for (const auto& [node, entry] : view.map().nodes) {
-    if (entry.state == NodeState::kDead && !entry.was_drained)
+    if (entry.state == NodeState::kDead && !HasLeftByDrain(entry))
       observation.dead_node_names.push_back(entry.contact.name);
   }
   ForgetExpiredSilentWriters();
