@@ -52,6 +52,13 @@ Task<Status> ChangeNodeState(AdminContext context, const Request& request, TimeP
 Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest request) {
   const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
   const NodeId node = MakeNodeId(request.node_name);
+  if (context.view.map().FindNode(node) == nullptr) {
+    // The local map can be absent or outdated. No node has incarnation 0, so nothing changes.
+    const SetNodeStateRequest barrier{node, Incarnation{}};
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await ChangeNodeState(context, barrier, deadline));
+    if (context.loop.HasPassed(deadline))
+      co_return Status(ErrorCode::kUnavailable, "the current cluster map did not arrive in time");
+  }
   const NodeEntry* entry = context.view.map().FindNode(node);
   if (entry == nullptr)
     co_return MakeError(ErrorCode::kNotFound, "the space has no node {:?}", request.node_name);

@@ -56,5 +56,19 @@ TEST_F(AdminFaultTest, WriterCountIncludesNodesBehindCutLinks) {
   EXPECT_EQ(*Call(hosts_[0], count), 5);
 }
 
+TEST_F(AdminFaultTest, DrainThroughANodeWithoutAMapIsUnavailable) {
+  for (SimulatedHost& host : hosts_) space_.CrashNode(host);
+  space_.StartNode(hosts_[0]);
+  const session::DrainRequest drain{hosts_[1].contact.name, kTimeout};
+  EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(AdminFaultTest, OnlyTheControllerDeniesThatANodeExists) {
+  const session::DrainRequest drain{"unknown", kTimeout};
+  EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kNotFound);
+  space_.network().IsolateNode(hosts_[0].id);
+  EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kUnavailable);
+}
+
 }  // namespace
 }  // namespace rostrum
