@@ -26,3 +26,10 @@ A fix was tried and reverted. It accepted every copy of a stream that has no del
 
 An exact answer for the last 1,024 deletions needs an ordered tag. The epoch and its recovery generation do not fit in 20 bits, and a truncated one would accept old copies. A count of the forgotten
 deletions would do, but must be added to the map, the shards' logs and snapshots, and the saved stream table. Neither was built.
+
+**Open: a put that is open during the deletion.** An independent tester (a model) allocated an object, deleted and created its stream, and committed. The object has the tag of its allocation, so after
+`recover` its copies reveal no name. `test_copy_reveals_a_name_whose_put_was_open_during_the_deletion` is expected to fail.
+
+A fix was tried and reverted. The coordinator refused to commit an object with an outdated tag as *unavailable*, so the client repeated the put with a new id. That test passed, but
+`test_commit_after_a_deletion_needs_no_second_copy` failed on one node with shared memory, with `BackpressureError`: the client pins the first copy. It would bring back [a failure without any fault](put-after-a-deletion.md)
+to remove one beyond `f`. A new id for the existing copies would need a message that renames them on every holder and in their spill files, which was not built.

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from operator_helpers import RECOVERY_OPTIONS, stop_survivor
 from test_recover import start_nodes
 
@@ -25,6 +27,27 @@ def test_deleted_names_stay_deleted(start_cluster):
     names = [info.name for info in client.list("samples/*")]
     backlog = client.list_unacknowledged("samples/*", group="training").ranges
     assert not names and not backlog, (names, backlog)
+
+
+@pytest.mark.xfail(reason="the object keeps the deletion tag of its allocation", strict=False)
+def test_copy_reveals_a_name_whose_put_was_open_during_the_deletion(start_cluster):
+    cluster = start_cluster(3, **RECOVERY_OPTIONS)
+    client = cluster.connect("n1")
+    client.create_stream("field", durability="disk")
+    with client.allocate("field/lost", 100_000, "u1"):
+        client.delete_stream("field")
+        client.create_stream("field", durability="disk")
+        stop_survivor(cluster)
+    survivor, *holders = cluster.nodes
+    for node in holders:
+        node.kill()
+    start_nodes([survivor])
+    cluster.run_cli("recover", "--accept-loss", "--timeout=80s")
+    with survivor.connect().subscribe("field/*") as subscription:
+        for node in holders:
+            node.start()
+        event = subscription.poll(5)
+        assert event and (event.kind, event.name) == ("lost", "field/lost")
 
 
 def test_copy_reveals_only_the_names_since_the_deletion(start_cluster):
