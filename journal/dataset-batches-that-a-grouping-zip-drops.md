@@ -6,6 +6,7 @@ Found by an independent tester (a model). Of 11 samples in groups of four, 8 wer
 
 **Fix.** When a `for` statement begins, the search for wrappers also counts how many batches make one of their items. The batches that the statement has taken since its
 last complete group are yielded again after an error, and when a commit outside its body, another loop or another iteration follows.
+So are all batches of the last group if a later argument may have ended, as in `zip(batches, batches, rates)`; the first version missed that.
 Returning the last `n - 1` batches without counting was not built: it would repeat trained batches after a complete group.
 
 The same tester hid a `zip` with an argument that has `__next__` but no `__iter__`. The search now requires only `__next__`.
@@ -14,6 +15,9 @@ The same tester hid a `zip` with an argument that has `__next__` but no `__iter_
 The search for outer wrappers built a list that contained itself, and so kept the `zip` and its last result until a garbage collection. It no longer does.
 
 **Cost.** At least two more scans of the Python heap per `for` statement. If the program keeps such a `zip` but loops over the batches in another way, a commit after that loop
-can repeat up to `n - 1` batches. A group is not recognized through other wrappers, such as `filter` or `chain`.
+can repeat up to `n - 1` batches.
 
-**Test.** `test_batches_of_a_grouping_zip.py`. Seven of its nine cases failed before.
+**Open.** Counting through `chain` and `filter` was added later. It is right only while each of their items is the next batch. If a `chain` yields other items first, or a `filter` rejects
+a batch, the groups shift, and only a commit in the loop's body realigns them. With none, three other items and groups of five, three of four dropped batches still retire. Other wrappers are not followed.
+
+**Test.** `test_batches_of_a_grouping_zip.py`, with an expected failure for that `chain`. All other cases failed before, except the controls `complete_group` and `unused_zip`; `filter` was not run then.

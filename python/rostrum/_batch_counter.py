@@ -257,7 +257,7 @@ class BatchCounter:
         """Return the indexes of the batches that a zip has taken for a group, and then dropped."""
         if self._loop is None or self._uses_other_thread():
             return []
-        indexes = self._groups.take_incomplete_indexes()
+        indexes = self._groups.take_incomplete_indexes(self.may_have_dropped_batch())
         # The body runs only with a complete group, so its statement does not advance that zip.
         return [] if indexes and self._loop.is_body_running() else indexes
 

@@ -12,14 +12,16 @@ class BatchGroups:
         """`frame` is running that statement."""
         self._size = size
         self._statement = frame and (frame.f_code, frame.f_lasti)
-        self._incomplete_indexes: list[int] = []
+        self._indexes: list[int] = []  # Of the last group.
 
     def record_fetch(self, index: int, frame: types.FrameType) -> None:
-        if (frame.f_code, frame.f_lasti) == self._statement:
-            self._incomplete_indexes.append(index)
-        if len(self._incomplete_indexes) == self._size:
-            self._incomplete_indexes.clear()
+        if (frame.f_code, frame.f_lasti) != self._statement or self._size == 1:
+            return
+        if len(self._indexes) == self._size:
+            self._indexes.clear()
+        self._indexes.append(index)
 
-    def take_incomplete_indexes(self) -> list[int]:
-        indexes, self._incomplete_indexes = self._incomplete_indexes, []
-        return indexes
+    def take_incomplete_indexes(self, may_lack_other_item: bool) -> list[int]:
+        """`may_lack_other_item` means that a later argument of the zip may have ended."""
+        indexes, self._indexes = self._indexes, []
+        return indexes if may_lack_other_item or len(indexes) < self._size else []

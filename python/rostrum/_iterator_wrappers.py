@@ -98,7 +98,7 @@ def _list_referents(wrapper: object) -> list[object]:
 
 def _count_taken_items(wrapper: object, iterator: object) -> int:
     """Return how many items of `iterator` make one of `wrapper`, or 0 if that is not known."""
-    if type(wrapper) not in (enumerate, itertools.islice, map, zip):
+    if type(wrapper) not in (enumerate, filter, itertools.chain, itertools.islice, map, zip):
         return int(wrapper is iterator)
     return sum(_count_taken_items(item, iterator) for item in _list_referents(wrapper))
 

@@ -24,6 +24,8 @@ CASES = {
     "complete_group": (COMMIT_AFTER_THE_LOOP.format(groups="zip(*[batches] * 11)"), 11),
     "two_wrappers": (COMMIT_EACH_STEP.format(groups="zip(map(torch.clone, batches), batches)"), 10),
     "islice": (COMMIT_EACH_STEP.format(groups="zip(*[itertools.islice(batches, 7)] * 4)"), 4),
+    "chain": (COMMIT_EACH_STEP.format(groups="zip(*[itertools.chain(batches)] * 4)"), 8),
+    "filter": (COMMIT_EACH_STEP.format(groups="zip(*[filter(len, batches)] * 4)"), 8),
     "next_loop": (
         COMMIT_EACH_STEP.format(groups="zip(*[itertools.islice(batches, 7)] * 4)")
         + COMMIT_EACH_STEP.format(groups="zip(batches)"),
@@ -37,6 +39,14 @@ CASES = {
     "unused_zip": (
         f"groups = {GROUPS_OF_FOUR}" + COMMIT_EACH_STEP.format(groups="zip(batches)"),
         11,
+    ),
+    "later_argument_ends": (
+        """
+for *batch, _ in zip(batches, batches, generate_rates()):
+    batch = torch.cat(batch)
+    train_batch(batch)
+""",
+        6,
     ),
     "argument_without_iter": (
         """
@@ -60,9 +70,7 @@ for _ in range(2):
 }
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_exactly_the_trained_samples_retire(shared_cluster, stream, case):
-    loops, expected_count = CASES[case]
+def check_retired_samples(shared_cluster, stream, loops, expected_count):
     client = shared_cluster.connect()
     put_samples(client, stream, 11)
     client.close_stream(stream)
@@ -72,3 +80,15 @@ def test_exactly_the_trained_samples_retire(shared_cluster, stream, case):
     retired_steps = set(range(1, 12)).difference(*(versions for _, versions in ranges))
     assert sorted(retired_steps) == sorted(trained_steps)
     assert len(trained_steps) == expected_count
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_exactly_the_trained_samples_retire(shared_cluster, stream, case):
+    check_retired_samples(shared_cluster, stream, *CASES[case])
+
+
+@pytest.mark.xfail(reason="other items of the chain shift the groups")
+def test_groups_of_a_chain_with_other_items(shared_cluster, stream):
+    groups = "zip(*[itertools.chain([torch.empty(0, dtype=int)] * 3, batches)] * 5)"
+    loops = COMMIT_AFTER_THE_LOOP.format(groups=groups)
+    check_retired_samples(shared_cluster, stream, loops, 7)
