@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "base/bytes.h"
 #include "base/errors.h"
 
 namespace rostrum {
@@ -71,6 +72,27 @@ uint32_t CountFailuresThatVersionsSurvive(const SpaceStatus& status) {
          std::min<size_t>(status.tolerated_failures, silent_domains.size());
 }
 
+// A draining node can vote but takes no new replica, and a put needs f + 1 domains that do. Without
+// a drain, the domains of the working voters already imply this limit.
+void AssessDrains(SpaceStatus& status, const ClusterMap& map,
+                  const std::set<NodeId>& impaired_nodes) {
+  std::set<DomainId> domains;
+  std::vector<std::string> draining_names;
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.state == NodeState::kDraining) draining_names.push_back(entry.contact.name);
+    if (entry.state == NodeState::kUp && !impaired_nodes.contains(node))
+      domains.insert(entry.domain);
+  }
+  const size_t failure_count = SubtractSaturating(domains.size(), map.tolerated_failures + 1);
+  if (draining_names.empty() || failure_count >= map.tolerated_failures) return;
+  status.survivable_failures = std::min<size_t>(status.survivable_failures, failure_count);
+  status.problems.push_back(fmt::format(
+      "the drain of {} leaves {} failure domains with a working node that takes new replicas; "
+      "tolerated_failures {} needs {}: restore or add a node, or restart a draining node to cancel "
+      "its drain",
+      draining_names, domains.size(), map.tolerated_failures, 2 * map.tolerated_failures + 1));
+}
+
 void AddVoterProblems(SpaceStatus& status, const ClusterView& view, GroupId group) {
   const GroupSummary& summary = GetGroupSummary(status, group);
   for (const NodeId node : summary.quorum.stalled_nodes) {
@@ -122,6 +144,7 @@ void AssessFaultTolerance(SpaceStatus& status, const ClusterView& view) {
   }
   status.survivable_failures = CountFailuresThatVersionsSurvive(status);
   const std::set<NodeId> impaired_nodes = FindImpairedNodes(status);
+  AssessDrains(status, map, impaired_nodes);
   std::vector<std::string> weak_groups;
   for (const GroupId group : map.ListGroups()) {
     const GroupSummary& summary = GetGroupSummary(status, group);

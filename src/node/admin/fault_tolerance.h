@@ -14,7 +14,8 @@ const GroupSummary& GetGroupSummary(const SpaceStatus& status, GroupId group);
 // Fails if a responsive node of the group's placement does not vote, because it has not caught up.
 Status CheckVotersPromoted(const ClusterView& view, GroupId group, const GroupSummary& summary);
 
-// Sets `status.survivable_failures`, and adds a problem for each voter and group that lowers it.
+// Sets `status.survivable_failures`, and adds a problem for each voter, group and drain that lowers
+// it.
 void AssessFaultTolerance(SpaceStatus& status, const ClusterView& view);
 
 }  // namespace rostrum

@@ -1,4 +1,5 @@
 // Requests of the operator's tools under faults, with whole nodes in simulated time.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
@@ -68,6 +69,48 @@ TEST_F(AdminFaultTest, OnlyTheControllerDeniesThatANodeExists) {
   EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kNotFound);
   space_.network().IsolateNode(hosts_[0].id);
   EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kUnavailable);
+}
+
+// n0 and n3 are the nodes of one of the three racks.
+class SuspendedDrainTest : public AdminFaultTest {
+ protected:
+  // Must directly follow the fault of n3: the drain is refused once that fault is detected.
+  void ExpectSuspendedDrain() {
+    const Status drain = Call(hosts_[2], session::DrainRequest{"n0", 1s}).status();
+    ASSERT_THAT(drain.message(), testing::HasSubstr("still draining"));
+    const SpaceStatus status = GetSettledStatus();
+    EXPECT_EQ(status.survivable_failures, 0);
+    EXPECT_THAT(status.problems, testing::Contains(testing::HasSubstr(R"(drain of ["n0"])")));
+  }
+
+  void ExpectRestoredProtection() {
+    const SpaceStatus status = GetSettledStatus();
+    EXPECT_EQ(status.survivable_failures, 1);
+    EXPECT_THAT(status.problems, testing::IsEmpty());
+  }
+
+  SpaceStatus GetSettledStatus() {
+    loop_.RunFor(kTimeout);
+    return *Call(hosts_[2], session::StatusRequest{kTimeout});
+  }
+};
+
+TEST_F(SuspendedDrainTest, StatusOmitsARackWithADrainingAndADeadNode) {
+  space_.CrashNode(hosts_[3], SimulatedNetwork::FailureMode::kSilent);
+  ExpectSuspendedDrain();
+  space_.StartNode(hosts_[3]);
+  ExpectRestoredProtection();
+}
+
+TEST_F(SuspendedDrainTest, StatusOmitsARackWithADrainingNodeAndAHungDisk) {
+  const auto set_disk_hung = [&](bool is_hung) {
+    hosts_[3].object_disk.conditions.is_hung = is_hung;
+    hosts_[3].process->raft_storage->SetConditions({.is_hung = is_hung});
+  };
+  set_disk_hung(true);
+  ExpectSuspendedDrain();
+  set_disk_hung(false);
+  ExpectRestoredProtection();
 }
 
 }  // namespace
