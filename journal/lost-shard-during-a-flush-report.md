@@ -7,6 +7,16 @@ voters, but evidently not a majority of the controller's, so they kept trying to
 
 **Fix.** A node makes no further attempt once any group seems to lack a quorum.
 
-**Cost.** A node whose first attempt fails during such an outage counts as crashed. A flush that itself takes longer than `failure_timeout` can still give this error.
+**Cost.** A node whose first attempt fails during such an outage counts as crashed.
 
-**Test.** Only that fault test, which is unchanged and seldom shows it. No tester has tried the fix.
+## A slow flush
+
+That fix only shortened the node's stay. A flush that outlasted the voters by `failure_timeout` still gave the error, with its advice to run `rostrum recover`.
+
+**Cause.** `IsGroupLost` took the voters' silence for a loss, although the signal that stops the calling node may have stopped them too.
+
+**Fix.** An exiting node takes no group for lost. Its calls end as unavailable at their timeouts. The flush itself needs no answer from a shard.
+
+**Cost.** A client of a node whose last flush hangs does not learn of a real loss of a shard from that node. A node that has had no signal still reports stopped voters as a loss.
+
+**Test.** `test_call_through_a_flushing_node_reports_no_lost_shard` raised `LostError` before. `LeaderClientTest.AnExitingNodeReportsNoLostShard` checks the rule in simulated time.

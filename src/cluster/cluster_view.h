@@ -41,7 +41,7 @@ class ClusterView {
   // True while the space is initialized and this process is a live member of it.
   bool IsReady() const { return map().is_ready && local_incarnation() != Incarnation{}; }
 
-  // True during this process's last flush. Only the consensus plane's view has it.
+  // True during this process's last flush.
   bool is_exiting() const { return is_exiting_; }
   void BeginExit() { is_exiting_ = true; }
 

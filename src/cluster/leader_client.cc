@@ -14,7 +14,10 @@ namespace rostrum {
 namespace {
 
 // P5. A node that is cut off cannot tell a dead voter from one that it does not reach.
-bool IsGroupLost(const ClusterSnapshot& snapshot, GroupId group) {
+// The signal that stops an exiting node may have stopped the voters too.
+bool IsGroupLost(const ClusterView& view, GroupId group) {
+  if (view.is_exiting()) return false;
+  const ClusterSnapshot& snapshot = view.snapshot();
   if (snapshot.is_isolated || snapshot.map->phase != SpacePhase::kRunning) return false;
   const GroupPlacement& placement = snapshot.map->GetPlacement(group);
   return placement.has_failed_recovery ||
@@ -143,7 +146,7 @@ TimePoint LeaderCall::SendNextAttempt() {
   if (!view_.map().HasGroup(group_)) return kNoDeadline;
   const bool is_leader_pending =
       leader && view_.IsResponsive(*leader) && GetTarget(*leader).is_pending;
-  if (!options_.ignores_group_loss && !is_leader_pending && IsGroupLost(view_.snapshot(), group_)) {
+  if (!options_.ignores_group_loss && !is_leader_pending && IsGroupLost(view_, group_)) {
     result_ = MakeError(ErrorCode::kLost, "{} has lost a majority of its voters{}",
                         DescribeGroup(group_), DescribeSilentQuorum(view_, group_));
     return start_time_;

@@ -37,7 +37,8 @@ class LeaderClient {
 
   // Returns the leader's reply. Without one by `deadline`, fails with kOutcomeUnknown if an attempt
   // may have taken effect, and with kUnavailable otherwise. Fails with kLost while a majority of
-  // the group's voters is dead. Sets `*had_unknown_outcome` once an attempt ends without an answer.
+  // the group's voters is dead, unless this node is exiting. Sets `*had_unknown_outcome` once an
+  // attempt ends without an answer.
   template <RequestMessage Request>
   Task<Result<typename Request::Reply>> Call(GroupId group, const Request& request,
                                              TimePoint deadline,

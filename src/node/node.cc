@@ -38,7 +38,7 @@ Node::Node(NodeEnvironment environment)
                                    .stop_claiming = [this] { StopClaiming(); },
                                    .flush_replicas = [this] { return SyncAllReplicas(); },
                                    .stop_process = environment_.on_shutdown,
-                                   .is_exiting = [this] { return is_exiting_; }})),
+                                   .is_exiting = [this] { return data_view_.is_exiting(); }})),
       consensus_view_(environment_.consensus_rpc.loop(), environment_.contact.GetId(),
                       environment_.settings),
       controller_(ControllerService::Create(environment_.consensus_rpc, consensus_view_,

@@ -44,10 +44,10 @@ class Node {
   // These run on the data plane's loop.
   void AcceptSession(std::unique_ptr<SessionChannel> channel);
   void StopClaiming() { holder_->StopClaiming(); }
-  // From then on, the node takes no replicas, takes no silent holder's copies for lost, and
-  // `rostrum status` does not count it as ready.
+  // From then on, the node takes no replicas, takes no silent holder's copies and no silent group
+  // for lost, and `rostrum status` does not count it as ready.
   void BeginExit() {
-    is_exiting_ = true;
+    data_view_.BeginExit();
     StopClaiming();
     environment_.consensus_rpc.loop().Post([this] { consensus_view_.BeginExit(); });
   }
@@ -66,7 +66,6 @@ class Node {
   const NodeEnvironment environment_;
 
   // The data plane.
-  bool is_exiting_ = false;
   ClusterView data_view_;
   LeaderClient leaders_;
   TransferCounters inline_counters_;

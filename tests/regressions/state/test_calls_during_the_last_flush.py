@@ -6,6 +6,7 @@ import time
 import pytest
 
 import rostrum
+from harness import wait_until
 
 
 def test_flushed_step_is_neither_lost_nor_rolled_back(create_cluster, fault_library):
@@ -61,6 +62,31 @@ def test_node_that_flushes_first_is_not_declared_dead(create_cluster, fault_libr
     for node, offset in zip(slow_nodes, log_offsets, strict=True):
         assert node.wait_for_exit() == 0
         assert "declaring node" not in node.read_log()[offset:]
+
+
+def test_call_through_a_flushing_node_reports_no_lost_shard(create_cluster, fault_library):
+    cluster = create_cluster(9, rack_count=3, ram="16MB", shards=1, failure_timeout="1s")
+    for node in cluster.nodes:
+        node.preload_fault_library(fault_library)
+    cluster.start()
+    for node in cluster.nodes:
+        node.connect().put(f"field/{node.name}", bytes(100_000))
+    voters = cluster.get_status()["shards"][0]["voters"]
+    fast_nodes = [cluster.get_node(name) for name in voters]
+    slow_nodes = [node for node in cluster.nodes if node not in fast_nodes]
+    client = slow_nodes[0].connect()
+
+    for node in slow_nodes:
+        node.fault_file.write_text("hang")
+        node.process.terminate()
+    for node in slow_nodes:
+        wait_until(lambda node=node: "syncing replicas to disk before exit" in node.read_log())
+    for node in fast_nodes:
+        node.process.terminate()
+    for node in fast_nodes:
+        node.wait_for_exit()
+    with pytest.raises(rostrum.UnavailableError):
+        client.get("field/n0", timeout=4)
 
 
 def test_begin_run_between_staggered_sigterms_keeps_a_flushed_step(start_cluster):

@@ -148,6 +148,17 @@ TEST_F(LeaderClientTest, OnlyANodeThatIsNotIsolatedReportsALostShard) {
   EXPECT_EQ(CallShard(), ErrorCode::kUnavailable);
 }
 
+TEST_F(LeaderClientTest, AnExitingNodeReportsNoLostShard) {
+  for (const NodeId voter : {voters_[0], voters_[1]}) {
+    network_.RemoveNode(voter);
+    snapshot_.suspects.insert(voter);
+  }
+  snapshot_.expired_suspects = snapshot_.suspects;
+  ASSERT_EQ(CallShard(), ErrorCode::kLost);
+  view_.BeginExit();
+  EXPECT_EQ(CallShard(), ErrorCode::kUnavailable);
+}
+
 TEST_F(LeaderClientTest, SendsAJoinToAGroupThatLooksLost) {
   snapshot_.suspects.insert(voters_.begin(), voters_.end());
   snapshot_.expired_suspects = snapshot_.suspects;
