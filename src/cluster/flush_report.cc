@@ -1,7 +1,5 @@
 #include "cluster/flush_report.h"
 
-#include <algorithm>
-
 #include "cluster/controller_messages.h"
 
 namespace rostrum {
@@ -26,11 +24,6 @@ Task<> ReportFlush(EventLoop& loop, ClusterView& view, LeaderClient& leaders) {
     }
     while (view.local_incarnation() == incarnation && !loop.HasPassed(retry_time))
       co_await view.WaitForChange(retry_time);
-    // When all nodes stop, one that stays would soon report a shard as lost to its clients.
-    const auto lacks_quorum = [&](GroupId group) {
-      return view.map().HasLostQuorum(group, is_unresponsive);
-    };
-    if (std::ranges::any_of(view.map().ListGroups(), lacks_quorum)) break;
   }
 }
 
