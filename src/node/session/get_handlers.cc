@@ -29,8 +29,9 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
           context_.reader.fetcher().Fetch(*record, CopyPurpose::kRead, context_.loop.GetTime());
       std::ignore = co_await RunWithDeadline(context_.loop, std::move(fetch), deadline);
     }
-    Result<OpenedObject> object = co_await context_.reader.Open(
-        std::move(*record), context_.is_local && !request.is_partial, deadline);
+    Result<OpenedObject> object =
+        co_await context_.reader.Open(std::move(*record), context_.is_local && !request.is_partial,
+                                      deadline, request.ignores_group_loss);
     if (object.ok()) {
       if (request.selector.version || request.selector.step) read_ahead_.RecordGet(object->record);
       co_return context_.ExportObject(std::move(*object));
