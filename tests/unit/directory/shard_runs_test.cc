@@ -138,6 +138,24 @@ TEST_F(ShardRunsTest, RepeatedFenceRevokesTheIncompleteStepsOfAnInterruptedFirst
   EXPECT_THAT(state.runs().GetStream("s").incomplete_steps, ElementsAre(1));
 }
 
+TEST_F(ShardRunsTest, NameThatRepeatsItsStepBetweenSlicesCountsOnce) {
+  constexpr uint64_t kNameCount = StepCounter::kSliceSize + 10;
+  const auto put_step = [this](int64_t step) {
+    for (uint64_t index = 0; index < kNameCount; ++index)
+      PutVersion("s/a" + std::to_string(index), step);
+  };
+  put_step(1);
+  put_step(2);
+  StepCounter counter(state, {.patterns = {"s/*"}, .limit = 8, .assessed_step_count = 2});
+  ASSERT_TRUE(counter.CountNextSlice());
+  do {
+    PutVersion("s/a0", 2);
+    PutVersion("s/a0", 1);
+  } while (counter.CountNextSlice());
+  const StepCount readable{.readable_count = kNameCount};
+  EXPECT_THAT(counter.counts(), ElementsAre(Pair(2, readable), Pair(1, readable)));
+}
+
 TEST_F(ShardRunsTest, LargeStepIsAssessedInSlicesAndLowerStepsAreOnlyCounted) {
   constexpr uint64_t kNameCount = StepCounter::kSliceSize + 10;
   for (const int64_t step : {1, 2}) {

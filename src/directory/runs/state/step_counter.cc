@@ -39,18 +39,16 @@ bool StepCounter::CountIndexedSteps(std::string_view stream) {
   for (auto entry = std::make_reverse_iterator(steps.upper_bound(cursor_.step));
        entry != steps.rend(); ++entry, ++cursor_.step_count) {
     const auto& [step, ids] = *entry;
-    if (std::exchange(cursor_.step, step) != step) cursor_.version = {};
+    cursor_.step = step;
+    // A slice never ends within a step, because a repeated put gives its name another id in `ids`.
+    if (visit_count_ >= kSliceSize) return false;
     StepCount* count = FindCount(ids[0]);
     if (count == nullptr) break;
     if (cursor_.step_count >= request_.assessed_step_count) {
       count->unassessed_count += ids.size();
       continue;
     }
-    for (const auto* id = std::ranges::lower_bound(ids, cursor_.version); id != ids.end(); ++id) {
-      cursor_.version = *id;
-      if (visit_count_ >= kSliceSize) return false;
-      AssessVersion(*id, *count);
-    }
+    for (const VersionId id : ids) AssessVersion(id, *count);
   }
   return true;
 }

@@ -15,7 +15,8 @@ std::map<ObjectId, std::string> ListPinnedInputs(const OutputRow& output);
 // Answers a CountStepsRequest in slices, between which log entries may apply.
 //
 // A pattern for a whole stream reads the StepIndex, and visits only the versions of the steps that
-// it assesses. Any other pattern visits the highest steps of each matching name.
+// it assesses, each step in one slice. Any other pattern visits the highest steps of each matching
+// name.
 class StepCounter {
  public:
   static constexpr size_t kSliceSize = 4096;  // In versions and names.
@@ -30,7 +31,6 @@ class StepCounter {
   // The position within the current pattern.
   struct Cursor {
     int64_t step = 0;
-    VersionId version{};
     size_t step_count = 0;
     std::string last_name;
   };
