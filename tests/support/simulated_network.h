@@ -64,6 +64,10 @@ class SimulatedNetwork {
   void UnblockLink(NodeId source, NodeId destination) {
     blocked_links_.erase({source, destination});
   }
+  // Adds `delay` to what `source` sends to `destination`, replies included.
+  void SetLinkDelay(NodeId source, NodeId destination, Duration delay) {
+    link_delays_[{source, destination}] = delay;
+  }
   // Blocks both directions between the two sides.
   void PartitionNodes(const std::vector<NodeId>& first_side,
                       const std::vector<NodeId>& second_side);
@@ -113,6 +117,7 @@ class SimulatedNetwork {
   std::set<NodeId> silent_nodes_;
   std::set<NodeId> isolated_nodes_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
+  std::map<std::pair<NodeId, NodeId>, Duration> link_delays_;
   boost::unordered_flat_map<Channel, TimePoint> last_arrival_times_;
   uint64_t message_count_ = 0;
   boost::unordered_flat_map<NodeId, uint64_t> node_message_counts_;

@@ -263,7 +263,8 @@ Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction&
                                                               const BeginRunRequest& request) {
   RunPlan plan{CheckNotDerived(request.stream, transaction.replies)};
   if (!plan.refusal.ok()) co_return plan;
-  const auto found = co_await search_.FindResumeStep(request.stream, request.name_count);
+  const auto found = co_await search_.FindResumeStep(request.stream, request.name_count,
+                                                     transaction.record.is_fenced);
   ROSTRUM_CO_RETURN_IF_ERROR(found);
   plan.resume_step = found->step;
   if (transaction.record.run.id == 0) {

@@ -91,8 +91,10 @@ Task<> StepSearch::RunSharedSearches(SearchKey key) {
 }
 
 Task<Result<StepSearch::ResumeStep>> StepSearch::FindResumeStep(std::string stream,
-                                                                uint64_t name_count) {
-  const Query query{.patterns = MakeStreamPatterns(stream), .name_count = name_count};
+                                                                uint64_t name_count,
+                                                                bool is_fenced) {
+  const Query query{
+      .patterns = MakeStreamPatterns(stream), .name_count = name_count, .is_fenced = is_fenced};
   co_return co_await FindUsableStep(query);
 }
 
@@ -176,12 +178,26 @@ Task<Status> StepSearch::AddPublishers(CountPublishersRequest request, Publisher
 
 Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& query) {
   Result<Outcome> outcome = co_await SearchVerifiedSteps(query);
+  bool has_stable_counts = false;
   // A candidate usually retires because a higher step has completed, which the search had passed.
   for (int count = 1; count < kMaxSearchCount && outcome.ok() && outcome->has_raced_retention;
        ++count) {
+    const PeakCounts previous_counts = std::move(outcome->peak_counts);
     outcome = co_await SearchVerifiedSteps(query);
+    has_stable_counts |= outcome.ok() && outcome->peak_counts == previous_counts;
   }
   ROSTRUM_CO_RETURN_IF_ERROR(outcome);
+  uint64_t peak_total = 0;
+  for (const auto& [count, step] : outcome->peak_counts) peak_total += count;
+  // The shards have enough names for a complete step, and advanced between all the searches.
+  const bool may_be_skewed = outcome->has_raced_retention && !query.is_fenced && !has_stable_counts;
+  if (!outcome->step && may_be_skewed && peak_total >= query.name_count) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "no step of {:?} had name_count={} names in {} searches, but its producers "
+                        "advanced during each, so a complete step may have retired between the "
+                        "answers of two shards",
+                        query.patterns.front(), query.name_count, kMaxSearchCount);
+  }
   if (!outcome->is_decided) {
     // A lower step would be wrong too, because the caller retires the versions above it.
     co_return MakeError(ErrorCode::kUnavailable,
@@ -355,7 +371,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
     request.assessed_step_count =
         std::min<uint64_t>(remaining_count, kMaxPageSize) + kExpectedIncompleteStepCount;
     request.limit = std::max(request.limit, request.assessed_step_count);
-    const Result<StepCounts> totals = co_await CountSteps(request, max_step);
+    const Result<StepCounts> totals = co_await CountSteps(request, max_step, &outcome.peak_counts);
     ROSTRUM_CO_RETURN_IF_ERROR(totals);
     request.limit = std::min(4 * request.limit, kMaxPageSize);
     has_versions |= !totals->empty();
@@ -387,15 +403,15 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
       }
     }
   }
-  // A shard that answers late may have retired every step that an earlier answer has. A run's
-  // search follows its fence, so no step completes meanwhile.
-  const bool may_be_skewed = has_versions && !query.uses_run_name_counts;
+  // A shard that answers late may have retired every step that an earlier answer has.
+  const bool may_be_skewed = has_versions && !query.is_fenced;
   outcome.has_raced_retention |= candidate.has_value() || may_be_skewed;
   co_return outcome;
 }
 
 Task<Result<StepCounts>> StepSearch::CountSteps(CountStepsRequest request,
-                                                std::optional<int64_t>& next_max_step) {
+                                                std::optional<int64_t>& next_max_step,
+                                                PeakCounts* peak_counts) {
   const ClusterSnapshot& snapshot = context_.view().snapshot();
   request.epoch = std::max(snapshot.map->epoch, context_.state().map().epoch);
   request.suspects.insert(request.suspects.end(), snapshot.suspects.begin(),
@@ -411,6 +427,13 @@ Task<Result<StepCounts>> StepSearch::CountSteps(CountStepsRequest request,
     for (const auto& [step, count] : *page) AddCount(count, totals[step]);
     if (page->size() == request.limit) {
       min_counted_step = std::max(min_counted_step, page->rbegin()->first);
+    }
+  }
+  if (peak_counts != nullptr) {
+    peak_counts->resize(pages.size());
+    for (size_t shard = 0; auto& peak : *peak_counts) {
+      for (const auto& [step, count] : *pages[shard++])
+        peak = std::max(peak, {count.GetTotal(), step});
     }
   }
   totals.erase(totals.upper_bound(min_counted_step), totals.end());

@@ -16,7 +16,8 @@
 namespace rostrum {
 
 // Finds the newest complete steps from the counts of every shard. Its tasks fail with kUnavailable
-// if a shard does not answer, or if the result depends on an undecided version.
+// if a shard does not answer, if the result depends on an undecided version, or if steps complete
+// and retire between the shards' answers.
 class StepSearch {
  public:
   struct ResumeStep {
@@ -36,7 +37,7 @@ class StepSearch {
   // Concurrent callers share a search that begins after all of them have called.
   Task<Result<std::optional<int64_t>>> FindCompleteStep(FindCompleteStepRequest request);
   // Judges each step by the name_count of its run, or by `name_count` if the stream has had none.
-  Task<Result<ResumeStep>> FindResumeStep(std::string stream, uint64_t name_count);
+  Task<Result<ResumeStep>> FindResumeStep(std::string stream, uint64_t name_count, bool is_fenced);
   // Returns the `keep_steps`th readable step from `newest_complete_step` downwards.
   Task<Result<Floor>> FindFloor(std::string stream, int64_t newest_complete_step,
                                 uint64_t keep_steps);
@@ -53,6 +54,7 @@ class StepSearch {
     std::vector<std::string> patterns;
     uint64_t name_count = 0;
     bool uses_run_name_counts = true;
+    bool is_fenced = false;  // No step completes during the search.
     int64_t max_step = kMaxStep;
     uint64_t step_count = 1;              // The search ends at this many usable steps.
     bool requires_readable_step = false;  // If false, a step that may become readable is usable.
@@ -66,6 +68,9 @@ class StepSearch {
     std::map<NodeId, std::vector<ObjectId>> objects;  // By former holder.
   };
 
+  // For each shard, its highest version count of any step, and the newest step with that count.
+  using PeakCounts = std::vector<std::pair<uint64_t, int64_t>>;
+
   struct Outcome {
     std::optional<int64_t> step;
     bool is_decided = true;
@@ -76,6 +81,7 @@ class StepSearch {
     bool precedes_recovery = false;       // See StepCount.
     std::map<ObjectId, std::string> inputs;  // Those that `step` needs for regeneration.
     bool precedes_skipped_versions = false;  // See StepCount.
+    PeakCounts peak_counts;
   };
 
   using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.
@@ -97,9 +103,10 @@ class StepSearch {
   Task<std::vector<ObjectId>> ProbeCopies(NodeId node, std::vector<ObjectId> objects);
   Task<Result<Outcome>> SearchSteps(const Query& query);
   // Sums the replies, and omits the steps that some shard has not reached. Sets `next_max_step` if
-  // there may be lower steps.
+  // there may be lower steps. Raises `*peak_counts` to the replies' counts.
   Task<Result<StepCounts>> CountSteps(CountStepsRequest request,
-                                      std::optional<int64_t>& next_max_step);
+                                      std::optional<int64_t>& next_max_step,
+                                      PeakCounts* peak_counts = nullptr);
   // Adds every page of one shard to `total`.
   Task<Status> AddPublishers(CountPublishersRequest request, PublisherCounts& total);
 
