@@ -95,9 +95,23 @@ answers for itself, with or without its copies, and `node-remove` and `recover` 
 
 **Cost.** A node that crashed just before the stop, or during the resume, is awaited too. So are the absent nodes of a later cold start that the leader's process survives. That matters only for a step of which no returned node has a copy.
 
-**What remains.** The leader at the end of the restart has no shutdown record if it was killed during the stop or crashed during the resume. Absent nodes then count as crashed.
+**Test.** `test_holders_that_resume_late.py`.
 
-**Test.** `test_holders_that_resume_late.py`, in which the crash during the resume is an expected failure.
+## A crash during the resume
+
+That fix left a case open, as an expected failure. If the nodes crashed during the resume, the next leader had no shutdown record. It took the absent holder for crashed, and `begin_run` retired its step.
+
+**Cause.** A shutdown record is valid for one process, so only that process's memory had the fact that the stop was clean.
+
+**Fix.** The commit that begins a cold start sets the map's appended field `follows_clean_stop`, if the leader has a shutdown record or finds the space stopping for a `down`. The field lasts
+until the space runs. Unlike a flag on each node, it leaves nothing behind for a later crash.
+
+**Cost.** One byte in the map. A node that stays away after a power loss during a `down` or a resume is awaited too, for a step of which no returned node has a copy.
+
+**What remains.** Nothing records a stop by signals if the controller's leader was killed in it, or if it crashes again before the resume's first commit. A node that flushed without a report then counts as crashed.
+The resumed nodes have the same state as if it had crashed with them. Only its shutdown record differs, which was rejected above.
+
+**Test.** `test_run_waits_for_a_late_holder_after_a_crash_during_the_resume`, after `down` and after SIGTERM. The test that follows it is an expected failure for what remains.
 
 ## A rejoin during the last flush
 

@@ -123,6 +123,8 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
       }
       map.feature_level = std::max(map.feature_level, kFeatureLevel);
       if (is_cold_start) {
+        // A shutdown record is valid for one process, and the cold start can outlast it.
+        map.follows_clean_stop |= host_.HasShutdownRecord() || map.phase == SpacePhase::kStopping;
         map.phase = SpacePhase::kRestarting;
         map.phase_epoch = map.epoch;  // Also if it interrupts an earlier cold start.
         map.interrupted_restart_epoch = {};

@@ -170,6 +170,7 @@ Status RemoveDeadNode(ClusterMap& map, const std::string& node_name) {
 void SetPhase(ClusterMap& map, SpacePhase phase) {
   if (phase == SpacePhase::kRunning) {
     map.interrupted_restart_epoch = {};
+    map.follows_clean_stop = false;
   } else if (map.phase == SpacePhase::kRestarting && phase == SpacePhase::kStopping &&
              map.interrupted_restart_epoch == Epoch{}) {
     map.interrupted_restart_epoch = map.phase_epoch;

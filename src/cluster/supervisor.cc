@@ -199,13 +199,14 @@ Task<> Supervisor::SupervisePhase() {
     // An abandoned shutdown may have stopped some nodes, so it continues as a restart.
     auto commit = writer_.CommitChange([this, phase, phase_epoch, absent_entries](ClusterMap& map) {
       if (map.phase_epoch != phase_epoch) return Status();
+      const bool follows_clean_stop = follows_clean_stop_ || map.follows_clean_stop;
       SetPhase(map,
                phase == SpacePhase::kStopping ? SpacePhase::kRestarting : SpacePhase::kRunning);
       // Nodes that stop together cannot report their flushes. They are assumed to have stopped as
-      // this node did.
+      // the controller's leader did.
       for (const NodeEntry& entry : absent_entries) {
         const NodeId node = entry.contact.GetId();
-        if (follows_clean_stop_ && map.IsLive(node, entry.incarnation))
+        if (follows_clean_stop && map.IsLive(node, entry.incarnation))
           map.nodes.at(node).has_flushed = true;
       }
       // In a running space their replicas would count as verified, and make real ones surplus.

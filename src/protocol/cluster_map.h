@@ -132,6 +132,8 @@ struct ClusterMap {
   Epoch forgotten_deletion_epoch{};  // Of the latest deletion whose entry has left `streams`.
   // The `phase_epoch` of a cold start that a shutdown has interrupted. 0 in kRunning.
   Epoch interrupted_restart_epoch{};
+  // A cold start since the space last ran has followed a clean stop. False in kRunning.
+  bool follows_clean_stop = false;
 
   bool operator==(const ClusterMap&) const = default;
 

@@ -6,7 +6,7 @@ namespace rostrum {
 namespace {
 
 void CopyScalarFields(const ClusterMap& source, ClusterMap& destination) {
-  static_assert(boost::pfr::tuple_size_v<ClusterMap> == 13, "a delta must cover every field");
+  static_assert(boost::pfr::tuple_size_v<ClusterMap> == 14, "a delta must cover every field");
   destination.epoch = source.epoch;
   destination.is_ready = source.is_ready;
   destination.tolerated_failures = source.tolerated_failures;
@@ -16,6 +16,7 @@ void CopyScalarFields(const ClusterMap& source, ClusterMap& destination) {
   destination.feature_level = source.feature_level;
   destination.forgotten_deletion_epoch = source.forgotten_deletion_epoch;
   destination.interrupted_restart_epoch = source.interrupted_restart_epoch;
+  destination.follows_clean_stop = source.follows_clean_stop;
 }
 
 template <typename Map>

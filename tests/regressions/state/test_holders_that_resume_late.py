@@ -88,14 +88,23 @@ def test_run_does_not_wait_for_a_holder_after_a_power_loss(start_cluster):
     assert client.begin_run("field", name_count=1, timeout=60).step == 1
 
 
-@pytest.mark.xfail(
-    reason="a controller that has crashed since the clean stop takes absent nodes for crashed",
-    raises=pytest.fail.Exception,
-    strict=False,  # On a slow host, the first resume can declare the holder dead.
-)
-def test_run_waits_for_a_late_holder_after_a_crash_during_the_resume(start_cluster):
+@pytest.mark.parametrize("stop_space", [stop_with_down, stop_with_sigterm])
+def test_run_waits_for_a_late_holder_after_a_crash_during_the_resume(start_cluster, stop_space):
     cluster, holder = create_two_steps(start_cluster)
-    stop_with_down(cluster)
+    stop_space(cluster)
     start_other_nodes(cluster, holder)
     kill_nodes(cluster)
+    check_run_waits(resume_until_step_is_lost(cluster, holder), holder)
+
+
+@pytest.mark.xfail(
+    reason="nothing records the flush of a node that stops after the controller has crashed",
+    strict=False,
+)
+def test_run_waits_for_a_late_holder_that_flushed_after_the_other_nodes_crashed(start_cluster):
+    cluster, holder = create_two_steps(start_cluster)
+    for node in cluster.nodes:
+        if node is not holder:
+            node.kill()
+    holder.terminate()
     check_run_waits(resume_until_step_is_lost(cluster, holder), holder)
