@@ -1,7 +1,7 @@
 #include "node/admin/run_monitor.h"
 
 #include <algorithm>
-#include <iterator>
+#include <set>
 
 #include "cluster/broadcaster.h"
 #include "node/put/local_writers.h"
@@ -13,6 +13,21 @@ namespace {
 
 constexpr size_t kMaxStreamCount = 4096;
 constexpr size_t kMaxRelayCount = 3;
+
+// Prefers distinct racks, because the nodes of one rack can be behind the same cut link.
+std::vector<NodeId> SelectRelays(const ClusterMap& map, const std::vector<NodeId>& candidates) {
+  std::set<std::string_view> racks;
+  std::vector<NodeId> relays;
+  std::vector<NodeId> other_nodes;
+  for (const NodeId node : candidates) {
+    const NodeEntry* entry = map.FindNode(node);
+    const bool has_new_rack = entry != nullptr && racks.insert(entry->contact.rack).second;
+    (has_new_rack ? relays : other_nodes).push_back(node);
+  }
+  relays.insert(relays.end(), other_nodes.begin(), other_nodes.end());
+  relays.resize(std::min(relays.size(), kMaxRelayCount));
+  return relays;
+}
 
 }  // namespace
 
@@ -103,20 +118,30 @@ Task<Result<uint64_t>> RunMonitor::CountLiveWriters(session::CountLiveWritersReq
   auto replies = co_await Broadcast<ListLocalWritersRequest>(context_.rpc, targets, options);
 
   // Nobody suspects a node whose only fault is a cut link to this node or to a broadcast relay.
-  std::vector<NodeId> relays;
-  for (size_t index = 0; index < targets.size() && relays.size() < kMaxRelayCount; ++index) {
-    if (replies[index].ok() && targets[index].node != context_.view.local_node())
-      relays.push_back(targets[index].node.value());
-  }
-  std::vector<BroadcastTarget> retries;
+  constexpr MessageType kType = ListLocalWritersRequest::kType;
+  BroadcastRequest retry{kType.plane, std::string(kType.name), {}, options};
+  retry.options.timeout = options.timeout / 4 * 3;
+  std::vector<NodeId> candidates;
   for (size_t index = 0; index < targets.size(); ++index) {
-    if (replies[index].ok()) continue;
-    for (const NodeId relay : relays)
-      retries.push_back({.node = targets[index].node, .payload = payload, .relay = relay});
+    if (!replies[index].ok()) {
+      retry.targets.push_back(targets[index]);
+    } else if (targets[index].node != context_.view.local_node()) {
+      candidates.push_back(targets[index].node.value());
+    }
   }
-  auto relayed_replies =
-      co_await Broadcast<ListLocalWritersRequest>(context_.rpc, std::move(retries), options);
-  std::ranges::move(relayed_replies, std::back_inserter(replies));
+  if (!retry.targets.empty()) {
+    // Each relay is the root of its own tree: this node cannot reach a subtree of these targets.
+    std::vector<BroadcastTarget> relays;
+    for (const NodeId relay : SelectRelays(context_.view.map(), candidates))
+      relays.push_back({.node = relay, .payload = Encode(retry)});
+    const auto results =
+        co_await Broadcast<BroadcastRequest>(context_.rpc, std::move(relays), options);
+    for (const Result<std::vector<Bytes>>& result : results) {
+      if (!result.ok()) continue;
+      for (const Bytes& reply : *result)
+        replies.push_back(DecodeResult<ListLocalWritersRequest::Reply>(reply));
+    }
+  }
 
   boost::unordered_flat_set<uint64_t> name_hashes;
   for (const Result<std::vector<uint64_t>>& reply : replies) {

@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
+#include <set>
+
 #include "base/checksum.h"
 #include "protocol/supervision_messages.h"
 #include "support/simulated_session.h"
@@ -12,6 +15,29 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTimeout = 30s;
+
+// Begins run 1 of "field", in which a client of each node puts one name.
+void StartWriters(SimulatedSpace& space) {
+  SimulatedLoop& loop = space.loop();
+  std::deque<SimulatedHost>& hosts = space.hosts();
+  const uint32_t name_count = space.options().node_count;
+  SimulatedSession supervisor(loop, hosts[0]);
+  ASSERT_TRUE(loop.RunTask(supervisor.SendHello()).ok());
+  const session::BeginRunRequest begin{{.stream = "field", .name_count = name_count, .token = 1},
+                                       kTimeout};
+  ASSERT_EQ(loop.RunTask(supervisor.Call(begin, kTimeout)).status().message(), "");
+  for (uint64_t index = 0; SimulatedHost & host : hosts) {
+    SimulatedSession writer(loop, host);
+    ASSERT_TRUE(loop.RunTask(writer.SendHello()).ok());
+    const Bytes data(1);
+    session::PutInlineRequest put{
+        {{ClientId{++index}, 1}, "field/" + host.contact.name, 1}, data, ComputeChecksum(data)};
+    put.header.metadata.step = 1;
+    put.header.metadata.run = 1;
+    put.timeout = kTimeout;
+    ASSERT_EQ(loop.RunTask(writer.Call(put, kTimeout)).status().message(), "");
+  }
+}
 
 class AdminFaultTest : public testing::Test {
  protected:
@@ -32,21 +58,7 @@ class AdminFaultTest : public testing::Test {
 };
 
 TEST_F(AdminFaultTest, WriterCountIncludesNodesBehindCutLinks) {
-  SimulatedSession supervisor(loop_, hosts_[0]);
-  ASSERT_TRUE(loop_.RunTask(supervisor.SendHello()).ok());
-  const session::BeginRunRequest begin{{.stream = "field", .name_count = 6, .token = 1}, kTimeout};
-  ASSERT_EQ(loop_.RunTask(supervisor.Call(begin, kTimeout)).status().message(), "");
-  for (uint64_t index = 0; SimulatedHost & host : hosts_) {
-    SimulatedSession writer(loop_, host);
-    ASSERT_TRUE(loop_.RunTask(writer.SendHello()).ok());
-    const Bytes data(1);
-    session::PutInlineRequest put{
-        {{ClientId{++index}, 1}, "field/" + host.contact.name, 1}, data, ComputeChecksum(data)};
-    put.header.metadata.step = 1;
-    put.header.metadata.run = 1;
-    put.timeout = kTimeout;
-    ASSERT_EQ(loop_.RunTask(writer.Call(put, kTimeout)).status().message(), "");
-  }
+  ASSERT_NO_FATAL_FAILURE(StartWriters(space_));
   const session::CountLiveWritersRequest count{"field", 1, 4s};
   space_.network().PartitionNodes({hosts_[0].id}, {hosts_[1].id});
   space_.network().PartitionNodes({hosts_[1].id}, {hosts_[2].id});
@@ -56,6 +68,40 @@ TEST_F(AdminFaultTest, WriterCountIncludesNodesBehindCutLinks) {
   space_.CrashNode(hosts_[5], SimulatedNetwork::FailureMode::kSilent);
   EXPECT_EQ(*Call(hosts_[0], count), 5);
 }
+
+// The parameter is the number of nodes in each of three racks.
+class DisconnectedRacksTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(DisconnectedRacksTest, WriterCountIncludesBothRacks) {
+  const uint32_t node_count = 3 * GetParam();
+  SimulatedLoop loop;
+  SimulatedSpace space(loop, {.node_count = node_count, .store = {.ram_bytes = 4 * kMiB}});
+  // The first candidates for relays, in id order, are all in one rack.
+  std::set<NodeId> nodes;
+  for (const SimulatedHost& host : space.hosts()) nodes.insert(host.id);
+  std::array<std::vector<NodeId>, 3> racks;
+  for (size_t index = 0; const NodeId node : nodes) {
+    const size_t rack_index = index++ / GetParam();
+    racks[rack_index].push_back(node);
+    SimulatedHost& host = space.GetHost(node);
+    space.CrashNode(host);
+    host.contact.rack = "r" + std::to_string(rack_index);
+    space.StartNode(host);
+  }
+  ASSERT_TRUE(space.Initialize().ok());
+  loop.RunFor(5s);
+  ASSERT_NO_FATAL_FAILURE(StartWriters(space));
+  space.network().PartitionNodes(racks[0], racks[1]);
+  loop.RunFor(10s);
+  for (const std::vector<NodeId>& rack : racks) {
+    SimulatedSession session(loop, space.GetHost(rack.back()));
+    const session::CountLiveWritersRequest count{"field", 1, 4s};
+    EXPECT_EQ(*loop.RunTask(session.Call(count, kTimeout)), node_count);
+  }
+}
+
+// Three relays for each of 22 nodes are more calls than kMaxBroadcastFanOut.
+INSTANTIATE_TEST_SUITE_P(RackSizes, DisconnectedRacksTest, testing::Values(4, 22));
 
 TEST_F(AdminFaultTest, DrainThroughANodeWithoutAMapIsUnavailable) {
   for (SimulatedHost& host : hosts_) space_.CrashNode(host);
