@@ -20,4 +20,11 @@ can repeat up to `n - 1` batches.
 **Open.** Counting through `chain` and `filter` was added later. It is right only while each of their items is the next batch. If a `chain` yields other items first, or a `filter` rejects
 a batch, the groups shift, and only a commit in the loop's body realigns them. With none, three other items and groups of five, three of four dropped batches still retire. Other wrappers are not followed.
 
-**Test.** `test_batches_of_a_grouping_zip.py`, with an expected failure for that `chain`. All other cases failed before, except the controls `complete_group` and `unused_zip`; `filter` was not run then.
+**Comparison.** Another independent tester (a model) found that the first version also retired the group of `zip(*[zip(enumerate(batches), range(7))] * 4)`, which 2b8ec9b kept. Returning the whole last group
+fixed that too. Of that tester's 3,000 generated programs, 750 lose a sample with 2b8ec9b and one does now, the same samples as before. 138 repeated a sample then, and 117 do now.
+
+**A failed attempt.** That program enters a kept `zip` again after its generator argument has ended. No fetch shows the new entry, so the group that the first entry has dropped counts as trained.
+Returning the last group also at the end of the stream, if the loop has a dropping wrapper, kept the samples when the second entry finds that end. It did not help within the stream.
+And a commit after a loop over `zip(*[batches] * 11, range(99))` no longer acknowledged the trained last group, so no number of epochs would drain that stream. It was reverted.
+
+**Test.** `test_batches_of_a_grouping_zip.py`, with expected failures for that `chain` and that kept `zip`. All other cases failed before, except the controls `complete_group` and `unused_zip`; `filter`, `outer_argument_ends` and `inner_argument_ends` were not run then.

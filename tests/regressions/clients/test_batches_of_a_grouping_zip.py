@@ -48,6 +48,22 @@ for *batch, _ in zip(batches, batches, generate_rates()):
 """,
         6,
     ),
+    "outer_argument_ends": (
+        """
+for batch, _ in zip(zip(*[batches] * 2), generate_rates()):
+    batch = torch.cat(batch)
+    train_batch(batch)
+""",
+        6,
+    ),
+    "inner_argument_ends": (
+        """
+for batch in zip(*[zip(enumerate(batches), range(7))] * 4):
+    batch = torch.cat([item for (_, item), _ in batch])
+    train_batch(batch)
+""",
+        4,
+    ),
     "argument_without_iter": (
         """
 class Rates:
@@ -92,3 +108,15 @@ def test_groups_of_a_chain_with_other_items(shared_cluster, stream):
     groups = "zip(*[itertools.chain([torch.empty(0, dtype=int)] * 3, batches)] * 5)"
     loops = COMMIT_AFTER_THE_LOOP.format(groups=groups)
     check_retired_samples(shared_cluster, stream, loops, 7)
+
+
+@pytest.mark.xfail(reason="nothing shows that a kept zip with a generator has ended")
+def test_groups_of_a_zip_that_is_entered_again(shared_cluster, stream):
+    loops = """
+groups = zip(zip(*[map(torch.clone, batches)] * 2), generate_rates())
+for _ in range(2):
+    for batch, _ in groups:
+        batch = torch.cat(batch)
+        train_batch(batch)
+"""
+    check_retired_samples(shared_cluster, stream, loops, 6)
