@@ -15,6 +15,10 @@ constexpr uint32_t kSlotsPerElectionTimeout = 16;
 // The interval between attempts doubles from one heartbeat interval up to this power of 2.
 constexpr uint32_t kMaxBackoffExponent = 3;
 constexpr uint32_t kMinRecoveryAttemptCount = 3;
+// The candidate's sync, the voters', and a write that either may have to wait for.
+constexpr int kWritesPerElection = 3;
+// In election timeouts. It bounds the delay that one stalled write causes.
+constexpr int kMaxVotingTimeouts = 16;
 // After a failed transfer, a member declines the next for this many election timeouts, 2 s by
 // default. That doubles with each failure, up to `kMaxBackoffExponent` times.
 constexpr uint32_t kTransferBackoffTimeouts = 5;
@@ -159,6 +163,7 @@ std::optional<LogWrite> Core::BeginWrite() {
 void Core::FinishWrite(TimePoint now) {
   now_ = now;
   is_writing_ = is_writing_hard_state_ = false;
+  last_write_duration_ = now - last_write_time_;
   state_.log.FinishWrite();
   if (std::min(matched_index_, log().durable_index()) > acknowledged_index_) SendAppendReply();
   CountVotes();
@@ -189,7 +194,7 @@ void Core::HandlePreVoteRequest(const Message& message, const VoteRequest& reque
       !pre_votes_ || request.last > position || message.sender.node < self().node;
   if (has_priority && !std::exchange(has_postponed_attempt_, true)) {
     pre_votes_.reset();
-    deadline_ = now_ + GetHeartbeatInterval() + GetCandidacyDelay();
+    deadline_ = now_ + GetVotingTime() + GetCandidacyDelay();
   }
 }
 
@@ -205,6 +210,7 @@ void Core::HandleMessage(MemberId sender, const VoteRequest& request) {
     is_hard_state_dirty_ = true;
     pre_votes_.reset();
     ResetElectionTimer();
+    deadline_ += GetVotingTime() - GetHeartbeatInterval();
   }
   state_.Send(sender, VoteReply{false, is_granted, position == LogPosition{}, GetKnownCommitIndex(),
                                 GetIdleTime(request.last)});
@@ -351,7 +357,7 @@ void Core::StartElection(ElectionKind kind) {
   inherited_idle_time_ = GetIdleTime(log().GetLastPosition());
   EnterTerm(GetSuccessor(term()));
   state_.hard_state.vote = self();
-  deadline_ = now_ + GetHeartbeatInterval() + GetCandidacyDelay();
+  deadline_ = now_ + GetVotingTime() + GetCandidacyDelay();
   votes_.emplace().AddVote(self(), false);
   RequestVotes(false);
 }
@@ -447,6 +453,13 @@ Duration Core::GetContactTimeout() const {
 
 Duration Core::GetHeartbeatInterval() const {
   return state_.options.election_timeout / kHeartbeatsPerElectionTimeout;
+}
+
+// A second candidate splits the vote if it stands before the first has synced its own vote and
+// received the others'. This member's last write estimates those syncs.
+Duration Core::GetVotingTime() const {
+  return std::clamp(kWritesPerElection * last_write_duration_, GetHeartbeatInterval(),
+                    kMaxVotingTimeouts * state_.options.election_timeout);
 }
 
 // Voters other than the last leader take consecutive slots, and other members the slot after them.

@@ -116,6 +116,8 @@ class Core {
   // Returns for how long this member heard from one leader while its log ended at `last`.
   Duration GetIdleTime(LogPosition last) const;
   Duration GetHeartbeatInterval() const;
+  // The time from a successful pre-vote until its candidate should have won.
+  Duration GetVotingTime() const;
   Duration GetCandidacyDelay();
   void ResetElectionTimer();
   uint64_t GenerateRandom();
@@ -132,6 +134,7 @@ class Core {
   bool is_writing_ = false;
   bool is_writing_hard_state_ = false;
   TimePoint last_write_time_;
+  Duration last_write_duration_{};
 
   // What a follower knows about the leader of the current term.
   std::optional<NodeId> leader_node_;
