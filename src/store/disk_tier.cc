@@ -97,9 +97,14 @@ Task<Status> DiskTier::WriteCopy(std::shared_ptr<StoredCopy> copy) {
   const auto header = std::make_shared<AlignedMemory>(location.offset);
   EncodeBlockHeader({location.block->file, 0, {{object, copy->GetChunkChecksums()}}},
                     header->bytes());
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(location.block, 0, header->bytes(), header,
-                                                   /*is_spill=*/memory != nullptr,
-                                                   memory ? copy.get() : nullptr));
+  const Status status =
+      co_await WriteSectors(location.block, 0, header->bytes(), header,
+                            /*is_spill=*/memory != nullptr, memory ? copy.get() : nullptr);
+  // The file may be gone, while the copy already counts as a replica and has no other bytes.
+  const bool may_be_damaged = !status.ok() && status.code() != ErrorCode::kUnavailable &&
+                              location == copy->GetDiskLocation();
+  if (may_be_damaged && on_read_error_) on_read_error_(object.id);
+  ROSTRUM_CO_RETURN_IF_ERROR(status);
   location.block->objects.assign(1, object.id);
   space_.MarkWritten(*location.block);
   copy->SetDiskLocation(std::move(location));

@@ -199,7 +199,8 @@ class Store {
   // True if the copy's bytes or its durability rely on a failed disk or on a damaged block.
   virtual bool DependsOnFailingDisk(const Copy& copy) const = 0;
   virtual DiskMonitor& GetDiskMonitor() = 0;
-  // `handler`, which may be null, runs when a read from disk fails or returns wrong bytes.
+  // `handler`, which may be null, runs when a read from disk fails or returns wrong bytes, and when
+  // the header of a copy that is only on disk cannot be written.
   virtual void SetReadErrorHandler(std::function<void(ObjectId)> handler) = 0;
   // Returns the replicas that an earlier process left on disk, once. They are in the store, but
   // their bytes have not been verified. Many may have retired, so a call ends at about

@@ -32,8 +32,11 @@ class ReplicaVerifier {
   // True while the disk is being scanned, or for a grace period if it or a spill file is
   // unreadable.
   bool MayFindFurtherCopies() const;
-  // True until the shards have decided on the copies of earlier incarnations, and on all offers.
-  bool HasUndecidedCopies() const { return HasStaleClaims() || offerer_.HasPendingOffers(); }
+  // True until the shards have decided on the copies of earlier incarnations, and on all offers,
+  // and while VerifyCopy runs.
+  bool HasUndecidedCopies() const {
+    return HasStaleClaims() || offerer_.HasPendingOffers() || !verifications_.empty();
+  }
   // Fails with kAlreadyExists if the disk is still being scanned after failure_timeout.
   Task<Status> AwaitRecovery();
 

@@ -20,4 +20,7 @@ def test_versions_are_protected_when_status_counts_them_so(create_cluster):
 
     (other_holder,) = set(cluster.get_holders(info)) - {node}
     other_holder.kill()
+    # At that rate, the log entries that follow a failure would take 10 to 20 s.
+    for voter in cluster.nodes:
+        voter.fault_file.unlink()
     check_payload(client, info, timeout=20)

@@ -42,6 +42,17 @@ TEST_F(ReplicaQuarantineTest, CopyOutlastsReadErrorsOrAHangAndGetsANewClaim) {
   }
 }
 
+TEST_F(ReplicaQuarantineTest, CopyWhoseHeaderCannotBeWrittenIsVerifiedAtOnce) {
+  CommitVersion(kFirst, object_);
+  const HolderProcess& process = GetProcess(kFirst);
+  GetDisk(kFirst).files.clear();
+  ASSERT_TRUE(
+      loop_.RunUntil([&] { return !process.store->GetUsage().disk_error.empty(); }, seconds(1)));
+  ASSERT_TRUE(loop_.RunUntil([&] { return !process.holder->HasUnreportedCopies(); }, seconds(2)));
+  ASSERT_EQ(offers_.size(), 1);
+  EXPECT_EQ(offers_[0].claim.condition, CopyCondition::kUnreadable);
+}
+
 TEST_F(ReplicaQuarantineTest, UnreadableCopyIsOfferedAgainEveryHour) {
   CommitVersion(kFirst, object_);
   GetDisk(kFirst).conditions.fails_reads = true;
