@@ -28,3 +28,7 @@ Returning the last group also at the end of the stream, if the loop has a droppi
 And a commit after a loop over `zip(*[batches] * 11, range(99))` no longer acknowledged the trained last group, so no number of epochs would drain that stream. It was reverted.
 
 **Test.** `test_batches_of_a_grouping_zip.py`, with expected failures for that `chain` and that kept `zip`. All other cases failed before, except the controls `complete_group` and `unused_zip`; `filter`, `outer_argument_ends` and `inner_argument_ends` were not run then.
+
+**Regressions.** An independent tester (a model) found two, neither of which lost a sample. Over `chain.from_iterable(batches)`, each sample counted as a batch, so trained batches
+stayed unacknowledged. A chain's source no longer counts; `test_samples_of_flattened_batches_are_not_counted_as_batches` shows it. The other remains: if the `zip` has a later argument,
+a complete last group that the body has not committed is trained again, as a single batch already was. The manual says so.

@@ -100,7 +100,10 @@ def _count_taken_items(wrapper: object, iterator: object) -> int:
     """Return how many items of `iterator` make one of `wrapper`, or 0 if that is not known."""
     if type(wrapper) not in (enumerate, filter, itertools.chain, itertools.islice, map, zip):
         return int(wrapper is iterator)
-    return sum(_count_taken_items(item, iterator) for item in _list_referents(wrapper))
+    referents = _list_referents(wrapper)
+    if type(wrapper) is itertools.chain:
+        del referents[:1]  # The source, each of whose items makes any number of the chain's.
+    return sum(_count_taken_items(item, iterator) for item in referents)
 
 
 def find_group_size(iterator: object) -> int:

@@ -103,6 +103,16 @@ def test_exactly_the_trained_samples_retire(shared_cluster, stream, case):
     check_retired_samples(shared_cluster, stream, *CASES[case])
 
 
+def test_samples_of_flattened_batches_are_not_counted_as_batches(shared_cluster, stream):
+    loops = """
+batches = dataset.load_batches(5)
+for samples in zip(*[itertools.chain.from_iterable(batches)] * 5):
+    samples = torch.hstack(samples)
+    trained_steps.extend(samples.tolist())
+"""
+    check_retired_samples(shared_cluster, stream, loops, 10)
+
+
 @pytest.mark.xfail(reason="other items of the chain shift the groups")
 def test_groups_of_a_chain_with_other_items(shared_cluster, stream):
     groups = "zip(*[itertools.chain([torch.empty(0, dtype=int)] * 3, batches)] * 5)"
