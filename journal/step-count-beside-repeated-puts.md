@@ -10,3 +10,6 @@ Others missed a step that was complete throughout.
 **Cost.** A shard's leader assesses all its versions of one step without a yield, so that pause grows with the names per shard.
 
 **Test.** `ShardRunsTest.NameThatRepeatsItsStepBetweenSlicesCountsOnce`, which failed before.
+
+**The measured cost.** An independent tester (a model) found that a step with 300,000 names in one shard now blocks its leader for 20 to 30 ms, above the limit of 10 ms.
+The wrong count was worse, so the fix stays. `ShardRunsTest.OnlyStepOfAStreamIsAssessedInSlices` expects that failure.

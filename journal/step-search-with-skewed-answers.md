@@ -36,3 +36,7 @@ If no peak has changed between two searches, the step that was complete between 
 
 With the fix, the tester's script still got the refusal in 3 of 4 runs, now *after* the fence, and rightly. Its producer ignores `FencedError`, so the shard that was fenced last took
 further steps alone (23 and 121 in the two runs that counted them), and `keep_last` retired the common ones. With a producer that stops at that error, none of 120 calls was refused.
+
+**A regression of that fix.** An independent tester (a model) gave two names 20,000 live steps each, none in common, and let one advance. Each search outlasted a step, so the peaks always differed,
+and the call timed out instead of returning `None` after 0.45 s. A search of over 256 steps now has only the four attempts again, so it can still miss a step that retires meanwhile.
+`SkewedSearchTest.LongHistoryWithoutACompleteStepHasNoStepBesideProducers` fails without that limit.

@@ -15,6 +15,8 @@ namespace {
 
 constexpr uint32_t kMinPageSize = 8;
 constexpr uint32_t kMaxPageSize = 1024;
+// A search of more steps outlasts a producer's step, so its repeats would never have equal peaks.
+constexpr uint64_t kMaxSkewedStepCount = 256;
 // Ranks are rarely further apart, so the first request usually ends the search.
 constexpr uint32_t kExpectedIncompleteStepCount = 2;
 constexpr int kMaxSearchCount = 4;
@@ -191,7 +193,8 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
   for (const auto& [count, step] : outcome->peak_counts) peak_total += count;
   // The shards have enough names for a complete step, and advanced between all the searches.
   const bool may_be_skewed = outcome->has_raced_retention && !query.is_fenced && !has_stable_counts;
-  if (!outcome->step && may_be_skewed && peak_total >= query.name_count) {
+  if (!outcome->step && may_be_skewed && peak_total >= query.name_count &&
+      outcome->searched_step_count <= kMaxSkewedStepCount) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "no step of {:?} had name_count={} names in {} searches, but its producers "
                         "advanced during each, so a complete step may have retired between the "
@@ -365,7 +368,6 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
   Outcome outcome;
   uint64_t remaining_count = query.step_count;
   std::optional<int64_t> candidate;  // It had enough versions, which were not assessed.
-  bool has_versions = false;
   for (std::optional<int64_t> max_step = query.max_step; max_step;) {
     request.max_step = *max_step;
     request.assessed_step_count =
@@ -374,7 +376,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
     const Result<StepCounts> totals = co_await CountSteps(request, max_step, &outcome.peak_counts);
     ROSTRUM_CO_RETURN_IF_ERROR(totals);
     request.limit = std::min(4 * request.limit, kMaxPageSize);
-    has_versions |= !totals->empty();
+    outcome.searched_step_count += totals->size();
 
     for (const auto& [step, total] : *totals) {
       outcome.precedes_skipped_versions |= total.precedes_skipped_versions;
@@ -404,7 +406,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
     }
   }
   // A shard that answers late may have retired every step that an earlier answer has.
-  const bool may_be_skewed = has_versions && !query.is_fenced;
+  const bool may_be_skewed = outcome.searched_step_count > 0 && !query.is_fenced;
   outcome.has_raced_retention |= candidate.has_value() || may_be_skewed;
   co_return outcome;
 }

@@ -82,6 +82,7 @@ class StepSearch {
     std::map<ObjectId, std::string> inputs;  // Those that `step` needs for regeneration.
     bool precedes_skipped_versions = false;  // See StepCount.
     PeakCounts peak_counts;
+    uint64_t searched_step_count = 0;
   };
 
   using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.
