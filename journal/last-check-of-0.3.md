@@ -12,7 +12,7 @@ Each tester was a model that had not written the code. [Earlier checks](independ
 | Fixes | Capacity, status, cut links | 175 rounds of failing the next rack; 58 across cut links | 3 | 3 |
 | Corrections | All of these | Directed tests | 2 | 2 |
 
-No tester has tried the corrections of the last row, the repeated step search, or the restore of undeclared streams on too few nodes.
+The corrections of the last row were part of a [further check](#a-further-check).
 
 ## The check of the promises
 
@@ -35,14 +35,29 @@ They ran again on 82586f9, three commits of code before the end: 16 jobs, 12 of 
 - The Python tests of 8ba5498 ran without root, in three parts on two cores each, beside other load. 27 could not write to root's build directory, and were not repeated.
   One found [a wrong status](status-with-outdated-counts.md). In `test_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files`, clients gave up on nodes that answered no ping in time, while the machine's load average was above 200. It passes on two cores at a load average of 60.
 
+## A further check
+
+| Code | Part | Coverage | Finds | Regressions |
+| --- | --- | --- | --- | --- |
+| 2b8ec9b | Core | 1.56 million records under 255 faults of 37 kinds; over 127 stops and resumes | 4 | 1 |
+| 2b8ec9b | Clients and lineage | 14,290 puts and 14,938 outputs under faults; 394 training runs | 4 | 2 |
+| 2b8ec9b | Operator's tools | 65,740 puts under about 300 actions and faults; 756 imports | 7 | 1 |
+| Fixes | Repair, imports, `run`, lineage, zips | 120 lineage faults; 1,353 loops on both builds | 2 | 1 |
+| Fixes | Stops, step searches, zips | 56 stops under load; 835 searches under packet loss | 3 | 3 |
+| Fixes | Elections, header writes | 125 fault rounds; 20 failovers on both builds | 0 | |
+
+No tester has tried the limit of 256 steps for a skewed search, the correction for `chain.from_iterable`, or the relays in distinct racks.
+
+The Python tests also ran twice while their filesystem was frozen for 1.5 to 2.5 s about every 15 s. 24 failed. In 20, a put with a timeout of a few seconds rightly had an unknown outcome,
+so those tests can fail on a disk that stalls. Two failed because they rename files across filesystems, and in one a put avoided a stalled node. One showed the [split votes](split-votes-on-slow-disks.md).
+
 ## Leads that were not examined
 
-- `rostrum run` omits the writers behind a cut link from its count, so an unrelated death could end a healthy run.
-- A put that was open during `delete_stream` keeps the earlier deletion's tag, so `recover` could omit its name.
-- A crash of all nodes directly after `node-remove` can block `up`.
-- `export` accepts a space with an unfinished restore, and `checkpoint` a half-imported stream.
-- After `recover` and a restore, `find_complete_step` can return `None` where the source raised `LostError`, or the reverse.
+- A crash of all nodes directly after `node-remove`, before `status` is clean, blocks `up` until the removed node starts. Once in 144 tries, `up` also timed out after SIGTERM.
 - A shard that is lost between a rollback's two revisions may block puts with a sequence on the others.
 - In one of 200 seeds, `begin_run` raised `RetiredError` where the earlier build reported a first start.
 - Near `--max-copies`, a slow target may fail every periodic checkpoint.
-- A C++ recipe that throws something other than `std::exception` ends its process.
+- Once, a subscriber had not received every version 60 s after a resume. Seven repeats passed.
+- Once in 112 runs, 8 versions of a full space with lineage were under-protected 20 s after a frozen node had been removed and resumed.
+- Padding bytes in aligned dtypes could make a correct recipe's checksum vary.
+- Idle names could keep a shard's peak count constant, so that a skewed search still returns `None`.

@@ -17,6 +17,6 @@ Simulated failover with the default timeouts, over 600 seeds, with each write ta
 | 800 ms | 19 s | over 60 s | 3.6 to 4.7 s | 8 s |
 | 2 s | over 60 s | over 60 s | 9 to 11 s | 19 s |
 
-**Cost.** If a candidate fails after a slow write, the next one stands up to 6.4 s later.
+**Cost.** If a candidate fails after a slow write, the next one stands up to 6.4 s later. An idle group keeps its estimate until its next write.
 
 **Test.** `SlowElectionTest.FailoverTakesOnlyAFewSyncs`.

@@ -25,3 +25,6 @@ A failed header write now starts a verification of its copy, and `status` and `d
 **The test was wrong.** It kept the logs at 300 bytes per second after the kill. If the killed node led the shard, the map changes and voter replacements that follow filled
 that rate for 10 to 20 s, and the last get, with its timeout of 20 s, waited behind them. The limit now ends after the kill, when a wrong status has already cost the version.
 The timeout is unchanged.
+
+An independent tester (a model) checked that. Without the first fix, the changed test failed in 16 of 16 runs. It also found that the limit can do more harm:
+the preallocation of a new voter's log takes 218 s at that rate, and blocks the node's other logs.
