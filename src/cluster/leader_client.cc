@@ -11,7 +11,6 @@
 #include "cluster/request_forwarder.h"
 
 namespace rostrum {
-namespace {
 
 // P5. A node that is cut off cannot tell a dead voter from one that it does not reach.
 // The signal that stops an exiting node may have stopped the voters too.
@@ -25,6 +24,8 @@ bool IsGroupLost(const ClusterView& view, GroupId group) {
            return snapshot.map->IsDead(node) || snapshot.expired_suspects.contains(node);
          });
 }
+
+namespace {
 
 // Returns the cause and the remedy if too many voters of `group` are silent, and otherwise "".
 std::string DescribeSilentQuorum(const ClusterView& view, GroupId group) {

@@ -27,6 +27,9 @@ struct ForwardingRoute {
 };
 using ForwardingRoutes = boost::container::flat_map<GroupId, ForwardingRoute>;
 
+// True while calls to `group` through this node fail with kLost.
+bool IsGroupLost(const ClusterView& view, GroupId group);
+
 // Sends idempotent requests to the leader of the controller or of a shard. It resends a request as
 // soon as another leader is announced, so a call never waits for a timeout on a silent leader.
 class LeaderClient {

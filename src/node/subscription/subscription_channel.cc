@@ -38,6 +38,12 @@ void SubscriptionChannel::SetInitialPosition(const std::string& name, Version po
 
 void SubscriptionChannel::Start() { tasks_.Spawn(Run()); }
 
+Status SubscriptionChannel::status() const {
+  const bool is_outdated =
+      status_.code() == ErrorCode::kLost && !IsGroupLost(context_.view, shard_);
+  return is_outdated ? Status() : status_;
+}
+
 void SubscriptionChannel::Rewind() {
   for (auto& [name, state] : names_) {
     if (state.received_position != state.delivered_position) DiscardEvents(name, state);

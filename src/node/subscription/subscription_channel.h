@@ -53,8 +53,8 @@ class SubscriptionChannel {
 
   bool HasQueuedEvents() const { return used_credit_ > 0; }
   bool IsRegistered() const { return token_.has_value(); }
-  // The error of the latest attempt to register.
-  const Status& status() const { return status_; }
+  // The error of the latest attempt to register, unless that is a loss which has ended since.
+  Status status() const;
   // The latest batch, without its events and releases.
   const EventBatch& summary() const { return summary_; }
 

@@ -39,5 +39,31 @@ TEST_P(LostShardTest, GetThatAwaitsAHolderReportsTheShardOnlyOnRequest) {
 
 INSTANTIATE_TEST_SUITE_P(IgnoresGroupLoss, LostShardTest, testing::Bool());
 
+class ReturningShardTest : public testing::Test, protected RunSpace {};
+
+TEST_F(ReturningShardTest, PollReportsNoLossOnceTheVotersAreBack) {
+  ASSERT_EQ(Put(0, 1, 0), ErrorCode::kOk);
+  const GroupId shard = GetView().map().GetShard(GetName(0));
+  const auto list_voters = [&] { return GetView().map().GetPlacement(shard).voters; };
+  constexpr SubscriptionId kSubscription{1};
+  ASSERT_TRUE(
+      Call(session::SubscribeRequest{.subscription = kSubscription, .patterns = {GetName(0)}})
+          .ok());
+  const session::PollRequest poll{kSubscription, 2ms};
+  for (const Duration outage_time : {20'000ms, 20'100ms, 20'200ms, 20'300ms}) {
+    std::vector<NodeId> voters = list_voters();
+    std::erase(voters, space.hosts().front().id);
+    for (const NodeId voter : std::span(voters).first(3)) space.network().IsolateNode(voter);
+    loop.RunFor(outage_time);
+    std::ignore = Call(poll);  // Takes the queued event.
+    ASSERT_EQ(Call(poll).code(), ErrorCode::kLost);
+    space.network().HealPartitions();
+    const auto is_responsive = [&](NodeId node) { return GetView().IsResponsive(node); };
+    ASSERT_TRUE(loop.RunUntil([&] { return std::ranges::all_of(voters, is_responsive); }, 60s));
+    EXPECT_EQ(Call(poll).code(), ErrorCode::kOk);
+    loop.RunFor(30s);
+  }
+}
+
 }  // namespace
 }  // namespace rostrum
