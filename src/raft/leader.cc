@@ -280,7 +280,10 @@ void Leader::AdvanceConfiguration() {
     }
   }
   if (auto voters = PlanNextVoters(current.voters, ready_members, state_.placement)) {
-    Configuration joint = AssignDomains({std::move(*voters), current.voters}, state_.placement);
+    Configuration joint = AssignDomains({.voters = std::move(*voters),
+                                         .previous_voters = current.voters,
+                                         .domains = current.domains},
+                                        state_.placement);
     if (HasResponsiveQuorum(joint)) Propose(std::move(joint));
   } else {
     StartTransfer();
