@@ -32,3 +32,6 @@ And a commit after a loop over `zip(*[batches] * 11, range(99))` no longer ackno
 **Regressions.** An independent tester (a model) found two, neither of which lost a sample. Over `chain.from_iterable(batches)`, each sample counted as a batch, so trained batches
 stayed unacknowledged. A chain's source no longer counts; `test_samples_of_flattened_batches_are_not_counted_as_batches` shows it. The other remains: if the `zip` has a later argument,
 a complete last group that the body has not committed is trained again, as a single batch already was. The manual says so.
+
+That correction has two open faults, which another tester found. A `chain.from_iterable` that yields one item per batch hides an incomplete group again, as in 0.2; `test_groups_of_flattened_batches` expects that failure.
+On Python 3.12 the correction has no effect, because a chain's first referent is its type. Correcting that would extend the first fault to that version.

@@ -46,10 +46,9 @@ They ran again on 82586f9, three commits of code before the end: 16 jobs, 12 of 
 | Fixes | Stops, step searches, zips | 56 stops under load; 835 searches under packet loss | 3 | 3 |
 | Fixes | Elections, header writes | 125 fault rounds; 20 failovers on both builds | 0 | |
 
-No tester has tried the limit of 256 steps for a skewed search, the correction for `chain.from_iterable`, the relays in distinct racks,
-the [end of a poll's loss report](poll-reported-an-ended-loss.md), or the [domains of a joint configuration](voter-replacement-dropped-the-domains.md).
+A last tester tried the remaining corrections on a3ea842, with 53 faults of racks or the whole space and about 8,900 step searches. Its four finds, three of them regressions, are in the README's known issues.
 
-On fe016e5, which lacks the last two, 1,000 nodes on one machine recovered from a rack's failure, and 400 new seeds of the system simulation passed. Of the fault-pair seeds 400001 to 404000, 401990 failed:
+On fe016e5, which lacks the [end of a poll's loss report](poll-reported-an-ended-loss.md) and the [domains of a joint configuration](voter-replacement-dropped-the-domains.md), 1,000 nodes on one machine recovered from a rack's failure, and 400 new seeds of the system simulation passed. Of the fault-pair seeds 400001 to 404000, 401990 failed:
 a drain's target crashed while its answer was in transit, so the source deleted the only replicas of two regenerable versions. No exchange of messages excludes that.
 
 The Python tests also ran twice while their filesystem was frozen for 1.5 to 2.5 s about every 15 s. 24 failed. In 20, a put with a timeout of a few seconds rightly had an unknown outcome,

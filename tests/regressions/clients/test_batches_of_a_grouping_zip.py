@@ -120,6 +120,12 @@ def test_groups_of_a_chain_with_other_items(shared_cluster, stream):
     check_retired_samples(shared_cluster, stream, loops, 7)
 
 
+@pytest.mark.xfail(reason="a flattened batch can have any number of items")
+def test_groups_of_flattened_batches(shared_cluster, stream):
+    groups = "zip(*[itertools.chain.from_iterable(zip(batches))] * 4)"
+    check_retired_samples(shared_cluster, stream, COMMIT_AFTER_THE_LOOP.format(groups=groups), 8)
+
+
 @pytest.mark.xfail(reason="nothing shows that a kept zip with a generator has ended")
 def test_groups_of_a_zip_that_is_entered_again(shared_cluster, stream):
     loops = """
