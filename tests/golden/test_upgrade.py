@@ -122,7 +122,7 @@ def test_crashes_during_the_upgrade_lose_nothing(stopped_cluster, seed):
     generator = random.Random(seed)
 
     # The logs of 0.1 have another format, so they are continued in new segments.
-    appends_to_logs = any(cluster.directory.glob("data/*/*/feature-level-2"))
+    appends_to_logs = any(cluster.directory.glob("data/*/*/feature-level-*"))
 
     def list_files():
         patterns = ["*/*/feature-level-*", "*/*/raft/*/log-*"]
