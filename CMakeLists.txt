@@ -1,7 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
-project(rostrum VERSION 0.3.0 LANGUAGES C CXX)
+project(rostrum VERSION 0.4.0 LANGUAGES C CXX)
 
 option(ROSTRUM_BUILD_TESTS "Build the C++ tests" ON)
+option(ROSTRUM_UNITY_BUILD "Compile the sources of a directory in batches" ON)
 option(ROSTRUM_WARNINGS_AS_ERRORS "Fail the build on compiler warnings" OFF)
 # With glibc's allocator, nodes commit a fifth fewer small puts (journal/small-put-rate.md).
 option(ROSTRUM_USE_JEMALLOC "Link the executable to jemalloc" ON)
@@ -10,6 +11,7 @@ set(ROSTRUM_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,un
 include(GNUInstallDirs)
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/unity.cmake)
 
 add_subdirectory(src)
 add_subdirectory(fortran)

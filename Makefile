@@ -6,13 +6,17 @@ JOBS ?= $(shell awk -v cores=$$(nproc) \
   '/MemTotal/ { limit = int($$2 / 1500000) + 1; print (limit < cores ? limit : cores) }' /proc/meminfo)
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-BUILD_PACKAGES = g++ cmake ninja-build pkg-config libboost1.81-dev libcli11-dev libfmt-dev \
+BUILD_PACKAGES = g++ ccache mold cmake ninja-build pkg-config libboost1.81-dev libcli11-dev libfmt-dev \
   libisal-dev libjemalloc-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev \
   libgmock-dev libgtest-dev python3-dev python3-venv git ca-certificates
 TEST_PACKAGES = iproute2 procps openssh-client libwrap0 slurm-client slurmctld slurmd \
   gfortran openmpi-bin liblammps-dev python3-lammps python3-mpi4py python3-torch python3-pandas nftables
 FUZZ_PACKAGES = clang-16 libclang-rt-16-dev
 LINT_PACKAGES = clang-format-16 clang-tidy-16 clang-tools-16
+
+# Checkouts in different directories share the compiler cache.
+export CCACHE_BASEDIR = $(CURDIR)
+export CCACHE_NOHASHDIR = 1
 
 .PHONY: build build-deps deps demo test test-unit test-cluster fuzz lint format clean wheel test-wheel
 .NOTPARALLEL:
@@ -69,7 +73,7 @@ test-wheel: wheel build
 	.venv/bin/pytest tests/cluster/test_wheel.py
 
 lint: deps
-	cmake --preset release --log-level=WARNING
+	cmake --preset lint --log-level=WARNING
 	scripts/lint.py --jobs $(JOBS) $(FILES)
 
 format: deps

@@ -14,6 +14,8 @@ endif()
 add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-field-initializers>")
 # g++ 12 reports these inside std::string and std::optional (GCC bugs 105329 and 80635).
 add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+# It takes a source that a unity file includes for a header.
+add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>")
 set(CMAKE_COMPILE_WARNING_AS_ERROR ${ROSTRUM_WARNINGS_AS_ERRORS})
 
 if(ROSTRUM_SANITIZERS)

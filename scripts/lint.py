@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the formatters and linters. clang-tidy needs a configured build/release."""
+"""Runs the formatters and linters. clang-tidy needs a configured build/lint."""
 
 import argparse
 import concurrent.futures
@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-BUILD_DIRECTORY = "build/release"
+BUILD_DIRECTORY = "build/lint"
 CLANG_OPTIONS = ["-p", BUILD_DIRECTORY, "--extra-arg=-w"]  # g++ reports the compiler warnings.
 TYPE_DEFINITION = re.compile(
     r"(?:class|struct|enum class) (?:ROSTRUM_EXPORT )?(\w+) (?:final|:|\{)"

@@ -2,12 +2,16 @@
 function(rostrum_add_module module)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${module}/*.cc ${module}/*.h)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  rostrum_batch_sources(sources ${CMAKE_CURRENT_SOURCE_DIR} 10 ${sources})
   add_library(rostrum_${module} STATIC ${sources})
   set_target_properties(rostrum_${module} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(rostrum_${module} PUBLIC ${PROJECT_SOURCE_DIR}/include
                                                       ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(rostrum_${module} PUBLIC ${ARGN})
 endfunction()
+
+# It includes <linux/tcp.h>, which conflicts with <netinet/tcp.h>.
+set_source_files_properties(net/socket.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 # A module depends only on the modules above it.
 rostrum_add_module(base Boost::headers fmt::fmt PkgConfig::isal Threads::Threads)

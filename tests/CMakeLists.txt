@@ -3,6 +3,7 @@ include(GoogleTest)
 
 # The simulated clock, network and disks, and other code that several test programs share.
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc support/*.h)
+rostrum_batch_sources(support_sources ${CMAKE_CURRENT_SOURCE_DIR} 10 ${support_sources})
 add_library(rostrum_test_support STATIC ${support_sources})
 target_include_directories(rostrum_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(rostrum_test_support PUBLIC rostrum_node rostrum_client GTest::gmock)
@@ -10,6 +11,7 @@ target_link_libraries(rostrum_test_support PUBLIC rostrum_node rostrum_client GT
 # Defines the GoogleTest program <name>_test from the sources in <directory>.
 function(rostrum_add_test name directory)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  rostrum_batch_sources(sources ${CMAKE_CURRENT_SOURCE_DIR} 5 ${sources})
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE rostrum_test_support GTest::gtest_main ${ARGN})
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)

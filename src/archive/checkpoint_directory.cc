@@ -25,8 +25,8 @@ constexpr const char* kPackPrefix = "rostrum-pack-";
 constexpr const char* kDamagedPrefix = "rostrum-damaged-";
 constexpr const char* kPreviousPrefix = "rostrum-previous-";
 constexpr const char* kLockName = "rostrum-lock";
-constexpr std::array<char, 4> kMagic = {'R', 'S', 'T', 'C'};
-constexpr uint32_t kFormatVersion = 1;
+constexpr std::array<char, 4> kCheckpointMagic = {'R', 'S', 'T', 'C'};
+constexpr uint32_t kCheckpointFormatVersion = 1;
 constexpr uint64_t kPackBytes = 64 * kMiB;
 constexpr size_t kMaxWrittenPackCount = 31;
 constexpr size_t kMaxReadPackCount = 256;
@@ -80,11 +80,11 @@ Result<CheckpointManifest> CheckpointDirectory::ReadManifest() const {
   ManifestHeader header{};
   if (contents->size() >= sizeof(header)) std::memcpy(&header, contents->data(), sizeof(header));
   const ByteView encoded = ByteView(*contents).subspan(std::min(contents->size(), sizeof(header)));
-  if (header.magic == kMagic && header.format_version != kFormatVersion) {
+  if (header.magic == kCheckpointMagic && header.format_version != kCheckpointFormatVersion) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} has format version {}; this build reads {}",
-                     path, header.format_version, kFormatVersion);
+                     path, header.format_version, kCheckpointFormatVersion);
   }
-  if (header.magic != kMagic || header.checksum != ComputeChecksum(encoded)) {
+  if (header.magic != kCheckpointMagic || header.checksum != ComputeChecksum(encoded)) {
     return MakeError(ErrorCode::kCorruption, "checkpoint file {:?} fails its checksum", path);
   }
   Result<CheckpointManifest> manifest = Decode<CheckpointManifest>(encoded);
@@ -152,7 +152,8 @@ Status CheckpointDirectory::KeepCheckpoint(const CheckpointManifest& previous,
 
 Status CheckpointDirectory::CommitWrite(const CheckpointManifest& manifest) const {
   Bytes contents = Encode(manifest);
-  const ManifestHeader header{kMagic, kFormatVersion, ComputeChecksum(contents)};
+  const ManifestHeader header{kCheckpointMagic, kCheckpointFormatVersion,
+                              ComputeChecksum(contents)};
   const ByteView header_bytes = std::as_bytes(std::span(&header, 1));
   contents.insert(contents.begin(), header_bytes.begin(), header_bytes.end());
   const Result<FileDescriptor> file = OpenFile(pending_manifest_path_, O_WRONLY);

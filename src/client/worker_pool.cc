@@ -13,7 +13,7 @@ namespace {
 
 // Waking a thread takes about as long as copying this much.
 constexpr uint64_t kMinBytesPerThread = kMiB;
-constexpr Duration kThreadIdleTimeout = std::chrono::seconds(30);
+constexpr Duration kWorkerIdleTimeout = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -88,7 +88,7 @@ void WorkerPool::Close() {
 void WorkerPool::RunThread() {
   std::unique_lock lock(mutex_);
   while (true) {
-    request_added_.wait_for(lock, kThreadIdleTimeout,
+    request_added_.wait_for(lock, kWorkerIdleTimeout,
                             [this] { return is_closed_ || !requests_.empty(); });
     if (requests_.empty()) break;
     Job& job = *requests_.front();

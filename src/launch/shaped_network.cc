@@ -29,7 +29,7 @@ constexpr Duration kBurstDuration = std::chrono::milliseconds(2);
 constexpr uint64_t kMinQueueBytes = 256 * kKiB;
 
 // Valid in every process of this user, while this one is alive.
-std::string GetDescriptorPath(const FileDescriptor& file) {
+std::string GetPathForChild(const FileDescriptor& file) {
   return fmt::format("/proc/{}/fd/{}", getpid(), file.get());
 }
 
@@ -66,12 +66,12 @@ Status RunBatch(const FileDescriptor& network_namespace, const std::string& prog
   const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
   ROSTRUM_RETURN_IF_ERROR(WriteAt(input, 0, AsBytes(script)));
   Result<Process> process =
-      Process::Spawn({.arguments = {"nsenter", "--net=" + GetDescriptorPath(network_namespace),
-                                    program, "-batch", GetDescriptorPath(input)},
-                      .output_path = GetDescriptorPath(output)});
+      Process::Spawn({.arguments = {"nsenter", "--net=" + GetPathForChild(network_namespace),
+                                    program, "-batch", GetPathForChild(input)},
+                      .output_path = GetPathForChild(output)});
   ROSTRUM_RETURN_IF_ERROR(process);
   if (process->WaitForExit(std::chrono::minutes(2)) == 0) return {};
-  const Result<Bytes> text = ReadFile(GetDescriptorPath(output), kMiB);
+  const Result<Bytes> text = ReadFile(GetPathForChild(output), kMiB);
   ROSTRUM_RETURN_IF_ERROR(text);
   return MakeError(ErrorCode::kIoError, "{} -batch failed: {}", program, AsText(*text));
 }
@@ -125,7 +125,7 @@ Status ShapedNetwork::CreateHosts(uint32_t host_count) {
     script += fmt::format(
         "link add host{0} up mtu {1} type veth peer eth0 mtu {1} netns {2}\n"
         "route add {3} dev host{0}\n",
-        host, kMtu, GetDescriptorPath(hosts_.back()), GetAddress(host));
+        host, kMtu, GetPathForChild(hosts_.back()), GetAddress(host));
   }
   ROSTRUM_RETURN_IF_ERROR(RunBatch(router_, "ip", script));
   for (uint32_t host = 0; host < host_count; ++host) {
@@ -144,7 +144,7 @@ std::string ShapedNetwork::GetAddress(uint32_t host) {
 }
 
 std::string ShapedNetwork::GetNamespacePath(uint32_t host) const {
-  return GetDescriptorPath(hosts_.at(host));
+  return GetPathForChild(hosts_.at(host));
 }
 
 void ShapedNetwork::WrapCommand(uint32_t host, std::vector<std::string>& arguments) const {

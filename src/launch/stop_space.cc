@@ -20,7 +20,7 @@ namespace {
 // How long a responsive node may take to accept a connection, or to exit with nothing to flush.
 constexpr Duration kResponseTimeout = std::chrono::seconds(10);
 // The time to find a node that runs although no process record says so.
-constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+constexpr Duration kStopProbeTimeout = std::chrono::seconds(2);
 
 bool MayRunRemotely(const ProcessRecord& record) {
   return record.pid != 0 && record.host != GetHostName();
@@ -101,7 +101,7 @@ class SpaceStopper {
         std::ranges::any_of(records, MayRunRemotely)) {
       return kResponseTimeout;
     }
-    return FlushEvidence(space_).CheckDataIsSaved().ok() ? Duration() : kProbeTimeout;
+    return FlushEvidence(space_).CheckDataIsSaved().ok() ? Duration() : kStopProbeTimeout;
   }
 
   std::unique_ptr<AdminClient> ConnectToAnyNode() const {

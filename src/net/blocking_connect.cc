@@ -62,7 +62,8 @@ Result<LocalConnection> OpenLocalConnection(const NodeContact& node, const Space
   return LocalConnection{.socket = std::move(*socket), .arena = std::move(*arena)};
 }
 
-Status DescribeFailure(const Status& error, const NodeContact& node, std::string_view address) {
+Status DescribeConnectFailure(const Status& error, const NodeContact& node,
+                              std::string_view address) {
   return MakeError(error.code(), "cannot connect to node {:?} at {}: {}", node.name, address,
                    error.message());
 }
@@ -72,7 +73,7 @@ Status DescribeFailure(const Status& error, const NodeContact& node, std::string
 Result<LocalConnection> ConnectLocal(const NodeContact& node, const SpaceToken& token,
                                      TimePoint deadline) {
   Result<LocalConnection> connection = OpenLocalConnection(node, token, deadline);
-  if (!connection.ok()) return DescribeFailure(connection.status(), node, "its Unix socket");
+  if (!connection.ok()) return DescribeConnectFailure(connection.status(), node, "its Unix socket");
   return connection;
 }
 
@@ -84,7 +85,7 @@ Result<FileDescriptor> ConnectTcp(const NodeContact& node, Plane plane, const Sp
   const Status status = socket.ok()
                             ? Authenticate(*socket, node.GetId(), plane, token, check_deadline)
                             : socket.status();
-  if (!status.ok()) return DescribeFailure(status, node, FormatEndpoint(node.endpoint));
+  if (!status.ok()) return DescribeConnectFailure(status, node, FormatEndpoint(node.endpoint));
   return socket;
 }
 

@@ -14,7 +14,7 @@
 namespace rostrum::raft {
 namespace {
 
-constexpr std::string_view kFormat = "rostrum-raft-log";
+constexpr std::string_view kLogFormat = "rostrum-raft-log";
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr uint64_t kSegmentBytes = 4 * kMiB;  // The last record of a segment may exceed it.
 constexpr uint64_t kMaxSegmentFileBytes = kGiB;
@@ -29,7 +29,7 @@ LogIndex GetLastIndex(const LogWrite& write) { return write.previous.index + wri
 
 Result<SegmentSummary> ReplaySegment(ByteView contents, StoredGroup& stored) {
   ByteView input = contents;
-  const Result<uint32_t> version = ConsumeFileHeader(kFormat, input);
+  const Result<uint32_t> version = ConsumeFileHeader(kLogFormat, input);
   if (version.code() == ErrorCode::kCorruption) return SegmentSummary{};
   ROSTRUM_RETURN_IF_ERROR(version);
   SegmentSummary summary{.has_older_format = *version < kFileFormatVersion};
@@ -113,7 +113,7 @@ std::vector<SegmentExtent> LogFile::ListSegments() const {
 Status LogFile::AppendWrite(const LogWrite& write) {
   Segment& segment = segments_.back();
   Bytes buffer;
-  if (segment.size == 0) AppendFileHeader(kFormat, buffer);
+  if (segment.size == 0) AppendFileHeader(kLogFormat, buffer);
   AppendRecord(Encode(write), buffer);
   const uint64_t end_offset = segment.size + buffer.size();
   // A sync that changes the file's size or extents also commits the filesystem's journal. Written

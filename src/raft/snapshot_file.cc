@@ -17,7 +17,7 @@
 namespace rostrum::raft {
 namespace {
 
-constexpr std::string_view kFormat = "rostrum-raft-snapshot";
+constexpr std::string_view kSnapshotFormat = "rostrum-raft-snapshot";
 constexpr std::string_view kFileName = "snapshot";
 constexpr std::string_view kPendingFileName = "snapshot.pending";
 constexpr uint64_t kMaxHeaderBytes = 256;
@@ -91,7 +91,7 @@ Status SnapshotFile::ReadFooter() {
   const Result<Bytes> header = ReadRange(0, std::min<uint64_t>(size, kMaxHeaderBytes));
   ROSTRUM_RETURN_IF_ERROR(header);
   ByteView header_input = *header;
-  ROSTRUM_RETURN_IF_ERROR(ConsumeFileHeader(kFormat, header_input));
+  ROSTRUM_RETURN_IF_ERROR(ConsumeFileHeader(kSnapshotFormat, header_input));
 
   uint64_t footer_offset = 0;
   const uint64_t footer_end = size - sizeof(footer_offset);
@@ -132,7 +132,7 @@ Status SnapshotFile::CreatePendingFile() {
   ROSTRUM_RETURN_IF_ERROR(file);
   pending_file_ = std::move(*file);
   Bytes header;
-  AppendFileHeader(kFormat, header);
+  AppendFileHeader(kSnapshotFormat, header);
   pending_offsets_ = {header.size()};
   pending_synced_size_ = 0;
   return WriteAt(pending_file_, 0, header);

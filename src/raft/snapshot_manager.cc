@@ -18,7 +18,7 @@ constexpr int kPartTimeoutFactor = 5;
 // Leaves the disk and the event loop to commits for most of a snapshot's duration.
 constexpr Duration kPausePerSlice = std::chrono::microseconds(250);
 constexpr uint32_t kUnpacedPartCount = 16;
-constexpr Duration kWriteRetryDelay = std::chrono::seconds(5);
+constexpr Duration kSnapshotRetryDelay = std::chrono::seconds(5);
 constexpr Duration kReadRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kReadRetryTimeout = std::chrono::seconds(5);
 
@@ -139,7 +139,7 @@ Task<> SnapshotManager::TakeSnapshot() {
     if (!status.ok()) {
       Log(LogLevel::kWarning, "group {} cannot write a snapshot: {}", ToInteger(context_.group),
           status.message());
-      retry_time_ = context_.GetTime() + kWriteRetryDelay;
+      retry_time_ = context_.GetTime() + kSnapshotRetryDelay;
       co_return;
     }
     if (++snapshot.part_count <= kUnpacedPartCount) continue;
@@ -285,7 +285,7 @@ Task<Status> SnapshotManager::CommitSnapshot(SnapshotMetadata snapshot) {
     }
     context_.NotifyChange();
   } else {
-    retry_time_ = context_.GetTime() + kWriteRetryDelay;
+    retry_time_ = context_.GetTime() + kSnapshotRetryDelay;
   }
   co_return status;
 }

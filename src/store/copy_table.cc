@@ -18,7 +18,7 @@ Residency ComputeResidency(const StoredCopy& copy, bool is_complete) {
   return copy.is_moving ? Residency::kMoving : Residency::kDirty;
 }
 
-Status MakeRemovalError() {
+Status MakeEarlyRemovalError() {
   return {ErrorCode::kNotFound, "the copy was removed before it was complete"};
 }
 
@@ -27,7 +27,7 @@ Status MakeRemovalError() {
 CopyTable::~CopyTable() {
   // The callbacks of an incomplete copy can own that copy.
   copies_.VisitEntries([](ObjectId /*object*/, const std::shared_ptr<StoredCopy>& copy) {
-    if (copy->is_incoming) copy->Fail(MakeRemovalError());
+    if (copy->is_incoming) copy->Fail(MakeEarlyRemovalError());
   });
 }
 
@@ -66,7 +66,7 @@ void CopyTable::Remove(ObjectId object) {
   const bool was_incoming = copy->is_incoming;
   copy->is_in_store = false;
   UpdateResidency(*copy);
-  if (was_incoming) copy->Fail(MakeRemovalError());
+  if (was_incoming) copy->Fail(MakeEarlyRemovalError());
 }
 
 void CopyTable::UpdateResidency(StoredCopy& copy) {

@@ -11,7 +11,7 @@ namespace rostrum {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::seconds(3);
-constexpr Duration kRetryInterval = std::chrono::seconds(1);
+constexpr Duration kDiskRetryInterval = std::chrono::seconds(1);
 // A failure replaces every replica on the disk, which one error or one pause does not justify.
 constexpr uint64_t kErrorCountForFailure = 3;
 constexpr size_t kFileSampleSize = 64;
@@ -34,7 +34,7 @@ DiskMonitor::DiskMonitor(EventLoop& loop, DiskQueue& queue, DiskSpace& space)
 Task<> DiskMonitor::RunProbes() {
   const DiskJob probe{.io_class = IoClass::kMetadata, .run = &Disk::Probe};
   for (uint64_t error_count = 0;;) {
-    co_await Sleep(loop_, error_count == 0 ? kProbeInterval : kRetryInterval);
+    co_await Sleep(loop_, error_count == 0 ? kProbeInterval : kDiskRetryInterval);
     const Status status = co_await queue_.Run(probe);
     if (status.code() == ErrorCode::kCancelled) continue;
     if (status.ok() || status.code() == ErrorCode::kBackpressure) {

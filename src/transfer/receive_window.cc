@@ -8,8 +8,8 @@ namespace {
 
 constexpr double kAveragingSeconds = 0.25;
 // Below these, delayed acknowledgements stall the sender, and small packets cost more CPU.
-constexpr uint64_t kMinSegmentCount = 3;
-constexpr uint64_t kMinWindowBytes = 32 * kKiB;
+constexpr uint64_t kMinReceiveSegmentCount = 3;
+constexpr uint64_t kMinReceiveWindowBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -47,7 +47,7 @@ uint64_t ReceiveWindow::ComputeStreamWindow(const TcpPath& path, TimePoint now) 
   const double seconds = ToSeconds(2 * path.min_round_trip_time + kQueueDelay);
   const auto total_bytes = static_cast<uint64_t>(GetBytesPerSecond(now) * seconds);
   return std::clamp(total_bytes / std::max(stream_count_, 1U),
-                    std::max(kMinWindowBytes, kMinSegmentCount * path.segment_size),
+                    std::max(kMinReceiveWindowBytes, kMinReceiveSegmentCount * path.segment_size),
                     kUnlimitedBytes);
 }
 

@@ -22,14 +22,14 @@ constexpr Duration kStallDuration = 1s;
 
 enum class NodeRole { kHolder, kReader, kSlowReader, kFrozenReader };
 
-struct Read {
+struct FanInRead {
   uint32_t node_index = 0;
   TimePoint due_time;
   TimePoint end_time;
   Object object;
 };
 
-Status ReadModel(bool subscribe, Read& read, Client& client, const CallOptions& call) {
+Status ReadModel(bool subscribe, FanInRead& read, Client& client, const CallOptions& call) {
   SleepUntil(read.due_time, call);
   if (subscribe) {
     Result<Subscription> subscription = client.Subscribe({kModelName}, {.copy = false}, call);
@@ -88,7 +88,7 @@ class FanInDriver {
   Report& report_;
   std::vector<NodeRole> roles_;  // By node index.
   TimePoint start_time_;
-  std::list<Read> reads_;
+  std::list<FanInRead> reads_;
 };
 
 Status FanInDriver::Run() {
@@ -172,7 +172,7 @@ Status FanInDriver::RunBroadcast() {
   for (uint32_t node = 0; node < roles_.size(); ++node) {
     for (uint32_t i = 0; roles_[node] != NodeRole::kHolder && i < config_.readers_per_node; ++i) {
       const Duration delay = config_.arrival_spread * std::ssize(reads_) / read_count;
-      Read& read = reads_.emplace_back(Read{node, start_time_ + delay});
+      FanInRead& read = reads_.emplace_back(FanInRead{node, start_time_ + delay});
       (roles_[node] == NodeRole::kReader ? readers : impaired_readers)
           .Start(node, std::bind_front(ReadModel, config_.subscribe, std::ref(read)));
     }
@@ -210,7 +210,7 @@ void FanInDriver::SignalNodes(const std::vector<uint32_t>& nodes, int signal_num
 
 void FanInDriver::ReportReads() {
   std::vector<double> seconds;
-  for (const Read& read : reads_) {
+  for (const FanInRead& read : reads_) {
     if (roles_[read.node_index] != NodeRole::kReader) continue;
     seconds.push_back(ToSeconds(read.end_time - read.due_time));
     const uint64_t seed = MakePayloadSeed(kModelName, read.object.info.step.value_or(0));

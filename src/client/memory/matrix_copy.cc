@@ -9,7 +9,6 @@
 namespace rostrum::client {
 namespace {
 
-constexpr uint64_t kCacheLineBytes = 64;
 // A tile fits in the L1 cache.
 constexpr uint64_t kTileRowCount = 128;
 // Hardware prefetchers do not follow short rows that are pages apart.

@@ -6,6 +6,7 @@
 
 namespace rostrum::client {
 
+inline constexpr uint64_t kCacheLineBytes = 64;
 // CopyMatrix reads this much of a source row at a time.
 inline constexpr uint64_t kTileRowBytes = 256;
 

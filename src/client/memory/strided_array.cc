@@ -6,11 +6,7 @@
 #include "client/memory/matrix_copy.h"
 
 namespace rostrum::client {
-namespace {
-
-constexpr uint64_t kCacheLineBytes = 64;
-
-}  // namespace
+namespace {}  // namespace
 
 StridedArray::StridedArray(ByteView bytes)
     : data_(const_cast<std::byte*>(bytes.data())), size_(bytes.size()), run_size_(bytes.size()) {}

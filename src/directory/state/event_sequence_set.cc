@@ -9,9 +9,9 @@
 namespace rostrum {
 namespace {
 
-using Entry = EventSequenceSet::Entry;
+using SequenceEntry = EventSequenceSet::Entry;
 
-uint64_t GetSourceId(const Entry& entry) { return entry.source.id; }
+uint64_t GetSourceId(const SequenceEntry& entry) { return entry.source.id; }
 
 auto* FindEntry(auto& entries, const SequenceSource& source) {
   const auto entry = std::ranges::lower_bound(entries, source.id, {}, GetSourceId);
@@ -21,17 +21,17 @@ auto* FindEntry(auto& entries, const SequenceSource& source) {
 // Evicts the older half of the less recently used half. Use alone would let one producer's clock
 // raise `min_new_origin` above every new name, and age alone would evict long-lived names.
 void EvictSources(EventSequenceSet& set) {
-  const auto select_lower_half = [](std::span<Entry> entries, auto get_key) {
+  const auto select_lower_half = [](std::span<SequenceEntry> entries, auto get_key) {
     std::ranges::nth_element(
         entries, entries.begin() + std::ssize(entries) / 2, {},
-        [&](const Entry& entry) { return std::pair(get_key(entry), entry.source.id); });
+        [&](const SequenceEntry& entry) { return std::pair(get_key(entry), entry.source.id); });
     return entries.first(entries.size() / 2);
   };
-  const std::span<Entry> unused =
-      select_lower_half(set.entries, [](const Entry& entry) { return entry.last_output; });
-  const std::span<Entry> evicted = select_lower_half(
-      unused, [](const Entry& entry) { return GetOriginCounter(entry.source.origin); });
-  for (const Entry& entry : evicted) {
+  const std::span<SequenceEntry> unused =
+      select_lower_half(set.entries, [](const SequenceEntry& entry) { return entry.last_output; });
+  const std::span<SequenceEntry> evicted = select_lower_half(
+      unused, [](const SequenceEntry& entry) { return GetOriginCounter(entry.source.origin); });
+  for (const SequenceEntry& entry : evicted) {
     const uint64_t issuer = GetOriginIssuer(entry.source.origin);
     uint64_t& min_origin = issuer == 0 ? set.min_new_origin : set.min_new_origins[issuer];
     min_origin = std::max(min_origin, entry.source.origin + 1);
@@ -43,7 +43,7 @@ void EvictSources(EventSequenceSet& set) {
 }  // namespace
 
 EventSequenceSet::Membership EventSequenceSet::GetMembership(const Sequence& sequence) const {
-  const Entry* entry = FindEntry(entries, sequence.source);
+  const SequenceEntry* entry = FindEntry(entries, sequence.source);
   if (entry == nullptr) {
     const uint64_t issuer = GetOriginIssuer(sequence.source.origin);
     if (issuer != 0 && !min_new_origins.contains(issuer)) return Membership::kAbsent;
@@ -56,11 +56,11 @@ EventSequenceSet::Membership EventSequenceSet::GetMembership(const Sequence& seq
 
 bool EventSequenceSet::IsValid() const {
   return entries.size() <= kMaxSourceCount && std::ranges::is_sorted(entries, {}, GetSourceId) &&
-         std::ranges::all_of(entries, &VersionSet::IsValid, &Entry::numbers);
+         std::ranges::all_of(entries, &VersionSet::IsValid, &SequenceEntry::numbers);
 }
 
 void EventSequenceSet::Insert(const Sequence& sequence, Version output) {
-  Entry* entry = FindEntry(entries, sequence.source);
+  SequenceEntry* entry = FindEntry(entries, sequence.source);
   if (entry == nullptr) {
     if (entries.size() == kMaxSourceCount) EvictSources(*this);
     entry = &*entries.insert(std::ranges::lower_bound(entries, sequence.source.id, {}, GetSourceId),
@@ -78,7 +78,7 @@ void EventSequenceSet::Insert(const Sequence& sequence, Version output) {
 
 void EventSequenceSet::ForgetOthers(const std::map<uint64_t, VersionSet>& known_numbers) {
   const VersionSet no_numbers;
-  for (Entry& entry : entries) {
+  for (SequenceEntry& entry : entries) {
     const auto found = known_numbers.find(entry.source.id);
     const VersionSet& known = found == known_numbers.end() ? no_numbers : found->second;
     for (VersionRange range : std::exchange(entry.numbers, {}).ListRanges()) {
@@ -95,7 +95,8 @@ void EventSequenceSet::ForgetOthers(const std::map<uint64_t, VersionSet>& known_
 }
 
 void EventSequenceSet::Erase(const Sequence& sequence) {
-  if (Entry* entry = FindEntry(entries, sequence.source)) entry->numbers.Erase(sequence.number);
+  if (SequenceEntry* entry = FindEntry(entries, sequence.source))
+    entry->numbers.Erase(sequence.number);
 }
 
 }  // namespace rostrum

@@ -11,7 +11,7 @@
 namespace rostrum {
 namespace {
 
-constexpr size_t kMaxStreamCount = 4096;
+constexpr size_t kMaxMonitoredStreamCount = 4096;
 constexpr size_t kMaxRelayCount = 3;
 
 // Prefers distinct racks, because the nodes of one rack can be behind the same cut link.
@@ -103,7 +103,7 @@ void RunMonitor::RecordHeartbeat(const std::string& stream, const RunHeartbeat& 
   ReceivedHeartbeat& latest = heartbeats_[stream];
   // A superseded process must not hide its successor, whether that is alive or has failed.
   if (heartbeat.run >= latest.heartbeat.run) latest = {heartbeat, now};
-  if (heartbeats_.size() > kMaxStreamCount) {
+  if (heartbeats_.size() > kMaxMonitoredStreamCount) {
     heartbeats_.erase(std::ranges::min_element(
         heartbeats_, {}, [](const auto& entry) { return entry.second.time; }));
   }

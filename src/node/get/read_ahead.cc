@@ -8,7 +8,7 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kMaxNameCount = 4096;
-constexpr size_t kMaxPrefetchCount = 256;
+constexpr size_t kMaxReadAheadCount = 256;
 constexpr uint64_t kMaxWindow = 64;
 // For a consumer that has stopped, or has jumped to another version.
 constexpr Duration kMaxWaitTime = std::chrono::minutes(1);
@@ -39,7 +39,7 @@ void ReadAhead::RecordGet(const VersionRecord& record) {
   const Version first_version = position.requested_version + 1;
   const Version last_version =
       std::min(record.version + position.window,
-               position.requested_version + kMaxPrefetchCount - prefetches_.GetTaskCount());
+               position.requested_version + kMaxReadAheadCount - prefetches_.GetTaskCount());
   for (Version version = first_version; version <= last_version; ++version) {
     position.requested_version = version;
     prefetches_.Spawn(PrefetchVersion(record.object.name, version));

@@ -12,7 +12,7 @@
 namespace rostrum {
 namespace {
 
-constexpr size_t kBatchSize = 4096;  // Of a request, and of a step of the loop.
+constexpr size_t kFlushBatchSize = 4096;  // Of a request, and of a step of the loop.
 
 }  // namespace
 
@@ -54,7 +54,7 @@ Task<> ReplicaFlusher::ReleaseReplicasOnceRunning() {
   for (size_t count = 0; const ObjectId object : objects) {
     if (const HeldReplica* replica = claims_.Find(object))
       store_.ReleaseFlushedCopy(*replica->copy);
-    if (++count % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
+    if (++count % kFlushBatchSize == 0) co_await Sleep(loop_, Duration::zero());
   }
 }
 
@@ -147,7 +147,7 @@ Task<std::vector<ReplicaFlusher::Entry>> ReplicaFlusher::ListEntries() {
       entry.partner = role.partner;
       entry.redundancy = Redundancy::kUnconfirmed;
     }
-    if (entries.size() % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
+    if (entries.size() % kFlushBatchSize == 0) co_await Sleep(loop_, Duration::zero());
   }
   co_return entries;
 }
@@ -190,7 +190,7 @@ Task<> ReplicaFlusher::ReplaceRedundantReplicas(std::span<const Entry> entries,
     std::vector<std::shared_ptr<Copy>> evicted_copies;
     for (uint64_t evicted_bytes = 0; index < candidates.size() && evicted_bytes < unsaved_bytes;) {
       const Entry& entry = *candidates[index++];
-      if (index % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
+      if (index % kFlushBatchSize == 0) co_await Sleep(loop_, Duration::zero());
       const HeldReplica* replica = claims_.Find(entry.object);
       if (replica == nullptr || entry.redundancy != Redundancy::kConfirmed) continue;
       evicted_bytes += entry.disk_size;
@@ -211,7 +211,7 @@ Task<> ReplicaFlusher::ReplaceRedundantReplicas(std::span<const Entry> entries,
 Task<uint64_t> ReplicaFlusher::CountUnsavedBytes(std::span<const Entry> entries) {
   uint64_t byte_count = 0;
   for (size_t count = 0; const Entry& entry : entries) {
-    if (++count % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
+    if (++count % kFlushBatchSize == 0) co_await Sleep(loop_, Duration::zero());
     const HeldReplica* replica = claims_.Find(entry.object);
     if (replica != nullptr && entry.urgency != Urgency::kSavedByPartner &&
         !store_.IsOnDisk(*replica->copy))
@@ -223,7 +223,7 @@ Task<uint64_t> ReplicaFlusher::CountUnsavedBytes(std::span<const Entry> entries)
 Task<ReplicaFlusher::EntryList> ReplicaFlusher::ListEvictionCandidates(std::span<Entry> entries) {
   std::map<uint64_t, EntryList> entries_by_file;
   for (size_t count = 0; Entry & entry : entries) {
-    if (++count % kBatchSize == 0) co_await Sleep(loop_, Duration::zero());
+    if (++count % kFlushBatchSize == 0) co_await Sleep(loop_, Duration::zero());
     const HeldReplica* replica = claims_.Find(entry.object);
     if (entry.redundancy != Redundancy::kNone && replica != nullptr &&
         store_.IsOnDisk(*replica->copy))
@@ -284,7 +284,7 @@ void ReplicaFlusher::HandleFlushRoles(const FlushRolesNotice& notice) {
 Task<Status> ReplicaFlusher::QueryPartner(NodeId partner, EntryList entries,
                                           SaveCriterion criterion) {
   for (std::span<Entry*> remaining = entries; !remaining.empty();) {
-    const std::span<Entry*> batch = remaining.first(std::min(remaining.size(), kBatchSize));
+    const std::span<Entry*> batch = remaining.first(std::min(remaining.size(), kFlushBatchSize));
     ListSavedCopiesRequest request{.criterion = criterion,
                                    .is_first_batch = remaining.size() == entries.size()};
     for (const Entry* entry : batch) request.objects.push_back(entry->object);

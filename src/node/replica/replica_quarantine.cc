@@ -8,8 +8,8 @@
 namespace rostrum {
 namespace {
 
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(500);
-constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
+constexpr Duration kMinQuarantineDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxQuarantineDelay = std::chrono::minutes(10);
 constexpr size_t kMaxRetryBatchSize = 1024;
 // Repair can replace the copies faster than a monitor polls the status.
 constexpr Duration kOfferInterval = std::chrono::hours(1);
@@ -25,7 +25,7 @@ void ReplicaQuarantine::RecordCondition(HeldReplica& replica, CopyCondition cond
     const auto [entry, is_new] = entries_.try_emplace(object.id);
     if (is_new) {
       entry->second.offer_time = loop_.GetTime();
-      retries_.emplace(loop_.MakeDeadline(kMinRetryDelay), object.id);
+      retries_.emplace(loop_.MakeDeadline(kMinQuarantineDelay), object.id);
       retry_added_.NotifyAll();
       ++readable_entry_count_;
     }
@@ -87,8 +87,8 @@ Task<std::vector<ObjectId>> ReplicaQuarantine::AwaitDueObjects() {
       continue;
     }
     const Duration age = loop_.GetTime() - entries_.at(object).start_time;
-    retries_.emplace(loop_.MakeDeadline(std::clamp(age / 8, kMinRetryDelay, kMaxRetryDelay)),
-                     object);
+    retries_.emplace(
+        loop_.MakeDeadline(std::clamp(age / 8, kMinQuarantineDelay, kMaxQuarantineDelay)), object);
     objects.push_back(object);
   }
   co_return objects;

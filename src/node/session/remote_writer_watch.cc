@@ -8,14 +8,14 @@
 namespace rostrum {
 namespace {
 
-constexpr size_t kMaxStreamCount = 256;
+constexpr size_t kMaxWatchedStreamCount = 256;
 constexpr int kSilentProbeCount = 12;
 
 }  // namespace
 
 void RemoteWriterWatch::RecordPut(std::string_view name, RunId run) {
   if (run == 0) return;
-  if (runs_.size() > kMaxStreamCount) runs_.clear();
+  if (runs_.size() > kMaxWatchedStreamCount) runs_.clear();
   runs_[std::string(GetStreamName(name))] = {view_.map().GetStream(name).deletion_epoch, run};
   if (task_.GetTaskCount() == 0) task_.Spawn(ReportSilence());
 }

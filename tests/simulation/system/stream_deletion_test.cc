@@ -28,7 +28,7 @@ constexpr const char* kStream = "queue";
 constexpr std::array kStreamNames{"queue/0", "queue/1"};
 constexpr uint32_t kRackCount = 5;
 constexpr Duration kAttemptTimeout = 3s;
-constexpr Duration kProgressTimeout = 6min;
+constexpr Duration kDeletionTimeout = 6min;
 constexpr Duration kVoterReplacementTime = 60s;
 
 using OutcomeCounts = std::map<ErrorCode, uint64_t>;
@@ -95,7 +95,7 @@ class DeletionSimulator {
   }
 
   void WaitUntil(const char* description, const std::function<bool()>& condition) {
-    const TimePoint deadline = loop_.MakeDeadline(kProgressTimeout);
+    const TimePoint deadline = loop_.MakeDeadline(kDeletionTimeout);
     while (!HasFailed() && !condition()) {
       ASSERT_FALSE(loop_.HasPassed(deadline)) << "timeout while waiting for " << description;
       loop_.RunFor(100ms);

@@ -20,7 +20,7 @@ using std::chrono::seconds;
 
 constexpr int kPhaseCount = 2;
 constexpr int kClientCount = 3;
-constexpr Duration kCheckInterval = milliseconds(250);
+constexpr Duration kInvariantCheckInterval = milliseconds(250);
 // It exceeds the grace period before a version is declared lost after a cold start.
 constexpr Duration kRepairTimeout = std::chrono::minutes(6);
 
@@ -197,7 +197,7 @@ class SystemSimulator {
   void RunChecked(Duration duration) {
     const TimePoint end = loop_.MakeDeadline(duration);
     while (!loop_.HasPassed(end) && !HasFailed()) {
-      loop_.RunFor(std::min(kCheckInterval, loop_.GetTimeUntil(end)));
+      loop_.RunFor(std::min(kInvariantCheckInterval, loop_.GetTimeUntil(end)));
       invariants_.CheckNodes();
     }
   }
@@ -210,7 +210,7 @@ class SystemSimulator {
       if (problem.empty()) return;
       ASSERT_FALSE(loop_.HasPassed(deadline))
           << "no progress after the faults stopped: " << problem;
-      RunChecked(kCheckInterval);
+      RunChecked(kInvariantCheckInterval);
     }
   }
 

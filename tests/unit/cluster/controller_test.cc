@@ -3,14 +3,13 @@
 #include "base/checksum.h"
 #include "cluster/membership_messages.h"
 #include "support/seeds.h"
+#include "unit/cluster/test_maps.h"
 #include "unit/cluster/test_space.h"
 
 namespace rostrum {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr NodeId kFirstNode = MakeNodeId("n0");
 
 // Returns a name that belongs to shard 0.
 std::string FindNameInFirstShard(const ClusterMap& map) {

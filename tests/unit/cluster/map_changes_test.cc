@@ -14,8 +14,6 @@ namespace {
 
 using ::testing::HasSubstr;
 
-constexpr NodeId kFirstNode = MakeNodeId("n0");
-
 TEST(InitialMapTest, ChoosesTheDomainAndShardCount) {
   EXPECT_EQ(CreateTestMap(6, 3).failure_domain, FailureDomain::kRack);
   EXPECT_EQ(CreateTestMap(6, 2).failure_domain, FailureDomain::kHost);

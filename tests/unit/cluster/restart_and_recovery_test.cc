@@ -14,8 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr NodeId kFirstNode = MakeNodeId("n0");
-
 TEST(RestartTest, AFailedShutdownKeepsTheGracePeriodOfAColdStart) {
   TestSpace test(1, 12, 12);
   const NodeId late_node = test.ListNodes(test.GetView(kFirstNode).map().controller.voters).front();

@@ -8,6 +8,8 @@
 
 namespace rostrum {
 
+inline constexpr NodeId kFirstNode = MakeNodeId("n0");
+
 // Node i is on host i, and in rack i % `rack_count` unless that is 0.
 inline std::vector<NodeDescription> DescribeNodes(uint32_t node_count, uint32_t rack_count) {
   std::vector<NodeDescription> nodes;

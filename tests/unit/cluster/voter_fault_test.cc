@@ -14,13 +14,13 @@ using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
-constexpr GroupId kShard{0};
+constexpr GroupId kFaultyShard{0};
 
 class VoterFaultTest : public testing::Test {
  protected:
   const ClusterMap& GetMap() { return test_.GetView(leader_).map(); }
   SpaceStatus GetStatus() {
-    const NodeId follower = GetMap().GetPlacement(kShard).voters.back();
+    const NodeId follower = GetMap().GetPlacement(kFaultyShard).voters.back();
     return *test_.CallNode(follower, session::StatusRequest{5s});
   }
   std::string QuoteName(NodeId node) { return '"' + GetMap().GetNodeName(node) + '"'; }
@@ -31,10 +31,10 @@ class VoterFaultTest : public testing::Test {
 
   // Crashes a follower, and returns the node that the controller chooses in its place.
   NodeId CrashVoter() {
-    const std::vector<NodeId> voters = GetMap().GetPlacement(kShard).voters;
+    const std::vector<NodeId> voters = GetMap().GetPlacement(kFaultyShard).voters;
     test_.space().CrashNode(test_.space().GetHost(voters.back()));
     EXPECT_TRUE(test_.loop().RunUntil([&] { return GetMap().IsDead(voters.back()); }, 10s));
-    return *std::ranges::find_if(GetMap().GetPlacement(kShard).voters, [&](NodeId node) {
+    return *std::ranges::find_if(GetMap().GetPlacement(kFaultyShard).voters, [&](NodeId node) {
       return std::ranges::count(voters, node) == 0;
     });
   }
@@ -42,17 +42,18 @@ class VoterFaultTest : public testing::Test {
   void ExpectReplaced(NodeId node, const std::string& cause) {
     test_.loop().RunFor(30s);
     ASSERT_NE(test_.space().GetHost(node).process, nullptr);
-    EXPECT_FALSE(GetMap().GetPlacement(kShard).active_voters.contains(node));
+    EXPECT_FALSE(GetMap().GetPlacement(kFaultyShard).active_voters.contains(node));
     const SpaceStatus status = GetStatus();
     EXPECT_THAT(status.problems, Contains(AllOf(HasSubstr(QuoteName(node)), HasSubstr(cause))));
     EXPECT_EQ(status.survivable_failures, 1);
-    for (const auto& [voter, incarnation] : GetMap().GetPlacement(kShard).active_voters) {
+    for (const auto& [voter, incarnation] : GetMap().GetPlacement(kFaultyShard).active_voters) {
       EXPECT_FALSE(GetMap().IsDead(voter));
     }
   }
 
   TestSpace test_{1, 30, 3};
-  const NodeId leader_ = test_.GetView(MakeNodeId("n0")).map().GetPlacement(kShard).voters.front();
+  const NodeId leader_ =
+      test_.GetView(MakeNodeId("n0")).map().GetPlacement(kFaultyShard).voters.front();
 };
 
 class LearnerFaultTest : public VoterFaultTest,
@@ -80,7 +81,7 @@ TEST_F(VoterFaultTest, LearnerThatTheLeaderCannotReachIsReplaced) {
 }
 
 TEST_F(VoterFaultTest, IdleVoterWhoseReadsFailIsReplaced) {
-  const NodeId voter = GetMap().GetPlacement(kShard).voters.back();
+  const NodeId voter = GetMap().GetPlacement(kFaultyShard).voters.back();
   SetConditions(voter, {.read_error = ErrorCode::kIoError});
   ExpectReplaced(voter, "injected read error");
 }

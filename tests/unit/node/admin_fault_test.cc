@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTimeout = 30s;
+constexpr Duration kAdminTimeout = 30s;
 
 // Begins run 1 of "field", in which a client of each node puts one name.
 void StartWriters(SimulatedSpace& space) {
@@ -24,8 +24,8 @@ void StartWriters(SimulatedSpace& space) {
   SimulatedSession supervisor(loop, hosts[0]);
   ASSERT_TRUE(loop.RunTask(supervisor.SendHello()).ok());
   const session::BeginRunRequest begin{{.stream = "field", .name_count = name_count, .token = 1},
-                                       kTimeout};
-  ASSERT_EQ(loop.RunTask(supervisor.Call(begin, kTimeout)).status().message(), "");
+                                       kAdminTimeout};
+  ASSERT_EQ(loop.RunTask(supervisor.Call(begin, kAdminTimeout)).status().message(), "");
   for (uint64_t index = 0; SimulatedHost & host : hosts) {
     SimulatedSession writer(loop, host);
     ASSERT_TRUE(loop.RunTask(writer.SendHello()).ok());
@@ -34,8 +34,8 @@ void StartWriters(SimulatedSpace& space) {
         {{ClientId{++index}, 1}, "field/" + host.contact.name, 1}, data, ComputeChecksum(data)};
     put.header.metadata.step = 1;
     put.header.metadata.run = 1;
-    put.timeout = kTimeout;
-    ASSERT_EQ(loop.RunTask(writer.Call(put, kTimeout)).status().message(), "");
+    put.timeout = kAdminTimeout;
+    ASSERT_EQ(loop.RunTask(writer.Call(put, kAdminTimeout)).status().message(), "");
   }
 }
 
@@ -49,7 +49,7 @@ class AdminFaultTest : public testing::Test {
   template <typename Request>
   Result<typename Request::Reply> Call(SimulatedHost& host, const Request& request) {
     SimulatedSession session(loop_, host);
-    return loop_.RunTask(session.Call(request, kTimeout));
+    return loop_.RunTask(session.Call(request, kAdminTimeout));
   }
 
   SimulatedLoop loop_;
@@ -96,7 +96,7 @@ TEST_P(DisconnectedRacksTest, WriterCountIncludesBothRacks) {
   for (const std::vector<NodeId>& rack : racks) {
     SimulatedSession session(loop, space.GetHost(rack.back()));
     const session::CountLiveWritersRequest count{"field", 1, 4s};
-    EXPECT_EQ(*loop.RunTask(session.Call(count, kTimeout)), node_count);
+    EXPECT_EQ(*loop.RunTask(session.Call(count, kAdminTimeout)), node_count);
   }
 }
 
@@ -106,12 +106,12 @@ INSTANTIATE_TEST_SUITE_P(RackSizes, DisconnectedRacksTest, testing::Values(4, 22
 TEST_F(AdminFaultTest, DrainThroughANodeWithoutAMapIsUnavailable) {
   for (SimulatedHost& host : hosts_) space_.CrashNode(host);
   space_.StartNode(hosts_[0]);
-  const session::DrainRequest drain{hosts_[1].contact.name, kTimeout};
+  const session::DrainRequest drain{hosts_[1].contact.name, kAdminTimeout};
   EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(AdminFaultTest, OnlyTheControllerDeniesThatANodeExists) {
-  const session::DrainRequest drain{"unknown", kTimeout};
+  const session::DrainRequest drain{"unknown", kAdminTimeout};
   EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kNotFound);
   space_.network().IsolateNode(hosts_[0].id);
   EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kUnavailable);
@@ -136,8 +136,8 @@ class SuspendedDrainTest : public AdminFaultTest {
   }
 
   SpaceStatus GetSettledStatus() {
-    loop_.RunFor(kTimeout);
-    return *Call(hosts_[2], session::StatusRequest{kTimeout});
+    loop_.RunFor(kAdminTimeout);
+    return *Call(hosts_[2], session::StatusRequest{kAdminTimeout});
   }
 };
 

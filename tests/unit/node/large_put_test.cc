@@ -11,8 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-constexpr uint64_t kObjectBytes = 2 * kMiB;
-constexpr Duration kTimeout = 60s;
+constexpr uint64_t kLargeObjectBytes = 2 * kMiB;
+constexpr Duration kLargePutTimeout = 60s;
 
 class LargePutTest : public testing::Test {
  protected:
@@ -23,7 +23,7 @@ class LargePutTest : public testing::Test {
   void SetUp() override {
     ASSERT_TRUE(space_.Initialize().ok());
     for (const SimulatedHost& host : space_.hosts())
-      host.process->transfer->SetLinkRate(kObjectBytes / 4);
+      host.process->transfer->SetLinkRate(kLargeObjectBytes / 4);
     producer_ = &OpenSession(0);
   }
 
@@ -37,12 +37,12 @@ class LargePutTest : public testing::Test {
     const session::SubscribeRequest request{.subscription = SubscriptionId{host_index},
                                             .patterns = {"snapshot/*"},
                                             .group = "analysis",
-                                            .timeout = kTimeout};
-    ASSERT_TRUE(loop_.RunTask(OpenSession(host_index).Call(request, kTimeout)).ok());
+                                            .timeout = kLargePutTimeout};
+    ASSERT_TRUE(loop_.RunTask(OpenSession(host_index).Call(request, kLargePutTimeout)).ok());
   }
 
-  void WriteObject(uint64_t size = kObjectBytes) {
-    const session::BeginPutRequest request{{put_, "snapshot/0", size}, kTimeout};
+  void WriteObject(uint64_t size = kLargeObjectBytes) {
+    const session::BeginPutRequest request{{put_, "snapshot/0", size}, kLargePutTimeout};
     checksum_ = loop_.RunTask(producer_->WriteObject(request)).checksum;
   }
 
@@ -51,8 +51,9 @@ class LargePutTest : public testing::Test {
   SimulatedHost& UploadObject(Duration upload_time = {}) {
     Store& local_store = *producer_->host().process->store;
     local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
-    const session::BeginPutRequest request{{put_, "snapshot/0", kObjectBytes}, kTimeout};
-    const auto reply = loop_.RunTask(producer_->Call(request, kTimeout));
+    const session::BeginPutRequest request{{put_, "snapshot/0", kLargeObjectBytes},
+                                           kLargePutTimeout};
+    const auto reply = loop_.RunTask(producer_->Call(request, kLargePutTimeout));
     SimulatedHost& host =
         space_.GetHost(std::get<session::RemoteLocation>(reply->location).nodes.front().GetId());
     const std::shared_ptr<Copy> copy = host.process->store->FindCopy(reply->object.id);
@@ -66,15 +67,17 @@ class LargePutTest : public testing::Test {
   }
 
   void CreateStream(const StreamOptions& options) {
-    const session::ChangeStreamRequest request{
-        .id = {ClientId{2}, 1}, .stream = "snapshot", .change = options, .timeout = kTimeout};
-    ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kTimeout)).ok());
+    const session::ChangeStreamRequest request{.id = {ClientId{2}, 1},
+                                               .stream = "snapshot",
+                                               .change = options,
+                                               .timeout = kLargePutTimeout};
+    ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kLargePutTimeout)).ok());
   }
 
   Result<session::PutReply> CommitPut() {
     const session::CommitPutRequest request{
-        .put = put_, .checksum = checksum_, .timeout = kTimeout, .final_id = put_};
-    return loop_.RunTask(producer_->Call(request, kTimeout));
+        .put = put_, .checksum = checksum_, .timeout = kLargePutTimeout, .final_id = put_};
+    return loop_.RunTask(producer_->Call(request, kLargePutTimeout));
   }
 
   // The client needs the rest of its timeout to upload the object again.
@@ -112,13 +115,14 @@ class StaleEpochTest : public LargePutTest {
     LargePutTest::SetUp();
     WriteObject();
     const session::ChangeStreamRequest deletion{
-        {ClientId{2}, 1}, "snapshot", session::StreamDeletion{}, kTimeout};
-    ASSERT_TRUE(loop_.RunTask(producer_->Call(deletion, kTimeout)).ok());
+        {ClientId{2}, 1}, "snapshot", session::StreamDeletion{}, kLargePutTimeout};
+    ASSERT_TRUE(loop_.RunTask(producer_->Call(deletion, kLargePutTimeout)).ok());
   }
 
   void ExpectStaleEpoch() {
-    const session::CommitPutRequest request{put_, checksum_, kTimeout, put_, {}, Epoch{1}};
-    const Result<session::PutReply> reply = loop_.RunTask(producer_->Call(request, kTimeout));
+    const session::CommitPutRequest request{put_, checksum_, kLargePutTimeout, put_, {}, Epoch{1}};
+    const Result<session::PutReply> reply =
+        loop_.RunTask(producer_->Call(request, kLargePutTimeout));
     EXPECT_TRUE(reply.ok() && reply->is_epoch_stale);
   }
 };
@@ -137,7 +141,7 @@ TEST_F(StaleEpochTest, AbortDuringTheCommitClosesThePut) {
 TEST_F(LargePutTest, CommitsIfEveryDiskNeedsSecondsToSync) {
   CreateStream({.durability = Durability::kDisk});
   for (SimulatedHost& host : space_.hosts()) {
-    host.process->transfer->SetLinkRate(10 * kObjectBytes);
+    host.process->transfer->SetLinkRate(10 * kLargeObjectBytes);
     host.object_disk.conditions = {.min_delay = 2s, .max_delay = 3s};
   }
   WriteObject();
@@ -190,8 +194,8 @@ TEST_F(LargePutTest, AttemptEndsIfTheLeaseExpiresDuringTheUpload) {
 TEST_F(LargePutTest, AttemptEndsIfTheFirstCopyStaysIncomplete) {
   Store& local_store = *producer_->host().process->store;
   local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
-  const session::BeginPutRequest request{{put_, "snapshot/0", kObjectBytes}, kTimeout};
-  ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kTimeout)).ok());
+  const session::BeginPutRequest request{{put_, "snapshot/0", kLargeObjectBytes}, kLargePutTimeout};
+  ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kLargePutTimeout)).ok());
   const TimePoint start_time = loop_.GetTime();
   EXPECT_THAT(CommitPut().status().message(), testing::HasSubstr("received nothing"));
   EXPECT_LT(loop_.GetTime() - start_time, 5s);
@@ -267,7 +271,7 @@ TEST_F(ThreeReplicaPutTest, CompleteReplicaIsKeptDuringASlowTransferOfAnother) {
   JoinGroup(1);
   // The consumer's replica is complete at once. The third takes 24 s, and a lease lasts 16 s.
   for (const size_t index : {0, 1}) space_.hosts()[index].process->transfer->SetLinkRate(kGiB);
-  WriteObject(6 * kObjectBytes);
+  WriteObject(6 * kLargeObjectBytes);
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1", testing::_));
 }
 

@@ -8,7 +8,7 @@
 namespace rostrum {
 namespace {
 
-constexpr Duration kTimeout = std::chrono::seconds(3);
+constexpr Duration kDecisionTimeout = std::chrono::seconds(3);
 constexpr ClientId kClient{1};
 constexpr uint64_t kChainLength = 64;
 
@@ -22,8 +22,9 @@ class PutDecisionTest : public testing::Test {
   }
 
   Task<Result<session::PutReply>> StartPut(size_t session_index, session::PutHeader header) {
-    const session::PutInlineRequest request{std::move(header), {}, ComputeChecksum({}), kTimeout};
-    return sessions_[session_index].Call(request, kTimeout);
+    const session::PutInlineRequest request{
+        std::move(header), {}, ComputeChecksum({}), kDecisionTimeout};
+    return sessions_[session_index].Call(request, kDecisionTimeout);
   }
 
   // The put with timestamp i follows the one with timestamp i - 1.
@@ -52,8 +53,8 @@ TEST_F(PutDecisionTest, DelayedAttemptOfARefusedPutIsRefusedAfterADeletion) {
   const session::PutHeader refused{.id = {kClient, 2}, .name = "s", .sequence = 5};
   EXPECT_EQ(loop_.RunTask(StartPut(0, refused))->refusal.code(), ErrorCode::kAlreadyExists);
   const session::ChangeStreamRequest deletion{
-      {kClient, 3}, "s", session::StreamDeletion{}, kTimeout};
-  ASSERT_FALSE(loop_.RunTask(sessions_[0].Call(deletion, kTimeout))->retry_change_count);
+      {kClient, 3}, "s", session::StreamDeletion{}, kDecisionTimeout};
+  ASSERT_FALSE(loop_.RunTask(sessions_[0].Call(deletion, kDecisionTimeout))->retry_change_count);
 
   EXPECT_EQ(loop_.RunTask(StartPut(1, refused))->refusal.code(), ErrorCode::kAlreadyExists);
   const auto reply = loop_.RunTask(StartPut(0, {.id = {kClient, 4}, .name = "s", .sequence = 5}));
@@ -63,7 +64,7 @@ TEST_F(PutDecisionTest, DelayedAttemptOfARefusedPutIsRefusedAfterADeletion) {
 TEST_F(PutDecisionTest, CancellationRefusesOnePutAndKeepsTheOrderOfTheOthers) {
   const auto cancel_put = [&](uint64_t timestamp) {
     const session::CancelPutRequest request{{kClient, timestamp}, "s"};
-    return loop_.RunTask(sessions_[1].Call(request, kTimeout));
+    return loop_.RunTask(sessions_[1].Call(request, kDecisionTimeout));
   };
   for (int count = 0; count < 2; ++count)
     EXPECT_EQ(cancel_put(2)->refusal.code(), ErrorCode::kBackpressure);
@@ -78,8 +79,8 @@ TEST_F(PutDecisionTest, CancellationRefusesOnePutAndKeepsTheOrderOfTheOthers) {
 }
 
 TEST_F(PutDecisionTest, PutBehindAnAbortedAttemptWaitsForItsRetry) {
-  const session::BeginPutRequest begin{{{kClient, 1}, "s", kMaxInlineBytes + 1}, kTimeout};
-  ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(begin, kTimeout)).ok());
+  const session::BeginPutRequest begin{{{kClient, 1}, "s", kMaxInlineBytes + 1}, kDecisionTimeout};
+  ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(begin, kDecisionTimeout)).ok());
   sessions_[0].Send(session::AbortPutNotice{begin.header.id});
   const session::PutHeader successor{.id = {kClient, 2}, .name = "s", .predecessor_timestamp = 1};
   EXPECT_EQ(loop_.RunTask(StartPut(0, successor)).code(), ErrorCode::kUnavailable);

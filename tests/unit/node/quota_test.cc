@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kQuotaBytes = 100'000;
-constexpr Duration kTimeout = 3s;
+constexpr Duration kQuotaTimeout = 3s;
 
 class QuotaTest : public testing::Test {
  protected:
@@ -25,9 +25,9 @@ class QuotaTest : public testing::Test {
       if (&host == ledger_host_) continue;
       ASSERT_TRUE(loop_.RunTask(sessions_.emplace_back(loop_, host).SendHello()).ok());
     }
-    const session::ChangeStreamRequest request{GeneratePutId(), "limited",
-                                               StreamOptions{.max_bytes = kQuotaBytes}, kTimeout};
-    ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(request, kTimeout)).ok());
+    const session::ChangeStreamRequest request{
+        GeneratePutId(), "limited", StreamOptions{.max_bytes = kQuotaBytes}, kQuotaTimeout};
+    ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(request, kQuotaTimeout)).ok());
     loop_.RunFor(1s);
   }
 
@@ -39,8 +39,8 @@ class QuotaTest : public testing::Test {
         {GeneratePutId(), "limited/" + std::to_string(put_count_), size},
         data,
         ComputeChecksum(data),
-        kTimeout};
-    return session.Call(request, kTimeout);
+        kQuotaTimeout};
+    return session.Call(request, kQuotaTimeout);
   }
 
   ErrorCode PutOneByte() { return loop_.RunTask(StartInlinePut(sessions_[1], 1)).code(); }
@@ -48,12 +48,12 @@ class QuotaTest : public testing::Test {
   // Writes an object that takes the whole quota, and returns the request that commits it.
   session::CommitPutRequest BeginLargePut() {
     const PutId id = GeneratePutId();
-    const session::BeginPutRequest request{{id, "limited/large", kQuotaBytes}, kTimeout};
-    const ObjectId object = loop_.RunTask(sessions_[0].Call(request, kTimeout))->object.id;
+    const session::BeginPutRequest request{{id, "limited/large", kQuotaBytes}, kQuotaTimeout};
+    const ObjectId object = loop_.RunTask(sessions_[0].Call(request, kQuotaTimeout))->object.id;
     const uint64_t checksum = ComputeChecksum(
         sessions_[0].host().process->store->FindCopy(object)->PinMemory()->GetChunk(0));
     sessions_[0].Send(session::ChunksWrittenNotice{.put = id, .checksums = {checksum}});
-    return {.put = id, .checksum = checksum, .timeout = kTimeout, .final_id = id};
+    return {.put = id, .checksum = checksum, .timeout = kQuotaTimeout, .final_id = id};
   }
 
   SimulatedLoop loop_;
@@ -93,13 +93,14 @@ TEST_F(QuotaTest, PutWhoseChargeWasLostWithTheLeaderIsChargedAgainBeforeItsCommi
   const session::CommitPutRequest commit = BeginLargePut();
   space_.CrashNode(*ledger_host_);
   ASSERT_EQ(PutOneByte(), ErrorCode::kOk);
-  EXPECT_EQ(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).code(), ErrorCode::kBackpressure);
+  EXPECT_EQ(loop_.RunTask(sessions_[0].Call(commit, kQuotaTimeout)).code(),
+            ErrorCode::kBackpressure);
 }
 
 TEST_F(QuotaTest, RenewedChargeCountsOnce) {
   const session::CommitPutRequest commit = BeginLargePut();
   loop_.RunFor(1s);
-  EXPECT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).ok());
+  EXPECT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kQuotaTimeout)).ok());
 }
 
 TEST_F(QuotaTest, PutCommitsAlthoughSlowLogsMakeTheLedgerRepeatItsRequests) {
@@ -113,11 +114,11 @@ TEST_F(QuotaTest, PutCommitsAlthoughSlowLogsMakeTheLedgerRepeatItsRequests) {
 
 TEST_F(QuotaTest, RetryOfACommittedPutNeedsNoQuota) {
   const session::CommitPutRequest commit = BeginLargePut();
-  ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kTimeout)).ok());
-  const session::BeginPutRequest retry{{commit.put, "limited/large", kQuotaBytes}, kTimeout};
-  const auto reservation = loop_.RunTask(sessions_[1].Call(retry, kTimeout));
+  ASSERT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kQuotaTimeout)).ok());
+  const session::BeginPutRequest retry{{commit.put, "limited/large", kQuotaBytes}, kQuotaTimeout};
+  const auto reservation = loop_.RunTask(sessions_[1].Call(retry, kQuotaTimeout));
   ASSERT_TRUE(reservation.ok() && reservation->is_decided);
-  const auto reply = loop_.RunTask(sessions_[1].Call(commit, kTimeout));
+  const auto reply = loop_.RunTask(sessions_[1].Call(commit, kQuotaTimeout));
   EXPECT_EQ(reply->info.value_or(VersionInfo()).version, 1);
 }
 
@@ -133,7 +134,7 @@ TEST_F(DisjointShardsQuotaTest, CommitInFlightDuringALeaderChangeDoesNotExceedTh
   while (view.map().GetShard(name) == view.map().GetShard("limited")) name += "x";
   const NodeId leader = view.FindLeader(view.map().GetShard(name)).value();
   SimulatedSession& session = sessions_[sessions_[2].host().id == leader ? 3 : 2];
-  const session::BeginPutRequest begin{{GeneratePutId(), name, kQuotaBytes}, kTimeout};
+  const session::BeginPutRequest begin{{GeneratePutId(), name, kQuotaBytes}, kQuotaTimeout};
   const session::CommitPutRequest commit = loop_.RunTask(session.WriteObject(begin));
   loop_.RunFor(20ms);
 
@@ -141,15 +142,15 @@ TEST_F(DisjointShardsQuotaTest, CommitInFlightDuringALeaderChangeDoesNotExceedTh
       {.min_delay = 2500ms, .max_delay = 2500ms, .reordering_probability = 1});
   TaskGroup tasks;
   tasks.Spawn(
-      ResolveFuture(session.Call(commit, kTimeout), Future<Result<session::PutReply>>(loop_)));
+      ResolveFuture(session.Call(commit, kQuotaTimeout), Future<Result<session::PutReply>>(loop_)));
   loop_.RunFor(1ms);
   space_.network().SetConditions({});
   space_.network().PauseNode(session.host().id);
   space_.CrashNode(*ledger_host_);
   ASSERT_EQ(PutOneByte(), ErrorCode::kOk);
   loop_.RunFor(3s);
-  const session::GetRequest get{.name = name, .timeout = kTimeout};
-  EXPECT_EQ(loop_.RunTask(sessions_[1].Call(get, kTimeout)).code(), ErrorCode::kNotFound);
+  const session::GetRequest get{.name = name, .timeout = kQuotaTimeout};
+  EXPECT_EQ(loop_.RunTask(sessions_[1].Call(get, kQuotaTimeout)).code(), ErrorCode::kNotFound);
 }
 
 TEST_F(DisjointShardsQuotaTest, VersionsOfAShardThatHasLostItsVotersStillCount) {

@@ -8,9 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kObjectBytes = 2 * kMiB;
-constexpr uint64_t kLinkBytesPerSecond = kObjectBytes;
-constexpr Duration kTimeout = 60s;
+constexpr uint64_t kRepairedObjectBytes = 2 * kMiB;
+constexpr uint64_t kLinkBytesPerSecond = kRepairedObjectBytes;
+constexpr Duration kRepairTimeout = 60s;
 
 // The parameter is the seed. Each node is in its own rack.
 class SlowRepairTest : public testing::TestWithParam<int> {
@@ -28,14 +28,15 @@ class SlowRepairTest : public testing::TestWithParam<int> {
     ASSERT_TRUE(loop_.RunTask(consumer.SendHello()).ok());
     ASSERT_TRUE(loop_.RunTask(session_->SendHello()).ok());
     const session::SubscribeRequest request{
-        .subscription = SubscriptionId{1}, .patterns = {"snapshot/*"}, .timeout = kTimeout};
-    ASSERT_TRUE(loop_.RunTask(consumer.Call(request, kTimeout)).ok());
+        .subscription = SubscriptionId{1}, .patterns = {"snapshot/*"}, .timeout = kRepairTimeout};
+    ASSERT_TRUE(loop_.RunTask(consumer.Call(request, kRepairTimeout)).ok());
     for (uint64_t number = 1; number <= kVersionCount; ++number) {
-      const session::BeginPutRequest begin{{PutId{ClientId{1}, number}, "snapshot/0", kObjectBytes},
-                                           kTimeout};
+      const session::BeginPutRequest begin{
+          {PutId{ClientId{1}, number}, "snapshot/0", kRepairedObjectBytes}, kRepairTimeout};
       const session::CommitPutRequest commit = loop_.RunTask(session_->WriteObject(begin));
-      ASSERT_EQ(loop_.RunTask(session_->Call(commit, kTimeout))->info.value().replicas.back().node,
-                "n1");
+      ASSERT_EQ(
+          loop_.RunTask(session_->Call(commit, kRepairTimeout))->info.value().replicas.back().node,
+          "n1");
     }
     for (size_t index = 0; index < kNodeCount; ++index)
       GetTransfer(index).SetLinkRate(kLinkBytesPerSecond);
@@ -45,7 +46,7 @@ class SlowRepairTest : public testing::TestWithParam<int> {
 
   uint64_t CountUnderProtected() {
     const session::StatusRequest request{.timeout = 1s};
-    return loop_.RunTask(session_->Call(request, kTimeout))
+    return loop_.RunTask(session_->Call(request, kRepairTimeout))
         ->streams.at("snapshot")
         .under_protected_count;
   }
@@ -55,7 +56,7 @@ class SlowRepairTest : public testing::TestWithParam<int> {
     const ClusterView& view = space_.hosts()[kSource].process->node->view();
     const NodeId victim = space_.hosts()[kVictim].id;
     ASSERT_TRUE(loop_.RunUntil(
-        [&] { return view.map().FindNode(victim)->state == NodeState::kDead; }, kTimeout));
+        [&] { return view.map().FindNode(victim)->state == NodeState::kDead; }, kRepairTimeout));
     start_time_ = loop_.GetTime();
     loop_.RunFor(500ms);
   }
@@ -90,14 +91,14 @@ TEST_P(SlowRepairTest, SlowTargetsAreReplacedAndKeepNoCopy) {
   // The source's link needs 8 s, and one transfer to a slow target 20 s.
   EXPECT_LT(WaitUntilUnderProtected(0), 20);
   loop_.RunFor(100ms);
-  EXPECT_EQ(CountStoredBytes(), 2 * kVersionCount * kObjectBytes);
+  EXPECT_EQ(CountStoredBytes(), 2 * kVersionCount * kRepairedObjectBytes);
 }
 
 TEST_P(SlowRepairTest, HedgesCostLittleIfTheSourceIsSlow) {
   StartRepair();
   const double fast_seconds = WaitUntilUnderProtected(kVersionCount - 1);
   const uint64_t remaining_bytes =
-      2 * kVersionCount * kObjectBytes - GetTransfer(kSource).GetCounters().sent_bytes;
+      2 * kVersionCount * kRepairedObjectBytes - GetTransfer(kSource).GetCounters().sent_bytes;
   constexpr uint64_t kSlowBytesPerSecond = kLinkBytesPerSecond / 4;
   GetTransfer(kSource).SetLinkRate(kSlowBytesPerSecond);
   const double min_seconds = static_cast<double>(remaining_bytes) / kSlowBytesPerSecond;
@@ -108,7 +109,7 @@ TEST_P(SlowRepairTest, StatusThatShowsADeathCountsItsVersions) {
   space_.CrashNode(space_.hosts()[kVictim]);
   while (true) {
     const Result<SpaceStatus> status =
-        loop_.RunTask(session_->Call(session::StatusRequest{kTimeout}, kTimeout));
+        loop_.RunTask(session_->Call(session::StatusRequest{kRepairTimeout}, kRepairTimeout));
     ASSERT_TRUE(status.ok());
     if (status->nodes[kVictim].entry.state != NodeState::kDead) continue;
     EXPECT_EQ(status->survivable_failures, 0);

@@ -10,18 +10,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kObjectBytes = 200'000;
+constexpr uint64_t kRestoredObjectBytes = 200'000;
 
 class RestorationTest : public StoreFixture {
  protected:
   using CopyResult = Result<std::shared_ptr<Copy>>;
 
-  ObjectDescriptor MakeObject() { return MakeTestObject(++object_count_, kObjectBytes); }
+  ObjectDescriptor MakeObject() { return MakeTestObject(++object_count_, kRestoredObjectBytes); }
 
   // Starts twice as many restorations as the arena holds.
   template <typename Restore>
   void StartRestorations(const Restore& restore) {
-    for (uint64_t index = 0; index < 2 * options_.ram_bytes / kObjectBytes; ++index)
+    for (uint64_t index = 0; index < 2 * options_.ram_bytes / kRestoredObjectBytes; ++index)
       tasks_.Spawn(ResolveFuture(restore(MakeObject()), results_.emplace_back(loop_)));
   }
 
@@ -50,12 +50,12 @@ TEST_F(RestorationTest, HungDiskCausesNoFilePerObject) {
 
   disk_.conditions.is_hung = false;
   loop_.RunFor(3s);
-  EXPECT_TRUE(PutObject(kObjectBytes, "stream/0", CopyPurpose::kRestoration).ok());
+  EXPECT_TRUE(PutObject(kRestoredObjectBytes, "stream/0", CopyPurpose::kRestoration).ok());
 }
 
 TEST_F(RestorationTest, PendingMovesCauseNoFilePerObject) {
   disk_.conditions.min_delay = disk_.conditions.max_delay = 900ms;
-  for (uint64_t index = 0; index < options_.ram_bytes / kObjectBytes; ++index) {
+  for (uint64_t index = 0; index < options_.ram_bytes / kRestoredObjectBytes; ++index) {
     ASSERT_TRUE(
         loop_.RunTask(StoreTestObject(loop_, *store_, MakeObject(), CopyPurpose::kRestoration))
             .ok());
