@@ -42,6 +42,7 @@ struct JoinRequest {
   Incarnation previous_incarnation{};
   uint64_t directory_memory_bytes = 0;  // See NodeEntry.
   uint64_t space_directory_id = 0;      // See NodeEntry.
+  NodeCapacity capacity;
 };
 
 struct StreamChangeRequest {

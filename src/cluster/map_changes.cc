@@ -87,9 +87,12 @@ Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
                  .tolerated_failures = settings.tolerated_failures,
                  .failure_domain = *domain};
   for (const NodeDescription& node : nodes)
-    ROSTRUM_RETURN_IF_ERROR(JoinNode(
-        map,
-        {node.contact, node.process, {}, node.directory_memory_bytes, node.space_directory_id}));
+    ROSTRUM_RETURN_IF_ERROR(JoinNode(map, {node.contact,
+                                           node.process,
+                                           {},
+                                           node.directory_memory_bytes,
+                                           node.space_directory_id,
+                                           node.capacity}));
   map.shards.resize(
       settings.shard_count.value_or(std::clamp(DivideRoundingUp(nodes.size(), kNodesPerShard),
                                                kMinDefaultShardCount, kMaxDefaultShardCount)));
@@ -132,7 +135,8 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request) {
                                 .join_epoch = map.epoch,
                                 .directory_memory_bytes = request.directory_memory_bytes,
                                 .space_directory_id = request.space_directory_id,
-                                .has_flushed = has_flushed};
+                                .has_flushed = has_flushed,
+                                .capacity = request.capacity};
   return {};
 }
 

@@ -38,9 +38,10 @@ class MembershipImpl final : public Membership {
         process_{loop_.GenerateRandom()},
         view_(loop_, rpc.local_node(), options_.settings),
         leaders_(rpc, view_),
-        discovery_(rpc, seeds, view_,
-                   {options_.contact, process_, !options_.stored_groups.empty(),
-                    options_.directory_memory_bytes, options_.space_directory_id}),
+        discovery_(
+            rpc, seeds, view_,
+            {options_.contact, process_, !options_.stored_groups.empty(),
+             options_.directory_memory_bytes, options_.space_directory_id, options_.capacity}),
         gossip_(rpc, view_, discovery_, ComputeMinEpoch(seeds, options_.log_generation),
                 options_.publish_snapshot),
         initializer_(rpc, seeds, view_, discovery_),
@@ -208,7 +209,8 @@ Task<Status> MembershipImpl::TryJoin() {
   JoinRequest request{.contact = options_.contact,
                       .process = process_,
                       .directory_memory_bytes = options_.directory_memory_bytes,
-                      .space_directory_id = options_.space_directory_id};
+                      .space_directory_id = options_.space_directory_id,
+                      .capacity = options_.capacity};
   if (const NodeEntry* entry = view_.map().FindNode(rpc_.local_node())) {
     request.previous_incarnation = entry->incarnation;
     // The controller checks this too, but is unreachable if the other process leads it.

@@ -81,6 +81,7 @@ struct NodeDescription {
   bool is_initialized = false;          // It has a cluster map or a consensus log.
   uint64_t directory_memory_bytes = 0;  // See NodeEntry.
   uint64_t space_directory_id = 0;      // See NodeEntry.
+  NodeCapacity capacity;
 };
 
 struct DescribeReply {

@@ -15,6 +15,10 @@ RecoveryGeneration FindLogGeneration(const raft::Host& host) {
   return GetRecoveryGeneration(term);
 }
 
+NodeCapacity GetCapacity(const NodeUsage& usage) {
+  return {usage.ram_capacity_bytes, usage.disk_capacity_bytes, usage.max_copy_count};
+}
+
 }  // namespace
 
 Node::Node(NodeEnvironment environment)
@@ -54,7 +58,8 @@ Node::Node(NodeEnvironment environment)
                               .on_join_refused = environment_.on_failure,
                               .directory_memory_bytes = environment_.directory_memory_bytes,
                               .space_directory_id = environment_.space_directory_id,
-                              .log_generation = FindLogGeneration(environment_.raft_host)})) {}
+                              .log_generation = FindLogGeneration(environment_.raft_host),
+                              .capacity = GetCapacity(environment_.store.GetUsage())})) {}
 
 void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {
   const auto session =

@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "protocol/contact.h"
+#include "protocol/node_capacity.h"
 #include "protocol/recovery_generation.h"
 #include "protocol/space_settings.h"
 #include "rostrum/types.h"
@@ -43,6 +44,7 @@ struct NodeEntry {
   Epoch death_epoch{};                  // 0 unless it was declared dead for its silence.
   uint64_t space_directory_id = 0;      // SpaceDirectory::GetDirectoryId on the node's host.
   bool has_flushed = false;  // `process` reported its last flush, or stopped with the space.
+  NodeCapacity capacity;
 
   bool operator==(const NodeEntry&) const = default;
 

@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/admission_class.h"
 #include "protocol/message.h"
 #include "protocol/records.h"
-#include "protocol/regeneration_options.h"
 
 namespace rostrum {
 
@@ -42,13 +42,9 @@ struct StoreReplicaRequest {
   bool is_for_consumer =
       false;  // The node was chosen because a subscriber on it will read the copy.
   Duration wait_time{};
-  bool is_lagging = false;  // See IsNameLaggingRequest.
   // Fails with kNotFound if the lease has ended. A new copy would lack the uploaded chunks.
   bool is_renewal = false;
-  std::optional<RegenerationOptions> regeneration;
-  bool is_restored = false;        // From an archive or a checkpoint.
-  bool is_replacement = false;     // Its commit retires an earlier version of the name.
-  uint64_t run_reserve_count = 0;  // See Store::AdmitLeadingPut.
+  AdmissionClass admission;
 };
 
 // Divides a version's replicas, so that a flush of all nodes writes one of each version first.

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/admission_class.h"
 #include "protocol/message.h"
 #include "protocol/records.h"
 
@@ -18,9 +19,7 @@ struct ReserveReplicaRequest {
   using Reply = EmptyReply;
 
   ObjectDescriptor object;
-  bool is_lagging = false;
-  bool is_replacement = false;
-  uint64_t run_reserve_count = 0;
+  AdmissionClass admission;
   // From the version's shard instead. The node admits it as it would a conversion, without a lease.
   bool is_committed = false;
 };

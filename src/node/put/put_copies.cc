@@ -6,7 +6,7 @@
 #include "base/errors.h"
 #include "base/future.h"
 #include "base/scope_exit.h"
-#include "node/replica/put_purpose.h"
+#include "node/put/local_admission.h"
 #include "protocol/flush_roles.h"
 #include "store/copy_completion.h"
 
@@ -44,18 +44,16 @@ Task<> PutCopies::Start(bool may_forward) {
   if (!services_.use_idle_peer_placement) {
     consumer_nodes_ = co_await services_.hints.FindConsumers(object_);
   }
-  co_await UpdateIsLagging();
+  co_await UpdateAdmissionClass(services_, object_, admission_);
   const bool is_forwarded = may_forward && services_.store.ShouldForward(object_) &&
                             services_.view.map().nodes.size() > GetProtection().replica_count;
   const NodeEntry* local_entry = services_.view.map().FindNode(services_.view.local_node());
-  const Status admission = services_.store.AdmitLeadingPut(object_, run_reserve_count_);
+  const Status admission = AdmitPut(services_, object_, admission_);
   if (!admission.ok()) {
     RecordRefusal(services_.view.local_node(), admission);
   } else if (!is_forwarded && local_entry != nullptr && local_entry->state == NodeState::kUp) {
     const DomainId domain = local_entry->domain;
-    const CopyPurpose purpose =
-        GetPutPurpose(is_lagging_, regeneration_, is_restored_, is_replacement_);
-    auto creation = services_.holder.CreateCopy(object_, CopyBytes(inline_data_), purpose);
+    auto creation = CreateLocalCopy(services_, object_, inline_data_, admission_);
     Result<std::shared_ptr<Copy>> copy = co_await creation;
     if (copy.ok()) {
       progress_.local_copy = std::move(*copy);
@@ -143,7 +141,7 @@ void PutCopies::DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas) {
 }
 
 void PutCopies::MarkCommitted(Version version, std::vector<ReplicaId> replicas) {
-  if (is_restored_) services_.holder.RecordRestoredObject(object_.id);
+  if (admission_.is_restored) services_.holder.RecordRestoredObject(object_.id);
   committed_version_ = version;
   committed_replicas_ = std::move(replicas);
 }
@@ -174,16 +172,6 @@ bool PutCopies::LacksReservations() const {
   return reservation_count < GetProtection().replica_count;
 }
 
-Task<> PutCopies::UpdateIsLagging() {
-  if (!services_.loop.HasPassed(services_.capacity_shortage_end)) {
-    is_lagging_ = co_await services_.admission.IsNameLagging(object_.name);
-    is_replacement_ = co_await services_.retention.ReplacesVersion(object_.name);
-  }
-  run_reserve_count_ = 0;
-  if (is_lagging_ || regeneration_ || is_restored_) co_return;
-  run_reserve_count_ = co_await services_.retention.GetRunReserve(object_);
-}
-
 void PutCopies::RecordRefusal(NodeId node, const Status& refusal) {
   last_refusal_ = MakeError(refusal.code(), "on {:?}, {}", services_.view.map().GetNodeName(node),
                             refusal.message());
@@ -196,7 +184,7 @@ Task<> PutCopies::MaintainTargets() {
     if (services_.loop.HasPassed(retry_time_)) {
       failed_nodes_.clear();
       retry_time_ = kNoDeadline;
-      co_await UpdateIsLagging();
+      co_await UpdateAdmissionClass(services_, object_, admission_);
     }
     RemoveFailedTargets();
     RemoveRedundantTargets();
@@ -335,7 +323,8 @@ bool PutCopies::AddConsumerTarget() {
 bool PutCopies::AddStandbyTarget() {
   if (failed_nodes_.size() >= kMaxFailedNodeCount) return false;
   // A restore begins with the largest objects, which leave the disks unevenly filled.
-  const bool balances_disks = is_restored_ && GetProtection().durability == Durability::kDisk;
+  const bool balances_disks =
+      admission_.is_restored && GetProtection().durability == Durability::kDisk;
   const std::optional<NodeId> node = services_.placer.ChooseTarget(
       object_.size, std::bind_front(&PutCopies::IsCandidate, this), ListHolders(), balances_disks);
   if (node) AddTarget(*node, /*is_for_consumer=*/false);
@@ -350,11 +339,7 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
                               .inline_data = CopyBytes(inline_data_),
                               .sources = ListSources(),
                               .is_for_consumer = is_for_consumer,
-                              .is_lagging = is_lagging_,
-                              .regeneration = regeneration_,
-                              .is_restored = is_restored_,
-                              .is_replacement = is_replacement_,
-                              .run_reserve_count = run_reserve_count_};
+                              .admission = admission_};
   targets_.emplace_back(services_, progress_, node, std::move(request));
 }
 

@@ -9,8 +9,7 @@
 
 #include "base/notifier.h"
 #include "node/put/put_target.h"
-#include "protocol/regeneration_options.h"
-#include "protocol/reservation_messages.h"
+#include "protocol/admission_class.h"
 
 namespace rostrum {
 
@@ -50,12 +49,9 @@ class PutCopies {
   }
   bool relies_on_lineage() const { return relies_on_lineage_; }
   bool IsDomainCovered(DomainId domain) const;
-  ReserveReplicaRequest MakeReservationRequest() const {
-    return {object_, is_lagging_, is_replacement_, run_reserve_count_};
-  }
+  const AdmissionClass& admission() const { return admission_; }
   // Call it before Start.
-  void set_regeneration(const RegenerationOptions& options) { regeneration_ = options; }
-  void set_is_restored(bool is_restored) { is_restored_ = is_restored; }
+  void set_admission(const AdmissionClass& admission) { admission_ = admission; }
 
   void MarkCommitted(Version version, std::vector<ReplicaId> replicas);
 
@@ -65,8 +61,9 @@ class PutCopies {
   Protection GetProtection() const {
     Protection protection = services_.view.map().GetProtection(object_.name);
     if (relies_on_lineage_) protection.replica_count = 1;
-    if (regeneration_) {
-      protection.durability = std::max(protection.durability, regeneration_->min_durability);
+    if (admission_.regeneration) {
+      protection.durability =
+          std::max(protection.durability, admission_.regeneration->min_durability);
     }
     return protection;
   }
@@ -76,7 +73,6 @@ class PutCopies {
   bool HasNoCandidate() const;
   bool LacksReservations() const;  // Stalled targets count, too.
 
-  Task<> UpdateIsLagging();
   void RecordRefusal(NodeId node, const Status& refusal);
   Task<> MaintainTargets();
   Task<> FollowView();
@@ -105,8 +101,7 @@ class PutCopies {
   const ObjectDescriptor object_;
   const ByteView inline_data_;
   bool relies_on_lineage_ = false;
-  std::optional<RegenerationOptions> regeneration_;
-  bool is_restored_ = false;
+  AdmissionClass admission_;
   std::vector<NodeId> consumer_nodes_;
   std::vector<NodeId> tried_consumer_nodes_;
   PutProgress progress_;
@@ -114,10 +109,7 @@ class PutCopies {
   std::vector<NodeId> failed_nodes_;       // Not tried again before `retry_time_`.
   TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
   uint32_t maintained_replica_count_ = 0;  // An update of the stream can require more.
-  bool is_lagging_ = false;
-  bool is_replacement_ = false;
-  uint64_t run_reserve_count_ = 0;
-  bool has_reserved_ = false;  // AwaitReservations has succeeded.
+  bool has_reserved_ = false;              // AwaitReservations has succeeded.
   Status last_refusal_;
   TimePoint refusal_expiry_time_;  // An older refusal no longer explains a timeout.
   Status last_failure_;

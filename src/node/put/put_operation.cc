@@ -106,8 +106,9 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
   object_.id = AddDeletionTag(services_.GenerateObjectId(), object_.name, services_.view.map());
   copies_.emplace(services_, object_, inline_data_);
   copies_->SetReliesOnLineage(relies_on_lineage_);
-  if (header_.regenerated_object) copies_->set_regeneration(header_.regeneration);
-  copies_->set_is_restored(header_.restored_version.has_value());
+  AdmissionClass admission{.is_restored = header_.restored_version.has_value()};
+  if (header_.regenerated_object) admission.regeneration = header_.regeneration;
+  copies_->set_admission(admission);
   co_await copies_->Start(std::exchange(may_forward_, false));
   // While the space has capacity, the client writes without waiting for the remote reservations. An
   // allocation, which has no ticket yet, could not release its memory if they were refused.
@@ -126,7 +127,7 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
 }
 
 Task<Status> PutOperation::ReserveMissingReplicas(TimePoint deadline) {
-  reservations_.emplace(services_, copies_->MakeReservationRequest());
+  reservations_.emplace(services_, ReserveReplicaRequest{copies_->object(), copies_->admission()});
   const Status status = co_await reservations_->ReserveReplicas(*copies_, deadline);
   if (status.code() != ErrorCode::kUnavailable) co_return status;
   reservations_.reset();

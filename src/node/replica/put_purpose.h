@@ -1,21 +1,18 @@
 #pragma once
 
-#include <optional>
-
-#include "protocol/regeneration_options.h"
+#include "protocol/admission_class.h"
 #include "store/store.h"
 
 namespace rostrum {
 
 // Returns the purpose with which a node admits a put's first copy or standby replica.
-inline CopyPurpose GetPutPurpose(bool is_lagging,
-                                 const std::optional<RegenerationOptions>& regeneration,
-                                 bool is_restored, bool is_replacement) {
+inline CopyPurpose GetPutPurpose(const AdmissionClass& admission) {
+  const auto& regeneration = admission.regeneration;
   // The copy of a full space must fit in an equal one, although its streams arrive in another
   // order.
-  if (is_restored) return CopyPurpose::kRestoration;
-  if (!regeneration && is_replacement) return CopyPurpose::kReplacingPut;
-  if (!regeneration) return is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
+  if (admission.is_restored) return CopyPurpose::kRestoration;
+  if (!regeneration && admission.is_replacement) return CopyPurpose::kReplacingPut;
+  if (!regeneration) return admission.is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
   if (regeneration->ignores_reserve) return CopyPurpose::kForcedRegeneration;
   return regeneration->is_awaited ? CopyPurpose::kAwaitedRegeneration : CopyPurpose::kRegeneration;
 }

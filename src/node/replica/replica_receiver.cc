@@ -141,9 +141,9 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
     StoreReplicaRequest& request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
   ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
-  ROSTRUM_CO_RETURN_IF_ERROR(store_.AdmitLeadingPut(request.object, request.run_reserve_count));
-  CopyPurpose purpose = GetPutPurpose(request.is_lagging, request.regeneration, request.is_restored,
-                                      request.is_replacement);
+  ROSTRUM_CO_RETURN_IF_ERROR(
+      store_.AdmitLeadingPut(request.object, request.admission.run_reserve_count));
+  CopyPurpose purpose = GetPutPurpose(request.admission);
   if (request.is_for_consumer) purpose = CopyPurpose::kDelivery;
   inline_counters_.received_bytes += request.inline_data.size();
   const Result<std::shared_ptr<Copy>> copy =

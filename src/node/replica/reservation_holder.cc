@@ -65,10 +65,8 @@ Status ReservationHolder::AdmitReservation(const ReserveReplicaRequest& request)
     const std::shared_ptr<void> conversion = RegisterConversion(object.id);
     return store_.AdmitReplica(object, CopyPurpose::kRepair);
   }
-  ROSTRUM_RETURN_IF_ERROR(store_.AdmitLeadingPut(object, request.run_reserve_count));
-  return store_.AdmitReplica(object,
-                             GetPutPurpose(request.is_lagging, /*regeneration=*/std::nullopt,
-                                           /*is_restored=*/false, request.is_replacement));
+  ROSTRUM_RETURN_IF_ERROR(store_.AdmitLeadingPut(object, request.admission.run_reserve_count));
+  return store_.AdmitReplica(object, GetPutPurpose(request.admission));
 }
 
 Result<ReservationPage> ReservationHolder::HandleListReservations(
