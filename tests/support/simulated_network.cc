@@ -202,6 +202,17 @@ void SimulatedNetwork::PartitionNodes(const std::vector<NodeId>& first_side,
   }
 }
 
+TimePoint SimulatedNetwork::ReserveTransmission(NodeId source, NodeId destination, uint64_t size) {
+  const auto reserve = [&](RateLimit& limit) {
+    limit.idle_time = std::max(limit.idle_time, loop_.GetTime()) +
+                      Duration(size * std::nano::den / limit.bytes_per_second);
+    return limit.idle_time;
+  };
+  const auto path = paths_.find({source, destination});
+  return std::max({reserve(uplinks_[source]), reserve(downlinks_[destination]),
+                   path == paths_.end() ? TimePoint() : reserve(path->second)});
+}
+
 void SimulatedNetwork::HealPartitions() {
   blocked_links_.clear();
   isolated_nodes_.clear();

@@ -68,6 +68,19 @@ class SimulatedNetwork {
   void SetLinkDelay(NodeId source, NodeId destination, Duration delay) {
     link_delays_[{source, destination}] = delay;
   }
+  // Limits the chunks in each direction of the link of `node`, also after a restart. Concurrent
+  // transfers share the rate equally.
+  void SetLinkRate(NodeId node, uint64_t bytes_per_second) {
+    uplinks_[node].bytes_per_second = downlinks_[node].bytes_per_second = bytes_per_second;
+  }
+  // Limits the chunks that `source` sends to `destination`, in addition to both links.
+  void SetPathRate(NodeId source, NodeId destination, uint64_t bytes_per_second) {
+    paths_[{source, destination}].bytes_per_second = bytes_per_second;
+  }
+  void ClearPathRate(NodeId source, NodeId destination) { paths_.erase({source, destination}); }
+  // Queues `size` bytes on both links and on the path, and returns when they have passed all three.
+  TimePoint ReserveTransmission(NodeId source, NodeId destination, uint64_t size);
+
   // Blocks both directions between the two sides.
   void PartitionNodes(const std::vector<NodeId>& first_side,
                       const std::vector<NodeId>& second_side);
@@ -103,6 +116,11 @@ class SimulatedNetwork {
   // The sending node and plane, then the receiving node and plane.
   using Channel = std::tuple<NodeId, Plane, NodeId, Plane>;
 
+  struct RateLimit {
+    uint64_t bytes_per_second = 1'000'000'000;
+    TimePoint idle_time;
+  };
+
   uint16_t GetPort(NodeId node) const;
   Process* FindProcess(NodeId node) const;
   // Runs `deliver` on the shared loop zero, one or two times. Returns true for two.
@@ -118,6 +136,9 @@ class SimulatedNetwork {
   std::set<NodeId> isolated_nodes_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
   std::map<std::pair<NodeId, NodeId>, Duration> link_delays_;
+  std::map<NodeId, RateLimit> uplinks_;
+  std::map<NodeId, RateLimit> downlinks_;
+  std::map<std::pair<NodeId, NodeId>, RateLimit> paths_;
   boost::unordered_flat_map<Channel, TimePoint> last_arrival_times_;
   uint64_t message_count_ = 0;
   boost::unordered_flat_map<NodeId, uint64_t> node_message_counts_;

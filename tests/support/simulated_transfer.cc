@@ -132,17 +132,10 @@ Task<Status> SimulatedTransfer::WaitForTransmission(NodeId source, uint64_t size
     sender.counters_.sent_bytes += segment_size;
     counters_.received_bytes += segment_size;
     const TimePoint arrival_time =
-        std::max(sender.ReserveLink(sender.uplink_idle_time_, segment_size),
-                 ReserveLink(downlink_idle_time_, segment_size));
+        plane_.network.ReserveTransmission(source, rpc_.local_node(), segment_size);
     co_await Sleep(loop_, loop_.GetTimeUntil(arrival_time));
   }
   co_return Status();
-}
-
-TimePoint SimulatedTransfer::ReserveLink(TimePoint& idle_time, uint64_t size) const {
-  idle_time =
-      std::max(idle_time, loop_.GetTime()) + Duration(size * std::nano::den / bytes_per_second_);
-  return idle_time;
 }
 
 }  // namespace rostrum

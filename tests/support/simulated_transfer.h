@@ -34,8 +34,9 @@ class SimulatedTransfer : public BulkTransfer {
   }
   TransferCounters GetCounters() const override { return counters_; }
 
-  // Limits each direction of the node's link. Concurrent transfers share it equally.
-  void SetLinkRate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  void SetLinkRate(uint64_t bytes_per_second) {
+    plane_.network.SetLinkRate(rpc_.local_node(), bytes_per_second);
+  }
 
  private:
   Task<Status> FetchFromSource(NodeId source, bool is_holder, Copy& copy, SourceOffset offset,
@@ -44,17 +45,12 @@ class SimulatedTransfer : public BulkTransfer {
   // Waits for up to the silence timeout. The result is valid until the next suspension.
   Task<Result<SimulatedTransfer*>> WaitForSource(NodeId source);
   Task<Status> WaitForTransmission(NodeId source, uint64_t size);
-  // Queues `size` bytes behind `idle_time`, and returns when they have passed.
-  TimePoint ReserveLink(TimePoint& idle_time, uint64_t size) const;
 
   SimulatedBulkPlane& plane_;
   Rpc& rpc_;
   EventLoop& loop_;
   ServedCopies copies_;
   TransferCounters counters_;
-  uint64_t bytes_per_second_ = 1'000'000'000;
-  TimePoint uplink_idle_time_;
-  TimePoint downlink_idle_time_;
 };
 
 }  // namespace rostrum

@@ -59,6 +59,14 @@ TEST_F(SimulatedNetworkTest, LosesAndReordersMessages) {
   EXPECT_FALSE(std::is_sorted(sequences_.begin(), sequences_.end()));
 }
 
+TEST_F(SimulatedNetworkTest, TheSlowestOfBothLinksAndThePathLimitsATransmission) {
+  network_.SetLinkRate(kServer, 1000);
+  network_.SetPathRate(kClient, kServer, 100);
+  EXPECT_EQ(network_.ReserveTransmission(kClient, kServer, 1000), loop_.MakeDeadline(seconds(10)));
+  EXPECT_EQ(network_.ReserveTransmission(NodeId{3}, kServer, 1000), loop_.MakeDeadline(seconds(2)));
+  EXPECT_EQ(network_.ReserveTransmission(kServer, kClient, 1000), loop_.MakeDeadline(seconds(1)));
+}
+
 TEST_F(SimulatedNetworkTest, OneWayPartitionDropsOnlyTheReply) {
   network_.BlockLink(kServer, kClient);
   EXPECT_EQ(CallServer().code(), ErrorCode::kOutcomeUnknown);
