@@ -2,17 +2,24 @@
 
 #include <fmt/format.h>
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netdb.h>
+#include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/network_v4.hpp>
 #include <boost/asio/ip/network_v6.hpp>
 #include <fstream>
+#include <iterator>
+#include <sstream>
 #include <tuple>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "base/scope_exit.h"
 
 namespace rostrum {
@@ -20,16 +27,51 @@ namespace {
 
 namespace ip = boost::asio::ip;
 
-// Returns an empty string if there is no IPv4 default route.
-std::string FindDefaultInterface() {
-  std::ifstream routes("/proc/thread-self/net/route");
-  std::string interface;
-  std::string destination;
-  std::string other_columns;
-  while (routes >> interface >> destination && std::getline(routes, other_columns)) {
-    if (destination == "00000000") return interface;
+// IFF_LOWER_UP of <linux/if.h>, which conflicts with <net/if.h>. IFF_RUNNING lags it by a second.
+constexpr unsigned kLowerUpFlag = 1U << 16;
+
+using RouteColumns = std::vector<std::string>;
+
+std::vector<RouteColumns> ReadRoutes(const char* path) {
+  std::ifstream file(path);
+  std::vector<RouteColumns> routes;
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream columns(line);
+    routes.emplace_back(std::istream_iterator<std::string>(columns),
+                        std::istream_iterator<std::string>());
   }
-  return "";
+  return routes;
+}
+
+// Returns the interfaces of the default routes: those of IPv4 first, each family by metric.
+std::vector<std::string> ListDefaultInterfaces() {
+  std::vector<std::string> interfaces;
+  for (const RouteColumns& route : ReadRoutes("/proc/thread-self/net/route")) {
+    constexpr size_t kMaskColumn = 7;
+    if (route.size() > kMaskColumn && route[kMaskColumn] == "00000000")
+      interfaces.push_back(route.front());
+  }
+  for (const RouteColumns& route : ReadRoutes("/proc/thread-self/net/ipv6_route")) {
+    constexpr size_t kPrefixLengthColumn = 1;
+    // An `unreachable` route is listed on the loopback interface.
+    if (route.size() > kPrefixLengthColumn && route[kPrefixLengthColumn] == "00" &&
+        route.back() != "lo") {
+      interfaces.push_back(route.back());
+    }
+  }
+  return interfaces;
+}
+
+// /sys/class/net would describe the namespace of the mount, and not that of this thread.
+bool IsBridgeOrDummy(const char* interface) {
+  const FileDescriptor control_socket(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ethtool_drvinfo info{.cmd = ETHTOOL_GDRVINFO};
+  ifreq request{};
+  std::string_view(interface).copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = reinterpret_cast<char*>(&info);
+  if (ioctl(control_socket.get(), SIOCETHTOOL, &request) != 0) return false;
+  const std::string_view driver = info.driver;
+  return driver == "bridge" || driver == "dummy";
 }
 
 bool IsInSubnet(const ip::address& address, const std::string& subnet) {
@@ -46,7 +88,9 @@ bool IsInSubnet(const ip::address& address, const std::string& subnet) {
 
 auto GetPreference(const InterfaceAddress& choice) {
   const ip::address address = ip::make_address(choice.address);
-  return std::tuple(!address.is_loopback(), address.is_v4(), choice.has_default_route);
+  return std::tuple(!address.is_loopback(), choice.has_carrier, choice.has_default_route,
+                    !choice.is_bridge_or_dummy, !IsInSubnet(address, "169.254.0.0/16"),
+                    address.is_v4());
 }
 
 }  // namespace
@@ -55,7 +99,6 @@ Result<std::vector<InterfaceAddress>> ListInterfaceAddresses() {
   ifaddrs* entries = nullptr;
   if (getifaddrs(&entries) != 0) return MakeSystemError("list the network interfaces");
   const ScopeExit free_entries([entries] { freeifaddrs(entries); });
-  const std::string default_interface = FindDefaultInterface();
   std::vector<InterfaceAddress> choices;
   for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
     std::array<char, NI_MAXHOST> text{};
@@ -67,7 +110,15 @@ Result<std::vector<InterfaceAddress>> ListInterfaceAddresses() {
     const std::string address = text.data();
     const bool is_link_local = address.find('%') != std::string::npos;
     if (is_link_local) continue;
-    choices.push_back({entry->ifa_name, address, entry->ifa_name == default_interface});
+    choices.push_back({.interface = entry->ifa_name,
+                       .address = address,
+                       .has_carrier = (entry->ifa_flags & kLowerUpFlag) != 0,
+                       .is_bridge_or_dummy = IsBridgeOrDummy(entry->ifa_name)});
+  }
+  for (const std::string& interface : ListDefaultInterfaces()) {
+    for (InterfaceAddress& choice : choices)
+      choice.has_default_route = choice.interface == interface && choice.has_carrier;
+    if (std::ranges::any_of(choices, &InterfaceAddress::has_default_route)) break;
   }
   return choices;
 }

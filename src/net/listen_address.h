@@ -12,13 +12,16 @@ struct InterfaceAddress {
   std::string interface;
   std::string address;  // Numeric, IPv4 or IPv6.
   bool has_default_route = false;
+  bool has_carrier = true;
+  bool is_bridge_or_dummy = false;  // Such as docker0, whose address other hosts rarely reach.
 };
 
 // Lists the addresses of the interfaces that are up, except link-local IPv6 addresses.
 Result<std::vector<InterfaceAddress>> ListInterfaceAddresses();
 
 // `listen` is an interface, a CIDR subnet, an address, or empty to match all of `choices`. Among
-// the matches it prefers non-loopback, then IPv4, then the default route. An error lists `choices`.
+// the matches it prefers, in this order: not loopback, a carrier, the default route, not a bridge or
+// dummy, not link-local, and IPv4. An error lists `choices`.
 Result<std::string> SelectListenAddress(const std::string& listen,
                                         const std::vector<InterfaceAddress>& choices);
 
