@@ -19,7 +19,10 @@ std::optional<uint64_t> GetPayloadLimit(BulkFrameType type) {
     case BulkFrameType::kEndReads:
     case BulkFrameType::kFinishWrites:
     case BulkFrameType::kKeepalive:
+    case BulkFrameType::kChunksReceived:
       return 0;
+    case BulkFrameType::kOpenDetour:
+      return sizeof(NodeId);
   }
   return std::nullopt;
 }

@@ -21,6 +21,10 @@ enum class BulkFrameType : uint16_t {
   kChunk = 5,
   kStatus = 6,     // The payload is an encoded Status.
   kKeepalive = 7,  // The node is alive, and waits for a chunk or for its disk.
+  // Requests that are not answered.
+  kChunksReceived = 8,  // The reader has every requested chunk, and may request more later.
+  // The payload is a NodeId. From here on, the node forwards all bytes to and from that node.
+  kOpenDetour = 9,
 };
 
 struct BulkHeader {

@@ -61,8 +61,6 @@ Result<FileDescriptor> ConnectToAbstractSocket(std::string_view name);
 void SetAcknowledgementTimeout(const FileDescriptor& socket, Duration timeout);
 // The socket counts as readable only once it has `byte_count` bytes, or an error.
 void SetReceiveLowWatermark(const FileDescriptor& socket, size_t byte_count);
-// Limits the window that the socket advertises. Linux overwrites the limit when the buffer grows.
-void SetReceiveWindowLimit(const FileDescriptor& socket, size_t byte_count);
 // Returns zeros if `socket` is not a TCP connection.
 TcpPath GetTcpPath(const FileDescriptor& socket);
 // Returns the bytes that `socket` has accepted and its peer has not acknowledged.

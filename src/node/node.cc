@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/shortage.h"
+#include "cluster/placement.h"
 
 namespace rostrum {
 namespace {
@@ -59,7 +60,13 @@ Node::Node(NodeEnvironment environment)
                               .directory_memory_bytes = environment_.directory_memory_bytes,
                               .space_directory_id = environment_.space_directory_id,
                               .log_generation = FindLogGeneration(environment_.raft_host),
-                              .capacity = GetCapacity(environment_.store.GetUsage())})) {}
+                              .capacity = GetCapacity(environment_.store.GetUsage())})) {
+  environment_.transfer.SetRelayLister([this] {
+    std::vector<NodeId> peers = ChoosePeerSet(data_view_.map(), data_view_.local_node());
+    std::erase_if(peers, [this](NodeId peer) { return !data_view_.IsResponsive(peer); });
+    return peers;
+  });
+}
 
 void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {
   const auto session =

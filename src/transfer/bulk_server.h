@@ -1,16 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 
-#include "transfer/chunk_writer.h"
-#include "transfer/overdue_slots.h"
-#include "transfer/send_slots.h"
-#include "transfer/serial_send_order.h"
-#include "transfer/served_copies.h"
+#include "transfer/bulk_socket.h"
 #include "transfer/tcp_transfer.h"
-#include "transfer/traffic_gate.h"
 #include "transfer/transfer_threads.h"
 
 namespace rostrum {
@@ -19,17 +13,15 @@ namespace rostrum {
 // Thread-safe. Stop `threads` before destroying it.
 class BulkServer {
  public:
-  BulkServer(ServedCopies& copies, TransferThreads& threads, ChunkWriter& writer,
+  BulkServer(TransferResources& resources, TransferThreads& threads, const Connector& connector,
              const TcpTransferOptions& options, int arena_descriptor)
-      : copies_(copies),
+      : resources_(resources),
         threads_(threads),
-        writer_(writer),
+        connector_(connector),
         options_(options),
         arena_descriptor_(arena_descriptor) {}
 
   void AcceptConnection(FileDescriptor socket);
-  const TrafficGate& gate() const { return gate_; }
-  uint64_t GetSentBytes() const { return sent_bytes_; }
 
  private:
   // The kWriteChunk frames since the last kFinishWrites.
@@ -43,45 +35,38 @@ class BulkServer {
   struct Read {
     std::shared_ptr<Copy> copy;
     std::shared_ptr<void> registration;  // Lets the reader continue on another connection.
-    std::shared_ptr<const OverdueSlots::Ticket> overdue_ticket;
-    std::shared_ptr<void> foreground;     // Null for a background read.
-    std::optional<TimePoint> start_time;  // When the read first needed a slot.
-    std::shared_ptr<void> send_slot;
-    TimePoint send_slot_time;
-    std::unique_ptr<SendWindow> send_window;  // Only for a read that takes slots.
+    // Lasts until the next chunk or frame, which shows that the last chunk has left the uplink.
+    std::unique_ptr<LinkScheduler::Grant> grant;
+    uint64_t granted_bytes = 0;
+    std::unique_ptr<SendWindow> send_window;  // Only for repair and overflow.
     std::unique_ptr<ChunkSender> sender;
     std::shared_ptr<void> sent_memory;  // The kernel may still reference it (I7).
+
+    // Returns the grant, after recording its chunk.
+    std::unique_ptr<LinkScheduler::Grant> TakeFinishedGrant();
   };
 
   struct ConnectionState {
     Read read;
     Upload upload;
+    std::optional<NodeId> detour_source;
   };
 
   Task<> ServeConnection(std::shared_ptr<TransferThreads::Lease> lease, FileDescriptor socket,
                          ConnectionState state);
-  Task<Status> ServeUntilIdle(BulkStream& stream, ConnectionState& state);
-  Task<Status> SendChunks(BulkStream& stream, const BulkHeader& request, Read& read);
-  Task<> WaitForSendOrder(EventLoop& loop, const ObjectDescriptor& object, uint32_t index);
-  Task<Status> WaitForBackgroundAdmission(BulkStream& stream, const BulkHeader& request, Read& read,
-                                          uint64_t size);
-  Task<Status> AdmitBackgroundChunk(EventLoop& loop, const BulkHeader& request, Read& read,
-                                    uint64_t size);
-  Task<Status> ReceiveChunk(BulkStream& stream, const BulkHeader& request, Upload& upload);
-  Task<Status> FinishUpload(BulkStream& stream, Upload upload);
+  Task<Status> ServeUntilIdle(BulkSocket& connection, ConnectionState& state);
+  Task<Status> SendChunks(BulkSocket& connection, const BulkHeader& request, Read& read);
+  Task<Status> WaitForUplink(BulkSocket& connection, Read& read, LinkScheduler::Request request);
+  Task<Status> ReceiveChunk(BulkSocket& connection, const BulkHeader& request, Upload& upload);
+  Task<Status> FinishUpload(BulkSocket& connection, Upload upload);
   template <typename T>
-  Task<Status> WaitWithKeepalive(BulkStream& stream, const Future<T>& future) const;
+  Task<Status> WaitWithKeepalive(BulkSocket& connection, const Future<T>& future) const;
 
-  ServedCopies& copies_;
+  TransferResources& resources_;
   TransferThreads& threads_;
-  ChunkWriter& writer_;
+  const Connector& connector_;
   const TcpTransferOptions options_;
   const int arena_descriptor_;
-  SerialSendOrder send_order_;
-  TrafficGate gate_;
-  SendSlots send_slots_;
-  OverdueSlots overdue_slots_;
-  std::atomic<uint64_t> sent_bytes_ = 0;
 };
 
 }  // namespace rostrum

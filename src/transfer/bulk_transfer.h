@@ -1,22 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/task.h"
-#include "net/traffic_class.h"
-#include "store/copy.h"
-#include "transfer/chunk_queue.h"
+#include "transfer/chunk_transport.h"
 
 namespace rostrum {
-
-// Chunk i of a copy is chunk `first_chunk_index` + i of the sources' copies of `object`.
-struct SourceOffset {
-  ObjectId object;
-  uint32_t first_chunk_index = 0;
-};
 
 struct FetchOptions {
   std::vector<NodeId> sources;  // In order of preference. Their copies may still be incomplete.
@@ -24,19 +17,17 @@ struct FetchOptions {
   // If not empty, only these chunks are fetched, in this order, and the copy may stay incomplete.
   std::vector<uint32_t> chunk_indexes;
   // Tried after `sources`, and only if their copies are complete. A former holder may be fetching
-  // the object itself, and two of those must not wait for each other.
+  // the object itself, and two of those must not wait for each other. An urgent fetch reads from
+  // all of them at once.
   std::vector<NodeId> holders;
-  // If set, the fetch has one node, and divides these chunks with concurrent fetches from others.
-  std::shared_ptr<ChunkQueue> shared_queue;
-  // If set, a source that has sent its share of an incomplete copy keeps serving the object, also
-  // after its retirement, until the handles that are added here are destroyed.
-  std::vector<std::shared_ptr<void>>* open_reads = nullptr;
   std::optional<SourceOffset> source_offset;  // Set if the copy is a segment of the sources'.
 
   SourceOffset GetSourceOffset(const Copy& copy) const {
     return source_offset.value_or(SourceOffset{copy.GetDescriptor().id});
   }
-  bool IsPartial() const { return !chunk_indexes.empty() || shared_queue; }
+  bool IsPartial() const { return !chunk_indexes.empty(); }
+  // True if a put or get waits for the whole copy, which justifies several paths.
+  bool IsUrgent() const { return traffic_class == TrafficClass::kForeground && !IsPartial(); }
   size_t GetNodeCount() const { return sources.size() + holders.size(); }
   bool IsHolder(size_t position) const { return position >= sources.size(); }
   NodeId GetNode(size_t position) const {
@@ -50,30 +41,46 @@ std::vector<uint32_t> ListMissingChunks(const Copy& copy, const FetchOptions& op
 struct TransferCounters {
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  uint64_t relayed_bytes = 0;   // Forwarded for other nodes' detours. The two above include them.
+  uint64_t repeated_bytes = 0;  // Fetched and not stored: duplicates and abandoned chunks.
+};
+
+// A source from which a detour has lately been faster than the direct path. The rates are those of
+// one connection.
+struct SlowPath {
+  NodeId source{};
+  double direct_bytes_per_second = 0;
+  double detour_bytes_per_second = 0;
 };
 
 // Moves chunks between nodes. The receiver drives every transfer, whether for a put, a get or a
-// repair, and every node serves the ready chunks of each copy in its Store. TCP and the simulator
-// implement it. Call it on the data plane's loop.
+// repair, and every node serves the ready chunks of each copy in its Store. ChunkFetcher
+// implements it. Call it on the data plane's loop.
 class BulkTransfer {
  public:
+  using RelayLister = std::function<std::vector<NodeId>()>;
+
   virtual ~BulkTransfer() = default;
 
   // Fetches and verifies the chunks that `copy` lacks, and returns once it is complete. A source
   // that fails or is silent is replaced by the next; one that is waiting for its own chunks is not.
   // Fails after every source has failed. A failed or cancelled fetch may be followed by another.
+  // Concurrent calls for one whole copy and class divide its chunks, so a call adds sources to a
+  // running one.
   virtual Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) = 0;
 
   // Serves `copy`, also after its removal from the Store, until the result is destroyed.
   virtual std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) = 0;
   // KeepServing for one reader. It does not lower the priority of the copy's direct reads.
-  virtual std::shared_ptr<void> RegisterRead(const std::shared_ptr<Copy>& copy) {
-    return KeepServing(copy);
-  }
+  virtual std::shared_ptr<void> RegisterRead(const std::shared_ptr<Copy>& copy) = 0;
+
+  // Enables detours through the nodes that `list_relays` returns. An empty function disables them.
+  virtual void SetRelayLister(RelayLister list_relays) = 0;
 
   // True if this node has sent or received foreground chunks in the last few seconds.
-  virtual bool HasRecentForeground() const { return false; }
+  virtual bool HasRecentForeground() const = 0;
   virtual TransferCounters GetCounters() const = 0;
+  virtual std::vector<SlowPath> ListSlowPaths() const = 0;
 };
 
 }  // namespace rostrum

@@ -1,44 +1,50 @@
 #pragma once
 
-#include <algorithm>
-#include <atomic>
 #include <cstdint>
-#include <span>
-#include <utility>
+#include <deque>
 #include <vector>
 
-#include "base/bytes.h"
+#include "store/copy.h"
 
 namespace rostrum {
 
-// The chunks that a fetch has yet to request. Each of its streams takes the next ones as it
-// receives chunks, so a slow stream or source does less of the work. Thread-safe.
+// The chunks that a fetch has yet to receive. Its paths take the next ones as they have room, so a
+// slow path carries less.
 class ChunkQueue {
  public:
-  explicit ChunkQueue(std::vector<uint32_t> indexes, uint32_t source_count = 1)
-      : indexes_(std::move(indexes)), source_count_(source_count) {}
+  ChunkQueue(const Copy& copy, const std::vector<uint32_t>& indexes);
 
-  // Returns up to `max_count` chunks, and none only if the queue is empty. The batches shrink
-  // towards the end, so that all streams finish together.
-  std::span<const uint32_t> TakeChunks(size_t max_count) {
-    constexpr size_t kRemainderDivisor = 16;
-    size_t position = next_position_;
-    size_t count = 0;
-    do {
-      count = std::min(max_count, DivideRoundingUp(indexes_.size() - position, kRemainderDivisor));
-    } while (!next_position_.compare_exchange_weak(position, position + count));
-    return std::span(indexes_).subspan(position, count);
+  // Returns the next chunks, up to `max_count`, for the caller to request.
+  std::vector<uint32_t> TakeChunks(size_t max_count);
+  // Records a second request for a chunk that CanDuplicate.
+  void AddDuplicate(uint32_t index) { ++GetState(index).request_count; }
+  // Ends a request without its chunk, which returns to the front unless it has another request.
+  void ReturnChunk(uint32_t index);
+  void MarkStored(uint32_t index);
+
+  bool IsStored(uint32_t index) const { return GetState(index).is_stored || copy_.IsChunkReady(index); }
+  bool CanDuplicate(uint32_t index) const {
+    return GetState(index).request_count == 1 && !IsStored(index);
   }
-
-  // Includes the chunks that have been taken.
-  size_t GetChunkCount() const { return indexes_.size(); }
-  // The number of sources that supply the chunks at the same time.
-  uint32_t source_count() const { return source_count_; }
+  size_t GetUnrequestedCount() const { return unrequested_.size(); }
+  uint64_t missing_bytes() const { return missing_bytes_; }
+  uint64_t stored_bytes() const { return stored_bytes_; }
 
  private:
-  const std::vector<uint32_t> indexes_;
-  const uint32_t source_count_;
-  std::atomic<size_t> next_position_ = 0;
+  struct ChunkState {
+    uint8_t request_count = 0;
+    bool is_stored = false;  // A copy on disk has the chunk ready only later.
+  };
+
+  ChunkState& GetState(uint32_t index) { return states_[index - first_index_]; }
+  const ChunkState& GetState(uint32_t index) const { return states_[index - first_index_]; }
+
+  const Copy& copy_;
+  std::deque<uint32_t> unrequested_;
+  uint32_t first_index_ = 0;
+  std::vector<ChunkState> states_;
+  uint64_t missing_bytes_ = 0;
+  uint64_t stored_bytes_ = 0;
 };
 
 }  // namespace rostrum

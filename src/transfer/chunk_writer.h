@@ -1,33 +1,45 @@
 #pragma once
 
-#include <atomic>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <utility>
 
-#include "transfer/bulk_stream.h"
+#include "base/event_loop.h"
+#include "base/task.h"
+#include "transfer/chunk_transport.h"
 
 namespace rostrum {
 
-// Receives chunks straight into copies, and gives each chunk one writer at a time. That needs
-// arbitration because a cancelled stream stops later than its successor starts. Thread-safe.
+// Gives each chunk one writer at a time. That needs arbitration because an abandoned connection
+// stops later than its successor starts. Thread-safe.
 class ChunkWriter {
- public:
-  // Receives the payload of `header`, a valid chunk of `copy`, and publishes it if its checksum
-  // matches (I6). Returns the connection's error; any other goes to `chunk_error`.
-  Task<Status> ReceiveChunk(BulkStream& stream, const BulkHeader& header, Copy& copy,
-                            Status& chunk_error);
-
-  uint64_t GetReceivedBytes() const { return received_bytes_; }
-
- private:
   using ChunkKey = std::pair<const Copy*, uint32_t>;
 
-  bool TryLockChunk(ChunkKey key);
-  void UnlockChunk(ChunkKey key);
+ public:
+  // The exclusive right to write one chunk. Destroy it after the chunk's buffer.
+  class Lock {
+   public:
+    Lock(ChunkWriter& writer, const Copy& copy, uint32_t index) : writer_(writer), key_(&copy, index) {}
+    Lock(const Lock&) = delete;
+    Lock& operator=(const Lock&) = delete;
+    ~Lock();
 
-  std::atomic<uint64_t> received_bytes_ = 0;
+    Task<> Acquire(EventLoop& loop);
+
+   private:
+    bool TryAcquire();
+
+    ChunkWriter& writer_;
+    const ChunkKey key_;
+    bool is_held_ = false;
+  };
+
+  // Copies `chunk` into `copy`, unless that has it already. `loop` must outlive the Store.
+  Task<Status> StoreChunk(EventLoop& loop, Copy& copy, uint32_t index, VerifiedChunk chunk);
+
+ private:
   std::mutex mutex_;
   boost::unordered_flat_set<ChunkKey> locked_chunks_;
 };

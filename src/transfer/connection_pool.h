@@ -4,8 +4,8 @@
 
 #include "base/event_loop.h"
 #include "base/file_descriptor.h"
-#include "base/ids.h"
 #include "base/task.h"
+#include "transfer/chunk_transport.h"
 
 namespace rostrum {
 
@@ -14,13 +14,13 @@ class ConnectionPool {
  public:
   explicit ConnectionPool(EventLoop& loop) : loop_(loop) {}
 
-  // Returns a closed descriptor if there is no connection to `node`.
-  FileDescriptor TakeConnection(NodeId node);
-  void AddConnection(NodeId node, FileDescriptor socket);
+  // Returns a closed descriptor if there is no connection on `route`.
+  FileDescriptor TakeConnection(const Route& route);
+  void AddConnection(const Route& route, FileDescriptor socket);
 
  private:
   struct Entry {
-    NodeId node{};
+    Route route;
     FileDescriptor socket;
     TimePoint expiry_time;
   };

@@ -7,8 +7,8 @@
 
 namespace rostrum {
 
-// Decides when a source is silent, for all the streams that expect frames from it. On a congested
-// link each single stream pauses for several retransmission timeouts, and replacing it would add to
+// Decides when a source is silent, for all the connections that expect frames from it. On a congested
+// link each single connection pauses for several retransmission timeouts, and replacing it would add to
 // the congestion. Thread-safe.
 class PeerActivity {
  public:
@@ -16,7 +16,6 @@ class PeerActivity {
 
   void RecordReceipt(TimePoint now) { last_receive_time_ = now; }
   void RecordTimeout(TimePoint now) { last_timeout_time_ = now; }
-  TimePoint last_timeout_time() const { return last_timeout_time_; }
 
   // Returns when a wait that began at `start_time` fails, unless a byte arrives. The timeout is
   // longer for a while after one that later bytes have shown to be premature.

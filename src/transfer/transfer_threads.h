@@ -26,13 +26,13 @@ std::function<void(T)> MakeThreadSafeSetter(EpollLoop& loop, const Future<T>& fu
   };
 }
 
-// The threads that move chunks. Another one starts only when all running ones have active streams.
+// The threads that move chunks. Another one starts only when all running ones have active connections.
 // If it cannot, the running ones take its work (I12). Thread-safe.
 class TransferThreads {
   struct Worker;
 
  public:
-  // One active stream's share of a thread.
+  // One active connection's share of a thread.
   class Lease {
    public:
     explicit Lease(Worker& worker);

@@ -248,8 +248,7 @@ bool SimulatedNetwork::TransmitMessage(const Channel& channel, EventLoop::Callba
   }
   TimePoint arrival_time =
       loop_.MakeDeadline(DrawDuration(conditions_.min_delay, conditions_.max_delay));
-  if (const auto delay = link_delays_.find({source, destination}); delay != link_delays_.end())
-    arrival_time += delay->second;
+  arrival_time += GetLinkDelay(source, destination);
   const bool is_duplicated = DrawBernoulli(conditions_.duplication_probability);
   if (is_duplicated) {
     has_duplicated_ = true;

@@ -68,6 +68,10 @@ class SimulatedNetwork {
   void SetLinkDelay(NodeId source, NodeId destination, Duration delay) {
     link_delays_[{source, destination}] = delay;
   }
+  Duration GetLinkDelay(NodeId source, NodeId destination) const {
+    const auto entry = link_delays_.find({source, destination});
+    return entry == link_delays_.end() ? Duration::zero() : entry->second;
+  }
   // Limits the chunks in each direction of the link of `node`, also after a restart. Concurrent
   // transfers share the rate equally.
   void SetLinkRate(NodeId node, uint64_t bytes_per_second) {

@@ -1,9 +1,10 @@
 #include "support/simulated_transfer.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/checksum.h"
-#include "protocol/replica_messages.h"
+#include "base/future.h"
 
 namespace rostrum {
 namespace {
@@ -11,22 +12,243 @@ namespace {
 constexpr int kChecksPerSilenceTimeout = 4;
 // Transfers that share a link alternate in parts of a chunk.
 constexpr uint64_t kSegmentsPerChunk = 4;
+constexpr Duration kSimulatedKeepaliveDelay = std::chrono::milliseconds(10);
+constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
 
-// A chunk in transit. It refers to no memory of the source, which may crash meanwhile.
-struct SentChunk {
-  Bytes data;
-  uint64_t checksum = 0;
-};
-
-Result<SentChunk> CopyChunk(const Result<ChunkBuffer>& chunk) {
+// A chunk in transit refers to no memory of the source, which may crash meanwhile.
+Result<VerifiedChunk> CopyChunk(const Result<ChunkBuffer>& chunk) {
   ROSTRUM_RETURN_IF_ERROR(chunk);
-  return SentChunk{CopyBytes(chunk->data), chunk->checksum};
+  return VerifiedChunk{CopyBytes(chunk->data), chunk->checksum};
 }
 
 }  // namespace
 
+class SimulatedTransfer::Connection : public ChunkConnection {
+ public:
+  Connection(SimulatedTransfer& reader, ReadTarget target)
+      : reader_(reader),
+        plane_(reader.plane_),
+        loop_(reader.rpc_.loop()),
+        target_(std::move(target)),
+        hops_{target_.route.source} {
+    if (target_.route.relay) hops_.push_back(*target_.route.relay);
+    hops_.push_back(reader.rpc_.local_node());
+  }
+
+  void ReadBatch(ChunkBatch batch, Callback on_done) override {
+    progress_.min_round_trip_time = {};
+    for (size_t i = 1; i < hops_.size(); ++i) {
+      progress_.min_round_trip_time += plane_.network.GetLinkDelay(hops_[i - 1], hops_[i]) +
+                                       plane_.network.GetLinkDelay(hops_[i], hops_[i - 1]);
+    }
+    requests_.push_back({std::move(batch), std::move(on_done),
+                         loop_.MakeDeadline(progress_.min_round_trip_time)});
+    if (requests_.size() == 1) task_.Spawn(ReadBatches());
+  }
+  ConnectionProgress GetProgress() const override { return progress_; }
+
+ private:
+  struct Request {
+    ChunkBatch batch;
+    Callback on_done;
+    TimePoint first_byte_time;
+  };
+
+  Task<> ReadBatches();
+  Task<Result<VerifiedChunk>> ReadChunks(const Request& request);
+  Task<Result<VerifiedChunk>> ReadAtSource(uint32_t source_index);
+  Task<Status> WaitForUplink(uint32_t source_index);
+  Task<Status> Transmit(uint64_t size);
+  template <typename T>
+  Task<> WaitWithKeepalive(const Future<T>& future);
+  // Waits for up to the silence timeout. The result is valid until the next suspension.
+  Task<Result<SimulatedTransfer*>> WaitForSource();
+  bool IsRouteOpen() const;
+
+  SimulatedTransfer& reader_;
+  SimulatedBulkPlane& plane_;
+  EventLoop& loop_;
+  const ReadTarget target_;
+  std::vector<NodeId> hops_;  // From the source to the reader.
+  std::deque<Request> requests_;
+  ObjectDescriptor source_object_;
+  ConnectionProgress progress_;
+  std::unique_ptr<LinkScheduler::Grant> uplink_grant_;
+  const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  TaskGroup task_;
+};
+
+Task<> SimulatedTransfer::Connection::ReadBatches() {
+  while (!requests_.empty()) {
+    Result<VerifiedChunk> outcome = co_await ReadChunks(requests_.front());
+    const bool has_failed = !outcome.ok();
+    // The callback may request the next batch, which keeps the uplink, as it does over TCP.
+    loop_.Post([this, is_alive = std::weak_ptr(is_alive_), on_done = requests_.front().on_done,
+                outcome = std::move(outcome)]() mutable {
+      if (!is_alive.expired()) on_done(std::move(outcome));
+      if (!is_alive.expired() && requests_.empty()) uplink_grant_.reset();
+    });
+    if (has_failed) co_return;
+    requests_.pop_front();
+  }
+}
+
+Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadChunks(const Request& request) {
+  if (!loop_.HasPassed(request.first_byte_time))
+    co_await Sleep(loop_, loop_.GetTimeUntil(request.first_byte_time));
+  for (const uint32_t index : request.batch.indexes) {
+    const uint32_t source_index = target_.source_offset.first_chunk_index + index;
+    Result<VerifiedChunk> chunk = co_await ReadAtSource(source_index);
+    ROSTRUM_CO_RETURN_IF_ERROR(chunk);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForUplink(source_index));
+    progress_.is_source_waiting = false;
+    // As over TCP, a chunk that is not a duplicate excludes other writers while it arrives.
+    std::optional<ChunkWriter::Lock> lock;
+    if (!request.batch.is_duplicate) {
+      lock.emplace(reader_.resources().writer, *target_.copy, index);
+      co_await lock->Acquire(loop_);
+    }
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await Transmit(chunk->data.size()));
+    lock.reset();
+    if (plane_.network.DrawBernoulli(plane_.corruption_probability)) chunk->data[0] ^= std::byte{1};
+    if (ComputeChecksum(chunk->data) != chunk->checksum)
+      co_return MakeError(ErrorCode::kCorruption, "chunk {} failed its checksum", index);
+    if (request.batch.is_duplicate) co_return chunk;
+    auto store = reader_.resources().writer.StoreChunk(loop_, *target_.copy, index, std::move(*chunk));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await store);
+  }
+  co_return VerifiedChunk();
+}
+
+Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadAtSource(uint32_t source_index) {
+  const Future<Result<VerifiedChunk>> sent(loop_);
+  for (std::weak_ptr<Copy> awaited_copy; !sent.IsReady();) {
+    const Result<SimulatedTransfer*> source = co_await WaitForSource();
+    ROSTRUM_CO_RETURN_IF_ERROR(source);
+    if (awaited_copy.expired()) {
+      const std::shared_ptr<Copy> copy =
+          (*source)->resources().copies.FindCopy(target_.source_offset.object);
+      if (!copy || (target_.requires_complete_copy && !copy->GetChecksum()))
+        co_return Status(ErrorCode::kNotFound, "the node has no copy of the object");
+      copy->ReadChunk(source_index, [sent](const auto& chunk) { sent.SetValue(CopyChunk(chunk)); });
+      awaited_copy = copy;
+      source_object_ = copy->GetDescriptor();
+    }
+    if (!sent.IsReady()) uplink_grant_.reset();
+    co_await WaitWithKeepalive(sent);
+  }
+  co_return std::move(sent.GetValue());
+}
+
+Task<Status> SimulatedTransfer::Connection::WaitForUplink(uint32_t source_index) {
+  const Future<bool> is_active(loop_);
+  for (bool has_requested = false; !has_requested || !uplink_grant_->IsActive();) {
+    const Result<SimulatedTransfer*> source = co_await WaitForSource();
+    ROSTRUM_CO_RETURN_IF_ERROR(source);
+    LinkScheduler& uplink = *(*source)->resources().uplink;
+    if (std::exchange(has_requested, true)) {
+      uplink.CheckForStall();
+    } else {
+      uplink_grant_ = uplink.RequestGrant(
+          MakeUplinkRequest(source_object_, source_index, target_.traffic_class,
+                            target_.requires_complete_copy),
+          [is_active] { is_active.SetValue(true); });
+    }
+    if (!uplink_grant_->IsActive()) co_await WaitWithKeepalive(is_active);
+  }
+  co_return Status();
+}
+
+Task<Status> SimulatedTransfer::Connection::Transmit(uint64_t size) {
+  const uint64_t max_segment_size = DivideRoundingUp(size, kSegmentsPerChunk);
+  for (uint64_t remaining_size = size; remaining_size > 0;) {
+    if (plane_.network.DrawBernoulli(plane_.loss_probability))
+      co_await Sleep(loop_, kRetransmissionTimeout);
+    const Result<SimulatedTransfer*> source = co_await WaitForSource();
+    ROSTRUM_CO_RETURN_IF_ERROR(source);
+    const uint64_t segment_size = std::min(remaining_size, max_segment_size);
+    remaining_size -= segment_size;
+    TimePoint arrival_time;
+    for (size_t i = 1; i < hops_.size(); ++i) {
+      plane_.transfers.at(hops_[i - 1])->resources().sent_bytes += segment_size;
+      plane_.transfers.at(hops_[i])->resources().received_bytes += segment_size;
+      arrival_time = std::max(arrival_time,
+                              plane_.network.ReserveTransmission(hops_[i - 1], hops_[i], segment_size));
+    }
+    std::unique_ptr<LinkScheduler::Grant> relay_grant;
+    if (target_.route.relay) {
+      TransferResources& relay = plane_.transfers.at(*target_.route.relay)->resources();
+      relay.relayed_bytes += segment_size;
+      relay_grant = relay.uplink->RequestGrant({});
+    }
+    co_await Sleep(loop_, loop_.GetTimeUntil(arrival_time));
+    if (relay_grant) relay_grant->RecordProgress(segment_size);
+    progress_.received_bytes += segment_size;
+  }
+  uplink_grant_->RecordProgress(size);
+  co_return Status();
+}
+
+// Returns once `future` is ready, or it is time to check the source again.
+template <typename T>
+Task<> SimulatedTransfer::Connection::WaitWithKeepalive(const Future<T>& future) {
+  const bool is_ready = co_await future.Wait(loop_.MakeDeadline(
+      progress_.is_source_waiting ? plane_.silence_timeout / kChecksPerSilenceTimeout
+                                  : kSimulatedKeepaliveDelay));
+  if (is_ready) co_return;
+  progress_.is_source_waiting = true;
+  ++progress_.source_wait_count;
+}
+
+Task<Result<SimulatedTransfer*>> SimulatedTransfer::Connection::WaitForSource() {
+  const SimulatedNetwork& network = plane_.network;
+  for (int i = 0; i < kChecksPerSilenceTimeout; ++i) {
+    if (IsRouteOpen()) {
+      if (std::ranges::any_of(hops_, [&](NodeId node) { return network.IsRefusingConnections(node); }))
+        break;
+      const bool is_running = std::ranges::all_of(hops_, [&](NodeId node) {
+        return network.IsRunning(node) && plane_.transfers.contains(node);
+      });
+      if (is_running) co_return plane_.transfers.at(hops_.front());
+    }
+    co_await Sleep(loop_, plane_.silence_timeout / kChecksPerSilenceTimeout);
+  }
+  co_return Status(ErrorCode::kUnavailable, "the source does not answer");
+}
+
+bool SimulatedTransfer::Connection::IsRouteOpen() const {
+  const SimulatedNetwork& network = plane_.network;
+  return std::ranges::adjacent_find(hops_, [&](NodeId sender, NodeId receiver) {
+           return network.IsPaused(sender) || network.IsLinkBlocked(sender, receiver) ||
+                  network.IsLinkBlocked(receiver, sender);
+         }) == hops_.end();
+}
+
+TransferTunables DrawTransferTunables(EventLoop& loop) {
+  const auto draw_count = [&](uint32_t min, uint32_t max) {
+    return static_cast<uint32_t>(min + loop.GenerateRandom() % (max - min + 1));
+  };
+  const auto draw_time = [&](uint32_t min_milliseconds, uint32_t max_milliseconds) {
+    return std::chrono::milliseconds(draw_count(min_milliseconds, max_milliseconds));
+  };
+  return {.max_connection_count = draw_count(1, 8),
+          .connection_bytes_per_second = 1e6 * draw_count(1, 64),
+          .max_batch_bytes = draw_count(0, 8) * kMiB,
+          .batch_time = draw_time(10, 200),
+          .background_batch_time = draw_time(2, 40),
+          .check_interval = draw_time(10, 50),
+          .observation_time = draw_time(50, 200),
+          .max_detour_count = draw_count(1, 6),
+          .min_detour_speedup = 0.1 * draw_count(11, 30),
+          .trial_byte_share = 0.01 * draw_count(1, 10),
+          .route_lifetime = draw_time(1'000, 60'000),
+          .min_background_share = 0.01 * draw_count(5, 50),
+          .max_read_count = draw_count(1, 96),
+          .max_read_count_per_peer = draw_count(1, 32)};
+}
+
 SimulatedTransfer::SimulatedTransfer(SimulatedBulkPlane& plane, Rpc& rpc, Store& store)
-    : plane_(plane), rpc_(rpc), loop_(rpc.loop()), copies_(store) {
+    : ChunkFetcher(rpc, store, plane.silence_timeout, plane.tunables), plane_(plane), rpc_(rpc) {
   plane_.transfers[rpc_.local_node()] = this;
 }
 
@@ -34,108 +256,8 @@ SimulatedTransfer::~SimulatedTransfer() {
   std::erase_if(plane_.transfers, [this](const auto& entry) { return entry.second == this; });
 }
 
-Task<Status> SimulatedTransfer::Fetch(std::shared_ptr<Copy> copy, FetchOptions options) {
-  Status status;
-  if (!ListMissingChunks(*copy, options).empty()) {
-    status = Status(ErrorCode::kUnavailable, "the fetch has no source");
-  }
-  for (size_t i = 0; i < options.GetNodeCount() && !status.ok(); ++i) {
-    const NodeId source = options.GetNode(i);
-    ChunkQueue private_queue(ListMissingChunks(*copy, options));
-    ChunkQueue& queue = options.shared_queue ? *options.shared_queue : private_queue;
-    status = co_await FetchFromSource(source, options.IsHolder(i), *copy,
-                                      options.GetSourceOffset(*copy), queue);
-    if (status.code() == ErrorCode::kCorruption) {
-      rpc_.Send(source, VerifyCopyNotice{options.GetSourceOffset(*copy).object});
-    }
-  }
-  if (!status.ok() || options.IsPartial()) co_return status;
-  const Future<Status> completion(loop_);
-  copy->NotifyOnCompletion([completion](const Status& outcome) { completion.SetValue(outcome); });
-  co_await completion.Wait();
-  co_return completion.GetValue();
-}
-
-Task<Status> SimulatedTransfer::FetchFromSource(NodeId source, bool is_holder, Copy& copy,
-                                                SourceOffset offset, ChunkQueue& queue) {
-  if (is_holder) {
-    const Result<SimulatedTransfer*> peer = co_await WaitForSource(source);
-    ROSTRUM_CO_RETURN_IF_ERROR(peer);
-    const std::shared_ptr<Copy> replica = (*peer)->copies_.FindCopy(offset.object);
-    if (!replica || !replica->GetChecksum()) {
-      co_return Status(ErrorCode::kNotFound, "the holder has no complete copy");
-    }
-  }
-  for (auto indexes = queue.TakeChunks(1); !indexes.empty(); indexes = queue.TakeChunks(1)) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchChunk(source, copy, offset, indexes.front()));
-  }
-  co_return Status();
-}
-
-Task<Status> SimulatedTransfer::FetchChunk(NodeId source, Copy& copy, SourceOffset offset,
-                                           uint32_t index) {
-  const Future<Result<SentChunk>> sent(loop_);
-  for (std::weak_ptr<Copy> awaited_copy; !sent.IsReady();) {
-    const Result<SimulatedTransfer*> peer = co_await WaitForSource(source);
-    ROSTRUM_CO_RETURN_IF_ERROR(peer);
-    if (awaited_copy.expired()) {
-      const std::shared_ptr<Copy> source_copy = (*peer)->copies_.FindCopy(offset.object);
-      if (!source_copy) co_return Status(ErrorCode::kNotFound, "the source has no copy");
-      source_copy->ReadChunk(offset.first_chunk_index + index,
-                             [sent](const auto& chunk) { sent.SetValue(CopyChunk(chunk)); });
-      awaited_copy = source_copy;
-    }
-    co_await sent.Wait(loop_.MakeDeadline(plane_.silence_timeout / kChecksPerSilenceTimeout));
-  }
-  Result<SentChunk>& chunk = sent.GetValue();
-  ROSTRUM_CO_RETURN_IF_ERROR(chunk);
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForTransmission(source, chunk->data.size()));
-  if (plane_.network.DrawBernoulli(plane_.corruption_probability)) chunk->data[0] ^= std::byte{1};
-  if (ComputeChecksum(chunk->data) != chunk->checksum) {
-    co_return MakeError(ErrorCode::kCorruption, "chunk {} failed its checksum", index);
-  }
-
-  const Future<Result<ChunkBuffer>> provided(loop_);
-  copy.BeginChunkWrite(index, [provided](auto buffer) { provided.SetValue(std::move(buffer)); });
-  co_await provided.Wait();
-  if (copy.IsChunkReady(index)) co_return Status();
-  Result<ChunkBuffer>& buffer = provided.GetValue();
-  ROSTRUM_CO_RETURN_IF_ERROR(buffer);
-  std::ranges::copy(chunk->data, buffer->data.begin());
-  buffer->checksum = chunk->checksum;
-  copy.FinishChunkWrite(index, std::move(*buffer));
-  co_return Status();
-}
-
-Task<Result<SimulatedTransfer*>> SimulatedTransfer::WaitForSource(NodeId source) {
-  const SimulatedNetwork& network = plane_.network;
-  for (int i = 0; i < kChecksPerSilenceTimeout; ++i) {
-    if (!network.IsPaused(source) && !network.IsLinkBlocked(source, rpc_.local_node()) &&
-        !network.IsLinkBlocked(rpc_.local_node(), source)) {
-      if (network.IsRefusingConnections(source)) break;
-      const auto entry = plane_.transfers.find(source);
-      if (network.IsRunning(source) && entry != plane_.transfers.end()) co_return entry->second;
-    }
-    co_await Sleep(loop_, plane_.silence_timeout / kChecksPerSilenceTimeout);
-  }
-  co_return Status(ErrorCode::kUnavailable, "the source does not answer");
-}
-
-Task<Status> SimulatedTransfer::WaitForTransmission(NodeId source, uint64_t size) {
-  const uint64_t max_segment_size = DivideRoundingUp(size, kSegmentsPerChunk);
-  while (size > 0) {
-    const Result<SimulatedTransfer*> peer = co_await WaitForSource(source);
-    ROSTRUM_CO_RETURN_IF_ERROR(peer);
-    SimulatedTransfer& sender = **peer;
-    const uint64_t segment_size = std::min(size, max_segment_size);
-    size -= segment_size;
-    sender.counters_.sent_bytes += segment_size;
-    counters_.received_bytes += segment_size;
-    const TimePoint arrival_time =
-        plane_.network.ReserveTransmission(source, rpc_.local_node(), segment_size);
-    co_await Sleep(loop_, loop_.GetTimeUntil(arrival_time));
-  }
-  co_return Status();
+std::unique_ptr<ChunkConnection> SimulatedTransfer::OpenConnection(ReadTarget target) {
+  return std::make_unique<Connection>(*this, std::move(target));
 }
 
 }  // namespace rostrum

@@ -6,7 +6,6 @@
 
 #include "base/future.h"
 #include "store/copy_completion.h"
-#include "transfer/relay/holder_fetch.h"
 #include "transfer/relay/reader_tracker.h"
 #include "transfer/relay/relay.h"
 
@@ -89,7 +88,7 @@ class StripedRelay : public Relay {
                                                  Future<ReaderList> stable_list) {
     const Future<Status> outcome(loop_);
     TaskGroup fetch;
-    fetch.Spawn(ResolveFuture(FetchFromAllHolders(loop_, transfer_, copy, holders), outcome));
+    fetch.Spawn(ResolveFuture(transfer_.Fetch(copy, {.holders = std::move(holders)}), outcome));
     while (!stable_list.IsReady() || stable_list.GetValue().reader_count <= holders.size()) {
       const bool has_ended = co_await outcome.Wait(
           stable_list.IsReady() ? kNoDeadline : loop_.MakeDeadline(settling_time_ / 8));

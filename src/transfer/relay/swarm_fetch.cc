@@ -5,7 +5,6 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "store/copy_completion.h"
-#include "transfer/relay/holder_fetch.h"
 #include "transfer/relay/piece_granter.h"
 
 namespace rostrum {
@@ -59,7 +58,7 @@ void SwarmFetch::AddReader(NodeId reader) {
 
 Task<Status> SwarmFetch::FetchFromHolders() {
   TaskGroup tasks;
-  tasks.Spawn(ResolveFuture(FetchFromAllHolders(loop_, transfer_, copy_, sources_.holders),
+  tasks.Spawn(ResolveFuture(transfer_.Fetch(copy_, {.holders = sources_.holders}),
                             holder_phase_outcome_));
   co_await holder_phase_outcome_.Wait();
   co_return holder_phase_outcome_.GetValue();

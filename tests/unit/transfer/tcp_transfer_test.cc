@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "client/connection/bulk_connection.h"
+#include "protocol/replica_messages.h"
 #include "support/loopback_node.h"
 #include "support/simulated_disk.h"
 #include "support/test_objects.h"
@@ -32,7 +35,13 @@ class TransferNode : public LoopbackNode {
   }
   ~TransferNode() { Stop(); }
 
-  TransferCounters GetCounters() const { return transfer_->GetCounters(); }
+  TransferCounters GetCounters() {
+    return RunOnLoop([this] { return transfer_->GetCounters(); });
+  }
+  void UseRelay(const LoopbackNode& relay) {
+    AddPeer(relay);
+    RunOnLoop([&] { transfer_->SetRelayLister([id = relay.GetId()] { return std::vector{id}; }); });
+  }
   ObjectId WaitForVerifyNotice() { return reported_object_.get_future().get(); }
 
   void CreateCopy(const ObjectDescriptor& object) {
@@ -171,17 +180,43 @@ TEST_F(TcpTransferTest, FetchContinuesAfterCancelledAndPartialOnes) {
   EXPECT_TRUE(target_.HasIntactCopy(object_));
 }
 
-TEST_F(TcpTransferTest, OpenReadKeepsARemovedCopyForTheRemainingChunks) {
+TEST_F(TcpTransferTest, HolderKeepsARemovedCopyForAReadThatHasBegun) {
   source_.StoreObject(object_);
+  // The chunks that the silent holder has taken are requested long after the others.
+  const LoopbackNode never_started("silent");
+  target_.AddPeer(never_started);
   target_.AddPeer(source_);
-  std::vector<std::shared_ptr<void>> open_reads;
-  const FetchOptions first_share{.holders = {source_.GetId()},
-                                 .shared_queue = std::make_shared<ChunkQueue>(std::vector{0U}, 2),
-                                 .open_reads = &open_reads};
-  ASSERT_TRUE(target_.StartFetch(object_, {}, first_share).get().ok());
+  auto fetch = target_.StartFetch(object_, {}, {.holders = {never_started.GetId(), source_.GetId()}});
+  while (target_.GetCounters().received_bytes == 0) std::this_thread::yield();
   source_.RemoveCopy(object_);
-  EXPECT_TRUE(target_.StartFetch(object_, {}, {.holders = {source_.GetId()}}).get().ok());
-  target_.RunOnLoop([&] { open_reads.clear(); });
+  EXPECT_TRUE(fetch.get().ok());
+  EXPECT_TRUE(target_.HasIntactCopy(object_));
+}
+
+TEST_F(TcpTransferTest, DetourBypassesACutPathThroughARelayWithoutACopy) {
+  TransferNode relay("relay", 4 * kMiB);
+  relay.AddPeer(source_);
+  target_.UseRelay(relay);
+  // To the target, the source has the address of a listener that never answers.
+  const LoopbackNode never_started("source");
+  for (uint64_t number = 1; number <= 2; ++number) {
+    const ObjectDescriptor object = MakeTestObject(number, object_.size);
+    source_.StoreObject(object);
+    ASSERT_TRUE(target_.StartFetch(object, {&never_started}).get().ok());
+    EXPECT_TRUE(target_.HasIntactCopy(object));
+  }
+  EXPECT_GT(relay.GetCounters().relayed_bytes, object_.size);
+}
+
+TEST_F(TcpTransferTest, DetourFailsForAnUnknownSourceAndForACorruptChunk) {
+  target_.UseRelay(second_source_);
+  source_.StoreObject(object_);
+  source_.CorruptChunk(object_, chunk_count_ / 2);
+  const LoopbackNode never_started("source");
+  EXPECT_FALSE(target_.StartFetch(object_, {&never_started}).get().ok());
+  EXPECT_EQ(second_source_.GetCounters().relayed_bytes, 0);
+  second_source_.AddPeer(source_);
+  EXPECT_FALSE(target_.StartFetch(object_, {&never_started}).get().ok());
 }
 
 TEST_F(TcpTransferTest, ReplacesThePooledConnectionsOfARestartedSource) {
@@ -258,15 +293,14 @@ TEST_F(TcpTransferTest, RefusesUploadsWithAWrongChecksumIndexOrLength) {
   EXPECT_EQ(upload_chunk(0, object_.chunk_size, 0), ErrorCode::kOk);
 }
 
-TEST_F(TcpTransferTest, EverySendMethodAndOrderDeliversConcurrentObjects) {
+TEST_F(TcpTransferTest, EverySendMethodDeliversConcurrentObjects) {
   uint64_t object_number = 100;
   for (const SendMethod method :
        {SendMethod::kCopy, SendMethod::kSendfile, SendMethod::kZeroCopy}) {
     TransferNode sender("sender", 64 * kMiB,
                         {.max_thread_count = 4,
                          .silence_timeout = kSilenceTimeout,
-                         .send_method = method,
-                         .sends_objects_serially = method == SendMethod::kSendfile});
+                         .send_method = method});
     TransferNode receiver("receiver");
     const std::array objects = {MakeTestObject(++object_number, 9 * kMiB + 1),
                                 MakeTestObject(++object_number, 9 * kMiB)};

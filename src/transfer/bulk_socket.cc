@@ -1,4 +1,4 @@
-#include "transfer/bulk_stream.h"
+#include "transfer/bulk_socket.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -16,6 +16,8 @@ namespace {
 
 // Small enough to be in the core's L2 cache when it is checksummed.
 constexpr size_t kReceiveSegmentBytes = 256 * kKiB;
+// Bytes that wait for a wakeup are missing from the measured rate of their path.
+constexpr Duration kMaxBatchDelay = std::chrono::milliseconds(25);
 constexpr size_t kPageBytes = 4 * kKiB;
 
 // The kernel's copy reads each line of its destination first. For the chunks of a large object, it
@@ -25,7 +27,7 @@ bool ShouldBypassCaches(StoreMode mode) {
   return kIsEnabled && mode == StoreMode::kNonTemporal && crc::FindFastestKernel() != nullptr;
 }
 
-// The streams of a thread share one buffer, so that it stays in the core's L2 cache. None suspends
+// The connections of a thread share one buffer, so that it stays in the core's L2 cache. None suspends
 // between filling and draining it. The kernel's copy is fastest between equally aligned addresses.
 MutableByteView GetSegmentBuffer() {
   struct alignas(kPageBytes) Buffer : std::array<std::byte, kReceiveSegmentBytes + kPageBytes> {};
@@ -35,7 +37,7 @@ MutableByteView GetSegmentBuffer() {
 
 }  // namespace
 
-Task<bool> BulkStream::WaitForInput(TimePoint deadline) {
+Task<bool> BulkSocket::WaitForInput(TimePoint deadline) {
   pollfd request{.fd = socket_.descriptor().get(), .events = POLLIN};
   while (poll(&request, 1, 0) <= 0) {
     const bool is_readable = co_await socket_.WaitUntilReadable(deadline);
@@ -44,27 +46,31 @@ Task<bool> BulkStream::WaitForInput(TimePoint deadline) {
   co_return true;
 }
 
-Task<> BulkStream::WaitForBytes(size_t byte_count, TimePoint deadline) {
+Task<> BulkSocket::WaitForBytes(size_t byte_count, TimePoint deadline) {
   SetReceiveLowWatermark(socket_.descriptor(), byte_count);
   co_await socket_.WaitUntilReadable(deadline);
   SetReceiveLowWatermark(socket_.descriptor(), 1);
 }
 
-Task<Result<BulkHeader>> BulkStream::ReceiveHeader() {
+Task<Result<BulkHeader>> BulkSocket::ReceiveHeader() {
   BulkHeader header;
   do {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceivePayload(ViewMutableBytes(header)));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceiveBytes(ViewMutableBytes(header)));
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateBulkHeader(header));
+    if (progress_ != nullptr) {
+      progress_->is_peer_waiting = header.type == BulkFrameType::kKeepalive;
+      if (header.type == BulkFrameType::kKeepalive) ++progress_->keepalive_count;
+    }
   } while (header.type == BulkFrameType::kKeepalive);
   if (header.type == BulkFrameType::kStatus) {
     Bytes payload(header.payload_size);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceivePayload(payload));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceiveBytes(payload));
     ROSTRUM_CO_RETURN_IF_ERROR(DecodeBulkStatus(payload));
   }
   co_return header;
 }
 
-Task<Result<uint64_t>> BulkStream::ReceivePayload(MutableByteView buffer, StoreMode mode) {
+Task<Result<uint64_t>> BulkSocket::ReceivePayload(MutableByteView buffer, StoreMode mode) {
   const bool is_staged = ShouldBypassCaches(mode);
   uint64_t checksum = 0;
   for (size_t offset = 0; offset < buffer.size();) {
@@ -78,23 +84,33 @@ Task<Result<uint64_t>> BulkStream::ReceivePayload(MutableByteView buffer, StoreM
                                             StoreMode::kNonTemporal, checksum)
                          : ComputeChecksum(rest.first(*size), checksum);
     offset += *size;
+    if (progress_ != nullptr) progress_->payload_bytes += *size;
   }
   co_return checksum;
 }
 
-Task<Status> BulkStream::DiscardPayload(uint32_t size) {
+Task<Status> BulkSocket::DiscardPayload(uint32_t size) {
   Bytes payload(size);
   const Result<uint64_t> checksum = co_await ReceivePayload(payload);
   co_return checksum.status();
 }
 
-TimePoint BulkStream::GetReceiveDeadline(TimePoint start_time) const {
+Task<Status> BulkSocket::ReceiveBytes(MutableByteView buffer) {
+  while (!buffer.empty()) {
+    const Result<size_t> size = co_await ReceiveSegment(buffer);
+    ROSTRUM_CO_RETURN_IF_ERROR(size);
+    buffer = buffer.subspan(*size);
+  }
+  co_return Status();
+}
+
+TimePoint BulkSocket::GetReceiveDeadline(TimePoint start_time) const {
   const TimePoint stall_deadline = start_time + kStallTimeoutFactor * silence_timeout_;
   if (peer_ == nullptr) return stall_deadline;
   return std::min(stall_deadline, peer_->GetSilenceDeadline(start_time));
 }
 
-Task<Result<size_t>> BulkStream::ReceiveSegment(MutableByteView buffer) {
+Task<Result<size_t>> BulkSocket::ReceiveSegment(MutableByteView buffer) {
   const TimePoint start_time = loop().GetTime();
   TimePoint deadline;
   do {
@@ -114,28 +130,28 @@ Task<Result<size_t>> BulkStream::ReceiveSegment(MutableByteView buffer) {
 }
 
 // When the link is slower than the core, a wakeup for each packet costs more than the copy.
-Task<Result<size_t>> BulkStream::ReceiveBatch(MutableByteView buffer, TimePoint deadline) {
+Task<Result<size_t>> BulkSocket::ReceiveBatch(MutableByteView buffer, TimePoint deadline) {
   if (buffer.size() > kMaxBulkErrorBytes) {
     Result<size_t> size = ReceiveSome(socket_.descriptor(), buffer);
     if (!size.ok() || *size > 0) co_return size;
     co_await WaitForBytes(buffer.size(),
-                          std::min(deadline, loop().MakeDeadline(silence_timeout_ / 4)));
+                          std::min(deadline, loop().MakeDeadline(std::min(kMaxBatchDelay, silence_timeout_ / 4))));
   }
   co_return co_await socket_.Receive(buffer, deadline);
 }
 
-void BulkStream::SetCorked(bool is_corked) {
+void BulkSocket::SetCorked(bool is_corked) {
   if (std::exchange(is_corked_, is_corked) == is_corked) return;
   const int value = is_corked ? 1 : 0;
   setsockopt(socket().get(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
 }
 
-Task<Status> BulkStream::SendFrame(const BulkHeader& header, ByteView payload) {
+Task<Status> BulkSocket::SendFrame(const BulkHeader& header, ByteView payload) {
   SetCorked(false);
   return SendBytes({ViewBytes(header), payload}, nullptr);
 }
 
-Task<Status> BulkStream::SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk,
+Task<Status> BulkSocket::SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk,
                                    ChunkSender& sender, SendWindow* window) {
   const BulkHeader header{.type = BulkFrameType::kChunk,
                           .payload_size = static_cast<uint32_t>(chunk.data.size()),
@@ -168,7 +184,7 @@ Task<Status> BulkStream::SendChunk(ObjectId object, uint32_t index, ChunkBuffer 
   co_return Status();
 }
 
-Task<uint64_t> BulkStream::WaitForWindow(SendWindow& window, uint64_t max_bytes) {
+Task<uint64_t> BulkSocket::WaitForWindow(SendWindow& window, uint64_t max_bytes) {
   const TimePoint deadline = loop().MakeDeadline(silence_timeout_);
   while (!loop().HasPassed(deadline)) {
     const uint64_t byte_count =
@@ -179,14 +195,14 @@ Task<uint64_t> BulkStream::WaitForWindow(SendWindow& window, uint64_t max_bytes)
   co_return max_bytes;
 }
 
-Task<Status> BulkStream::SendStatus(Status status) {
+Task<Status> BulkSocket::SendStatus(Status status) {
   const Bytes payload = EncodeBulkStatus(status);
   const BulkHeader header{.type = BulkFrameType::kStatus,
                           .payload_size = static_cast<uint32_t>(payload.size())};
   co_return co_await SendFrame(header, payload);
 }
 
-Task<Status> BulkStream::SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin,
+Task<Status> BulkSocket::SendBytes(SendBuffers buffers, std::shared_ptr<void> staging_pin,
                                    SendFunction send_some) {
   Bytes private_payload;
   int timeout_count = 0;

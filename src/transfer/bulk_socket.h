@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "base/checksum_copy.h"
@@ -12,19 +13,26 @@
 
 namespace rostrum {
 
-// A stream fails when it has made no progress for this many silence timeouts, even if the peer is
+// A connection fails when it has made no progress for this many silence timeouts, even if the peer is
 // alive. TCP's retransmission backoff on a congested link stays well below that.
 inline constexpr int kStallTimeoutFactor = 25;
 
+// Other threads read it while the connection receives.
+struct ReceiveProgress {
+  std::atomic<uint64_t> payload_bytes = 0;
+  std::atomic<uint64_t> keepalive_count = 0;
+  std::atomic<bool> is_peer_waiting = false;  // The last frame was a keepalive.
+};
+
 // Sends and receives the frames of one bulk connection. Every timeout counts from the last
 // progress, so a slow link is not mistaken for a silent peer.
-class BulkStream {
+class BulkSocket {
  public:
-  // `peer` is shared by the streams that expect frames from one peer: the peer is
+  // `peer` is shared by the connections that expect frames from one peer: the peer is
   // silent only if all of them are. If it is null, only the stall timeout applies.
-  BulkStream(EpollLoop& loop, FileDescriptor socket, Duration silence_timeout,
-             PeerActivity* peer = nullptr)
-      : socket_(loop, std::move(socket)), silence_timeout_(silence_timeout), peer_(peer) {}
+  BulkSocket(EpollLoop& loop, FileDescriptor socket, Duration silence_timeout,
+             PeerActivity* peer = nullptr, ReceiveProgress* progress = nullptr)
+      : socket_(loop, std::move(socket)), silence_timeout_(silence_timeout), peer_(peer), progress_(progress) {}
 
   EpollLoop& loop() const { return socket_.loop(); }
   const FileDescriptor& socket() const { return socket_.descriptor(); }
@@ -55,6 +63,7 @@ class BulkStream {
   using SendFunction = std::function<Result<size_t>(const FileDescriptor&, SendBuffers&)>;
 
   TimePoint GetReceiveDeadline(TimePoint start_time) const;
+  Task<Status> ReceiveBytes(MutableByteView buffer);
   Task<Result<size_t>> ReceiveSegment(MutableByteView buffer);
   Task<Result<size_t>> ReceiveBatch(MutableByteView buffer, TimePoint deadline);
   // Returns how many of `max_bytes` to send next: all of them after the silence timeout, so that
@@ -67,6 +76,7 @@ class BulkStream {
   AsyncSocket socket_;
   Duration silence_timeout_;
   PeerActivity* peer_;
+  ReceiveProgress* progress_;
   bool is_corked_ = false;
   bool has_received_ = false;
   bool has_timed_out_ = false;

@@ -1,0 +1,83 @@
+// Reads batches of chunks from one peer, without policy. TCP and the simulator implement it.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/traffic_class.h"
+#include "store/copy.h"
+
+namespace rostrum {
+
+struct Route {
+  NodeId source{};
+  std::optional<NodeId> relay;  // Set for a detour.
+
+  auto operator<=>(const Route&) const = default;
+};
+
+// Chunk i of a copy is chunk `first_chunk_index` + i of the sources' copies of `object`.
+struct SourceOffset {
+  ObjectId object;
+  uint32_t first_chunk_index = 0;
+};
+
+struct ReadTarget {
+  Route route;
+  std::shared_ptr<Copy> copy;  // The destination.
+  SourceOffset source_offset;
+  TrafficClass traffic_class = TrafficClass::kForeground;
+  bool requires_complete_copy = false;  // Otherwise the source sends each chunk once it is ready.
+};
+
+struct ChunkBatch {
+  std::vector<uint32_t> indexes;
+  // The batch is one chunk that another connection may be writing, so it gets its own buffer.
+  bool is_duplicate = false;
+};
+
+struct VerifiedChunk {
+  Bytes data;
+  uint64_t checksum = 0;
+};
+
+struct ConnectionProgress {
+  uint64_t received_bytes = 0;  // Of chunks, the partly received one included.
+  // The source has reported that it waits for its producer, disk or uplink, and has sent no chunk
+  // since.
+  bool is_source_waiting = false;
+  uint64_t source_wait_count = 0;  // Of those reports.
+  Duration min_round_trip_time{};  // To the first hop; zero while unknown.
+};
+
+// One reader's access to one copy of one source, which stays readable until the connection is
+// destroyed. Use it on the data plane's loop.
+//
+// Destruction abandons the unfinished batches, and no callback follows. The transport keeps each
+// batch's destination locked and pinned until no byte can land there, which may be later.
+class ChunkConnection {
+ public:
+  // The value is empty unless the batch is a duplicate.
+  using Callback = std::function<void(Result<VerifiedChunk>)>;
+
+  virtual ~ChunkConnection() = default;
+
+  // Verifies the chunks, and stores those that are not duplicates. Batches complete in order, never
+  // inside this call, and none after an error. A silent or unreachable peer is kUnavailable.
+  // `on_done` may destroy the connection.
+  virtual void ReadBatch(ChunkBatch batch, Callback on_done) = 0;
+  virtual ConnectionProgress GetProgress() const = 0;
+};
+
+class ChunkTransport {
+ public:
+  virtual ~ChunkTransport() = default;
+
+  virtual std::unique_ptr<ChunkConnection> OpenConnection(ReadTarget target) = 0;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "transfer/fetch_path.h"
+
+namespace rostrum {
+
+// The paths of one Fetch call that pass through relays.
+//
+// A detour is compared with the direct connections that run at the same time. If the link of either
+// end is full, all of them get about the same rate, so only a slow path lets a detour win.
+class DetourSet {
+ public:
+  DetourSet(const FetchServices& services, ChunkQueue& queue, FetchPath::Listener& listener,
+            const std::list<FetchPath>& direct_paths)
+      : services_(services), queue_(queue), listener_(listener), direct_paths_(direct_paths) {}
+  ~DetourSet();
+
+  void AddRememberedDetours(const ReadTarget& direct_target);
+  // Starts a trial if the direct paths may be what limits the fetch.
+  void TryDetours(Duration remaining_time);
+  // Call it when no direct path is left. Returns false once the detours to `targets` have failed too.
+  bool BypassCutPaths(const std::vector<ReadTarget>& targets);
+  void BeginNextRound() { has_searched_for_bypass_ = false; }
+  // Ends the trials that have a result, and drops the detours that add nothing.
+  void ReviewDetours();
+  void RemoveSource(NodeId source);
+  void AppendPaths(std::vector<FetchPath*>& paths);
+
+ private:
+  using TrialReason = RouteTable::TrialReason;
+
+  enum class Stage : uint8_t {
+    kTrial,      // It carries two chunks.
+    kProbation,  // It was faster, and has yet to raise the rate of the fetch.
+    kProven,
+    kDropped,  // It finishes the chunks that it has.
+  };
+
+  struct Detour {
+    Detour(const DetourSet& set, ReadTarget target)
+        : path(set.services_, std::move(target), set.queue_, set.listener_) {}
+
+    FetchPath path;
+    Stage stage = Stage::kTrial;
+    TrialReason reason = TrialReason::kSilence;
+    double previous_bytes_per_second = 0;  // Of the fetch, before the trial.
+    Duration probation_end_time{};         // In the path's busy time.
+  };
+
+  const FetchPath* FindDirectPath(NodeId source) const;
+  double GetTotalRate() const;
+  // Returns the detour's rate over that of a direct connection, once both are known.
+  std::optional<double> GetSpeedup(const Detour& detour) const;
+  bool IsSearching() const { return search_.GetTaskCount() > 0; }
+  Task<> StartTrials(std::vector<ReadTarget> targets, size_t relay_count, TrialReason reason);
+  void ReviewDetour(Detour& detour);
+  void DropDetour(Detour& detour);
+  void RememberDetour(const Detour& detour);
+
+  const FetchServices& services_;
+  ChunkQueue& queue_;
+  FetchPath::Listener& listener_;
+  const std::list<FetchPath>& direct_paths_;
+  std::list<Detour> detours_;
+  std::vector<NodeId> used_relays_;
+  bool has_searched_for_bypass_ = false;
+  bool has_no_relay_ = false;
+  TaskGroup search_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,107 @@
+#include "transfer/source_set.h"
+
+#include <algorithm>
+
+#include "protocol/replica_messages.h"
+
+namespace rostrum {
+namespace {
+
+// A smaller object comes from one holder, unless that is late.
+constexpr uint64_t kMinParallelReadBytes = 2 * kMiB;
+
+}  // namespace
+
+SourceSet::SourceSet(const FetchServices& services, std::shared_ptr<Copy> copy,
+                     FetchOptions options, ChunkQueue& queue, FetchPath::Listener& listener)
+    : services_(services),
+      copy_(std::move(copy)),
+      options_(std::move(options)),
+      queue_(queue),
+      listener_(listener),
+      outcome_(services.loop),
+      round_start_bytes_(queue.stored_bytes()) {
+  // A broadcast and a repair choose among many nodes themselves.
+  if (options_.IsUrgent() && services.routes.CanUseDetours())
+    detours_.emplace(services, queue, listener, direct_paths_);
+}
+
+void SourceSet::ReviewPaths(Duration remaining_time) {
+  if (outcome_.IsReady()) return;
+  RemoveFailedPaths();
+  if (detours_) detours_->ReviewDetours();
+  if (!direct_paths_.empty()) return AddPathsIfLate(remaining_time);
+  if (next_position_ < options_.GetNodeCount()) return AddNextSource();
+  if (detours_ && detours_->BypassCutPaths(unreachable_targets_)) return;
+  if (BeginNextRound()) return AddNextSource();
+  outcome_.SetValue(error_);
+}
+
+void SourceSet::AppendPaths(std::vector<FetchPath*>& paths) {
+  for (FetchPath& path : direct_paths_) paths.push_back(&path);
+  if (detours_) detours_->AppendPaths(paths);
+}
+
+ReadTarget SourceSet::MakeTarget(size_t position) const {
+  return {.route = {options_.GetNode(position)},
+          .copy = copy_,
+          .source_offset = options_.GetSourceOffset(*copy_),
+          .traffic_class = options_.traffic_class,
+          .requires_complete_copy = options_.IsHolder(position)};
+}
+
+void SourceSet::RemoveFailedPaths() {
+  direct_paths_.remove_if([this](const FetchPath& path) {
+    if (path.error().ok()) return false;
+    error_ = path.error();
+    const NodeId source = path.route().source;
+    if (error_.code() == ErrorCode::kCorruption)
+      services_.rpc.Send(source, VerifyCopyNotice{options_.GetSourceOffset(*copy_).object});
+    if (error_.code() == ErrorCode::kUnavailable) {
+      unreachable_targets_.push_back(path.target());
+    } else if (detours_) {
+      detours_->RemoveSource(source);
+    }
+    return true;
+  });
+}
+
+void SourceSet::AddNextSource() {
+  const bool is_parallel = HasUnusedHolder() && queue_.missing_bytes() >= kMinParallelReadBytes;
+  do {
+    const FetchPath& path =
+        direct_paths_.emplace_back(services_, MakeTarget(next_position_++), queue_, listener_);
+    if (detours_) detours_->AddRememberedDetours(path.target());
+  } while (is_parallel && HasUnusedHolder());
+}
+
+// The order of incomplete sources matters, because one may be fetching from another.
+bool SourceSet::HasUnusedHolder() const {
+  return options_.IsUrgent() && options_.IsHolder(next_position_) &&
+         next_position_ < options_.GetNodeCount();
+}
+
+void SourceSet::AddPathsIfLate(Duration remaining_time) {
+  const Duration observation_time = services_.tunables.observation_time;
+  const bool is_measured = std::ranges::all_of(
+      direct_paths_, [&](const FetchPath& path) { return path.busy_time() >= observation_time; });
+  if (!is_measured || remaining_time < observation_time) return;
+  if (HasUnusedHolder()) {
+    AddNextSource();
+  } else if (detours_) {
+    detours_->TryDetours(remaining_time);
+  }
+}
+
+// The caller would discard the chunks, so the sources are tried until a round brings none.
+bool SourceSet::BeginNextRound() {
+  const uint64_t previous_bytes = std::exchange(round_start_bytes_, queue_.stored_bytes());
+  if (unreachable_targets_.empty() || options_.IsPartial() || round_start_bytes_ == previous_bytes)
+    return false;
+  unreachable_targets_.clear();
+  next_position_ = 0;
+  if (detours_) detours_->BeginNextRound();
+  return true;
+}
+
+}  // namespace rostrum

@@ -1,0 +1,294 @@
+// Paths, detours and priorities, with the real ChunkFetcher in simulated time.
+#include "transfer/chunk_fetcher.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "support/simulated_disk.h"
+#include "support/simulated_transfer.h"
+#include "support/test_objects.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An object of 40 chunks needs 0.2 s of a link.
+constexpr uint64_t kFetchedBytes = 40 * kMinChunkBytes;
+constexpr uint64_t kFullRate = 5 * kFetchedBytes;
+constexpr uint32_t kFetcherCount = 12;
+constexpr uint32_t kReader = 0;
+
+struct FetcherNode {
+  FetcherNode(SimulatedBulkPlane& plane, NodeId node)
+      : rpc(plane.network.GetRpc(node, Plane::kData)),
+        store(*Store::Open(rpc.loop(), {.ram_bytes = 48 * kMiB}, disk.Open(rpc.loop()))),
+        transfer(plane, rpc, *store) {
+    transfer.SetLinkRate(kFullRate);
+    transfer.SetRelayLister([node] {
+      std::vector<NodeId> relays;
+      for (uint32_t i = 0; i < kFetcherCount; ++i) {
+        if (NodeId{i} != node) relays.push_back(NodeId{i});
+      }
+      return relays;
+    });
+  }
+
+  Rpc& rpc;
+  SimulatedDisk disk;
+  std::unique_ptr<Store> store;
+  SimulatedTransfer transfer;
+};
+
+class ChunkFetcherTest : public testing::TestWithParam<int> {
+ protected:
+  struct Outcome {
+    Status status;
+    double seconds = 0;
+  };
+
+  void SetUp() override {
+    for (uint32_t i = 0; i < kFetcherCount; ++i) nodes_.emplace_back(plane_, NodeId{i});
+  }
+
+  ObjectDescriptor StoreObject(const std::vector<uint32_t>& holders, uint64_t size = kFetchedBytes) {
+    ObjectDescriptor object = MakeTestObject(++object_count_, size);
+    object.chunk_size = kMinChunkBytes;
+    for (const uint32_t holder : holders) {
+      EXPECT_TRUE(
+          loop_.RunTask(StoreTestObject(loop_, *nodes_[holder].store, object, CopyPurpose::kPut)).ok());
+    }
+    return object;
+  }
+
+  Task<Outcome> FetchObject(uint32_t reader, ObjectDescriptor object, FetchOptions options) {
+    const TimePoint start_time = loop_.GetTime();
+    Store& store = *nodes_[reader].store;
+    if (!store.FindCopy(object.id))
+      std::ignore = co_await store.CreateCopy(object, CopyPurpose::kRead, kNoDeadline);
+    const std::shared_ptr<Copy> copy = store.FindCopy(object.id);
+    const Status status = co_await nodes_[reader].transfer.Fetch(copy, options);
+    const double seconds = ToSeconds(loop_.GetTime() - start_time);
+    if (status.ok()) {
+      const Result<Bytes> contents = co_await ReadAllChunks(loop_, copy);
+      EXPECT_TRUE(*contents == MakeTestContents(object));
+    }
+    co_return Outcome{status, seconds};
+  }
+
+  Future<Outcome> StartFetch(uint32_t reader, const ObjectDescriptor& object, FetchOptions options) {
+    const Future<Outcome> outcome(loop_);
+    tasks_.Spawn(ResolveFuture(FetchObject(reader, object, std::move(options)), outcome));
+    return outcome;
+  }
+
+  double WaitForSuccess(const Future<Outcome>& outcome) {
+    if (!loop_.RunUntil([&] { return outcome.IsReady(); }, 600s)) return 600;
+    EXPECT_TRUE(outcome.GetValue().status.ok()) << outcome.GetValue().status.message();
+    return outcome.GetValue().seconds;
+  }
+
+  // Moves one object over each pair of source and reader, and returns the seconds of the last.
+  double RunBurst(const std::vector<std::pair<uint32_t, uint32_t>>& pairs) {
+    std::vector<ObjectDescriptor> objects;
+    objects.reserve(pairs.size());
+    for (const auto& [source, reader] : pairs) objects.push_back(StoreObject({source}));
+    const TimePoint next_burst_time = loop_.MakeDeadline(1s);
+    std::vector<Future<Outcome>> outcomes;
+    outcomes.reserve(pairs.size());
+    for (size_t i = 0; i < pairs.size(); ++i)
+      outcomes.push_back(StartFetch(pairs[i].second, objects[i], {.sources = {NodeId{pairs[i].first}}}));
+    double seconds = 0;
+    for (const Future<Outcome>& outcome : outcomes) seconds = std::max(seconds, WaitForSuccess(outcome));
+    for (const ObjectDescriptor& object : objects) {
+      for (const FetcherNode& node : nodes_) node.store->RemoveCopy(object.id);
+    }
+    loop_.RunFor(loop_.GetTimeUntil(next_burst_time));
+    return seconds;
+  }
+
+  uint64_t SumCounter(uint64_t TransferCounters::*counter) const {
+    uint64_t sum = 0;
+    for (const FetcherNode& node : nodes_) sum += node.transfer.GetCounters().*counter;
+    return sum;
+  }
+
+  // The reader's link is 80% busy.
+  const std::vector<std::pair<uint32_t, uint32_t>> burst_ = {
+      {1, kReader}, {2, kReader}, {3, kReader}, {4, kReader}};
+  static constexpr double kMaxBurstSeconds = 1.25 * 0.8 + 0.2;
+
+  SimulatedLoop loop_{static_cast<uint64_t>(GetParam())};
+  SimulatedNetwork network_{loop_};
+  SimulatedBulkPlane plane_{network_};
+  std::deque<FetcherNode> nodes_;
+  uint64_t object_count_ = 0;
+  TaskGroup tasks_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ChunkFetcherTest, testing::Range(0, 3));
+
+TEST_P(ChunkFetcherTest, BurstsStayLevelOverSlowPaths) {
+  network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
+  network_.SetPathRate(NodeId{2}, NodeId{kReader}, kFullRate / 5);
+  for (int burst = 0; burst < 6; ++burst) EXPECT_LT(RunBurst(burst_), kMaxBurstSeconds) << burst;
+  const std::vector<SlowPath> paths = nodes_[kReader].transfer.ListSlowPaths();
+  ASSERT_FALSE(paths.empty());
+  EXPECT_EQ(paths.front().source, NodeId{1});
+}
+
+TEST_P(ChunkFetcherTest, BurstsStayLevelIfEveryPathOfAReaderIsSlow) {
+  for (const auto& [source, reader] : burst_)
+    network_.SetPathRate(NodeId{source}, NodeId{reader}, kFullRate / 20);
+  EXPECT_LT(RunBurst(burst_), 2);
+  for (int burst = 0; burst < 5; ++burst) EXPECT_LT(RunBurst(burst_), kMaxBurstSeconds) << burst;
+}
+
+TEST_P(ChunkFetcherTest, BurstsStayLevelOverACutPath) {
+  network_.PartitionNodes({NodeId{1}}, {NodeId{kReader}, NodeId{5}, NodeId{6}});
+  for (int burst = 0; burst < 6; ++burst) EXPECT_LT(RunBurst(burst_), kMaxBurstSeconds) << burst;
+}
+
+TEST_P(ChunkFetcherTest, ARememberedDetourStartsAtOnceAndEndsWhenThePathRecovers) {
+  network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
+  EXPECT_LT(RunBurst({{1, kReader}}), 0.6);
+  EXPECT_LT(RunBurst({{1, kReader}}), 0.25);
+  network_.ClearPathRate(NodeId{1}, NodeId{kReader});
+  for (int burst = 0; burst < 3; ++burst) RunBurst({{1, kReader}});
+  const uint64_t relayed_bytes = SumCounter(&TransferCounters::relayed_bytes);
+  RunBurst({{1, kReader}});
+  EXPECT_EQ(SumCounter(&TransferCounters::relayed_bytes), relayed_bytes);
+  EXPECT_TRUE(nodes_[kReader].transfer.ListSlowPaths().empty());
+}
+
+TEST_P(ChunkFetcherTest, TheFailureOfEveryRememberedRelayCostsLittle) {
+  network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
+  RunBurst({{1, kReader}});
+  for (uint32_t i = 0; i < kFetcherCount; ++i) {
+    if (nodes_[i].transfer.GetCounters().relayed_bytes > 0) network_.PauseNode(NodeId{i});
+  }
+  EXPECT_LT(RunBurst({{1, kReader}}), 1.2);
+}
+
+TEST_P(ChunkFetcherTest, FullLinksCarryFewExtraBytes) {
+  std::vector<std::pair<uint32_t, uint32_t>> all_links;
+  for (uint32_t i = 0; i < 4 * kFetcherCount; ++i)
+    all_links.emplace_back(i % kFetcherCount, (i + 1 + i / kFetcherCount) % kFetcherCount);
+  const std::vector<std::pair<uint32_t, uint32_t>> one_source = {{5, 1}, {5, 2}, {5, 3}, {5, 4}};
+  for (const auto& pairs : {burst_, one_source, all_links}) {
+    const uint64_t previous_bytes = SumCounter(&TransferCounters::sent_bytes);
+    for (int burst = 0; burst < 5; ++burst) EXPECT_LT(RunBurst(pairs), 0.95);
+    EXPECT_LE(SumCounter(&TransferCounters::sent_bytes) - previous_bytes,
+              5 * pairs.size() * kFetchedBytes * 105 / 100);
+  }
+  for (const FetcherNode& node : nodes_) EXPECT_TRUE(node.transfer.ListSlowPaths().empty());
+}
+
+TEST_P(ChunkFetcherTest, ASourceThatWaitsForItsProducerGetsNoDetour) {
+  const ObjectDescriptor object = StoreObject({2});
+  nodes_[2].transfer.SetLinkRate(kFullRate / 20);
+  nodes_[1].transfer.SetRelayLister({});
+  StartFetch(1, object, {.sources = {NodeId{2}}});
+  WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}}));
+  EXPECT_EQ(SumCounter(&TransferCounters::relayed_bytes), 0);
+}
+
+TEST_P(ChunkFetcherTest, ASecondCallAddsItsSourceToTheRunningFetch) {
+  const ObjectDescriptor object = StoreObject({1, 2});
+  for (const uint32_t source : {1, 2}) nodes_[source].transfer.SetLinkRate(kFullRate / 2);
+  const Future<Outcome> first = StartFetch(kReader, object, {.sources = {NodeId{1}}});
+  loop_.RunFor(20ms);
+  WaitForSuccess(StartFetch(kReader, object, {.holders = {NodeId{2}}}));
+  EXPECT_LT(WaitForSuccess(first), 0.25);
+  EXPECT_LE(SumCounter(&TransferCounters::sent_bytes), kFetchedBytes * 105 / 100);
+}
+
+TEST_P(ChunkFetcherTest, ACallFailsWithItsOwnSourcesAndTheOtherContinues) {
+  const ObjectDescriptor object = StoreObject({1});
+  const Future<Outcome> failing = StartFetch(kReader, object, {.holders = {NodeId{2}}});
+  WaitForSuccess(StartFetch(kReader, object, {.holders = {NodeId{1}}}));
+  EXPECT_EQ(failing.GetValue().status.code(), ErrorCode::kNotFound);
+}
+
+TEST_P(ChunkFetcherTest, TheReadsThatWaitForASilentHolderFailTogether) {
+  std::vector<ObjectDescriptor> objects(100);
+  for (ObjectDescriptor& object : objects) object = StoreObject({1}, 2 * kMinChunkBytes);
+  network_.PauseNode(NodeId{1});
+  std::vector<Future<Outcome>> outcomes;
+  outcomes.reserve(objects.size());
+  for (const ObjectDescriptor& object : objects)
+    outcomes.push_back(StartFetch(kReader, object, {.holders = {NodeId{1}}}));
+  loop_.RunFor(3 * plane_.silence_timeout);
+  for (const Future<Outcome>& outcome : outcomes) {
+    ASSERT_TRUE(outcome.IsReady());
+    EXPECT_EQ(outcome.GetValue().status.code(), ErrorCode::kUnavailable);
+  }
+}
+
+TEST_P(ChunkFetcherTest, ALongRoundTripDoesNotLimitTheRate) {
+  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, 40ms);
+  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 40ms);
+  const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
+  EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}})), 1.2 * 2);
+}
+
+TEST_P(ChunkFetcherTest, BackgroundTakesWhatTheForegroundLeavesAndYieldsOnAFullLink) {
+  const FetchOptions background{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  const uint64_t size = 5 * kFetchedBytes;
+  for (const double foreground_share : {0.2, 1.0}) {
+    nodes_[kReader].transfer.SetLinkRate(static_cast<uint64_t>(foreground_share * kFullRate));
+    const ObjectDescriptor object = StoreObject({1}, size);
+    const Future<Outcome> foreground = StartFetch(kReader, object, {.sources = {NodeId{1}}});
+    const double background_seconds = WaitForSuccess(StartFetch(2, object, background));
+    EXPECT_LT(WaitForSuccess(foreground), 1.15 / foreground_share);
+    EXPECT_LT(background_seconds, foreground_share < 1 ? 1.2 / (1 - foreground_share) : 2.1);
+  }
+}
+
+class RandomChunkFetcherTest : public ChunkFetcherTest {
+ protected:
+  RandomChunkFetcherTest() { plane_.tunables = DrawTransferTunables(loop_); }
+
+  uint32_t DrawIndex(uint32_t count = kFetcherCount) { return loop_.GenerateRandom() % count; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomChunkFetcherTest, testing::Range(0, 20));
+
+TEST_P(RandomChunkFetcherTest, EveryFetchEndsAndTheSuccessfulOnesAreIntact) {
+  plane_.corruption_probability = 0.005;
+  plane_.loss_probability = 0.01;
+  std::vector<Future<Outcome>> outcomes;
+  for (int i = 0; i < 40; ++i) {
+    const uint32_t reader = DrawIndex();
+    const uint32_t first = (reader + 1 + DrawIndex(5)) % kFetcherCount;
+    const uint32_t second = (first + 1 + DrawIndex(5)) % kFetcherCount;
+    const ObjectDescriptor object = StoreObject({first, second}, kMinChunkBytes + DrawIndex(kFetchedBytes));
+    network_.SetPathRate(NodeId{first}, NodeId{reader}, kFullRate >> DrawIndex(8));
+    network_.SetPathRate(NodeId{second}, NodeId{reader}, kFullRate >> DrawIndex(8));
+    if (DrawIndex(4) == 0) network_.BlockLink(NodeId{second}, NodeId{reader});
+    if (DrawIndex(8) == 0) network_.HealPartitions();
+    FetchOptions options{.traffic_class = static_cast<TrafficClass>(DrawIndex(6) % 4 % 3)};
+    (DrawIndex(2) == 0 ? options.sources : options.holders) = {NodeId{first}, NodeId{second}};
+    outcomes.push_back(StartFetch(reader, object, options));
+    const NodeId paused_node{DrawIndex()};
+    network_.PauseNode(paused_node);
+    {
+      TaskGroup cancelled_fetch;
+      cancelled_fetch.Spawn(ResolveFuture(FetchObject(reader, object, {.holders = {NodeId{second}}}),
+                                          Future<Outcome>(loop_)));
+      loop_.RunFor(DrawIndex(600) * 1ms);
+    }
+    network_.ResumeNode(paused_node);
+  }
+  loop_.RunFor(300s);
+  size_t success_count = 0;
+  for (const Future<Outcome>& outcome : outcomes) {
+    ASSERT_TRUE(outcome.IsReady());
+    success_count += outcome.GetValue().status.ok() ? 1 : 0;
+  }
+  EXPECT_GT(success_count, outcomes.size() / 2);
+}
+
+}  // namespace
+}  // namespace rostrum

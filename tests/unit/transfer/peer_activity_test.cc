@@ -1,0 +1,23 @@
+#include "transfer/peer_activity.h"
+
+#include <gtest/gtest.h>
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(PeerActivityTest, OnlyAPrematureTimeoutLengthensTheNextOnes) {
+  PeerActivity peer(400ms);
+  const TimePoint start_time(1h);
+  peer.RecordReceipt(start_time + 100ms);
+  EXPECT_EQ(peer.GetSilenceDeadline(start_time), start_time + 500ms);
+  peer.RecordTimeout(start_time + 500ms);
+  EXPECT_EQ(peer.GetSilenceDeadline(start_time + 1s), start_time + 1400ms);
+  peer.RecordReceipt(start_time + 1s);
+  EXPECT_EQ(peer.GetSilenceDeadline(start_time + 1s), start_time + 4200ms);
+  EXPECT_EQ(peer.GetSilenceDeadline(start_time + 40s), start_time + 40400ms);
+}
+
+}  // namespace
+}  // namespace rostrum
