@@ -26,6 +26,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::CommitVersion);
     AddRoute(&Shard::LookUpVersion);
     AddRoute(&Shard::AckVersions);
+    AddRoute(&Shard::AckBatch);
     AddRoute(&Shard::GetStatus);
     AddRoute(&Shard::ReadChecksum);
     AddRoute(&Shard::AwaitEpoch);

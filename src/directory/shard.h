@@ -103,6 +103,7 @@ class Shard : public raft::StateMachine {
   Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
   Task<Result<ReadChecksumRequest::Reply>> ReadChecksum(ReadChecksumRequest request);
   Task<Result<EmptyReply>> AckVersions(AckRequest request);
+  Task<Result<AckBatchRequest::Reply>> AckBatch(AckBatchRequest request);
   Task<Result<ResolvePinsRequest::Reply>> ResolvePins(ResolvePinsRequest request);
   Task<Result<ListDependentsRequest::Reply>> ListDependents(ListDependentsRequest request);
   Task<Result<RetireLostVersionsRequest::Reply>> RetireLostVersions(

@@ -71,6 +71,9 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     subscriptions_->OnVersionCommitted(restore->name, 0, NodeId{});  // A new retired range.
   } else if (const auto* ack = std::get_if<AckRequest>(&command)) {
     subscriptions_->OnAcknowledged(ack->name, ack->group);
+  } else if (const auto* batch = std::get_if<AckBatchRequest>(&command)) {
+    for (const AckRequest& entry : batch->acknowledgements)
+      subscriptions_->OnAcknowledged(entry.name, entry.group);
   } else if (const auto* offers = std::get_if<OfferReplicasRequest>(&command)) {
     SendFlushRoles(context_, *offers);
   } else if (std::holds_alternative<UpdateMapCommand>(command)) {

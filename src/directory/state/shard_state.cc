@@ -403,6 +403,12 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
   return EmptyReply{};
 }
 
+Result<AckBatchRequest::Reply> ShardState::Apply(const AckBatchRequest& request) {
+  AckBatchRequest::Reply statuses;
+  for (const AckRequest& ack : request.acknowledgements) statuses.push_back(Apply(ack).status());
+  return statuses;
+}
+
 Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
   bool has_memory = HasMemoryFor(request.name);
   if (rules_ >= ShardRules::kRelease3) {

@@ -63,6 +63,7 @@ class ShardState {
 
   Result<CommitReply> Apply(const CommitRequest& request);
   Result<EmptyReply> Apply(const AckRequest& request);
+  Result<AckBatchRequest::Reply> Apply(const AckBatchRequest& request);
   Result<EmptyReply> Apply(const RestoreNameRequest& request);
   Result<EmptyReply> Apply(const RetireRequest& request);
   Result<RetireAfterStepRequest::Reply> Apply(const RetireAfterStepRequest& request);

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "cluster/holder_liveness.h"
+#include "node/subscription/ack_router.h"
 #include "node/subscription/subscription_feed.h"
 
 namespace rostrum {
@@ -38,6 +39,7 @@ SubscriptionHandlers::SubscriptionHandlers(SessionContext& context)
   handlers_.Register(this, &SubscriptionHandlers::AddPositions);
   handlers_.Register(this, &SubscriptionHandlers::ReadStartPositions);
   handlers_.Register(this, &SubscriptionHandlers::Poll);
+  handlers_.Register(this, &SubscriptionHandlers::AckBatch);
   handlers_.Register(this, &SubscriptionHandlers::Unsubscribe);
 }
 
@@ -98,6 +100,13 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
     if (object) reply.events.back().object = context_.ExportObject(std::move(*object));
   }
   co_return reply;
+}
+
+Task<Result<session::AckBatchRequest::Reply>> SubscriptionHandlers::AckBatch(
+    session::AckBatchRequest request) {
+  co_return co_await RouteAcknowledgements(context_.loop, context_.view, context_.leaders,
+                                           std::move(request.acknowledgements),
+                                           context_.loop.MakeDeadline(request.timeout));
 }
 
 void SubscriptionHandlers::CloseSubscriptions() {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/session/session_context.h"
+#include "protocol/ack_messages.h"
 #include "protocol/session_messages.h"
 
 namespace rostrum {
@@ -22,6 +23,7 @@ class SubscriptionHandlers {
  private:
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
   Task<Result<session::PollReply>> Poll(session::PollRequest request);
+  Task<Result<session::AckBatchRequest::Reply>> AckBatch(session::AckBatchRequest request);
   Result<EmptyReply> AddPositions(const session::AddPositionsRequest& request);
   Result<session::SubscriptionPositions> ReadStartPositions(
       const session::ReadStartPositionsRequest& request);
