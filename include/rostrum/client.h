@@ -106,6 +106,9 @@ struct Event {
   uint64_t epoch = 0;  // See Backlog::epoch.
   // For kRollback: if it is not empty, only the names that match it were rolled back.
   std::string pattern;
+  // Those of the subscription, which Client::AckMany needs.
+  std::string group;
+  uint64_t space_id = 0;
 };
 
 // The retained versions, lost ones included, that a group has not acknowledged.
@@ -141,6 +144,20 @@ class ROSTRUM_EXPORT PutFuture {
   std::shared_ptr<Impl> impl_;
 };
 
+// The pending result of Subscription::AckAsync. Destroying it does not cancel the acknowledgement.
+class ROSTRUM_EXPORT AckFuture {
+ public:
+  class Impl;
+  explicit AckFuture(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  bool IsDone() const;
+  // Returns kOutcomeUnknown if it is still running at the timeout. May be called again.
+  Status Wait(const CallOptions& call = {kNoTimeout, {}}) const;
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
 // A contiguous array that the caller fills in shared memory. Destroying the last copy of an
 // uncommitted Writer aborts the put.
 class ROSTRUM_EXPORT Writer {
@@ -168,6 +185,9 @@ class ROSTRUM_EXPORT Subscription {
   bool HasEnded() const;
   // Commits the group's acknowledgement of the event's range. Does nothing without a group.
   Status Ack(const Event& event, const CallOptions& call = {});
+  // Starts an Ack, which commits in a batch with others. Close, Client::Flush and Client::Close
+  // wait for it, and the latter two report a failure that its future has not returned.
+  Result<AckFuture> AckAsync(const Event& event, const CallOptions& call = {});
   void Close();
 
  private:
@@ -269,6 +289,11 @@ class ROSTRUM_EXPORT Client {
   // Like Ack, but fails with kNotFound if the stream was deleted after the Backlog::epoch `epoch`.
   Status AckInEpoch(std::string_view name, Version version, std::string_view group, uint64_t epoch,
                     const CallOptions& call = {});
+  // These two use one request for each shard. One that fails does not affect the others, and the
+  // call returns the first failure. A version in `ranges` that is lost now counts as skipped.
+  Status AckMany(std::span<const Event> events, const CallOptions& call = {});
+  Status AckRanges(std::span<const Backlog::Range> ranges, std::string_view group, uint64_t epoch,
+                   const CallOptions& call = {});
 
   Result<Backlog> ListUnacknowledged(std::string_view pattern, std::string_view group,
                                      const CallOptions& call = {});

@@ -4,6 +4,7 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 
+#include "acknowledgements.h"
 #include "arguments.h"
 #include "blocking_call.h"
 #include "buffers.h"
@@ -394,4 +395,5 @@ NB_MODULE(_native, module) {
   rostrum::python::BindExportedBuffer(module);
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
+  rostrum::python::BindAcknowledgements(module);
 }

@@ -29,11 +29,12 @@ from rostrum.objects import (
     VersionInfo,
 )
 from rostrum.pending_puts import PutFuture, Writer
-from rostrum.subscription import Event, Subscription
+from rostrum.subscription import AckFuture, Event, Subscription
 
 __version__ = _native.version
 
 __all__ = [
+    "AckFuture",
     "AlreadyExistsError",
     "Backlog",
     "BackpressureError",

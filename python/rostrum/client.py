@@ -35,7 +35,7 @@ from rostrum.objects import (
 )
 from rostrum.pending_puts import PutFuture, Writer
 from rostrum.recipes import RecipeFunction, encode_lineage, start_recipe_thread
-from rostrum.subscription import Subscription
+from rostrum.subscription import Event, Subscription, encode_acks, encode_ranges
 
 
 def connect(
@@ -322,7 +322,9 @@ class Client:
         return Subscription(
             self._native.subscribe(
                 patterns, group, start, bool(copy), bool(complete_steps), timeout
-            )
+            ),
+            group,
+            self._native.get_space_id(),
         )
 
     def ack(
@@ -342,6 +344,23 @@ class Client:
             self._native.ack(name, version, group, timeout)
         else:
             self._native.ack_in_epoch(name, version, group, epoch, timeout)
+
+    def ack_many(self, events: Iterable[Event], timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Call `Event.ack` for all `events`, with one request for each shard.
+
+        One that fails does not affect the others. Raises the first failure.
+        """
+        _native.ack_many(self._native, encode_acks(events), timeout)
+
+    def ack_ranges(
+        self,
+        ranges: Iterable[tuple[str, int | range]],
+        group: str,
+        epoch: int,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> None:
+        """Like `ack_many`, for the `ranges` and `epoch` of a Backlog. Lost versions are skipped."""
+        _native.ack_ranges(self._native, encode_ranges(ranges), group, epoch, None, timeout)
 
     def list_unacknowledged(
         self, pattern: str, group: str, timeout: float | None = DEFAULT_TIMEOUT

@@ -3,17 +3,43 @@
 from __future__ import annotations
 
 import dataclasses
-from typing import TYPE_CHECKING, Literal, TypeAlias
+from collections.abc import Iterable
+from typing import Literal, NamedTuple, TypeAlias
 
+from rostrum import _exit, _native
 from rostrum._payload import decode_payload
 from rostrum.errors import InvalidArgumentError
 from rostrum.objects import DEFAULT_TIMEOUT, EventSequence, Object, decode_info_fields
 
-if TYPE_CHECKING:
-    from rostrum import _native
-
 EventKind: TypeAlias = Literal["data", "retired", "lost", "rollback", "incomplete"]
 _EVENT_KINDS: tuple[EventKind, ...] = ("data", "retired", "lost", "rollback", "incomplete")
+
+
+class AckFuture:
+    """The pending result of `Event.ack_async`. Dropping it does not cancel the acknowledgement."""
+
+    __slots__ = ("_native",)
+
+    def __init__(self, native: _native.AckFuture) -> None:
+        self._native = native
+
+    def done(self) -> bool:
+        """Return whether the acknowledgement has committed or failed."""
+        return self._native.is_done()
+
+    def result(self, timeout: float | None = None) -> None:
+        """Wait for the commit, or raise its error.
+
+        Raises OutcomeUnknownError if it is still running after `timeout` seconds. It can be called
+        again.
+        """
+        self._native.wait(timeout)
+
+
+class _EventSource(NamedTuple):
+    subscription: _native.Subscription
+    group: str
+    space_id: int
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -32,19 +58,55 @@ class Event:
     object: Object | None
     step: int | None
     sequence: EventSequence | None
-    _subscription: _native.Subscription = dataclasses.field(repr=False)
+    _source: _EventSource = dataclasses.field(repr=False)
     _epoch: int = dataclasses.field(repr=False)
     pattern: str | None = None
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Commit the group's acknowledgement of the event. Does nothing without a group."""
         kind = _EVENT_KINDS.index(self.kind)
-        self._subscription.ack(
+        self._source.subscription.ack(
             self.name, self.version, self.last_version, kind, self._epoch, timeout
         )
 
+    def ack_async(self, timeout: float | None = DEFAULT_TIMEOUT) -> AckFuture:
+        """Start `ack`, which commits in a batch with others. `flush` and `close` wait for it."""
+        _exit.finish_puts_at_exit()
+        return AckFuture(_native.ack_async(self._source.subscription, _encode_ack(self), timeout))
 
-def _decode_event(fields: _native.Event, subscription: _native.Subscription) -> Event:
+
+def _encode_ack(event: Event) -> _native.AckFields:
+    kind = _EVENT_KINDS.index(event.kind)
+    _, group, space_id = event._source
+    return event.name, event.version, event.last_version, kind, event._epoch, group, space_id
+
+
+def encode_acks(events: Iterable[Event]) -> list[_native.AckFields]:
+    """Convert the argument of `Client.ack_many`."""
+    if not isinstance(events, Iterable):
+        raise InvalidArgumentError(f"events is {events!r}; it must be an iterable of Event")
+    encoded = []
+    for event in events:
+        if not isinstance(event, Event):
+            raise InvalidArgumentError(f"events contains {event!r}, which is not an Event")
+        encoded.append(_encode_ack(event))
+    return encoded
+
+
+def encode_ranges(ranges: Iterable[tuple[str, int | range]]) -> list[tuple[str, int, int]]:
+    """Convert the argument of `Client.ack_ranges`."""
+    encoded = []
+    for name, versions in ranges:
+        if not isinstance(versions, range):
+            encoded.append((name, versions, versions))
+        elif versions.step != 1:
+            raise InvalidArgumentError(f"the versions of {name!r} are {versions}; step must be 1")
+        elif versions:
+            encoded.append((name, versions.start, versions.stop - 1))
+    return encoded
+
+
+def _decode_event(fields: _native.Event, source: _EventSource) -> Event:
     kind, name, version, last_version, content, step, sequence, epoch, pattern = fields
     delivered = (
         None
@@ -59,7 +121,7 @@ def _decode_event(fields: _native.Event, subscription: _native.Subscription) -> 
         delivered,
         step,
         None if sequence is None else EventSequence(*sequence),
-        subscription,
+        source,
         epoch,
         pattern or None,
     )
@@ -72,8 +134,9 @@ class Subscription:
     Dropping the last reference closes it. Its events can still be acknowledged.
     """
 
-    def __init__(self, native: _native.Subscription) -> None:
+    def __init__(self, native: _native.Subscription, group: str, space_id: int) -> None:
         self._native = native
+        self._source = _EventSource(native, group, space_id)
         self._received_events: list[_native.Event] = []
 
     def __del__(self) -> None:
@@ -92,7 +155,7 @@ class Subscription:
             while received or native.poll(received, timeout):
                 for fields in received[:1]:
                     try:
-                        event = _decode_event(fields, native)
+                        event = _decode_event(fields, self._source)
                     except InvalidArgumentError:
                         received[:] = [other for other in received if other is not fields]
                         raise

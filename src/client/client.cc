@@ -156,6 +156,7 @@ Status Client::Flush(const CallOptions& call) {
     return {ErrorCode::kCancelled, "exit interrupted another call"};
   client::CallContext context(call);
   ROSTRUM_RETURN_IF_ERROR(impl_->GetAsyncPuts().WaitForSubmittedPuts(context));
+  ROSTRUM_RETURN_IF_ERROR(impl_->GetAsyncAcks().WaitForSubmittedAcks(context));
   return impl_->GetAsyncPuts().TakeFailure();
 }
 

@@ -18,6 +18,7 @@ Client::Impl::~Impl() {
   scope.Enter();
   client::CallContext put_call({.timeout = client::PutLedger::GetInstance().GetExitTimeout()});
   std::ignore = GetAsyncPuts().WaitForSubmittedPuts(put_call);
+  std::ignore = GetAsyncAcks().WaitForSubmittedAcks(put_call);
   client::CallContext call({.timeout = kNoTimeout});
   Disconnect(call);
 }
@@ -36,6 +37,8 @@ Client::Impl::ProcessState& Client::Impl::GetState() {
     // The named node may have died since another process connected to it.
     state_->session =
         std::make_shared<client::Session>(options_, /*waits_for_named_node=*/!options_.space_id);
+    state_->async_acks =
+        std::make_shared<client::AsyncAckQueue>(state_->session, state_->async_puts.get());
     if (is_closed_) state_->session->connections->Close();
   }
   return *state_;
@@ -63,6 +66,7 @@ void Client::Impl::Close(const CallOptions& call) {
   client::CallContext context(call);
   // A put that is still running is cancelled, and reported as a failure.
   std::ignore = GetAsyncPuts().WaitForSubmittedPuts(context);
+  std::ignore = GetAsyncAcks().WaitForSubmittedAcks(context);
   Disconnect(context);
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "client/async_ack_queue.h"
 #include "client/fork_guard.h"
 #include "client/put/async_put_queue.h"
 #include "client/session.h"
@@ -25,6 +26,7 @@ class Client::Impl {
 
   const std::shared_ptr<client::Session>& GetSession() { return GetState().session; }
   client::AsyncPutQueue& GetAsyncPuts() { return *GetState().async_puts; }
+  client::AsyncAckQueue& GetAsyncAcks() { return *GetState().async_acks; }
   void AddWorker(std::shared_ptr<RecipeWorker::Impl> worker);
   void StopWorkers(client::CallContext& call);
   void Close(const CallOptions& call);
@@ -63,6 +65,7 @@ class Client::Impl {
   struct ProcessState {
     std::shared_ptr<client::Session> session;
     std::shared_ptr<client::AsyncPutQueue> async_puts = std::make_shared<client::AsyncPutQueue>();
+    std::shared_ptr<client::AsyncAckQueue> async_acks;
     std::vector<std::shared_ptr<RecipeWorker::Impl>> workers;
   };
 

@@ -25,7 +25,11 @@ class Subscription::Impl {
                  .complete_steps = options_.complete_steps} {}
 
   ~Impl() {
-    if (client::IsExitingDuringCall()) client::AbandonInherited(state_);
+    if (client::IsExitingDuringCall()) {
+      client::AbandonInherited(state_);
+    } else {
+      WaitForAsyncAcks();
+    }
   }
 
   Status Open(client::CallContext& call) {
@@ -53,18 +57,26 @@ class Subscription::Impl {
 
   Status Ack(const Event& event, const CallOptions& call) {
     if (options_.group.empty() || event.kind == EventKind::kRollback) return {};
-    session::AckRequest request{event.name,
-                                options_.group,
-                                event.version,
-                                event.last_version,
-                                event.epoch == 0 ? start_epoch_ : Epoch{event.epoch},
-                                event.kind == EventKind::kLost};
-    request.is_data_event = event.kind == EventKind::kData;
-    return client_->Call(request, call).status();
+    const Result<AckRequest> request = MakeAck(event);
+    ROSTRUM_RETURN_IF_ERROR(request);
+    client::CallContext context(call);
+    return client::SendAcknowledgements(*client_->GetSession(), {&*request, 1}, context).front();
+  }
+
+  Result<AckFuture> AckAsync(const Event& event, const CallOptions& call) {
+    if (options_.group.empty() || event.kind == EventKind::kRollback) {
+      return client::AsyncAckQueue::MakeCompletedFuture();
+    }
+    Result<AckRequest> request = MakeAck(event);
+    ROSTRUM_RETURN_IF_ERROR(request);
+    client::CallContext context(call);
+    has_async_acks_ = true;
+    return client_->GetAsyncAcks().Submit(std::move(*request), context);
   }
 
   void Close() {
     if (client::IsExitingDuringCall()) return;
+    WaitForAsyncAcks();
     std::unique_ptr<client::EventStream> stream;  // Destroyed after the lock is released.
     const std::lock_guard lock(mutex_);
     has_ended_ = true;
@@ -78,6 +90,20 @@ class Subscription::Impl {
     bool is_polling = false;
     std::condition_variable poll_finished;
   };
+
+  Result<AckRequest> MakeAck(const Event& event) const {
+    return client::MakeEventAck(event, options_.group,
+                                event.epoch == 0 ? start_epoch_ : Epoch{event.epoch});
+  }
+
+  // Once this member has left, another one would repeat the versions that they cover.
+  void WaitForAsyncAcks() {
+    if (!has_async_acks_.exchange(false)) return;
+    client::CallScope scope;  // A destructor cannot be unwound.
+    scope.Enter();
+    client::CallContext call(CallOptions{});
+    std::ignore = client_->GetAsyncAcks().WaitForSubmittedAcks(call);
+  }
 
   std::unique_ptr<client::EventStream> CreateStream() const {
     return std::make_unique<client::EventStream>(client_->GetSession(), request_, positions_,
@@ -106,7 +132,9 @@ class Subscription::Impl {
 
     lock.lock();
     if (result.ok() && *result) {
-      const Event& event = **result;
+      Event& event = **result;
+      event.group = options_.group;
+      event.space_id = client_->space_id();
       if (event.kind == EventKind::kRollback) {
         request_.rollback_positions = stream->request().rollback_positions;
       } else {
@@ -133,6 +161,7 @@ class Subscription::Impl {
   Epoch start_epoch_{};  // For events that the caller has built. Constant after Open.
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_closed_ = false;
+  std::atomic<bool> has_async_acks_ = false;
 
   std::mutex mutex_;
   // Starts after the events that Poll has returned. Only the polling thread modifies it.
@@ -150,6 +179,10 @@ bool Subscription::HasEnded() const { return impl_->HasEnded(); }
 
 Status Subscription::Ack(const Event& event, const CallOptions& call) {
   return impl_->Ack(event, call);
+}
+
+Result<AckFuture> Subscription::AckAsync(const Event& event, const CallOptions& call) {
+  return impl_->AckAsync(event, call);
 }
 
 void Subscription::Close() { impl_->Close(); }

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+namespace rostrum::python {
+
+// Adds AckFuture, and the functions that acknowledge in batches or asynchronously.
+void BindAcknowledgements(nanobind::module_& module);
+
+}  // namespace rostrum::python
