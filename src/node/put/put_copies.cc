@@ -35,6 +35,7 @@ PutCopies::PutCopies(PutServices& services, ObjectDescriptor object, ByteView in
       targets_updated_(services.loop) {}
 
 PutCopies::~PutCopies() {
+  if (state_.is_racing) EndRace();
   for (const PutTarget& target : targets_)
     services_.rpc.Send(target.node(), MakeEndNotice(target.node()));
   if (progress_.local_copy) services_.holder.EndPut(MakeEndNotice(services_.view.local_node()));
@@ -63,13 +64,13 @@ Task<> PutCopies::Start(bool may_forward) {
       RecordRefusal(services_.view.local_node(), copy.status());
     }
   }
-  maintenance_.Spawn(MaintainTargets());
-  maintenance_.Spawn(FollowView());
-  if (!object_.IsInline())
-    maintenance_.Spawn(services_.slow_target_hedger.WatchTargets(object_, progress_, targets_));
-  if (!object_.IsInline() && !services_.use_idle_peer_placement) {
-    maintenance_.Spawn(FollowConsumers());
+  if (!object_.IsInline()) {
+    ApplyAction({PutAction::Kind::kStartInterval});
+    if (!services_.use_idle_peer_placement)
+      state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
   }
+  maintenance_.Spawn(MaintainTargets());
+  maintenance_.Spawn(ForwardViewChanges());
 }
 
 Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
@@ -122,8 +123,7 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
         services_.loop.GetTimeUntil(deadline) > kMinRetryTime) {
       co_return Status(ErrorCode::kUnavailable, DescribeFailure().message());
     }
-    if (GetProtection().replica_count != maintained_replica_count_)
-      progress_.target_changed.NotifyAll();
+    if (GetProtection().replica_count != state_.replica_count) progress_.target_changed.NotifyAll();
     co_await targets_updated_.Wait(deadline);
   }
   co_return DescribeFailure();
@@ -186,39 +186,101 @@ Task<> PutCopies::MaintainTargets() {
       retry_time_ = kNoDeadline;
       co_await UpdateAdmissionClass(services_, object_, admission_);
     }
-    RemoveFailedTargets();
-    RemoveRedundantTargets();
-    if (entry_failure_.ok()) AddTargets();
-    maintained_replica_count_ = GetProtection().replica_count;
+    state_.may_add_target = entry_failure_.ok();
+    PutPlan plan;
+    do {
+      UpdateState();
+      plan = PlanTargets(state_, services_.rates, services_.loop.GetTime());
+      for (const PutAction& action : plan.actions) ApplyAction(action);
+    } while (!plan.actions.empty());
+    state_.has_new_consumers = false;
+    if (plan.is_covered) retry_time_ = kNoDeadline;
     progress_.has_enough_claims = CoversEnoughDomains(&PutTarget::IsClaimed);
     targets_updated_.NotifyAll();
-
-    TimePoint wake_time = retry_time_;
-    for (const PutTarget& target : targets_) {
-      wake_time = std::min(wake_time, target.GetNextCheckTime());
-    }
-    co_await progress_.target_changed.Wait(wake_time);
+    co_await progress_.target_changed.Wait(std::min(retry_time_, plan.expiry_time));
   }
 }
 
-Task<> PutCopies::FollowView() {
+Task<> PutCopies::ForwardViewChanges() {
   while (true) {
     co_await services_.view.WaitForChange();
+    // The shard moves a name within milliseconds of a suspicion or an election.
+    consumer_query_delay_ = GetMaxConsumerQueryDelay() / 64;
+    if (state_.consumer_query_time != kNoDeadline)
+      state_.consumer_query_time = services_.loop.GetTime();
     progress_.target_changed.NotifyAll();
   }
 }
 
-void PutCopies::RemoveFailedTargets() {
-  targets_.remove_if([&](PutTarget& target) {
-    if (target.failure().ok() && !target.IsActive() &&
-        !services_.view.IsResponsive(target.node())) {
-      target.MarkFailed(Status(ErrorCode::kUnavailable, "the node is suspect"));
-    }
-    if (target.failure().ok()) return false;
-    RecordFailure(target);
-    services_.rpc.Send(target.node(), MakeEndNotice(target.node()));
-    return true;
-  });
+void PutCopies::UpdateState() {
+  state_.size = object_.size;
+  state_.chunk_size = object_.chunk_size;
+  state_.is_inline = object_.IsInline();
+  state_.replica_count = GetProtection().replica_count;
+  state_.has_local_copy = progress_.local_copy != nullptr;
+  state_.local_domain = local_domain_;
+  state_.entry_node = progress_.entry_node;
+  state_.may_add_target &= entry_failure_.ok();
+  state_.targets.clear();
+  for (const PutTarget& target : targets_) state_.targets.push_back(target.DescribeState());
+}
+
+void PutCopies::ApplyAction(const PutAction& action) {
+  using enum PutAction::Kind;
+  const auto target = std::ranges::find(targets_, action.node, &PutTarget::node);
+  switch (action.kind) {
+    case kRemoveFailedTarget:
+      RecordFailure(*target);
+      return RemoveTarget(target);
+    case kFailSuspectTarget:
+      return target->MarkFailed(Status(ErrorCode::kUnavailable, "the node is suspect"));
+    case kCancelTarget:
+      return RemoveTarget(target);
+    case kAddTarget:
+      if (AddConsumerTarget() || AddStandbyTarget()) return;
+      state_.may_add_target = false;
+      retry_time_ =
+          std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
+      return;
+    case kAddConsumerTarget:
+      state_.has_new_consumers = false;
+      AddConsumerTarget();
+      return;
+    case kQueryConsumers:
+      state_.consumer_query_time = kNoDeadline;
+      return maintenance_.Spawn(QueryConsumers());
+    case kRaceTarget:
+      state_.is_racing = true;
+      services_.rates.next_race_time = kNoDeadline;
+      return target->set_is_slow(true);
+    case kEndRace:
+      return EndRace();
+    case kStartInterval:
+      state_.could_receive =
+          progress_.is_written && std::ranges::all_of(targets_, &PutTarget::has_reservation);
+      state_.interval_end_time = services_.loop.MakeDeadline(services_.rates.measurement_interval);
+      for (PutTarget& measured_target : targets_) measured_target.StartInterval();
+      return;
+  }
+}
+
+void PutCopies::EndRace() {
+  constexpr int kMinBackoffIntervals = 5;
+  constexpr int kMaxBackoffIntervals = 20;
+  PutRates& rates = services_.rates;
+  rates.race_backoff =
+      progress_.has_enough_claims
+          ? Duration::zero()
+          : std::clamp(2 * rates.race_backoff, kMinBackoffIntervals * rates.measurement_interval,
+                       kMaxBackoffIntervals * rates.measurement_interval);
+  rates.next_race_time = services_.loop.MakeDeadline(rates.race_backoff);
+  state_.is_racing = false;
+  for (PutTarget& target : targets_) target.set_is_slow(false);
+}
+
+void PutCopies::RemoveTarget(std::list<PutTarget>::iterator target) {
+  services_.rpc.Send(target->node(), MakeEndNotice(target->node()));
+  targets_.erase(target);
 }
 
 void PutCopies::RecordFailure(const PutTarget& target) {
@@ -248,50 +310,6 @@ Task<> PutCopies::CheckLocalCopy() {
   if (status.ok() || progress_.has_enough_claims) co_return;
   entry_failure_ = status;
   targets_updated_.NotifyAll();
-}
-
-// When a hedged target recovers, the less advanced transfer would only compete with it.
-void PutCopies::RemoveRedundantTargets() {
-  if (object_.IsInline() || targets_.size() < 2) return;
-  const auto least_advanced =
-      std::ranges::min_element(targets_, {}, [this](const PutTarget& target) {
-        return target.state().received_bytes +
-               (target.is_for_consumer() ? GetMaxRestartBytes() : 0);
-      });
-  // A complete copy uses no link, and its sync may be the first to finish.
-  if (least_advanced->state().received_bytes == object_.size ||
-      least_advanced->node() == progress_.entry_node) {
-    return;
-  }
-  const auto successor = std::next(least_advanced);
-  std::list<PutTarget> removed;
-  removed.splice(removed.end(), targets_, least_advanced);
-  if (CoversEnoughDomains(&PutTarget::IsReserved)) {
-    services_.rpc.Send(least_advanced->node(), MakeEndNotice(least_advanced->node()));
-  } else {
-    targets_.splice(successor, removed);
-  }
-}
-
-void PutCopies::AddTargets() {
-  while (!CoversEnoughDomains(&PutTarget::IsActive)) {
-    // Replicas form a pipeline, so each starts once its source has a copy to serve.
-    const bool awaits_source = std::ranges::any_of(targets_, [&](const PutTarget& target) {
-      return target.IsActive() && !target.has_reservation();
-    });
-    if (awaits_source && !object_.IsInline()) return;
-    // Congestion at this node stalls every target, and more hedges would make it worse.
-    // A slow target also slows the one that it supplies, so its race needs two hedges.
-    const bool excludes_entry_node =
-        !progress_.local_copy && std::ranges::any_of(targets_, &PutTarget::is_slow);
-    if (targets_.size() > GetProtection().replica_count + (excludes_entry_node ? 1 : 0)) return;
-    if (!AddConsumerTarget() && !AddStandbyTarget()) {
-      retry_time_ =
-          std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
-      return;
-    }
-  }
-  retry_time_ = kNoDeadline;
 }
 
 bool PutCopies::IsCandidate(NodeId node, DomainId domain) const {
@@ -343,26 +361,13 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
   targets_.emplace_back(services_, progress_, node, std::move(request));
 }
 
-// A hedge starts before the shard has moved a failed consumer's name, and the new consumer could
-// fetch only after the commit. On a slow link, restarting the transfer towards it is faster.
-Task<> PutCopies::FollowConsumers() {
-  const Duration interval = services_.view.settings().GetSuspicionTimeout() / 2;
-  const auto should_restart_transfer = [this] {
-    return std::ranges::none_of(targets_, &PutTarget::is_for_consumer) &&
-           std::ranges::any_of(targets_, [this](const PutTarget& target) {
-             return target.IsReserved() && target.node() != progress_.entry_node &&
-                    target.state().received_bytes < GetMaxRestartBytes();
-           });
-  };
-  // The shard moves the name within milliseconds of a suspicion or an election.
-  for (Duration delay = interval;;) {
-    const bool has_view_changed =
-        co_await services_.view.WaitForChange(services_.loop.MakeDeadline(delay));
-    delay = has_view_changed ? interval / 64 : std::min(delay * 5 / 4, interval);
-    if (!should_restart_transfer()) continue;
-    consumer_nodes_ = co_await services_.hints.RefreshConsumers(object_, 4 * interval);
-    if (should_restart_transfer() && AddConsumerTarget()) progress_.target_changed.NotifyAll();
-  }
+Task<> PutCopies::QueryConsumers() {
+  const Duration max_delay = GetMaxConsumerQueryDelay();
+  consumer_nodes_ = co_await services_.hints.RefreshConsumers(object_, 4 * max_delay);
+  state_.has_new_consumers = true;
+  state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
+  consumer_query_delay_ = std::min(consumer_query_delay_ * 5 / 4, max_delay);
+  progress_.target_changed.NotifyAll();
 }
 
 std::vector<NodeId> PutCopies::ListSources() const {

@@ -67,26 +67,28 @@ class PutCopies {
     }
     return protection;
   }
-  // The progress of a standby replica that is given up for a replica on the consumer's node.
-  uint64_t GetMaxRestartBytes() const { return object_.size / 2; }
+  Duration GetMaxConsumerQueryDelay() const {
+    return services_.view.settings().GetSuspicionTimeout() / 2;
+  }
   bool CoversEnoughDomains(TargetFilter filter) const;
   bool HasNoCandidate() const;
   bool LacksReservations() const;  // Stalled targets count, too.
 
   void RecordRefusal(NodeId node, const Status& refusal);
   Task<> MaintainTargets();
-  Task<> FollowView();
-  void RemoveFailedTargets();
+  Task<> ForwardViewChanges();
+  void UpdateState();
+  void ApplyAction(const PutAction& action);
+  void RemoveTarget(std::list<PutTarget>::iterator target);
   void RecordFailure(const PutTarget& target);
   Task<> CheckLocalCopy();
-  void RemoveRedundantTargets();
-  void AddTargets();
+  void EndRace();
   bool IsCandidate(NodeId node, DomainId domain) const;
   RackSpread::NodeList ListHolders() const;
   bool AddConsumerTarget();
   bool AddStandbyTarget();
   void AddTarget(NodeId node, bool is_for_consumer);
-  Task<> FollowConsumers();
+  Task<> QueryConsumers();
   std::vector<NodeId> ListSources() const;
 
   Task<Result<ReplicaClaim>> ClaimLocalCopy(uint64_t checksum, TimePoint deadline);
@@ -105,11 +107,12 @@ class PutCopies {
   std::vector<NodeId> consumer_nodes_;
   std::vector<NodeId> tried_consumer_nodes_;
   PutProgress progress_;
-  std::optional<DomainId> local_domain_;   // Set while the local copy counts as protection.
-  std::vector<NodeId> failed_nodes_;       // Not tried again before `retry_time_`.
-  TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
-  uint32_t maintained_replica_count_ = 0;  // An update of the stream can require more.
-  bool has_reserved_ = false;              // AwaitReservations has succeeded.
+  PutState state_;
+  Duration consumer_query_delay_ = GetMaxConsumerQueryDelay();
+  std::optional<DomainId> local_domain_;  // Set while the local copy counts as protection.
+  std::vector<NodeId> failed_nodes_;      // Not tried again before `retry_time_`.
+  TimePoint retry_time_ = kNoDeadline;    // Set while no candidate is left.
+  bool has_reserved_ = false;             // AwaitReservations has succeeded.
   Status last_refusal_;
   TimePoint refusal_expiry_time_;  // An older refusal no longer explains a timeout.
   Status last_failure_;

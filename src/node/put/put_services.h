@@ -6,8 +6,8 @@
 #include "node/put/hedge_timeout.h"
 #include "node/put/local_writers.h"
 #include "node/put/put_admission.h"
+#include "node/put/put_plan.h"
 #include "node/put/retention_admission.h"
-#include "node/put/slow_target_hedger.h"
 #include "node/replica/replica_holder.h"
 #include "store/store.h"
 
@@ -32,7 +32,7 @@ struct PutServices {
   RetentionAdmission retention{loop, view, leaders, store};
   LocalWriters local_writers{rpc, view};
   HedgeTimeout hedge{view.settings()};
-  SlowTargetHedger slow_target_hedger{loop, view.settings()};
+  PutRates rates{.measurement_interval = 2 * view.settings().GetSuspicionTimeout()};
   // In the future while nodes have recently refused standby replicas.
   TimePoint capacity_shortage_end{};
   uint32_t transfer_count = 0;  // The targets that are receiving chunks.

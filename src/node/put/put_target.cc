@@ -26,14 +26,19 @@ PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
   peer_watch_.Spawn(services.leaders.watcher().WatchPeer(node));
 }
 
-bool PutTarget::IsActive() const {
-  if (!failure_.ok()) return false;
-  return state_.claim || (!is_slow_ && !services_.loop.HasPassed(stall_time_) &&
-                          services_.view.IsResponsive(node_));
-}
-
-TimePoint PutTarget::GetNextCheckTime() const {
-  return state_.claim || services_.loop.HasPassed(stall_time_) ? kNoDeadline : stall_time_;
+TargetState PutTarget::DescribeState() const {
+  TargetPhase phase = has_reservation() ? TargetPhase::kReceiving : TargetPhase::kReserving;
+  if (state_.claim) phase = TargetPhase::kClaimed;
+  if (!failure_.ok()) phase = TargetPhase::kFailed;
+  return {.node = node_,
+          .domain = domain_,
+          .is_for_consumer = is_for_consumer(),
+          .phase = phase,
+          .is_suspect = !services_.view.IsResponsive(node_),
+          .is_slow = is_slow_,
+          .received_bytes = state_.received_bytes,
+          .interval_bytes = SubtractSaturating(state_.received_bytes, interval_start_bytes_),
+          .stall_time = stall_time_};
 }
 
 void PutTarget::MarkFailed(Status failure) {

@@ -35,24 +35,15 @@ class PutTarget {
   bool is_submitted() const { return is_submitted_; }
   void set_is_submitted(bool is_submitted) { is_submitted_ = is_submitted; }
 
-  // For the SlowTargetHedger.
+  TargetState DescribeState() const;
   void StartInterval() { interval_start_bytes_ = state_.received_bytes; }
-  uint64_t GetIntervalBytes() const {
-    return SubtractSaturating(state_.received_bytes, interval_start_bytes_);
-  }
-  uint64_t GetMissingBytes() const {
-    return SubtractSaturating(request_.object.size, state_.received_bytes);
-  }
-  bool is_slow() const { return is_slow_; }
   void set_is_slow(bool is_slow) { is_slow_ = is_slow; }
 
   // An active target is not failed, stalled, slow or suspect. A reserved or claimed one is also
   // active.
-  bool IsActive() const;
+  bool IsActive() const { return DescribeState().IsActive(services_.loop.GetTime()); }
   bool IsReserved() const { return has_reservation() && IsActive(); }
   bool IsClaimed() const { return state_.claim && IsActive(); }
-  // Returns when the target stalls, unless it replies before.
-  TimePoint GetNextCheckTime() const;
 
   void MarkFailed(Status failure);
   // Discards a claim that is less durable, and asks the node for another.
