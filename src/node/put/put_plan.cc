@@ -1,6 +1,7 @@
 #include "node/put/put_plan.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/bytes.h"
 
