@@ -6,7 +6,7 @@
 namespace rostrum {
 
 Status Barrier::MarkArrival(const std::string& phase, const std::string& participant) {
-  return PutMarker(fmt::format("{}/{}/{}", stream_, phase, participant), 0);
+  return PutMarker(fmt::format("{}/{}/{}", stream_, phase, participant), "");
 }
 
 Result<uint64_t> Barrier::CountArrivals(const std::string& phase, const std::string& prefix) {
@@ -19,21 +19,27 @@ Result<uint64_t> Barrier::CountArrivals(const std::string& phase, const std::str
   }
 }
 
-Status Barrier::PublishStartTime(WallTime start_time) {
-  return PutMarker(stream_ + "/start", start_time.count());
-}
+Status Barrier::PublishStartTime(WallTime start_time) { return PublishValue("start", start_time); }
 
 Result<WallTime> Barrier::WaitForStartTime(Duration timeout) {
-  const Result<Object> marker =
-      client_.Get(stream_ + "/start", {.wait = true}, {timeout, call_.is_interrupted});
-  ROSTRUM_RETURN_IF_ERROR(marker);
-  return WallTime(marker->info.step.value_or(0));
+  const Result<nlohmann::json> value = WaitForValue("start", timeout);
+  ROSTRUM_RETURN_IF_ERROR(value);
+  return value->get<WallTime>();
 }
 
-Status Barrier::PutMarker(const std::string& name, int64_t step) {
-  const PutOptions options{.step = step};
-  return RetryTransientErrors([&] { return client_.Put(name, ByteView(), options, call_); })
-      .status();
+Status Barrier::PublishValue(const std::string& key, const nlohmann::json& value) {
+  return PutMarker(stream_ + '/' + key, value.dump());
+}
+
+Result<nlohmann::json> Barrier::WaitForValue(const std::string& key, Duration timeout) {
+  const Result<Object> marker =
+      client_.Get(stream_ + '/' + key, {.wait = true}, {timeout, call_.is_interrupted});
+  ROSTRUM_RETURN_IF_ERROR(marker);
+  return nlohmann::json::parse(AsText(marker->bytes));
+}
+
+Status Barrier::PutMarker(const std::string& name, std::string_view text) {
+  return RetryTransientErrors([&] { return client_.Put(name, AsBytes(text), {}, call_); }).status();
 }
 
 }  // namespace rostrum

@@ -25,7 +25,7 @@ auto RetryTransientErrors(Call call) {
 
 inline void SleepUntil(WallTime time) { std::this_thread::sleep_for(time - GetWallTime()); }
 
-// Synchronizes the processes of a run through empty objects in one stream of the space, so that
+// Synchronizes the processes of a run through small objects in one stream of the space, so that
 // their hosts need nothing else in common. These calls are not part of the history.
 class Barrier {
  public:
@@ -41,8 +41,11 @@ class Barrier {
   // Fails with kNotFound if it is not published within `timeout`.
   Result<WallTime> WaitForStartTime(Duration timeout);
 
+  Status PublishValue(const std::string& key, const nlohmann::json& value);
+  Result<nlohmann::json> WaitForValue(const std::string& key, Duration timeout = kNoTimeout);
+
  private:
-  Status PutMarker(const std::string& name, int64_t step);
+  Status PutMarker(const std::string& name, std::string_view text);
 
   Client client_;
   std::string stream_;

@@ -67,6 +67,16 @@ Status BenchSpace::StartLocalSpace(const BenchSpaceOptions& options) {
   path_ = temporary_directory_ / "space";
   LocalSpaceOptions local = options.local;
   local.data_root = temporary_directory_ / "data";
+  if (options.link_rate > 0) {
+    auto network = ShapedNetwork::Create({local.node_count, options.link_rate});
+    ROSTRUM_RETURN_IF_ERROR(network);
+    network_ = std::move(*network);
+    local.edit_command = [this, edit_command = local.edit_command](
+                             uint32_t node_index, std::vector<std::string>& arguments) {
+      if (edit_command) edit_command(node_index, arguments);
+      network_->WrapNodeCommand(node_index, arguments);
+    };
+  }
   SpaceSettings settings = options.settings;
   settings.failure_domain = ChooseLocalFailureDomain(local, settings.tolerated_failures);
   Result<SpaceDirectory> directory = SpaceDirectory::Create(path_, settings);

@@ -8,6 +8,7 @@
 
 #include "console/command.h"
 #include "launch/local_space.h"
+#include "launch/shaped_network.h"
 
 namespace rostrum {
 
@@ -16,6 +17,7 @@ struct BenchSpaceOptions {
   LocalSpaceOptions local{.node_count = 8, .rack_count = 4};
   SpaceSettings settings;
   std::string history_directory;  // If it is empty, the history is temporary.
+  uint64_t link_rate = 0;         // If it is not 0, each local node is a host of a ShapedNetwork.
 };
 
 void AddBenchSpaceOptions(CLI::App& command, BenchSpaceOptions& options);
@@ -37,6 +39,8 @@ class BenchSpace {
   const std::filesystem::path& temporary_directory() const { return temporary_directory_; }
   // Returns null for an existing space.
   LocalSpace* local_space() { return local_space_ ? &*local_space_ : nullptr; }
+  // Returns null without a `link_rate`.
+  const ShapedNetwork* network() const { return network_.get(); }
 
   // Asks `node`, or a node on this host if it is empty.
   Result<SpaceStatus> FetchStatus(const std::string& node = {}) const;
@@ -51,9 +55,14 @@ class BenchSpace {
   bool keeps_diagnostics_ = false;
   std::filesystem::path path_;
   std::filesystem::path history_directory_;
+  std::unique_ptr<ShapedNetwork> network_;
   std::optional<LocalSpace> local_space_;
 };
 
+// The inverse of the naming of local nodes.
+inline uint32_t GetNodeIndex(const std::string& node_name) {
+  return std::stoul(node_name.substr(1));
+}
 // Returns the nodes that are up, in the order n0, n1, ..., n10.
 std::vector<NodeContact> ListUpNodes(const SpaceStatus& status);
 bool LeadsShard(const SpaceStatus& status, const std::string& node);

@@ -6,6 +6,7 @@
 #include "bench/campaign/campaign_commands.h"
 #include "bench/campaign/campaign_config.h"
 #include "bench/campaign/campaign_ranks.h"
+#include "bench/campaign/plain_tcp_ranks.h"
 #include "bench/fan_in/fan_in.h"
 #include "bench/metadata/metadata_benchmark.h"
 #include "bench/put_rate.h"
@@ -21,7 +22,9 @@ void AddRankCommand(CLI::App& bench) {
   SetAction(command, [spec_text] {
     const std::map<std::string, RoleFunction> roles = {{kSimulationRole, RunSimulationRank},
                                                        {kAnalysisRole, RunAnalysisRank},
-                                                       {kTrainingRole, RunTrainingRank}};
+                                                       {kTrainingRole, RunTrainingRank},
+                                                       {kTcpSenderRole, RunTcpSender},
+                                                       {kTcpReceiverRole, RunTcpReceiver}};
     const auto spec = nlohmann::json::parse(*spec_text).get<RankSpec>();
     return RunRank(spec, roles.at(spec.role));
   });

@@ -30,7 +30,8 @@ Status FaultInjector::InjectFault(LocalSpace& space, RankProcesses& ranks, Statu
   FaultDetails details{.time = GetWallTime(), .nodes = failed_nodes_};
   for (const std::string& node : failed_nodes_) {
     // The ranks stop first, or they would fail over to another node.
-    for (RankSpec& rank : ranks.FailRanks(node, signal_number)) {
+    const auto is_on_node = [&](const RankSpec& rank) { return rank.node == node; };
+    for (RankSpec& rank : ranks.FailRanks(is_on_node, signal_number)) {
       details.processes.insert(rank.GetProcessName());
       failed_ranks_.push_back(std::move(rank));
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <string>
 #include <vector>
 
@@ -10,14 +9,11 @@
 
 namespace rostrum {
 
-// The values of --fault. A silent failure is SIGSTOP, so peers see no connection reset.
-inline constexpr std::array kFaultNames = {"none", "silent-node", "kill-node", "silent-rack",
-                                           "kill-rack"};
-
 // Fails a node or a rack of a local space together with its ranks, and resumes those elsewhere.
 class FaultInjector {
  public:
-  // `fault` is one of kFaultNames. It hits `victim`, or every node in the rack of `victim`.
+  // `fault` is silent- or kill-, and node or rack. A silent failure is SIGSTOP, so peers see no
+  // connection reset. It hits `victim`, or every node in the rack of `victim`.
   FaultInjector(const std::string& fault, const std::vector<NodeContact>& nodes,
                 const NodeContact& victim);
 

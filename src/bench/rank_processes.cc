@@ -63,10 +63,11 @@ size_t RankProcesses::CountRanksOn(const std::string& node) const {
                                [&](const Entry& entry) { return entry.spec.node == node; });
 }
 
-std::vector<RankSpec> RankProcesses::FailRanks(const std::string& node, int signal_number) {
+std::vector<RankSpec> RankProcesses::FailRanks(
+    const std::function<bool(const RankSpec&)>& is_victim, int signal_number) {
   std::vector<RankSpec> specs;
   for (Entry& entry : entries_) {
-    if (entry.spec.node != node || entry.is_failed || entry.process.PollExitCode()) continue;
+    if (!is_victim(entry.spec) || entry.is_failed || entry.process.PollExitCode()) continue;
     entry.process.SendSignal(signal_number);
     entry.is_failed = true;
     specs.push_back(entry.spec);

@@ -67,8 +67,9 @@ class RankProcesses {
   // Fails if a rank has exited with an error. Ranks passed to FailRanks do not count.
   Result<size_t> CountRunningRanks();
   size_t CountRanksOn(const std::string& node) const;
-  // Sends SIGSTOP or SIGKILL to the running ranks of `node`, and returns them.
-  std::vector<RankSpec> FailRanks(const std::string& node, int signal_number);
+  // Sends SIGSTOP or SIGKILL to the running ranks that `is_victim` selects, and returns them.
+  std::vector<RankSpec> FailRanks(const std::function<bool(const RankSpec&)>& is_victim,
+                                  int signal_number);
 
  private:
   struct Entry {

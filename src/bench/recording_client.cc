@@ -101,6 +101,8 @@ Result<VersionInfo> RecordingClient::Put(const GeneratedVersion& version, WallTi
     if (info.ok()) {
       record.version = info->version;
       record.checksum = info->checksum;
+      for (const ReplicaInfo& replica : info->replicas)
+        record.details["nodes"].push_back(replica.node);
     }
     return info;
   });

@@ -11,12 +11,6 @@
 namespace rostrum {
 namespace {
 
-nlohmann::ordered_json ConvertToJson(std::optional<double> number) {
-  if (!number) return nullptr;
-  if (std::isinf(*number)) return "inf";
-  return *number;
-}
-
 std::string FormatSeconds(std::optional<double> seconds) {
   if (!seconds) return "-";
   if (std::isinf(*seconds)) return "infinite";
@@ -24,6 +18,12 @@ std::string FormatSeconds(std::optional<double> seconds) {
 }
 
 }  // namespace
+
+nlohmann::ordered_json ConvertToJson(std::optional<double> number) {
+  if (!number) return nullptr;
+  if (std::isinf(*number)) return "inf";
+  return *number;
+}
 
 Report::Report(const std::string& benchmark, const nlohmann::json& configuration) {
   json_["benchmark"] = benchmark;
@@ -65,13 +65,19 @@ void Report::AddDistribution(const std::string& key, const std::string& label,
   rows_.push_back({label, fmt::format("{}{} samples", text, samples.size())});
 }
 
+void Report::AddTable(const std::string& key, nlohmann::ordered_json value,
+                      std::vector<TableRow> rows) {
+  json_[key] = std::move(value);
+  tables_ += FormatTable(std::move(rows)) + '\n';
+}
+
 void Report::AddViolation(const std::string& description) {
   violations_.push_back(description);
   json_["violations"] = violations_;
 }
 
 Status Report::Print(bool as_json) const {
-  fmt::print("{}", as_json ? json_.dump(2) + '\n' : FormatTable(rows_));
+  fmt::print("{}", as_json ? json_.dump(2) + '\n' : tables_ + FormatTable(rows_));
   std::ignore = std::fflush(stdout);
   if (violations_.empty()) return {};
   return MakeError(ErrorCode::kLost, "the run is invalid: {}", fmt::join(violations_, "; "));

@@ -11,6 +11,8 @@
 
 namespace rostrum {
 
+nlohmann::ordered_json ConvertToJson(std::optional<double> number);
+
 // The figures of a benchmark run. Each has a `key` for JSON and a `label` for the table. In JSON, a
 // figure without samples is null and an infinite one is the string "inf".
 class Report {
@@ -24,6 +26,8 @@ class Report {
   // Adds the count, p50, p99 and maximum of times in seconds.
   void AddDistribution(const std::string& key, const std::string& label,
                        const std::vector<double>& samples);
+  // Adds figures that the text shows as a table of their own.
+  void AddTable(const std::string& key, nlohmann::ordered_json value, std::vector<TableRow> rows);
   // Marks the run as invalid.
   void AddViolation(const std::string& description);
 
@@ -34,6 +38,7 @@ class Report {
  private:
   nlohmann::ordered_json json_;
   std::vector<TableRow> rows_;
+  std::string tables_;
   std::vector<std::string> violations_;
 };
 

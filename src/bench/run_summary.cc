@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <tuple>
 
 #include "base/clock.h"
@@ -24,6 +26,9 @@ void AddPut(const HistoryRecord& record, StepOutcome& step) {
     step.due_time = record.due_time;
     step.version = record.version;
   }
+  if (step.call_time == WallTime()) step.call_time = record.call_time;
+  if (record.IsCommitted() && !step.is_acknowledged) step.acknowledgement_time = record.return_time;
+  if (record.details.contains("nodes")) step.replica_nodes = record.details.at("nodes");
   step.is_acknowledged |= record.IsCommitted();
   step.was_refused |= record.result == "backpressure" || record.result == "unavailable";
   if (!record.result.empty()) step.blocking_time += record.return_time - record.call_time;
@@ -73,10 +78,22 @@ void MatchReads(const ReadMap& reads, RunSummary& summary) {
   }
 }
 
+bool NamesNode(const std::vector<std::string>& problems, const std::string& node) {
+  return std::ranges::any_of(problems, [&](const std::string& problem) {
+    std::vector<std::string> words;
+    boost::split(words, problem, !boost::is_alnum());
+    return std::ranges::count(words, node) > 0;
+  });
+}
+
 // One process writes the fault and the samples, so they are in time order.
 void AddSample(const HistoryRecord& record, RunSummary& summary) {
   summary.last_sample = record.details;
   if (!summary.first_sample) summary.first_sample = summary.last_sample;
+  if (summary.fault && !summary.diagnosis_time &&
+      NamesNode(summary.last_sample.problems, summary.fault->nodes.front())) {
+    summary.diagnosis_time = record.return_time - summary.fault->time;
+  }
   if (summary.fault && !summary.repair_time &&
       summary.last_sample.IsRepaired(summary.fault->nodes)) {
     summary.repair_time = record.return_time - summary.fault->time;
@@ -94,7 +111,7 @@ RunSummary SummarizeRun(const std::vector<HistoryRecord>& records) {
       AddPut(record, summary.steps[{record.name, record.step}]);
     } else if (record.operation == "status") {
       AddSample(record, summary);
-    } else if (record.operation == "fault") {
+    } else if (record.operation == "fault" || record.operation == "slow_part") {
       summary.fault = record.details.get<FaultDetails>();
     } else if (record.operation == "start_rank") {
       summary.process_nodes[record.process] = record.details.at("node");
@@ -106,6 +123,8 @@ RunSummary SummarizeRun(const std::vector<HistoryRecord>& records) {
     } else {
       AddRead(record, reads);
     }
+    if (record.operation == "poll" && !record.result.empty())
+      summary.poll_times[record.process][record.return_time] = record.call_time;
     CountErrors(record, summary);
     const auto cpu_time = cpu_times.find(record.process);
     if (cpu_time != cpu_times.end() && !record.result.empty()) {

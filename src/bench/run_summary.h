@@ -14,7 +14,7 @@
 
 namespace rostrum {
 
-// The details of a "fault" record.
+// The details of a "fault" or "slow_part" record.
 struct FaultDetails {
   WallTime time{};
   std::vector<std::string> nodes;
@@ -29,6 +29,9 @@ struct StepOutcome {
   std::string producer;  // The process whose attempt was acknowledged.
   uint64_t size = 0;
   WallTime due_time{};
+  WallTime call_time{};  // Of the first attempt.
+  std::optional<WallTime> acknowledgement_time;
+  std::vector<std::string> replica_nodes;
   Duration blocking_time{};  // Summed over the attempts.
   bool was_refused = false;
   bool is_acknowledged = false;
@@ -46,6 +49,8 @@ struct RunSummary {
   std::map<std::string, std::string> process_nodes;
   std::map<std::string, WallTime> process_start_times;
   std::set<std::string> finished_ranks;
+  // For each process, the call time of each poll by its return time.
+  std::map<std::string, std::map<WallTime, WallTime>> poll_times;
 
   uint64_t corrupt_count = 0;  // Reads whose bytes, size or version differ from the put.
   uint64_t lost_count = 0;     // Lost events and errors.
@@ -54,6 +59,7 @@ struct RunSummary {
 
   std::optional<FaultDetails> fault;
   std::optional<Duration> repair_time;
+  std::optional<Duration> diagnosis_time;  // Until a problem in `status` names a faulty node.
   Duration client_cpu_time{};
   std::optional<StatusSample> first_sample;
   StatusSample last_sample;

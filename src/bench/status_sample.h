@@ -14,6 +14,7 @@ namespace rostrum {
 struct StatusSample {
   std::vector<std::string> dead_nodes;
   std::vector<std::string> shard_leaders;  // An element is empty if that shard did not answer.
+  std::vector<std::string> problems;
   uint64_t live_count = 0;
   uint64_t under_protected_count = 0;
   uint64_t lost_count = 0;
@@ -43,6 +44,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusSample, dead_nodes, shard_
                                                 under_protected_count, lost_count, ram_used_bytes,
                                                 disk_used_bytes, sent_bytes, disk_written_bytes,
                                                 disk_read_bytes, cpu_time, node_written_bytes,
-                                                node_read_bytes)
+                                                node_read_bytes, problems)
 
 }  // namespace rostrum

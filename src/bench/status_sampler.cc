@@ -42,7 +42,7 @@ void StatusSampler::SampleUntilStopped(const std::stop_token& stop) {
 }
 
 StatusSample StatusSampler::SummarizeStatus(const SpaceStatus& status) {
-  StatusSample sample;
+  StatusSample sample{.problems = status.problems};
   for (const NodeStatus& node : status.nodes) {
     const std::string& name = node.entry.contact.name;
     if (node.entry.state == NodeState::kDead) sample.dead_nodes.push_back(name);

@@ -22,6 +22,12 @@ Status ApplyRequest(const ShapedNetwork& network, const nlohmann::json& request)
   if (action == "block") {
     return network.BlockTraffic(request.at("sources"), request.at("destinations"));
   }
+  if (action == "limit_paths") {
+    std::vector<PathLimit> limits;
+    for (const nlohmann::json& limit : request.at("limits"))
+      limits.push_back({limit.at(0), limit.at(1), limit.at(2)});
+    return network.SetPathLimits(limits);
+  }
   if (action == "heal") return network.HealPartitions();
   return MakeError(ErrorCode::kInvalidArgument, "unknown action {:?}", action);
 }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/clock.h"
 #include "base/errors.h"
@@ -22,6 +23,7 @@ namespace {
 constexpr std::string_view kRouterAddress = "198.19.0.1";
 constexpr int kMtu = 9000;
 constexpr int kPartitionRulePriority = 100;
+constexpr size_t kMaxPathLimitCount = 65'000;  // A class id has 16 bits.
 
 // Two 64 KiB GSO packets. With less, tbf segments each packet, which multiplies its CPU cost.
 constexpr uint64_t kMinBurstBytes = 132 * kKiB;
@@ -59,21 +61,21 @@ Result<FileDescriptor> CreateAndEnterNamespace() {
   return OpenCurrentNamespace();
 }
 
-// Runs ip or tc in `network_namespace`, with one command per line of `script`.
+// Runs ip, tc or nft in `network_namespace`, with one command per line of `script`.
 Status RunBatch(const FileDescriptor& network_namespace, const std::string& program,
                 const std::string& script) {
   const FileDescriptor input(memfd_create("script", MFD_CLOEXEC));
   const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
   ROSTRUM_RETURN_IF_ERROR(WriteAt(input, 0, AsBytes(script)));
-  Result<Process> process =
-      Process::Spawn({.arguments = {"nsenter", "--net=" + GetPathForChild(network_namespace),
-                                    program, "-batch", GetPathForChild(input)},
-                      .output_path = GetPathForChild(output)});
+  Result<Process> process = Process::Spawn(
+      {.arguments = {"nsenter", "--net=" + GetPathForChild(network_namespace), program,
+                     program == "nft" ? "--file" : "-batch", GetPathForChild(input)},
+       .output_path = GetPathForChild(output)});
   ROSTRUM_RETURN_IF_ERROR(process);
   if (process->WaitForExit(std::chrono::minutes(2)) == 0) return {};
   const Result<Bytes> text = ReadFile(GetPathForChild(output), kMiB);
   ROSTRUM_RETURN_IF_ERROR(text);
-  return MakeError(ErrorCode::kIoError, "{} -batch failed: {}", program, AsText(*text));
+  return MakeError(ErrorCode::kIoError, "{} failed: {}", program, AsText(*text));
 }
 
 std::string MakeDropRule(std::string_view source, std::string_view destination) {
@@ -158,20 +160,94 @@ void ShapedNetwork::WrapNodeCommand(uint32_t host, std::vector<std::string>& arg
 
 Status ShapedNetwork::EnterHost(uint32_t host) const { return EnterNamespace(hosts_.at(host)); }
 
-Status ShapedNetwork::SetLinkRate(const std::vector<uint32_t>& hosts,
-                                  uint64_t bytes_per_second) const {
+std::pair<uint64_t, uint64_t> ShapedNetwork::GetBurstAndQueueBytes(
+    uint64_t bytes_per_second) const {
   const auto count_bytes = [&](Duration duration) {
     return static_cast<uint64_t>(static_cast<double>(bytes_per_second) * ToSeconds(duration));
   };
+  return {std::max(kMinBurstBytes, count_bytes(kBurstDuration)),
+          std::max(kMinQueueBytes, count_bytes(queue_delay_))};
+}
+
+Status ShapedNetwork::SetLinkRate(const std::vector<uint32_t>& hosts,
+                                  uint64_t bytes_per_second) const {
+  const auto [burst_bytes, queue_bytes] = GetBurstAndQueueBytes(bytes_per_second);
   const std::string queue = fmt::format("root tbf rate {}bps burst {} limit {}\n", bytes_per_second,
-                                        std::max(kMinBurstBytes, count_bytes(kBurstDuration)),
-                                        std::max(kMinQueueBytes, count_bytes(queue_delay_)));
+                                        burst_bytes, queue_bytes);
   std::string router_script;
   for (const uint32_t host : hosts) {
     ROSTRUM_RETURN_IF_ERROR(RunBatch(hosts_.at(host), "tc", "qdisc replace dev eth0 " + queue));
     router_script += fmt::format("qdisc replace dev host{} {}", host, queue);
   }
   return RunBatch(router_, "tc", router_script);
+}
+
+// A marked packet loops through the router's `core` link, which has a class for each limit.
+Status ShapedNetwork::CreateCore() const {
+  ROSTRUM_RETURN_IF_ERROR(
+      RunBatch(router_, "ip",
+               fmt::format("link add core up mtu {0} address {1} arp off type veth "
+                           "peer core-return mtu {0} address {1}\nlink set core-return up\n"
+                           "route add default dev core table {2}\n"
+                           "rule add priority {2} fwmark 1 table {2}\n",
+                           kMtu, "02:00:00:00:00:01", kPartitionRulePriority + 1)));
+  return RunBatch(router_, "tc", "qdisc add dev core root handle 1: htb\n");
+}
+
+Status ShapedNetwork::SetPathLimits(const std::vector<PathLimit>& limits) const {
+  if (limits.size() > kMaxPathLimitCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} path limits exceed the maximum of {}",
+                     limits.size(), kMaxPathLimitCount);
+  }
+  if (!std::exchange(has_core_, true)) ROSTRUM_RETURN_IF_ERROR(CreateCore());
+  std::string classes;
+  std::string rules = R"(table ip paths
+delete table ip paths
+table ip paths {
+  map classes { type ipv4_addr . ipv4_addr : classid; }
+  set cuts { type ipv4_addr . ipv4_addr; }
+  chain classify {
+    type filter hook prerouting priority 0
+    iifname "core-return" meta mark set 0 accept
+    ip saddr . ip daddr @cuts drop
+    meta priority set ip saddr . ip daddr map @classes meta mark set 1
+  }
+}
+)";
+  std::set<std::string> paths;
+  for (size_t id = 2; const PathLimit& limit : limits) {
+    const auto [burst_bytes, queue_bytes] = GetBurstAndQueueBytes(limit.bytes_per_second);
+    if (limit.bytes_per_second > 0) {
+      classes += fmt::format(
+          "class replace dev core parent 1: classid 1:{0:x} htb rate {1}bps burst {2} cburst {2} "
+          "quantum 65536\nqdisc replace dev core parent 1:{0:x} handle {0:x}: bfifo limit {3}\n",
+          id, limit.bytes_per_second, burst_bytes, queue_bytes);
+    }
+    for (const uint32_t source : limit.sources) {
+      for (const uint32_t destination : limit.destinations) {
+        const std::string path = GetAddress(source) + " . " + GetAddress(destination);
+        if (!paths.insert(path).second) continue;
+        rules += limit.bytes_per_second == 0
+                     ? fmt::format("add element ip paths cuts {{ {} }}\n", path)
+                     : fmt::format("add element ip paths classes {{ {} : 1:{:x} }}\n", path, id);
+      }
+    }
+    ++id;
+  }
+  ROSTRUM_RETURN_IF_ERROR(RunBatch(router_, "tc", classes));
+  return RunBatch(router_, "nft", rules);
+}
+
+Status ShapedNetwork::DropPackets(uint32_t host, uint32_t percent, uint32_t min_bytes) const {
+  std::string rules =
+      "add table ip loss\nadd chain ip loss drops { type filter hook forward priority 0; }\n";
+  for (const char* field : {"saddr", "daddr"}) {
+    rules += fmt::format(
+        "add rule ip loss drops oifname != core ip {} {} meta length > {} "
+        "numgen random mod 100 offset 1 <= {} drop\n",
+        field, GetAddress(host), min_bytes, percent);
+  }
+  return RunBatch(router_, "nft", rules);
 }
 
 Status ShapedNetwork::IsolateHosts(const std::vector<uint32_t>& hosts) const {

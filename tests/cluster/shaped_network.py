@@ -63,6 +63,10 @@ class ShapedNetwork:
     def block_traffic(self, sources, destinations):
         self._apply_request(action="block", sources=sources, destinations=destinations)
 
+    def limit_paths(self, *limits):
+        """Replace the limits. Each is (sources, destinations, bytes per second), and 0 cuts."""
+        self._apply_request(action="limit_paths", limits=limits)
+
     def heal_partitions(self):
         self._apply_request(action="heal")
 

@@ -1,6 +1,7 @@
 """`rostrum bench` at a small size. These tests assert results, never speed."""
 
 import json
+import os
 import signal
 import subprocess
 from pathlib import Path
@@ -53,6 +54,31 @@ def test_campaign_delivers_everything_through_a_fault(disk_directory, fault):
     assert list(disk_directory.iterdir()) == []
 
 
+@pytest.mark.parametrize(
+    "fault", ["slow-member", "kill-member", "leaving-member", "throttled-node"]
+)
+def test_campaign_delivers_everything_past_a_slow_part(disk_directory, fault):
+    options = {"fault": fault, "compute_time": "50ms", "slowdown": 2, "data_dir": disk_directory}
+    report = run_report(*make_campaign_arguments(**options))
+    assert report["failure_handoff_seconds"]["count"] > 0
+    # The best assignment gives some member two of the four snapshots.
+    assert report["phases"]["bursts"][-1]["limit"]["max"] == pytest.approx(0.05)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+@pytest.mark.parametrize(
+    ("options", "min_seconds"),
+    [({"slow_paths": 1}, 0.15), ({"zone_rate": "1MB", "link_spread": 0.5, "drift": "1s"}, 0.08)],
+)
+def test_uneven_network_limits_plain_tcp(disk_directory, options, min_seconds):
+    """Each path has at most 2 MB/s with slow_paths, and each link 10 MB/s otherwise."""
+    options |= {"link_rate": "10MB", "snapshot_size": "1MB", "nodes": 9, "analysis_ranks": 2}
+    arguments = make_campaign_arguments(periods=3, data_dir=disk_directory, **options)
+    phases = run_report(*arguments, "--measure-limit")["phases"]
+    assert min(phases[f"plain_tcp_{time}"]["max"] for time in ("before", "after")) > min_seconds
+    assert len(phases["bursts"]) == 3
+
+
 def test_stalled_campaign_spills_and_reads_back(disk_directory):
     stall = {"stall": "analysis", "stall_period": 2, "stall_duration": "4s", "periods": 16}
     uneven = {"size_spread": 0.5, "busy_ranks": 1, "busy_factor": 2}
@@ -80,13 +106,16 @@ def test_merges_roles_and_rejects_an_incomplete_history(shared_cluster, tmp_path
         {"role": "simulation", "rank_count": 1},
     ]
     directories = [tmp_path / str(index) for index in range(len(selections))]
-    shared = {"space": shared_cluster.space, "run_id": "merged"}
+    shared = {"space": shared_cluster.space, "run_id": "merged", "measure_limit": True}
     drivers = [
         spawn_process([EXECUTABLE, *make_campaign_arguments(history_dir=path, **shared, **ranks)])
         for path, ranks in zip(directories, selections, strict=True)
     ]
     assert [driver.wait(300) for driver in drivers] == [0] * len(drivers)
-    assert run_report("bench", "merge", *directories)["acknowledged_count"] == 32
+    report = run_report("bench", "merge", *directories)
+    assert report["acknowledged_count"] == 32
+    assert {"plain_tcp_before", "plain_tcp_after"} < report["phases"].keys()
+    assert sum(report["cpu_shares"].values()) == pytest.approx(1)
 
     result = run_cli("bench", "merge", *directories[1:], check=False)
     assert result.returncode != 0
@@ -116,6 +145,8 @@ def test_signal_leaves_no_process(disk_directory, tmp_path, signal_number):
         ({"fault": "kill-node", "fault_period": 9}, "--fault-period 9"),
         ({"fault": "kill-node", "space": "space"}, "local space"),
         ({"role": "analysis"}, "requires"),
+        ({"slow_paths": 0.1}, "--link-rate"),
+        ({"fault": "slow-member"}, "--compute-time"),
         ({"run_id": "a/b"}, "--run-id"),
         ({"analysis_ranks": 0}, "--analysis-ranks"),
     ],

@@ -6,7 +6,6 @@
 #include "bench/campaign/campaign_report.h"
 #include "bench/campaign/repair_benchmark.h"
 #include "bench/campaign/spill_benchmark.h"
-#include "bench/fault_injector.h"
 
 namespace rostrum {
 namespace {
@@ -58,6 +57,31 @@ void AddSharedOptions(CLI::App& command, CampaignOptions& options) {
   }
 }
 
+void AddNetworkOptions(CLI::App& command, NetworkConfig& network) {
+  const CLI::Validator is_fraction = CLI::Range(0.0, 1.0).description("");
+  for (CLI::Option* option : {
+           AddSizeOption(command, "--link-rate", network.link_rate,
+                         "Bytes per second of each node's link, in each direction"),
+           command
+               .add_option("--link-spread", network.link_spread,
+                           "The consumers' links vary by up to this fraction")
+               ->check(CLI::Range(0.0, 0.99).description("")),
+           command
+               .add_option("--slow-paths", network.slow_paths,
+                           "Fraction of the producer-consumer paths that is 5 to 20 times slower")
+               ->check(is_fraction),
+           command.add_option("--cut-paths", network.cut_paths, "Fraction of them that is cut")
+               ->check(is_fraction),
+           AddSizeOption(command, "--zone-rate", network.zone_rate,
+                         "Bytes per second between two zones, in each direction"),
+           AddDurationOption(command, "--drift", network.drift,
+                             "Time after which other links and paths are the slow ones"),
+           command.add_option("--network-seed", network.seed, "Selects the slow links and paths"),
+       }) {
+    option->group("Rate-limited network (needs root)");
+  }
+}
+
 void AddCampaignOptions(CLI::App& command, CampaignOptions& options) {
   CampaignConfig& config = options.config;
   AddCountOption(command, "--simulation-ranks", config.simulation_ranks, 1, kMaxRankCount,
@@ -76,6 +100,10 @@ void AddCampaignOptions(CLI::App& command, CampaignOptions& options) {
                  "Simulation ranks that put more often");
   AddCountOption(command, "--busy-factor", config.busy_factor, 1, 1000,
                  "Puts per period of a busy rank");
+  AddDurationOption(command, "--compute-time", config.compute_time,
+                    "Time that an analysis rank works on each snapshot");
+  command.add_flag("--measure-limit", config.measure_limit,
+                   "Time a burst over plain TCP before and after the run");
   AddChoiceOption(command, "--stall", config.stall, {"none", kAnalysisRole, kTrainingRole},
                   "Stage that stops consuming");
   AddCountOption(command, "--stall-period", config.stall_period, 1, kMaxPeriodCount,
@@ -91,6 +119,10 @@ void AddCampaignOptions(CLI::App& command, CampaignOptions& options) {
                      "Burst that the fault hits (default: the middle one)");
   AddDurationOption(command, "--resume-delay", config.resume_delay,
                     "Time until failed ranks resume on other nodes");
+  command.add_option("--slowdown", config.slowdown, "Factor of a slow link, node or member")
+      ->capture_default_str()
+      ->check(CLI::Range(1.0, 1000.0).description(""));
+  AddNetworkOptions(command, config.network);
   AddSharedOptions(command, options);
 }
 
@@ -135,8 +167,6 @@ void AddRepairCommand(CLI::App& bench) {
   CLI::App& command =
       *bench.add_subcommand("repair", "Fail a rack during the campaign, on rate-limited links");
   const auto options = std::make_shared<RepairOptions>();
-  AddSizeOption(command, "--link-rate", options->link_bytes_per_second,
-                "Bytes per second of each node's link, in each direction");
   AddCountOption(command, "--retained", options->retained_count, 0, kMaxPeriodCount,
                  "Snapshots that each node puts beforehand");
   AddCampaignOptions(command, options->campaign);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/clock.h"
 #include "base/errors.h"
 #include "base/hash.h"
 #include "protocol/names.h"
@@ -27,6 +28,21 @@ Status CampaignConfig::Validate() const {
   }
   if (IsSaturated() && (HasFault() || stall != "none")) {
     return {ErrorCode::kInvalidArgument, "--fault and --stall need a --period above 0"};
+  }
+  if (network.link_rate == 0 &&
+      (HasNetworkFault() || network.link_spread > 0 || network.slow_paths > 0 ||
+       network.cut_paths > 0 || network.zone_rate > 0)) {
+    return {ErrorCode::kInvalidArgument, "an uneven network or a network fault needs --link-rate"};
+  }
+  if (fault == "slow-link" && network.link_spread > 0 && network.drift > Duration::zero()) {
+    return {ErrorCode::kInvalidArgument, "--drift of a --link-spread would end --fault slow-link"};
+  }
+  if (fault == "slow-member" && compute_time == Duration::zero()) {
+    return {ErrorCode::kInvalidArgument, "--fault slow-member needs --compute-time"};
+  }
+  if (RemovesMember() && analysis_ranks < 2) {
+    return MakeError(ErrorCode::kInvalidArgument, "--fault {} needs 2 or more --analysis-ranks",
+                     fault);
   }
   return {};
 }
@@ -65,6 +81,12 @@ Duration CampaignConfig::GetPeriodOffset(uint32_t period_number) const {
 
 Duration CampaignConfig::GetDueOffset(uint32_t simulation_rank, int64_t step) const {
   return period * (step - 1) / GetStepsPerPeriod(simulation_rank);
+}
+
+Duration CampaignConfig::GetComputeTime(uint32_t analysis_rank, Duration offset) const {
+  const bool is_slow =
+      fault == "slow-member" && analysis_rank == 0 && offset >= GetPeriodOffset(fault_period);
+  return is_slow ? FromSeconds(ToSeconds(compute_time) * slowdown) : compute_time;
 }
 
 Duration CampaignConfig::GetRemainingStall(const std::string& role, Duration offset) const {

@@ -9,7 +9,12 @@
 #include "base/host.h"
 #include "base/units.h"
 #include "bench/campaign/campaign_report.h"
+#include "bench/campaign/network_conditions.h"
+#include "bench/campaign/plain_tcp_ranks.h"
+#include "bench/campaign/slow_part.h"
 #include "bench/fault_injector.h"
+#include "bench/host_sampler.h"
+#include "bench/periodic_thread.h"
 #include "bench/run_summary.h"
 #include "console/interrupt.h"
 #include "protocol/names.h"
@@ -20,6 +25,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 100ms;
+
+// Every rank reads it before it passes.
+WallTime ChooseStartTime(uint32_t rank_count) { return GetWallTime() + 250ms + rank_count * 1ms; }
 
 // Starts and supervises the ranks of one host.
 class CampaignDriver {
@@ -40,10 +48,19 @@ class CampaignDriver {
  private:
   Status CreateStreams();
   Status ListLocalNodes();
-  Status SpawnRanks();
+  Status ShapeNetwork(uint64_t draw_index) const;
+  // `process_role` runs beside, or as, each selected rank of `role`.
+  Status SpawnRanks(const std::string& role, const std::string& process_role, RankSpec spec);
+  RankSpec MakeRankSpec(std::string barrier_stream) const;
+  Status MeasureLimit(uint32_t attempt);
+  Status WaitForExits();
+  bool IsCoordinator() const {
+    return options_.role.empty() || (options_.role == kSimulationRole && options_.first_rank == 0);
+  }
   std::string ChooseNode(const std::string& role, uint32_t index) const;
   Status CoordinateRun();
   Status RunFault();
+  Status InjectSlowPart(const SpaceStatus& status, WallTime due_time);
   Status WaitForTransfers(const RunSummary& summary, WallTime due_time);
   Status WaitForCommit(const RunSummary& summary, const std::string& consumer_node,
                        WallTime due_time);
@@ -54,7 +71,8 @@ class CampaignDriver {
   // These fail if a rank fails, the user interrupts, or the run makes no progress.
   Status WaitUntil(const std::function<Result<bool>()>& condition);
   Status WaitUntilTime(WallTime time);
-  Status WaitForArrivals(const std::string& phase, const std::string& prefix, uint64_t count);
+  Status WaitForArrivals(Barrier& barrier, const std::string& phase, const std::string& prefix,
+                         uint64_t count);
   Status CheckHealth();
   Status ReportProgress();
 
@@ -68,7 +86,11 @@ class CampaignDriver {
   RecordingClient recording_client_;
   Barrier barrier_;
   std::vector<NodeContact> nodes_;  // This host's nodes, in the order of placement.
-  RankProcesses ranks_{options_.edit_rank_command};
+  RankProcesses ranks_{[this](const RankSpec& rank, std::vector<std::string>& arguments) {
+    if (space_.network() != nullptr)
+      space_.network()->WrapCommand(GetNodeIndex(rank.node), arguments);
+  }};
+  SlowPart slow_part_;
   std::unique_ptr<StatusSampler> sampler_;
 
   WallTime start_time_ = GetWallTime();
@@ -78,20 +100,25 @@ class CampaignDriver {
 };
 
 Status CampaignDriver::Run() {
-  const bool is_coordinator =
-      options_.role.empty() || (options_.role == kSimulationRole && options_.first_rank == 0);
   if (options_.before_run) ROSTRUM_RETURN_IF_ERROR(options_.before_run(space_));
-  if (is_coordinator) ROSTRUM_RETURN_IF_ERROR(CreateStreams());
-  ROSTRUM_RETURN_IF_ERROR(SpawnRanks());
-  if (is_coordinator) ROSTRUM_RETURN_IF_ERROR(CoordinateRun());
-  ROSTRUM_RETURN_IF_ERROR(WaitUntil([&]() -> Result<bool> {
-    const Result<size_t> running_count = ranks_.CountRunningRanks();
-    ROSTRUM_RETURN_IF_ERROR(running_count);
-    return *running_count == 0;
-  }));
+  if (IsCoordinator()) ROSTRUM_RETURN_IF_ERROR(CreateStreams());
+  // A status request reaches every node, so one from each host would cost the square of their
+  // number.
+  if (options_.node.empty() && (options_.rank_count > 1 || config_.measure_limit))
+    ROSTRUM_RETURN_IF_ERROR(ListLocalNodes());
+  ROSTRUM_RETURN_IF_ERROR(ShapeNetwork(0));
+  if (config_.measure_limit) ROSTRUM_RETURN_IF_ERROR(MeasureLimit(0));
+  {
+    const std::jthread host_sampler = StartHostSampler(history_);
+    for (const char* role : {kAnalysisRole, kTrainingRole, kSimulationRole})
+      ROSTRUM_RETURN_IF_ERROR(SpawnRanks(role, role, MakeRankSpec(config_.GetStream("barrier"))));
+    if (IsCoordinator()) ROSTRUM_RETURN_IF_ERROR(CoordinateRun());
+    ROSTRUM_RETURN_IF_ERROR(WaitForExits());
+  }
   sampler_.reset();
+  if (config_.measure_limit && !config_.HasFault()) ROSTRUM_RETURN_IF_ERROR(MeasureLimit(1));
   if (options_.after_run) ROSTRUM_RETURN_IF_ERROR(options_.after_run(space_));
-  return is_coordinator && space_.local_space() == nullptr ? DeleteStreams() : Status();
+  return IsCoordinator() && space_.local_space() == nullptr ? DeleteStreams() : Status();
 }
 
 Status CampaignDriver::CreateStreams() {
@@ -126,23 +153,59 @@ Status CampaignDriver::ListLocalNodes() {
   return {};
 }
 
-Status CampaignDriver::SpawnRanks() {
-  // A status request reaches every node, so one from each host would cost the square of their
-  // number.
-  if (options_.node.empty() && options_.rank_count > 1) ROSTRUM_RETURN_IF_ERROR(ListLocalNodes());
-  RankSpec spec{space_.path(), space_.history_directory(), config_.GetStream("barrier"), config_};
+Status CampaignDriver::ShapeNetwork(uint64_t draw_index) const {
+  if (space_.network() == nullptr) return {};
+  RankHosts hosts;
+  for (uint32_t index = 0; index < config_.simulation_ranks; ++index)
+    hosts.producers.push_back(GetNodeIndex(ChooseNode(kSimulationRole, index)));
+  for (uint32_t index = 0; index < config_.analysis_ranks; ++index)
+    hosts.consumers.push_back(GetNodeIndex(ChooseNode(kAnalysisRole, index)));
+  return ApplyNetworkConditions(config_.network, draw_index, hosts, *space_.network());
+}
+
+RankSpec CampaignDriver::MakeRankSpec(std::string barrier_stream) const {
+  RankSpec spec{space_.path(), space_.history_directory(), std::move(barrier_stream), config_};
   spec.shared_directory = options_.shared_directory;
-  for (const char* role : {kAnalysisRole, kTrainingRole, kSimulationRole}) {
-    if (!options_.role.empty() && options_.role != role) continue;
-    spec.role = role;
-    for (spec.index = options_.first_rank; spec.index < config_.GetRankCount(role) &&
-                                           spec.index - options_.first_rank < options_.rank_count;
-         ++spec.index) {
-      spec.node = ChooseNode(role, spec.index);
-      ROSTRUM_RETURN_IF_ERROR(ranks_.SpawnRank(spec));
-    }
+  return spec;
+}
+
+Status CampaignDriver::SpawnRanks(const std::string& role, const std::string& process_role,
+                                  RankSpec spec) {
+  if (!options_.role.empty() && options_.role != role) return {};
+  spec.role = process_role;
+  for (spec.index = options_.first_rank; spec.index < config_.GetRankCount(role) &&
+                                         spec.index - options_.first_rank < options_.rank_count;
+       ++spec.index) {
+    spec.node = ChooseNode(role, spec.index);
+    ROSTRUM_RETURN_IF_ERROR(ranks_.SpawnRank(spec));
   }
   return {};
+}
+
+Status CampaignDriver::MeasureLimit(uint32_t attempt) {
+  RankSpec spec = MakeRankSpec(fmt::format("{}/limit{}", config_.GetStream("barrier"), attempt));
+  spec.attempt = attempt;
+  ROSTRUM_RETURN_IF_ERROR(SpawnRanks(kAnalysisRole, kTcpReceiverRole, spec));
+  ROSTRUM_RETURN_IF_ERROR(SpawnRanks(kSimulationRole, kTcpSenderRole, spec));
+  if (IsCoordinator()) {
+    Barrier barrier(client_, spec.barrier_stream, call_);
+    const uint32_t sender_count = config_.simulation_ranks;
+    ROSTRUM_RETURN_IF_ERROR(WaitForArrivals(barrier, kReadyPhase, "", sender_count));
+    ROSTRUM_RETURN_IF_ERROR(barrier.PublishStartTime(ChooseStartTime(sender_count)));
+    ROSTRUM_RETURN_IF_ERROR(WaitForArrivals(barrier, kDonePhase, "", sender_count));
+    ROSTRUM_RETURN_IF_ERROR(barrier.PublishValue(kTcpEndKey, true));
+    ROSTRUM_RETURN_IF_ERROR(
+        WaitForArrivals(barrier, kDonePhase, "", sender_count + config_.analysis_ranks));
+  }
+  return WaitForExits();
+}
+
+Status CampaignDriver::WaitForExits() {
+  return WaitUntil([&]() -> Result<bool> {
+    const Result<size_t> running_count = ranks_.CountRunningRanks();
+    ROSTRUM_RETURN_IF_ERROR(running_count);
+    return *running_count == 0;
+  });
 }
 
 std::string CampaignDriver::ChooseNode(const std::string& role, uint32_t index) const {
@@ -158,16 +221,30 @@ std::string CampaignDriver::ChooseNode(const std::string& role, uint32_t index) 
 
 Status CampaignDriver::CoordinateRun() {
   const uint32_t rank_count = config_.GetTotalRankCount();
-  ROSTRUM_RETURN_IF_ERROR(WaitForArrivals(kReadyPhase, "", rank_count));
+  ROSTRUM_RETURN_IF_ERROR(WaitForArrivals(barrier_, kReadyPhase, "", rank_count));
   sampler_ = std::make_unique<StatusSampler>(space_, history_);
-  start_time_ = GetWallTime() + 250ms + rank_count * 1ms;  // Every rank reads it before it passes.
+  start_time_ = ChooseStartTime(rank_count);
   next_report_time_ = start_time_ + config_.period * 9 / 10;
   ROSTRUM_RETURN_IF_ERROR(barrier_.PublishStartTime(start_time_));
+  Status drift_status;
+  std::jthread drift;
+  if (config_.network.drift > Duration::zero()) {
+    drift = StartPeriodicThread(kPollInterval, [&, applied_index = uint64_t{0}]() mutable {
+      const uint64_t index =
+          config_.network.GetDrawIndex(std::max(GetWallTime() - start_time_, 0ns));
+      if (std::exchange(applied_index, index) != index && drift_status.ok())
+        drift_status = ShapeNetwork(index);
+    });
+  }
   if (config_.HasFault()) ROSTRUM_RETURN_IF_ERROR(RunFault());
   ROSTRUM_RETURN_IF_ERROR(WaitUntilTime(start_time_ + config_.GetPeriodOffset(config_.periods)));
-  ROSTRUM_RETURN_IF_ERROR(WaitForArrivals(kDonePhase, kSimulationRole, config_.simulation_ranks));
+  ROSTRUM_RETURN_IF_ERROR(
+      WaitForArrivals(barrier_, kDonePhase, kSimulationRole, config_.simulation_ranks));
   ROSTRUM_RETURN_IF_ERROR(recording_client_.CloseStream(config_.GetStream("snapshot"), call_));
-  ROSTRUM_RETURN_IF_ERROR(WaitForArrivals(kDonePhase, "", rank_count));
+  ROSTRUM_RETURN_IF_ERROR(
+      WaitForArrivals(barrier_, kDonePhase, "", rank_count - slow_part_.failed_rank_count()));
+  drift = {};
+  ROSTRUM_RETURN_IF_ERROR(drift_status);
   return WaitUntil([&] { return !sampler_->IsAwaitingRepair(); });
 }
 
@@ -178,6 +255,7 @@ Status CampaignDriver::RunFault() {
   const RunSummary summary = SummarizeRun(reader_.records());
   const Result<SpaceStatus> status = space_.FetchStatus();
   ROSTRUM_RETURN_IF_ERROR(status);
+  if (config_.HasSlowPart()) return InjectSlowPart(*status, due_time);
   const NodeContact& victim = ChooseVictim(summary, status->controller.leader);
   FaultInjector injector(config_.fault, nodes_, victim);
   ROSTRUM_RETURN_IF_ERROR(config_.fault_phase == "delivery"
@@ -186,6 +264,19 @@ Status CampaignDriver::RunFault() {
   ROSTRUM_RETURN_IF_ERROR(injector.InjectFault(*space_.local_space(), ranks_, *sampler_, history_));
   ROSTRUM_RETURN_IF_ERROR(WaitUntilTime(GetWallTime() + config_.resume_delay));
   return injector.ResumeRanks(ranks_);
+}
+
+Status CampaignDriver::InjectSlowPart(const SpaceStatus& status, WallTime due_time) {
+  const std::string victim = ChooseNode(kAnalysisRole, 0);
+  const auto other_shard = std::ranges::find_if(status.shards, [&](const GroupSummary& shard) {
+    return !shard.leader.empty() && shard.leader != victim;
+  });
+  if (other_shard == status.shards.end())
+    return MakeError(ErrorCode::kInvalidArgument, "--fault {} needs a shard leader besides {:?}",
+                     config_.fault, victim);
+  sampler_->OnNodesFailed({}, other_shard->leader);
+  ROSTRUM_RETURN_IF_ERROR(WaitUntilTime(due_time));
+  return slow_part_.Inject(config_, victim, other_shard->leader, space_, ranks_, history_);
 }
 
 Status CampaignDriver::WaitForTransfers(const RunSummary& summary, WallTime due_time) {
@@ -268,10 +359,10 @@ Status CampaignDriver::WaitUntilTime(WallTime time) {
   return {};
 }
 
-Status CampaignDriver::WaitForArrivals(const std::string& phase, const std::string& prefix,
-                                       uint64_t count) {
+Status CampaignDriver::WaitForArrivals(Barrier& barrier, const std::string& phase,
+                                       const std::string& prefix, uint64_t count) {
   return WaitUntil([&]() -> Result<bool> {
-    const Result<uint64_t> arrival_count = barrier_.CountArrivals(phase, prefix);
+    const Result<uint64_t> arrival_count = barrier.CountArrivals(phase, prefix);
     ROSTRUM_RETURN_IF_ERROR(arrival_count);
     return *arrival_count >= count;
   });
@@ -338,8 +429,10 @@ Status CompleteOptions(CampaignOptions& options) {
   if (config.fault_period == 0) config.fault_period = std::max(config.periods / 2, 2U);
   LocalSpaceOptions& local = options.space.local;
   if (local.ram_bytes == 0) local.ram_bytes = ChooseRamBytes(config, local.node_count);
-  if (config.HasFault() && !options.space.space_path.empty()) {
-    return {ErrorCode::kInvalidArgument, "--fault needs a local space, so it excludes --space"};
+  options.space.link_rate = config.network.link_rate;
+  if ((config.HasFault() || options.space.link_rate > 0) && !options.space.space_path.empty()) {
+    return {ErrorCode::kInvalidArgument,
+            "--fault and --link-rate need a local space, so they exclude --space"};
   }
   if (!options.role.empty() && options.first_rank >= config.GetRankCount(options.role)) {
     return MakeError(ErrorCode::kInvalidArgument, "--first-rank {} must be below the {} {} ranks",

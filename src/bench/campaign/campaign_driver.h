@@ -27,7 +27,6 @@ struct CampaignOptions {
   bool print_json = false;
 
   // Optional hooks for benchmarks that are built on the campaign.
-  RankCommandEditor edit_rank_command;
   std::function<Status(BenchSpace&)> before_run;
   std::function<Status(BenchSpace&)> after_run;
 };

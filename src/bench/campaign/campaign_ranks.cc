@@ -139,7 +139,7 @@ void CampaignRank::ReadLatestModel() {
 }
 
 // A worker verifies and reduces, so that the benchmark's own check of one snapshot does not delay
-// the hand-off of the next one in the same burst.
+// the hand-off of the next one in the same burst. A rank that computes takes one at a time.
 Status CampaignRank::RunAnalysis() {
   const std::string pattern = config_.IsPaired() ? config_.GetName("snapshot", index_)
                                                  : config_.GetStream("snapshot") + "/*";
@@ -149,14 +149,20 @@ Status CampaignRank::RunAnalysis() {
   ROSTRUM_RETURN_IF_ERROR(WaitForStart());
 
   // After a fault, a burst also has the names of the failed member.
-  const size_t max_pending_count =
-      (config_.HasFault() ? 2 : 1) *
-      DivideRoundingUp(config_.simulation_ranks, config_.analysis_ranks);
+  size_t max_pending_count = (config_.HasFault() ? 2 : 1) *
+                             DivideRoundingUp(config_.simulation_ranks, config_.analysis_ranks);
+  if (config_.compute_time > Duration::zero()) max_pending_count = 0;
+  const WallTime leave_time = config_.fault == "leaving-member" && index_ == 0
+                                  ? start_time_ + config_.GetPeriodOffset(config_.fault_period)
+                                  : WallTime::max();
   boost::asio::thread_pool worker(1);
   std::deque<std::future<Status>> pending;
   for (bool has_ended = false; !has_ended;) {
-    auto polled =
-        RetryTransientErrors([&] { return client_.Poll(*subscription, WaitWhileStalled()); });
+    auto polled = RetryTransientErrors([&] {
+      CallOptions call = WaitWhileStalled();
+      call.timeout = std::clamp(leave_time - GetWallTime(), Duration::zero(), call.timeout);
+      return client_.Poll(*subscription, call);
+    });
     ROSTRUM_RETURN_IF_ERROR(polled);
     if (std::optional<Event>& event = *polled) {
       // The task outlives its call, so it drops the event to release the view.
@@ -167,6 +173,7 @@ Status CampaignRank::RunAnalysis() {
     } else {
       has_ended = subscription->subscription->HasEnded();
     }
+    has_ended |= GetWallTime() >= leave_time;
     for (; pending.size() > (has_ended ? 0 : max_pending_count); pending.pop_front()) {
       ROSTRUM_RETURN_IF_ERROR(pending.front().get());
     }
@@ -175,7 +182,11 @@ Status CampaignRank::RunAnalysis() {
 }
 
 Status CampaignRank::ReduceSnapshot(RecordedSubscription& subscription, const Event& event) {
-  if (event.object) client_.VerifyObject(event.name, *event.object);
+  if (event.object) {
+    const WallTime now = GetWallTime();
+    client_.VerifyObject(event.name, *event.object);
+    SleepUntil(now + config_.GetComputeTime(index_, now - start_time_));
+  }
   if (event.object && config_.training_ranks > 0) {
     output_ = client_.GenerateVersion(
         config_.GetStream("reduced") + event.name.substr(event.name.find('/')),

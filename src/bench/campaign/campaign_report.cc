@@ -3,6 +3,8 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "bench/campaign/campaign_config.h"
+#include "bench/campaign/phase_report.h"
+#include "bench/campaign/plain_tcp_ranks.h"
 #include "bench/run_summary.h"
 #include "bench/statistics.h"
 
@@ -51,8 +53,13 @@ Result<CampaignConfig> FindConfig(const std::vector<HistoryRecord>& records) {
   return config->get<CampaignConfig>();
 }
 
-// True for a put that was due before its failed rank had resumed.
-bool IsExcluded(const RunSummary& summary, const StepOutcome& step) {
+// True for a put that was due before its failed rank had resumed, or that its producer's own faulty
+// link had to carry.
+bool IsExcluded(const CampaignConfig& config, const RunSummary& summary, const StepOutcome& step) {
+  if (summary.fault && config.ImpairsLink() && step.acknowledgement_time > summary.fault->time &&
+      summary.process_nodes.at(step.producer) == summary.fault->nodes.front()) {
+    return true;
+  }
   const auto start_time = summary.process_start_times.find(step.producer);
   return summary.fault && start_time != summary.process_start_times.end() &&
          start_time->second > summary.fault->time && step.due_time < start_time->second;
@@ -69,7 +76,7 @@ Window& ChooseWindow(const CampaignConfig& config, const RunSummary& summary, ui
                           stall_elapsed < config.stall_duration + config.period;
   if (is_stalled && config.stall == kAnalysisRole) return figures.stall;
   if (summary.fault && due_time >= summary.fault->time - config.period &&
-      due_time <= summary.fault->time + kFailureWindow) {
+      (due_time <= summary.fault->time + kFailureWindow || config.HasSlowPart())) {
     return figures.failure;
   }
   return is_stalled ? figures.stall : figures.steady;
@@ -80,8 +87,8 @@ bool IsOnSameNode(const RunSummary& summary, const StepOutcome& step) {
   return !node.empty() && node == summary.process_nodes.at(step.consumer);
 }
 
-void AddSnapshot(const RunSummary& summary, const StepOutcome& step, Window& window,
-                 SnapshotFigures& figures) {
+void AddSnapshot(const CampaignConfig& config, const RunSummary& summary, const StepOutcome& step,
+                 Window& window, SnapshotFigures& figures) {
   if (step.is_acknowledged) ++figures.acknowledged_count;
   if (step.was_refused) ++figures.refused_count;
   if (step.delivery_time && IsOnSameNode(summary, step)) ++figures.same_node_count;
@@ -91,7 +98,7 @@ void AddSnapshot(const RunSummary& summary, const StepOutcome& step, Window& win
     figures.first_due_time = std::min(figures.first_due_time, step.due_time);
     figures.last_delivery_time = std::max(figures.last_delivery_time, *step.delivery_time);
   }
-  if (IsExcluded(summary, step)) {
+  if (IsExcluded(config, summary, step)) {
     ++figures.excluded_count;
     return;
   }
@@ -110,7 +117,7 @@ SnapshotFigures ComputeSnapshotFigures(const CampaignConfig& config, const RunSu
       const auto entry = summary.steps.find({name, step});
       const StepOutcome outcome = entry == summary.steps.end() ? StepOutcome() : entry->second;
       Window& window = ChooseWindow(config, summary, rank, step, outcome.due_time, figures);
-      AddSnapshot(summary, outcome, window, figures);
+      AddSnapshot(config, summary, outcome, window, figures);
     }
   }
   return figures;
@@ -130,8 +137,8 @@ uint64_t CountUndelivered(const CampaignConfig& config, const RunSummary& summar
   return undelivered_count;
 }
 
-void ReportFailure(const RunSummary& summary, const FaultDetails& fault,
-                   const SnapshotFigures& figures, Report& report) {
+void ReportFailure(const CampaignConfig& config, const RunSummary& summary,
+                   const FaultDetails& fault, const SnapshotFigures& figures, Report& report) {
   const auto worst = ComputePercentile(figures.failure.handoff_seconds, 100);
   const auto steady_worst = ComputePercentile(figures.steady.handoff_seconds, 100);
   report.AddSeconds("worst_failure_handoff_seconds", "Worst hand-off through the failure", worst);
@@ -141,12 +148,16 @@ void ReportFailure(const RunSummary& summary, const FaultDetails& fault,
                          figures.failure.handoff_seconds);
   report.AddDistribution("failure_blocking_seconds", "Producer blocking, failure window",
                          figures.failure.blocking_seconds);
+  report.AddCount("excluded_put_count", "Puts of the faulty nodes left out",
+                  figures.excluded_count);
+  report.AddSeconds("diagnosis_seconds", "Time until status names the node",
+                    summary.diagnosis_time ? ToSeconds(*summary.diagnosis_time) : kInfiniteSeconds);
+  if (config.HasSlowPart()) return;
   report.AddSeconds("protection_restored_seconds", "Time to restore protection",
                     summary.repair_time ? ToSeconds(*summary.repair_time) : kInfiniteSeconds);
   report.AddCount("failed_node_count", "Failed nodes", fault.nodes.size());
   report.AddCount("failed_shard_leader_count", "Shards that they led", fault.led_shard_count);
   report.AddCount("failed_rank_count", "Ranks that they hosted", fault.processes.size());
-  report.AddCount("excluded_put_count", "Puts of those ranks left out", figures.excluded_count);
 }
 
 void ReportThroughput(const CampaignConfig& config, const SnapshotFigures& figures,
@@ -170,7 +181,9 @@ Result<Report> BuildCampaignReport(const std::vector<HistoryRecord>& records) {
   const SnapshotFigures figures = ComputeSnapshotFigures(*config, summary);
 
   Report report(config->benchmark, *config);
-  if (summary.fault) ReportFailure(summary, *summary.fault, figures, report);
+  if (!config->IsPaired() && !config->IsSaturated())
+    ReportPhases(*config, records, summary, report);
+  if (summary.fault) ReportFailure(*config, summary, *summary.fault, figures, report);
   const auto add_window = [&](const std::string& key, const std::string& label,
                               const Window& window) {
     report.AddDistribution(key + "_handoff_seconds", "Hand-off, " + label, window.handoff_seconds);
@@ -191,10 +204,15 @@ Result<Report> BuildCampaignReport(const std::vector<HistoryRecord>& records) {
       CountUndelivered(*config, summary, "snapshot") +
           (config->training_ranks > 0 ? CountUndelivered(*config, summary, "reduced") : 0),
       report);
-  if (summary.finished_ranks.size() != config->GetTotalRankCount()) {
-    report.AddViolation(fmt::format("{} of {} ranks finished", summary.finished_ranks.size(),
-                                    config->GetTotalRankCount()));
-  }
+  const size_t finished_count =
+      std::ranges::count_if(summary.finished_ranks, [](const std::string& rank) {
+        return !rank.starts_with(kTcpSenderRole) && !rank.starts_with(kTcpReceiverRole);
+      });
+  const bool replaces_ranks = !summary.fault || !config->RemovesMember();
+  const size_t expected_count =
+      config->GetTotalRankCount() - (replaces_ranks ? 0 : summary.fault->processes.size());
+  if (finished_count != expected_count)
+    report.AddViolation(fmt::format("{} of {} ranks finished", finished_count, expected_count));
   return report;
 }
 

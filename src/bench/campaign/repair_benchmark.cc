@@ -31,8 +31,8 @@ std::optional<WallTime> FindDetectionTime(const std::vector<HistoryRecord>& reco
 // The retained versions, and the figures of their repair.
 class RepairBenchmark {
  public:
-  RepairBenchmark(const RepairOptions& options, const ShapedNetwork& network)
-      : options_(options), config_(options.campaign.config), network_(network) {}
+  explicit RepairBenchmark(const RepairOptions& options)
+      : options_(options), config_(options.campaign.config) {}
 
   Status PutRetainedVersions(BenchSpace& space);
   Status VerifyRetainedVersions(BenchSpace& space) const;
@@ -44,7 +44,6 @@ class RepairBenchmark {
 
   const RepairOptions& options_;
   const CampaignConfig& config_;
-  const ShapedNetwork& network_;
   std::vector<VersionInfo> retained_versions_;
 };
 
@@ -52,7 +51,7 @@ Status RepairBenchmark::PutRetainedVersions(BenchSpace& space) {
   const uint32_t node_count = options_.campaign.space.local.node_count;
   retained_versions_.resize(size_t{node_count} * options_.retained_count);
   fmt::print(stderr, "Putting {} retained versions\n", retained_versions_.size());
-  ClientThreads threads(space, network_);
+  ClientThreads threads(space, *space.network());
   for (uint32_t node = 0; node < node_count; ++node) {
     threads.Start(node, [this, node, node_count](Client& client, const CallOptions& call) {
       const std::string name = GetRetainedName(node);
@@ -77,9 +76,9 @@ Status RepairBenchmark::VerifyRetainedVersions(BenchSpace& space) const {
   std::vector<uint32_t> hosts(options_.campaign.space.local.node_count);
   std::iota(hosts.begin(), hosts.end(), 0);
   ROSTRUM_RETURN_IF_ERROR(
-      network_.SetLinkRate(hosts, kLinkRateFactor * options_.link_bytes_per_second));
+      space.network()->SetLinkRate(hosts, kLinkRateFactor * config_.network.link_rate));
   const std::vector<NodeContact> nodes = ListUpNodes(*status);
-  ClientThreads threads(space, network_);
+  ClientThreads threads(space, *space.network());
   for (size_t first = 0; first < nodes.size(); ++first) {
     threads.Start(
         GetNodeIndex(nodes[first].name), [&, first](Client& client, const CallOptions& call) {
@@ -144,7 +143,7 @@ void RepairBenchmark::ReportRepairTime(const FaultDetails& fault, double repair_
           std::max(max_source_bytes, source_bytes[source.node] += byte_count / sources.size());
     }
   }
-  const auto link_rate = static_cast<double>(options_.link_bytes_per_second);
+  const auto link_rate = static_cast<double>(config_.network.link_rate);
   const auto survivor_count =
       static_cast<double>(options_.campaign.space.local.node_count - fault.nodes.size());
   const double campaign_rate =
@@ -163,7 +162,7 @@ void RepairBenchmark::ReportRepairTime(const FaultDetails& fault, double repair_
 
 Status RunRepairBenchmark(RepairOptions options) {
   CampaignOptions& campaign = options.campaign;
-  if (!campaign.space.space_path.empty() || options.link_bytes_per_second == 0) {
+  if (!campaign.space.space_path.empty() || campaign.config.network.link_rate == 0) {
     return {ErrorCode::kInvalidArgument,
             "bench repair needs a --link-rate above 0, and excludes --space"};
   }
@@ -174,13 +173,7 @@ Status RunRepairBenchmark(RepairOptions options) {
     local.ram_bytes = 16 * kMiB + (3 * replica_count * options.retained_count / 2 + 12) *
                                       campaign.config.snapshot_size;
   }
-  const auto network = ShapedNetwork::Create({local.node_count, options.link_bytes_per_second});
-  ROSTRUM_RETURN_IF_ERROR(network);
-  RepairBenchmark benchmark(options, **network);
-  local.edit_command = std::bind_front(&ShapedNetwork::WrapNodeCommand, network->get());
-  campaign.edit_rank_command = [&](const RankSpec& rank, std::vector<std::string>& arguments) {
-    (*network)->WrapCommand(GetNodeIndex(rank.node), arguments);
-  };
+  RepairBenchmark benchmark(options);
   campaign.before_run = std::bind_front(&RepairBenchmark::PutRetainedVersions, &benchmark);
   campaign.after_run = std::bind_front(&RepairBenchmark::VerifyRetainedVersions, &benchmark);
   return RunCampaign(campaign, std::bind_front(&RepairBenchmark::ExtendReport, &benchmark));

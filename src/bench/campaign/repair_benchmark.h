@@ -16,10 +16,10 @@ struct RepairOptions {
                                       .reduced_size = 6'000,
                                       .model_size = 20'000,
                                       .periods = 9,
+                                      .network = {.link_rate = 2'500'000},
                                       .fault = "silent-rack",
                                       .fault_period = 6},
                            .space = {.local = {.node_count = 100, .rack_count = 10}}};
-  uint64_t link_bytes_per_second = 2'500'000;
   uint32_t retained_count = 50;  // Snapshots that each node puts before the campaign.
 };
 

@@ -50,9 +50,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FanInConfig, reader_nodes, readers_per_node, 
 inline constexpr const char* kModelName = "model";
 
 inline std::string GetNodeName(uint32_t node_index) { return "n" + std::to_string(node_index); }
-inline uint32_t GetNodeIndex(const std::string& node_name) {
-  return std::stoul(node_name.substr(1));
-}
 
 // Runs functions on their own threads, each with a client on the host of one node.
 class ClientThreads {

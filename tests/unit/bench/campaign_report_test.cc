@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "bench/campaign/assignment_limit.h"
 #include "bench/campaign/campaign_config.h"
 #include "bench/run_summary.h"
 #include "bench/statistics.h"
@@ -139,6 +140,34 @@ TEST(StatisticsTest, ComputesNearestRankPercentiles) {
   EXPECT_EQ(ComputePercentile({4, 1, 3, 2}, 50), 2);
   EXPECT_EQ(ComputePercentile({4, 1, 3, 2}, 99), 4);
   EXPECT_EQ(ComputePercentile({1, kInfiniteSeconds}, 100), kInfiniteSeconds);
+}
+
+TEST_F(CampaignReportTest, SeparatesABusyConsumerFromTheDelivery) {
+  for (int64_t step = 1; step <= config_.periods; ++step)
+    FindRecord("poll", step).call_time = GetDueTime(step) + 80ms;
+  const auto json = BuildJson();
+  EXPECT_DOUBLE_EQ(json["phases"]["bursts"][3]["acknowledged"]["max"], 0.05);
+  EXPECT_DOUBLE_EQ(json["phases"]["bursts"][3]["delivered"]["max"], 0.1);
+  EXPECT_NEAR(json["handoff_causes"]["tail"]["put_seconds"], 0.05, 1e-9);
+  EXPECT_NEAR(json["handoff_causes"]["tail"]["consumer_busy_seconds"], 0.03, 1e-9);
+  EXPECT_NEAR(json["handoff_causes"]["tail"]["delivery_seconds"], 0.02, 1e-9);
+}
+
+TEST(AssignmentLimitTest, FollowsTheMembersAndTheirLinks) {
+  CampaignConfig config{.simulation_ranks = 60,
+                        .analysis_ranks = 20,
+                        .compute_time = 280ms,
+                        .fault = "kill-member",
+                        .fault_period = 2};
+  EXPECT_NEAR(ComputeAssignmentLimit(config, 1).back(), 0.56, 1e-9);
+  EXPECT_NEAR(ComputeAssignmentLimit(config, 2).back(), 0.84, 1e-9);
+
+  // Links of 5, 10 and 15 MB/s take 1, 2 and 3 snapshots in the same time.
+  config = {.simulation_ranks = 6,
+            .analysis_ranks = 3,
+            .snapshot_size = 10'000'000,
+            .network = {.link_rate = 10'000'000, .link_spread = 0.5}};
+  EXPECT_NEAR(ComputeAssignmentLimit(config, 1).back(), 2, 1e-9);
 }
 
 }  // namespace
