@@ -73,7 +73,7 @@ test-wheel: wheel build
 	.venv/bin/pytest tests/cluster/test_wheel.py
 
 lint: deps
-	cmake --preset lint --log-level=WARNING
+	cmake --preset release -B build/lint --log-level=WARNING
 	scripts/lint.py --jobs $(JOBS) $(FILES)
 
 format: deps

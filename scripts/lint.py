@@ -3,16 +3,25 @@
 
 import argparse
 import concurrent.futures
-import json
+import hashlib
 import os
 import re
 import subprocess
 import sys
 from pathlib import Path
 
+from translation_units import TranslationUnit, group_by_batch, read_translation_units, select_units
+
 ROOT = Path(__file__).resolve().parents[1]
-BUILD_DIRECTORY = "build/lint"
-CLANG_OPTIONS = ["-p", BUILD_DIRECTORY, "--extra-arg=-w"]  # g++ reports the compiler warnings.
+BUILD_DIRECTORY = Path("build/lint")
+# The checks of .clang-tidy that ignore or misjudge a source that another file includes.
+MAIN_FILE_CHECKS = [
+    "bugprone-suspicious-include",
+    "google-global-names-in-headers",
+    "misc-unused-alias-decls",
+    "misc-unused-using-decls",
+    "readability-duplicate-include",
+]
 TYPE_DEFINITION = re.compile(
     r"(?:class|struct|enum class) (?:ROSTRUM_EXPORT )?(\w+) (?:final|:|\{)"
 )
@@ -23,17 +32,44 @@ def list_git_files(*arguments: str) -> list[str]:
     return subprocess.check_output(["git", *arguments], text=True).splitlines()
 
 
-def find_translation_units(files: list[str]) -> list[str]:
-    """Return the compiled files among `files`, and one that includes each header."""
-    commands = json.loads(Path(BUILD_DIRECTORY, "compile_commands.json").read_text())
-    paths = sorted(os.path.relpath(command["file"]) for command in commands)
-    texts = {path: Path(path).read_text() for path in paths if Path(path).exists()}
-    units = texts.keys() & files
-    for header in (Path(file) for file in files if file.endswith(".h")):
-        users = [path for path in texts if f'{header.parent.name}/{header.name}"' in texts[path]]
-        if users and units.isdisjoint(users):
-            units.add(users[0])
-    return sorted(units, key=lambda path: -len(texts[path]))
+def plan_clang_commands(files: list[str]) -> list[list[str]]:
+    """Return the commands that check the C++ `files`, the longest first.
+
+    Most of the time of a check goes into library headers, so the sources of a directory are checked
+    as one translation unit. Each is also parsed alone, which finds missing includes.
+    """
+    units = read_translation_units(BUILD_DIRECTORY)
+    coroutine_files = [
+        file for file in files if re.search(r"co_(await|return)", Path(file).read_text())
+    ]
+    tidy = ["clang-tidy-16", "--quiet", "--config-file=.clang-tidy"]
+    query = ["clang-query-16", "-f=scripts/coroutine_rules.query"]
+    batch_checks = "--checks=" + ",".join(f"-{check}" for check in MAIN_FILE_CHECKS)
+    source_checks = "--checks=-*," + ",".join(MAIN_FILE_CHECKS)
+    batch_commands, source_commands = [], []
+    for batch in group_by_batch(select_units(units, files)):
+        if len(batch) == 1:
+            batch_commands.append([*tidy, *format_arguments(batch)])
+            continue
+        batch_commands.append([*tidy, batch_checks, *format_arguments(batch)])
+        for unit in batch:
+            # The batch has parsed the templates that this source does not instantiate.
+            arguments = [*format_arguments([unit]), "-fdelayed-template-parsing"]
+            source_commands.append([*tidy, source_checks, *arguments])
+    for batch in group_by_batch(select_units(units, coroutine_files)):
+        batch_commands.append([*query, *format_arguments(batch)])
+    return batch_commands + source_commands
+
+
+def format_arguments(batch: list[TranslationUnit]) -> list[str]:
+    """Return the arguments of a clang tool that parses `batch` as one translation unit."""
+    path = Path(batch[0].source)
+    if len(batch) > 1:
+        text = "".join(f'#include "{ROOT / unit.source}"\n' for unit in batch)
+        path = BUILD_DIRECTORY / "batches" / f"{hashlib.sha1(text.encode()).hexdigest()}.cc"
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(text)
+    return [str(path), "--", *batch[0].options, "-w"]  # g++ reports the compiler warnings.
 
 
 def plan_commands(files: list[str], fix: bool) -> list[list[str]]:
@@ -53,15 +89,7 @@ def plan_commands(files: list[str], fix: bool) -> list[list[str]]:
         commands.append(
             ["clang-format-16", "--dry-run", "--Werror", "--ferror-limit=1", *cpp_files]
         )
-        coroutine_files = [
-            file for file in cpp_files if re.search(r"co_(await|return)", Path(file).read_text())
-        ]
-        for unit in find_translation_units(cpp_files):
-            commands.append(["clang-tidy-16", "--quiet", *CLANG_OPTIONS, unit])
-        for unit in find_translation_units(coroutine_files):
-            commands.append(
-                ["clang-query-16", "-f=scripts/coroutine_rules.query", *CLANG_OPTIONS, unit]
-            )
+        commands += plan_clang_commands(cpp_files)
     return commands
 
 

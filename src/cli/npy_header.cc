@@ -14,8 +14,6 @@
 namespace rostrum {
 namespace {
 
-using Json = nlohmann::json;
-
 // A dtype as a Python literal, and its item size.
 struct NpyType {
   std::string literal;
@@ -25,19 +23,20 @@ struct NpyType {
 // A JSON string without ASCII escaping is also a Python literal.
 NpyType DescribeScalarType(const std::string& type) {
   if (type == "bfloat16") return {"[('bfloat16', '<u2')]", 2};
-  if (type.starts_with("float8_")) return {fmt::format("[({}, '|u1')]", Json(type).dump()), 1};
+  if (type.starts_with("float8_"))
+    return {fmt::format("[({}, '|u1')]", nlohmann::json(type).dump()), 1};
   const size_t digit_index = type.find_first_of("0123456789");
   const uint64_t count =
       digit_index == std::string::npos ? 0 : std::stoull(type.substr(digit_index));
-  return {Json(type).dump(), type.find('U') < digit_index ? 4 * count : count};
+  return {nlohmann::json(type).dump(), type.find('U') < digit_index ? 4 * count : count};
 }
 
-NpyType DescribeType(const Json& type);
+NpyType DescribeType(const nlohmann::json& type);
 
 // The format lists fields in the order of their offsets, with unnamed ones as padding.
-NpyType DescribeStructuredType(const Json& type) {
+NpyType DescribeStructuredType(const nlohmann::json& type) {
   std::multimap<uint64_t, size_t> indexes_by_offset;
-  for (const Json& offset : type.at("offsets"))
+  for (const nlohmann::json& offset : type.at("offsets"))
     indexes_by_offset.emplace(offset, indexes_by_offset.size());
   NpyType result{"["};
   const auto pad_to = [&](uint64_t offset) {
@@ -60,7 +59,7 @@ NpyType DescribeStructuredType(const Json& type) {
   return result;
 }
 
-NpyType DescribeType(const Json& type) {
+NpyType DescribeType(const nlohmann::json& type) {
   if (type.is_string()) return DescribeScalarType(type);
   if (type.is_object()) return DescribeStructuredType(type);
   NpyType subarray = DescribeType(type.at(0));
@@ -74,7 +73,8 @@ std::string DescribeDtype(const std::string& dtype) {
   if (!dtype.ends_with('}') && dtype.find('@') != std::string::npos) {
     throw std::invalid_argument("it is the long double of another kind of processor");
   }
-  return DescribeType(dtype.starts_with('{') ? Json::parse(dtype) : Json(dtype)).literal;
+  return DescribeType(dtype.starts_with('{') ? nlohmann::json::parse(dtype) : nlohmann::json(dtype))
+      .literal;
 }
 
 }  // namespace
