@@ -23,7 +23,7 @@ reserve on the disk would refuse such objects also in spaces that never have a d
 
 **Slow ranks under a quota.** Without a run, the puts of a fast rank before the slow one's first are the same as those of a
 stream with one name, which may fill its quota. In a run, the slow ranks' sizes are unknown until they put. Reserving
-more than half [blocked other runs](quota-reserve-for-slow-ranks.md).
+more than half [blocked other runs](bugs/quota-reserve-for-slow-ranks.md).
 
 **A flush without space or time.** What is only in RAM has nowhere to go if every node stops and the disks are full, or
 if SIGKILL comes first. Only writing before the acknowledgement avoids that, which is `durability="disk"`. Any

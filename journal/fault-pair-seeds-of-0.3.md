@@ -2,7 +2,7 @@
 
 | Build | Seeds | Failures |
 | --- | --- | --- |
-| "Destroy the logger after its thread has been joined" | About 13,500 from 100001 | About 1 in 330 broke I4, three hung or lost a version after a cold start ([both fixed](undecided-offers.md)); 101983 and 104533 deadlocked a full space; 106376, 112556 |
+| "Destroy the logger after its thread has been joined" | About 13,500 from 100001 | About 1 in 330 broke I4, three hung or lost a version after a cold start ([both fixed](bugs/undecided-offers.md)); 101983 and 104533 deadlocked a full space; 106376, 112556 |
 | "Offer an unreadable copy again every hour" | Those failures again, and about 11,300 from 114001 | 112556, 121880 |
 
 A change of the code changes what a seed does, so an earlier failure that passes now proves little by itself.
@@ -24,10 +24,10 @@ In 112556, the drain's move committed, the new holder's rack lost power, and the
 
 n3 failed while its answer was in transit, which no exchange excludes, and which equals a failure just after the move. The version kept its
 lineage, so no promise was broken. The oracle reports both seeds because a deletion that was decided before the failure takes effect after it.
-An exemption for that would also hide [the bug of a move](move-of-a-sole-replica.md), so the oracle stays as it is, and about one seed in
+An exemption for that would also hide [the bug of a move](bugs/move-of-a-sole-replica.md), so the oracle stays as it is, and about one seed in
 10,000 needs such a trace.
 
 The trace also showed that the drain finished within half a second, which is less than the source's check can take. That was
-[a real loss](move-of-a-sole-replica.md#a-drain-ended-before-that-check) in another order of events.
+[a real loss](bugs/move-of-a-sole-replica.md#a-drain-ended-before-that-check) in another order of events.
 
 **Later runs.** 24,358 further seeds between 200001 and 226000 passed: 3,981 on b716ccc, 8,099 on 272a8c1 and 12,278 on 5236ed3.

@@ -23,7 +23,7 @@ They ran again on 82586f9, three commits of code before the end: 16 jobs, 12 of 
 
 | Load | Report | Outcome |
 | --- | --- | --- |
-| Small `shard_memory` | `find_complete_step` returned no step. | [Fixed](step-search-with-skewed-answers.md). |
+| Small `shard_memory` | `find_complete_step` returned no step. | [Fixed](bugs/step-search-with-skewed-answers.md). |
 | The same | The final `status` said that a shard was near its budget. | It was, by 959 kB of 1.05 MB. What held the memory was not examined. |
 | Beyond `f` failures | Puts were fenced without a new run. | Their `begin_run` had fenced the run and then failed as *lost*. The checker counts only successful calls. |
 | `--max-copies=400` | Two asynchronous puts ended with an unknown outcome after 30 s, while nodes reserved more copies for repair than their limit. | Open. It came during a series of faults, and was not traced. |
@@ -33,7 +33,7 @@ They ran again on 82586f9, three commits of code before the end: 16 jobs, 12 of 
 
 - Fault-pair seeds 300001 to 308000 passed on 347edb6.
 - The Python tests of 8ba5498 ran without root, in three parts on two cores each, beside other load. 27 could not write to root's build directory, and were not repeated.
-  One found [a wrong status](status-with-outdated-counts.md). In `test_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files`, clients gave up on nodes that answered no ping in time, while the machine's load average was above 200. It passes on two cores at a load average of 60.
+  One found [a wrong status](bugs/status-with-outdated-counts.md). In `test_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files`, clients gave up on nodes that answered no ping in time, while the machine's load average was above 200. It passes on two cores at a load average of 60.
 
 ## A further check
 
@@ -48,11 +48,11 @@ They ran again on 82586f9, three commits of code before the end: 16 jobs, 12 of 
 
 A last tester tried the remaining corrections on a3ea842, with 53 faults of racks or the whole space and about 8,900 step searches. Its four finds, three of them regressions, are in the README's known issues.
 
-On fe016e5, which lacks the [end of a poll's loss report](poll-reported-an-ended-loss.md) and the [domains of a joint configuration](voter-replacement-dropped-the-domains.md), 1,000 nodes on one machine recovered from a rack's failure, and 400 new seeds of the system simulation passed. Of the fault-pair seeds 400001 to 404000, 401990 failed:
+On fe016e5, which lacks the [end of a poll's loss report](bugs/poll-reported-an-ended-loss.md) and the [domains of a joint configuration](bugs/voter-replacement-dropped-the-domains.md), 1,000 nodes on one machine recovered from a rack's failure, and 400 new seeds of the system simulation passed. Of the fault-pair seeds 400001 to 404000, 401990 failed:
 a drain's target crashed while its answer was in transit, so the source deleted the only replicas of two regenerable versions. No exchange of messages excludes that.
 
 The Python tests also ran twice while their filesystem was frozen for 1.5 to 2.5 s about every 15 s. 24 failed. In 20, a put with a timeout of a few seconds rightly had an unknown outcome,
-so those tests can fail on a disk that stalls. Two failed because they rename files across filesystems, and in one a put avoided a stalled node. One showed the [split votes](split-votes-on-slow-disks.md).
+so those tests can fail on a disk that stalls. Two failed because they rename files across filesystems, and in one a put avoided a stalled node. One showed the [split votes](bugs/split-votes-on-slow-disks.md).
 
 ## Leads that were not examined
 

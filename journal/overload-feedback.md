@@ -13,7 +13,7 @@ the machine's load average at 120 to 360 on 32 cores, so the runs differ in more
 | The same, with one node killed per second instead | 4 | 17,286 | 0 | 0.5 s | 1.4 s | |
 
 No version was lost, and no healthy node was declared dead. In the last run, `status` never showed a healthy node as
-suspect. The run with 1,000 nodes of `suspicion-storm.md` was not repeated.
+suspect. The run with 1,000 nodes of `bugs/suspicion-storm.md` was not repeated.
 
 **Cause, from the logs and from reading.** Repair and new connections delayed event loops by hundreds of milliseconds,
 which caused suspicions and elections. After 0.8 s, each waiting call also went to every follower, and then through each

@@ -10,7 +10,7 @@ reads the old request.
 that epoch. The shard records no decision. A client whose call still runs repeats the attempt with the shard's epoch and the same put id, so the put still commits
 at most once, and its successors keep their order. A call that has ended repeats nothing.
 
-[An earlier plan](put-decisions.md) refused such a put for good, which needed a new id and a proof that the old one had not committed. It also
+[An earlier plan](../put-decisions.md) refused such a put for good, which needed a new id and a proof that the old one had not committed. It also
 assumed that the first put after each deletion would be copied twice. The replies to `Hello`, `BeginPut`, a put and a stream change now report the epoch, so a large put
 learns it before its copy. The check is the shard's last one, so a put that waits for capacity waits as before.
 

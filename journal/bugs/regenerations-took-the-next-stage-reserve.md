@@ -5,7 +5,7 @@ read-ahead, then had versions regenerated until nothing was free. The consumer c
 
 **Cause.** An awaited regeneration [takes the whole reserve before it evicts](eviction-across-recipes.md), and a put evicted nothing.
 
-**Options.** Evicting first again would bring back the loss of versions that would have fitted. [Reservations](reserved-replicas.md) alone
+**Options.** Evicting first again would bring back the loss of versions that would have fitted. [Reservations](../reserved-replicas.md) alone
 made the tester's scripts pass, but not a failure in which the workers restart too: repairs then fill the nodes first.
 
 **Fix.** A node remembers the copies that it has admitted into its reserve. When it refuses a put for which that reserve exists (a stream

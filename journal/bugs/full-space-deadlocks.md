@@ -5,7 +5,7 @@ unreleased work had traced such seeds; unit tests confirmed its first two causes
 
 **Cause.** (1) A durable put freed disk space by loading a block as a prefetch, which may not evict unread
 prefetches. That work attributes seeds 15445 and 24877 of
-[verified-replicas.md](verified-replicas.md#32000-seeds) to it. (2) Spill refilled each gap with a tiny pack
+[verified-replicas.md](../verified-replicas.md#32000-seeds) to it. (2) Spill refilled each gap with a tiny pack
 block, so 40 durable puts lost 45 kB of 137 kB of free capacity. (3) The reserve of copies did not depend on
 the output's `keep_last`. (4) A failed disk admitted durable puts, because its movable replicas counted as
 free space.

@@ -24,4 +24,4 @@ larger `shard_memory`. A budget below what its outputs remember, up to 1 MiB eac
 
 **Test.** `test_event_sequences_in_full_shard.py`, which failed in 3 of 3 runs without the fix, and
 `ShardCapacityTest.EventSequencesOfOutputsWithoutABacklogMayExceedTheBudget`. The tester's case with 12,348 inputs now gets as far as
-[the limit of 8,192 input names](event-sequences.md#bounding-the-history).
+[the limit of 8,192 input names](../event-sequences.md#bounding-the-history).

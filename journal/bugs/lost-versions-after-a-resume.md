@@ -3,7 +3,7 @@
 Found by an independent tester (a model). A version whose holders had died long before `down` read as
 unavailable, and was listed as live, for 30 times `failure_timeout` after every resume.
 
-**Cause.** [Verdicts expire](expiring-loss-verdicts.md) when the space restarts, and the new probe waited for
+**Cause.** [Verdicts expire](../expiring-loss-verdicts.md) when the space restarts, and the new probe waited for
 every holder that had died before the cold start.
 
 **Attempt, undone.** The shard skipped the wait for a verdict that preceded `down`. Another tester (a model) then started

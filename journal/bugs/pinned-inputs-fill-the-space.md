@@ -12,7 +12,7 @@ once.
 id. The state remains until outputs retire or a node joins. Dropping a replica of the inputs first would let
 one failure lose outputs. Reserving the replicas at the put would refuse the puts that lineage lets fit today.
 
-Puts [now make that reservation](reserved-replicas.md), so the state needs the loss of a node's capacity.
+Puts [now make that reservation](../reserved-replicas.md), so the state needs the loss of a node's capacity.
 
 **Cost.** A status request visits each retired input.
 

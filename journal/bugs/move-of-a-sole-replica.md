@@ -2,7 +2,7 @@
 
 Found by `FaultPairTest`. The oracle had exempted it. A scripted crash of the target between its offer and the
 commit lost a version with `tolerated_failures=0`, although its first holder had no fault. That fits the two
-unexplained losses of [the independent check](independent-check.md), whose histories I did not have.
+unexplained losses of [the independent check](../independent-check.md), whose histories I did not have.
 
 **Cause.** The shard still counted the failed target, and the source deleted its copy on the drop.
 
@@ -19,7 +19,7 @@ shard wait up to an eighth of `failure_timeout`.
 
 ## A drain ended before that check
 
-Found while tracing [a seed of the fault pairs](fault-pair-seeds-of-0.3.md). With the same crash of the target during a drain, the
+Found while tracing [a seed of the fault pairs](../fault-pair-seeds-of-0.3.md). With the same crash of the target during a drain, the
 version was still lost. The shard no longer listed the source, and the source reported nothing while it waited for the target's answer, so the drain
 finished and the process exited with the only copy.
 

@@ -13,5 +13,5 @@ are removed.
 fence now counts as that answer, unless the node votes in a fenced shard.
 
 **A wait for a failed founder.** The command waited for its whole timeout of 10 minutes. It now fails after two probes
-that the founder's process does not answer. Whether this was the cause of the one hang in `verified-replicas.md` is
+that the founder's process does not answer. Whether this was the cause of the one hang in `../verified-replicas.md` is
 unknown.

@@ -1,6 +1,6 @@
 # `find_complete_step` reported no step beside a running producer
 
-Found by an independent tester's checker (a model), in the [last check of the promises](last-check-of-0.3.md). A link was cut, the call took 1.2 s, and it returned
+Found by an independent tester's checker (a model), in the [last check of the promises](../last-check-of-0.3.md). A link was cut, the call took 1.2 s, and it returned
 `None` although a step had been complete throughout. A stage takes that for a first start.
 
 **Cause.** The shards answer at different times. The late one had retired every step that the early ones had listed, and they had not yet had its newer ones.

@@ -1,0 +1,138 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. It describes the code
+at the time of the decision; [docs/](../docs) describes the present. [bugs/](bugs) has one record for each bug.
+
+## Foundations (`base`, `protocol`, `net`)
+
+- [What existing staging systems do, and where we differ](existing-systems.md)
+- [Coroutines over abstract I/O, and reflected structs as schemas](runtime-and-encoding.md)
+- [The event loop and RPC](event-loop-and-rpc.md)
+- [Stored formats that can grow](stored-formats.md)
+- [Copying and checksumming](copy-path.md)
+- [The latency of a small hand-off](small-object-latency.md)
+
+## Consensus (`raft`)
+
+- [Why consensus is our own](own-consensus.md)
+- [Recovering a group whose majority restarted](consensus-recovery.md)
+- [Voters whose disks fail](voter-faults.md)
+- [Recovering from a lost majority](lost-majority.md)
+- [A recovery of every group undid stream changes](recovery-of-every-group.md)
+- [Readers and counters ignored the recovery generation](counters-after-recovery.md)
+- [Wrong answers that the nodes cannot detect](undetectable-rollbacks-and-majorities.md)
+
+## Membership (`cluster`)
+
+- [The controller: decisions in the log, and phases for stopping and starting](controller.md)
+- [Failure detection without the controller](failure-detection.md)
+- [The pause after a silent failure](failure-pause.md)
+- [False suspicions and elections sustained an overload](overload-feedback.md)
+- [What lets `down` report success](down-evidence.md)
+
+## Directory (`directory`)
+
+- [The directory's state: compact rows, copy-on-write snapshots, bounded log entries](directory-state.md)
+- [Bounding the steps of a shard's leader](bounded-leader-steps.md)
+- [Latency during snapshots and voter changes, and ten million versions](metadata-latency.md)
+- [Reclaiming names](name-reclamation.md)
+- [Suspected bugs of the shards that were not changed](limits-of-bounded-shard-state.md)
+- [The order and the finality of decisions on puts](put-decisions.md)
+- [Sequences that identify an input](event-sequences.md)
+- [A commit in flight exceeded `max_bytes`](quota-across-leader-changes.md)
+
+## Repair (`directory/repair`)
+
+- [Repair scheduling: a queue per source, and a window that follows the link](repair-scheduling.md)
+- [Hedging a slow repair](repair-hedging.md)
+- [Hand-offs during a repair](repair-latency.md)
+- [A loss verdict outlived the return of its holders](expiring-loss-verdicts.md)
+- [Replicas that are known to work](verified-replicas.md)
+
+## Subscriptions (`directory/subscription`)
+
+- [Assigning a group's names without an assigner](group-assignment.md)
+- [Keeping pollers away from a shard](pollers.md)
+
+## Runs and checkpoints (`directory/runs`, `archive`)
+
+- [Runs](runs.md)
+- [Wrong answers at the edges of runs](run-corrections.md)
+- [Checkpoints: the cut, the pins and the restore](checkpoints.md)
+
+## Lineage (`directory/lineage`)
+
+- [Lineage: who holds what, and how it fails safely](lineage.md)
+- [Lineage when the whole stage fails or changes](lineage-workers.md)
+- [A put with lineage reserves its replicas](reserved-replicas.md)
+- [Reservations ended with their node's process](reservations-after-a-restart.md)
+
+## Memory and disk (`store`)
+
+- [Best-fit ranges against fixed frames](arena-allocator.md)
+- [The arena's pages and allocator](arena-pages.md)
+- [Saturated pairs in a small arena](saturated-arena.md)
+- [The layout of the disk tier](spill-files.md)
+- [Which replicas leave RAM](spill-victims.md)
+- [Pacing spill so that commits stay fast](spill-pacing.md)
+- [Where puts lose time during a stall](spill-put-latency.md)
+- [Reading a backlog back](read-back.md)
+- [Overflow to idle nodes](overflow.md)
+- [Admission that lets a full space drain](admission.md)
+- [Reserves for every resource, and the flush onto small disks](full-space.md)
+- [Repair before puts in a full space](repair-in-a-full-space.md)
+- [Capacity faults that remain](capacity-limits-that-remain.md)
+
+## Transfers (`transfer`)
+
+- [Moving chunks between nodes](bulk-transfer.md)
+- [Send method, streams, chunks, burst order and pages](send-path.md)
+- [Hand-offs beside a broadcast](background-traffic.md)
+- [Serving hundreds of simultaneous readers](fan-in.md)
+- [CPU time per delivered byte](cpu-per-byte.md)
+
+## Puts and the node (`node`)
+
+- [The replica on the consumer's node, or on an idle peer](replica-placement.md)
+- [Hand-off speed: the roofline, and the comparison with the baseline](handoff-speed.md)
+- [The rate of small puts](small-put-rate.md)
+- [Signals and limits that end every node at once](process-limits.md)
+
+## Clients (`client`, `python`, `fortran`)
+
+- [The client library's threads, failover and fork handling](client-library.md)
+- [Language bindings](language-bindings.md)
+- [Exits and signal handlers in the client](exit-and-signals.md)
+- [Which batches a commit acknowledges](prefetched-batches.md)
+
+## Launching (`launch`)
+
+- [Launching and packaging](launching-and-packaging.md)
+- [One Slurm step per host, and no srun](slurm-steps.md)
+- [`rostrum run` and its standby](run-supervision.md)
+
+## Measurements (`bench`)
+
+- [Baseline](baseline.md)
+- [Measuring hand-offs without disturbing them](benchmark-method.md)
+- [What timing every operation found](every-operation.md)
+- [The campaign at a thousand nodes](campaign-on-one-machine.md)
+- [The campaign on separate machines](separate-machines.md)
+- [What the safety work of 0.2 costs](cost-of-safety.md)
+- [What the fixes of 0.3 cost on the put and get paths](cost-of-the-0.3-fixes.md)
+- [Where the time goes at full size (66f9ddb)](time-at-full-size-0.3.md)
+
+## Tests and reviews
+
+- [Seeded simulation](simulation.md)
+- [A week of failures in one run](soak.md)
+- [Checking the promises from outside](independent-check.md)
+- [Independent checks of 0.3](independent-checks-of-0.3.md)
+- [The last checks of 0.3](last-check-of-0.3.md)
+- [New seeds of the fault pairs](fault-pair-seeds-of-0.3.md)
+- [The fault tests missed three kinds of bug](checker-cases-for-rollbacks-and-recovery.md)
+- [An independent review of changed tests and exemptions](changed-tests-review.md)
+- [Independent review of deletions, node exits and successful exits](destructive-paths-review.md)
+- [Review of the changed tests and documents](review-of-the-later-changes.md)
+- [Contradictions and weaker promises in the manual](review-of-the-manual.md)
+- [What became of the unconfirmed leads](leads-of-the-testers.md)
