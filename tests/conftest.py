@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import PRESET, TEST_DIRECTORY, Cluster, run_program
+from disk_faults import build_library
+from harness import PRESET, SOURCE_DIRECTORY, TEST_DIRECTORY, Cluster, run_program
 from shaped_network import enter_empty_network, open_shaped_network
 from virtual_hosts import VirtualSite, can_create_hosts
 
@@ -90,10 +91,7 @@ def make_tmpfs_prefix():
 def build_preload_library(name, tmp_path_factory):
     if PRESET != "release":
         pytest.skip("a sanitizer's runtime must be the first library of a process")
-    path = tmp_path_factory.mktemp("library") / f"{name}.so"
-    source = Path(__file__).parent / f"cluster/programs/{name}.c"
-    run_program("gcc", "-shared", "-fPIC", "-o", path, source, "-ldl")
-    return path
+    return build_library(tmp_path_factory.mktemp("library"), name)
 
 
 @pytest.fixture(scope="session")
@@ -105,6 +103,14 @@ def fault_library(tmp_path_factory):
 @pytest.fixture(scope="session")
 def quota_library(tmp_path_factory):
     return build_preload_library("quota_library", tmp_path_factory)
+
+
+@pytest.fixture(scope="session")
+def prefix(tmp_path_factory):
+    """The directory of an installation of the release build."""
+    directory = tmp_path_factory.mktemp("prefix")
+    run_program("cmake", "--install", SOURCE_DIRECTORY / "build/release", "--prefix", directory)
+    return directory
 
 
 @pytest.fixture(scope="module")

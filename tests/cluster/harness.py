@@ -93,6 +93,21 @@ def find_processes(argument):
     return pids
 
 
+def is_process_running(pid):
+    """Return False for a process that has exited, also if it is a zombie."""
+    return Path(f"/proc/{pid}/cwd").exists()
+
+
+def capture_error(function, *arguments, **options):
+    """Return None if the call succeeds, and otherwise a description of its rostrum.Error."""
+    start_time = time.monotonic()
+    try:
+        function(*arguments, **options)
+    except rostrum.Error as error:
+        return f"{type(error).__name__} after {time.monotonic() - start_time:.1f} s: {error}"
+    return None
+
+
 def wait_until(condition, timeout=60, description="the condition"):
     """Return the first true value of `condition()`."""
     deadline = time.monotonic() + timeout

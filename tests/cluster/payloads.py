@@ -27,6 +27,17 @@ def check_payload(client, info, **options):
     assert is_intact, f"version {info.version} of {info.name} has wrong bytes"
 
 
+def list_lost_versions(client, infos):
+    """Return the elements of `infos` whose get raises LostError, and verify the others."""
+    lost_infos = []
+    for info in infos:
+        try:
+            check_payload(client, info)
+        except rostrum.LostError:
+            lost_infos.append(info)
+    return lost_infos
+
+
 def put_until_backpressure(client, name, size, timeout=2):
     """Return the acknowledged versions and the error. "{}" in `name` stands for the step."""
     infos = []

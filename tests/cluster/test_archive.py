@@ -10,20 +10,7 @@ import numpy as np
 import pytest
 
 import rostrum
-
-
-def list_events(client, stream, group):
-    """Describe all that `group` would receive from a closed stream."""
-    events = []
-    with client.subscribe([stream, f"{stream}/*"], group=group) as subscription:
-        for event in subscription:
-            details = event.object and (
-                event.object.step,
-                event.object.checksum,
-                event.object.attrs,
-            )
-            events.append((event.name, event.version, event.last_version, event.kind, details))
-    return sorted(events)
+from events import list_events
 
 
 def test_stream_moves_with_its_versions_and_group_positions(start_cluster, tmp_path):

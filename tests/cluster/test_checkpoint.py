@@ -1,21 +1,18 @@
 """`rostrum checkpoint` and `rostrum up --restore`."""
 
-import concurrent.futures
 import contextlib
-import itertools
 import os
 import re
 import signal
-import subprocess
-import threading
 
 import pytest
 
 import rostrum
-from harness import EXECUTABLE, run_program, spawn_process, wait_until
-from test_archive import list_events
-from test_up_down import LocalSpace
-from test_voter_faults import flip_bit
+from background import run_repeatedly, start_checkpoint
+from disk_faults import flip_bit
+from events import list_events
+from harness import EXECUTABLE, run_program, wait_until
+from local_space import LocalSpace
 
 SIZE = 1_000_000
 
@@ -38,30 +35,6 @@ def restore_space(target, directory):
     with rostrum.connect(target.path) as client:
         yield client
     target.run("down", "--discard")
-
-
-@contextlib.contextmanager
-def run_repeatedly(*functions):
-    """Call each function with 1, 2, 3, ... on a thread of its own."""
-    is_stopped = threading.Event()
-
-    def repeat(function):
-        for number in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.count(1)):
-            function(number)
-
-    with concurrent.futures.ThreadPoolExecutor(len(functions)) as executor:
-        futures = [executor.submit(repeat, function) for function in functions]
-        try:
-            yield
-        finally:
-            is_stopped.set()
-        for future in futures:
-            future.result()
-
-
-def start_checkpoint(cluster, directory, *options):
-    command = [EXECUTABLE, "checkpoint", directory, f"--space={cluster.space}", *options]
-    return spawn_process(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
 
 @contextlib.contextmanager

@@ -8,12 +8,9 @@ from pathlib import Path
 import pytest
 
 import rostrum
+from disk_faults import list_spill_files
 from harness import run_program
 from payloads import KIB, MIB, check_payload, put_payload, put_until_backpressure, sum_node_field
-
-
-def list_spill_files(node):
-    return sorted(node.data_directory.rglob("spill/*"))
 
 
 def flip_bits(path):
@@ -38,7 +35,7 @@ def test_damaged_spill_files_are_read_from_another_replica(start_cluster, damage
     cluster = start_cluster(3, ram="16MiB")
     client = cluster.connect("n0")
     infos = put_backlog(client, size)
-    for path in list_spill_files(cluster.nodes[0]):
+    for path in list_spill_files(cluster.nodes[0], "*"):
         damage(path)
 
     for info in infos:
@@ -53,7 +50,7 @@ def test_version_whose_replicas_are_all_corrupt_is_lost(start_cluster):
     client = cluster.connect("n0")
     info = put_payload(client, "snapshot/0", 1, 20 * MIB)
     for node in cluster.get_holders(info):
-        flip_bits(*list_spill_files(node))
+        flip_bits(*list_spill_files(node, "*"))
     with pytest.raises(rostrum.LostError):
         client.get(info.name)
 
@@ -107,7 +104,7 @@ def test_node_killed_during_spill_loses_nothing_and_leaks_no_disk_space(start_cl
         runs = [
             executor.submit(put_backlog, client, size, 96 * MIB) for size in (200 * KIB, 3 * MIB)
         ]
-        cluster.wait_until(lambda: len(list_spill_files(victim)) > 1)
+        cluster.wait_until(lambda: len(list_spill_files(victim, "*")) > 1)
         victim.restart()
         infos = [info for run in runs for info in run.result()]
 

@@ -4,8 +4,8 @@ import re
 
 import pytest
 
+from client_programs import SYSTEM_PYTHON, require_modules
 from harness import SOURCE_DIRECTORY, make_environment, run_cli, run_program
-from test_torch import PYTHON, require_modules
 
 CODE_BLOCK = re.compile(
     r"(?<!<!-- not run -->\n)^```(sh|python)\n(.*?)^```", re.MULTILINE | re.DOTALL
@@ -49,7 +49,7 @@ def test_page(start_cluster, page):
 
 def test_pytorch_page(start_cluster):
     require_modules("rostrum, torch")
-    run_snippets("docs/pytorch.md", start_cluster().directory, PYTHON)
+    run_snippets("docs/pytorch.md", start_cluster().directory, SYSTEM_PYTHON)
 
 
 def test_links_have_targets():

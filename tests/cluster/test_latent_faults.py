@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from disk_faults import list_spill_files
 from payloads import KIB, MIB, check_payload, put_payload
 from versions import list_voters, wait_for_protection
 
@@ -28,10 +29,6 @@ def put_on_disk(node, count=3):
 
 def list_holders(cluster, client, info):
     return cluster.get_holders(client.stat(info.name, version=info.version))
-
-
-def list_spill_files(node):
-    return list(node.data_directory.rglob("spill/*.*"))
 
 
 def start_nodes(nodes):

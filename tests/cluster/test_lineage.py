@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import rostrum
+from recipes import repeat_bytes
 
 
 @pytest.fixture
@@ -31,10 +32,6 @@ def put_dependent_output(cluster, function, input_data, worker_nodes=("n1", "n2"
     info = cluster.wait_until(put_output, description="a put to rely on lineage")
     assert cluster.get_holders(info) == [cluster.nodes[6]]
     return info
-
-
-def repeat_bytes(inputs, _parameters):
-    return bytes(inputs[0].data) * 3
 
 
 def test_output_regenerates_in_a_stream_at_its_quota(cluster):

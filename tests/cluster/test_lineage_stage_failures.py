@@ -6,6 +6,7 @@ import pytest
 
 import rostrum
 from lineage_stage import RECIPE, LineageStage, compute_output
+from versions import wait_for_problem
 
 FAILURE_TIMEOUT = 2
 
@@ -29,14 +30,6 @@ def start_stage(create_cluster):
     yield start
     for stage in stages:
         stage.kill_workers()
-
-
-def wait_for_problem(cluster, *words):
-    return cluster.wait_for_status(
-        lambda status: any(all(word in text for word in words) for text in status["problems"]),
-        timeout=30,
-        description=f"a problem with {words}",
-    )
 
 
 def restart_all_nodes(cluster):
@@ -66,7 +59,7 @@ def test_versions_await_the_workers_of_a_restarted_stage(start_space, start_stag
     with client.subscribe("output/0", group="analysis") as subscription:
         time.sleep(4 * FAILURE_TIMEOUT)  # A version without a holder is lost after two.
         assert cluster.get_status()["versions"]["lost"] == 0
-        wait_for_problem(cluster, "await a worker", RECIPE, '"output"')
+        wait_for_problem(cluster, "await a worker", RECIPE, '"output"', timeout=30)
         stage.start_worker("n3")
         consume_outputs(stage, subscription, 300)
     assert client.find_complete_step("output/0", 1) == 300
@@ -117,7 +110,7 @@ def test_stage_that_restarts_with_other_code_loses_nothing(start_space, start_st
     cluster.wait_until(lambda: stage.get_recipe_status()["trust"] == "mismatched")
     time.sleep(3 * FAILURE_TIMEOUT)
     assert cluster.get_status()["versions"]["lost"] == 0
-    wait_for_problem(cluster, "await a worker", "checksum")
+    wait_for_problem(cluster, "await a worker", "checksum", timeout=30)
     stage.start_worker("n3")
     stage.check_readable(infos)
 

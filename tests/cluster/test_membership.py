@@ -10,6 +10,7 @@ import pytest
 
 import rostrum
 from harness import make_environment, spawn_process
+from restarts import copy_space_directory
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
 
@@ -46,12 +47,6 @@ def test_init_refuses_a_used_space_whose_disks_are_all_empty(start_cluster):
 
     result = cluster.run_cli("init", "--expect-nodes=3", check=False)
     assert "initialized earlier" in result.stderr
-
-
-def copy_space_directory(cluster, node):
-    """Give `node` its own copy without contact files, as on a host without a shared filesystem."""
-    node.options["space"] = cluster.directory / f"space-{node.name}"
-    shutil.copytree(cluster.space, node.options["space"], ignore=shutil.ignore_patterns("contact*"))
 
 
 def test_join_endpoints_form_and_recover_a_space_without_a_shared_filesystem(create_cluster):

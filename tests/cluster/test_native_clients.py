@@ -1,29 +1,14 @@
 """C, C++ and Fortran programs that are built against an installation."""
 
-import os
 import re
-import shlex
-from pathlib import Path
 
 import numpy as np
 import pytest
 
+from client_programs import PROGRAMS, query_pkg_config
 from harness import SOURCE_DIRECTORY, make_environment, run_program
 
-PROGRAMS = Path(__file__).parent / "programs"
 WARNINGS = ["-Wall", "-Wextra", "-pedantic", "-Werror"]
-
-
-@pytest.fixture(scope="module")
-def prefix(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("prefix")
-    run_program("cmake", "--install", SOURCE_DIRECTORY / "build/release", "--prefix", directory)
-    return directory
-
-
-def query_pkg_config(prefix, *options):
-    environment = os.environ | {"PKG_CONFIG_PATH": str(next(prefix.rglob("pkgconfig")))}
-    return shlex.split(run_program("pkg-config", *options, "rostrum", env=environment).stdout)
 
 
 def build_program(prefix, directory, *compile_command):

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
+from client_programs import PROGRAMS, query_pkg_config
 from harness import make_environment, run_program
-from test_native_clients import PROGRAMS, prefix, query_pkg_config  # noqa: F401
 
 
 @pytest.fixture
-def compile_program(prefix, tmp_path):  # noqa: F811
+def compile_program(prefix, tmp_path):
     def run_compiler(source, *options, check=True):
         command = ["g++", "-std=c++20"]
         if source.endswith(".f90"):

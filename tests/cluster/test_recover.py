@@ -7,8 +7,8 @@ import pytest
 
 import rostrum
 from lineage_stage import LineageStage
-from test_unique_names import put_names
-from versions import check_versions, list_voters, put_versions, wait_for_protection
+from restarts import start_nodes
+from versions import check_versions, list_voters, put_names, put_versions, wait_for_protection
 
 OPTIONS = {"failure_timeout": "2s"}
 
@@ -20,13 +20,6 @@ def put_committed_versions(client, count=24):
     versions = put_versions(client, count=count)
     put_versions(client, "padding", count)
     return versions
-
-
-def start_nodes(nodes):
-    for node in nodes:
-        node.start(wait=False)
-    for node in nodes:
-        node.wait_for_port()
 
 
 def is_readable(client, name, **selector):

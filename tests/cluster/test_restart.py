@@ -10,16 +10,12 @@ import time
 import pytest
 
 import rostrum
+from restarts import stop_space
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
 
 def get_incarnations(cluster):
     return [node["incarnation"] for node in cluster.get_status()["nodes"]]
-
-
-def stop_space(cluster):
-    cluster.run_cli("down")
-    assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
 
 
 def terminate_nodes(cluster):

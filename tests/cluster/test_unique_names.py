@@ -3,11 +3,7 @@
 import pytest
 
 import rostrum
-
-
-def put_names(client, names):
-    for future in [client.put_async(name, b"x", sequence=7, timeout=20) for name in names]:
-        future.result()
+from versions import put_names
 
 
 def test_retired_names_do_not_fill_a_shard(start_cluster, tmp_path):

@@ -13,47 +13,12 @@ from harness import (
     EXECUTABLE,
     find_processes,
     make_environment,
-    run_cli,
     run_program,
     spawn_process,
     wait_until,
 )
+from local_space import DATA, LocalSpace
 from virtual_hosts import can_create_hosts
-
-DATA = os.urandom(1_000_000)
-
-
-class LocalSpace:
-    def __init__(self, directory):
-        self.path = directory / "space with blank"
-        self.data_directory = directory / "data"
-
-    def run(self, *arguments, **options):
-        return run_cli(*arguments, "--space", self.path, **options)
-
-    def start(self, *arguments, node_count=4, **options):
-        sizes = ["--ram", "16MB", "--disk", "64mb", "--data-dir", self.data_directory]
-        return self.run("up", "--nodes", node_count, *sizes, *arguments, **options)
-
-    def list_nodes(self):
-        return {
-            node["name"]: node for node in json.loads(self.run("status", "--json").stdout)["nodes"]
-        }
-
-    def find_processes(self):
-        return find_processes(f"--space={self.path}")
-
-    def close(self):
-        for pid in self.find_processes():
-            os.kill(pid, signal.SIGKILL)
-
-    def put_object(self):
-        with rostrum.connect(self.path, node="n0") as client:
-            return client.put("a", DATA)
-
-    def read_object(self):
-        with rostrum.connect(self.path) as client:
-            return client.get("a", wait=True).data
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from disk_faults import flip_bit
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
 
@@ -129,14 +130,6 @@ def test_node_whose_log_is_unreadable_starts_without_votes(start_cluster):
     node.start()
     wait_for_replacement(cluster, [node])
     check_versions(client, versions)
-
-
-def flip_bit(path):
-    with path.open("r+b") as file:
-        file.seek(100)
-        byte = file.read(1)[0]
-        file.seek(100)
-        file.write(bytes([byte ^ 1]))
 
 
 @pytest.mark.parametrize("damage", [flip_bit, Path.unlink])

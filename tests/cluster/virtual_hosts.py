@@ -230,3 +230,11 @@ class VirtualSite:
     def close(self):
         for host in [self.login, *self.hosts]:
             host.power_off()
+
+
+def start_space_on_hosts(site):
+    """Start one node on each compute host of `site`, without ssh or Slurm."""
+    site.login.run("rostrum", "create")
+    for host in site.hosts:
+        host.run_script(f"rostrum node --detach --listen eth0 {NODE_OPTIONS}")
+    site.login.run("rostrum", "init", f"--expect-nodes={len(site.hosts)}")

@@ -7,8 +7,8 @@ import json
 import shutil
 from pathlib import Path
 
+from client_programs import SYSTEM_PYTHON
 from harness import wait_until
-from test_torch import PYTHON
 from virtual_hosts import MPI_VARIABLES
 
 PROGRAMS = Path(__file__).parent / "campaign"
@@ -56,7 +56,7 @@ class Campaign:
             f"{MPI_VARIABLES} exec mpirun --allow-run-as-root --map-by node --bind-to none "
             f"--oversubscribe --mca plm_rsh_agent '{self._ssh_command}' -n {rank_count} "
             f"--hostfile $ROSTRUM_HOSTFILE -x {' -x '.join(variables)} "
-            f'{PYTHON} -m mpi4py {PROGRAMS / STAGE_PROGRAMS[stream]} "$@"'
+            f'{SYSTEM_PYTHON} -m mpi4py {PROGRAMS / STAGE_PROGRAMS[stream]} "$@"'
         )
         options = [f"--stream={stream}", f"--name-count={rank_count}", "--attempts=1000"]
         return ["rostrum", "run", *options, "--", "bash", "-c", script, "-", *arguments]
@@ -64,7 +64,7 @@ class Campaign:
     def _start_host_stages(self, host):
         for stream in HOST_STAGES[self.hosts.index(host)]:
             if stream == "sample":
-                host.start_daemon(PYTHON, PROGRAMS / "analyze.py")
+                host.start_daemon(SYSTEM_PYTHON, PROGRAMS / "analyze.py")
             else:
                 host.start_daemon(*self._make_stage_command(stream))
 
@@ -149,4 +149,4 @@ class Campaign:
             self.run_cli("stream", "close", stream)
         self.hosts[0].run(*self._make_stage_command("reference", self.get_step("field")))
         self.run_cli("stream", "close", "reference")
-        return json.loads(self.hosts[0].run(PYTHON, PROGRAMS / "print_results.py").stdout)
+        return json.loads(self.hosts[0].run(SYSTEM_PYTHON, PROGRAMS / "print_results.py").stdout)

@@ -10,8 +10,8 @@ import time
 import pytest
 
 from campaign_driver import RANK_COUNTS, TIMEOUT, Campaign
+from client_programs import require_modules
 from harness import wait_until
-from test_torch import require_modules
 
 HOST_FAILURE_COUNT = int(os.environ.get("ROSTRUM_FAULT_HOST_FAILURES", "2"))
 SEED = int(os.environ.get("ROSTRUM_FAULT_SEED", "1"))

@@ -21,8 +21,8 @@ from fault_rounds import (
     run_signal_round,
     run_tolerated_round,
 )
+from local_space import LocalSpace
 from recording_client import generate_payload
-from test_up_down import LocalSpace
 
 NAME_COUNT = 6
 CHECKPOINT_INTERVAL = 4  # In seconds.

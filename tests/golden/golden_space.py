@@ -11,10 +11,12 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import rostrum
 from harness import TEST_DIRECTORY, Cluster
 
+GOLDEN_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
 NODE_COUNT = 3
 # All copies of an archive have one token, so none may listen at an endpoint that it has recorded.
 COPY_ADDRESS = "127.0.0.2"
@@ -157,6 +159,22 @@ def write_space(cluster):
     cluster.run_cli("checkpoint", cluster.directory / "checkpoint")
     cluster.run_cli("down")
     assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
+
+
+def remove_owner(member):
+    member.uname = member.gname = ""
+    member.uid = member.gid = -1
+    return member
+
+
+def check_contents(golden_directory, client, prefix=""):
+    expected = json.loads((golden_directory / "expected.json").read_text())
+    names = {name: value for name, value in expected["names"].items() if name.startswith(prefix)}
+    assert describe_names(client, {name: len(value) for name, value in names.items()}) == names
+    assert describe_backlogs(client) == expected["backlogs"]
+    for name in ("field/in-snapshot", "field/in-log"):
+        with pytest.raises(rostrum.AlreadyExistsError):
+            client.put(name, b"repeated", sequence=9)
 
 
 def main(output_path):

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 import rostrum
-from test_up_down import LocalSpace
-from test_upgrade import check_contents, remove_owner
+from golden_space import check_contents, remove_owner
+from local_space import LocalSpace
 
 
 @pytest.fixture

@@ -3,8 +3,7 @@
 import json
 import tarfile
 
-from golden_space import COPY_ADDRESS, NODE_COUNT, describe_names
-from test_upgrade import GOLDEN_PATHS, remove_owner
+from golden_space import COPY_ADDRESS, GOLDEN_PATHS, NODE_COUNT, describe_names, remove_owner
 
 
 def test_recover_keeps_the_committed_versions(create_cluster):

@@ -4,8 +4,8 @@ import contextlib
 import tarfile
 from pathlib import Path
 
-from test_up_down import LocalSpace
-from test_upgrade import remove_owner
+from golden_space import remove_owner
+from local_space import LocalSpace
 
 
 def test_restore_names_the_value_that_it_assumes(disk_directory):

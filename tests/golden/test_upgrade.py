@@ -12,11 +12,17 @@ from pathlib import Path
 import pytest
 
 import rostrum
-from golden_space import COPY_ADDRESS, NODE_COUNT, describe_backlogs, describe_names
+from golden_space import (
+    COPY_ADDRESS,
+    GOLDEN_PATHS,
+    NODE_COUNT,
+    check_contents,
+    remove_owner,
+)
 from harness import run_cli
+from restarts import kill_nodes
 from versions import wait_for_protection
 
-GOLDEN_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
 # Release 0.1 has no runs, event sequences or checkpoints.
 for_releases_with_runs = pytest.mark.parametrize(
     "stopped_cluster", GOLDEN_PATHS[1:], ids=lambda path: path.name, indirect=True
@@ -31,30 +37,9 @@ def stopped_cluster(request, create_cluster):
     return cluster
 
 
-def remove_owner(member):
-    member.uname = member.gname = ""
-    member.uid = member.gid = -1
-    return member
-
-
 def start_nodes(cluster):
     for node in cluster.nodes:
         node.start(wait=False)
-
-
-def kill_nodes(cluster):
-    for node in cluster.nodes:
-        node.kill()
-
-
-def check_contents(golden_directory, client, prefix=""):
-    expected = json.loads((golden_directory / "expected.json").read_text())
-    names = {name: value for name, value in expected["names"].items() if name.startswith(prefix)}
-    assert describe_names(client, {name: len(value) for name, value in names.items()}) == names
-    assert describe_backlogs(client) == expected["backlogs"]
-    for name in ("field/in-snapshot", "field/in-log"):
-        with pytest.raises(rostrum.AlreadyExistsError):
-            client.put(name, b"repeated", sequence=9)
 
 
 def check_run(client, stream):

@@ -8,8 +8,8 @@ import subprocess
 import pytest
 
 import rostrum
-from disks_helpers import resume_space
 from payloads import MIB, check_payload, put_payload, put_until_backpressure
+from restarts import resume_space
 
 
 @pytest.mark.xfail(reason="two nodes cannot hold the replicas of three", strict=False)

@@ -4,7 +4,7 @@ import contextlib
 import itertools
 
 import rostrum
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 
 def test_drain_to_an_equal_node_beside_a_second_stream(disk_directory):

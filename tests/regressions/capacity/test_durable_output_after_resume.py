@@ -1,7 +1,8 @@
 """A resumed full space drains although its flush exceeded --disk and the output is durable."""
 
 from payloads import KIB, MIB, put_payload, put_until_backpressure
-from storage_helpers import resume_space, stop_space
+from restarts import resume_until_protected as resume_space
+from restarts import stop_space
 
 
 def test_durable_output_drains_a_resumed_full_space(start_cluster):

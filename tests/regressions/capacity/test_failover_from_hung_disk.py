@@ -2,8 +2,9 @@
 
 import pytest
 
-from disks_helpers import resume_space, stop_space, wait_until_protected
 from payloads import MIB, check_payload, put_payload
+from restarts import resume_space, stop_space
+from versions import wait_until_protected
 
 TIMEOUT = 9  # Disk operations time out after 10 s.
 

@@ -1,8 +1,9 @@
 """A flush onto small disks saves one replica of every version, also of those of an earlier job."""
 
-from disks_helpers import list_lost_versions, resume_space, stop_space, wait_until_protected
 from mounts import start_on_ext4
-from payloads import MIB, put_payload
+from payloads import MIB, list_lost_versions, put_payload
+from restarts import resume_space, stop_space
+from versions import wait_until_protected
 
 
 def put_versions(cluster, steps):

@@ -1,8 +1,9 @@
 """A flush never gives up an intact replica in favour of a damaged one."""
 
-from disks_helpers import flip_bit, list_lost_versions, list_spill_files, resume_space
+from disk_faults import flip_bit, list_spill_files
 from mounts import start_on_ext4
-from payloads import MIB, make_payload, put_payload
+from payloads import MIB, list_lost_versions, make_payload, put_payload
+from restarts import resume_space
 
 HEADER_BYTES = 4096
 

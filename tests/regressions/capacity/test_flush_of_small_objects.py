@@ -1,8 +1,8 @@
 """A flush onto small disks gains space from redundant replicas that share their blocks."""
 
-from disks_helpers import list_lost_versions, resume_space
 from mounts import start_on_ext4
-from payloads import KIB, MIB, put_payload
+from payloads import KIB, MIB, list_lost_versions, put_payload
+from restarts import resume_space
 
 
 def test_flush_saves_every_small_version(create_cluster):

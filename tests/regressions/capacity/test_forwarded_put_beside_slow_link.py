@@ -2,7 +2,7 @@
 
 import pytest
 
-from network_helpers import set_link_rate
+from network_faults import set_link_rate
 
 OBJECT_SIZE = 60_000_000
 

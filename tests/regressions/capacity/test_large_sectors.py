@@ -2,9 +2,9 @@
 
 import pytest
 
-from disks_helpers import resume_space, stop_space
 from harness import PRESET, run_program
 from payloads import KIB, MIB, check_payload, put_payload
+from restarts import resume_space, stop_space
 
 # Refuses direct I/O that is not aligned to 16 KiB, as Linux does on such a device.
 LIBRARY_SOURCE = r"""

@@ -5,7 +5,7 @@ import os
 import numpy as np
 
 import rostrum
-from steps_helpers import put_until_lineage
+from recipes import put_until_lineage
 
 
 def tile_input(inputs, _parameters):

@@ -3,7 +3,8 @@
 import threading
 import time
 
-from network_helpers import block_both_directions, capture_error
+from harness import capture_error
+from network_faults import block_both_directions
 
 
 def test_healthy_node_can_put(create_cluster, shape_network):

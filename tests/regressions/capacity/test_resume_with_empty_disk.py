@@ -7,8 +7,9 @@ import threading
 import time
 
 import rostrum
-from disks_helpers import resume_space, stop_space, wait_until_protected
 from payloads import MIB, put_until_backpressure
+from restarts import resume_space, stop_space
+from versions import wait_until_protected
 
 SIZE = 4 * MIB
 PRODUCER_COUNT = 24

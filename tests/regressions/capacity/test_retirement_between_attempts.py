@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from network_helpers import block_both_directions, remove_last_node, set_link_rate
+from network_faults import block_both_directions, remove_last_node, set_link_rate
 
 
 @pytest.mark.parametrize(

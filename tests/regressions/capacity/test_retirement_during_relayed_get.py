@@ -6,7 +6,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import make_environment, spawn_process
-from network_helpers import remove_last_node, set_link_rate
+from network_faults import remove_last_node, set_link_rate
 from payloads import sum_node_field
 
 SIZE = 80_000_000

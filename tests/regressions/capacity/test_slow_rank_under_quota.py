@@ -2,7 +2,7 @@
 
 import pytest
 
-from user_helpers import check_slow_rank_catches_up
+from run_steps import check_slow_rank_catches_up
 
 
 @pytest.mark.parametrize("retention", [{"until_consumed": ["analysis"]}, {"keep_steps": 6}])

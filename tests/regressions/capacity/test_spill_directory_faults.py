@@ -2,8 +2,9 @@
 
 import shutil
 
-from disks_helpers import list_spill_files, resume_space, stop_space
+from disk_faults import list_spill_files
 from payloads import MIB, check_payload, put_payload
+from restarts import resume_space, stop_space
 
 
 def test_file_whose_stat_fails_is_read_once_it_succeeds(start_cluster, tmp_path):

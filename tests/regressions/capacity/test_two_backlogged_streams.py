@@ -7,7 +7,7 @@ import time
 
 import rostrum
 from harness import wait_until
-from user_helpers import LocalSpace
+from local_space import LocalSpace
 
 SNAPSHOT, SAMPLE, MODEL = bytes(1_000_000), bytes(500_000), bytes(7_000_000)
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import rostrum
-from value_helpers import run_system_script
+from client_programs import run_system_script
 
 PUT_SCRIPT = """
     for value in ({values}):

@@ -3,7 +3,7 @@
 import pytest
 
 import rostrum
-from clients_helpers import run_script
+from client_programs import run_script
 
 STREAM_CALLS = {
     "close": lambda client, stream, **options: client.close_stream(stream, **options),

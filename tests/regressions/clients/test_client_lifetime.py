@@ -8,7 +8,7 @@ import pytest
 
 import rostrum
 from harness import PRESET, make_environment, run_program
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 
 def check_put_is_cancelled(client):

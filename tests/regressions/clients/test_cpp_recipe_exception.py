@@ -1,7 +1,7 @@
 """A C++ worker continues after an exception whose type is not derived from std::exception."""
 
 import rostrum
-from clients_helpers import compile_native_program
+from client_programs import compile_native_program
 from harness import make_environment, spawn_process
 
 SOURCE = """

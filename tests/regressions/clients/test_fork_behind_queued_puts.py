@@ -1,6 +1,6 @@
 """A fork while the client's socket is full keeps its views only until the child exits."""
 
-from clients_helpers import run_script
+from client_programs import run_script
 
 SCRIPT = """
 import json, os, signal, sys, time

@@ -1,6 +1,6 @@
 """A reused Fortran future reports its previous put's failure even if the next put cannot start."""
 
-from clients_helpers import compile_native_program
+from client_programs import compile_native_program
 from harness import make_environment, run_program
 
 SOURCE = """

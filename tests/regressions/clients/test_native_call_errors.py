@@ -1,6 +1,6 @@
 """C and Fortran calls with unusual arguments, after an error, and in a cancelled thread."""
 
-from clients_helpers import compile_native_program
+from client_programs import compile_native_program
 from harness import make_environment, run_program
 
 C_PRELUDE = """

@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from harness import make_environment, run_program, spawn_process
-from network_helpers import block_both_directions, remove_last_node
+from network_faults import block_both_directions, remove_last_node
 
 MEMBER_PROGRAM = """
 import rostrum

@@ -5,8 +5,7 @@ import itertools
 import time
 
 import rostrum
-from operator_helpers import read_or_get_error
-from versions import list_voters, put_versions, wait_for_protection
+from versions import list_voters, put_versions, read_or_get_error, wait_for_protection
 
 
 def start_nodes(nodes, delay):

@@ -1,7 +1,7 @@
 """`drain` moves the last copies of a node that is still scanning its disk."""
 
+from disk_faults import delay_disk_operations
 from payloads import MIB, check_payload, put_payload
-from storage_helpers import delay_disk_operations
 
 VERSION_COUNT = 4
 READ_DELAY = 3  # Well below the 10 s after which a disk counts as hung.

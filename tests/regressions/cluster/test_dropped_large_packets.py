@@ -7,7 +7,7 @@ import time
 import pytest
 
 from harness import run_program
-from network_helpers import drop_large_packets
+from network_faults import drop_large_packets
 
 pytestmark = pytest.mark.skipif(shutil.which("nft") is None, reason="needs nft")
 

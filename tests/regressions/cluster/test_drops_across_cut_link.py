@@ -2,7 +2,8 @@
 
 import time
 
-from network_helpers import block_both_directions, capture_error
+from harness import capture_error
+from network_faults import block_both_directions
 
 OBJECT_SIZE = 4_000_000
 PUT_COUNT = 20

@@ -5,7 +5,8 @@ import os
 
 import pytest
 
-from network_helpers import capture_error, read_link_sent_bytes, run_on_hosts, set_link_rate
+from harness import capture_error
+from network_faults import read_link_sent_bytes, run_on_hosts, set_link_rate
 
 LINK_BYTES_PER_SECOND = 4_000_000
 MODEL_SIZE = 12_000_000

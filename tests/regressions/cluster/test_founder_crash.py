@@ -4,8 +4,7 @@ import os
 import subprocess
 
 from harness import EXECUTABLE, run_program, spawn_process
-from operator_helpers import read_or_get_error
-from versions import list_voters, put_versions
+from versions import list_voters, put_versions, read_or_get_error
 
 ELECTION_MESSAGE = f"leading group 65535 in term {2**40 + 1}"
 # An LD_PRELOAD library for a slow disk. It widens the interval from about 1 ms to 300 ms.

@@ -2,7 +2,7 @@
 
 import concurrent.futures
 
-from network_helpers import block_both_directions
+from network_faults import block_both_directions
 
 VERSION_COUNT = 100
 DATA = b"x" * 1000

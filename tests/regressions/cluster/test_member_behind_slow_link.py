@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from network_helpers import set_link_rate
+from network_faults import set_link_rate
 
 
 @pytest.mark.xfail(reason="names are assigned without regard to the members' links", strict=False)

@@ -3,13 +3,10 @@
 import pytest
 
 import rostrum
-from network_helpers import block_both_directions
+from network_faults import block_both_directions
+from recipes import copy_input
 
 DATA = b"x" * 100_000
-
-
-def copy_input(inputs, parameters):
-    return bytes(inputs[0].data)
 
 
 @pytest.fixture

@@ -1,7 +1,7 @@
 """`recover` does not pass over the log of a voter whose process is starting or paused."""
 
-from operator_helpers import RECOVERY_OPTIONS, read_or_get_error, stop_survivor
-from versions import put_versions
+from restarts import RECOVERY_OPTIONS, stop_survivor
+from versions import put_versions, read_or_get_error
 
 
 def test_recover_uses_the_log_of_a_slow_survivor(start_cluster):

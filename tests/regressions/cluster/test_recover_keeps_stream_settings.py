@@ -5,13 +5,8 @@ import threading
 import pytest
 
 import rostrum
-from operator_helpers import (
-    RECOVERY_OPTIONS,
-    read_or_get_error,
-    recover_from_survivor,
-    stop_survivor,
-)
-from test_membership import copy_space_directory
+from restarts import RECOVERY_OPTIONS, copy_space_directory, recover_from_survivor, stop_survivor
+from versions import read_or_get_error
 
 
 def add_group_without_survivor(cluster):

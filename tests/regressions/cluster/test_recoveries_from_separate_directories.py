@@ -4,8 +4,7 @@ import pytest
 
 import rostrum
 from harness import run_cli
-from operator_helpers import RECOVERY_OPTIONS
-from test_membership import copy_space_directory
+from restarts import RECOVERY_OPTIONS, copy_space_directory
 
 
 def recover_and_put(node):

@@ -1,6 +1,6 @@
 """`status` does not take the first start of a node in a recovered space for a rejoin."""
 
-from operator_helpers import RECOVERY_OPTIONS, recover_from_survivor, stop_survivor
+from restarts import RECOVERY_OPTIONS, recover_from_survivor, stop_survivor
 
 
 def test_new_node_of_a_recovered_space_is_no_rejoin(start_cluster):

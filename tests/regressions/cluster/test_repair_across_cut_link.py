@@ -1,6 +1,6 @@
 """Repair reaches its only possible target although the shard's leader does not."""
 
-from network_helpers import block_both_directions
+from network_faults import block_both_directions
 
 
 def test_repair_finishes(create_cluster, shape_network):

@@ -2,7 +2,7 @@
 
 import concurrent.futures
 
-from network_helpers import remove_last_node, set_link_rate
+from network_faults import remove_last_node, set_link_rate
 
 TIMEOUT_SECONDS = 120
 

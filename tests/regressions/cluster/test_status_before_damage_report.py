@@ -1,6 +1,6 @@
 """A status that shows a disk error also counts the versions that it has left under-protected."""
 
-from disks_helpers import start_with_disk_faults
+from disk_faults import start_with_disk_faults
 from payloads import MIB, check_payload, put_payload
 from versions import wait_for_protection
 

@@ -1,13 +1,9 @@
 """`survivable_failures` does not count the unreported replicas on a failed disk."""
 
-from disks_helpers import (
-    list_lost_versions,
-    resume_space,
-    start_with_disk_faults,
-    stop_space,
-    wait_until_protected,
-)
-from payloads import MIB, put_payload
+from disk_faults import start_with_disk_faults
+from payloads import MIB, list_lost_versions, put_payload
+from restarts import resume_space, stop_space
+from versions import wait_until_protected
 
 
 def test_space_survives_the_failure_that_status_permits(create_cluster):

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 import rostrum
-from directory_helpers import put_to_shard
+from versions import put_to_shard
 
 
 class PartitionedSpace:

@@ -2,7 +2,7 @@
 
 import time
 
-from commands_helpers import drain_events
+from events import drain_events
 
 NAME_COUNT = 8
 VERSION_COUNT = 50

@@ -3,7 +3,8 @@
 import pytest
 
 import rostrum
-from operator_helpers import open_local_space, read_or_get_error
+from local_space import open_local_space
+from versions import read_or_get_error
 
 PAYLOADS = [b"trained for %d days" % day_count for day_count in (2, 4, 6)]
 

@@ -2,9 +2,9 @@
 
 import shutil
 
+from background import start_checkpoint
 from harness import run_program
-from operator_helpers import RECOVERY_OPTIONS, recover_from_survivor, stop_survivor
-from test_checkpoint import start_checkpoint
+from restarts import RECOVERY_OPTIONS, recover_from_survivor, stop_survivor
 
 
 def test_periodic_checkpoint_continues_after_a_refusal(start_cluster, disk_directory):

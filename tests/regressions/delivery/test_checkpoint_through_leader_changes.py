@@ -5,7 +5,7 @@ import os
 
 import rostrum
 from harness import EXECUTABLE, spawn_process, wait_until
-from test_up_down import LocalSpace
+from local_space import LocalSpace
 
 
 def test_checkpoint_needs_no_second_cut(start_cluster, fault_library):

@@ -4,7 +4,8 @@ import concurrent.futures
 import os
 
 import rostrum
-from operator_helpers import open_local_space, read_or_get_error
+from local_space import open_local_space
+from versions import read_or_get_error
 
 DATA = os.urandom(200_000)
 

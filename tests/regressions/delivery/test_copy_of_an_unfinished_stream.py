@@ -6,7 +6,7 @@ import pytest
 
 import rostrum
 from harness import EXECUTABLE, spawn_process
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 PAYLOAD = os.urandom(100_000)
 WARNING = 'the import of stream "field" was interrupted'

@@ -1,6 +1,6 @@
 """The default --max-pinned follows each stream's own replica count."""
 
-from user_helpers import repeat_in_background
+from background import repeat_in_background
 
 
 def test_checkpoint_with_the_default_pin_limit(start_cluster):

@@ -6,7 +6,7 @@ import threading
 import pytest
 
 import rostrum
-from steps_helpers import put_until_lineage, repeat_bytes
+from recipes import put_until_lineage, repeat_bytes
 
 
 def test_version_is_lost_if_every_worker_hangs(start_cluster):

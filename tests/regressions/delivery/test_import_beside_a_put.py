@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 from harness import EXECUTABLE, spawn_process
-from operator_helpers import read_or_get_error
+from versions import read_or_get_error
 
 
 def test_import_does_not_retire_a_concurrent_put(start_cluster, disk_directory):

@@ -1,6 +1,6 @@
 """An import removes no consumer group of its target."""
 
-from operator_helpers import read_or_get_error
+from versions import read_or_get_error
 
 
 def test_import_keeps_an_added_group(start_cluster, disk_directory):

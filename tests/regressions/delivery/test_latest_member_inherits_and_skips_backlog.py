@@ -2,10 +2,7 @@
 
 import time
 
-
-def drain_events(subscription):
-    while (event := subscription.poll(1.5)) is not None:
-        event.ack()
+from events import drain_events
 
 
 def check_backlog_is_delivered(start_cluster, start):
@@ -23,7 +20,7 @@ def check_backlog_is_delivered(start_cluster, start):
     first.close()
     for _ in range(3):
         for member in (second, third):
-            drain_events(member)
+            drain_events(member, idle_timeout=1.5, should_ack=True)
     assert producer.list_unacknowledged("frame/*", group="analysis").ranges == []
 
 

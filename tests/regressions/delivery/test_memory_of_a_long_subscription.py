@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from clients_helpers import run_script
+from client_programs import run_script
 
 SCRIPT = """
 import ctypes

@@ -3,7 +3,8 @@
 import os
 
 import rostrum
-from operator_helpers import open_local_space, read_or_get_error
+from local_space import open_local_space
+from versions import read_or_get_error
 
 WEIGHTS = os.urandom(1_000_000)
 

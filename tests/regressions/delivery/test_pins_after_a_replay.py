@@ -7,9 +7,9 @@ import time
 import pytest
 
 import rostrum
+from background import run_repeatedly
 from harness import EXECUTABLE, spawn_process, wait_until
-from operator_helpers import open_local_space
-from test_checkpoint import run_repeatedly
+from local_space import open_local_space
 
 
 def resume_space(space):

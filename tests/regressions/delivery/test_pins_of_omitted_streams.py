@@ -2,8 +2,8 @@
 
 import concurrent.futures
 
+from background import repeat_in_background
 from harness import wait_until
-from user_helpers import repeat_in_background
 
 
 def test_checkpoint_while_an_omitted_stream_is_consumed(start_cluster):

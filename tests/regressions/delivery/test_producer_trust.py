@@ -6,7 +6,7 @@ import threading
 import pytest
 
 import rostrum
-from steps_helpers import put_until_lineage, repeat_bytes
+from recipes import put_until_lineage, repeat_bytes
 
 LINEAGE = rostrum.Lineage("expand", [("input/0", 1)])
 

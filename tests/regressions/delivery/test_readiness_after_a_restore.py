@@ -6,7 +6,7 @@ import subprocess
 
 import rostrum
 from harness import EXECUTABLE, spawn_process, wait_until
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 
 def test_node_that_fails_during_the_restore_does_not_count(start_cluster, disk_directory):

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from test_up_down import LocalSpace
+from local_space import LocalSpace
 
 
 def check_import_succeeds(start_cluster, has_refused_attempt):

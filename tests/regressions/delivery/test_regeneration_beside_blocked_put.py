@@ -6,7 +6,7 @@ import sys
 
 import rostrum
 from harness import make_environment, spawn_process
-from steps_helpers import put_until_lineage, repeat_bytes
+from recipes import put_until_lineage, repeat_bytes
 
 WORKER_PROGRAM = """
 import time, rostrum

@@ -4,7 +4,7 @@ import os
 import threading
 
 import rostrum
-from steps_helpers import put_until_lineage, repeat_bytes
+from recipes import put_until_lineage, repeat_bytes
 
 
 def test_regeneration_is_retried_after_a_hang_and_an_exception(start_cluster):

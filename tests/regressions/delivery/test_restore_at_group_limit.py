@@ -1,7 +1,7 @@
 """A checkpoint restores a name that has reached the limit of groups."""
 
 import rostrum
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 
 def test_checkpoint_at_the_group_limit_restores(start_cluster, disk_directory):

@@ -7,7 +7,7 @@ import os
 import pytest
 
 import rostrum
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 # The sizes of the objects by stream, and the option that limits them, with its value.
 LIMITS = {

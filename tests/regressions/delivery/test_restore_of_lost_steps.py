@@ -3,12 +3,8 @@
 import pytest
 
 import rostrum
-from operator_helpers import (
-    RECOVERY_OPTIONS,
-    open_local_space,
-    recover_from_survivor,
-    stop_survivor,
-)
+from local_space import open_local_space
+from restarts import RECOVERY_OPTIONS, recover_from_survivor, stop_survivor
 
 
 def test_run_without_a_surviving_version_reports_lost_steps(start_cluster, disk_directory):

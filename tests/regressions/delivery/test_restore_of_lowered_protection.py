@@ -1,7 +1,7 @@
 """A stream whose tolerated_failures was lowered needs only its present value in a new space."""
 
 import rostrum
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 
 def test_restore_needs_only_the_present_protection(start_cluster, disk_directory):

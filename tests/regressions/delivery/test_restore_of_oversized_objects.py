@@ -3,7 +3,7 @@
 import pytest
 
 import rostrum
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 
 @pytest.mark.parametrize(

@@ -3,8 +3,8 @@
 import pytest
 
 import rostrum
-from operator_helpers import open_local_space
-from test_voter_faults import flip_bit
+from disk_faults import flip_bit
+from local_space import open_local_space
 
 
 @pytest.fixture

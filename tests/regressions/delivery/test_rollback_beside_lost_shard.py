@@ -4,7 +4,8 @@ import contextlib
 import time
 
 import rostrum
-from steps_helpers import describe_events, put_step
+from events import describe_events
+from run_steps import put_step
 from versions import list_voters
 
 

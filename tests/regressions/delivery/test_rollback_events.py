@@ -3,8 +3,9 @@
 import contextlib
 
 import rostrum
+from events import collect_steps, describe_events, drain_events
 from harness import wait_until
-from steps_helpers import collect_steps, describe_events, drain_events, put_step
+from run_steps import put_step
 
 
 def test_event_has_a_pattern_that_omits_subscribed_names(shared_cluster, stream):

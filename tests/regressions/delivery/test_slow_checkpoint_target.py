@@ -3,8 +3,8 @@
 import os
 import time
 
+from disk_faults import build_slow_disk_library
 from harness import EXECUTABLE, spawn_process, wait_until
-from launch_helpers import build_slow_disk_library
 
 VERSION_COUNT = 250  # 500 replicas, or 65% of 3 nodes with --max-copies=256.
 

@@ -5,7 +5,7 @@ import os
 import time
 
 import rostrum
-from steps_helpers import put_until_lineage, repeat_bytes
+from recipes import put_until_lineage, repeat_bytes
 
 
 def test_original_copy_restores_the_version_after_read_errors(create_cluster, fault_library):

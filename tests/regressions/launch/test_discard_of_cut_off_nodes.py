@@ -1,7 +1,7 @@
 """`down --discard` deletes the data of each node that it can reach, and names the others."""
 
-from network_helpers import block_both_directions
-from test_membership import copy_space_directory
+from network_faults import block_both_directions
+from restarts import copy_space_directory
 
 
 def start_with_unshared_directories(cluster):

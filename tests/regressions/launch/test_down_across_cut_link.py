@@ -1,6 +1,6 @@
 """`down` stops a node that every node reaches except the one that serves the command."""
 
-from network_helpers import block_both_directions
+from network_faults import block_both_directions
 from versions import check_versions, put_versions
 
 

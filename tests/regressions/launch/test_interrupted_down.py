@@ -2,8 +2,7 @@
 
 import signal
 
-from harness import EXECUTABLE, spawn_process
-from network_helpers import capture_error
+from harness import EXECUTABLE, capture_error, spawn_process
 from payloads import MIB, put_payload
 
 

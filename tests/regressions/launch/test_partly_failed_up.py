@@ -4,7 +4,7 @@ import json
 
 import rostrum
 from harness import run_cli, wait_until
-from launch_helpers import kill_nodes_on_exit
+from local_space import kill_nodes_on_exit
 from payloads import check_payload, put_payload
 
 

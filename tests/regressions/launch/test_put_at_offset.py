@@ -7,7 +7,7 @@ from pathlib import Path
 
 import rostrum
 from harness import EXECUTABLE, spawn_process
-from operator_helpers import read_or_get_error
+from versions import read_or_get_error
 
 FILE_SIZE = 200_000_000
 

@@ -3,7 +3,7 @@
 import shutil
 
 from harness import find_processes, run_cli, wait_until
-from launch_helpers import kill_nodes_on_exit
+from local_space import kill_nodes_on_exit
 
 
 def check_nodes_can_be_managed(directory, delete_space):

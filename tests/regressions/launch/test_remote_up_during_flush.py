@@ -9,9 +9,9 @@ import threading
 import pytest
 
 import rostrum
+from disk_faults import build_slow_disk_library
 from harness import EXECUTABLE, find_processes, spawn_process, wait_until
-from launch_helpers import build_slow_disk_library
-from test_up_down import LocalSpace
+from local_space import LocalSpace
 
 
 @pytest.fixture

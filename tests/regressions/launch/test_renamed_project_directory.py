@@ -4,7 +4,7 @@ import contextlib
 
 import rostrum
 from harness import find_processes, run_cli, wait_until
-from launch_helpers import kill_nodes_on_exit
+from local_space import kill_nodes_on_exit
 from payloads import MIB, check_payload, put_payload
 
 

@@ -4,8 +4,8 @@ import os
 import signal
 import sys
 
-from harness import wait_until
-from launch_helpers import is_process_running, start_supervisor
+from background import start_supervisor
+from harness import is_process_running, wait_until
 
 # In run 1, the launcher starts a worker and then fails.
 LAUNCHER = """

@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from harness import wait_until
-from launch_helpers import is_process_running, start_supervisor
+from background import start_supervisor
+from harness import is_process_running, wait_until
 
 SCRIPT = "sh -c 'echo $$ > pid.tmp; mv pid.tmp pid; exec sleep 100'; true"
 

@@ -4,8 +4,8 @@ import time
 
 import pytest
 
+from background import start_supervisor
 from harness import wait_until
-from launch_helpers import start_supervisor
 
 # The only rank is a client of n4. After its put it hangs, like an MPI job that has lost a host.
 SCRIPT = """touch started-$ROSTRUM_RUN; until [ -e is-node-up ]; do sleep 0.1; done

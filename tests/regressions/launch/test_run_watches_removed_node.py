@@ -2,8 +2,8 @@
 
 import signal
 
+from background import start_supervisor
 from harness import wait_until
-from launch_helpers import start_supervisor
 
 # Run 1 hangs like an MPI job that has lost a host. Run 2 lasts for several checks of its writers.
 SCRIPT = """if [ $ROSTRUM_RUN = field:1 ]; then

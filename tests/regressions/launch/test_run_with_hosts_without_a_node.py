@@ -8,10 +8,10 @@ import sys
 
 import pytest
 
+from background import start_supervisor
 from harness import EXECUTABLE, run_program, wait_until
-from launch_helpers import start_space_on_hosts, start_supervisor
-from network_helpers import block_both_directions, remove_last_node
-from virtual_hosts import MPI_VARIABLES, NODE_OPTIONS
+from network_faults import block_both_directions, remove_last_node
+from virtual_hosts import MPI_VARIABLES, NODE_OPTIONS, start_space_on_hosts
 
 # In run 1 it stops itself, like a rank of an MPI job that waits for another one.
 RANK_PROGRAM = """

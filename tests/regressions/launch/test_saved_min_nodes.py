@@ -1,6 +1,6 @@
 """`up` keeps the previous value of --min-nodes."""
 
-from operator_helpers import open_local_space
+from local_space import open_local_space
 
 
 def check_resume_succeeds(disk_directory, *options):

@@ -4,8 +4,8 @@ import shutil
 import time
 from pathlib import Path
 
+from background import start_supervisor
 from harness import wait_until
-from launch_helpers import start_supervisor
 
 SCRIPT = """echo | rostrum put field/0 - --node n1 --step $((${ROSTRUM_START_STEP:-0} + 1))
     echo $$ > command; echo $PPID >> owners; exec sleep 100"""

@@ -3,7 +3,7 @@
 import contextlib
 
 from harness import wait_until
-from launch_helpers import start_space_on_hosts
+from virtual_hosts import start_space_on_hosts
 
 STAGE = """echo $ROSTRUM_RUN >> runs; [ $ROSTRUM_RUN = field:1 ] || exit 0
 for rank in 0 1; do rostrum put field/$rank hosts --step 1; done

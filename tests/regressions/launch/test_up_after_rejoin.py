@@ -6,7 +6,8 @@ import signal
 
 import rostrum
 from harness import wait_until
-from operator_helpers import open_local_space, read_or_get_error
+from local_space import open_local_space
+from versions import read_or_get_error
 
 PAUSED_NAMES = {"n3", "n4"}
 

@@ -4,8 +4,9 @@ import os
 import signal
 
 import rostrum
+from disk_faults import build_slow_disk_library
 from harness import find_processes, run_cli, wait_until
-from launch_helpers import build_slow_disk_library, kill_nodes_on_exit
+from local_space import kill_nodes_on_exit
 from payloads import MIB, put_payload
 
 

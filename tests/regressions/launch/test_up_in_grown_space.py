@@ -5,7 +5,7 @@ import os
 import signal
 
 from harness import run_cli, wait_until
-from launch_helpers import kill_nodes_on_exit
+from local_space import kill_nodes_on_exit
 
 
 def check_up_names_the_failed_node(directory, adds_node):

@@ -6,7 +6,7 @@ import threading
 
 import rostrum
 from harness import EXECUTABLE, make_environment, spawn_process
-from steps_helpers import put_until_lineage, repeat_bytes
+from recipes import put_until_lineage, repeat_bytes
 
 
 def test_worker_command_exits_when_its_space_is_discarded(start_cluster):

@@ -1,6 +1,6 @@
 """The retired version of a reclaimed name still completes its step of run 0."""
 
-from steps_helpers import put_step
+from run_steps import put_step
 
 
 def test_step_stays_complete_after_a_name_is_reclaimed(start_cluster):

@@ -4,8 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from operator_helpers import RECOVERY_OPTIONS, stop_survivor
-from test_recover import start_nodes
+from restarts import RECOVERY_OPTIONS, start_nodes, stop_survivor
 
 
 def delete_other_streams(client, count):

@@ -4,8 +4,7 @@ import time
 
 import pytest
 
-from operator_helpers import RECOVERY_OPTIONS, stop_survivor
-from test_recover import start_nodes
+from restarts import RECOVERY_OPTIONS, start_nodes, stop_survivor
 
 
 def test_deleted_names_stay_deleted(start_cluster):

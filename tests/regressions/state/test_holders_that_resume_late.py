@@ -3,6 +3,7 @@
 import pytest
 
 import rostrum
+from restarts import kill_nodes
 
 
 def create_two_steps(start_cluster):
@@ -31,11 +32,6 @@ def stop_with_sigterm(cluster):
     voters = cluster.get_status()["controller"]["voters"]
     for node in sorted(cluster.nodes, key=lambda node: node.name not in voters):
         node.terminate()
-
-
-def kill_nodes(cluster):
-    for node in cluster.nodes:
-        node.kill()
 
 
 def start_other_nodes(cluster, holder):

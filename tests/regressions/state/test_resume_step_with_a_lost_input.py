@@ -3,10 +3,7 @@
 import pytest
 
 import rostrum
-
-
-def copy_input(inputs, _parameters):
-    return bytes(inputs[0].data)
+from recipes import copy_input
 
 
 @pytest.mark.parametrize("outputs", [["field/0"], ["middle", "field/0"]], ids=len)

@@ -3,8 +3,7 @@
 import pytest
 
 import rostrum
-from operator_helpers import RECOVERY_OPTIONS, recover_from_survivor, stop_survivor
-from test_recover import start_nodes
+from restarts import RECOVERY_OPTIONS, recover_from_survivor, start_nodes, stop_survivor
 
 
 def poll_until_step(subscription, step):

@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 import rostrum
-from user_helpers import check_slow_rank_catches_up
+from run_steps import check_slow_rank_catches_up
 
 MIB = 1 << 20
 

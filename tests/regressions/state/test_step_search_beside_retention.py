@@ -4,7 +4,7 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from network_helpers import block_both_directions
+from network_faults import block_both_directions
 
 NAME_COUNT = 8
 

@@ -1,0 +1,33 @@
+"""Puts the steps of a run."""
+
+import contextlib
+import itertools
+
+import rostrum
+from events import run_consumer
+
+
+def put_step(client, step, ranks=(0, 1), stream="field", **options):
+    for rank in ranks:
+        client.put(f"{stream}/{rank}", f"{rank}:{step}".encode(), step=step, **options)
+
+
+def check_slow_rank_catches_up(cluster, **stream_options):
+    """One rank of a run puts until it gets backpressure. The other must then put 20 steps.
+
+    The group "analysis" consumes complete steps, and any other group each version.
+    """
+    client = cluster.connect()
+    client.create_stream("field", **stream_options)
+    run = client.begin_run("field", name_count=2)
+    snapshot = bytes(1_000_000)
+    with contextlib.ExitStack() as consumers:
+        for group in stream_options.get("until_consumed", []):
+            options = {"group": group, "complete_steps": group == "analysis"}
+            consumers.enter_context(run_consumer(cluster.connect(), "field/*", **options))
+        fast_clients = [node.connect() for node in cluster.nodes]
+        with contextlib.suppress(rostrum.BackpressureError):
+            for step, fast_client in enumerate(itertools.cycle(fast_clients), start=1):
+                fast_client.put("field/fast", snapshot, step=step, run=run.id, timeout=5)
+        for step in range(1, 21):
+            client.put("field/slow", snapshot, step=step, run=run.id, timeout=30)
