@@ -33,6 +33,12 @@ Task<Status> CopyFetch::FetchFromSources(FetchOptions options) {
   co_return sources->outcome().GetValue();
 }
 
+uint64_t CopyFetch::CountUnreceivedBytes() {
+  uint64_t byte_count = queue_.GetUnrequestedCount() * copy_->GetDescriptor().chunk_size;
+  for (const FetchPath* path : ListPaths()) byte_count += path->GetBacklogBytes();
+  return std::min(byte_count, queue_.missing_bytes());
+}
+
 void CopyFetch::HandleDuplicate(uint32_t index, VerifiedChunk chunk) {
   for (FetchPath* path : ListPaths()) path->AbandonChunk(index);
   tasks_.Spawn(StoreDuplicate(index, std::move(chunk)));
@@ -75,12 +81,9 @@ const std::vector<FetchPath*>& CopyFetch::ListPaths() {
 
 double CopyFetch::EstimateRemainingSeconds() {
   double rate = 0;
-  uint64_t byte_count = queue_.GetUnrequestedCount() * copy_->GetDescriptor().chunk_size;
-  for (const FetchPath* path : ListPaths()) {
+  for (const FetchPath* path : ListPaths())
     rate += std::max(path->GetRate(), path->GetConnectionRate().value_or(0));
-    byte_count += path->GetBacklogBytes();
-  }
-  return static_cast<double>(byte_count) / std::max(rate, 1.0);
+  return static_cast<double>(CountUnreceivedBytes()) / std::max(rate, 1.0);
 }
 
 // The paths take turns. All but the fastest take only chunks that would not delay the end.

@@ -19,6 +19,8 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch>, private FetchP
 
   // Returns once every chunk is stored, or every source of `options` has failed.
   Task<Status> FetchFromSources(FetchOptions options);
+  // As of the latest review.
+  uint64_t CountUnreceivedBytes();
 
  private:
   void HandleBatchEnd() override { ReviewPaths(); }

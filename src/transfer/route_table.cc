@@ -17,6 +17,7 @@ constexpr int kMinProbeRemainingFactor = 3;
 constexpr int kMinProbeBackoffFactor = 10;
 constexpr int kBackoffGrowthFactor = 3;
 constexpr size_t kCandidatesPerRelay = 3;
+constexpr double kMinReportedSpeedup = 3;
 
 }  // namespace
 
@@ -50,8 +51,12 @@ SourceHistory& RouteTable::GetHistory(NodeId source) {
 std::vector<SlowPath> RouteTable::ListSlowPaths() const {
   std::vector<SlowPath> paths;
   for (const auto& [source, history] : histories_) {
-    if (history.slow_path && !loop_.HasPassed(history.expiry_time))
+    // One win may be due to a pause of the source, or to a lost packet.
+    if (history.slow_path && history.win_count > 1 &&
+        history.slow_path->detour_bytes_per_second >= kMinReportedSpeedup * history.slow_path->direct_bytes_per_second &&
+        !loop_.HasPassed(history.last_win_time + tunables_.route_lifetime / 4)) {
       paths.push_back(*history.slow_path);
+    }
   }
   return paths;
 }
@@ -104,6 +109,8 @@ void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
   }
   if (history.relays.size() > tunables_.max_detour_count) history.relays.erase(history.relays.begin());
   history.slow_path = evidence;
+  history.last_win_time = loop_.GetTime();
+  ++history.win_count;
   history.trial_backoff = {};
   history.next_trial_time = {};
 }
@@ -111,7 +118,9 @@ void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
 void RouteTable::ForgetDetour(const Route& route) {
   SourceHistory& history = GetHistory(route.source);
   std::erase(history.relays, route.relay);
-  if (history.relays.empty()) history.slow_path.reset();
+  if (!history.relays.empty()) return;
+  history.slow_path.reset();
+  history.win_count = 0;
 }
 
 Task<std::vector<NodeId>> RouteTable::ChooseRelays(size_t count, std::vector<NodeId> excluded_nodes,

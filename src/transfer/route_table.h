@@ -20,6 +20,8 @@ struct SourceHistory {
   TimePoint last_failure_time;  // Of a direct connection that went silent or was refused.
   std::vector<NodeId> relays;   // Those whose detours won.
   std::optional<SlowPath> slow_path;  // The evidence of the latest win.
+  TimePoint last_win_time;
+  uint32_t win_count = 0;
   TimePoint expiry_time;
   Duration trial_backoff{};
   TimePoint next_trial_time;

@@ -117,7 +117,7 @@ Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplica
     co_await lease->changed.Wait(loop_.MakeDeadline(std::min(request.wait_time, failure_timeout)));
   }
   if (!lease->failure.ok()) co_return std::exchange(lease->failure, Status());
-  co_return StoreReplicaReply{.received_bytes = lease->copy->GetReadyBytes(),
+  co_return StoreReplicaReply{.received_bytes = transfer_.GetArrivedBytes(*lease->copy),
                               .claim = FindClaim(object, request.durability),
                               .checksum = lease->copy->GetChecksum().value_or(0),
                               .load = store_.GetLoad()};
