@@ -23,6 +23,8 @@ Json ConvertNode(const NodeStatus& node) {
           {"disk_capacity_bytes", usage.disk_capacity_bytes},
           {"sent_bytes", usage.sent_bytes},
           {"received_bytes", usage.received_bytes},
+          {"relayed_bytes", usage.relayed_bytes},
+          {"repeated_bytes", usage.repeated_bytes},
           {"disk_written_bytes", usage.disk_written_bytes},
           {"disk_read_bytes", usage.disk_read_bytes},
           {"cpu_seconds", ToSeconds(usage.cpu_time)},

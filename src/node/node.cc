@@ -79,6 +79,9 @@ NodeUsage Node::GetUsage() const {
   const TransferCounters bulk_counters = environment_.transfer.GetCounters();
   usage.sent_bytes = bulk_counters.sent_bytes + inline_counters_.sent_bytes;
   usage.received_bytes = bulk_counters.received_bytes + inline_counters_.received_bytes;
+  usage.relayed_bytes = bulk_counters.relayed_bytes;
+  usage.repeated_bytes = bulk_counters.repeated_bytes;
+  usage.slow_paths = environment_.transfer.ListSlowPaths();
   if (usage.disk_error.empty()) usage.disk_error = holder_->DescribeReadErrors();
   usage.has_unreported_copies = holder_->HasUnreportedCopies();
   usage.unknown_copy_count = holder_->CountUnknownCopies();

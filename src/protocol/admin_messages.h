@@ -10,6 +10,7 @@
 #include "protocol/directory_messages.h"
 #include "protocol/message.h"
 #include "protocol/shutdown_messages.h"
+#include "protocol/slow_path.h"
 
 namespace rostrum {
 
@@ -35,6 +36,9 @@ struct NodeUsage {
   uint64_t flush_free_bytes = 0;      // What a flush can write to the filesystem.
   uint64_t filesystem_id = 0;         // Equal on the nodes that share a filesystem. 0 is unknown.
   uint64_t max_copy_count = 0;
+  uint64_t relayed_bytes = 0;  // See TransferCounters.
+  uint64_t repeated_bytes = 0;
+  std::vector<SlowPath> slow_paths;  // To this node.
 };
 
 struct NodeStatus {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "protocol/slow_path.h"
 #include "transfer/chunk_transport.h"
 
 namespace rostrum {
@@ -43,14 +44,6 @@ struct TransferCounters {
   uint64_t received_bytes = 0;
   uint64_t relayed_bytes = 0;   // Forwarded for other nodes' detours. The two above include them.
   uint64_t repeated_bytes = 0;  // Fetched and not stored: duplicates and abandoned chunks.
-};
-
-// A source from which a detour has lately been faster than the direct path. The rates are those of
-// one connection.
-struct SlowPath {
-  NodeId source{};
-  double direct_bytes_per_second = 0;
-  double detour_bytes_per_second = 0;
 };
 
 // Moves chunks between nodes. The receiver drives every transfer, whether for a put, a get or a

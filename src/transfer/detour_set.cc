@@ -185,8 +185,8 @@ void DetourSet::RememberDetour(const Detour& detour) {
   services_.routes.RecordWinningDetour(
       route.relay.value_or(NodeId{}),
       {.source = route.source,
-       .direct_bytes_per_second = direct_path ? direct_path->GetConnectionRate().value_or(0) : 0,
-       .detour_bytes_per_second = detour.path.GetConnectionRate().value_or(0)});
+       .direct_bytes_per_second = static_cast<uint64_t>(direct_path ? direct_path->GetConnectionRate().value_or(0) : 0),
+       .detour_bytes_per_second = static_cast<uint64_t>(detour.path.GetConnectionRate().value_or(0))});
 }
 
 }  // namespace rostrum

@@ -158,7 +158,7 @@ std::optional<double> FetchPath::GetConnectionRate() const {
   if (!IsForeground()) return std::nullopt;
   if (!route().relay) return history_.connection_bytes_per_second;
   if (chunk_limit_ || !history_.slow_path) return std::nullopt;
-  return history_.slow_path->detour_bytes_per_second;
+  return static_cast<double>(history_.slow_path->detour_bytes_per_second);
 }
 
 size_t FetchPath::ChooseConnectionCount() const {

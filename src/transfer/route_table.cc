@@ -17,7 +17,7 @@ constexpr int kMinProbeRemainingFactor = 3;
 constexpr int kMinProbeBackoffFactor = 10;
 constexpr int kBackoffGrowthFactor = 3;
 constexpr size_t kCandidatesPerRelay = 3;
-constexpr double kMinReportedSpeedup = 3;
+constexpr uint64_t kMinReportedSpeedup = 3;
 
 }  // namespace
 

@@ -15,6 +15,7 @@
 #include "node/admin/admin_streams.h"
 #include "node/admin/fault_tolerance.h"
 #include "node/admin/limit_problems.h"
+#include "node/admin/path_problems.h"
 #include "node/admin/recipe_problems.h"
 
 namespace rostrum {
@@ -106,6 +107,7 @@ void AddProblems(SpaceStatus& status, const ClusterView& view,
   AssessFaultTolerance(status, view);
   AddRecoveryProblems(status);
   AddLimitProblems(status, view.settings());
+  AddPathProblems(status);
   status.problems.insert(status.problems.end(), deaths.begin(), deaths.end());
 }
 

@@ -3,7 +3,7 @@
 import pytest
 from harness import run_program
 from shaped_network import enter_empty_network
-from virtual_site import can_create_hosts
+from virtual_hosts import can_create_hosts
 
 # The bridge comes first, as it does if the network's driver loads after the container runtime.
 SETUP_SCRIPT = """
@@ -40,7 +40,7 @@ def test_default_address_is_not_that_of_a_container_bridge(
         pytest.skip("needs root, to create a network namespace")
     with enter_empty_network():
         run_program("bash", "-ec", SETUP_SCRIPT + script)
-        cluster = create_cluster(1)
+        cluster = create_cluster(1, tolerated_failures=0)
         node = cluster.nodes[0]
         node.options.pop("listen", None)
         cluster.start()

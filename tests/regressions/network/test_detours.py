@@ -1,0 +1,32 @@
+"""Transfers bypass a slow or cut path through other nodes."""
+
+import os
+
+import pytest
+
+OBJECT_BYTES = 10_000_000
+
+
+@pytest.mark.parametrize(("path_rate", "state"), [(500_000, "slow"), (0, "cut")])
+def test_read_from_holders_behind_a_bad_path_takes_a_detour(
+    create_cluster, shape_network, path_rate, state
+):
+    cluster = create_cluster(8, rack_count=8, ram="128MB")
+    network = shape_network(cluster, link_rate="50MB")
+    cluster.start()
+    writer = network.connect(cluster.nodes[0])
+    writer.create_stream("snapshot", tolerated_failures=0)
+    payloads = [os.urandom(OBJECT_BYTES) for _ in range(4)]
+    infos = [writer.put(f"snapshot/{index}", data) for index, data in enumerate(payloads)]
+    assert all(cluster.get_holders(info) == cluster.nodes[:1] for info in infos)
+
+    reader_node = cluster.nodes[7]
+    network.limit_paths((cluster.nodes[:1], [reader_node], path_rate))
+    reader = network.connect(reader_node)
+    for index, data in enumerate(payloads):
+        assert bytes(reader.get(f"snapshot/{index}").data) == data
+
+    status = cluster.get_status(node="n1")
+    assert sum(node["relayed_bytes"] for node in status["nodes"]) > 2 * OBJECT_BYTES
+    expected_text = f'the path from node "n0" to node "n7" is {state}'
+    assert any(expected_text in problem for problem in status["problems"]), status["problems"]
