@@ -107,6 +107,11 @@ struct VersionSelector {
   std::optional<Version> newer_than;  // The latest version, if it is higher than this one.
 };
 
+struct VersionKey {
+  std::string name;
+  VersionSelector selector;
+};
+
 struct ReplicaInfo {
   std::string node;
   std::string rack;

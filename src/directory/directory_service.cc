@@ -25,6 +25,7 @@ class DirectoryServiceImpl : public DirectoryService {
         handlers_(rpc.dispatcher()) {
     AddRoute(&Shard::CommitVersion);
     AddRoute(&Shard::LookUpVersion);
+    AddRoute(&Shard::LookUpVersions);
     AddRoute(&Shard::AckVersions);
     AddRoute(&Shard::GetStatus);
     AddRoute(&Shard::ReadChecksum);
@@ -43,6 +44,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ReadState<ListNameStatesRequest>);
     AddRoute(&Shard::ProposeRequest<RestoreNameRequest>);
     AddRoute(&Shard::ProposeRequest<RetireRequest>);
+    AddRoute(&Shard::ProposeRequest<RetireMatchingRequest>);
     AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);
     AddRoute(&Shard::ProposeRequest<ReportBadReplicaRequest>);
     AddRoute(&Shard::ProposeRequest<PinInputRequest>);

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 
+#include "protocol/batch_messages.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
 #include "protocol/run_messages.h"
@@ -15,6 +16,8 @@ inline constexpr uint32_t kMaxQueryLimit = 65536;
 
 Status ValidateRequest(const CommitRequest& request);
 Status ValidateRequest(const LookupRequest& request);
+Status ValidateRequest(const LookupManyRequest& request);
+Status ValidateRequest(const RetireMatchingRequest& request);
 Status ValidateRequest(const AckRequest& request);
 Status ValidateRequest(const RetireRequest& request);
 Status ValidateRequest(const BeginRunRequest& request);

@@ -101,6 +101,7 @@ class Shard : public raft::StateMachine {
 
   Task<Result<CommitReply>> CommitVersion(CommitRequest request);
   Task<Result<VersionRecord>> LookUpVersion(const LookupRequest& request);
+  Task<Result<LookupManyRequest::Reply>> LookUpVersions(LookupManyRequest request);
   Task<Result<ReadChecksumRequest::Reply>> ReadChecksum(ReadChecksumRequest request);
   Task<Result<EmptyReply>> AckVersions(AckRequest request);
   Task<Result<ResolvePinsRequest::Reply>> ResolvePins(ResolvePinsRequest request);

@@ -11,6 +11,7 @@
 
 #include "directory/lineage/state/lineage_table.h"
 #include "directory/runs/state/run_commands.h"
+#include "protocol/batch_messages.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
@@ -158,13 +159,15 @@ struct OpenShardCommand {
   RecoveryGeneration generation{};
 };
 
-using ShardCommand = std::variant<
-    CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest, OfferReplicasRequest,
-    ReportBadReplicaRequest, UpdateMapCommand, ConfirmDropsCommand, MarkLostCommand, TickCommand,
-    PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
-    FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
-    DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
-    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand>;
+using ShardCommand =
+    std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
+                 OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
+                 ConfirmDropsCommand, MarkLostCommand, TickCommand, PinInputRequest,
+                 ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
+                 FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest,
+                 RecordAssignmentCommand, DecideRunRecordCommand, ApplyRunRecordCommand,
+                 CheckRetentionCommand, ChecksumCommand, RefoundShardCommand, OpenShardCommand,
+                 RestoreRunsRequest, RetireLostCommand, RetireMatchingRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

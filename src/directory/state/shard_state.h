@@ -65,6 +65,7 @@ class ShardState {
   Result<EmptyReply> Apply(const AckRequest& request);
   Result<EmptyReply> Apply(const RestoreNameRequest& request);
   Result<EmptyReply> Apply(const RetireRequest& request);
+  Result<RetireMatchingRequest::Reply> Apply(const RetireMatchingRequest& request);
   Result<RetireAfterStepRequest::Reply> Apply(const RetireAfterStepRequest& request);
   Result<OfferReplicasRequest::Reply> Apply(const OfferReplicasRequest& request);
   Result<EmptyReply> Apply(const ReportBadReplicaRequest& request);
