@@ -52,6 +52,7 @@ typedef struct rostrum_future rostrum_future;
 typedef struct rostrum_writer rostrum_writer;
 typedef struct rostrum_subscription rostrum_subscription;
 typedef struct rostrum_name_iterator rostrum_name_iterator;
+typedef struct rostrum_version_iterator rostrum_version_iterator;
 
 typedef struct rostrum_array {
   const char* name;  /* May be NULL unless the array is one of several named arrays. */
@@ -90,7 +91,7 @@ typedef struct rostrum_object {
   uint64_t size;
   uint64_t checksum;
   const char* attributes;  /* A JSON object, or "". */
-  rostrum_payload payload; /* Empty after rostrum_stat and rostrum_get_next_name. */
+  rostrum_payload payload; /* Empty after rostrum_stat and in a listing. */
   int64_t run;
   rostrum_sequence sequence; /* Of a data event: the event_sequence for its outputs. */
   const char* pattern; /* Of a rollback event: unless it is "", only these names are affected. */
@@ -133,6 +134,19 @@ typedef struct rostrum_put_options {
     sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL, ROSTRUM_NONE, { 0, 0, 0 } \
   }
 
+/* `count` indexes of one axis from `start`, which counts from 0. `step` may be negative, but not 0.
+ */
+typedef struct rostrum_range {
+  int64_t start;
+  int64_t count;
+  int64_t step;
+} rostrum_range;
+
+typedef struct rostrum_key {
+  const char* name;
+  int64_t version; /* If absent, the latest. */
+} rostrum_key;
+
 typedef struct rostrum_get_options {
   uint64_t struct_size;
   int64_t version;
@@ -144,11 +158,15 @@ typedef struct rostrum_get_options {
   const char* array;          /* Reads only this one of the named arrays, unless NULL. */
   int64_t offset;             /* Reads only a range of a bytes object, unless both are absent. */
   int64_t length;
+  /* Unless NULL, reads only this box of `array`, or of an object that is one array. It has one
+   * range for each of the first axes, and the others are read whole. */
+  const rostrum_range* selection;
+  uint64_t range_count;
 } rostrum_get_options;
 #define ROSTRUM_GET_OPTIONS_INIT                                                             \
   {                                                                                          \
     sizeof(rostrum_get_options), ROSTRUM_NONE, ROSTRUM_NONE, ROSTRUM_NONE, 0, 1, NULL, NULL, \
-        ROSTRUM_NONE, ROSTRUM_NONE                                                           \
+        ROSTRUM_NONE, ROSTRUM_NONE, NULL, 0                                                  \
   }
 
 typedef struct rostrum_subscribe_options {
@@ -207,6 +225,12 @@ void rostrum_free_writer(rostrum_writer* writer);
 rostrum_status rostrum_get(rostrum_client* client, const char* name,
                            const rostrum_get_options* options, double timeout,
                            rostrum_object** object);
+/* Sets one element of `objects` for each key, and uses only the `copy` of `options`. If `statuses`
+ * is NULL, the failure of any key fails the call. Otherwise it receives each key's status, the
+ * object of a failed key is NULL, and the error message describes the first of those. */
+rostrum_status rostrum_get_many(rostrum_client* client, const rostrum_key* keys, uint64_t key_count,
+                                const rostrum_get_options* options, double timeout,
+                                rostrum_object** objects, rostrum_status* statuses);
 /* Uses only the version, step and newer_than of `options`. */
 rostrum_status rostrum_stat(rostrum_client* client, const char* name,
                             const rostrum_get_options* options, double timeout,
@@ -231,6 +255,13 @@ rostrum_status rostrum_get_next_name(rostrum_name_iterator* iterator, double tim
                                      rostrum_object** object);
 void rostrum_free_name_iterator(rostrum_name_iterator* iterator);
 
+rostrum_status rostrum_list_versions(rostrum_client* client, const char* pattern,
+                                     rostrum_version_iterator** iterator);
+/* Sets `object` to NULL after the last version. */
+rostrum_status rostrum_get_next_version(rostrum_version_iterator* iterator, double timeout,
+                                        rostrum_object** object);
+void rostrum_free_version_iterator(rostrum_version_iterator* iterator);
+
 rostrum_status rostrum_subscribe(rostrum_client* client, const char* const* patterns,
                                  uint64_t pattern_count, const rostrum_subscribe_options* options,
                                  double timeout, rostrum_subscription** subscription);
@@ -246,6 +277,9 @@ rostrum_status rostrum_ack(rostrum_client* client, const char* name, int64_t ver
                            const char* group, double timeout);
 rostrum_status rostrum_retire(rostrum_client* client, const char* name, int64_t version,
                               double timeout);
+/* `retired_count` may be NULL. */
+rostrum_status rostrum_retire_all(rostrum_client* client, const char* pattern, double timeout,
+                                  int64_t* retired_count);
 /* Sets `step` to the step to resume from, or to ROSTRUM_NONE at a first start. */
 rostrum_status rostrum_begin_run(rostrum_client* client, const char* stream, int64_t name_count,
                                  double timeout, int64_t* run, int64_t* step);

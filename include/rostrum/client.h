@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "rostrum/object.h"
+#include "rostrum/selection.h"
 #include "rostrum/status.h"
 #include "rostrum/types.h"
 
@@ -64,14 +65,15 @@ struct PutOptions {
   std::function<Status(uint64_t checksum)> verify_source;
 };
 
-// Selects one of an object's named arrays, or a range of a bytes object. Only the chunks that
-// contain it move, and they are verified. The result's `info` still describes the whole version.
+// Selects one of an object's named arrays, elements of an array, or a range of a bytes object. Only
+// those bytes move, and they are verified. The result's `info` still describes the whole version.
 struct ObjectPart {
   std::optional<std::string> array;
   std::optional<uint64_t> offset;
-  std::optional<uint64_t> length;  // Defaults to the rest of the object.
+  std::optional<uint64_t> length;      // Defaults to the rest of the object.
+  std::optional<Selection> selection;  // Of `array`, or of an object that is one array.
 
-  bool IsWholeObject() const { return !array && !offset && !length; }
+  bool IsWholeObject() const { return !array && !offset && !length && !selection; }
 };
 
 struct GetOptions {
@@ -83,6 +85,15 @@ struct GetOptions {
   ObjectPart part;
   // If set, the get fails with kNotFound if the stream was deleted after this Backlog::epoch.
   std::optional<uint64_t> epoch;
+};
+
+// GetOptions describes `copy` and `epoch`.
+struct GetManyOptions {
+  bool copy = true;
+  std::optional<uint64_t> epoch;
+  // For a caller that cannot choose a timeout by the objects' size. It then bounds each wait for a
+  // shard or a holder, and not the call, which continues while it makes progress.
+  bool extends_timeout = false;
 };
 
 struct SubscribeOptions {
@@ -187,6 +198,22 @@ class ROSTRUM_EXPORT NameIterator {
   std::shared_ptr<Impl> impl_;
 };
 
+// Iterates lazily over the retained versions of the matching names, lost ones included, in the
+// order of their names and numbers.
+class ROSTRUM_EXPORT VersionIterator {
+ public:
+  class Impl;
+  explicit VersionIterator(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  // Returns an empty page after the last version.
+  Result<std::vector<VersionInfo>> GetNextPage(const CallOptions& call = {});
+  // Like Backlog::epoch, for the listed versions. It is 0 before the first page.
+  uint64_t GetEpoch() const;
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
 struct RecipeTask {
   std::vector<Object> inputs;  // In the order of Lineage::inputs.
   std::string parameters;
@@ -256,10 +283,16 @@ class ROSTRUM_EXPORT Client {
 
   Result<Object> Get(std::string_view name, const GetOptions& options = {},
                      const CallOptions& call = {});
+  // Returns for each key what Get would, with few requests to each shard and holder. It fails as a
+  // whole only for an invalid key, or with kCancelled.
+  Result<std::vector<Result<Object>>> GetMany(std::span<const VersionKey> keys,
+                                              const GetManyOptions& options = {},
+                                              const CallOptions& call = {});
   Result<VersionInfo> Stat(std::string_view name, const VersionSelector& selector = {},
                            const CallOptions& call = {});
   // The pattern "*" lists every stream.
   Result<NameIterator> List(std::string_view pattern);
+  Result<VersionIterator> ListVersions(std::string_view pattern);
 
   Result<Subscription> Subscribe(const std::vector<std::string>& patterns,
                                  const SubscribeOptions& options = {},
@@ -274,6 +307,9 @@ class ROSTRUM_EXPORT Client {
                                      const CallOptions& call = {});
 
   Status Retire(std::string_view name, Version version, const CallOptions& call = {});
+  // Retires every matching version that committed before the call, and returns their count, which
+  // is a lower bound after a failover. After an error, some may have retired.
+  Result<uint64_t> RetireAll(std::string_view pattern, const CallOptions& call = {});
 
   // Fences the stream's earlier runs, finds its newest complete and readable step, and retires what
   // follows it. A step of the new run is complete when `name_count` names have it. If steps were

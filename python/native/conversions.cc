@@ -4,6 +4,7 @@
 #include <nanobind/stl/string.h>
 
 #include "buffers.h"
+#include "selections.h"
 
 namespace rostrum::python {
 namespace {
@@ -92,7 +93,8 @@ ObjectPart ToObjectPart(nb::handle part) {
   return {.array = part[0].is_none() ? std::nullopt
                                      : std::optional<std::string>(ToText("array", part[0])),
           .offset = ToOptionalNumber<uint64_t>("offset", part[1]),
-          .length = ToOptionalNumber<uint64_t>("length", part[2])};
+          .length = ToOptionalNumber<uint64_t>("length", part[2]),
+          .selection = ToSelection(part[3])};
 }
 
 }  // namespace rostrum::python

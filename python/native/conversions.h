@@ -18,7 +18,7 @@ nb::object ExportSequence(const std::optional<Sequence>& sequence);
 PutOptions ToPutOptions(nb::handle options);
 // `selector` is (version, step, newer_than).
 VersionSelector ToSelector(nb::handle selector);
-// `part` is (array, offset, length).
+// `part` is (array, offset, length, selection).
 ObjectPart ToObjectPart(nb::handle part);
 
 // Sets the fields of a StreamOptions or StreamUpdate that `values` contains.

@@ -5,6 +5,7 @@
 #include <nanobind/stl/string.h>
 
 #include "arguments.h"
+#include "batches.h"
 #include "blocking_call.h"
 #include "buffers.h"
 #include "client/binding_support.h"
@@ -394,4 +395,5 @@ NB_MODULE(_native, module) {
   rostrum::python::BindExportedBuffer(module);
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
+  rostrum::python::BindBatches(module);
 }

@@ -2,6 +2,7 @@ from collections.abc import Iterable
 from typing import Any, TypeAlias
 
 from rostrum._payload import EncodedPayload
+from rostrum.objects import VersionInfo
 
 _Timeout: TypeAlias = float | None
 # (recipe, [(name, version)], parameters)
@@ -43,6 +44,10 @@ class Writer:
 
 class NameIterator:
     def get_next(self, timeout: _Timeout, /) -> Info | None: ...
+
+class VersionIterator:
+    def get_epoch(self) -> int: ...
+    def get_next_page(self, timeout: _Timeout, /) -> list[VersionInfo]: ...
 
 class Subscription:
     def has_ended(self) -> bool: ...
@@ -103,7 +108,7 @@ class Client:
         self,
         name: str,
         selector: _Selector,
-        part: tuple[str | None, int | None, int | None],
+        part: tuple[str | None, int | None, int | None, Any],
         wait: bool,
         copy: bool,
         out: EncodedPayload | None,
@@ -152,3 +157,15 @@ class Client:
 def finish_puts_at_exit() -> None: ...
 def recreate_client(space: bytes, node: str, shared_memory: bool, space_id: int, /) -> Client: ...
 def connect(space: bytes, node: str, shared_memory: bool, timeout: _Timeout, /) -> Client: ...
+def get_many(
+    client: Client,
+    keys: Iterable[Any],
+    copy: bool,
+    return_errors: bool,
+    epoch: int | None,
+    extends_timeout: bool,
+    timeout: _Timeout,
+    /,
+) -> list[Any]: ...
+def list_versions(client: Client, pattern: str, /) -> VersionIterator: ...
+def retire_all(client: Client, pattern: str, timeout: _Timeout, /) -> int: ...

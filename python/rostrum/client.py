@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import builtins
 import os
 import time
 from collections.abc import Iterable, Iterator, Mapping
@@ -19,6 +20,7 @@ from rostrum._payload import (
     encode_payload,
     view_output,
 )
+from rostrum._version_listing import VersionListing
 from rostrum.errors import InvalidArgumentError
 from rostrum.objects import (
     DEFAULT_TIMEOUT,
@@ -259,6 +261,7 @@ class Client:
         array: str | None = None,
         offset: int | None = None,
         length: int | None = None,
+        selection: Any = None,
         epoch: int | None = None,
     ) -> Object:
         """Return one whole, verified version of `name`, by default the latest.
@@ -271,12 +274,13 @@ class Client:
         must be writable and have the object's layout.
 
         `array` reads one of the named arrays, and `offset` and `length` a range of a bytes object.
+        `selection`, such as np.s_[4, 2:8], reads those elements of `array` or of a single array.
         That part is verified, and the rest does not move. See Backlog for `epoch`.
         """
         output = None if out is None else encode_payload(out, "out")
         staged_output = stage_output(output)
         selector = version, step, newer_than
-        part = array, offset, length
+        part = array, offset, length, selection
         info, payload = self._native.get(
             name, selector, part, bool(wait), bool(copy), staged_output, epoch, timeout
         )
@@ -285,6 +289,25 @@ class Client:
             *decode_info_fields(info),
             decode_payload(payload) if payload is not None else view_output(output),
         )
+
+    def get_many(
+        self,
+        keys: Iterable[str | tuple[str, int | None] | VersionInfo],
+        copy: bool = True,
+        timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        return_errors: bool = False,
+        epoch: int | None = None,
+        extend_timeout: bool = False,
+    ) -> builtins.list[Any]:
+        """Return the Object of each key, in order, with few requests to each shard and holder.
+
+        A key is a name, for its latest version, a (name, version) pair or a VersionInfo. The error
+        of the first failed key is raised; with `return_errors`, each takes its key's position.
+        With `extend_timeout`, `timeout` bounds each wait instead of the call.
+        """
+        options = bool(copy), bool(return_errors), epoch, bool(extend_timeout)
+        return _native.get_many(self._native, keys, *options, timeout)
 
     def stat(
         self,
@@ -302,6 +325,12 @@ class Client:
         """Iterate lazily, in name order, over the latest version of each matching name."""
         names = self._native.list(pattern)
         return map(decode_info, iter(lambda: names.get_next(timeout), None))
+
+    def list_versions(
+        self, pattern: str = "*", timeout: float | None = DEFAULT_TIMEOUT
+    ) -> VersionListing:
+        """Iterate lazily, by name and number, over the retained versions, lost ones included."""
+        return VersionListing(_native.list_versions(self._native, pattern), timeout)
 
     def subscribe(
         self,
@@ -352,6 +381,10 @@ class Client:
     def retire(self, name: str, version: int, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Retire one version, whatever the stream's retention. Idempotent."""
         self._native.retire(name, version, timeout)
+
+    def retire_all(self, pattern: str, timeout: float | None = DEFAULT_TIMEOUT) -> int:
+        """Retire every matching version that committed before the call, and return their count."""
+        return _native.retire_all(self._native, pattern, timeout)
 
     def begin_run(
         self, stream: str, name_count: int, timeout: float | None = DEFAULT_TIMEOUT

@@ -3,9 +3,11 @@
 
 #include "client/binding_support.h"
 #include "client/client_impl.h"
+#include "client/get/batch_get.h"
 #include "client/get/object_loader.h"
 #include "client/name_states.h"
 #include "client/pattern_check.h"
+#include "client/version_scans.h"
 #include "protocol/names.h"
 #include "protocol/stream_messages.h"
 
@@ -227,6 +229,17 @@ Result<Object> Client::Get(std::string_view name, const GetOptions& options,
   return ValidateAndGet(*impl_, name, options, context);
 }
 
+Result<std::vector<Result<Object>>> Client::GetMany(std::span<const VersionKey> keys,
+                                                    const GetManyOptions& options,
+                                                    const CallOptions& call) {
+  client::CallContext context(call);
+  for (const VersionKey& key : keys) {
+    ROSTRUM_RETURN_IF_ERROR(ValidateName(key.name));
+    ROSTRUM_RETURN_IF_ERROR(ValidateSelector(key.selector));
+  }
+  return client::GetObjects(*impl_->GetSession(), keys, options, context);
+}
+
 Result<Object> client::GetSample(Client& client, std::string_view name, const GetOptions& options,
                                  const CallOptions& call) {
   CallContext context(call);
@@ -277,6 +290,20 @@ Status Client::Retire(std::string_view name, Version version, const CallOptions&
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
   ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
   return impl_->CallInCurrentEpoch(session::RetireRequest{std::string(name), version}, call);
+}
+
+Result<uint64_t> Client::RetireAll(std::string_view pattern, const CallOptions& call) {
+  client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*impl_, pattern, context));
+  const auto is_removed = [&](std::string_view name, std::optional<int64_t> /*step*/) {
+    return MatchesPattern(pattern, name);
+  };
+  Result<uint64_t> retired_count = 0;
+  ROSTRUM_RETURN_IF_ERROR(RemoveAfterEarlierPuts(*impl_, is_removed, context, [&] {
+    retired_count = client::RetireMatchingVersions(*impl_, pattern, context);
+    return retired_count.status();
+  }));
+  return retired_count;
 }
 
 Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern,

@@ -127,14 +127,6 @@ struct ProbeCopiesRequest {
   std::vector<ObjectId> objects;
 };
 
-// Lets a reader verify some chunks against the record's checksum without the others (I6).
-struct ListChunkChecksumsRequest {
-  static constexpr MessageType kType{Plane::kData, "ListChunkChecksums"};
-  using Reply = std::vector<uint64_t>;
-
-  ObjectId object;
-};
-
 // A reader's notice that bytes from this node failed their checksum. The node verifies its copy.
 struct VerifyCopyNotice {
   static constexpr MessageType kType{Plane::kData, "VerifyCopy"};

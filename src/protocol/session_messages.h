@@ -185,16 +185,6 @@ struct GetRequest {
   bool needs_node_copy = false;      // The client may not reach the holders.
 };
 
-// Relays the data plane's request of this name to `holder`.
-struct ListChunkChecksumsRequest {
-  static constexpr MessageType kType{Plane::kSession, "session.ListChunkChecksums"};
-  using Reply = std::vector<uint64_t>;
-
-  ObjectId object;
-  NodeId holder{};
-  uint32_t attempt_number = 1;  // The node waits for this many suspicion timeouts.
-};
-
 // Bytes of `object` from `source` failed their checksum in the client. After the reply, a new Get
 // does not return a corrupt copy on this node.
 struct ReportCorruptionRequest {

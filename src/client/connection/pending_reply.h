@@ -92,6 +92,10 @@ class PendingReply {
         for (const session::EventReply& event : message.events) {
           if (event.object) AdoptPins(connection, *event.object);
         }
+      } else if constexpr (requires { message.entries.front().object->location; }) {
+        for (const auto& entry : message.entries) {
+          if (entry.object) AdoptPins(connection, *entry.object);
+        }
       } else if constexpr (requires { message.location; }) {
         if (const auto* shared = std::get_if<session::SharedLocation>(&message.location)) {
           pins[shared->pin] = connection.AdoptPin(shared->pin);

@@ -68,6 +68,8 @@ uint64_t GetObjectSize(const std::vector<StoredArray>& arrays, uint64_t header_s
   return arrays.empty() ? header_size : arrays.back().offset + arrays.back().size;
 }
 
+}  // namespace
+
 std::vector<int64_t> ComputeContiguousStrides(const ArrayView& array) {
   std::vector<int64_t> strides(array.shape.size());
   uint64_t stride = array.item_size;
@@ -78,8 +80,6 @@ std::vector<int64_t> ComputeContiguousStrides(const ArrayView& array) {
   }
   return strides;
 }
-
-}  // namespace
 
 PayloadKind GetPayloadKind(const Payload& payload) {
   if (std::holds_alternative<ByteView>(payload)) return PayloadKind::kBytes;

@@ -64,6 +64,8 @@ ArrayView MakeArrayView(ArrayDescription array, const void* data);
 
 ArrayDescription DescribeArray(const ArrayView& array);
 
+// Returns the strides that an empty `array.strides` stands for.
+std::vector<int64_t> ComputeContiguousStrides(const ArrayView& array);
 // Returns the elements of `array` in row-major or column-major order.
 StridedArray ListElements(ArrayView array, bool is_column_major);
 

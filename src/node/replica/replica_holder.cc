@@ -55,7 +55,6 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleLoadCopy);
     handlers_.Register(this, &ReplicaService::HandleCopyRead);
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
-    handlers_.Register(this, &ReplicaService::HandleListChunkChecksums);
     handlers_.Register(&repair_admission_, &RepairAdmission::HandleReserveNotice);
     handlers_.Register<VerifyCopyNotice>(
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
@@ -129,12 +128,6 @@ class ReplicaService final : public ReplicaHolder {
     // Unlike the verification, a flush may exceed the disk limit to rewrite a damaged block.
     if (quarantine_.MayHaveReadableReplica()) co_return co_await flusher_.FlushReplicas();
     co_return Status();
-  }
-
-  Result<std::vector<uint64_t>> HandleListChunkChecksums(const ListChunkChecksumsRequest& request) {
-    const std::shared_ptr<Copy> copy = store_.FindCopy(request.object);
-    if (copy && copy->GetChecksum()) return copy->GetChunkChecksums();
-    return Status(ErrorCode::kNotFound, "the node has no complete copy of the object");
   }
 
   Task<bool> HasReadableReplica() {
