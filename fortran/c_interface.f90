@@ -48,9 +48,16 @@ module rostrum_c_interface
     type(c_sequence) :: event_sequence = c_sequence()
   end type
 
+  type, bind(c) :: c_range
+    integer(c_int64_t) :: start = 0, count = 0, step = 1
+  end type
+
   type, bind(c) :: c_get_options
     integer(c_int64_t) :: struct_size, version, step, newer_than, wait, copy
     type(c_ptr) :: out, array
+    integer(c_int64_t) :: offset, length
+    type(c_ptr) :: selection
+    integer(c_int64_t) :: range_count
   end type
 
   type, bind(c) :: c_subscribe_options

@@ -58,6 +58,53 @@
     if (present(timeout)) to_c_timeout = timeout
   end function
 
+  ! The library refuses the step 0, which also stands for arguments of unequal sizes.
+  pure function make_box_int64(first, last, stride) result(box)
+    integer(int64), intent(in) :: first(:), last(:)
+    integer(int64), intent(in), optional :: stride(:)
+    type(rostrum_box) :: box
+    integer(int64) :: steps(size(first))
+    integer :: axis
+
+    steps = 1
+    if (present(stride)) then
+      steps = 0
+      if (size(stride) == size(first)) steps = stride
+    end if
+    if (size(last) /= size(first)) steps = 0
+    allocate (box%ranges(size(first)))
+    do axis = 1, size(first)
+      box%ranges(axis) = c_range(first(axis) - 1, 0, steps(axis))
+      if (steps(axis) == 0) cycle
+      box%ranges(axis)%count = max((last(axis) - first(axis) + steps(axis)) / steps(axis), 0_int64)
+    end do
+  end function
+
+  pure function make_box_int32(first, last, stride) result(box)
+    integer(int32), intent(in) :: first(:), last(:)
+    integer(int32), intent(in), optional :: stride(:)
+    type(rostrum_box) :: box
+
+    if (present(stride)) then
+      box = make_box_int64(int(first, int64), int(last, int64), int(stride, int64))
+    else
+      box = make_box_int64(int(first, int64), int(last, int64))
+    end if
+  end function
+
+  ! `address` points into `box`. It is null if the box is absent, or has no range.
+  subroutine describe_box(box, address, range_count)
+    type(rostrum_box), target, intent(in), optional :: box
+    type(c_ptr), intent(out) :: address
+    integer(c_int64_t), intent(out) :: range_count
+
+    address = c_null_ptr
+    range_count = 0
+    if (.not. present(box)) return
+    if (allocated(box%ranges)) range_count = size(box%ranges)
+    if (range_count > 0) address = c_loc(box%ranges)
+  end subroutine
+
   ! Returns the index of the first element, moved by one along `axis` if that exists.
   pure function get_neighbor_index(lower_bounds, upper_bounds, axis) result(neighbor)
     integer(int64), intent(in) :: lower_bounds(:), upper_bounds(:)

@@ -149,7 +149,7 @@
   end subroutine
 
   subroutine request_object(client, name, out, object, status, version, step, newer_than, wait, &
-      array, timeout)
+      array, timeout, selection)
     type(rostrum_client), intent(in) :: client
     character(*), intent(in) :: name
     type(c_ptr), intent(in) :: out
@@ -159,13 +159,16 @@
     logical, intent(in), optional :: wait
     character(*), intent(in), optional :: array
     real(real64), intent(in), optional :: timeout
+    type(rostrum_box), target, intent(in), optional :: selection
     character(kind=c_char), allocatable, target :: array_name(:)
     type(c_get_options) :: options
     type(c_ptr) :: handle
 
     allocate (array_name, source=to_c_text(array))
     options = c_get_options(c_sizeof(options), to_c_integer(version), to_c_integer(step), &
-      to_c_integer(newer_than), to_c_flag(wait), copy=0, out=out, array=c_null_ptr)
+      to_c_integer(newer_than), to_c_flag(wait), copy=0, out=out, array=c_null_ptr, &
+      offset=rostrum_none, length=rostrum_none, selection=c_null_ptr, range_count=0)
+    call describe_box(selection, options%selection, options%range_count)
     if (present(array)) options%array = c_loc(array_name)
     call free_object(object)
     handle = c_null_ptr
@@ -173,7 +176,8 @@
     call assign_object(object, handle)
   end subroutine
 
-  subroutine get_object(self, name, values, status, version, step, newer_than, wait, array, timeout)
+  subroutine get_object(self, name, values, status, version, step, newer_than, wait, array, timeout, &
+      selection)
     class(rostrum_client), intent(in) :: self
     character(*), intent(in) :: name
     type(rostrum_object), intent(inout) :: values
@@ -182,13 +186,14 @@
     logical, intent(in), optional :: wait
     character(*), intent(in), optional :: array
     real(real64), intent(in), optional :: timeout
+    type(rostrum_box), intent(in), optional :: selection
 
     call request_object(self, name, c_null_ptr, values, status, version, step, newer_than, wait, &
-      array, timeout)
+      array, timeout, selection)
   end subroutine
 
   subroutine get_arrays(self, name, values, status, version, step, newer_than, wait, array, info, &
-      timeout)
+      timeout, selection)
     class(rostrum_client), intent(in) :: self
     character(*), intent(in) :: name
     type(rostrum_arrays), target, intent(inout) :: values
@@ -198,6 +203,7 @@
     character(*), intent(in), optional :: array
     type(rostrum_info), intent(out), optional :: info
     real(real64), intent(in), optional :: timeout
+    type(rostrum_box), intent(in), optional :: selection
     type(c_array), allocatable, target :: descriptors(:)
     type(c_payload), target :: payload
     type(rostrum_object) :: object
@@ -206,7 +212,7 @@
     if (status /= rostrum_ok) return
     call describe_arrays(values, descriptors, payload)
     call request_object(self, name, c_loc(payload), object, status, version, step, newer_than, &
-      wait, array, timeout)
+      wait, array, timeout, selection)
     if (present(info)) info = object%rostrum_info
     call free_object(object)
   end subroutine

@@ -2,12 +2,10 @@
 #include <array>
 #include <cstdio>
 
-#include "c_api/conversions.h"
-#include "c_api/handle_table.h"
+#include "c_api/calls.h"
 #include "client/get/output_binding.h"
 #include "rostrum/c.h"
 
-struct rostrum_client : rostrum::c_api::OpaqueHandle<rostrum::Client> {};
 struct rostrum_future : rostrum::c_api::OpaqueHandle<rostrum::PutFuture> {};
 struct rostrum_writer : rostrum::c_api::OpaqueHandle<rostrum::Writer> {};
 struct rostrum_subscription : rostrum::c_api::OpaqueHandle<rostrum::Subscription> {};
@@ -21,51 +19,12 @@ static_assert(ROSTRUM_IO_ERROR == static_cast<int>(ErrorCode::kIoError));
 // A fixed buffer, so that reporting std::bad_alloc does not allocate.
 thread_local std::array<char, 2048> error_message;
 
-// No exception may reach a C or Fortran caller.
-template <typename Function>
-rostrum_status RunCall(const Function& function) {
-  try {
-    function();
-    return ROSTRUM_OK;
-  } catch (const std::exception& error) {
-    rostrum_set_error_message(error.what());
-    const auto* call_error = dynamic_cast<const CallError*>(&error);
-    return call_error == nullptr ? ROSTRUM_IO_ERROR : static_cast<rostrum_status>(call_error->code);
-  }
-}
-
 void StoreVersion(Result<VersionInfo> info, int64_t* version) {
   Unwrap(info.status());
   if (version != nullptr) *version = info->version;
 }
 
-Status MakeStaleHandleError(const char* parameter) {
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "{} has been freed, closed or reused, possibly through a copy of it", parameter);
-}
-
-// Returns a pointer that is not null, or the value behind an opaque handle.
-template <typename T>
-auto RequireArgument(const char* parameter, T* pointer) {
-  RequirePointer(parameter, pointer);
-  if constexpr (requires { typename T::Value; }) {
-    if (auto value = FindHandle(pointer)) return value;
-    throw CallError(MakeStaleHandleError(parameter));
-  } else {
-    return pointer;
-  }
-}
-
-template <typename Source>
-rostrum_object* CreateObject(Source source) {
-  const auto object = std::make_shared<OwnedObject>(std::move(source));
-  object->set_id(HandleTable<OwnedObject>::GetInstance().Insert(object));
-  return object.get();
-}
-
 }  // namespace
-
-#define REQUIRE(parameter) RequireArgument(#parameter, parameter)
 
 // Functions with C linkage are the same in every namespace.
 extern "C" {

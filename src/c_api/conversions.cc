@@ -9,31 +9,6 @@
 namespace rostrum::c_api {
 namespace {
 
-template <typename T>
-std::span<const T> ToSpan(const char* parameter, const T* elements, uint64_t count) {
-  return {count == 0 ? elements : RequirePointer(parameter, elements), count};
-}
-
-template <typename Integer>
-std::optional<Integer> ToOptional(const char* parameter, int64_t value) {
-  return value == ROSTRUM_NONE ? std::nullopt
-                               : std::optional(NarrowInteger<Integer>(parameter, value));
-}
-
-// The fields that a caller with an older header lacks keep their values from `defaults`.
-template <typename Options>
-Options CompleteOptions(const Options* given, Options defaults) {
-  if (given == nullptr) return defaults;
-  if (given->struct_size == 0 || given->struct_size > sizeof(Options)) {
-    throw CallError(MakeError(ErrorCode::kInvalidArgument,
-                              "options.struct_size is {}, but this library has {}; initialize the "
-                              "options with their _INIT macro",
-                              given->struct_size, sizeof(Options)));
-  }
-  std::memcpy(&defaults, given, given->struct_size);
-  return defaults;
-}
-
 std::optional<Duration> ToOptionalDuration(const char* parameter, double seconds) {
   if (std::isnan(seconds))
     throw CallError(MakeError(ErrorCode::kInvalidArgument, "{} is NaN", parameter));
@@ -122,6 +97,14 @@ PutOptions ToPutOptions(const rostrum_put_options* given) {
           .run = ToOptional<RunId>("run", options.run)};
 }
 
+Selection ToSelection(const rostrum_range* ranges, uint64_t range_count) {
+  Selection selection;
+  for (const auto& [start, count, step] : ToSpan("selection", ranges, range_count)) {
+    selection.emplace_back(IndexRange{start, count, step});
+  }
+  return selection;
+}
+
 GetOptions ToGetOptions(const rostrum_get_options* given) {
   const auto options = CompleteOptions(given, ROSTRUM_GET_OPTIONS_INIT);
   return {.selector = {.version = ToOptional<Version>("version", options.version),
@@ -133,7 +116,11 @@ GetOptions ToGetOptions(const rostrum_get_options* given) {
           .part = {.array = options.array == nullptr ? std::nullopt
                                                      : std::optional<std::string>(options.array),
                    .offset = ToOptional<uint64_t>("offset", options.offset),
-                   .length = ToOptional<uint64_t>("length", options.length)}};
+                   .length = ToOptional<uint64_t>("length", options.length),
+                   .selection =
+                       options.selection == nullptr && options.range_count == 0
+                           ? std::nullopt
+                           : std::optional(ToSelection(options.selection, options.range_count))}};
 }
 
 SubscribeOptions ToSubscribeOptions(const rostrum_subscribe_options* given) {

@@ -2,6 +2,7 @@
 // conversion or call throws CallError, which the entry point turns into its return value.
 #pragma once
 
+#include <cstring>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -42,6 +43,31 @@ Integer NarrowInteger(const char* parameter, int64_t value) {
       MakeError(ErrorCode::kInvalidArgument, "{} is {}, which is out of range", parameter, value));
 }
 
+template <typename T>
+std::span<const T> ToSpan(const char* parameter, const T* elements, uint64_t count) {
+  return {count == 0 ? elements : RequirePointer(parameter, elements), count};
+}
+
+template <typename Integer>
+std::optional<Integer> ToOptional(const char* parameter, int64_t value) {
+  return value == ROSTRUM_NONE ? std::nullopt
+                               : std::optional(NarrowInteger<Integer>(parameter, value));
+}
+
+// The fields that a caller with an older header lacks keep their values from `defaults`.
+template <typename Options>
+Options CompleteOptions(const Options* given, Options defaults) {
+  if (given == nullptr) return defaults;
+  if (given->struct_size == 0 || given->struct_size > sizeof(Options)) {
+    throw CallError(MakeError(ErrorCode::kInvalidArgument,
+                              "options.struct_size is {}, but this library has {}; initialize the "
+                              "options with their _INIT macro",
+                              given->struct_size, sizeof(Options)));
+  }
+  std::memcpy(&defaults, given, given->struct_size);
+  return defaults;
+}
+
 inline std::string ToOptionalText(const char* text) { return text == nullptr ? "" : text; }
 std::vector<std::string> ToTexts(const char* parameter, const char* const* texts, uint64_t count);
 
@@ -51,6 +77,7 @@ Payload ToPayload(const rostrum_payload* payload);
 StreamOptions ToStreamOptions(const rostrum_stream_options* given);
 StreamUpdate ToStreamUpdate(const rostrum_stream_options* given);
 PutOptions ToPutOptions(const rostrum_put_options* given);
+Selection ToSelection(const rostrum_range* ranges, uint64_t range_count);
 GetOptions ToGetOptions(const rostrum_get_options* given);
 SubscribeOptions ToSubscribeOptions(const rostrum_subscribe_options* given);
 

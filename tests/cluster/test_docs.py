@@ -42,7 +42,9 @@ def test_readme(disk_directory):
         run_cli("down", "--discard", "--space", disk_directory / "space")
 
 
-@pytest.mark.parametrize("page", ["cli", "migration", "monitoring", "python", "runs"])
+@pytest.mark.parametrize(
+    "page", ["cli", "migration", "monitoring", "python", "runs", "steps-and-arrays"]
+)
 def test_page(start_cluster, page):
     run_snippets(f"docs/{page}.md", start_cluster().directory)
 

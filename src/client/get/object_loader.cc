@@ -11,7 +11,7 @@ namespace rostrum::client {
 namespace {
 
 constexpr uint64_t kTypicalHeaderBytes = 4 * kKiB;
-constexpr uint32_t kMaxPartialAttemptCount = 3;
+constexpr uint32_t kMaxDirectAttemptCount = 3;
 
 // For bytes that match their checksum, so that another copy would not help.
 Status MakeFormatError(const Object& object, const Status& cause) {
@@ -117,6 +117,11 @@ Result<Object> LoadLeasedObject(Session& session, ReadLease& lease, const GetOpt
 
 }  // namespace
 
+void RecordRead(Session& session, const VersionInfo& info, ObjectId object) {
+  session.read_versions.RecordRead(info.name, info.version, object);
+  session.version_checksums.RecordVersion(info);
+}
+
 Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const GetOptions& options,
                           uint32_t attempt_number, CallContext& call) {
   const std::unique_ptr<ReadLease> lease = ReadLease::Acquire(session, reply);
@@ -128,8 +133,7 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
   ObjectId object_id{};
   Result<Object> object = GetObject(session, name, options, call, std::nullopt, &object_id);
   if (object.ok()) {
-    session.read_versions.RecordRead(name, object->info.version, object_id);
-    session.version_checksums.RecordVersion(object->info);
+    RecordRead(session, object->info, object_id);
   } else if (object.code() == ErrorCode::kLost) {
     session.read_versions.ForgetSelection(name, options.selector);
   }
@@ -141,14 +145,14 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
                          ObjectId* object_id) {
   session::GetRequest request{.name = std::string(name)};
   request.pinned_input = pinned_input;
+  request.is_partial = !options.part.IsWholeObject();
   if (options.epoch) request.start_epoch = Epoch{*options.epoch};
   std::optional<Version> started_version;
   std::unique_ptr<ReadLease> lease;              // Of the latest attempt.
   std::atomic<bool> has_received_bytes = false;  // Of `started_version`.
   for (uint32_t attempt_number = 1;; ++attempt_number) {
-    // A client that cannot reach the holders has its node fetch the whole object instead.
-    request.needs_node_copy = attempt_number > kMaxPartialAttemptCount;
-    request.is_partial = !options.part.IsWholeObject() && !request.needs_node_copy;
+    // A client that cannot reach the holders has its node fetch the object instead.
+    request.needs_node_copy = !request.is_partial && attempt_number > kMaxDirectAttemptCount;
     request.selector = started_version ? VersionSelector{started_version} : options.selector;
     request.wait_time = options.wait && !started_version ? kNoTimeout : Duration::zero();
     CallContext lookup_call = lease ? lease->AddRenewal(call) : call;
@@ -165,7 +169,9 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
       continue;
     }
     ROSTRUM_RETURN_IF_ERROR(reply);
-    lease = ReadLease::Acquire(session, *reply);
+    // A short byte range takes one request, so it cannot be interrupted by a retirement.
+    const bool is_one_request = options.part.length && options.part.length <= kMaxChunkBytes;
+    lease = is_one_request ? nullptr : ReadLease::Acquire(session, *reply);
     Result<Object> object = LoadUntilFailback(session, *reply, lease.get(), options, attempt_number,
                                               call, &has_received_bytes);
     if (object_id != nullptr) *object_id = reply->message.object.id;

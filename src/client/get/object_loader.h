@@ -15,6 +15,9 @@ namespace rostrum::client {
 Result<Object> LoadObject(Session& session, const ReceivedObject& reply, const GetOptions& options,
                           uint32_t attempt_number, CallContext& call);
 
+// Remembers a version that the application has read, for its acknowledgement and for lineage.
+void RecordRead(Session& session, const VersionInfo& info, ObjectId object);
+
 // Requests and loads an object, through failovers and corrupt copies.
 Result<Object> GetObject(Session& session, std::string_view name, const GetOptions& options,
                          CallContext& call);

@@ -41,6 +41,9 @@ Result<ObjectSource> ObjectSource::Open(Session& session, const ReceivedObject& 
   ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(message.object));
   ObjectSource source(session, reply, attempt_number, call);
   if (const auto* bytes = std::get_if<Bytes>(&message.location)) {
+    if (bytes->size() != message.object.size) {
+      return Status(ErrorCode::kUnavailable, "the reply's bytes differ from the object's size");
+    }
     source.memory_ = ObjectMemory(*bytes);
   } else if (std::holds_alternative<session::SharedLocation>(message.location)) {
     Result<ObjectMemory> memory = GetSharedMemory(reply, ArenaAccess::kReadOnly);
@@ -72,37 +75,25 @@ Status ObjectSource::ReadAndVerify(const ObjectMemory& destination) {
   return VerifyChecksums(*checksums);
 }
 
-Status ObjectSource::ReadRange(uint64_t offset, uint64_t size, const ObjectMemory& destination) {
-  if (memory_) return ReadAndVerify(destination);
-  if (size == 0) return {};
-  if (chunk_checksums_.empty()) ROSTRUM_RETURN_IF_ERROR(LoadChunkChecksums());
-  const uint32_t chunk_size = reply_.message.object.chunk_size;
-  const ChunkRange chunks{static_cast<uint32_t>(offset / chunk_size),
-                          static_cast<uint32_t>(DivideRoundingUp(offset + size, chunk_size))};
-  const Result<std::vector<uint64_t>> computed = DownloadChunks(chunks, destination);
-  ROSTRUM_RETURN_IF_ERROR(computed);
-  std::vector<uint64_t> checksums = chunk_checksums_;
-  std::copy(computed->begin() + chunks.begin, computed->begin() + chunks.end,
-            &checksums[chunks.begin]);
-  return VerifyChecksums(checksums);
-}
-
-Status ObjectSource::LoadChunkChecksums() {
-  const ObjectDescriptor& object = reply_.message.object;
-  for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
-    const session::ListChunkChecksumsRequest request{object.id, node.GetId(), attempt_number_};
-    auto reply = CallNode(reply_.connection, request, call_);
-    if (reply.code() == ErrorCode::kCancelled) return reply.status();
-    if (!reply.ok() || reply->message.size() != object.GetChunkCount()) continue;
-    if (CombineChecksums(reply->message, object.chunk_size, object.size) ==
-        reply_.message.info.checksum) {
-      chunk_checksums_ = std::move(reply->message);
-      return {};
-    }
-    ROSTRUM_RETURN_IF_ERROR(ReportCorruption(node.GetId()));
+Status ObjectSource::ReadSelection(const BoxCopy& copy) {
+  const session::ObjectReply& message = reply_.message;
+  ROSTRUM_RETURN_IF_ERROR(copy.selection.Validate(message.object.size));
+  if (const auto* bytes = std::get_if<Bytes>(&message.location)) {
+    ROSTRUM_RETURN_IF_ERROR(ReadAndVerify({}));
+    Bytes selected_bytes(copy.selection.GetSize());
+    copy.selection.GatherBytes(0, *bytes, 0, selected_bytes);
+    copy.destination.Write(0, selected_bytes);
+    return {};
   }
-  return MakeError(ErrorCode::kUnavailable, "no holder sent the chunk checksums of {:?}",
-                   object.name);
+  const auto* location = std::get_if<session::RemoteLocation>(&message.location);
+  if (location == nullptr) return {ErrorCode::kUnavailable, "the reply names no holder"};
+  SelectionTarget target{message.object.id, message.object.size, message.info.checksum, {}, copy};
+  for (const NodeContact& node : location->nodes) target.holders.push_back(node.GetId());
+  const auto statuses = ReadSelections(session_, {&target, 1}, location->nodes, call_);
+  ROSTRUM_RETURN_IF_ERROR(statuses);
+  if (statuses->front().ok()) return {};
+  return MakeError(ErrorCode::kUnavailable, "cannot read a part of version {} of {:?}: {}",
+                   message.info.version, message.info.name, statuses->front().message());
 }
 
 Status ObjectSource::VerifyChecksums(std::span<const uint64_t> checksums) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/get/selection_reader.h"
 #include "client/session.h"
 
 namespace rostrum::client {
@@ -21,8 +22,8 @@ class ObjectSource {
   Result<Bytes> ReadPrefix(uint64_t size);
   // Copies the object to `destination`, which may be empty, and verifies it (I6).
   Status ReadAndVerify(const ObjectMemory& destination);
-  // Like ReadAndVerify, but downloads only the chunks of a range that includes `destination`.
-  Status ReadRange(uint64_t offset, uint64_t size, const ObjectMemory& destination);
+  // Copies and verifies some bytes. Only those move from a remote location.
+  Status ReadSelection(const BoxCopy& copy);
   // Returns a contiguous, read-only view of the object, if it is in the arena.
   std::optional<MemoryRegion> MapView() const;
 
@@ -38,8 +39,6 @@ class ObjectSource {
   // Tries each holder once. See BulkClient::Download.
   Status DownloadFromHolders(std::vector<ChunkRange>& ranges, const ObjectMemory& destination,
                              std::span<uint64_t> checksums, uint32_t stall_factor);
-  // Sets `chunk_checksums_` from the first holder whose list combines to the record's checksum.
-  Status LoadChunkChecksums();
   Status VerifyChecksums(std::span<const uint64_t> checksums);
   Status ReportCorruption(NodeId source);
 
@@ -49,7 +48,6 @@ class ObjectSource {
   CallContext& call_;
   std::optional<ObjectMemory> memory_;  // Empty if the location is remote.
   std::vector<NodeId> source_nodes_;    // The nodes that have supplied bytes.
-  std::vector<uint64_t> chunk_checksums_;
 };
 
 }  // namespace rostrum::client

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/errors.h"
+#include "client/memory/memory_region.h"
 
 namespace rostrum::client {
 namespace {
@@ -67,7 +68,7 @@ Status BindNamedArrays(std::span<const ArrayView> out, const std::vector<StoredA
 
 }  // namespace
 
-Result<ObjectMemory> BindBytes(const Payload& out, uint64_t offset, uint64_t size, Object& object) {
+Result<ObjectMemory> BindBytes(const Payload& out, uint64_t size, Object& object) {
   const std::optional<ByteView> buffer = FindByteBuffer(out);
   if (!buffer) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -76,9 +77,24 @@ Result<ObjectMemory> BindBytes(const Payload& out, uint64_t offset, uint64_t siz
   }
   ROSTRUM_RETURN_IF_ERROR(ValidateBufferSize(*buffer, size, object));
   object.bytes = *buffer;
-  ObjectMemory memory;
-  memory.AddSegment(offset, StridedArray(*buffer));
-  return memory;
+  return ObjectMemory(*buffer);
+}
+
+Result<Payload> ProvideOutput(const std::optional<Payload>& out, uint64_t size, Object& object) {
+  if (out) return *out;
+  const Result<MemoryRegion> region = AllocatePrivateMemory(size);
+  ROSTRUM_RETURN_IF_ERROR(region);
+  object.owner = region->owner;
+  return Payload(ByteView(region->bytes));
+}
+
+Status BindResultArray(const std::optional<Payload>& out, const ArrayDescription& result,
+                       Object& object) {
+  const uint64_t size = MakeArrayView(result, nullptr).GetByteCount();
+  const Result<Payload> output = ProvideOutput(out, size, object);
+  ROSTRUM_RETURN_IF_ERROR(output);
+  object.kind = PayloadKind::kArray;
+  return BindOutput(*output, {{result, 0, size}}, object).status();
 }
 
 Status CopyArray(const ArrayView& source, const ArrayView& out) {
@@ -92,7 +108,7 @@ Status CopyArray(const ArrayView& source, const ArrayView& out) {
 
 Result<ObjectMemory> BindOutput(const Payload& out, const std::vector<StoredArray>& arrays,
                                 Object& object) {
-  if (object.kind == PayloadKind::kBytes) return BindBytes(out, 0, object.info.size, object);
+  if (object.kind == PayloadKind::kBytes) return BindBytes(out, object.info.size, object);
   const bool is_named = object.kind == PayloadKind::kNamedArrays;
   if (is_named != (GetPayloadKind(out) == PayloadKind::kNamedArrays)) {
     return MakeError(ErrorCode::kInvalidArgument, "out must be {0}, because {1:?} holds {0}",

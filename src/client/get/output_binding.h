@@ -15,8 +15,15 @@ namespace rostrum::client {
 Result<ObjectMemory> BindOutput(const Payload& out, const std::vector<StoredArray>& arrays,
                                 Object& object);
 
-// BindOutput for a range of a bytes object.
-Result<ObjectMemory> BindBytes(const Payload& out, uint64_t offset, uint64_t size, Object& object);
+// BindOutput for `size` bytes of a bytes object.
+Result<ObjectMemory> BindBytes(const Payload& out, uint64_t size, Object& object);
+
+// Returns `out`, or else `size` bytes of private memory, which `object` then owns.
+Result<Payload> ProvideOutput(const std::optional<Payload>& out, uint64_t size, Object& object);
+
+// Makes `object` one array like `result`, in `out` or in private memory.
+Status BindResultArray(const std::optional<Payload>& out, const ArrayDescription& result,
+                       Object& object);
 
 // Copies an array that a get returned to `out`, which has its dtype and shape, and any strides.
 Status CopyArray(const ArrayView& source, const ArrayView& out);

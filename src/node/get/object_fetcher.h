@@ -10,6 +10,7 @@
 #include "net/rpc.h"
 #include "node/get/read_lease_table.h"
 #include "node/get/segment_relay.h"
+#include "node/get/selection_fetcher.h"
 #include "node/put/hedge_timeout.h"
 #include "store/store.h"
 #include "transfer/bulk_transfer.h"
@@ -41,6 +42,7 @@ class ObjectFetcher {
   Task<Result<session::LocateSegmentsRequest::Reply>> LocateSegments(
       session::LocateSegmentsRequest request);
 
+  SelectionFetcher& selections() { return selections_; }
   bool IsFetching(ObjectId object) const { return fetches_.contains(object); }
 
   // Returns the verified bytes of an inline object from another holder, without storing them.
@@ -82,6 +84,7 @@ class ObjectFetcher {
   std::unique_ptr<Relay> relay_;
   SegmentRelay segment_relay_{rpc_, view_, store_, transfer_};
   ReadLeaseTable read_leases_{rpc_, view_, store_, transfer_};
+  SelectionFetcher selections_{rpc_, view_, store_, read_leases_, inline_counters_};
   std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
   TaskGroup relayed_fetches_;
 };

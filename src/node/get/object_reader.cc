@@ -16,7 +16,23 @@ constexpr Duration kAdmissionTimeout = std::chrono::milliseconds(250);
 
 Task<Result<OpenedObject>> ObjectReader::Open(VersionRecord record, bool is_local_client,
                                               TimePoint deadline, bool ignores_group_loss) {
-  auto opening = OpenWithRetries(record, is_local_client, ignores_group_loss);
+  return OpenUntil(std::move(record), is_local_client ? Access::kSharedMemory : Access::kDownload,
+                   deadline, ignores_group_loss);
+}
+
+Task<Result<OpenedObject>> ObjectReader::OpenPart(VersionRecord record, bool is_local_client,
+                                                  TimePoint deadline) {
+  constexpr uint64_t kMaxWholeObjectBytes = kKiB;
+  const bool sends_whole_object =
+      record.object.size <= kMaxWholeObjectBytes ||
+      (record.object.IsInline() && is_local_client && IsInMemory(record.object.id));
+  return OpenUntil(std::move(record), sends_whole_object ? Access::kDownload : Access::kSelection,
+                   deadline, /*ignores_group_loss=*/false);
+}
+
+Task<Result<OpenedObject>> ObjectReader::OpenUntil(VersionRecord record, Access access,
+                                                   TimePoint deadline, bool ignores_group_loss) {
+  auto opening = OpenWithRetries(record, access, ignores_group_loss);
   auto object = co_await RunWithDeadline(loop_, std::move(opening), deadline);
   if (object) co_return std::move(*object);
   co_return MakeError(ErrorCode::kUnavailable,
@@ -30,10 +46,10 @@ Task<> ObjectReader::Prefetch(VersionRecord record) {
   if (copy.ok()) std::ignore = co_await store_.LoadCopy(*copy, CopyPurpose::kPrefetch, now);
 }
 
-Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record, bool is_local_client,
+Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record, Access access,
                                                          bool ignores_group_loss) {
   for (uint32_t failure_count = 1;; ++failure_count) {
-    Result<OpenedObject::Data> data = co_await OpenFromHolders(record, is_local_client);
+    Result<OpenedObject::Data> data = co_await OpenFromHolders(record, access);
     if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
 
     // The version may have moved, retired or been lost since its lookup.
@@ -52,7 +68,7 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record, b
       if (peer) {
         VersionRecord peer_record = record;
         peer_record.replicas = {ReplicaId{.node = *peer}};
-        data = co_await OpenFromHolders(peer_record, is_local_client);
+        data = co_await OpenFromHolders(peer_record, access);
         if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
       }
       const TimePoint retry_time = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 4);
@@ -63,9 +79,10 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record, b
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::OpenFromHolders(const VersionRecord& record,
-                                                               bool is_local_client) {
+                                                               Access access) {
+  if (access == Access::kSelection) co_return LocateHolders(record);
   if (record.object.IsInline()) co_return co_await ReadInline(record);
-  if (is_local_client) co_return co_await LoadIntoArena(record);
+  if (access == Access::kSharedMemory) co_return co_await LoadIntoArena(record);
   co_await fetcher_.FetchIfPopular(record);
   co_return LocateHolders(record);
 }

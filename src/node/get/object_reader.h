@@ -41,16 +41,23 @@ class ObjectReader {
   Task<Result<OpenedObject>> Open(VersionRecord record, bool is_local_client, TimePoint deadline,
                                   bool ignores_group_loss = false);
 
+  // Like Open, for a client that reads a part. It names the holders, and fetches nothing, unless
+  // the whole object costs less than the further requests.
+  Task<Result<OpenedObject>> OpenPart(VersionRecord record, bool is_local_client,
+                                      TimePoint deadline);
   // Makes one attempt to bring the version into RAM, without pinning it or waiting for capacity.
   Task<> Prefetch(VersionRecord record);
 
  private:
   static constexpr uint64_t kNoRefusedSize = UINT64_MAX;
 
-  Task<Result<OpenedObject>> OpenWithRetries(VersionRecord record, bool is_local_client,
+  enum class Access : uint8_t { kSharedMemory, kDownload, kSelection };
+
+  Task<Result<OpenedObject>> OpenUntil(VersionRecord record, Access access, TimePoint deadline,
+                                       bool ignores_group_loss);
+  Task<Result<OpenedObject>> OpenWithRetries(VersionRecord record, Access access,
                                              bool ignores_group_loss);
-  Task<Result<OpenedObject::Data>> OpenFromHolders(const VersionRecord& record,
-                                                   bool is_local_client);
+  Task<Result<OpenedObject::Data>> OpenFromHolders(const VersionRecord& record, Access access);
   Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record);
   Task<Result<OpenedObject::Data>> LoadIntoArena(const VersionRecord& record);
   bool IsInMemory(ObjectId object) const;

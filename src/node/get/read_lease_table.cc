@@ -12,6 +12,11 @@ ReadLeaseTable::ReadLeaseTable(Rpc& rpc, const ClusterView& view, const Store& s
   handlers_.Register(this, &ReadLeaseTable::HandleNotice);
 }
 
+std::shared_ptr<Copy> ReadLeaseTable::FindCopy(ObjectId object) const {
+  const auto entry = leases_.lower_bound({object, 0});
+  return entry != leases_.end() && entry->first.first == object ? entry->second.copy : nullptr;
+}
+
 void ReadLeaseTable::HandleNotice(const ReadLeaseNotice& notice) {
   const std::pair key(notice.object, notice.lease_id);
   if (notice.is_ended) {
@@ -21,7 +26,7 @@ void ReadLeaseTable::HandleNotice(const ReadLeaseNotice& notice) {
   if (!leases_.contains(key)) {
     const std::shared_ptr<Copy> copy = store_.FindCopy(notice.object);
     if (!copy || !copy->GetChecksum()) return;
-    leases_[key].registration = transfer_.RegisterRead(copy);
+    leases_[key] = {copy, transfer_.RegisterRead(copy)};
   }
   leases_[key].expiry_time = loop_.MakeDeadline(view_.settings().failure_timeout);
   if (expiry_.GetTaskCount() == 0) expiry_.Spawn(ExpireLeases());

@@ -18,8 +18,12 @@ class ReadLeaseTable {
  public:
   ReadLeaseTable(Rpc& rpc, const ClusterView& view, const Store& store, BulkTransfer& transfer);
 
+  // Returns a leased copy, which may have left the store, or null.
+  std::shared_ptr<Copy> FindCopy(ObjectId object) const;
+
  private:
   struct Lease {
+    std::shared_ptr<Copy> copy;
     std::shared_ptr<void> registration;
     TimePoint expiry_time;
   };

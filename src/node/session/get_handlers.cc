@@ -11,7 +11,7 @@ GetHandlers::GetHandlers(SessionContext& context, ReplicaHolder& holder)
     : context_(context), holder_(holder), handlers_(context.dispatcher) {
   handlers_.Register(this, &GetHandlers::GetObject);
   handlers_.Register(&context.reader.fetcher(), &ObjectFetcher::LocateSegments);
-  handlers_.Register(this, &GetHandlers::ListChunkChecksums);
+  handlers_.Register(this, &GetHandlers::ReadSelections);
   handlers_.Register(this, &GetHandlers::ReportCorruption);
 }
 
@@ -29,11 +29,16 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
           context_.reader.fetcher().Fetch(*record, CopyPurpose::kRead, context_.loop.GetTime());
       std::ignore = co_await RunWithDeadline(context_.loop, std::move(fetch), deadline);
     }
-    Result<OpenedObject> object =
-        co_await context_.reader.Open(std::move(*record), context_.is_local && !request.is_partial,
-                                      deadline, request.ignores_group_loss);
+    auto opening = request.is_partial
+                       ? context_.reader.OpenPart(std::move(*record), context_.is_local, deadline)
+                       : context_.reader.Open(std::move(*record), context_.is_local, deadline,
+                                              request.ignores_group_loss);
+    Result<OpenedObject> object = co_await opening;
     if (object.ok()) {
-      if (request.selector.version || request.selector.step) read_ahead_.RecordGet(object->record);
+      // Reading ahead would move whole objects for a client that needs parts of them.
+      if (!request.is_partial && (request.selector.version || request.selector.step)) {
+        read_ahead_.RecordGet(object->record);
+      }
       co_return context_.ExportObject(std::move(*object));
     }
     // If the version was superseded before its transfer began, the selector now has another answer.
@@ -43,12 +48,9 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
   }
 }
 
-Task<Result<std::vector<uint64_t>>> GetHandlers::ListChunkChecksums(
-    session::ListChunkChecksumsRequest request) {
-  const ListChunkChecksumsRequest list{request.object};
-  const Duration timeout =
-      context_.view.settings().GetSuspicionTimeout() * std::min(request.attempt_number, 10U);
-  co_return co_await context_.rpc.Call(request.holder, list, context_.loop.MakeDeadline(timeout));
+Task<Result<std::vector<SelectedBytes>>> GetHandlers::ReadSelections(
+    session::ReadSelectionsRequest request) {
+  return context_.reader.fetcher().selections().ServeClient(std::move(request), context_.is_local);
 }
 
 Task<Result<EmptyReply>> GetHandlers::ReportCorruption(session::ReportCorruptionRequest request) {

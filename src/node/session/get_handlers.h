@@ -3,6 +3,7 @@
 #include "net/dispatcher.h"
 #include "node/get/read_ahead.h"
 #include "node/replica/replica_holder.h"
+#include "node/session/batch_handlers.h"
 #include "node/session/session_context.h"
 
 namespace rostrum {
@@ -14,8 +15,7 @@ class GetHandlers {
 
  private:
   Task<Result<session::ObjectReply>> GetObject(session::GetRequest request);
-  Task<Result<std::vector<uint64_t>>> ListChunkChecksums(
-      session::ListChunkChecksumsRequest request);
+  Task<Result<std::vector<SelectedBytes>>> ReadSelections(session::ReadSelectionsRequest request);
   Task<Result<EmptyReply>> ReportCorruption(session::ReportCorruptionRequest request);
 
   Task<Result<VersionRecord>> AwaitRecord(const session::GetRequest& request,
@@ -24,6 +24,7 @@ class GetHandlers {
   SessionContext& context_;
   ReplicaHolder& holder_;
   ReadAhead read_ahead_{context_};
+  BatchHandlers batches_{context_};
   RpcHandlers handlers_;
 };
 

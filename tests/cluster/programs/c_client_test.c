@@ -165,6 +165,54 @@ static void test_runs(rostrum_client* client) {
   rostrum_close_subscription(subscription);
 }
 
+static void test_batches(rostrum_client* client) {
+  const rostrum_payload bytes = {.kind = ROSTRUM_BYTES, .bytes = "abc", .byte_count = 3};
+  const rostrum_key keys[] = {{"many/b", 1}, {"many/a", ROSTRUM_NONE}, {"many/a", 3}};
+  EXPECT_OK(rostrum_put(client, "many/b", &bytes, NULL, kTimeout, NULL));
+  EXPECT_OK(rostrum_put(client, "many/a", &bytes, NULL, kTimeout, NULL));
+  EXPECT_OK(rostrum_put(client, "many/a", &bytes, NULL, kTimeout, NULL));
+  rostrum_object* objects[3] = {NULL};
+  rostrum_status statuses[3];
+  EXPECT(rostrum_get_many(client, keys, 3, NULL, kTimeout, objects, NULL) == ROSTRUM_NOT_FOUND);
+  EXPECT(objects[0] == NULL);
+  EXPECT_OK(rostrum_get_many(client, keys, 3, NULL, kTimeout, objects, statuses));
+  EXPECT(statuses[1] == ROSTRUM_OK && statuses[2] == ROSTRUM_NOT_FOUND && objects[2] == NULL);
+  EXPECT(objects[1]->version == 2 && memcmp(objects[0]->payload.bytes, "abc", 3) == 0);
+  for (int index = 0; index < 3; ++index) rostrum_free_object(objects[index]);
+
+  rostrum_version_iterator* versions = NULL;
+  EXPECT_OK(rostrum_list_versions(client, "many/*", &versions));
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_OK(rostrum_get_next_version(versions, kTimeout, objects));
+    EXPECT(strcmp(objects[0]->name, index < 2 ? "many/a" : "many/b") == 0);
+    EXPECT(objects[0]->version == index % 2 + 1);
+    rostrum_free_object(objects[0]);
+  }
+  EXPECT_OK(rostrum_get_next_version(versions, kTimeout, objects));
+  EXPECT(objects[0] == NULL);
+  rostrum_free_version_iterator(versions);
+  int64_t retired_count = 0;
+  EXPECT_OK(rostrum_retire_all(client, "many/*", kTimeout, &retired_count));
+  EXPECT(retired_count == 3);
+}
+
+/* Element (i, j) of "from_c", which is column-major, is i + 200 * j. */
+static void test_selection(rostrum_client* client) {
+  rostrum_range box[] = {{10, 2, 3}, {299, 3, -1}};
+  rostrum_get_options options = ROSTRUM_GET_OPTIONS_INIT;
+  options.selection = box;
+  options.range_count = 2;
+  rostrum_object* object = NULL;
+  EXPECT_OK(rostrum_get(client, "from_c", &options, kTimeout, &object));
+  const rostrum_array* array = object->payload.arrays;
+  const int32_t expected[] = {59810, 59813, 59610, 59613, 59410, 59413};
+  EXPECT(array->is_column_major && array->shape[0] == 2 && array->shape[1] == 3);
+  EXPECT(memcmp(array->data, expected, sizeof(expected)) == 0);
+  rostrum_free_object(object);
+  box[1].start = 300;
+  EXPECT(rostrum_get(client, "from_c", &options, kTimeout, &object) == ROSTRUM_INVALID_ARGUMENT);
+}
+
 int main(void) {
   signal(SIGINT, SIG_DFL);
   rostrum_client* client = NULL;
@@ -181,6 +229,8 @@ int main(void) {
   test_subscription(client);
   test_closed_stream(client);
   test_runs(client);
+  test_batches(client);
+  test_selection(client);
   EXPECT_OK(rostrum_delete_stream(client, "c", kTimeout));
   EXPECT(signal(SIGINT, SIG_DFL) == SIG_DFL && signal(SIGPIPE, SIG_DFL) == SIG_DFL);
   rostrum_close_client(client);

@@ -47,6 +47,15 @@ program fortran_client_test
   call object%read(wrong_rank, status, "field")
   call expect_status("read with another rank", rostrum_invalid_argument)
 
+  call client%get("from_numpy", padded(1:2, 1:3, 1:1), status, array="field", &
+    selection=rostrum_box([2, 5, 4], [3, 1, 4], [1, -2, 1]))
+  call expect_true("get of a box", all(nint(padded(1:2, 1:3, 1:1) - field(2:3, 5:1:-2, 4:4)) == 0))
+  call client%get(padded_name, object, status, selection=rostrum_box([2_int64], [3_int64]))
+  call object%read(copy, status)
+  call expect_true("box of an object", all(nint(copy - field(2:3, :, :)) == 0))
+  call client%get(padded_name, object, status, selection=rostrum_box([0], [3]))
+  call expect_status("box outside the array", rostrum_invalid_argument)
+
   call client%find_complete_step("fortran/*", 1, step, status)
   call expect_true("find_complete_step", step == 5)
   call client%retire_after_step("fortran/*", step, status)

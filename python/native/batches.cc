@@ -1,0 +1,178 @@
+#include "batches.h"
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+
+#include <algorithm>
+#include <map>
+
+#include "buffers.h"
+#include "conversions.h"
+
+namespace rostrum::python {
+namespace {
+
+// Builds the package's VersionInfo and Object instances for one batch. Going through tuples and
+// Python functions would take longer than reading a small object.
+class BatchExporter {
+ public:
+  nb::object ExportVersion(const VersionInfo& info) { return CreateInstance(info_class_, info); }
+
+  nb::object ExportVersion(const Object& object) {
+    return CreateInstance(object_class_, object.info, ExportData(object));
+  }
+
+ private:
+  template <typename... Data>
+  nb::object CreateInstance(nb::handle type, const VersionInfo& info, const Data&... data) {
+    if (info.lineage) return type(*decode_info_fields_(ExportInfo(info)), data...);
+    nb::list replicas;
+    for (const ReplicaInfo& replica : info.replicas) {
+      nb::object& instance = replicas_[replica.node];
+      if (!instance.is_valid()) instance = replica_class_(replica.node, replica.rack);
+      replicas.append(instance);
+    }
+    return type(info.name, info.version, info.step, info.size, info.checksum,
+                info.attributes.empty() ? nb::dict() : decode_json_object_(info.attributes),
+                replicas, nb::none(), protection_, info.run, data...);
+  }
+
+  nb::object ExportData(const Object& object) {
+    if (object.kind == PayloadKind::kBytes) {
+      PyObject* const view = PyMemoryView_FromObject(ExportPayload(object).ptr());
+      if (view == nullptr) throw nb::python_error();
+      return nb::steal(view);
+    }
+    // decode_payload checks the first array of each dtype, and the others reuse its result.
+    if (!std::ranges::all_of(object.arrays, [this](const auto& array) { return IsKnown(array); })) {
+      nb::object data = decode_payload_(ExportPayload(object));
+      RecordDtypes(object, data);
+      return data;
+    }
+    if (object.kind == PayloadKind::kArray) return ExportArray(object.arrays.front(), object);
+    nb::dict arrays;
+    for (const ArrayView& array : object.arrays) {
+      arrays[names_.at(array.name)] = ExportArray(array, object);
+    }
+    return arrays;
+  }
+
+  bool IsKnown(const ArrayView& array) const {
+    return !array.is_column_major && names_.contains(array.name) &&
+           dtypes_.contains({array.dtype, array.item_size});
+  }
+
+  void RecordDtypes(const Object& object, const nb::object& data) {
+    // The field names of a structured dtype are mutable, so arrays do not share one.
+    const auto record_dtype = [this](const ArrayView& array, nb::handle name, nb::handle value) {
+      const nb::object dtype = value.attr("dtype");
+      if (!dtype.attr("names").is_none()) return;
+      if (nb::cast<uint64_t>(dtype.attr("itemsize")) != array.item_size) return;
+      names_[array.name] = nb::borrow(name);
+      dtypes_[{array.dtype, array.item_size}] = dtype;
+    };
+    if (object.kind == PayloadKind::kArray) {
+      return record_dtype(object.arrays.front(), nb::str(""), data);
+    }
+    size_t index = 0;
+    for (const auto& [name, value] : nb::borrow<nb::dict>(data)) {
+      record_dtype(object.arrays[index++], name, value);
+    }
+  }
+
+  nb::object ExportArray(const ArrayView& array, const Object& object) {
+    const ByteView bytes(static_cast<const std::byte*>(array.data), array.GetByteCount());
+    return ndarray_class_(array.shape, dtypes_.at({array.dtype, array.item_size}),
+                          ExportedBuffer{bytes, object.owner, object.writable});
+  }
+
+  const nb::module_ objects_ = nb::module_::import_("rostrum.objects");
+  const nb::object info_class_ = objects_.attr("VersionInfo");
+  const nb::object object_class_ = objects_.attr("Object");
+  const nb::object replica_class_ = objects_.attr("Replica");
+  const nb::object decode_info_fields_ = objects_.attr("decode_info_fields");
+  const nb::object decode_json_object_ = objects_.attr("decode_json_object");
+  const nb::object decode_payload_ =
+      nb::module_::import_("rostrum._payload").attr("decode_payload");
+  const nb::object ndarray_class_ = nb::module_::import_("numpy").attr("ndarray");
+  const nb::str protection_{"replicas"};
+  std::map<std::string, nb::object> replicas_;  // By node.
+  std::map<std::string, nb::object> names_;
+  std::map<std::pair<std::string, uint64_t>, nb::object> dtypes_;  // With the item size.
+};
+
+VersionKey ToVersionKey(nb::handle key) {
+  if (nb::isinstance<nb::str>(key)) return {std::string(ToText("a name in keys", key))};
+  const bool is_pair =
+      (nb::isinstance<nb::tuple>(key) || nb::isinstance<nb::list>(key)) && nb::len(key) == 2;
+  if (!is_pair && !(nb::hasattr(key, "name") && nb::hasattr(key, "version"))) {
+    RaiseInvalidArgument("an element of keys", key, "a name, a (name, version) or a VersionInfo");
+  }
+  const nb::object name = is_pair ? nb::object(key[0]) : nb::object(key.attr("name"));
+  const nb::object version = is_pair ? nb::object(key[1]) : nb::object(key.attr("version"));
+  return {std::string(ToText("a name in keys", name)),
+          {.version = ToOptionalNumber<Version>("a version in keys", version)}};
+}
+
+nb::list GetMany(Handle<Client>& client, nb::handle keys, bool copy, bool return_errors,
+                 nb::handle epoch, bool extends_timeout, nb::handle timeout) {
+  if (nb::isinstance<nb::str>(keys) || !nb::isinstance<nb::iterable>(keys)) {
+    RaiseInvalidArgument("keys", keys, "a list of names or (name, version) pairs");
+  }
+  std::vector<VersionKey> version_keys;
+  for (const nb::handle key : keys) version_keys.push_back(ToVersionKey(key));
+  const GetManyOptions options{copy, ToOptionalNumber<uint64_t>("epoch", epoch), extends_timeout};
+  const std::vector<Result<Object>> results = RunBlocking(
+      ToTimeout(timeout),
+      [&](const CallOptions& call) { return client->GetMany(version_keys, options, call); });
+
+  BatchExporter exporter;
+  nb::list objects;
+  for (const Result<Object>& result : results) {
+    try {
+      if (!result.ok()) RaiseError(result.status());
+      objects.append(exporter.ExportVersion(*result));
+    } catch (const nb::python_error& error) {
+      if (!return_errors) throw;
+      if (!error.matches(nb::module_::import_("rostrum.errors").attr("Error"))) throw;
+      objects.append(error.value());
+    }
+  }
+  return objects;
+}
+
+Handle<VersionIterator> ListVersions(Handle<Client>& client, nb::handle pattern) {
+  const std::string_view text = ToText("pattern", pattern);
+  return Handle(
+      RunBlocking(kNoTimeout, [&](const CallOptions&) { return client->ListVersions(text); }));
+}
+
+nb::list GetNextPage(Handle<VersionIterator>& versions, nb::handle timeout) {
+  const std::vector<VersionInfo> page = RunBlocking(
+      ToTimeout(timeout), [&](const CallOptions& call) { return versions->GetNextPage(call); });
+  BatchExporter exporter;
+  nb::list infos;
+  for (const VersionInfo& info : page) infos.append(exporter.ExportVersion(info));
+  return infos;
+}
+
+uint64_t RetireAll(Handle<Client>& client, nb::handle pattern, nb::handle timeout) {
+  const std::string_view text = ToText("pattern", pattern);
+  return RunBlocking(ToTimeout(timeout),
+                     [&](const CallOptions& call) { return client->RetireAll(text, call); });
+}
+
+}  // namespace
+
+void BindBatches(nb::module_& module) {
+  const auto any = nb::arg().none();
+  module.def("get_many", GetMany, any, any, any, any, any, any, any);
+  module.def("list_versions", ListVersions, any, any);
+  module.def("retire_all", RetireAll, any, any, any);
+  nb::class_<Handle<VersionIterator>>(module, "VersionIterator")
+      .def("get_epoch", [](Handle<VersionIterator>& self) { return self->GetEpoch(); })
+      .def("get_next_page", GetNextPage, any);
+}
+
+}  // namespace rostrum::python

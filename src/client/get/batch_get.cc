@@ -1,0 +1,179 @@
+#include "client/get/batch_get.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "client/get/object_loader.h"
+#include "protocol/batch_session_messages.h"
+
+namespace rostrum::client {
+namespace {
+
+// Enough to overlap the work of the shards, the holders, the node and the client.
+constexpr uint32_t kMaxConcurrentBatchCount = 4;
+
+// One call of GetMany. It proceeds in rounds: the first learns the size of each object, and returns
+// those that fit in a reply. Later rounds request the others in batches that fit.
+class BatchGet {
+ public:
+  BatchGet(Session& session, std::span<const VersionKey> keys, const GetManyOptions& options)
+      : session_(session),
+        keys_(keys),
+        options_{.copy = options.copy, .epoch = options.epoch},
+        extends_timeout_(options.extends_timeout),
+        results_(keys.size(), Status()),
+        costs_(keys.size()) {}
+
+  Result<std::vector<Result<Object>>> Run(CallContext& call) {
+    const Duration timeout = call.GetRemainingTime();
+    std::vector<size_t> pending_indexes(keys_.size());
+    std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
+    while (!pending_indexes.empty()) {
+      const std::vector<std::span<const size_t>> batches = PlanBatches(pending_indexes);
+      ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
+          batches.size(), std::min<size_t>(batches.size(), kMaxConcurrentBatchCount), call,
+          [&](uint32_t index, CallContext& batch_call) {
+            if (!extends_timeout_) return GetBatch(batches[index], batch_call);
+            CallContext extended_call = batch_call.WithDeadline(AddTimeout(Clock::now(), timeout));
+            extended_call.ExemptTransfers();
+            return GetBatch(batches[index], extended_call);
+          }));
+      std::erase_if(pending_indexes, [this](size_t index) { return !IsPending(index); });
+    }
+    return std::move(results_);
+  }
+
+ private:
+  bool IsPending(size_t index) const {
+    return !results_[index].ok() && results_[index].status().ok();
+  }
+
+  std::vector<std::span<const size_t>> PlanBatches(std::span<const size_t> indexes) const {
+    const size_t max_key_count =
+        DivideRoundingUp(indexes.size(), DivideRoundingUp(indexes.size(), kMaxKeysPerBatch));
+    std::vector<std::span<const size_t>> batches;
+    while (!indexes.empty()) {
+      size_t count = 1;
+      for (uint64_t cost = costs_[indexes[0]]; count < std::min(indexes.size(), max_key_count);
+           ++count) {
+        cost += costs_[indexes[count]];
+        if (cost > session::kMaxBatchCost) break;
+      }
+      batches.push_back(indexes.first(count));
+      indexes = indexes.subspan(count);
+    }
+    return batches;
+  }
+
+  // These fail only with kCancelled. Any other error is the result of a key.
+  Status GetBatch(std::span<const size_t> indexes, CallContext& call) {
+    // As for a get, small objects can be read with a timeout of 0.
+    if (Clock::now() >= AddTimeout(call.deadline(), kReplyMargin / 2)) {
+      for (const size_t index : indexes) {
+        results_[index] = MakeError(ErrorCode::kUnavailable,
+                                    "{:?} had not been read at the timeout", keys_[index].name);
+      }
+      return {};
+    }
+    if (indexes.size() == 1) return GetSingleObject(indexes.front(), call);
+
+    session::GetManyRequest request;
+    request.keys.reserve(indexes.size());
+    for (const size_t index : indexes) request.keys.push_back(keys_[index]);
+    if (options_.epoch) request.start_epoch = Epoch{*options_.epoch};
+    auto reply = session_.connections->Call(std::move(request), call);
+    if (reply.code() == ErrorCode::kCancelled) return reply.status();
+    if (reply.ok() && reply->message.entries.size() != indexes.size()) {
+      reply = Status(ErrorCode::kUnavailable, "the reply to GetMany is malformed");
+    }
+    if (!reply.ok()) {
+      for (const size_t index : indexes) SetError(index, reply.status());
+      return {};
+    }
+    return session_.workers->ForEachIndex(indexes.size(), ChooseThreadCount(reply->message), call,
+                                          [&](uint32_t position, CallContext& load_call) {
+                                            return LoadEntry(indexes[position], *reply, position,
+                                                             load_call);
+                                          });
+  }
+
+  // A download waits for its round trip, whatever its size.
+  static uint32_t ChooseThreadCount(const session::GetManyReply& reply) {
+    uint32_t download_count = 0;
+    uint64_t shared_bytes = 0;
+    for (const session::GetManyReply::Entry& entry : reply.entries) {
+      if (!entry.object) continue;
+      const session::DataLocation& location = entry.object->location;
+      if (std::holds_alternative<session::RemoteLocation>(location)) ++download_count;
+      if (std::holds_alternative<session::SharedLocation>(location)) shared_bytes += entry.cost;
+    }
+    return std::max(std::min(download_count, kMaxConcurrentBatchCount),
+                    WorkerPool::ChooseThreadCount(shared_bytes));
+  }
+
+  Status LoadEntry(size_t index, Received<session::GetManyReply>& reply, size_t position,
+                   CallContext& call) {
+    session::GetManyReply::Entry& entry = reply.message.entries[position];
+    if (!entry.status.ok()) {
+      SetError(index, entry.status);
+      return {};
+    }
+    if (!entry.object) {
+      costs_[index] = std::max<uint64_t>(entry.cost, 1);
+      return {};
+    }
+    ReceivedObject received{std::move(*entry.object), reply.connection};
+    if (const auto* shared = std::get_if<session::SharedLocation>(&received.message.location)) {
+      received.pins[shared->pin] = std::move(reply.pins.at(shared->pin));
+    }
+    if (extends_timeout_) call.ExemptTransfers();
+    Result<Object> object = LoadObject(session_, received, options_, /*attempt_number=*/1, call);
+    if (object.code() == ErrorCode::kCancelled) return object.status();
+    if (object.code() == ErrorCode::kUnavailable) {
+      costs_[index] = session::kMaxBatchCost + 1;  // A get of its own tries the other copies.
+      return {};
+    }
+    if (object.ok()) RecordRead(session_, object->info, received.message.object.id);
+    results_[index] = std::move(object);
+    return {};
+  }
+
+  Status GetSingleObject(size_t index, CallContext& call) {
+    GetOptions options = options_;
+    options.selector = keys_[index].selector;
+    Result<Object>& result = results_[index];
+    result = GetObject(session_, keys_[index].name, options, call);
+    return result.code() == ErrorCode::kCancelled ? result.status() : Status();
+  }
+
+  void SetError(size_t index, const Status& error) {
+    const VersionKey& key = keys_[index];
+    const ErrorCode code = error.code();
+    if (code == ErrorCode::kLost) session_.read_versions.ForgetSelection(key.name, key.selector);
+    if (code == ErrorCode::kNotFound || code == ErrorCode::kRetired) {
+      results_[index] = error;
+      return;
+    }
+    // The error of a shard or a connection does not name the key.
+    const bool is_final = code == ErrorCode::kLost || code == ErrorCode::kInvalidArgument;
+    results_[index] = MakeError(is_final ? code : ErrorCode::kUnavailable, "cannot get {:?}: {}",
+                                key.name, error.message());
+  }
+
+  Session& session_;
+  const std::span<const VersionKey> keys_;
+  const GetOptions options_;
+  const bool extends_timeout_;
+  // Each element belongs to the thread that handles its key. Neither a value nor an error: pending.
+  std::vector<Result<Object>> results_;
+  std::vector<uint64_t> costs_;  // 0 until the node has reported it.
+};
+
+}  // namespace
+
+Result<std::vector<Result<Object>>> GetObjects(Session& session, std::span<const VersionKey> keys,
+                                               const GetManyOptions& options, CallContext& call) {
+  return BatchGet(session, keys, options).Run(call);
+}
+
+}  // namespace rostrum::client

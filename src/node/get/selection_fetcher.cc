@@ -1,0 +1,219 @@
+#include "node/get/selection_fetcher.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "base/errors.h"
+#include "cluster/placement.h"
+
+namespace rostrum {
+namespace {
+
+uint64_t SumSelectedBytes(const std::vector<SelectedBytes>& results) {
+  return std::transform_reduce(results.begin(), results.end(), uint64_t{0}, std::plus(),
+                               [](const SelectedBytes& result) { return result.data.size(); });
+}
+
+}  // namespace
+
+struct SelectionFetcher::Fetch {
+  Fetch(EventLoop& loop, std::vector<SelectionRead> all_reads, TimePoint deadline)
+      : reads(std::move(all_reads)),
+        results(reads.size()),
+        missing_count(reads.size()),
+        deadline(deadline),
+        request_ended(loop) {}
+
+  // Returns at `time`, or once waiting cannot complete another read.
+  Task<> AwaitRequests(TimePoint time) {
+    for (bool is_notified = true; is_notified && missing_count > 0 && !pending_sources.empty();) {
+      is_notified = co_await request_ended.Wait(std::min(time, deadline));
+    }
+  }
+
+  bool IsMissing(size_t index) const { return results[index].data.empty(); }
+
+  std::vector<SelectionRead> reads;
+  std::vector<SelectedBytes> results;
+  size_t missing_count;
+  TimePoint deadline;
+  std::multiset<NodeId> pending_sources;
+  Notifier request_ended;
+  TaskGroup requests;
+};
+
+SelectionFetcher::SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store,
+                                   const ReadLeaseTable& leases, TransferCounters& counters,
+                                   SelectionTunables tunables)
+    : rpc_(rpc),
+      loop_(rpc.loop()),
+      view_(view),
+      counters_(counters),
+      tunables_(tunables),
+      server_(rpc, store, leases),
+      hedge_(view.settings()),
+      handlers_(rpc.dispatcher()) {
+  ROSTRUM_CHECK(tunables_.IsValid());
+  handlers_.Register(this, &SelectionFetcher::ServePeer);
+}
+
+Task<std::vector<SelectedBytes>> SelectionFetcher::FetchSelections(std::vector<SelectionRead> reads,
+                                                                   TimePoint deadline,
+                                                                   bool may_forward) {
+  std::erase_if(late_holders_, [this](const auto& entry) { return loop_.HasPassed(entry.second); });
+  for (SelectionRead& read : reads) OrderHolders(read);
+  Fetch fetch(loop_, std::move(reads), deadline);
+
+  for (size_t round = 0; fetch.missing_count > 0 && !loop_.HasPassed(deadline); ++round) {
+    std::map<NodeId, std::vector<size_t>> indexes_by_holder;
+    for (size_t index = 0; index < fetch.reads.size(); ++index) {
+      const std::vector<NodeId>& holders = fetch.reads[index].holders;
+      if (fetch.IsMissing(index) && round < holders.size()) {
+        indexes_by_holder[holders[round]].push_back(index);
+      }
+    }
+    if (indexes_by_holder.empty()) break;
+    TimePoint hedge_time;
+    for (auto& [holder, indexes] : indexes_by_holder) {
+      hedge_time = std::max(
+          hedge_time, StartRequest(holder, std::move(indexes), /*is_forwarded=*/false, fetch));
+    }
+    co_await fetch.AwaitRequests(hedge_time);
+    for (const NodeId holder : fetch.pending_sources) {
+      late_holders_[holder] = loop_.MakeDeadline(view_.settings().failure_timeout);
+    }
+  }
+
+  // The failure detector does not notice that this node alone cannot reach the holders.
+  if (may_forward && fetch.missing_count > 0 && !loop_.HasPassed(deadline)) {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < fetch.reads.size(); ++index) {
+      if (fetch.IsMissing(index) && !fetch.reads[index].holders.empty()) indexes.push_back(index);
+    }
+    if (const std::optional<NodeId> peer = ChooseForwarder(fetch); peer && !indexes.empty()) {
+      StartRequest(*peer, std::move(indexes), /*is_forwarded=*/true, fetch);
+    }
+  }
+  co_await fetch.AwaitRequests(deadline);
+  for (size_t index = 0; index < fetch.reads.size(); ++index) {
+    Status& status = fetch.results[index].status;
+    if (fetch.IsMissing(index) && status.ok()) {
+      status = Status(ErrorCode::kUnavailable, "no holder answered");
+    }
+  }
+  co_return std::move(fetch.results);
+}
+
+Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::ServeClient(
+    session::ReadSelectionsRequest request, bool is_local_client) {
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateReads(request.reads));
+  const Duration timeout = std::max(request.timeout, view_.settings().GetSuspicionTimeout());
+  std::vector<SelectedBytes> results =
+      co_await FetchSelections(std::move(request.reads), loop_.MakeDeadline(timeout));
+  if (!is_local_client) counters_.sent_bytes += SumSelectedBytes(results);
+  co_return results;
+}
+
+Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::ServePeer(
+    ReadSelectionsRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateReads(request.reads));
+  auto read = request.is_forwarded
+                  ? FetchSelections(std::move(request.reads), kNoDeadline, /*may_forward=*/false)
+                  : server_.ReadSelections(std::move(request.reads));
+  std::vector<SelectedBytes> results = co_await read;
+  counters_.sent_bytes += SumSelectedBytes(results);
+  co_return results;
+}
+
+void SelectionFetcher::OrderHolders(SelectionRead& read) const {
+  std::erase_if(read.holders, [this](NodeId holder) {
+    return holder == view_.local_node() || !view_.IsResponsive(holder);
+  });
+  if (server_.FindCopy(read)) read.holders.insert(read.holders.begin(), view_.local_node());
+  if (late_holders_.empty()) return;
+  std::ranges::stable_partition(read.holders,
+                                [this](NodeId holder) { return !late_holders_.contains(holder); });
+}
+
+std::optional<NodeId> SelectionFetcher::ChooseForwarder(const Fetch& fetch) const {
+  std::vector<NodeId> peers = ChoosePeerSet(view_.map(), view_.local_node());
+  std::erase_if(peers, [&](NodeId peer) {
+    return !view_.IsResponsive(peer) || fetch.pending_sources.contains(peer);
+  });
+  if (peers.empty()) return std::nullopt;
+  return peers[loop_.GenerateRandom() % peers.size()];
+}
+
+Duration SelectionFetcher::EstimateServiceTime(const std::vector<SelectionRead>& reads) const {
+  double seconds = 0;
+  for (const SelectionRead& read : reads) {
+    seconds += static_cast<double>(read.GetSize()) / tunables_.min_send_bytes_per_second +
+               static_cast<double>(read.GetSpan()) / tunables_.min_verify_bytes_per_second;
+  }
+  return FromSeconds(seconds);
+}
+
+TimePoint SelectionFetcher::StartRequest(NodeId source, std::vector<size_t> indexes,
+                                         bool is_forwarded, Fetch& fetch) {
+  ReadSelectionsRequest request{.is_forwarded = is_forwarded};
+  request.reads.reserve(indexes.size());
+  for (const size_t index : indexes) {
+    SelectionRead& read = request.reads.emplace_back(fetch.reads[index]);
+    if (!is_forwarded) read.holders.clear();
+  }
+  const Duration timeout = hedge_.GetTimeout() + EstimateServiceTime(request.reads);
+  fetch.requests.Spawn(RunRequest(source, std::move(indexes), std::move(request), fetch));
+  return loop_.MakeDeadline(timeout);
+}
+
+Task<> SelectionFetcher::RunRequest(NodeId source, std::vector<size_t> indexes,
+                                    ReadSelectionsRequest request, Fetch& fetch) {
+  constexpr int kServiceTimeFactor = 10;
+  const TimePoint start_time = loop_.GetTime();
+  const TimePoint deadline = start_time + view_.settings().failure_timeout +
+                             kServiceTimeFactor * EstimateServiceTime(request.reads);
+  const auto pending_source = fetch.pending_sources.insert(source);
+  Result<std::vector<SelectedBytes>> reply =
+      co_await CallSource(source, std::move(request), deadline);
+  fetch.pending_sources.erase(pending_source);
+  fetch.request_ended.NotifyAll();
+  if (!reply.ok() || reply->size() != indexes.size()) co_return;
+
+  hedge_.RecordReplyTime(loop_.GetTime() - start_time);
+  if (source != view_.local_node()) counters_.received_bytes += SumSelectedBytes(*reply);
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    SelectedBytes& result = (*reply)[i];
+    if (!fetch.IsMissing(indexes[i])) continue;
+    if (!result.status.ok()) {
+      fetch.results[indexes[i]].status = std::move(result.status);
+    } else if (result.data.size() == fetch.reads[indexes[i]].GetSize()) {
+      fetch.results[indexes[i]] = std::move(result);
+      --fetch.missing_count;
+    }
+  }
+}
+
+Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::CallSource(NodeId source,
+                                                                      ReadSelectionsRequest request,
+                                                                      TimePoint deadline) {
+  if (source == view_.local_node()) {
+    auto read = server_.ReadSelections(std::move(request.reads));
+    auto results = co_await RunWithDeadline(loop_, std::move(read), deadline);
+    if (results) co_return std::move(*results);
+    co_return Status(ErrorCode::kUnavailable, "the disk did not answer");
+  }
+  const Future<Result<std::vector<SelectedBytes>>> reply(loop_);
+  TaskGroup tasks;
+  tasks.Spawn(ResolveFuture(rpc_.Call(source, request, deadline), reply));
+  tasks.Spawn(ResolveFuture(FailAtSuspicion(source), reply));
+  co_await reply.Wait();
+  co_return std::move(reply.GetValue());
+}
+
+Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::FailAtSuspicion(NodeId source) {
+  while (view_.IsResponsive(source)) co_await view_.WaitForChange();
+  co_return Status(ErrorCode::kUnavailable, "the holder is suspect");
+}
+
+}  // namespace rostrum

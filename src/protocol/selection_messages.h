@@ -1,0 +1,64 @@
+// Messages that read parts of many objects at once. The holder verifies each chunk that it touches
+// against the producer's checksum, gathers the selected bytes, and checksums those (I6).
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/byte_selection.h"
+#include "protocol/message.h"
+#include "protocol/records.h"
+
+namespace rostrum {
+
+// The limits of one request, which keep its steps on an event loop short (I13).
+inline constexpr size_t kMaxSelectionReadCount = 512;
+inline constexpr uint64_t kMaxSelectedBytes = 4 * kMiB;
+// Of one read: the distance from its first byte to its last.
+inline constexpr uint64_t kMaxSelectionSpan = 64 * kMiB;
+
+// The positions from `begin` to `end` of a selection.
+struct SelectionRead {
+  ObjectId object;
+  uint64_t object_checksum = 0;  // From the record. It authenticates the holder's chunk checksums.
+  ByteSelection selection;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  std::vector<NodeId> holders;  // In order of preference.
+
+  uint64_t GetSize() const { return end - begin; }
+  uint64_t GetSpan() const {
+    return selection.GetObjectOffset(end - 1) + 1 - selection.GetObjectOffset(begin);
+  }
+};
+
+struct SelectedBytes {
+  Status status;
+  uint64_t checksum = 0;  // Of `data`.
+  Bytes data;
+};
+
+// The reply has one element for each read.
+struct ReadSelectionsRequest {
+  static constexpr MessageType kType{Plane::kData, "ReadSelections"};
+  using Reply = std::vector<SelectedBytes>;
+
+  std::vector<SelectionRead> reads;
+  // If set, the receiver asks the holders for the sender, which cannot reach them. Otherwise it
+  // reads its own copies.
+  bool is_forwarded = false;
+};
+
+namespace session {
+
+// The node reads its own copies, and asks the holders for the rest.
+struct ReadSelectionsRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ReadSelections"};
+  using Reply = std::vector<SelectedBytes>;
+
+  std::vector<SelectionRead> reads;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum
