@@ -4,6 +4,7 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 
+#include "acknowledgements.h"
 #include "arguments.h"
 #include "batches.h"
 #include "blocking_call.h"
@@ -396,4 +397,5 @@ NB_MODULE(_native, module) {
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
   rostrum::python::BindBatches(module);
+  rostrum::python::BindAcknowledgements(module);
 }

@@ -27,6 +27,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::LookUpVersion);
     AddRoute(&Shard::LookUpVersions);
     AddRoute(&Shard::AckVersions);
+    AddRoute(&Shard::AckBatch);
     AddRoute(&Shard::GetStatus);
     AddRoute(&Shard::ReadChecksum);
     AddRoute(&Shard::AwaitEpoch);

@@ -11,6 +11,7 @@
 
 #include "directory/lineage/state/lineage_table.h"
 #include "directory/runs/state/run_commands.h"
+#include "protocol/ack_messages.h"
 #include "protocol/batch_messages.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
@@ -167,7 +168,7 @@ using ShardCommand =
                  FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest,
                  RecordAssignmentCommand, DecideRunRecordCommand, ApplyRunRecordCommand,
                  CheckRetentionCommand, ChecksumCommand, RefoundShardCommand, OpenShardCommand,
-                 RestoreRunsRequest, RetireLostCommand, RetireMatchingRequest>;
+                 RestoreRunsRequest, RetireLostCommand, AckBatchRequest, RetireMatchingRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.
