@@ -9,9 +9,9 @@ from functools import partial
 from typing import Any
 
 import numpy as np
-from local_space import LocalSpace, create_argument_parser, create_local_space
 
 import rostrum
+from local_space import LocalSpace, create_argument_parser, create_local_space
 
 
 def count_sent_bytes(space: LocalSpace) -> int:

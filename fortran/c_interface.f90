@@ -217,6 +217,20 @@ module rostrum_c_interface
       real(c_double), value :: timeout
     end function
 
+    integer(c_int) function rostrum_ack_event_async(subscription, event, timeout, future) bind(c)
+      import
+      type(c_ptr), value :: subscription, event, future
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_ack_many(client, events, event_count, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      type(c_ptr), intent(in) :: events(*)
+      integer(c_int64_t), value :: event_count
+      real(c_double), value :: timeout
+    end function
+
     subroutine rostrum_close_subscription(subscription) bind(c)
       import
       type(c_ptr), value :: subscription

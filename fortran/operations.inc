@@ -292,6 +292,35 @@
     if (status == rostrum_ok) status = rostrum_ack_event(self%handle, handle, to_c_timeout(timeout))
   end subroutine
 
+  ! The client's flush waits for the acknowledgement, and returns its failure.
+  subroutine ack_event_async(self, event, status, timeout)
+    class(rostrum_subscription), intent(in) :: self
+    type(rostrum_object), intent(in) :: event
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+    type(c_ptr) :: handle
+
+    call get_object_handle(event, handle, status)
+    if (status /= rostrum_ok) return
+    status = rostrum_ack_event_async(self%handle, handle, to_c_timeout(timeout), c_null_ptr)
+  end subroutine
+
+  subroutine ack_many(self, events, status, timeout)
+    class(rostrum_client), intent(in) :: self
+    type(rostrum_object), intent(in) :: events(:)
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+    type(c_ptr), allocatable :: handles(:)
+    integer :: i
+
+    allocate (handles(size(events)))
+    do i = 1, size(events)
+      call get_object_handle(events(i), handles(i), status)
+      if (status /= rostrum_ok) return
+    end do
+    status = rostrum_ack_many(self%handle, handles, size(events, kind=int64), to_c_timeout(timeout))
+  end subroutine
+
   logical function has_ended(self)
     class(rostrum_subscription), intent(in) :: self
 

@@ -49,6 +49,7 @@ enum rostrum_event_kind {
 
 typedef struct rostrum_client rostrum_client;
 typedef struct rostrum_future rostrum_future;
+typedef struct rostrum_ack_future rostrum_ack_future;
 typedef struct rostrum_writer rostrum_writer;
 typedef struct rostrum_subscription rostrum_subscription;
 typedef struct rostrum_name_iterator rostrum_name_iterator;
@@ -271,6 +272,17 @@ rostrum_status rostrum_poll_event(rostrum_subscription* subscription, double tim
 int rostrum_has_subscription_ended(const rostrum_subscription* subscription);
 rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostrum_object* event,
                                  double timeout);
+/* Starts an acknowledgement, which commits in a batch with others. Closing the subscription waits
+ * for it, and so does rostrum_flush_puts, which returns its failure. `future` may be NULL. */
+rostrum_status rostrum_ack_event_async(rostrum_subscription* subscription,
+                                       const rostrum_object* event, double timeout,
+                                       rostrum_ack_future** future);
+rostrum_status rostrum_wait_for_ack(rostrum_ack_future* future, double timeout);
+void rostrum_free_ack_future(rostrum_ack_future* future);
+/* Acknowledges events of any of the client's subscriptions, with one request to each shard. One
+ * that fails does not affect the others. */
+rostrum_status rostrum_ack_many(rostrum_client* client, const rostrum_object* const* events,
+                                uint64_t event_count, double timeout);
 void rostrum_close_subscription(rostrum_subscription* subscription);
 
 rostrum_status rostrum_ack(rostrum_client* client, const char* name, int64_t version,

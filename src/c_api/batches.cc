@@ -1,4 +1,5 @@
-// The entry points that get, list and retire many versions.
+// The entry points that get, acknowledge, list and retire many versions.
+#include <algorithm>
 #include <deque>
 #include <mutex>
 
@@ -62,6 +63,17 @@ rostrum_status rostrum_get_many(rostrum_client* client, const rostrum_key* keys,
       objects[index] = results[index].ok() ? CreateObject(*results[index]) : nullptr;
       if (statuses != nullptr) statuses[index] = static_cast<rostrum_status>(results[index].code());
     }
+  });
+}
+
+rostrum_status rostrum_ack_many(rostrum_client* client, const rostrum_object* const* events,
+                                uint64_t event_count, double timeout) {
+  return RunCall([&] {
+    std::vector<Event> owned_events;
+    for (const rostrum_object* event : ToSpan("events", events, event_count)) {
+      owned_events.push_back(static_cast<const OwnedObject*>(REQUIRE(event))->event());
+    }
+    Unwrap(REQUIRE(client)->AckMany(owned_events, ToCallOptions(timeout)));
   });
 }
 

@@ -7,6 +7,7 @@
 #include "rostrum/c.h"
 
 struct rostrum_future : rostrum::c_api::OpaqueHandle<rostrum::PutFuture> {};
+struct rostrum_ack_future : rostrum::c_api::OpaqueHandle<rostrum::AckFuture> {};
 struct rostrum_writer : rostrum::c_api::OpaqueHandle<rostrum::Writer> {};
 struct rostrum_subscription : rostrum::c_api::OpaqueHandle<rostrum::Subscription> {};
 struct rostrum_name_iterator : rostrum::c_api::OpaqueHandle<rostrum::NameIterator> {};
@@ -251,6 +252,22 @@ rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostr
     Unwrap(REQUIRE(subscription)->Ack(owned->event(), ToCallOptions(timeout)));
   });
 }
+
+rostrum_status rostrum_ack_event_async(rostrum_subscription* subscription,
+                                       const rostrum_object* event, double timeout,
+                                       rostrum_ack_future** future) {
+  return RunCall([&] {
+    const auto* owned = static_cast<const OwnedObject*>(REQUIRE(event));
+    AckFuture ack = Unwrap(REQUIRE(subscription)->AckAsync(owned->event(), ToCallOptions(timeout)));
+    if (future != nullptr) *future = CreateHandle<rostrum_ack_future>(std::move(ack));
+  });
+}
+
+rostrum_status rostrum_wait_for_ack(rostrum_ack_future* future, double timeout) {
+  return RunCall([&] { Unwrap(REQUIRE(future)->Wait(ToCallOptions(timeout))); });
+}
+
+void rostrum_free_ack_future(rostrum_ack_future* future) { RemoveHandle(future); }
 
 void rostrum_close_subscription(rostrum_subscription* subscription) {
   if (const auto value = RemoveHandle(subscription)) RunCall([&] { value->Close(); });

@@ -196,6 +196,36 @@ static void test_batches(rostrum_client* client) {
   EXPECT(retired_count == 3);
 }
 
+static void test_batched_acks(rostrum_client* client) {
+  const rostrum_payload bytes = {.kind = ROSTRUM_BYTES};
+  const char* group = "group";
+  const char* name = "acked";
+  rostrum_stream_options stream = ROSTRUM_STREAM_OPTIONS_INIT;
+  stream.until_consumed = &group;
+  stream.group_count = 1;
+  EXPECT_OK(rostrum_create_stream(client, name, &stream, kTimeout));
+  rostrum_subscribe_options options = ROSTRUM_SUBSCRIBE_OPTIONS_INIT;
+  options.group = group;
+  rostrum_subscription* subscription = NULL;
+  EXPECT_OK(rostrum_subscribe(client, &name, 1, &options, kTimeout, &subscription));
+  rostrum_object* events[5];
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_OK(rostrum_put(client, name, &bytes, NULL, kTimeout, NULL));
+    EXPECT_OK(rostrum_poll_event(subscription, kTimeout, &events[index]));
+  }
+  rostrum_ack_future* future = NULL;
+  EXPECT_OK(rostrum_ack_many(client, (const rostrum_object* const*)events, 2, kTimeout));
+  EXPECT_OK(rostrum_ack_event_async(subscription, events[2], kTimeout, &future));
+  EXPECT_OK(rostrum_wait_for_ack(future, kTimeout));
+  rostrum_free_ack_future(future);
+  EXPECT_OK(rostrum_ack_event_async(subscription, events[3], kTimeout, NULL));
+  for (int index = 0; index < 5; ++index) rostrum_free_object(events[index]);
+  rostrum_close_subscription(subscription);
+  int64_t unacknowledged_count = 0;
+  EXPECT_OK(rostrum_retire_all(client, name, kTimeout, &unacknowledged_count));
+  EXPECT(unacknowledged_count == 1);
+}
+
 /* Element (i, j) of "from_c", which is column-major, is i + 200 * j. */
 static void test_selection(rostrum_client* client) {
   rostrum_range box[] = {{10, 2, 3}, {299, 3, -1}};
@@ -230,6 +260,7 @@ int main(void) {
   test_closed_stream(client);
   test_runs(client);
   test_batches(client);
+  test_batched_acks(client);
   test_selection(client);
   EXPECT_OK(rostrum_delete_stream(client, "c", kTimeout));
   EXPECT(signal(SIGINT, SIG_DFL) == SIG_DFL && signal(SIGPIPE, SIG_DFL) == SIG_DFL);

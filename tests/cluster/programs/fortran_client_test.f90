@@ -7,7 +7,7 @@ program fortran_client_test
   type(rostrum_arrays) :: arrays
   type(rostrum_future) :: future
   type(rostrum_info) :: info
-  type(rostrum_object) :: object
+  type(rostrum_object) :: object, events(3)
   type(rostrum_subscription) :: subscription
   real(real64), target :: field(3, 5, 7), padded(0:6, -1:3, 7)
   integer(int8), target :: empty(0, 2)
@@ -64,6 +64,22 @@ program fortran_client_test
   call expect_status("retire", rostrum_not_found)
   call client%ack(padded_name, 1_int64, "bcd", status)
   call expect_status("ack")
+
+  call client%create_stream("fortran_acks", status, until_consumed=["a"])
+  call client%subscribe("fortran_acks", subscription, status, group="a")
+  do i = 1, 3
+    call client%put("fortran_acks", field, status)
+    call subscription%poll(events(i), status)
+  end do
+  call client%ack_many(events(:2), status)
+  call expect_status("ack_many")
+  call subscription%ack_async(events(3), status)
+  call client%flush(status)
+  call expect_status("ack_async")
+  do i = 1, 3
+    call client%get("fortran_acks", object, status, version=events(i)%version)
+    call expect_status("get of a consumed version", rostrum_retired)
+  end do
 
   call client%close_stream("fortran", status)
   call client%subscribe(padded_name, subscription, status, group="a")
