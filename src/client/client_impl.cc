@@ -74,7 +74,6 @@ void Client::Impl::Disconnect(client::CallContext& call) {
   StopWorkers(call);
   GetSession()->connections->Close();
   GetSession()->bulk_client.CloseIdleConnections();
-  GetSession()->holder_sessions.CloseIdleSessions();
   GetSession()->workers->Close();
   GetAsyncPuts().Close();
   const std::lock_guard lock(mutex_);

@@ -4,7 +4,6 @@
 
 #include "client/connection/bulk_client.h"
 #include "client/connection/connection_manager.h"
-#include "client/connection/holder_sessions.h"
 #include "client/put/put_sequencer.h"
 #include "client/read_versions.h"
 #include "client/version_checksums.h"
@@ -21,7 +20,6 @@ struct Session {
   const std::shared_ptr<ConnectionManager> connections;
   const std::shared_ptr<WorkerPool> workers = std::make_shared<WorkerPool>();
   BulkClient bulk_client;
-  HolderSessions holder_sessions{*connections};
   PutSequencer put_sequencer;
   // A regeneration creates no version, so it must not wait for the puts of its name.
   PutSequencer regeneration_sequencer;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "protocol/byte_selection.h"
@@ -25,6 +26,7 @@ struct SelectionRead {
   uint64_t begin = 0;
   uint64_t end = 0;
   std::vector<NodeId> holders;  // In order of preference.
+  bool prefers_download = false;  // The result may have a `download` instead of its `data`.
 
   uint64_t GetSize() const { return end - begin; }
   uint64_t GetSpan() const {
@@ -33,10 +35,21 @@ struct SelectionRead {
 };
 
 struct SelectedBytes {
+  // The client can read the bytes once on the node's bulk plane, as the one chunk of `object`.
+  struct Download {
+    NodeId node{};
+    ObjectId object;
+  };
+
   Status status;
-  uint64_t checksum = 0;  // Of `data`.
+  uint64_t checksum = 0;
   Bytes data;
+  std::optional<Download> download;
 };
+
+inline ObjectDescriptor DescribeDownload(ObjectId object, uint64_t size) {
+  return {object, "selection", size, kMaxChunkBytes};
+}
 
 // The reply has one element for each read.
 struct ReadSelectionsRequest {

@@ -1,145 +1,220 @@
 #include "client/get/selection_reader.h"
 
 #include <algorithm>
-#include <map>
 #include <mutex>
+#include <set>
 
 #include "base/checksum.h"
+#include "client/memory/memory_region.h"
 #include "protocol/selection_messages.h"
 
 namespace rostrum::client {
 namespace {
 
-// A reply of this size stays in the processor's cache through its copies.
-constexpr uint64_t kPreferredReplyBytes = kMiB;
+// Bytes of this amount stay in the processors' caches between the gather and the send.
+constexpr uint64_t kMaxPieceBytes = kMaxChunkBytes;
 constexpr size_t kMaxConcurrentRequestCount = 8;
-// From these sizes on, a holder's bytes come on a session of their own. The client's node collects
-// smaller amounts from many holders in one request, but sends them to a remote client once more.
-constexpr uint64_t kMinDirectBytes = 256 * kKiB;
-constexpr uint64_t kMinDirectBytesOverTcp = kKiB;
+// From these sizes on, the client downloads a piece from its holder. Smaller ones come in the reply
+// of its node, which saves a round trip, but takes them across the network twice over TCP.
+constexpr uint64_t kMinDownloadBytes = 128 * kKiB;
+constexpr uint64_t kMinDownloadBytesOverTcp = 2 * kKiB;
 
+// A part of a target that one read returns.
 struct SelectionPiece {
   size_t target_index;
+  size_t piece_index;  // Within the target.
   SelectionRead read;
-};
-
-struct PlannedRequest {
-  const NodeContact* holder = nullptr;  // Null for the client's node.
-  size_t sequence_number = 0;           // Among the requests to the same node.
-  session::ReadSelectionsRequest message;
-  std::vector<size_t> target_indexes;  // One for each read.
-  uint64_t selected_bytes = 0;
-  uint64_t verified_bytes = 0;
 };
 
 // Pieces end at chunk boundaries, so that no chunk is read and verified twice.
 uint64_t FindPieceEnd(const ByteSelection& selection, uint64_t begin) {
   const uint64_t size = selection.GetSize();
   uint64_t end_offset = selection.GetObjectOffset(begin) + kMaxSelectionSpan;
-  if (size - begin > kPreferredReplyBytes) {
-    end_offset = std::min(end_offset, selection.GetObjectOffset(begin + kPreferredReplyBytes));
+  if (size - begin > kMaxPieceBytes) {
+    end_offset = std::min(end_offset, selection.GetObjectOffset(begin + kMaxPieceBytes));
   } else if (selection.GetObjectOffset(size - 1) < end_offset) {
     return size;
   }
-  static_assert(kPreferredReplyBytes >= kMaxChunkBytes, "a piece must reach the next boundary");
   return selection.FindPosition(end_offset - end_offset % kMaxChunkBytes);
 }
 
-// The pieces of a large target alternate between its holders, unless the client's node has a copy.
-std::map<NodeId, std::vector<SelectionPiece>> AssignPieces(std::span<const SelectionTarget> targets,
-                                                           NodeId own_node) {
-  std::map<NodeId, std::vector<SelectionPiece>> pieces_by_holder;
-  for (size_t index = 0; index < targets.size(); ++index) {
-    const SelectionTarget& target = targets[index];
-    SelectionRead read{.object = target.object,
-                       .object_checksum = target.object_checksum,
-                       .selection = target.copy.selection,
-                       .holders = target.holders};
-    for (; read.end < read.selection.GetSize(); read.begin = read.end) {
-      read.end = FindPieceEnd(read.selection, read.begin);
-      const NodeId holder = read.holders.empty() ? own_node : read.holders.front();
-      pieces_by_holder[holder].push_back({index, read});
-      if (holder != own_node) std::ranges::rotate(read.holders, read.holders.begin() + 1);
-    }
-  }
-  return pieces_by_holder;
-}
+// One call of ReadSelections. Its threads each handle one request at a time.
+class SelectionReader {
+ public:
+  SelectionReader(Session& session, std::span<const SelectionTarget> targets,
+                  std::span<const NodeContact> contacts)
+      : session_(session), targets_(targets), contacts_(contacts), statuses_(targets.size()) {}
 
-void PackRequests(const NodeContact* holder, std::vector<SelectionPiece> pieces,
-                  std::span<const SelectionTarget> targets, std::vector<PlannedRequest>& requests) {
-  size_t request_count = 0;
-  for (SelectionPiece& piece : pieces) {
-    const uint64_t verified_bytes =
-        std::min(piece.read.GetSpan() + kMaxChunkBytes, targets[piece.target_index].object_size);
-    if (request_count == 0 || requests.back().target_indexes.size() == kMaxSelectionReadCount ||
-        requests.back().selected_bytes + piece.read.GetSize() > kPreferredReplyBytes ||
-        requests.back().verified_bytes + verified_bytes > kMaxSelectionSpan) {
-      requests.push_back({holder, request_count++});
-    }
-    PlannedRequest& request = requests.back();
-    request.selected_bytes += piece.read.GetSize();
-    request.verified_bytes += verified_bytes;
-    request.target_indexes.push_back(piece.target_index);
-    request.message.reads.push_back(std::move(piece.read));
+  Result<std::vector<Status>> Run(const Connection& connection, CallContext& call) {
+    std::vector<SelectionPiece> pieces = PlanPieces(connection);
+    const std::vector<std::span<SelectionPiece>> requests = PlanRequests(pieces);
+    uint64_t total_bytes = 0;
+    for (const SelectionPiece& piece : pieces) total_bytes += piece.read.GetSize();
+    const auto run_request = [&](uint32_t index, CallContext& request_call) -> Status {
+      const Result<uint64_t> byte_count = ReadPieces(requests[index], request_call);
+      ROSTRUM_RETURN_IF_ERROR(byte_count);
+      if (*byte_count > 0) call.RecordReceive();
+      call.AddProgress(*byte_count, total_bytes);
+      return {};
+    };
+    ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
+        requests.size(), std::min(requests.size(), kMaxConcurrentRequestCount), call, run_request));
+    return std::move(statuses_);
   }
-}
 
-std::vector<PlannedRequest> PlanRequests(std::span<const SelectionTarget> targets,
-                                         std::span<const NodeContact> contacts,
-                                         const Connection& connection) {
-  const NodeId own_node = connection.node().GetId();
-  const uint64_t min_direct_bytes =
-      connection.arena() != nullptr ? kMinDirectBytes : kMinDirectBytesOverTcp;
-  std::vector<PlannedRequest> requests;
-  std::vector<SelectionPiece> indirect_pieces;
-  for (auto& [holder, pieces] : AssignPieces(targets, own_node)) {
-    uint64_t selected_bytes = 0;
-    for (const SelectionPiece& piece : pieces) selected_bytes += piece.read.GetSize();
-    const auto contact = holder == own_node || selected_bytes < min_direct_bytes
-                             ? contacts.end()
-                             : std::ranges::find(contacts, holder, &NodeContact::GetId);
-    if (contact == contacts.end()) {
-      std::ranges::move(pieces, std::back_inserter(indirect_pieces));
-    } else {
-      PackRequests(&*contact, std::move(pieces), targets, requests);
+ private:
+  // The pieces of a target alternate between its holders, unless the client's node has a copy.
+  // Consecutive pieces belong to different targets, which each client visits in its own order.
+  std::vector<SelectionPiece> PlanPieces(const Connection& connection) const {
+    std::vector<SelectionPiece> pieces;
+    for (size_t index = 0; index < targets_.size(); ++index) {
+      const SelectionTarget& target = targets_[index];
+      const bool is_remote =
+          !target.holders.empty() && target.holders.front() != connection.node().GetId();
+      const uint64_t min_download_bytes =
+          is_remote && connection.arena() == nullptr ? kMinDownloadBytesOverTcp : kMinDownloadBytes;
+      SelectionRead read{.object = target.object,
+                         .object_checksum = target.object_checksum,
+                         .selection = target.copy.selection,
+                         .holders = target.holders};
+      for (size_t count = 0; read.end < read.selection.GetSize(); read.begin = read.end) {
+        read.end = FindPieceEnd(read.selection, read.begin);
+        read.prefers_download = read.GetSize() >= min_download_bytes;
+        pieces.push_back({index, count++, read});
+        if (is_remote) std::ranges::rotate(read.holders, read.holders.begin() + 1);
+      }
     }
+    const uint64_t seed = MixBits(Clock::now().time_since_epoch().count());
+    std::ranges::sort(pieces, {}, [seed](const SelectionPiece& piece) {
+      return std::pair(piece.piece_index, MixBits(seed + piece.target_index));
+    });
+    return pieces;
   }
-  PackRequests(nullptr, std::move(indirect_pieces), targets, requests);
-  // Concurrent requests go to different holders, and each client visits them in its own order.
-  const uint64_t seed = GenerateRandomId();
-  std::ranges::sort(requests, {}, [seed](const PlannedRequest& request) {
-    return std::pair(request.sequence_number,
-                     MixBits(seed + reinterpret_cast<uintptr_t>(request.holder)));
-  });
-  return requests;
-}
 
-Result<Received<std::vector<SelectedBytes>>> SendRequest(Session& session, PlannedRequest& request,
-                                                         CallContext& call) {
-  // As for a get, a small part can be read with a timeout of 0.
-  if (Clock::now() >= AddTimeout(call.deadline(), kReplyMargin / 2)) {
-    return Status(ErrorCode::kUnavailable, "the transfer had not finished at the timeout");
-  }
-  if (request.holder != nullptr) {
-    request.message.timeout = call.GetRemainingTime();
-    auto reply = session.holder_sessions.Call(*request.holder, request.message, call);
-    if (reply.ok() || reply.code() == ErrorCode::kCancelled) return reply;
-    for (SelectionRead& read : request.message.reads) {
-      std::ranges::rotate(read.holders, read.holders.begin() + 1);
+  std::vector<std::span<SelectionPiece>> PlanRequests(std::span<SelectionPiece> pieces) const {
+    std::vector<std::span<SelectionPiece>> requests;
+    while (!pieces.empty()) {
+      size_t count = 0;
+      uint64_t selected_bytes = 0;
+      uint64_t verified_bytes = 0;
+      for (; count < std::min(pieces.size(), kMaxSelectionReadCount); ++count) {
+        const SelectionPiece& piece = pieces[count];
+        selected_bytes += piece.read.GetSize();
+        verified_bytes += std::min(piece.read.GetSpan() + kMaxChunkBytes,
+                                   targets_[piece.target_index].object_size);
+        if (count > 0 && (selected_bytes > kMaxPieceBytes || verified_bytes > kMaxSelectionSpan)) {
+          break;
+        }
+      }
+      requests.push_back(pieces.first(count));
+      pieces = pieces.subspan(count);
     }
+    return requests;
   }
-  return session.connections->Call(request.message, call);
-}
 
-Status StoreResult(const SelectedBytes& result, const SelectionRead& read,
-                   const SelectionTarget& target) {
-  ROSTRUM_RETURN_IF_ERROR(result.status);
-  if (result.data.size() != read.GetSize() || ComputeChecksum(result.data) != result.checksum) {
-    return {ErrorCode::kUnavailable, "the selected bytes fail their checksum"};
+  // Returns the number of bytes that it has stored. Fails only with kCancelled.
+  Result<uint64_t> ReadPieces(std::span<SelectionPiece> pieces, CallContext& call) {
+    std::vector<SelectionPiece*> pending_pieces;
+    for (SelectionPiece& piece : pieces) pending_pieces.push_back(&piece);
+    uint64_t byte_count = 0;
+    for (auto request = MakeRequest(pending_pieces); !pending_pieces.empty();
+         request = MakeRequest(pending_pieces)) {
+      auto reply = SendRequest(std::move(request), call);
+      if (reply.code() == ErrorCode::kCancelled) return reply.status();
+      const std::vector<SelectionPiece*> sent_pieces = std::exchange(pending_pieces, {});
+      for (size_t index = 0; index < sent_pieces.size(); ++index) {
+        SelectionPiece& piece = *sent_pieces[index];
+        const Status status =
+            reply.ok() ? StorePiece(piece, reply->message[index], *reply->connection, call)
+                       : reply.status();
+        if (status.code() == ErrorCode::kCancelled) return status;
+        const std::lock_guard lock(mutex_);
+        if (status.ok()) {
+          byte_count += piece.read.GetSize();
+        } else if (reply.ok() && reply->message[index].download && piece.read.prefers_download) {
+          unreachable_nodes_.insert(reply->message[index].download->node);
+          piece.read.prefers_download = false;
+          pending_pieces.push_back(&piece);
+        } else {
+          statuses_[piece.target_index] = Status(ErrorCode::kUnavailable, status.message());
+        }
+      }
+    }
+    return byte_count;
   }
-  target.copy.destination.Write(read.begin, result.data);
-  return {};
-}
+
+  // Removes the pieces of targets that have failed, because the caller repeats those whole. After a
+  // failed download, the client's node supplies that holder's pieces, if no other holder can.
+  session::ReadSelectionsRequest MakeRequest(std::vector<SelectionPiece*>& pieces) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(pieces, [this](const auto* piece) { return !statuses_[piece->target_index].ok(); });
+    const auto is_reachable = [this](NodeId node) { return !unreachable_nodes_.contains(node); };
+    session::ReadSelectionsRequest request;
+    for (SelectionPiece* piece : pieces) {
+      SelectionRead& read = piece->read;
+      if (!unreachable_nodes_.empty()) std::ranges::stable_partition(read.holders, is_reachable);
+      read.prefers_download &= std::ranges::any_of(read.holders, is_reachable);
+      request.reads.push_back(read);
+    }
+    return request;
+  }
+
+  Result<Received<std::vector<SelectedBytes>>> SendRequest(session::ReadSelectionsRequest request,
+                                                           CallContext& call) {
+    // As for a get, a small part can be read with a timeout of 0.
+    if (Clock::now() >= AddTimeout(call.deadline(), kReplyMargin / 2)) {
+      return Status(ErrorCode::kUnavailable, "the transfer had not finished at the timeout");
+    }
+    const size_t read_count = request.reads.size();
+    auto reply = session_.connections->Call(std::move(request), call);
+    if (!reply.ok() || reply->message.size() == read_count) return reply;
+    return Status(ErrorCode::kUnavailable, "the reply to ReadSelections is malformed");
+  }
+
+  Status StorePiece(const SelectionPiece& piece, const SelectedBytes& result,
+                    Connection& connection, CallContext& call) {
+    ROSTRUM_RETURN_IF_ERROR(result.status);
+    if (result.download) return DownloadPiece(piece, result, connection, call);
+    if (result.data.size() != piece.read.GetSize() ||
+        ComputeChecksum(result.data) != result.checksum) {
+      return {ErrorCode::kUnavailable, "the selected bytes fail their checksum"};
+    }
+    targets_[piece.target_index].copy.destination.Write(piece.read.begin, result.data);
+    return {};
+  }
+
+  Status DownloadPiece(const SelectionPiece& piece, const SelectedBytes& result,
+                       Connection& connection, CallContext& call) {
+    const SelectionRead& read = piece.read;
+    const auto contact = std::ranges::find(contacts_, result.download->node, &NodeContact::GetId);
+    const NodeContact& node = contact == contacts_.end() ? connection.node() : *contact;
+    const StridedArray& destination = targets_[piece.target_index].copy.destination;
+    std::byte* const contiguous_data = destination.GetContiguousData();
+    const Result<MemoryRegion> buffer =
+        contiguous_data == nullptr ? AllocatePrivateMemory(read.GetSize())
+                                   : MemoryRegion{{contiguous_data + read.begin, read.GetSize()}};
+    ROSTRUM_RETURN_IF_ERROR(buffer);
+
+    const ObjectDescriptor object = DescribeDownload(result.download->object, read.GetSize());
+    ChunkRange chunks{0, 1};
+    uint64_t checksum = 0;
+    ROSTRUM_RETURN_IF_ERROR(session_.bulk_client.DownloadRange(
+        {object, node, connection}, chunks, ObjectMemory(buffer->bytes), {&checksum, 1}, call,
+        call.WithDeadline(call.deadline())));
+    if (checksum != result.checksum) {
+      return {ErrorCode::kUnavailable, "the selected bytes fail their checksum"};
+    }
+    if (contiguous_data == nullptr) destination.Write(read.begin, buffer->bytes);
+    return {};
+  }
+
+  Session& session_;
+  const std::span<const SelectionTarget> targets_;
+  const std::span<const NodeContact> contacts_;
+  std::mutex mutex_;
+  std::vector<Status> statuses_;
+  std::set<NodeId> unreachable_nodes_;
+};
 
 }  // namespace
 
@@ -148,44 +223,8 @@ Result<std::vector<Status>> ReadSelections(Session& session,
                                            std::span<const NodeContact> contacts,
                                            CallContext& call) {
   const Result<std::shared_ptr<Connection>> connection = session.connections->GetConnection(call);
-  if (connection.code() == ErrorCode::kCancelled) return connection.status();
-  if (!connection.ok()) return std::vector(targets.size(), connection.status());
-  std::vector<PlannedRequest> requests = PlanRequests(targets, contacts, **connection);
-  uint64_t total_bytes = 0;
-  for (const PlannedRequest& request : requests) total_bytes += request.selected_bytes;
-
-  std::mutex mutex;
-  std::vector<Status> statuses(targets.size());
-  const auto run_request = [&](uint32_t request_index, CallContext& request_call) -> Status {
-    PlannedRequest& request = requests[request_index];
-    {
-      // The caller repeats a target that has failed.
-      const std::lock_guard lock(mutex);
-      const auto has_failed = [&](size_t index) { return !statuses[index].ok(); };
-      if (std::ranges::all_of(request.target_indexes, has_failed)) return {};
-    }
-    auto reply = SendRequest(session, request, request_call);
-    if (reply.code() == ErrorCode::kCancelled) return reply.status();
-    if (reply.ok() && reply->message.size() != request.target_indexes.size()) {
-      reply = Status(ErrorCode::kUnavailable, "the reply to ReadSelections is malformed");
-    }
-    for (size_t i = 0; i < request.target_indexes.size(); ++i) {
-      const size_t index = request.target_indexes[i];
-      const Status status =
-          reply.ok() ? StoreResult(reply->message[i], request.message.reads[i], targets[index])
-                     : reply.status();
-      if (status.ok()) continue;
-      const std::lock_guard lock(mutex);
-      statuses[index] = Status(ErrorCode::kUnavailable, status.message());
-    }
-    if (!reply.ok()) return {};
-    call.RecordReceive();
-    call.AddProgress(request.selected_bytes, total_bytes);
-    return {};
-  };
-  ROSTRUM_RETURN_IF_ERROR(session.workers->ForEachIndex(
-      requests.size(), std::min(requests.size(), kMaxConcurrentRequestCount), call, run_request));
-  return statuses;
+  ROSTRUM_RETURN_IF_ERROR(connection);
+  return SelectionReader(session, targets, contacts).Run(**connection, call);
 }
 
 }  // namespace rostrum::client

@@ -25,7 +25,7 @@ struct SelectionTarget {
 
 // Reads `targets` concurrently, with few requests to each holder, and verifies them (I6).
 // `contacts` describes the holders. Returns for each target success, or kUnavailable if no holder
-// supplied it. Fails only with kCancelled.
+// supplied it. Fails if the call is cancelled or has no connection.
 Result<std::vector<Status>> ReadSelections(Session& session,
                                            std::span<const SelectionTarget> targets,
                                            std::span<const NodeContact> contacts,

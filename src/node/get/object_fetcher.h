@@ -84,7 +84,7 @@ class ObjectFetcher {
   std::unique_ptr<Relay> relay_;
   SegmentRelay segment_relay_{rpc_, view_, store_, transfer_};
   ReadLeaseTable read_leases_{rpc_, view_, store_, transfer_};
-  SelectionFetcher selections_{rpc_, view_, store_, read_leases_, inline_counters_};
+  SelectionFetcher selections_{rpc_, view_, store_, transfer_, read_leases_, inline_counters_};
   std::map<ObjectId, std::weak_ptr<SharedFetch>> fetches_;
   TaskGroup relayed_fetches_;
 };

@@ -32,7 +32,7 @@ struct SelectionFetcher::Fetch {
     }
   }
 
-  bool IsMissing(size_t index) const { return results[index].data.empty(); }
+  bool IsMissing(size_t index) const { return results[index].data.empty() && !results[index].download; }
 
   std::vector<SelectionRead> reads;
   std::vector<SelectedBytes> results;
@@ -43,7 +43,7 @@ struct SelectionFetcher::Fetch {
   TaskGroup requests;
 };
 
-SelectionFetcher::SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store,
+SelectionFetcher::SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                                    const ReadLeaseTable& leases, TransferCounters& counters,
                                    SelectionTunables tunables)
     : rpc_(rpc),
@@ -51,7 +51,8 @@ SelectionFetcher::SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store,
       view_(view),
       counters_(counters),
       tunables_(tunables),
-      server_(rpc, store, leases),
+      outbox_(loop_, view, transfer, tunables.max_outbox_bytes),
+      server_(rpc, store, leases, outbox_),
       hedge_(view.settings()),
       handlers_(rpc.dispatcher()) {
   ROSTRUM_CHECK(tunables_.IsValid());
@@ -161,6 +162,7 @@ TimePoint SelectionFetcher::StartRequest(NodeId source, std::vector<size_t> inde
   for (const size_t index : indexes) {
     SelectionRead& read = request.reads.emplace_back(fetch.reads[index]);
     if (!is_forwarded) read.holders.clear();
+    read.prefers_download &= !is_forwarded;
   }
   const Duration timeout = hedge_.GetTimeout() + EstimateServiceTime(request.reads);
   fetch.requests.Spawn(RunRequest(source, std::move(indexes), std::move(request), fetch));
@@ -187,7 +189,7 @@ Task<> SelectionFetcher::RunRequest(NodeId source, std::vector<size_t> indexes,
     if (!fetch.IsMissing(indexes[i])) continue;
     if (!result.status.ok()) {
       fetch.results[indexes[i]].status = std::move(result.status);
-    } else if (result.data.size() == fetch.reads[indexes[i]].GetSize()) {
+    } else if (result.download || result.data.size() == fetch.reads[indexes[i]].GetSize()) {
       fetch.results[indexes[i]] = std::move(result);
       --fetch.missing_count;
     }

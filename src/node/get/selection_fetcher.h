@@ -17,6 +17,8 @@ struct SelectionTunables {
   // and a holder that becomes suspect is replaced at once.
   double min_send_bytes_per_second = 1e6;
   double min_verify_bytes_per_second = 50e6;
+  // Beyond this, gathered bytes travel in the replies instead of waiting for their download.
+  uint64_t max_outbox_bytes = 64 * kMiB;
 
   bool IsValid() const { return min_send_bytes_per_second > 0 && min_verify_bytes_per_second > 0; }
 };
@@ -25,7 +27,7 @@ struct SelectionTunables {
 // holder if one fails, becomes suspect or is late, and finally to a peer that asks the holders.
 class SelectionFetcher {
  public:
-  SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store, const ReadLeaseTable& leases,
+  SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer, const ReadLeaseTable& leases,
                    TransferCounters& counters, SelectionTunables tunables = {});
 
   // Returns one result for each of `reads`, which have passed ValidateReads. It tries each source
@@ -58,6 +60,7 @@ class SelectionFetcher {
   ClusterView& view_;
   TransferCounters& counters_;
   const SelectionTunables tunables_;
+  SelectionOutbox outbox_;
   SelectionServer server_;
   HedgeTimeout hedge_;
   std::map<NodeId, TimePoint> late_holders_;  // They are asked last until this time.

@@ -88,6 +88,7 @@ Task<std::vector<SelectedBytes>> SelectionServer::ReadSelections(std::vector<Sel
     co_await job;
   }
   for (size_t index = 0; index < batch->reads.size(); ++index) {
+    if (batch->reads[index].prefers_download) outbox_.OfferDownload(batch->results[index]);
     if (batch->results[index].status.code() != ErrorCode::kCorruption) continue;
     rpc_.Send(rpc_.local_node(), VerifyCopyNotice{batch->reads[index].object});
   }
@@ -111,7 +112,7 @@ Result<size_t> SelectionServer::RequestChunks(const SelectionRead& read, size_t 
                     [&loop = rpc_.loop(), queue, chunk = Chunk{read_index, offset, position, end}](
                         Result<ChunkBuffer> buffer) mutable {
                       chunk.buffer = std::move(buffer);
-                      loop.Post([queue = std::move(queue), chunk = std::move(chunk)]() mutable {
+                      loop.Post([queue, chunk = std::move(chunk)]() mutable {
                         queue->chunks.push_back(std::move(chunk));
                         queue->chunk_added.NotifyAll();
                       });

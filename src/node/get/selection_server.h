@@ -6,6 +6,7 @@
 
 #include "base/thread_pool.h"
 #include "node/get/read_lease_table.h"
+#include "node/get/selection_outbox.h"
 #include "protocol/selection_messages.h"
 #include "store/store.h"
 
@@ -18,8 +19,8 @@ Status ValidateReads(const std::vector<SelectionRead>& reads);
 // checksum the bytes (I13).
 class SelectionServer {
  public:
-  SelectionServer(Rpc& rpc, Store& store, const ReadLeaseTable& leases)
-      : rpc_(rpc), store_(store), leases_(leases) {}
+  SelectionServer(Rpc& rpc, Store& store, const ReadLeaseTable& leases, SelectionOutbox& outbox)
+      : rpc_(rpc), store_(store), leases_(leases), outbox_(outbox) {}
 
   // Returns null unless this node has a complete copy with the record's checksum.
   std::shared_ptr<Copy> FindCopy(const SelectionRead& read) const;
@@ -39,6 +40,7 @@ class SelectionServer {
   Rpc& rpc_;
   Store& store_;
   const ReadLeaseTable& leases_;
+  SelectionOutbox& outbox_;
   std::optional<ThreadPool> threads_;  // Created by the first read.
 };
 
