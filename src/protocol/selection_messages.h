@@ -25,7 +25,7 @@ struct SelectionRead {
   ByteSelection selection;
   uint64_t begin = 0;
   uint64_t end = 0;
-  std::vector<NodeId> holders;  // In order of preference.
+  std::vector<NodeId> holders;    // In order of preference.
   bool prefers_download = false;  // The result may have a `download` instead of its `data`.
 
   uint64_t GetSize() const { return end - begin; }

@@ -147,7 +147,8 @@ class SelectionReader {
   // failed download, the client's node supplies that holder's pieces, if no other holder can.
   session::ReadSelectionsRequest MakeRequest(std::vector<SelectionPiece*>& pieces) {
     const std::lock_guard lock(mutex_);
-    std::erase_if(pieces, [this](const auto* piece) { return !statuses_[piece->target_index].ok(); });
+    std::erase_if(pieces,
+                  [this](const auto* piece) { return !statuses_[piece->target_index].ok(); });
     const auto is_reachable = [this](NodeId node) { return !unreachable_nodes_.contains(node); };
     session::ReadSelectionsRequest request;
     for (SelectionPiece* piece : pieces) {

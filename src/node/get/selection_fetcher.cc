@@ -32,7 +32,9 @@ struct SelectionFetcher::Fetch {
     }
   }
 
-  bool IsMissing(size_t index) const { return results[index].data.empty() && !results[index].download; }
+  bool IsMissing(size_t index) const {
+    return results[index].data.empty() && !results[index].download;
+  }
 
   std::vector<SelectionRead> reads;
   std::vector<SelectedBytes> results;
@@ -43,9 +45,9 @@ struct SelectionFetcher::Fetch {
   TaskGroup requests;
 };
 
-SelectionFetcher::SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
-                                   const ReadLeaseTable& leases, TransferCounters& counters,
-                                   SelectionTunables tunables)
+SelectionFetcher::SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store,
+                                   BulkTransfer& transfer, const ReadLeaseTable& leases,
+                                   TransferCounters& counters, SelectionTunables tunables)
     : rpc_(rpc),
       loop_(rpc.loop()),
       view_(view),

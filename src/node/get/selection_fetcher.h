@@ -27,8 +27,9 @@ struct SelectionTunables {
 // holder if one fails, becomes suspect or is late, and finally to a peer that asks the holders.
 class SelectionFetcher {
  public:
-  SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer, const ReadLeaseTable& leases,
-                   TransferCounters& counters, SelectionTunables tunables = {});
+  SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
+                   const ReadLeaseTable& leases, TransferCounters& counters,
+                   SelectionTunables tunables = {});
 
   // Returns one result for each of `reads`, which have passed ValidateReads. It tries each source
   // once, so after a failure the caller looks up the holders again.
