@@ -10,6 +10,7 @@
 #include "client/binding_support.h"
 #include "client/put/put_ledger.h"
 #include "conversions.h"
+#include "sample_queue_binding.h"
 
 namespace rostrum::python {
 namespace {
@@ -394,4 +395,5 @@ NB_MODULE(_native, module) {
   rostrum::python::BindExportedBuffer(module);
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
+  rostrum::python::BindSampleQueue(module);
 }

@@ -2,110 +2,144 @@
 
 from __future__ import annotations
 
+import bisect
 import collections
-from collections.abc import Callable, Container, Iterable
+import itertools
+import secrets
+import threading
+from collections.abc import Callable, Iterable, Mapping
+from typing import TypeAlias
 
-from rostrum._batch_counter import BatchCounter
-from rostrum._round_planner import ReturnedKeys, SampleKey
+from rostrum.errors import InvalidArgumentError
+
+# (name, version, epoch of the cluster map). See Backlog for that epoch.
+SampleKey: TypeAlias = tuple[str, int, int]
 
 
 class SampleLedger:
-    """Each yielded key is eventually acknowledged, or returned to be yielded again."""
+    """Each yielded key is acknowledged after its commit, or returned by the next epoch.
+
+    One thread can commit while another takes batches.
+    """
 
     def __init__(self, window_size: int) -> None:
-        self.counter = BatchCounter()  # Of the current iteration.
-        self.has_stream_ended = False
-        self.lost_keys: set[SampleKey] = set()
-        self.consumed_keys: set[SampleKey] = set()  # The next commit acknowledges them.
-        # The new samples of each batch of this iteration that no commit has covered.
-        self._yielded_batches: collections.deque[list[SampleKey]] = collections.deque()
-        self._first_batch_index = 0  # Of `_yielded_batches`, in its iteration.
-        # Those that the for statements of earlier iterations have received.
-        self._received_keys: list[SampleKey] = []
-        self._window: list[SampleKey] = []  # The last committed samples.
+        self._lock = threading.RLock()
+        # An index, or an id of another dataset or process, is then refused instead of committing
+        # some other batch. The ids stay exact as float64.
+        self._first_batch_id = (1 + secrets.randbelow(2**20)) * 2**32
+        self.batch_count = 0
+        # The new samples of the uncommitted batches, by batch id.
+        self._current_batches: dict[int, list[SampleKey]] = {}
+        self._earlier_batches: dict[int, list[SampleKey]] = {}  # Of earlier epochs.
+        self._interned_keys: dict[SampleKey, SampleKey] = {}
+        # The samples of earlier epochs that were committed after their return.
+        self._late_keys: list[SampleKey] = []
+        # The last committed samples, as (batch id, key) in the order of the ids.
+        self._window: list[tuple[int, SampleKey]] = []
         self._window_size = window_size
-        self._returned_keys = ReturnedKeys([], [])
+        self._has_stream_ended = False
+        # These two map each key to whether its version was lost.
+        self._skipped_keys: dict[SampleKey, bool] = {}  # In no batch. Any commit covers them.
+        self._due_acknowledgements: dict[SampleKey, bool] = {}
 
-    def record_batch(self, new_keys: list[SampleKey]) -> None:
-        self._yielded_batches.append(new_keys)
+    def record_batch(self, new_keys: list[SampleKey]) -> int:
+        """Return the batch's id."""
+        with self._lock:
+            batch_id = self._first_batch_id + self.batch_count
+            self._current_batches[batch_id] = new_keys
+            self.batch_count += 1
+            return batch_id
+
+    def record_skipped_keys(self, keys: Iterable[SampleKey], are_lost: bool) -> None:
+        with self._lock:
+            self._skipped_keys.update(dict.fromkeys(keys, are_lost))
+
+    def record_commit(self, batch_ids: list[int]) -> None:
+        """Move the samples of these batches through the window. Repeated ids have no effect."""
+        with self._lock:
+            for batch_id in batch_ids:
+                if not 0 <= batch_id - self._first_batch_id < self.batch_count:
+                    raise InvalidArgumentError(
+                        f"batch_ids contains {batch_id}, which this dataset has not yielded in "
+                        "this process; pass the first item of each (batch_id, batch) pair"
+                    )
+            for batch_id in batch_ids:
+                late_keys = self._earlier_batches.pop(batch_id, [])
+                self._late_keys += late_keys
+                keys = self._current_batches.pop(batch_id, late_keys)
+                index = bisect.bisect(self._window, (batch_id,))
+                self._window[index:index] = [(batch_id, key) for key in keys]
+            self._due_acknowledgements |= self._skipped_keys
+            self._skipped_keys.clear()
+            self._trim_window()
+
+    def set_stream_ended(self, has_stream_ended: bool) -> None:
+        """No replay follows the end of a closed stream, so the window then keeps nothing."""
+        with self._lock:
+            self._has_stream_ended = has_stream_ended
+            self._trim_window()
+
+    def flush_acknowledgements(
+        self, acknowledge_samples: Callable[[Mapping[SampleKey, bool]], None]
+    ) -> None:
+        """If `acknowledge_samples` raises, the next flush repeats its keys."""
+        with self._lock:
+            keys = self._due_acknowledgements.copy()
+        acknowledge_samples(keys)
+        with self._lock:
+            for key in keys:
+                self._due_acknowledgements.pop(key, None)
+
+    def begin_epoch(self) -> list[SampleKey]:
+        """Return the uncommitted samples of the previous epoch, whose batch ids stay valid."""
+        with self._lock:
+            # Epochs that commit nothing then share one copy of each key.
+            for keys in self._current_batches.values():
+                keys[:] = [self._interned_keys.get(key, key) for key in keys]
+            returned_keys = list(
+                itertools.chain(*self._current_batches.values(), self._skipped_keys)
+            )
+            self._interned_keys = {key: key for key in returned_keys}
+            self._earlier_batches |= self._current_batches
+            self._current_batches.clear()
+            self._skipped_keys.clear()
+            return returned_keys
+
+    def has_uncommitted_keys(self) -> bool:
+        with self._lock:
+            return any(self._current_batches.values()) or bool(self._skipped_keys)
+
+    def has_late_keys(self) -> bool:
+        return bool(self._late_keys)
+
+    def take_late_keys(self) -> list[SampleKey]:
+        with self._lock:
+            keys, self._late_keys = self._late_keys, []
+            return keys
 
     def copy_window(self) -> collections.deque[SampleKey]:
-        """Return the last samples that were yielded."""
-        window = collections.deque(self._window + self._received_keys, self._window_size)
-        for keys in self._yielded_batches.copy():  # Another thread can commit meanwhile.
-            window.extend(keys)
-        return window
+        """Return the last samples that were yielded, except those that an epoch has returned."""
+        if self._window_size == 0:
+            return collections.deque(maxlen=0)
+        with self._lock:
+            entries = self._window.copy()
+            uncommitted_entries = (
+                (batch_id, key)
+                for batch_id, keys in reversed(self._current_batches.items())
+                for key in reversed(keys)
+            )
+            entries += reversed(list(itertools.islice(uncommitted_entries, self._window_size)))
+        entries.sort(key=lambda entry: entry[0])
+        return collections.deque((key for _, key in entries), self._window_size)
 
     def discard_keys(self, is_obsolete: Callable[[SampleKey], bool]) -> None:
-        for keys in (self._window, self._received_keys, *self._yielded_batches):
-            keys[:] = [key for key in keys if not is_obsolete(key)]
+        with self._lock:
+            self._window = [entry for entry in self._window if not is_obsolete(entry[1])]
+            for keys in self._current_batches.values():
+                keys[:] = itertools.filterfalse(is_obsolete, keys)
 
-    def record_commit(self, covers_earlier_iterations: bool) -> None:
-        """Move the trained samples through the window to `consumed_keys`."""
-        self.return_batches(self.counter.exhausted_zips.take_dropped_indexes())
-        destination = self._window if covers_earlier_iterations else self._returned_keys.unconfirmed
-        destination += self._received_keys
-        self._received_keys.clear()
-        while self._yielded_batches and self._first_batch_index < self.counter.trained_count:
-            self._first_batch_index += 1
-            self._window += self._yielded_batches.popleft()
-        kept_count = 0 if self.has_stream_ended else self._window_size
+    def _trim_window(self) -> None:
+        kept_count = 0 if self._has_stream_ended else self._window_size
         leaving_count = max(len(self._window) - kept_count, 0)
-        self.consumed_keys.update(self._window[:leaving_count])
+        self._due_acknowledgements.update((key, False) for _, key in self._window[:leaving_count])
         del self._window[:leaving_count]
-
-    def switch_iteration(self, counter: BatchCounter) -> None:
-        """Settle the uncommitted batches of the current iteration, which `counter` replaces."""
-        self.return_batches(self.counter.exhausted_zips.take_dropped_indexes())
-        self.return_incomplete_group()
-        previous, self.counter = self.counter, counter
-        self._first_batch_index = counter.yielded_count
-        previous.indirect_loop.release_discarded_wrapper()
-        if len(self._yielded_batches) == 1 and previous.has_stopped_after_fetch():
-            self.return_last_batch()
-        if previous.may_have_dropped_batch():
-            self.return_last_batch()
-        is_received = previous.is_plain_loop()
-        destination = self._received_keys if is_received else self._returned_keys.unconfirmed
-        while self._yielded_batches:
-            destination += self._yielded_batches.popleft()
-
-    def return_dropped_batch(self) -> None:
-        """Return each batch that the wrapper of the previous loop may have dropped."""
-        counter = self.counter
-        self.return_incomplete_group()
-        inner_wrappers, zips = counter.inner_wrappers, counter.exhausted_zips
-        has_inner_drop = inner_wrappers.has_ended() or (
-            inner_wrappers.has_wrapper and zips.has_just_ended()
-        )
-        # Nothing shows whether a kept zip without such arguments has ended.
-        has_inner_drop |= inner_wrappers.has_new_wrapper and not zips.has_arguments()
-        if (counter.indirect_loop.has_wrapper and not counter.has_dropping_wrapper) or (
-            has_inner_drop and not inner_wrappers.drops_only_last_batch
-        ):
-            # A generator can prefetch, so the dropped batch need not be the last.
-            self.return_batches(range(counter.yielded_count))
-        elif counter.has_dropping_wrapper or has_inner_drop:
-            self.return_last_batch()
-        if counter.indirect_loop.has_wrapper or has_inner_drop:
-            counter.skip_dropped_batch()
-
-    def return_incomplete_group(self) -> None:
-        if indexes := self.counter.take_incomplete_group():
-            self.return_batches(indexes)
-
-    def return_batches(self, indexes: Container[int]) -> None:
-        for index, keys in enumerate(self._yielded_batches.copy(), self._first_batch_index):
-            if index in indexes:
-                self._returned_keys.untrained.extend(keys)
-                keys.clear()
-
-    def return_last_batch(self) -> None:
-        if self._yielded_batches:
-            self._returned_keys.untrained.extend(self._yielded_batches[-1])
-            self._yielded_batches[-1] = []
-
-    def take_returned_keys(self, planned_keys: Iterable[SampleKey]) -> ReturnedKeys:
-        keys, self._returned_keys = self._returned_keys, ReturnedKeys([], [])
-        keys.untrained.extend(planned_keys)
-        return keys

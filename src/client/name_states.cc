@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/client_impl.h"
+#include "client/dataset/backlog_scanner.h"
 #include "client/pattern_check.h"
 #include "protocol/names.h"
 
@@ -84,17 +85,11 @@ Result<Backlog> Client::ListUnacknowledged(std::string_view pattern, std::string
                   .deletion_epoch = ToInteger(std::max(snapshot->stream.deletion_epoch,
                                                        snapshot->stream.forgotten_deletion_epoch))};
   for (NameState& name : snapshot->names) {
-    VersionSet& acknowledged = name.acknowledgements[std::string(group)];
-    for (const VersionRange range : name.skipped_versions[std::string(group)].ListRanges()) {
-      acknowledged.InsertRange(range);
-    }
-    for (const VersionRange range : snapshot->last_skipped_versions[name.name].ListRanges())
-      name.live_versions.InsertRange(range);
-    for (const VersionRange live : name.live_versions.ListRanges()) {
-      for (VersionRange gap = acknowledged.FindNextGap(live.first); gap.first <= live.last;
-           gap = acknowledged.FindNextGap(std::min(gap.last, live.last) + 1)) {
-        backlog.ranges.push_back({name.name, gap.first, std::min(gap.last, live.last)});
-      }
+    const std::string text = name.name;
+    const VersionSet versions = client::ListUnacknowledgedVersions(
+        std::move(name), std::string(group), snapshot->last_skipped_versions[text]);
+    for (const auto [first, last] : versions.ListRanges()) {
+      backlog.ranges.push_back({text, first, last});
     }
   }
   backlog.pending_ranges = ListRanges(snapshot->pending_versions);

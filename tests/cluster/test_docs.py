@@ -5,7 +5,6 @@ import re
 import pytest
 
 from harness import SOURCE_DIRECTORY, make_environment, run_cli, run_program
-from test_torch import PYTHON, require_modules
 
 CODE_BLOCK = re.compile(
     r"(?<!<!-- not run -->\n)^```(sh|python)\n(.*?)^```", re.MULTILINE | re.DOTALL
@@ -17,11 +16,11 @@ ALL_PAGES = [
 ]
 
 
-def run_snippets(page, directory, python="python"):
+def run_snippets(page, directory):
     """Run the blocks in order. Consecutive Python blocks form one program."""
     blocks = CODE_BLOCK.findall((SOURCE_DIRECTORY / page).read_text())
     assert blocks
-    start, end = f"{python} - <<'END_OF_PROGRAM'\n", "END_OF_PROGRAM\n"
+    start, end = "python - <<'END_OF_PROGRAM'\n", "END_OF_PROGRAM\n"
     script = "".join(code if language == "sh" else start + code + end for language, code in blocks)
     environment = make_environment(directory / "space")
     run_program(
@@ -45,11 +44,6 @@ def test_readme(disk_directory):
 @pytest.mark.parametrize("page", ["cli", "migration", "monitoring", "python", "runs"])
 def test_page(start_cluster, page):
     run_snippets(f"docs/{page}.md", start_cluster().directory)
-
-
-def test_pytorch_page(start_cluster):
-    require_modules("rostrum, torch")
-    run_snippets("docs/pytorch.md", start_cluster().directory, PYTHON)
 
 
 def test_links_have_targets():

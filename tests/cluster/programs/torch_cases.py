@@ -1,13 +1,15 @@
 """The cases of test_torch.py that run inside the interpreter that has PyTorch."""
 
-import collections
+import concurrent.futures
+import gc
 import importlib
 import itertools
 import math
+import pickle
 import queue
+import random
 import threading
 import unittest
-import warnings
 from unittest import mock
 
 import numpy as np
@@ -161,66 +163,60 @@ class TensorTest(ClientTestCase):
             rostrum.torch.get_state(self.client, self.name)
 
 
-class Prefetcher:
-    """Like Lightning's, it fetches ahead in each epoch. It keeps only converted batches."""
-
-    def __init__(self, batches, depth=1):
-        self._batches = batches
-        self._depth = depth
-
-    def __iter__(self):
-        self._iterator = (batch.clone() for batch in self._batches)
-        self._queue = collections.deque(itertools.islice(self._iterator, self._depth))
-        return self
-
-    def __next__(self):
-        self._queue.extend(itertools.islice(self._iterator, 1))
-        if not self._queue:
-            raise StopIteration
-        return self._queue.popleft()
-
-
-def prefetch_with_growing_queue(batches):
-    clones, buffer = map(torch.clone, batches), collections.deque()
-    while buffer.extend(itertools.islice(clones, 2)) or buffer:
-        yield buffer.popleft()
-
-
-def clone_all_batches(batches):
-    clones = {}
-    for index, batch in enumerate(batches):
-        clones[index] = batch.clone()
-    return clones.values()
-
-
 def prefetch_in_thread(batches):
     buffer = queue.Queue()
 
     def fill_buffer():
-        for batch in itertools.chain(batches, [None]):
-            buffer.put(batch)
+        for pair in itertools.chain(batches, [None]):
+            buffer.put(pair)
 
-    threading.Thread(target=fill_buffer, daemon=True).start()
-    while (batch := buffer.get()) is not None:
-        yield batch
+    threading.Thread(target=fill_buffer).start()
+    pairs = list(iter(buffer.get, None))
+    return pairs[:3]
+
+
+def break_before_the_step(batches):
+    for index, pair in enumerate(batches):
+        if index == 3:
+            break
+        yield pair
+
+
+def zip_after_freeze(batches):
+    pairs = zip(batches, range(3), strict=False)
+    gc.freeze()
+    return (pair for pair, _ in pairs)
+
+
+def list_steps(pairs):
+    return [step for _, batch in pairs for step in batch.tolist()]
+
+
+def get_step(sample):
+    return sample.step
+
+
+def draw_random_numbers(_=None):
+    return torch.tensor([torch.rand(1).item(), np.random.rand(), random.random()])
 
 
 class DatasetTest(ClientTestCase):
     def setUp(self):
         super().setUp()
-        warnings.filterwarnings("ignore", "commit")
-        self.trained_steps = []
         self.put_steps(range(24))
 
     def put_steps(self, steps):
         self.client.create_stream(self.name, until_consumed=["training"])
         for step in steps:
-            self.client.put(f"{self.name}/0", b"", step=step)
+            self.client.put_async(f"{self.name}/0", b"", step=step)
+        self.client.flush()
 
-    def create_dataset(self, **options):
-        return StreamDataset(
-            self.client, f"{self.name}/*", "training", lambda sample: sample.step, **options
-        )
+    def recreate_stream(self, steps):
+        self.client.delete_stream(self.name)
+        self.put_steps(steps)
+
+    def create_dataset(self, transform=get_step, **options):
+        return StreamDataset(self.client, f"{self.name}/*", "training", transform, **options)
 
     def list_unacknowledged(self):
         ranges = self.client.list_unacknowledged(f"{self.name}/*", "training").ranges
@@ -230,259 +226,190 @@ class DatasetTest(ClientTestCase):
             for version in versions
         ]
 
-    def train_and_commit(self, dataset, batch, **options):
-        self.trained_steps += batch.tolist()
-        dataset.commit(**options)
-        assert self.trained_steps + self.list_unacknowledged() == list(range(24))
+    def test_loops_that_drop_batches_train_each_sample_once(self):
+        for take_pairs, commits_each_step in itertools.product(
+            [
+                lambda batches: itertools.islice(batches, 3),
+                lambda batches: (pair for pair, _ in zip(batches, range(3), strict=False)),
+                lambda batches: (pair for pair, _ in itertools.pairwise([*batches, None][:4])),
+                lambda batches: next(itertools.zip_longest(*[iter(batches)] * 4))[:3],
+                break_before_the_step,
+                prefetch_in_thread,
+                zip_after_freeze,
+            ],
+            [False, True],
+        ):
+            self.recreate_stream(range(24))
+            dataset, trained_steps = self.create_dataset(), []
+            batches = dataset.load_batches(2, idle_timeout=0)
+            for _ in range(4):
+                batch_ids = []
+                for batch_id, batch in take_pairs(batches):
+                    trained_steps += batch.tolist()
+                    batch_ids.append(batch_id)
+                    dataset.commit([batch_id] if commits_each_step else [])
+                dataset.commit(batch_ids)
+                assert trained_steps + self.list_unacknowledged() == list(range(24))
+            assert len(trained_steps) == 24
 
-    def check_prefetcher(self, wrap):
+    def test_commit_covers_exactly_its_batches_in_any_order(self):
         dataset = self.create_dataset()
-        for batch in wrap(dataset.load_batches(4, idle_timeout=0)):
-            self.train_and_commit(dataset, batch)
-        assert len(self.trained_steps) == 24
+        batches = dataset.load_batches(4, idle_timeout=0, num_workers=2, in_order=False)
+        batch_ids = [batch_id for batch_id, _ in batches]
+        dataset.commit(torch.tensor([batch_ids[4], batch_ids[1], batch_ids[4]]))
+        dataset.commit(np.array(batch_ids[1:2]))
+        expected = [*range(4), *range(8, 16), *range(20, 24)]
+        assert self.list_unacknowledged() == list_steps(batches) == expected
 
-    def test_commit_omits_one_prefetched_batch(self):
-        self.check_prefetcher(Prefetcher)
+    def test_epochs_without_a_commit_have_every_sample(self):
+        self.client.close_stream(self.name)
+        dataset = self.create_dataset(shuffle=True)
+        batches = dataset.load_batches(4)
+        epochs = [list_steps(batches), list_steps(batches), list_steps(dataset.load_batches(4))]
+        assert [sorted(steps) for steps in epochs] == [list(range(24))] * 3
+        assert len(set(map(tuple, epochs))) == 3
 
-    def test_commit_omits_three_prefetched_batches(self):
-        self.check_prefetcher(lambda batches: Prefetcher(batches, 3))
-
-    def test_commit_omits_the_batches_of_a_thread(self):
-        self.check_prefetcher(prefetch_in_thread)
-
-    def test_commit_omits_a_queue_that_grows(self):
-        self.check_prefetcher(prefetch_with_growing_queue)
-
-    def test_commit_omits_an_iteration_that_a_list_buffers(self):
-        self.check_prefetcher(list)
-
-    def test_commit_omits_an_iteration_that_a_function_buffers(self):
-        self.check_prefetcher(clone_all_batches)
-
-    def test_commit_omits_an_iteration_that_a_comprehension_buffers(self):
-        dataset = self.create_dataset()
-        for clone in [batch.clone() for batch in dataset.load_batches(4, idle_timeout=0)]:
-            self.train_and_commit(dataset, clone)
-
-    def test_commit_omits_a_copied_lookahead(self):
+    def test_batch_of_an_earlier_epoch_can_be_committed(self):
+        self.client.update_stream(self.name, add_groups=["archive"])  # Nothing retires.
         dataset = self.create_dataset()
         batches = dataset.load_batches(4, idle_timeout=0)
-        next_batch = next(batches).clone()
-        for _ in range(5):
-            batch, next_batch = next_batch, next(batches).clone()
-            self.train_and_commit(dataset, batch)
+        batch_ids = [batch_id for batch_id, _ in batches]
+        second_epoch = iter(batches)
+        assert next(second_epoch)[1].tolist() == [0, 1, 2, 3]
+        dataset.commit(batch_ids[:3])
+        assert list_steps(second_epoch) == self.list_unacknowledged() == list(range(12, 24))
+        assert list_steps(batches) == list(range(12, 24))
 
-    def test_plain_loop_commits_after_several_iterations(self):
+    def test_commit_of_release_0_3_names_the_upgrade_step(self):
         dataset = self.create_dataset()
-        for _ in range(2):
-            for batch in itertools.islice(dataset.load_batches(4), 3):
-                self.trained_steps += batch.tolist()
-        dataset.commit()
-        assert self.list_unacknowledged() == []
+        pair = next(iter(dataset.load_batches(4)))
+        for arguments, options in [((), {}), ((1,), {}), ((), {"batch_count": 1}), ((pair,), {})]:
+            with self.assertRaisesRegex(TypeError, r"commit\(\[batch_id\]\)"):
+                dataset.commit(*arguments, **options)
+        assert self.list_unacknowledged() == list(range(24))
 
-    def test_commit_omits_the_lookahead_of_a_loop(self):
+    def test_commit_refuses_indexes_and_foreign_ids(self):
         dataset = self.create_dataset()
-        for batch, _ in itertools.pairwise(dataset.load_batches(4, idle_timeout=0)):
-            self.train_and_commit(dataset, batch)
-        assert len(self.trained_steps) == 20
-
-    def test_commit_before_the_first_step_omits_the_prefetched_batch(self):
-        dataset = self.create_dataset()
-        iter(Prefetcher(dataset.load_batches(4)))
-        self.train_and_commit(dataset, torch.empty(0))
-
-    def test_batch_that_an_epoch_drops_returns(self):
-        self.check_epochs(prefetch_depth=1)
-
-    def test_epochs_without_prefetching_repeat_no_batch(self):
-        self.check_epochs(prefetch_depth=0)
-
-    def check_epochs(self, prefetch_depth):
-        dataset = self.create_dataset()
-        batches = Prefetcher(dataset.load_batches(4, idle_timeout=0), prefetch_depth)
-        for _ in range(3):
-            for batch in itertools.islice(batches, 2):
-                self.train_and_commit(dataset, batch)
-        assert len(self.trained_steps) == 24
-
-    def test_plain_loop_commits_several_batches_at_once(self):
-        dataset = self.create_dataset()
-        for index, batch in enumerate(dataset.load_batches(4, idle_timeout=0)):
-            if index % 3 == 2:
-                self.train_and_commit(dataset, batch)
-            else:
-                self.trained_steps += batch.tolist()
-        assert self.list_unacknowledged() == []
-
-    def test_batch_count_is_exact_behind_a_prefetcher(self):
-        dataset = self.create_dataset()
-        batches = list(itertools.islice(Prefetcher(dataset.load_batches(4), 2), 3))
-        self.train_and_commit(dataset, torch.cat(batches), batch_count=3)
-
-    def test_unordered_loading_acknowledges_what_was_yielded(self):
-        dataset = self.create_dataset()
-        for batch in dataset.load_batches(4, idle_timeout=0, num_workers=2, in_order=False):
-            self.train_and_commit(dataset, batch)
-        assert len(self.trained_steps) == 24
-
-    def check_rest_is_trained_once(self, dataset):
-        for batch in dataset.load_batches(2, idle_timeout=0):
-            self.trained_steps += batch.tolist()
-        dataset.commit()
-        assert sorted(self.trained_steps) == list(range(24))
-        assert self.list_unacknowledged() == []
-
-    def check_break_before_training(self, passes_count):
-        dataset = self.create_dataset()
-        for _ in range(3):
-            for index, batch in enumerate(dataset.load_batches(2)):
-                if index == 2:
-                    break
-                self.train_and_commit(
-                    dataset, batch, batch_count=index + 1 if passes_count else None
-                )
-        self.check_rest_is_trained_once(dataset)
-
-    def test_batch_count_omits_the_batch_of_a_break(self):
-        self.check_break_before_training(passes_count=True)
-
-    def test_commit_after_each_step_omits_the_batch_of_a_break(self):
-        self.check_break_before_training(passes_count=False)
-
-    def check_zip(self, reuses_iterator):
-        dataset = self.create_dataset()
-        batches = dataset.load_batches(2)
-        for _ in range(2):
-            batches = batches if reuses_iterator else dataset.load_batches(2)
-            for (_, batch), _ in zip(enumerate(batches), range(3), strict=False):
-                self.trained_steps += batch.tolist()
-            del batch
-            dataset.commit()
-            self.assertCountEqual(self.trained_steps + self.list_unacknowledged(), range(24))
-        self.check_rest_is_trained_once(dataset)
-
-    def test_batch_that_zip_drops_returns_in_the_next_iteration(self):
-        self.check_zip(reuses_iterator=False)
-
-    def test_batch_that_zip_drops_returns_in_the_same_iteration(self):
-        self.check_zip(reuses_iterator=True)
-
-    def check_zip_over_reused_wrapper(self, wrap):
-        dataset = self.create_dataset()
-        batches = wrap(dataset.load_batches(1))
-        self.train_and_commit(dataset, next(batches))
-        for _ in range(3):
-            for batch, _ in zip(batches, range(3), strict=False):
-                self.trained_steps += batch.tolist()
-                dataset.commit()
-                assert {*self.trained_steps, *self.list_unacknowledged()} == set(range(24))
-        return dataset
-
-    def test_batch_that_zip_drops_from_a_reused_map_returns(self):
-        dataset = self.check_zip_over_reused_wrapper(lambda items: map(torch.Tensor.cpu, items))
-        self.check_rest_is_trained_once(dataset)
-
-    def test_batch_that_zip_drops_from_a_reused_starmap_returns(self):
-        dataset = self.check_zip_over_reused_wrapper(
-            lambda items: itertools.starmap(lambda _, item: item, enumerate(items))
+        with mock.patch("secrets.randbelow", return_value=2**20):
+            other_dataset = self.create_dataset()
+        batch_id, foreign_id = (
+            next(iter(source.load_batches(4)))[0] for source in (dataset, other_dataset)
         )
-        self.check_rest_is_trained_once(dataset)
+        for invalid_id in (0, -1, batch_id + 1, foreign_id):
+            with self.assertRaisesRegex(rostrum.InvalidArgumentError, f"contains {invalid_id},"):
+                dataset.commit([batch_id, invalid_id])
+        dataset.commit([])
+        assert self.list_unacknowledged() == list(range(24))
 
-    def test_batch_that_zip_drops_from_a_reused_generator_returns(self):
-        dataset = self.check_zip_over_reused_wrapper(lambda items: (item.cpu() for item in items))
-        self.check_rest_is_trained_once(dataset)
-
-    def test_batch_that_zip_drops_from_a_prefetching_generator_stays(self):
-        self.check_zip_over_reused_wrapper(
-            lambda items: (item for item, _ in itertools.pairwise(items))
-        )
-
-    def test_commit_during_the_fetch_of_a_batch_counts_no_further_batch(self):
+    def test_failed_commit_can_be_repeated(self):
         dataset = self.create_dataset()
-        batches = dataset.load_batches(2)
-        batch, _ = next(batches), next(batches)
-        # Another thread can commit when the ledger has the next batch, but the counter has not.
-        with mock.patch.object(
-            dataset._ledger.counter,
-            "record_batch",
-            lambda *_: self.train_and_commit(dataset, batch, batch_count=1),
-        ):
-            next(batches)
-
-    def test_zip_drops_no_batch_of_its_last_argument(self):
-        dataset = self.create_dataset()
-        for _, batch in zip(range(3), dataset.load_batches(2), strict=False):
-            self.trained_steps += batch.tolist()
-        self.train_and_commit(dataset, torch.empty(0))
-
-    def test_repeat_of_a_failed_commit_counts_no_further_batch(self):
-        dataset = self.create_dataset()
-        batch, *_ = dataset.load_batches(4, idle_timeout=0)
+        (batch_id, _), *_ = dataset.load_batches(4, idle_timeout=0)
         failure = {"attribute": "acknowledge_samples", "side_effect": rostrum.UnavailableError}
         with mock.patch.object(dataset._planner, **failure), self.assertRaises(rostrum.Error):
-            dataset.commit()
-        self.train_and_commit(dataset, batch)
+            dataset.commit([batch_id])
+        dataset.commit([batch_id])
+        assert self.list_unacknowledged() == list(range(4, 24))
 
-    def test_inspected_batch_is_yielded_again(self):
+    def test_commits_beside_a_prefetching_thread_are_exact(self):
         dataset = self.create_dataset()
-        next(iter(dataset.load_batches(4)))
-        self.check_rest_is_trained_once(dataset)
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            pairs = pool.map(next, [iter(dataset.load_batches())] * 24)
+            for batch_id, batch in pairs:
+                dataset.commit([batch_id])
+                assert self.list_unacknowledged() == list(range(int(batch) + 1, 24))
 
-    def test_iteration_continues_after_a_nested_one(self):
+    def test_epoch_continues_after_a_nested_one(self):
+        dataset, trained_steps = self.create_dataset(), []
+        batches = dataset.load_batches(2, idle_timeout=0)
+        for _ in range(2):
+            for batch_id, batch in batches:
+                trained_steps += batch.tolist()
+                dataset.commit([batch_id])
+                if len(trained_steps) == 4:
+                    next(iter(dataset.load_batches(4)))
+        assert trained_steps == [*range(4), *range(8, 24), *range(4, 8)]
+
+    def test_epochs_continue_after_an_empty_one(self):
         dataset = self.create_dataset()
-        for batch in dataset.load_batches(2, idle_timeout=0):
-            self.trained_steps += batch.tolist()
-            dataset.commit()
-            assert sorted(self.trained_steps + self.list_unacknowledged()) == list(range(24))
-            if len(self.trained_steps) == 4:
-                next(dataset.load_batches(4))
-        self.check_rest_is_trained_once(dataset)
+        batches = dataset.load_batches(idle_timeout=0)
+        dataset.commit(batch_id for batch_id, _ in batches)
+        assert list(batches) == []
+        self.put_steps([24])
+        assert list_steps(batches) == [24]
 
     def test_each_call_has_its_own_batch_size(self):
         dataset = self.create_dataset()
-        self.train_and_commit(dataset, next(dataset.load_batches(2)))
-        assert [len(batch) for batch in dataset.load_batches(8, idle_timeout=0)] == [8, 8]
+        dataset.commit([next(iter(dataset.load_batches(2)))[0]])
+        assert [len(batch) for _, batch in dataset.load_batches(8, idle_timeout=0)] == [8, 8]
 
-    def test_names_take_turns_across_rounds(self):
+    def test_pickled_batches_start_from_the_acknowledgements(self):
+        dataset = self.create_dataset()
+        batches = dataset.load_batches(4, idle_timeout=0)
+        dataset.commit([next(iter(batches))[0]])
+        dataset_copy, batches_copy = pickle.loads(pickle.dumps((dataset, batches)))
+        pairs = list(batches_copy)
+        dataset_copy.commit(batch_id for batch_id, _ in pairs)
+        assert (list_steps(pairs), self.list_unacknowledged()) == (list(range(4, 24)), [])
+
+    def test_names_take_turns_across_rounds_and_epochs(self):
         for step, index in itertools.product(range(3), range(1, 100)):
             self.client.put_async(f"{self.name}/{index}", b"", step=step)
         self.client.flush()
-        batches = itertools.islice(self.create_dataset().load_batches(), 200)
-        assert list(map(int, batches)) == [0] * 100 + [1] * 100
+        dataset, steps = self.create_dataset(), []
+        for epoch_length in (30, 170):
+            pairs = list(itertools.islice(dataset.load_batches(), epoch_length))
+            dataset.commit(batch_id for batch_id, _ in pairs)
+            steps += list_steps(pairs)
+        assert steps == [0] * 100 + [1] * 100
 
     def test_samples_are_acknowledged_when_they_leave_the_window(self):
         dataset = self.create_dataset(window=4)
-        for _ in itertools.islice(dataset.load_batches(), 12):
-            dataset.commit()
+        for batch_id, _ in itertools.islice(dataset.load_batches(), 12):
+            dataset.commit([batch_id])
         assert self.list_unacknowledged() == list(range(2, 24))
+
+    def test_window_keeps_the_last_samples_whatever_the_order_of_commits(self):
+        dataset = self.create_dataset(window=4)
+        for batch_id, _ in reversed(list(itertools.islice(dataset.load_batches(), 12))):
+            dataset.commit([batch_id])
+        assert self.list_unacknowledged() == list(range(2, 24))
+
+    def test_window_outlasts_an_idle_stream(self):
+        dataset = self.create_dataset(window=8, replay_count=4)
+        dataset.commit(batch_id for batch_id, _ in dataset.load_batches(4, idle_timeout=0))
+        assert self.list_unacknowledged() == list(range(16, 24))
+        self.put_steps(range(24, 28))
+        self.client.close_stream(self.name)
+        pairs = list(dataset.load_batches(4))
+        assert set(range(24, 28)) < set(list_steps(pairs)) <= set(range(20, 28))
+        dataset.commit(batch_id for batch_id, _ in pairs)
+        assert self.list_unacknowledged() == []
 
     def test_recreated_stream_is_read_from_its_start(self):
         dataset = self.create_dataset()
-        batches = dataset.load_batches(4, idle_timeout=0)
-        next(batches)
-        self.client.delete_stream(self.name)
-        self.put_steps(range(100, 108))
-        dataset.commit()
-        assert self.list_unacknowledged() == list(range(100, 108))
-        assert torch.cat(list(batches)).tolist() == list(range(100, 108))
+        batches = iter(dataset.load_batches(4, idle_timeout=0))
+        batch_id, _ = next(batches)
+        self.recreate_stream(range(100, 108))
+        dataset.commit([batch_id])
+        assert self.list_unacknowledged() == list_steps(batches) == list(range(100, 108))
 
     def test_rollback_removes_prefetched_and_replayed_samples(self):
         dataset = self.create_dataset(window=8)
-        batches = dataset.load_batches(2, idle_timeout=0, num_workers=1, prefetch_factor=8)
+        batches = iter(dataset.load_batches(2, idle_timeout=0, num_workers=1, prefetch_factor=8))
         list(itertools.islice(batches, 9))
         self.client.retire_after_step(f"{self.name}/*", 5)
         self.put_steps(range(100, 108))
-        assert set(torch.cat(list(batches)).tolist()) - set(range(6)) == set(range(100, 108))
+        assert set(list_steps(batches)) - set(range(6)) == set(range(100, 108))
 
     def test_complete_steps_omits_abandoned_steps(self):
-        self.client.delete_stream(self.name)
-        self.put_steps([])
+        self.recreate_stream([])
         run = self.client.begin_run(self.name, name_count=2)
         for rank, step in [(0, 1), (1, 1), (0, 2), (0, 3), (1, 3), (1, 4)]:
             self.client.put(f"{self.name}/{rank}", b"", step=step, run=run.id)
         dataset = self.create_dataset(complete_steps=True)
-        assert sorted(map(int, itertools.islice(dataset.load_batches(), 4))) == [1, 1, 3, 3]
-        dataset.commit(batch_count=4)
+        pairs = list(itertools.islice(dataset.load_batches(), 4))
+        assert sorted(list_steps(pairs)) == [1, 1, 3, 3]
+        dataset.commit(batch_id for batch_id, _ in pairs)
         assert list(dataset.load_batches(idle_timeout=0)) == []
         assert self.list_unacknowledged() == [4]
         self.client.close_stream(self.name)
@@ -491,24 +418,41 @@ class DatasetTest(ClientTestCase):
 
     def test_shuffle_yields_each_sample_once_in_the_order_of_its_seed(self):
         orders = [
-            torch.cat(
-                list(self.create_dataset(shuffle=True, seed=seed).load_batches(4, idle_timeout=0))
-            ).tolist()
+            list_steps(self.create_dataset(shuffle=True, seed=seed).load_batches(4, idle_timeout=0))
             for seed in (1, 1, 2)
         ]
         assert orders[0] == orders[1] != orders[2]
         assert orders[0] != sorted(orders[0]) == list(range(24))
 
-    def test_window_outlasts_an_idle_stream(self):
-        dataset = self.create_dataset(window=8, replay_count=4)
-        dataset.commit(len(list(dataset.load_batches(4, idle_timeout=0))))
-        assert self.list_unacknowledged() == list(range(16, 24))
-        self.put_steps(range(24, 28))
-        self.client.close_stream(self.name)
-        batches = list(dataset.load_batches(4))
-        assert set(range(24, 28)) < set(torch.cat(batches).tolist()) <= set(range(20, 28))
-        dataset.commit(len(batches))
-        assert self.list_unacknowledged() == []
+    def test_drop_last_yields_only_full_batches(self):
+        dataset = self.create_dataset(lambda sample: sample.step if sample.step % 5 else None)
+        pairs = list(dataset.load_batches(4, idle_timeout=0, drop_last=True))
+        assert list_steps(pairs) == [step for step in range(20) if step % 5]
+        dataset.commit(batch_id for batch_id, _ in pairs)
+        assert self.list_unacknowledged() == [21, 22, 23]
+
+    def draw_in_training(self, puts_per_step, **options):
+        """Return the random numbers of the transform and of the loop."""
+        self.recreate_stream(range(puts_per_step))
+        for set_seed in (torch.manual_seed, np.random.seed, random.seed):
+            set_seed(0)
+        draws = []
+        batches = self.create_dataset(draw_random_numbers).load_batches(2, **options)
+        for _, batch in itertools.islice(batches, 4):
+            draws += [*batch.flatten().tolist(), *draw_random_numbers().tolist()]
+            self.put_steps(range(puts_per_step))
+        return draws
+
+    def test_random_numbers_do_not_depend_on_arrival_times(self):
+        for options in (
+            {},
+            {"num_workers": 2},
+            {"num_workers": 1, "persistent_workers": False},
+            {"num_workers": 1, "generator": torch.Generator()},
+        ):
+            draws = self.draw_in_training(8, **options)
+            assert draws == self.draw_in_training(2, **options)
+            assert len(set(draws)) == len(draws)
 
 
 if __name__ == "__main__":

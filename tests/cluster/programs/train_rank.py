@@ -30,13 +30,12 @@ def run_rank(rendezvous, dataset_options, loader_options, step_limit, rollback_s
         rostrum.connect(), group="training", transform=get_sample_id, **dataset_options
     )
     batches = []
-    for batch in itertools.islice(dataset.load_batches(**loader_options), step_limit):
+    for batch_id, batch in itertools.islice(dataset.load_batches(**loader_options), step_limit):
         model(batch[:, None].float()).sum().backward()  # Hangs unless all ranks take this step.
         batches.append(batch.tolist())
-        dataset.commit()
+        dataset.commit([batch_id])
         if rollback_step is not None and len(batches) == 1:
             roll_back(dataset_options["pattern"], rollback_step)
-    dataset.commit()
     print(json.dumps(batches))
 
 

@@ -23,7 +23,7 @@ parallel_model = torch.nn.parallel.DistributedDataParallel(model)
 optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
 
 dataset = StreamDataset(client, "sample/*", group="training")
-for batch in dataset.load_batches(batch_size=4):
+for batch_id, batch in dataset.load_batches(batch_size=4):
     optimizer.zero_grad()
     cells = batch["cells"]
     torch.nn.functional.mse_loss(parallel_model(cells[:, :2]), cells[:, 2:]).backward()
@@ -32,4 +32,4 @@ for batch in dataset.load_batches(batch_size=4):
     labels = np.concatenate([labels, batch["label"]])
     client.put(f"model/{rank}", {**model.state_dict(), "labels": labels}, step=step)
     torch.distributed.barrier()  # The next run resumes only from a complete step.
-    dataset.commit()
+    dataset.commit([batch_id])

@@ -47,12 +47,12 @@ def test_commit_consumes_a_sample_that_was_lost_after_its_batch(cluster):
     script = """
 import contextlib
 dataset = StreamDataset(client, "field/*", "analysis")
-for batch in dataset.load_batches(1, num_workers=1):
+for batch_id, _ in dataset.load_batches(1, num_workers=1):
     os.kill(arguments["holder_pid"], signal.SIGTERM)
     with contextlib.suppress(rostrum.LostError):
         while client.stat("field/0"):
             time.sleep(0.1)
-    dataset.commit()
+    dataset.commit([batch_id])
     break
 print("null")
 """

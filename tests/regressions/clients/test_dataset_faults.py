@@ -40,11 +40,12 @@ def start_with_lost_sample(start_cluster, lost_step):
 def test_commit_keeps_a_skipped_version_that_has_returned(start_cluster):
     script = """
 dataset = StreamDataset(client, "data/*", "training", get_step, skip_lost=True)
-steps = []
-for batch in dataset.load_batches(2):
+steps, batch_ids = [], []
+for batch_id, batch in dataset.load_batches(2):
     steps += batch.tolist()
+    batch_ids.append(batch_id)
 resume_holder(3)
-dataset.commit()
+dataset.commit(batch_ids)
 print(json.dumps(steps))
 """
     cluster, holder = start_with_lost_sample(start_cluster, 3)
@@ -55,11 +56,11 @@ print(json.dumps(steps))
 
 def test_ranks_raise_together_and_continue_after_an_error(start_cluster):
     script = """
-batches = StreamDataset(client, "data/*", "training", get_step).load_batches(1)
+batches = iter(StreamDataset(client, "data/*", "training", get_step).load_batches(1))
 steps = []
 while True:
     try:
-        for batch in batches:
+        for _, batch in batches:
             steps += batch.tolist()
         break
     except rostrum.LostError:
@@ -75,7 +76,7 @@ print(json.dumps(steps))
 def test_ranks_skip_a_lost_first_batch(start_cluster):
     script = """
 dataset = StreamDataset(client, "data/*", "training", get_step, skip_lost=True)
-print(json.dumps([int(batch) for batch in dataset.load_batches(1)]))
+print(json.dumps([int(batch) for _, batch in dataset.load_batches(1)]))
 """
     cluster, _ = start_with_lost_sample(start_cluster, 1)
     assert sorted(run_two_ranks(cluster, script)) == [[2, 4, 6], [3, 5, 7]]
@@ -85,7 +86,7 @@ def test_retired_sample_makes_no_rank_repeat_a_batch(shared_cluster, stream):
     script = """
 name = arguments["stream"] + "/0"
 steps = []
-for batch in StreamDataset(client, name, "training", get_step).load_batches(1, idle_timeout=0):
+for _, batch in StreamDataset(client, name, "training", get_step).load_batches(1, idle_timeout=0):
     steps += batch.tolist()
     client.retire(name, 3)
 print(json.dumps(steps))
@@ -100,7 +101,7 @@ def test_ranks_end_together_if_a_rollback_leaves_no_sample(shared_cluster, strea
     script = """
 name = arguments["stream"] + "/0"
 steps = []
-for batch in StreamDataset(client, name, "training", get_step).load_batches(1, idle_timeout=0):
+for _, batch in StreamDataset(client, name, "training", get_step).load_batches(1, idle_timeout=0):
     steps += batch.tolist()
     torch.distributed.barrier()
     if steps == [1, 3]:
@@ -118,8 +119,8 @@ import threading
 
 def train_model():
     threading.main_thread().join()
-    for batch in dataset.load_batches(2, idle_timeout=0):
-        dataset.commit()
+    for batch_id, _ in dataset.load_batches(2, idle_timeout=0):
+        dataset.commit([batch_id])
 
 dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
 threading.Thread(target=train_model).start()
@@ -138,7 +139,7 @@ import concurrent.futures
 batches = StreamDataset(client, arguments["stream"] + "/*", "training", get_step).load_batches(1)
 sums = []
 with concurrent.futures.ThreadPoolExecutor(1) as pool:
-    for batch in pool.map(next, [batches] * 70):
+    for _, batch in pool.map(next, [iter(batches)] * 70):
         torch.distributed.all_reduce(batch)
         sums += batch.tolist()
 print(json.dumps(sums))
@@ -147,150 +148,32 @@ print(json.dumps(sums))
     assert run_two_ranks(shared_cluster, script, stream=stream) == [list(range(3, 280, 4))] * 2
 
 
-RETAINED_ZIPS = {
-    "shared_wrapper": "[zip(wrapper, range(3)) for _ in range(2)]",
-    "no_wrapper": "[zip(batches, range(3)) for _ in range(2)]",
-    "outer_wrapper": "[enumerate(zip(wrapper, range(3))) for _ in range(2)]",
-    "exhausted_zip": "[zip(batches, range(6))] * 3",
-}
-
-
-@pytest.mark.parametrize("case", RETAINED_ZIPS)
-def test_batch_that_a_retained_zip_drops_stays_unacknowledged(shared_cluster, stream, case):
-    script = f"""
-dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
-batches = dataset.load_batches(1)
-wrapper = map(lambda batch: batch, batches)
-for epoch in {RETAINED_ZIPS[case]}:
-    for _ in epoch:
-        dataset.commit()
-    if {case == "exhausted_zip"}:
-        dataset.commit()
-print("null")
-"""
-    client = shared_cluster.connect()
-    put_samples(client, stream, 10)
-    run_torch_script(shared_cluster, script, stream=stream)
-    ranges = client.list_unacknowledged(f"{stream}/*", "training").ranges
-    assert sum(len(versions) for _, versions in ranges) == 4
-
-
-FIT_LOOP = """
-def run_epoch(self, batches, on_batch_end):
-    iterator = iter(batches)
-    next(iterator)
-    progress = self.epoch_loop.batch_progress.current
-    progress.ready -= 1  # The checkpoint was saved before its batch completed.
-    for _ in range(3):
-        next(iterator)
-        progress.ready += 1
-        on_batch_end(progress.ready - 1)
-"""
-
-
-@pytest.mark.parametrize(("first_index", "has_own_counter"), [(1, False), (5, False), (1, True)])
-def test_batch_count_after_a_lightning_resume(shared_cluster, stream, first_index, has_own_counter):
-    """FIT_LOOP stands in for Lightning's loop, which prefetches one batch."""
-    script = f"""
-from types import SimpleNamespace as Fields
-module = dict(__name__="pytorch_lightning.loops.fit_loop")
-exec({FIT_LOOP!r}, module)
-loop = Fields(epoch_loop=Fields(batch_progress=Fields(current=Fields(ready={first_index + 1}))))
-dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
-offset = {first_index * has_own_counter}
-module["run_epoch"](loop, dataset.load_batches(1), lambda index: dataset.commit(index + 1 - offset))
-print("null")
-"""
-    client = shared_cluster.connect()
-    put_samples(client, stream, 10)
-    run_torch_script(shared_cluster, script, stream=stream)
-    [(_, versions)] = client.list_unacknowledged(f"{stream}/*", "training").ranges
-    assert versions == range(4, 11)
-
-
-def test_batch_count_of_a_lightning_validation_ignores_the_trained_batches(shared_cluster, stream):
+def test_drop_last_fills_the_batch_of_a_retired_sample_again(shared_cluster, stream):
     script = """
-from types import SimpleNamespace as Fields
-dataset = StreamDataset(client, arguments["stream"] + "/*", "training")
-evaluation = dict(__name__="pytorch_lightning.loops.evaluation_loop", dataset=dataset)
-exec('''
-def run_validation():
-    for index, _ in enumerate(dataset.load_batches(1)):
-        dataset.commit(index + 1)
-''', evaluation)
-fit = dict(evaluation, __name__="pytorch_lightning.loops.fit_loop")
-exec("def run_epoch(self): run_validation()", fit)
-fit["run_epoch"](Fields(epoch_loop=Fields(batch_progress=Fields(current=Fields(ready=10)))))
-print("null")
+name = arguments["stream"] + "/0"
+dataset = StreamDataset(client, name, "training", get_step)
+batches = []
+for _, batch in dataset.load_batches(2, idle_timeout=0, drop_last=True):
+    batches.append(batch.tolist())
+    client.retire(name, 7)
+print(json.dumps(batches))
 """
-    client = shared_cluster.connect()
-    put_samples(client, stream, 6)
-    client.close_stream(stream)
-    run_torch_script(shared_cluster, script, stream=stream)
-    assert client.list_unacknowledged(f"{stream}/*", "training").ranges == []
-
-
-def test_new_reference_to_a_running_zip_repeats_no_batch(shared_cluster, stream):
-    script = """
-dataset = StreamDataset(client, arguments["stream"] + "/*", "training", get_step)
-pairs = zip(enumerate(dataset.load_batches(1)), range(100))
-steps, references = [], []
-for (index, batch), _ in pairs:
-    steps += batch.tolist()
-    references.append(pairs)
-    if index % 4 == 3:
-        dataset.commit(batch_count=index + 1)
-print(json.dumps(steps))
-"""
-    client = shared_cluster.connect()
-    put_samples(client, stream, 12)
-    client.close_stream(stream)
-    assert run_torch_script(shared_cluster, script, stream=stream) == list(range(1, 13))
-
-
-def test_only_one_rank_wraps_the_batches_of_each_epoch(shared_cluster, stream):
-    script = """
-from itertools import islice
-
-def tqdm(iterable):
-    for item in iterable:
-        yield item
-
-dataset = StreamDataset(client, arguments["stream"] + "/*", "training", get_step)
-batches = dataset.load_batches(1)
-steps = []
-for epoch in range(3):
-    for batch in islice(tqdm(batches) if arguments["rank"] == 0 else batches, 2):
-        steps += batch.tolist()
-        dataset.commit()
-print(json.dumps(steps))
-"""
-    put_samples(shared_cluster.connect(), stream, 20)
+    put_samples(shared_cluster.connect(), stream, 14)
     first, second = run_two_ranks(shared_cluster, script, stream=stream)
-    assert (first, second) == ([1, 3, 5, 7, 9, 11], [2, 4, 6, 8, 10, 12])
+    assert [len(batch) for batch in first + second] == [2] * 6
+    assert sorted(step for batch in first + second for step in batch) == [*range(1, 7), *range(8, 14)]
 
 
-@pytest.mark.parametrize("wrapper", ["tqdm(batches)", "progress_bar"])
-def test_stream_ends_while_only_one_rank_wraps_the_batches(shared_cluster, stream, wrapper):
-    script = f"""
-from itertools import islice
-
-def tqdm(iterable):
-    for item in iterable:
-        yield item
-
+def test_next_epoch_has_the_uncommitted_batches_of_every_rank(shared_cluster, stream):
+    script = """
 dataset = StreamDataset(client, arguments["stream"] + "/*", "training", get_step)
 batches = dataset.load_batches(1)
-progress_bar = tqdm(batches)
-steps = []
-for epoch in range(5):
-    for batch in islice({wrapper} if arguments["rank"] == 0 else batches, 2):
-        steps += batch.tolist()
-        dataset.commit()
-print(json.dumps(steps))
+first_epoch = list(batches)
+dataset.commit(batch_id for batch_id, batch in first_epoch if int(batch) not in (1, 3, 5, 8))
+print(json.dumps([[int(batch) for _, batch in batches] for _ in range(2)]))
 """
     client = shared_cluster.connect()
     put_samples(client, stream, 10)
     client.close_stream(stream)
     first, second = run_two_ranks(shared_cluster, script, stream=stream)
-    assert (first, second) == ([1, 3, 5, 7, 9], [2, 4, 6, 8, 10])
+    assert [sorted(first[epoch] + second[epoch]) for epoch in range(2)] == [[1, 3, 5, 8]] * 2

@@ -73,10 +73,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 for step in range(3):
     client.put("field/0", b"sample", step=step)
-batches = StreamDataset(client, "field/*", "training", get_step).load_batches(1, idle_timeout=0)
+dataset = StreamDataset(client, "field/*", "training", get_step)
+batches = iter(dataset.load_batches(1, idle_timeout=0))
 first_batch = next(batches)
 with ThreadPoolExecutor(8) as pool:
     list(pool.map(client.delete_stream, map("other{{}}".format, range({DELETION_COUNT}))))
-print(json.dumps([int(batch) for batch in (first_batch, *batches)]))
+print(json.dumps([int(batch) for _, batch in (first_batch, *batches)]))
 """
     assert run_torch_script(start_cluster(3), script) == [0, 1, 2]

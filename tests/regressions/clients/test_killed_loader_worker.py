@@ -12,11 +12,12 @@ def load_sample(version):
         raise RuntimeError("a transient error")
     return version.step
 
-batches = StreamDataset(client, "data/*", "training", load_sample).load_batches(1, num_workers=1)
+dataset = StreamDataset(client, "data/*", "training", load_sample)
+batches = iter(dataset.load_batches(1, num_workers=1))
 steps = []
 for attempt in range(4):
     try:
-        for batch in batches:
+        for _, batch in batches:
             steps += batch.tolist()
     except RuntimeError:
         pass
