@@ -104,6 +104,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Language bindings](language-bindings.md)
 - [Exits and signal handlers in the client](exit-and-signals.md)
 - [Which batches a commit acknowledges](prefetched-batches.md)
+- [The caller names the trained batches](explicit-batch-ids.md)
 
 ## Launching (`launch`)
 

@@ -10,6 +10,7 @@
 #include "client/binding_support.h"
 #include "client/put/put_ledger.h"
 #include "conversions.h"
+#include "dlpack_import.h"
 #include "sample_queue_binding.h"
 
 namespace rostrum::python {
@@ -395,5 +396,6 @@ NB_MODULE(_native, module) {
   rostrum::python::BindExportedBuffer(module);
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
+  rostrum::python::BindDlpackImport(module);
   rostrum::python::BindSampleQueue(module);
 }

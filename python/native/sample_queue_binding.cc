@@ -62,10 +62,9 @@ nb::tuple PrepareRound(SampleQueue& queue, Handle<Client>& handle, nb::handle sh
           return impl.Call(session::ListNameStatesRequest{request}, context);
         });
   });
-  return nb::make_tuple(status.has_stream_ended, status.has_pending_steps,
-                        ExportSampleKeys(status.incomplete_keys),
-                        ToInteger(queue.scanner().epoch()),
-                        ToInteger(queue.scanner().deletion_epoch()));
+  return nb::make_tuple(
+      status.has_stream_ended, status.has_pending_steps, ExportSampleKeys(status.incomplete_keys),
+      ToInteger(queue.scanner().epoch()), ToInteger(queue.scanner().deletion_epoch()));
 }
 
 }  // namespace

@@ -7,21 +7,40 @@ import importlib
 import re
 import sys
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from rostrum import _native
+from rostrum._labels import check_labels
 from rostrum.errors import InvalidArgumentError
 
 # The item sizes of floating-point types that NumPy lacks. PyTorch and ml_dtypes use these names.
 EXTENSION_TYPES = {
     "bfloat16": 2,
+    "float8_e3m4": 1,
+    "float8_e4m3": 1,
+    "float8_e4m3b11fnuz": 1,
     "float8_e4m3fn": 1,
     "float8_e4m3fnuz": 1,
     "float8_e5m2": 1,
     "float8_e5m2fnuz": 1,
+    "float8_e5m3fnu": 1,
+    "float8_e8m0fnu": 1,
+}
+# By DLDataTypeCode.
+_DLPACK_EXTENSION_TYPES = {
+    4: "bfloat16",
+    7: "float8_e3m4",
+    8: "float8_e4m3",
+    9: "float8_e4m3b11fnuz",
+    10: "float8_e4m3fn",
+    11: "float8_e4m3fnuz",
+    12: "float8_e5m2",
+    13: "float8_e5m2fnuz",
+    14: "float8_e8m0fnu",
 }
 
 
@@ -80,19 +99,26 @@ def _check_storage_size(tensor: Any) -> None:
         raise TypeError(f"its storage was resized to {byte_count} bytes, and lacks its elements")
 
 
-def _borrow_tensor_memory(tensor: Any) -> NDArray[Any]:
-    """Unlike Tensor.numpy, it leaves the storage resizable, so the result is for one call only."""
-    dtype = sys.modules["torch"].empty(0, dtype=tensor.dtype, device="cpu").numpy().dtype
-    if tensor.numel() == 0:
-        return np.empty(tuple(tensor.shape), dtype)
+def _borrow_memory(
+    owner: Any, address: int, dtype: np.dtype[Any], shape: Iterable[int], strides: Iterable[int]
+) -> NDArray[Any]:
+    """Return a read-only view. `strides` count elements."""
+    if 0 in shape:
+        return np.empty(tuple(shape), dtype)
     interface = {
         "version": 3,
         "typestr": dtype.str,
-        "shape": tuple(tensor.shape),
-        "strides": tuple(stride * dtype.itemsize for stride in tensor.stride()),
-        "data": (tensor.data_ptr(), True),
+        "shape": tuple(shape),
+        "strides": tuple(stride * dtype.itemsize for stride in strides),
+        "data": (address, True),
     }
-    return np.asarray(types.SimpleNamespace(__array_interface__=interface, owner=tensor))
+    return np.asarray(types.SimpleNamespace(__array_interface__=interface, owner=owner))
+
+
+def _borrow_tensor_memory(tensor: Any) -> NDArray[Any]:
+    """Unlike Tensor.numpy, it leaves the storage resizable, so the result is for one call only."""
+    dtype = sys.modules["torch"].empty(0, dtype=tensor.dtype, device="cpu").numpy().dtype
+    return _borrow_memory(tensor, tensor.data_ptr(), dtype, tensor.shape, tensor.stride())
 
 
 def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
@@ -108,6 +134,8 @@ def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
         _check_storage_size(tensor)
     if not is_output and type(tensor) not in (torch.Tensor, torch.nn.Parameter):
         _check_attributes(tensor, "as_subclass(torch.Tensor)")
+    if is_output and (tensor if tensor._base is None else tensor._base).grad_fn is not None:
+        raise TypeError("autograd has recorded how it was computed; pass its detach()")
     tensor = tensor.detach()
     if tensor.is_conj() or tensor.is_neg():
         if is_output:
@@ -121,13 +149,30 @@ def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
     return np.asarray(export(tensor))
 
 
+def _import_dlpack(data: Any) -> NDArray[Any]:
+    try:
+        return np.from_dlpack(data)
+    except (BufferError, RuntimeError) as error:
+        try:
+            code, bit_count, lane_count, shape, strides, address, owner = _native.import_dlpack(
+                data
+            )
+        except TypeError:
+            raise error from None
+        name = _DLPACK_EXTENSION_TYPES.get(code)
+        if name is None or (bit_count, lane_count) != (8 * EXTENSION_TYPES[name], 1):
+            raise
+    dtype = make_bits_dtype(name)
+    return _borrow_memory(owner, address, dtype[0], shape, strides).view(dtype)
+
+
 def _view_memory(data: Any) -> Any:
     try:
         return memoryview(data)
     except TypeError:
         if not hasattr(data, "__dlpack__"):
             raise
-    return np.from_dlpack(data)
+    return _import_dlpack(data)
 
 
 def _convert_subclass(array: NDArray[Any]) -> NDArray[Any]:
@@ -139,41 +184,36 @@ def _convert_subclass(array: NDArray[Any]) -> NDArray[Any]:
     return np.asarray(array)
 
 
-def _list_element_types(data: Any) -> list[Any]:
-    """Return the types that a table or an array declares, as in pandas, Polars and Arrow."""
-    column_types = getattr(data, "dtypes", getattr(getattr(data, "schema", None), "types", None))
-    if isinstance(column_types, Iterable):
-        return list(column_types)
-    return [getattr(data, "dtype", getattr(data, "type", None))]
-
-
-def _convert_array_like(data: Any) -> NDArray[Any]:
-    """Apply `__array__`, which can drop a unit, or round integers to a common type."""
+def _convert_array_like(data: Any, key: str | None) -> NDArray[Any]:
+    """Apply `__array__`, which can drop labels or a unit, or round integers to a common type."""
+    if isinstance(data, np.generic):  # The attributes of a record are its fields.
+        return np.asarray(data)
+    check_labels(data, key)
     array = _convert_subclass(np.asanyarray(data))
-    if isinstance(data, np.void):  # The attributes of a record are its fields.
-        return array
-    element_types = [
-        getattr(getattr(element_type, "categories", None), "dtype", element_type)
-        for element_type in _list_element_types(data)
-    ]
+    element_type = getattr(data, "dtype", getattr(data, "type", None))
+    element_type = getattr(getattr(element_type, "categories", None), "dtype", element_type)
+    if time_zone := getattr(element_type, "tz", getattr(element_type, "time_zone", None)):
+        raise TypeError(f"its time zone {time_zone} would be dropped; pass its times in UTC")
     # The attributes of a pandas object include its labels. A datetime's unit is in its dtype.
-    has_labels = hasattr(type(data), "iloc")
-    for owner in element_types if has_labels else [data]:
-        unit = getattr(owner, "units", getattr(owner, "unit", None))
-        if unit is not None and not callable(unit) and array.dtype.kind not in "mM":
-            raise TypeError(f"its unit {unit} would be dropped; pass its magnitude")
-    if array.dtype.kind in "fc":
-        for name in map(str, element_types):
-            if re.search(r"\b(u?int(\d|\b)|categor|decimal|date|duration)", name, re.IGNORECASE):
-                raise TypeError(
-                    f"its {name} elements would become {array.dtype}; convert them with astype(), "
-                    "or pass a dict of columns without missing values"
-                )
+    owner = element_type if hasattr(type(data), "iloc") else data
+    unit = getattr(owner, "units", getattr(owner, "unit", None))
+    if unit is not None and not callable(unit) and array.dtype.kind not in "mM":
+        raise TypeError(f"its unit {unit} would be dropped; pass its magnitude")
+    if getattr(element_type, "fields", None) and array.dtype.names is None:
+        raise TypeError("its field names would be dropped; pass a dict with an array for each")
+    integer_pattern = r"\b(u?int(\d|\b)|categor|decimal|date|duration)"
+    if array.dtype.kind in "fc" and re.search(integer_pattern, str(element_type), re.IGNORECASE):
+        raise TypeError(
+            f"its {element_type} elements would become {array.dtype}; convert them with astype(), "
+            "or fill in the missing values"
+        )
     return array
 
 
-def convert_to_array(data: Any, parameter: str, is_output: bool = False) -> NDArray[Any]:
-    """Return the value of `data`. For an output, stores to the result change `data`."""
+def convert_to_array(
+    data: Any, parameter: str, is_output: bool = False, key: str | None = None
+) -> NDArray[Any]:
+    """Return the value of `data`, which has `key` in a dict. Stores to an output change `data`."""
     if type(data) is np.ndarray:
         return data
     try:
@@ -185,10 +225,20 @@ def convert_to_array(data: Any, parameter: str, is_output: bool = False) -> NDAr
         if not is_output and (
             hasattr(data, "__array__") or isinstance(data, int | float | complex)
         ):
-            return _convert_array_like(data)
+            return _convert_array_like(data, key)
         return np.asarray(_view_memory(data))
     except (BufferError, RuntimeError, TypeError, ValueError) as error:
         raise InvalidArgumentError(
             f"{parameter} has type {type(data).__name__}, which is not usable as bytes or as a "
             f"dense CPU array: {error}"
+        ) from error
+
+
+def check_mapping(data: Mapping[Any, Any], parameter: str) -> None:
+    """Refuse a mapping that has labels besides its keys, such as an xarray.Dataset."""
+    try:
+        check_labels(data)
+    except TypeError as error:
+        raise InvalidArgumentError(
+            f"{parameter} has type {type(data).__name__}, and {error}"
         ) from error

@@ -6,7 +6,7 @@ import json
 from collections.abc import Mapping
 from typing import Any
 
-from rostrum._arrays import convert_to_array
+from rostrum._arrays import check_mapping, convert_to_array
 from rostrum.errors import InvalidArgumentError
 
 _ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
@@ -18,6 +18,8 @@ def _convert_to_json_value(value: object, path: str) -> object:
     if value is None or isinstance(value, str | int | float):
         return value
     if isinstance(value, Mapping):
+        if type(value) is not dict:
+            check_mapping(value, path)
         for key in value:
             if not isinstance(key, str):
                 raise InvalidArgumentError(

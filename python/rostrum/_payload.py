@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from rostrum._arrays import (
     EXTENSION_TYPES,
+    check_mapping,
     convert_to_array,
     find_extension_name,
     load_extension_dtype,
@@ -26,13 +27,16 @@ if TYPE_CHECKING:
 EncodedArray: TypeAlias = tuple[str, str, NDArray[Any]]
 EncodedPayload: TypeAlias = bytes | bytearray | memoryview | EncodedArray | list[EncodedArray]
 
+# NPY_NTYPES_LEGACY. The number of a user's dtype is higher, or -1 with the DType API of NumPy 2.
+_BUILTIN_TYPE_COUNT = 24
+
 
 def _describe_dtype(dtype: np.dtype[Any]) -> Any:
     if (extension_name := find_extension_name(dtype)) and dtype.isnative:
         return extension_name
     if dtype.subdtype is not None:
         return [_describe_dtype(dtype.base), dtype.shape]
-    if dtype.fields is not None and dtype.names is not None:
+    if dtype.fields is not None and dtype.names is not None and dtype.kind == "V":
         fields = [dtype.fields[name] for name in dtype.names]
         description = {
             "names": dtype.names,
@@ -41,8 +45,11 @@ def _describe_dtype(dtype: np.dtype[Any]) -> Any:
             "itemsize": dtype.itemsize,
         }
         titles = [next(iter(field[2:]), None) for field in fields]
-        return description | {"titles": titles} if any(titles) else description
-    if dtype.hasobject or dtype.isbuiltin == 2:  # 2 marks an extension type.
+        if all(title is None for title in titles):
+            return description
+        if all(isinstance(title, str | None) for title in titles):
+            return description | {"titles": titles}
+    if dtype.hasobject or dtype.names is not None or not 0 <= dtype.num < _BUILTIN_TYPE_COUNT:
         raise InvalidArgumentError(
             f"dtype {dtype} has no portable representation; convert it with astype() or view()"
         )
@@ -66,16 +73,30 @@ def _encode_simple_dtype(dtype: np.dtype[Any]) -> str:
 
 
 def encode_dtype(dtype: np.dtype[Any]) -> str:
-    # Structured dtypes are not cached, because their field names are mutable.
+    # The field names of a structured dtype are mutable, and a user's dtype can equal any other.
     if dtype.names is None:
-        return _encode_simple_dtype(dtype)
+        is_cacheable = 0 <= dtype.num < _BUILTIN_TYPE_COUNT or dtype.isbuiltin == 2
+        return _encode_simple_dtype(dtype) if is_cacheable else str(_describe_dtype(dtype))
     return find_extension_name(dtype) or json.dumps(_describe_dtype(dtype))
 
 
+def _has_overlapping_elements(array: NDArray[Any]) -> bool:
+    if array.flags.forc or array.nbytes == 0:
+        return False
+    extent = array.itemsize
+    for stride, length in sorted(zip(map(abs, array.strides), array.shape, strict=True)):
+        if length > 1 and stride < extent:
+            return True
+        extent += stride * (length - 1)
+    return False
+
+
 def _encode_array(name: str, data: Any, parameter: str, is_output: bool) -> EncodedArray:
-    array = convert_to_array(data, parameter, is_output)
-    if is_output and array.size > 0 and 0 in array.squeeze().strides and array.itemsize > 0:
-        raise InvalidArgumentError(f"{parameter} is broadcast, so its elements share their memory")
+    array = convert_to_array(data, parameter, is_output, name)
+    if is_output and _has_overlapping_elements(array):
+        raise InvalidArgumentError(
+            f"{parameter} is broadcast or has overlapping strides, so its elements share their memory"
+        )
     try:
         return name, encode_dtype(array.dtype), array
     except InvalidArgumentError as error:
@@ -95,6 +116,8 @@ def encode_payload(data: Any, parameter: str = "data") -> EncodedPayload:
         if not is_output:
             return data.tobytes()
     if isinstance(data, Mapping):
+        if type(data) is not dict:
+            check_mapping(data, parameter)
         return [
             _encode_array(name, item, f"{parameter}[{name!r}]", is_output)
             for name, item in data.items()
@@ -102,13 +125,13 @@ def encode_payload(data: Any, parameter: str = "data") -> EncodedPayload:
     return _encode_array("", data, parameter, is_output)
 
 
-def view_output(output: EncodedPayload | None) -> Any:
+def view_output(output: EncodedPayload) -> Any:
     """Return the memory of `out` as the types that decode_payload returns."""
     if isinstance(output, tuple):
         return output[2]
     if isinstance(output, list):
         return {name: array for name, _, array in output}
-    return None if output is None else memoryview(output)
+    return memoryview(output)
 
 
 def _decode_array(array: _native.Array) -> NDArray[Any]:

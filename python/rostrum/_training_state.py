@@ -38,6 +38,8 @@ def convert_to_tensor(array: NDArray[Any]) -> Any:
     name = find_extension_name(array.dtype)
     if name is None:
         return torch.from_numpy(array)
+    if not hasattr(torch, name):
+        raise InvalidArgumentError(f"PyTorch {torch.__version__} has no dtype {name}")
     return torch.from_numpy(array.view("i2" if array.itemsize == 2 else "u1")).view(
         getattr(torch, name)
     )

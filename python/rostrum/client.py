@@ -12,12 +12,11 @@ from numpy.typing import DTypeLike
 
 from rostrum import _exit, _native
 from rostrum._attributes import encode_attributes
-from rostrum._output_staging import copy_staged_output, stage_output
+from rostrum._output_staging import open_output
 from rostrum._payload import (
     decode_payload,
     encode_dtype,
     encode_payload,
-    view_output,
 )
 from rostrum.errors import InvalidArgumentError
 from rostrum.objects import (
@@ -273,18 +272,13 @@ class Client:
         `array` reads one of the named arrays, and `offset` and `length` a range of a bytes object.
         That part is verified, and the rest does not move. See Backlog for `epoch`.
         """
-        output = None if out is None else encode_payload(out, "out")
-        staged_output = stage_output(output)
-        selector = version, step, newer_than
-        part = array, offset, length
-        info, payload = self._native.get(
-            name, selector, part, bool(wait), bool(copy), staged_output, epoch, timeout
-        )
-        copy_staged_output(staged_output, output)
-        return Object(
-            *decode_info_fields(info),
-            decode_payload(payload) if payload is not None else view_output(output),
-        )
+        request = name, (version, step, newer_than), (array, offset, length), bool(wait), bool(copy)
+        if out is None:
+            info, payload = self._native.get(*request, None, epoch, timeout)
+            return Object(*decode_info_fields(info), decode_payload(payload))
+        with open_output(out) as output:
+            info, _ = self._native.get(*request, output.memory, epoch, timeout)
+        return Object(*decode_info_fields(info), output.data)
 
     def stat(
         self,

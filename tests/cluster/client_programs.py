@@ -1,5 +1,6 @@
 """Runs Python scripts, and builds native programs, that are clients of a Cluster."""
 
+import functools
 import json
 import os
 import shlex
@@ -16,6 +17,7 @@ PROGRAMS = Path(__file__).parent / "programs"
 SYSTEM_PYTHON = os.environ.get("ROSTRUM_TEST_TORCH_PYTHON", "/usr/bin/python3")
 
 
+@functools.cache
 def require_modules(modules):
     """Skip the test unless SYSTEM_PYTHON can import `modules`, such as "torch, pandas"."""
     environment = make_environment("")

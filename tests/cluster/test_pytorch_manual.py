@@ -8,8 +8,8 @@ import sys
 
 import pytest
 
+from client_programs import SYSTEM_PYTHON, require_modules
 from harness import SOURCE_DIRECTORY, make_environment, run_program
-from test_torch import PYTHON, require_modules
 
 PAGE = (SOURCE_DIRECTORY / "docs/pytorch.md").read_text()
 CODE_BLOCK = re.compile(r"^```python\n(.*?)^```", re.MULTILINE | re.DOTALL)
@@ -49,7 +49,7 @@ class Training:
             self._environment["PYTHONPATH"] += f":{sys.prefix}/torch-packages"
         for stream in ("reduced", "trained", "model"):
             self.client.delete_stream(stream)
-        run_program(PYTHON, "-c", PRODUCER, env=self._environment)
+        run_program(SYSTEM_PYTHON, "-c", PRODUCER, env=self._environment)
         self._samples = list_features(self.client, "reduced/0", range(1, 41))
 
     def run_example(self, code, rank_count=1):
@@ -64,7 +64,7 @@ class Training:
             def run_rank(rank):
                 ranks = {"RANK": str(rank), "WORLD_SIZE": str(rank_count)} if rank_count > 1 else {}
                 environment = self._environment | address | ranks
-                run_program(PYTHON, path, env=environment, cwd=self._directory)
+                run_program(SYSTEM_PYTHON, path, env=environment, cwd=self._directory)
 
             with concurrent.futures.ThreadPoolExecutor(rank_count) as pool:
                 list(pool.map(run_rank, range(rank_count)))
@@ -90,7 +90,11 @@ def training(shared_cluster, tmp_path):
 
 @pytest.mark.parametrize(
     ("heading", "rank_count", "committed_count"),
-    [("Plain PyTorch", 1, 40), ("Gradient accumulation", 1, 32), ("DistributedDataParallel", 2, 40)],
+    [
+        ("Plain PyTorch", 1, 40),
+        ("Gradient accumulation", 1, 32),
+        ("DistributedDataParallel", 2, 40),
+    ],
 )
 def test_loop_commits_its_trained_samples(training, heading, rank_count, committed_count):
     training.run_example(get_example(heading), rank_count)

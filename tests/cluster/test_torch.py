@@ -9,15 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from client_programs import SYSTEM_PYTHON, require_modules
 from harness import SOURCE_DIRECTORY, make_environment, run_program
-
-PYTHON = os.environ.get("ROSTRUM_TEST_TORCH_PYTHON", "/usr/bin/python3")
-
-
-def require_modules(modules):
-    result = run_program(PYTHON, "-c", f"import {modules}", env=make_environment(""), check=False)
-    if result.returncode != 0:
-        pytest.skip(f"needs {modules} in {PYTHON}: {result.stderr.splitlines()[-1]}")
 
 
 @pytest.fixture
@@ -53,7 +46,7 @@ def train(
             ]
         )
         program = Path(__file__).parent / "programs/train_rank.py"
-        return json.loads(run_program(PYTHON, program, arguments, env=environment).stdout)
+        return json.loads(run_program(SYSTEM_PYTHON, program, arguments, env=environment).stdout)
 
     with concurrent.futures.ThreadPoolExecutor(rank_count) as pool:
         return list(pool.map(run_rank, range(rank_count)))
@@ -113,7 +106,7 @@ def test_single_process_cases(shared_cluster, case):
     require_modules("rostrum, torch")
     program = Path(__file__).parent / "programs/torch_cases.py"
     environment = make_environment(shared_cluster.space) | {"OMP_NUM_THREADS": "1"}
-    assert "\nOK\n" in run_program(PYTHON, program, case, env=environment).stderr
+    assert "\nOK\n" in run_program(SYSTEM_PYTHON, program, case, env=environment).stderr
 
 
 def test_package_does_not_import_torch():
@@ -126,7 +119,7 @@ def test_lammps_campaign_loses_at_most_two_periods():
     program = SOURCE_DIRECTORY / "examples/lammps/run_campaign.py"
     options = ["--cells=8", "--period=100", "--periods=20"]
     # After SIGINT, the program stops its stages and its space.
-    command = ["timeout", "--foreground", "--signal=INT", 240, PYTHON, program, *options]
+    command = ["timeout", "--foreground", "--signal=INT", 240, SYSTEM_PYTHON, program, *options]
     output = run_program(*command, env=make_environment("")).stdout
     _, before_failure, after_failure = output.split("starting after step ")
     progress = re.compile(r"step (\d+), energy (\S+), model (\d+)")

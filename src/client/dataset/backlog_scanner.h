@@ -23,7 +23,7 @@ struct NameBacklog {
 
 struct BacklogPage {
   std::vector<NameBacklog> names;
-  uint64_t cost = 0;            // The shard's work for this page, in names.
+  uint64_t cost = 0;              // The shard's work for this page, in names.
   bool follows_deletion = false;  // Earlier pages are obsolete, and the pass has begun again.
   bool ends_pass = false;
 };

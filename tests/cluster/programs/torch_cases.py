@@ -35,6 +35,14 @@ class WrapperTensor(torch.Tensor):
         return cls(function(args[0].inner, *args[1:], **(kwargs or {})))
 
 
+class DlpackExporter:
+    def __init__(self, tensor):
+        self._tensor = tensor
+
+    def __dlpack__(self, **options):
+        return self._tensor.__dlpack__(**options)
+
+
 class ClientTestCase(unittest.TestCase):
     def setUp(self):
         self.client = rostrum.connect()
@@ -77,6 +85,51 @@ class TensorTest(ClientTestCase):
             self.client.put(self.name, self.client.get(self.name).data)
             self.client.get(self.name, out=dict(target.named_parameters()))
             assert torch.equal(source.weight, target.weight)
+
+    def test_backward_fails_after_a_get_has_changed_its_input(self):
+        self.client.put(f"{self.name}/bytes", bytes(8))
+        self.client.put(f"{self.name}/dict", {"weight": torch.ones(2)})
+        self.client.put(f"{self.name}/array", torch.ones(2))
+        self.client.put(f"{self.name}/part", torch.ones(1))
+        self.client.put(f"{self.name}/bfloat16", torch.ones(2).bfloat16())
+        for name, get_output in [
+            ("array", lambda weight: weight),
+            ("bfloat16", lambda weight: weight),
+            ("part", lambda weight: weight[1:]),
+            ("dict", lambda weight: {"weight": weight.detach()}),
+            ("array", lambda weight: weight.detach().numpy()[::-1]),
+            ("bytes", lambda weight: memoryview(weight.detach().numpy()).cast("B")),
+        ]:
+            dtype = torch.bfloat16 if name == "bfloat16" else torch.float32
+            weight = torch.nn.Parameter(torch.full((2,), 2.0, dtype=dtype))
+            loss = (weight * weight).sum()
+            with self.assertRaises(rostrum.NotFoundError):
+                self.client.get(f"{self.name}/{name}", newer_than=1, out=get_output(weight))
+            loss.backward(retain_graph=True)
+            self.client.get(f"{self.name}/{name}", out=get_output(weight))
+            with self.assertRaisesRegex(RuntimeError, "inplace operation"):
+                loss.backward()
+            (weight * weight).sum().backward()
+
+    def test_out_is_refused_if_autograd_has_computed_it(self):
+        self.client.put(self.name, torch.ones(2))
+        activation = torch.zeros(2, requires_grad=True) * 3
+        for output in (activation, activation[:]):
+            with self.assertRaisesRegex(rostrum.InvalidArgumentError, "autograd"):
+                self.client.get(self.name, out=output)
+        with torch.inference_mode():
+            output = torch.zeros(2)
+        assert self.client.get(self.name, out=output).data.tolist() == output.tolist() == [1, 1]
+
+    def test_extension_types_pass_through_dlpack(self):
+        names = [name for name in dir(torch) if name.startswith(("bfloat16", "float8_"))]
+        for name in names:
+            tensor = (2.0 ** torch.arange(6)).reshape(2, 3).to(getattr(torch, name)).T[1:]
+            exporter = DlpackExporter(tensor)
+            self.client.put(self.name, exporter)
+            output = torch.ones(2, 2).to(tensor.dtype)
+            self.client.get(self.name, out=output)
+            assert output.float().tolist() == [[2, 16], [4, 32]], name
 
     def assert_same_state(self, actual, expected):
         assert type(actual) is type(expected)

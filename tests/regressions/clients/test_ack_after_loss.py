@@ -5,7 +5,7 @@ import threading
 import pytest
 
 import rostrum
-from clients_helpers import run_torch_script
+from torch_programs import run_torch_script
 
 
 @pytest.fixture

@@ -3,7 +3,7 @@
 import pytest
 
 import rostrum
-from clients_helpers import put_samples, run_torch_ranks, run_torch_script
+from torch_programs import put_samples, run_torch_ranks, run_torch_script
 
 RESUME_HOLDER = """
 def resume_holder(version):
@@ -161,7 +161,10 @@ print(json.dumps(batches))
     put_samples(shared_cluster.connect(), stream, 14)
     first, second = run_two_ranks(shared_cluster, script, stream=stream)
     assert [len(batch) for batch in first + second] == [2] * 6
-    assert sorted(step for batch in first + second for step in batch) == [*range(1, 7), *range(8, 14)]
+    assert sorted(step for batch in first + second for step in batch) == [
+        *range(1, 7),
+        *range(8, 14),
+    ]
 
 
 def test_next_epoch_has_the_uncommitted_batches_of_every_rank(shared_cluster, stream):

@@ -1,6 +1,6 @@
 """Datasets share one process group, which has the timeout of the default group."""
 
-from clients_helpers import run_torch_ranks
+from torch_programs import run_torch_ranks
 
 SCRIPT = """
 import datetime

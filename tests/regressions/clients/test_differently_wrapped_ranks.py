@@ -1,6 +1,6 @@
 """Under DDP, the ranks' epochs stay in step, however each rank wraps its batches."""
 
-from clients_helpers import run_torch_ranks
+from torch_programs import run_torch_ranks
 
 SCRIPT = """
 from itertools import islice, product

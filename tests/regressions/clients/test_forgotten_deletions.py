@@ -5,7 +5,7 @@ import concurrent.futures
 import pytest
 
 import rostrum
-from clients_helpers import run_script, run_torch_script
+from torch_programs import run_script, run_torch_script
 
 DELETION_COUNT = 1030
 

@@ -1,6 +1,6 @@
 """The iterator of load_batches continues after one of its workers is killed."""
 
-from clients_helpers import put_samples, run_torch_script
+from torch_programs import put_samples, run_torch_script
 
 SCRIPT = """
 def load_sample(version):

@@ -1,6 +1,6 @@
 """A put accepts a tensor with dimension names."""
 
-from clients_helpers import run_torch_script
+from torch_programs import run_torch_script
 
 SCRIPT = """
 client.put("tensor", torch.ones(2, names=arguments["names"]))
