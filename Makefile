@@ -28,13 +28,19 @@ build: build-deps
 build-deps:
 	@scripts/install-packages.sh $(BUILD_PACKAGES)
 
-deps: .venv/requirements-dev.txt
+deps: .venv/requirements-dev.txt .venv/requirements-torch.txt
 	@scripts/install-packages.sh $(TEST_PACKAGES) $(LINT_PACKAGES)
 
 # The copy records what the environment was built from.
 .venv/requirements-dev.txt: requirements-dev.txt | build-deps
 	test -x .venv/bin/pip || python3 -m venv .venv
 	.venv/bin/pip install --quiet --requirement $<
+	cp $< $@
+
+# Lightning, for Debian's interpreter and its PyTorch.
+.venv/requirements-torch.txt: requirements-torch.txt | .venv/requirements-dev.txt
+	rm -rf .venv/torch-packages
+	.venv/bin/pip install --quiet --no-deps --target .venv/torch-packages --requirement $<
 	cp $< $@
 
 demo: TARGET = rostrum_executable
