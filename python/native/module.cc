@@ -4,6 +4,7 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 
+#include "acknowledgements.h"
 #include "arguments.h"
 #include "blocking_call.h"
 #include "buffers.h"
@@ -398,4 +399,5 @@ NB_MODULE(_native, module) {
   rostrum::python::BindHandles(module);
   rostrum::python::BindDlpackImport(module);
   rostrum::python::BindSampleQueue(module);
+  rostrum::python::BindAcknowledgements(module);
 }

@@ -95,7 +95,7 @@ def _encode_array(name: str, data: Any, parameter: str, is_output: bool) -> Enco
     array = convert_to_array(data, parameter, is_output, name)
     if is_output and _has_overlapping_elements(array):
         raise InvalidArgumentError(
-            f"{parameter} is broadcast or has overlapping strides, so its elements share their memory"
+            f"{parameter} has the strides {array.strides}, so its elements share their memory"
         )
     try:
         return name, encode_dtype(array.dtype), array

@@ -106,16 +106,19 @@ def test_loop_commits_its_trained_samples(training, heading, rank_count, committ
 def test_lightning_commits_no_prefetched_batch_and_resumes(training):
     code = LIGHTNING_PATCH + get_example("Lightning")
     training.run_example(code.replace("max_epochs=4", "max_epochs=2, accumulate_grad_batches=2"))
-    assert len(samples := training.list_trained_samples()) == 24
+    samples = training.list_trained_samples()
+    assert len(samples) == 24
     training.check_committed_samples(samples)
 
     training.run_example(code.replace("batch_size=4)", "batch_size=4), ckpt_path='model.ckpt'"))
-    assert len(samples := training.list_trained_samples()) == 40
+    samples = training.list_trained_samples()
+    assert len(samples) == 40
     training.check_committed_samples(samples)
 
 
 def test_lightning_trains_each_sample_once_on_two_ranks(training):
     code = LIGHTNING_PATCH + get_example("Lightning")
     training.run_example(code.replace("devices=1", "devices=2, strategy='ddp'"))
-    assert len(samples := training.list_trained_samples()) == 40
+    samples = training.list_trained_samples()
+    assert len(samples) == 40
     training.check_committed_samples(samples)
