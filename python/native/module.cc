@@ -183,14 +183,6 @@ void AckInEpoch(ClientHandle& client, nb::handle name, nb::handle version, nb::h
              ToNumber<uint64_t>("epoch", epoch));
 }
 
-template <bool kIsLost>
-void AckSample(ClientHandle& client, nb::handle name, nb::handle version, nb::handle group,
-               nb::handle epoch, nb::handle timeout) {
-  CallMethod(client, &client::AckSample, timeout, ToText("name", name),
-             ToNumber<Version>("version", version), ToText("group", group),
-             ToNumber<uint64_t>("epoch", epoch), kIsLost);
-}
-
 nb::list ExportRanges(const std::vector<Backlog::Range>& ranges) {
   const nb::handle range_type(reinterpret_cast<PyObject*>(&PyRange_Type));
   nb::list result;
@@ -345,8 +337,6 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "subscribe", Subscribe);
   DefineMethod(client, "ack", Ack);
   DefineMethod(client, "ack_in_epoch", AckInEpoch);
-  DefineMethod(client, "ack_lost_version", AckSample</*kIsLost=*/true>);
-  DefineMethod(client, "ack_consumed_version", AckSample</*kIsLost=*/false>);
   DefineMethod(client, "get_space_id", GetSpaceId);
   DefineMethod(client, "list_unacknowledged", ListUnacknowledged);
   DefineMethod(client, "retire", Retire);

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import bisect
-import concurrent.futures
+import collections
 import contextlib
 import dataclasses
 import functools
@@ -153,20 +153,19 @@ class RoundPlanner:
 
     def acknowledge_samples(self, keys: Mapping[SampleKey, bool]) -> None:
         """`keys` maps each key to whether its version was skipped as lost."""
-        native = self._client._native
-
-        def acknowledge_sample(key: SampleKey) -> None:
-            acknowledge = native.ack_lost_version if keys[key] else native.ack_consumed_version
+        requests = collections.defaultdict(list)
+        for (name, version, map_epoch), is_lost in keys.items():
+            requests[map_epoch, is_lost].append((name, version, version))
+        for (map_epoch, is_lost), ranges in requests.items():
             with contextlib.suppress(NotFoundError):  # The stream was deleted.
-                acknowledge(key[0], key[1], self._group, key[2], DEFAULT_TIMEOUT)
-
-        try:
-            # Concurrent acknowledgements share their log syncs.
-            with concurrent.futures.ThreadPoolExecutor(16) as pool:
-                list(pool.map(acknowledge_sample, keys))
-        except RuntimeError:  # Executors refuse work once the main thread has returned.
-            for key in keys:
-                acknowledge_sample(key)
+                _native.ack_ranges(
+                    self._client._native,
+                    ranges,
+                    self._group,
+                    map_epoch,
+                    not is_lost,
+                    DEFAULT_TIMEOUT,
+                )
 
     def _poll_round(
         self, samples_per_step: int, shuffle: bool, deadline: float | None

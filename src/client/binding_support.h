@@ -22,9 +22,4 @@ Status StopWorkers(Client& client, const CallOptions& call);
 Result<Object> GetSample(Client& client, std::string_view name, const GetOptions& options,
                          const CallOptions& call);
 
-// Like Client::AckInEpoch, for a version that another process may have read. With `is_lost`, it was
-// skipped, and must not retire. Otherwise it is consumed, even if it is lost now.
-Status AckSample(Client& client, std::string_view name, Version version, std::string_view group,
-                 uint64_t epoch, bool is_lost, const CallOptions& call);
-
 }  // namespace rostrum::client

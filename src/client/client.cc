@@ -263,17 +263,6 @@ Status Client::AckInEpoch(std::string_view name, Version version, std::string_vi
   return impl_->Call(*request, call).status();
 }
 
-Status client::AckSample(Client& client, std::string_view name, Version version,
-                         std::string_view group, uint64_t epoch, bool is_lost,
-                         const CallOptions& call) {
-  Result<session::AckRequest> request = MakeAckRequest(name, version, group);
-  ROSTRUM_RETURN_IF_ERROR(request);
-  request->call_epoch = Epoch{epoch};
-  request->is_lost_event = is_lost;
-  request->is_data_event = !is_lost;
-  return NameStateAccess::GetImpl(client).Call(*request, call).status();
-}
-
 Status Client::Retire(std::string_view name, Version version, const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
   ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
