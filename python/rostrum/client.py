@@ -13,12 +13,11 @@ from numpy.typing import DTypeLike
 
 from rostrum import _exit, _native
 from rostrum._attributes import encode_attributes
-from rostrum._output_staging import copy_staged_output, stage_output
+from rostrum._output_staging import open_output
 from rostrum._payload import (
     decode_payload,
     encode_dtype,
     encode_payload,
-    view_output,
 )
 from rostrum._version_listing import VersionListing
 from rostrum.errors import InvalidArgumentError
@@ -277,18 +276,14 @@ class Client:
         `selection`, such as np.s_[4, 2:8], reads those elements of `array` or of a single array.
         That part is verified, and the rest does not move. See Backlog for `epoch`.
         """
-        output = None if out is None else encode_payload(out, "out")
-        staged_output = stage_output(output)
-        selector = version, step, newer_than
         part = array, offset, length, selection
-        info, payload = self._native.get(
-            name, selector, part, bool(wait), bool(copy), staged_output, epoch, timeout
-        )
-        copy_staged_output(staged_output, output)
-        return Object(
-            *decode_info_fields(info),
-            decode_payload(payload) if payload is not None else view_output(output),
-        )
+        request = name, (version, step, newer_than), part, bool(wait), bool(copy)
+        if out is None:
+            info, payload = self._native.get(*request, None, epoch, timeout)
+            return Object(*decode_info_fields(info), decode_payload(payload))
+        with open_output(out) as output:
+            info, _ = self._native.get(*request, output.memory, epoch, timeout)
+        return Object(*decode_info_fields(info), output.data)
 
     def get_many(
         self,
