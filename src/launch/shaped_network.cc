@@ -114,6 +114,8 @@ Status ShapedNetwork::CreateRouter() {
   // Reverse-path filtering would turn a one-way partition into a two-way one.
   ROSTRUM_RETURN_IF_ERROR(WriteSysctl("ipv4/conf/all/rp_filter", "0"));
   ROSTRUM_RETURN_IF_ERROR(WriteSysctl("ipv4/conf/default/rp_filter", "0"));
+  // Forwarding would overwrite the priority with which SetPathLimits selects a class.
+  ROSTRUM_RETURN_IF_ERROR(WriteSysctl("ipv4/ip_forward_update_priority", "0"));
   return WriteSysctl("ipv4/ip_forward", "1");
 }
 
