@@ -56,9 +56,9 @@ def main() -> None:
             producers = cluster.nodes[-producer_count:]
             consumers = cluster.nodes[-producer_count - arguments.consumers : -producer_count]
             clients = {node: network.connect(node) for node in producers + consumers}
-            clients[producers[0]].create_stream("snapshot", keep_last=2)
+            clients[producers[0]].create_stream("snapshot", until_consumed=["analysis"])
             subscriptions = [
-                clients[node].subscribe(f"snapshot/{index}/*") for index, node in enumerate(consumers)
+                clients[node].subscribe(f"snapshot/{index}/*", group="analysis") for index, node in enumerate(consumers)
             ]
             network.limit_paths(
                 *(
@@ -83,6 +83,7 @@ def main() -> None:
                     with lock:
                         delays[event.object.step].append(time.monotonic() - due_time)
                     assert bytes(event.object.data) == payload
+                    event.ack()
 
             with concurrent.futures.ThreadPoolExecutor(node_count) as pool:
                 futures = [pool.submit(produce, rank) for rank in range(producer_count)]
