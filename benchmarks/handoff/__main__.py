@@ -1,6 +1,6 @@
 """Measure the hand-off of NumPy arrays through several systems, in alternating rounds.
 
-A system may be followed by environment variables, as in rostrum,ROSTRUM_STREAMS=8. Each
+A system may be followed by environment variables, as in rostrum,ROSTRUM_CONNECTIONS=8. Each
 measurement runs in a network namespace that has only a loopback interface.
 """
 

@@ -136,6 +136,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       Assign(store_, Store::Open(network_->GetRpc(Plane::kData).loop(), store_options)));
   // The node shares its cores with the application.
   const uint32_t default_thread_count = std::clamp(GetUsableCoreCount() / 2, 1U, 16U);
+  ROSTRUM_RETURN_IF_ERROR(TransferTunables().Validate());
   transfer_ = TcpTransfer::Create(
       *network_, *store_,
       {.max_thread_count = options_.thread_count > 0 ? options_.thread_count : default_thread_count,

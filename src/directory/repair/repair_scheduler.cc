@@ -357,7 +357,7 @@ Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
 bool RepairScheduler::IsSlow(const Transfer& transfer,
                              std::optional<double> remaining_seconds) const {
   if (remaining_seconds == 0) return false;
-  // A transfer without any progress may be waiting for the source's older ones (SendSlots).
+  // A transfer without any progress may be waiting for the source's older ones.
   if (!remaining_seconds || max_bytes_per_second_ == 0) {
     return context_.loop().HasPassed(transfer.start_time + 2 * context_.GetFailureTimeout());
   }

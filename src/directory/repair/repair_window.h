@@ -29,7 +29,7 @@ class AdaptiveRepairWindow {
 
  private:
   static constexpr Duration kTargetTime = std::chrono::milliseconds(100);
-  // A source sends two transfers at a time (SendSlots), while the third connects or commits.
+  // Two transfers keep a source busy, while the third connects or commits.
   static constexpr int kMinCount = 3;
   static constexpr int kMaxCount = 256;
   // Slow log syncs also lengthen a transfer, so 64 small objects are always allowed.
