@@ -1,10 +1,14 @@
 # Entry points for a Debian 12 machine. Each target installs what it needs.
 
 PRESET ?= release
-# A compiler process needs up to 1.5 GB, and a cluster test several cores.
-JOBS ?= $(shell awk -v cores=$$(nproc) \
-  '/MemTotal/ { limit = int($$2 / 1500000) + 1; print (limit < cores ? limit : cores) }' /proc/meminfo)
-TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# A compiler process needs up to 1.5 GB.
+BYTES_PER_JOB ?= 1500000000
+JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { limit = int($$2 * 1000 / $(BYTES_PER_JOB)) + 1; \
+  print (limit < cores ? limit : cores) }' /proc/meminfo)
+# A cluster test uses a third of a core on average, but several at its peak.
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) >= 16 ? $(JOBS) : ($(JOBS) + 1) / 2 )))
+# `check` and `test-repeat` select what differs from this commit.
+SINCE ?= HEAD
 
 BUILD_PACKAGES = g++ ccache mold cmake ninja-build pkg-config libboost1.81-dev libcli11-dev libfmt-dev \
   libisal-dev libjemalloc-dev libsodium-dev libspdlog-dev libtomlplusplus-dev nlohmann-json3-dev \
@@ -18,7 +22,8 @@ LINT_PACKAGES = clang-format-16 clang-tidy-16 clang-tools-16
 export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = 1
 
-.PHONY: build build-deps deps demo test test-unit test-cluster fuzz lint format clean wheel test-wheel
+.PHONY: build build-deps deps all-deps print-jobs demo check test test-unit test-cluster test-repeat \
+  fuzz lint format clean wheel test-wheel
 .NOTPARALLEL:
 
 build: build-deps
@@ -30,6 +35,12 @@ build-deps:
 
 deps: .venv/requirements-dev.txt
 	@scripts/install-packages.sh $(TEST_PACKAGES) $(LINT_PACKAGES)
+
+all-deps: deps build/sshd
+	@scripts/install-packages.sh $(FUZZ_PACKAGES)
+
+print-jobs:
+	@echo $(JOBS)
 
 # The copy records what the environment was built from.
 .venv/requirements-dev.txt: requirements-dev.txt | build-deps
@@ -48,15 +59,23 @@ build/sshd: | deps
 	  mv usr/sbin/sshd ..
 	rm -rf $@.tmp
 
-test: test-unit test-cluster
+check: deps
+	scripts/check_change.py --since $(SINCE) --jobs $(JOBS)
 
-test-unit: deps build
-	ctest --preset $(PRESET) --parallel $(JOBS) --progress
+test-repeat: deps
+	scripts/check_change.py --since $(SINCE) --jobs $(JOBS) --repeat 20
+
+test: deps build test-unit test-cluster
+
+test-unit: deps
+	$(MAKE) build TARGET=test_programs
+	ctest --preset $(PRESET) --parallel $(JOBS) --progress --output-junit ../logs/ctest-$(PRESET).xml
 
 # The tests always import the Python package of the release build.
 test-cluster: deps build build/sshd
 	$(if $(filter release,$(PRESET)),,$(MAKE) build PRESET=release TARGET=_native)
-	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) --dist worksteal $(TESTS)
+	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) \
+	  --junit-xml build/logs/pytest-$(PRESET).xml $(TESTS)
 
 FUZZ_SECONDS ?= 5
 fuzz: build-deps
@@ -65,9 +84,12 @@ fuzz: build-deps
 	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 	printf '%s\n' build/fuzz/bin/*_fuzzer | xargs -P $(JOBS) -n 1 scripts/fuzz.sh $(FUZZ_SECONDS)
 
+# With the options of the release preset, the compiler cache has the objects of `make build`.
 wheel: .venv/requirements-dev.txt
-	rm -rf dist
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) .venv/bin/pip wheel --quiet --wheel-dir dist .
+	rm -rf dist build/wheel
+	CXX=c++ SKBUILD_BUILD_DIR=build/wheel CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) \
+	  CMAKE_ARGS="-DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DROSTRUM_WARNINGS_AS_ERRORS=ON \
+	  '-DCMAKE_CXX_FLAGS_RELEASE=-O2 -g1 -DNDEBUG'" .venv/bin/pip wheel --quiet --wheel-dir dist .
 
 test-wheel: wheel build
 	.venv/bin/pytest tests/cluster/test_wheel.py

@@ -8,6 +8,8 @@ add_library(rostrum_test_support STATIC ${support_sources})
 target_include_directories(rostrum_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(rostrum_test_support PUBLIC rostrum_node rostrum_client GTest::gmock)
 
+add_custom_target(test_programs)
+
 # Defines the GoogleTest program <name>_test from the sources in <directory>.
 function(rostrum_add_test name directory)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
@@ -16,6 +18,7 @@ function(rostrum_add_test name directory)
   target_link_libraries(${name}_test PRIVATE rostrum_test_support GTest::gtest_main ${ARGN})
   # The tests' own code compiles a third faster. The libraries under test keep their options.
   target_compile_options(${name}_test PRIVATE -O1)
+  add_dependencies(test_programs ${name}_test)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
 endfunction()
 

@@ -9,25 +9,41 @@ from pathlib import Path
 import pytest
 
 from disk_faults import build_library
+from failure_logs import collect_logs
 from harness import PRESET, SOURCE_DIRECTORY, TEST_DIRECTORY, Cluster, run_program
-from shaped_network import enter_empty_network, open_shaped_network
+from mounts import mount_tmpfs
+from shaped_network import enter_empty_network, enter_private_namespaces, open_shaped_network
 from virtual_hosts import VirtualSite, can_create_hosts
 
-_open_clusters = []
+_open_directories = []
 
 
-def create_disk_directory():
-    return tempfile.TemporaryDirectory(prefix="rostrum-test-", dir=TEST_DIRECTORY)
+def pytest_configure():
+    if can_create_hosts():
+        enter_private_namespaces()
 
 
 @contextlib.contextmanager
-def open_cluster_factory():
+def create_test_directory(on_tmpfs=False):
+    """Yield a directory for nodes. Without the right to mount, `on_tmpfs` has no effect."""
+    with contextlib.ExitStack() as cleanup:
+        temporary = tempfile.TemporaryDirectory(prefix="rostrum-test-", dir=TEST_DIRECTORY)
+        directory = Path(cleanup.enter_context(temporary))
+        if on_tmpfs and can_create_hosts():
+            cleanup.enter_context(mount_tmpfs(directory))
+        _open_directories.append(directory)
+        cleanup.callback(_open_directories.remove, directory)
+        yield directory
+
+
+@contextlib.contextmanager
+def open_cluster_factory(on_tmpfs):
     with contextlib.ExitStack() as cleanup:
 
         def create_cluster(*arguments, **options):
-            cluster = Cluster(cleanup.enter_context(create_disk_directory()), *arguments, **options)
-            _open_clusters.append(cluster)
-            cleanup.callback(_open_clusters.remove, cluster)
+            directory = cleanup.enter_context(create_test_directory(on_tmpfs))
+            options.setdefault("allow_any_filesystem", on_tmpfs)
+            cluster = Cluster(directory, *arguments, **options)
             cleanup.callback(cluster.close)
             return cluster
 
@@ -37,14 +53,14 @@ def open_cluster_factory():
 @pytest.fixture
 def disk_directory():
     """Like tmp_path, but never on tmpfs, and deleted after the test."""
-    with create_disk_directory() as directory:
-        yield Path(directory)
+    with create_test_directory() as directory:
+        yield directory
 
 
 @pytest.fixture
-def create_cluster():
+def create_cluster(request):
     """A function with the arguments of Cluster. The test adjusts the nodes, then calls start()."""
-    with open_cluster_factory() as factory:
+    with open_cluster_factory(request.node.get_closest_marker("tmpfs") is not None) as factory:
         yield factory
 
 
@@ -71,7 +87,7 @@ def site(request, disk_directory):
     host_count = getattr(request, "param", 4)
     with enter_empty_network(), contextlib.closing(VirtualSite(disk_directory, host_count)) as site:
         yield site
-        for path in [*disk_directory.glob("*.out"), *disk_directory.rglob("*.log")]:
+        for path in disk_directory.glob("*.out"):
             print(f"== {path}\n{path.read_text()[-2000:]}")  # pytest shows this after a failure.
 
 
@@ -116,15 +132,15 @@ def prefix(tmp_path_factory):
 @pytest.fixture(scope="module")
 def shared_cluster():
     """Three nodes for the tests of one module that inject no fault and use distinct streams."""
-    with open_cluster_factory() as factory:
+    with open_cluster_factory(on_tmpfs=True) as factory:
         yield factory(3, rack_count=3, ram="128MB", disk="1GB").start()
 
 
 @pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport():
+def pytest_runtest_makereport(item):
     report = yield
     if report.failed:
-        report.sections += [("Node logs", cluster.format_logs()) for cluster in _open_clusters]
+        report.sections += collect_logs(_open_directories, item.nodeid)
     return report
 
 

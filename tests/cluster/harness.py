@@ -327,10 +327,6 @@ class Cluster:
 
         return self.wait_until(get_matching_status, timeout, description)
 
-    def format_logs(self, line_count=40):
-        tails = [node.read_log().splitlines()[-line_count:] for node in self.nodes[:16]]
-        return "\n\n".join("\n".join(lines) for lines in tails)
-
     def close(self):
         """End every process, then fail if a node crashed or a sanitizer reported an error."""
         for client in self._clients:

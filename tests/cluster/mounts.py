@@ -28,6 +28,15 @@ def mount_ext4(directory, size, *mkfs_options):
 
 
 @contextlib.contextmanager
+def mount_tmpfs(directory):
+    run_program("mount", "-t", "tmpfs", "-o", "mode=700", "none", directory)
+    try:
+        yield directory
+    finally:
+        run_program("umount", "--lazy", directory)
+
+
+@contextlib.contextmanager
 def freeze_filesystem(mount_point):
     assert mount_point.is_mount() and mount_point.with_suffix(".image").exists()
     run_program("fsfreeze", "--freeze", mount_point)

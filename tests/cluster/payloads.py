@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 import rostrum
+from backpressure import put_unless_full
 from harness import PRESET
 
 KIB = 1024
@@ -19,6 +20,10 @@ def make_payload(name, step, size):
 
 def put_payload(client, name, step, size, **options):
     return client.put(name, make_payload(name, step, size), step=step, **options)
+
+
+def put_payload_unless_full(client, name, step, size, timeout=2):
+    return put_unless_full(client, name, make_payload(name, step, size), timeout, step=step)
 
 
 def check_payload(client, info, **options):
@@ -44,7 +49,7 @@ def put_until_backpressure(client, name, size, timeout=2):
     try:
         while True:
             step = len(infos) + 1
-            infos.append(put_payload(client, name.format(step), step, size, timeout=timeout))
+            infos.append(put_payload_unless_full(client, name.format(step), step, size, timeout))
     except rostrum.BackpressureError as error:
         return infos, error
 

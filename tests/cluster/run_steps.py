@@ -4,6 +4,7 @@ import contextlib
 import itertools
 
 import rostrum
+from backpressure import put_unless_full
 from events import run_consumer
 
 
@@ -28,6 +29,8 @@ def check_slow_rank_catches_up(cluster, **stream_options):
         fast_clients = [node.connect() for node in cluster.nodes]
         with contextlib.suppress(rostrum.BackpressureError):
             for step, fast_client in enumerate(itertools.cycle(fast_clients), start=1):
-                fast_client.put("field/fast", snapshot, step=step, run=run.id, timeout=5)
+                put_unless_full(
+                    fast_client, "field/fast", snapshot, step=step, run=run.id, timeout=5
+                )
         for step in range(1, 21):
             client.put("field/slow", snapshot, step=step, run=run.id, timeout=30)

@@ -9,9 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import EXECUTABLE, format_options, spawn_process
+from harness import EXECUTABLE, format_options, run_program, spawn_process
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_CLONE_NEWNS = 0x20000
 _CLONE_NEWNET = 0x40000000
 
 
@@ -35,6 +36,16 @@ def enter_empty_network():
     with _enter_namespace("/proc/thread-self/ns/net"):
         assert _libc.unshare(_CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
         yield
+
+
+def enter_private_namespaces():
+    """Give this thread, and what it starts, its own mounts and a network with only loopback.
+
+    Parallel test processes then cannot take the port of a node that restarts.
+    """
+    assert _libc.unshare(_CLONE_NEWNS | _CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
+    run_program("mount", "--make-rprivate", "/")
+    run_program("ip", "link", "set", "lo", "up")
 
 
 class ShapedNetwork:

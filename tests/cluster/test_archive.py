@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 from events import list_events
 
 
@@ -121,7 +122,7 @@ def test_stream_above_its_lowered_quota_imports(shared_cluster, stream, tmp_path
     shared_cluster.run_cli("import", tmp_path / "archive", "--timeout=20s")
     assert client.stat(stream).version == 5
     with pytest.raises(rostrum.BackpressureError):
-        client.put(stream, bytes(1000), timeout=2)
+        put_unless_full(client, stream, bytes(1000))
 
 
 @pytest.mark.parametrize("does_target_exist", [False, True])

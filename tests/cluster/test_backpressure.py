@@ -6,7 +6,15 @@ import threading
 import pytest
 
 import rostrum
-from payloads import KIB, MIB, check_payload, put_payload, put_until_backpressure
+from backpressure import put_unless_full
+from payloads import (
+    KIB,
+    MIB,
+    check_payload,
+    put_payload,
+    put_payload_unless_full,
+    put_until_backpressure,
+)
 
 SMALL_NODE = {"ram": "16MiB", "disk": "32MiB"}
 
@@ -47,7 +55,7 @@ def test_full_pipeline_drains_once_training_resumes(start_cluster, name):
         with analysis.subscribe(["snapshot/*"], group="analysis", copy=False) as subscription:
             for event in subscription:
                 try:
-                    put_payload(analysis, "reduced/0", event.object.step, 3 * MIB, timeout=3)
+                    put_payload_unless_full(analysis, "reduced/0", event.object.step, 3 * MIB)
                 except rostrum.BackpressureError:
                     was_analysis_refused.set()
                     put_payload(analysis, "reduced/0", event.object.step, 3 * MIB)
@@ -74,7 +82,7 @@ def test_lagging_rank_can_put_the_step_that_its_consumer_needs(start_cluster):
 
     slow_info = put_payload(slow_rank, "snapshot/slow", 1, MIB)
     with pytest.raises(rostrum.BackpressureError):
-        put_payload(slow_rank, "snapshot/slow", 2, MIB, timeout=2)
+        put_payload_unless_full(slow_rank, "snapshot/slow", 2, MIB)
     for info in (fast_infos[0], slow_info):
         consumer.ack(info.name, info.version, group="analysis")
     check_payload(consumer, put_payload(slow_rank, "snapshot/slow", 2, MIB))
@@ -123,7 +131,7 @@ def test_quota_limits_one_stream_across_shards_and_nodes(start_cluster):
     assert len(infos) == 10
     assert f"max_bytes {10 * MIB}" in str(error)
     with pytest.raises(rostrum.BackpressureError):
-        second.put("limited/other", b"x", timeout=1)
+        put_unless_full(second, "limited/other", b"x", timeout=1)
     with pytest.raises(rostrum.InvalidArgumentError, match="max_bytes"):
         put_payload(second, "limited/other", 1, 11 * MIB)
     second.put("unlimited", b"x")

@@ -1,6 +1,7 @@
 """A node at a limit of the operating system refuses work, and never exits (I12)."""
 
 import concurrent.futures
+import contextlib
 import subprocess
 import sys
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import rostrum
+from backpressure import UNDECIDED_ERRORS
 from harness import PRESET, make_environment, spawn_process
 from mounts import make_cgroup_prefix, start_in_cgroups
 from payloads import MIB, check_payload, put_payload
@@ -90,7 +92,8 @@ def test_small_objects_get_backpressure_before_the_memory_limit(create_cluster):
                 while True:
                     futures = [producer.put_async(name, bytes(10), timeout=3) for _ in range(64)]
                     for future in futures:
-                        future.result()
+                        with contextlib.suppress(*UNDECIDED_ERRORS):
+                            future.result()
 
         names = [f"data/{index}" for index in range(16)]
         with concurrent.futures.ThreadPoolExecutor(len(names)) as executor:

@@ -7,6 +7,7 @@ import threading
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 SIZES = [0, 1, 65_536, 65_537, 1_000_003, 9_000_000]
 
@@ -124,7 +125,9 @@ def test_p4_full_space_refuses_puts_and_evicts_nothing(start_cluster):
     def fill_space():
         for version in range(1, 100):
             versions.append(
-                client.put("snapshot/0", make_payload(version, size), timeout=5).version
+                put_unless_full(
+                    client, "snapshot/0", make_payload(version, size), timeout=5
+                ).version
             )
 
     with pytest.raises(rostrum.BackpressureError):

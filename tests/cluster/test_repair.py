@@ -6,6 +6,7 @@ import random
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 from harness import format_options, run_cli
 
 FAILURE_TIMEOUT = "2s"
@@ -135,7 +136,7 @@ def test_full_shard_answers_with_backpressure_until_versions_retire(start_cluste
     client = cluster.connect()
     with pytest.raises(rostrum.BackpressureError, match="memory budget"):
         for _ in range(1000):
-            client.put("data/0", b"x", timeout=2)
+            put_unless_full(client, "data/0", b"x")
     assert bytes(client.get("data/0", version=1).data) == b"x"
     client.retire("data/0", 1)
     client.put("data/0", b"x")

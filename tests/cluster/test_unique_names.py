@@ -3,6 +3,7 @@
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 from versions import put_names
 
 
@@ -35,10 +36,10 @@ def test_put_waits_until_a_full_shard_has_room(start_cluster):
     client = start_cluster(3, shards=1, shard_memory="100kB").connect()
     with pytest.raises(rostrum.BackpressureError, match="memory budget"):
         for index in range(1000):
-            client.put(f"frame/{index}", b"x", timeout=2)
+            put_unless_full(client, f"frame/{index}", b"x")
     future = client.put_async("frame/waiting", b"x")
     with pytest.raises(rostrum.BackpressureError):
-        client.put("frame/refused", b"x", timeout=2)
+        put_unless_full(client, "frame/refused", b"x")
     client.create_stream("frame")
     client.update_stream("frame", min_age=0.001, force=True)
     assert future.result().version == 1

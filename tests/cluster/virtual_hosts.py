@@ -3,6 +3,7 @@
 They share the file system, and are connected only to one another. This needs root.
 """
 
+import functools
 import json
 import os
 import signal
@@ -25,6 +26,7 @@ MPI_VARIABLES = (
 )
 
 
+@functools.cache
 def can_create_hosts():
     return os.geteuid() == 0 and run_program(*_UNSHARE, "true", check=False).returncode == 0
 

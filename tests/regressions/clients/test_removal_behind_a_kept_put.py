@@ -5,6 +5,7 @@ import time
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 
 def test_rollback_in_a_full_shard(start_cluster):
@@ -13,7 +14,7 @@ def test_rollback_in_a_full_shard(start_cluster):
     attributes = {"padding": "x" * 20_000}
     with pytest.raises(rostrum.BackpressureError):
         for step in range(10, 1000):
-            client.put("field/fast", b"x", step=step, attrs=attributes, timeout=1)
+            put_unless_full(client, "field/fast", b"x", step=step, attrs=attributes, timeout=1)
     for step in (5, 6):
         client.put_async("field/slow", b"x", step=step, attrs=attributes)
     time.sleep(0.5)
@@ -28,7 +29,7 @@ def test_kept_put_commits_and_removed_puts_do_not(start_cluster, size):
     attributes = {"padding": "x" * 20_000}
     with pytest.raises(rostrum.BackpressureError):
         for step in range(10, 1000):
-            client.put("field/fast", b"x", step=step, attrs=attributes, timeout=1)
+            put_unless_full(client, "field/fast", b"x", step=step, attrs=attributes, timeout=1)
     if size == 1000:  # All small puts are then sent before any reply.
         cluster.nodes[0].freeze()
     for step in (5, 6, 7, 4, 8):
@@ -49,12 +50,13 @@ def test_kept_put_commits_and_removed_puts_do_not(start_cluster, size):
         ),
     ],
 )
+@pytest.mark.tmpfs
 def test_put_async_returns_behind_two_waiting_puts(start_cluster, size):
     client = start_cluster(3, shards=1, shard_memory="1MiB").connect()
     attributes = {"padding": "x" * 20_000}
     with pytest.raises(rostrum.BackpressureError):
         for _ in range(1000):
-            client.put("field/fast", b"x", attrs=attributes, timeout=1)
+            put_unless_full(client, "field/fast", b"x", attrs=attributes, timeout=1)
     futures = [client.put_async("field/slow", b"x", attrs=attributes, timeout=4) for _ in range(2)]
     time.sleep(0.5)
     start_time = time.monotonic()
@@ -72,7 +74,7 @@ def test_deferred_puts_keep_their_order_and_their_bytes(start_cluster):
     attributes = {"padding": "x" * 20_000}
     with pytest.raises(rostrum.BackpressureError):
         for step in range(10, 1000):
-            client.put("field/fast", b"x", step=step, attrs=attributes, timeout=1)
+            put_unless_full(client, "field/fast", b"x", step=step, attrs=attributes, timeout=1)
     buffer = bytearray(1)
     for index in range(20):
         buffer[0] = index

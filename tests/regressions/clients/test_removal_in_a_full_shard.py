@@ -6,6 +6,7 @@ import time
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 REMOVALS = {
     "delete_stream": lambda client: client.delete_stream("field", timeout=8),
@@ -18,7 +19,7 @@ def remove_from_full_stream(cluster, removal):
     client.create_stream("field")
     with pytest.raises(rostrum.BackpressureError):
         for step in itertools.count():
-            client.put("field/0", b"x", step=step, timeout=1)
+            put_unless_full(client, "field/0", b"x", step=step, timeout=1)
     client.put_async("field/0", b"x", step=step, timeout=None)
     time.sleep(0.5)
     REMOVALS[removal](client)

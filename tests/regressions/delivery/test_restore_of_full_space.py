@@ -7,6 +7,7 @@ import os
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 from local_space import open_local_space
 
 # The sizes of the objects by stream, and the option that limits them, with its value.
@@ -20,7 +21,7 @@ def fill_stream(client, stream, size):
     client.create_stream(stream, until_consumed=["consumer"])
     with contextlib.suppress(rostrum.BackpressureError):
         for index in itertools.count():
-            client.put(f"{stream}/{index % 4}", os.urandom(size), timeout=5)
+            put_unless_full(client, f"{stream}/{index % 4}", os.urandom(size), timeout=5)
 
 
 @pytest.mark.parametrize("limit_name", LIMITS)
@@ -55,7 +56,9 @@ def test_durable_stream_gets_the_disks_before_another(disk_directory):
             run = client.begin_run("model", name_count=1)  # Runs are restored in their order.
             with contextlib.suppress(rostrum.BackpressureError):
                 for step in itertools.count():
-                    client.put("model/0", os.urandom(1_000_000), step=step, run=run.id, timeout=5)
+                    put_unless_full(
+                        client, "model/0", os.urandom(1_000_000), step=step, run=run.id, timeout=5
+                    )
             fill_stream(client, "raw", 50_000)
         listing = space.run("ls").stdout
         space.run("checkpoint", checkpoint)
@@ -101,7 +104,7 @@ def test_large_volatile_objects_fit_beside_small_durable_ones(disk_directory):
             for name, size in (("field", 6_000_000), ("samples/0", 50_000)):
                 with contextlib.suppress(rostrum.BackpressureError):
                     for client in itertools.cycle(clients):
-                        client.put(name, bytes(size), timeout=2)
+                        put_unless_full(client, name, bytes(size))
         space.run("checkpoint", checkpoint)
         space.run("down", "--discard")
         space.run(*up_command, "--restore", checkpoint, "--timeout=4s")

@@ -78,10 +78,10 @@ def test_large_replicas_outnumber_the_nodes(disk_directory):
         space.run(*up_command)
         with rostrum.connect(space.path) as client:
             for _ in range(2):
-                client.put("model", bytes(26_000_000), timeout=5)
+                client.put("model", bytes(26_000_000))
             client.create_stream("samples", durability="disk")
             for index in range(56):
-                client.put(f"samples/{index % 8}", bytes(500_000), timeout=5)
+                client.put(f"samples/{index % 8}", bytes(500_000))
         space.run("checkpoint", checkpoint)
         space.run("down", "--discard")
         space.run(*up_command, "--restore", checkpoint, "--timeout=30s")

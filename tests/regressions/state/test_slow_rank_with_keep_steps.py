@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 from run_steps import check_slow_rank_catches_up
 
 MIB = 1 << 20
@@ -22,7 +23,9 @@ def fill_space(clients, name, run, step_interval=1, group=None):
     """Put steps of `name` until backpressure. `group` acknowledges each of them at once."""
     with contextlib.suppress(rostrum.BackpressureError):
         for index, client in enumerate(itertools.cycle(clients), start=1):
-            info = client.put(name, bytes(MIB // 2), step=index * step_interval, run=run, timeout=5)
+            info = put_unless_full(
+                client, name, bytes(MIB // 2), step=index * step_interval, run=run, timeout=5
+            )
             if group:
                 client.ack(name, info.version, group)
 
@@ -66,6 +69,8 @@ def test_acknowledged_fast_rank_leaves_the_slow_ranks_reserve(start_cluster, gro
         for name in fast_names:
             if clients[0].stat(name).step < step:  # The fastest rank may have left it no capacity.
                 clients[0].put(name, bytes(MIB // 2), step=step, run=run, timeout=30)
-        info = clients[0].put("sim/slow", bytes(MIB // 2), step=step, run=run, timeout=5)
+        info = put_unless_full(
+            clients[0], "sim/slow", bytes(MIB // 2), timeout=5, step=step, run=run
+        )
         for name, group in itertools.product(names, groups):
             clients[0].ack(name, info.version, group)
