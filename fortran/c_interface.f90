@@ -48,9 +48,16 @@ module rostrum_c_interface
     type(c_sequence) :: event_sequence = c_sequence()
   end type
 
+  type, bind(c) :: c_range
+    integer(c_int64_t) :: start = 0, count = 0, step = 1
+  end type
+
   type, bind(c) :: c_get_options
     integer(c_int64_t) :: struct_size, version, step, newer_than, wait, copy
     type(c_ptr) :: out, array
+    integer(c_int64_t) :: offset, length
+    type(c_ptr) :: selection
+    integer(c_int64_t) :: range_count
   end type
 
   type, bind(c) :: c_subscribe_options
@@ -207,6 +214,20 @@ module rostrum_c_interface
     integer(c_int) function rostrum_ack_event(subscription, event, timeout) bind(c)
       import
       type(c_ptr), value :: subscription, event
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_ack_event_async(subscription, event, timeout, future) bind(c)
+      import
+      type(c_ptr), value :: subscription, event, future
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_ack_many(client, events, event_count, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      type(c_ptr), intent(in) :: events(*)
+      integer(c_int64_t), value :: event_count
       real(c_double), value :: timeout
     end function
 

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "rostrum/object.h"
+#include "rostrum/selection.h"
 #include "rostrum/status.h"
 #include "rostrum/types.h"
 
@@ -64,14 +65,15 @@ struct PutOptions {
   std::function<Status(uint64_t checksum)> verify_source;
 };
 
-// Selects one of an object's named arrays, or a range of a bytes object. Only the chunks that
-// contain it move, and they are verified. The result's `info` still describes the whole version.
+// Selects one of an object's named arrays, elements of an array, or a range of a bytes object. Only
+// those bytes move, and they are verified. The result's `info` still describes the whole version.
 struct ObjectPart {
   std::optional<std::string> array;
   std::optional<uint64_t> offset;
-  std::optional<uint64_t> length;  // Defaults to the rest of the object.
+  std::optional<uint64_t> length;      // Defaults to the rest of the object.
+  std::optional<Selection> selection;  // Of `array`, or of an object that is one array.
 
-  bool IsWholeObject() const { return !array && !offset && !length; }
+  bool IsWholeObject() const { return !array && !offset && !length && !selection; }
 };
 
 struct GetOptions {
@@ -83,6 +85,15 @@ struct GetOptions {
   ObjectPart part;
   // If set, the get fails with kNotFound if the stream was deleted after this Backlog::epoch.
   std::optional<uint64_t> epoch;
+};
+
+// GetOptions describes `copy` and `epoch`.
+struct GetManyOptions {
+  bool copy = true;
+  std::optional<uint64_t> epoch;
+  // For a caller that cannot choose a timeout by the objects' size. It then bounds each wait for a
+  // shard or a holder, and not the call, which continues while it makes progress.
+  bool extends_timeout = false;
 };
 
 struct SubscribeOptions {
@@ -106,6 +117,9 @@ struct Event {
   uint64_t epoch = 0;  // See Backlog::epoch.
   // For kRollback: if it is not empty, only the names that match it were rolled back.
   std::string pattern;
+  // Those of the subscription, which Client::AckMany needs.
+  std::string group;
+  uint64_t space_id = 0;
 };
 
 // The retained versions, lost ones included, that a group has not acknowledged.
@@ -141,6 +155,20 @@ class ROSTRUM_EXPORT PutFuture {
   std::shared_ptr<Impl> impl_;
 };
 
+// The pending result of Subscription::AckAsync. Destroying it does not cancel the acknowledgement.
+class ROSTRUM_EXPORT AckFuture {
+ public:
+  class Impl;
+  explicit AckFuture(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  bool IsDone() const;
+  // Returns kOutcomeUnknown if it is still running at the timeout. May be called again.
+  Status Wait(const CallOptions& call = {kNoTimeout, {}}) const;
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
 // A contiguous array that the caller fills in shared memory. Destroying the last copy of an
 // uncommitted Writer aborts the put.
 class ROSTRUM_EXPORT Writer {
@@ -168,6 +196,9 @@ class ROSTRUM_EXPORT Subscription {
   bool HasEnded() const;
   // Commits the group's acknowledgement of the event's range. Does nothing without a group.
   Status Ack(const Event& event, const CallOptions& call = {});
+  // Starts an Ack, which commits in a batch with others. Close, Client::Flush and Client::Close
+  // wait for it, and the latter two report a failure that its future has not returned.
+  Result<AckFuture> AckAsync(const Event& event, const CallOptions& call = {});
   void Close();
 
  private:
@@ -182,6 +213,22 @@ class ROSTRUM_EXPORT NameIterator {
 
   // Returns no value after the last name.
   Result<std::optional<VersionInfo>> GetNext(const CallOptions& call = {});
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+// Iterates lazily over the retained versions of the matching names, lost ones included, in the
+// order of their names and numbers.
+class ROSTRUM_EXPORT VersionIterator {
+ public:
+  class Impl;
+  explicit VersionIterator(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  // Returns an empty page after the last version.
+  Result<std::vector<VersionInfo>> GetNextPage(const CallOptions& call = {});
+  // Like Backlog::epoch, for the listed versions. It is 0 before the first page.
+  uint64_t GetEpoch() const;
 
  private:
   std::shared_ptr<Impl> impl_;
@@ -256,10 +303,16 @@ class ROSTRUM_EXPORT Client {
 
   Result<Object> Get(std::string_view name, const GetOptions& options = {},
                      const CallOptions& call = {});
+  // Returns for each key what Get would, with few requests to each shard and holder. It fails as a
+  // whole only for an invalid key, or with kCancelled.
+  Result<std::vector<Result<Object>>> GetMany(std::span<const VersionKey> keys,
+                                              const GetManyOptions& options = {},
+                                              const CallOptions& call = {});
   Result<VersionInfo> Stat(std::string_view name, const VersionSelector& selector = {},
                            const CallOptions& call = {});
   // The pattern "*" lists every stream.
   Result<NameIterator> List(std::string_view pattern);
+  Result<VersionIterator> ListVersions(std::string_view pattern);
 
   Result<Subscription> Subscribe(const std::vector<std::string>& patterns,
                                  const SubscribeOptions& options = {},
@@ -269,11 +322,19 @@ class ROSTRUM_EXPORT Client {
   // Like Ack, but fails with kNotFound if the stream was deleted after the Backlog::epoch `epoch`.
   Status AckInEpoch(std::string_view name, Version version, std::string_view group, uint64_t epoch,
                     const CallOptions& call = {});
+  // These two use one request for each shard. One that fails does not affect the others, and the
+  // call returns the first failure. A version in `ranges` that is lost now counts as skipped.
+  Status AckMany(std::span<const Event> events, const CallOptions& call = {});
+  Status AckRanges(std::span<const Backlog::Range> ranges, std::string_view group, uint64_t epoch,
+                   const CallOptions& call = {});
 
   Result<Backlog> ListUnacknowledged(std::string_view pattern, std::string_view group,
                                      const CallOptions& call = {});
 
   Status Retire(std::string_view name, Version version, const CallOptions& call = {});
+  // Retires every matching version that committed before the call, and returns their count, which
+  // is a lower bound after a failover. After an error, some may have retired.
+  Result<uint64_t> RetireAll(std::string_view pattern, const CallOptions& call = {});
 
   // Fences the stream's earlier runs, finds its newest complete and readable step, and retires what
   // follows it. A step of the new run is complete when `name_count` names have it. If steps were

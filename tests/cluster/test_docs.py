@@ -4,7 +4,6 @@ import re
 
 import pytest
 
-from client_programs import SYSTEM_PYTHON, require_modules
 from harness import SOURCE_DIRECTORY, make_environment, run_cli, run_program
 
 CODE_BLOCK = re.compile(
@@ -17,11 +16,11 @@ ALL_PAGES = [
 ]
 
 
-def run_snippets(page, directory, python="python"):
+def run_snippets(page, directory):
     """Run the blocks in order. Consecutive Python blocks form one program."""
     blocks = CODE_BLOCK.findall((SOURCE_DIRECTORY / page).read_text())
     assert blocks
-    start, end = f"{python} - <<'END_OF_PROGRAM'\n", "END_OF_PROGRAM\n"
+    start, end = "python - <<'END_OF_PROGRAM'\n", "END_OF_PROGRAM\n"
     script = "".join(code if language == "sh" else start + code + end for language, code in blocks)
     environment = make_environment(directory / "space")
     run_program(
@@ -42,14 +41,11 @@ def test_readme(disk_directory):
         run_cli("down", "--discard", "--space", disk_directory / "space")
 
 
-@pytest.mark.parametrize("page", ["cli", "migration", "monitoring", "python", "runs"])
+@pytest.mark.parametrize(
+    "page", ["cli", "migration", "monitoring", "python", "runs", "steps-and-arrays"]
+)
 def test_page(start_cluster, page):
     run_snippets(f"docs/{page}.md", start_cluster().directory)
-
-
-def test_pytorch_page(start_cluster):
-    require_modules("rostrum, torch")
-    run_snippets("docs/pytorch.md", start_cluster().directory, SYSTEM_PYTHON)
 
 
 def test_links_have_targets():
