@@ -12,6 +12,8 @@ import pytest
 
 import rostrum
 
+pytestmark = pytest.mark.tmpfs
+
 FRAMED_PLANES = [0, 1, 2, 3]
 SESSION_PLANE = 3
 BULK_PLANE = 4

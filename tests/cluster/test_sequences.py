@@ -6,6 +6,8 @@ import pytest
 
 import rostrum
 
+pytestmark = pytest.mark.tmpfs
+
 
 @pytest.fixture
 def client(shared_cluster):

@@ -6,6 +6,8 @@ import pytest
 
 from harness import SOURCE_DIRECTORY, make_environment, run_program
 
+pytestmark = pytest.mark.tmpfs
+
 ALTERNATIVES = {
     "ROSTRUM_AVX512": "0",
     "ROSTRUM_BATCH_BYTES": "0",

@@ -105,8 +105,17 @@ class LineageSpace:
         return self.put_with_lineage(self.make_lineage(name, inputs))
 
     def put_dependent_output(self, name, inputs):
-        put = self.put_output(name, inputs)
-        assert (put.protection, put.holders) == ("lineage", [self.holder])
+        """A put takes replicas if a shard answers late. Such a version is retired and replaced."""
+
+        def put_with_lineage_protection():
+            put = self.put_output(name, inputs)
+            if put.protection == "lineage":
+                return put
+            self.retire_version(put)
+            return None
+
+        put = self.cluster.wait_until(put_with_lineage_protection, 10, f"{name} to rely on lineage")
+        assert put.holders == [self.holder]
         return put
 
     def retire_version(self, put):

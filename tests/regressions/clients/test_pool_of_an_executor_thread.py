@@ -6,6 +6,8 @@ import pytest
 
 from harness import make_environment, run_program
 
+pytestmark = pytest.mark.tmpfs
+
 SCRIPT = """
 import asyncio, concurrent.futures, sys
 import rostrum

@@ -7,6 +7,8 @@ import pytest
 
 import rostrum
 
+pytestmark = pytest.mark.tmpfs
+
 TIMEOUT = 30
 
 

@@ -4,7 +4,11 @@ import concurrent.futures
 import re
 import threading
 
+import pytest
+
 from payloads import MIB
+
+pytestmark = pytest.mark.tmpfs
 
 PUT_INTERVAL = 0.03
 

@@ -2,7 +2,11 @@
 
 import time
 
+import pytest
+
 from events import drain_events
+
+pytestmark = pytest.mark.tmpfs
 
 NAME_COUNT = 8
 VERSION_COUNT = 50

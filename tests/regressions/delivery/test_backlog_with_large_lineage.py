@@ -2,7 +2,11 @@
 
 import concurrent.futures
 
+import pytest
+
 import rostrum
+
+pytestmark = pytest.mark.tmpfs
 
 VERSION_COUNT = 1300
 NAME_COUNT = 26

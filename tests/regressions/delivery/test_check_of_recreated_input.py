@@ -2,8 +2,12 @@
 
 import time
 
+import pytest
+
 import rostrum
 from harness import wait_until
+
+pytestmark = pytest.mark.tmpfs
 
 
 def test_check_ignores_recreated_input(start_cluster):

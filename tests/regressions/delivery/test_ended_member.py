@@ -1,5 +1,9 @@
 """A member that has ended takes no name of the reopened stream."""
 
+import pytest
+
+pytestmark = pytest.mark.tmpfs
+
 NAME_COUNT = 20
 
 

@@ -2,6 +2,10 @@
 
 import time
 
+import pytest
+
+pytestmark = pytest.mark.tmpfs
+
 
 def list_repeated_versions(start_cluster, reopens_stream):
     cluster = start_cluster(3)

@@ -2,7 +2,11 @@
 
 import time
 
+import pytest
+
 from events import drain_events
+
+pytestmark = pytest.mark.tmpfs
 
 
 def check_backlog_is_delivered(start_cluster, start):

@@ -2,7 +2,11 @@
 
 import concurrent.futures
 
+import pytest
+
 import rostrum
+
+pytestmark = pytest.mark.tmpfs
 
 NAME_COUNT = 300
 

@@ -1,5 +1,9 @@
 """The names of a member move at once, although it closes while its node registers it again."""
 
+import pytest
+
+pytestmark = pytest.mark.tmpfs
+
 
 def test_names_move_to_the_next_member(start_cluster):
     cluster = start_cluster(3, failure_timeout="20s")

@@ -1,5 +1,9 @@
 """Deleting one of a member's streams moves none of its other names."""
 
+import pytest
+
+pytestmark = pytest.mark.tmpfs
+
 
 def test_member_keeps_its_other_names(start_cluster):
     client = start_cluster(3, failure_timeout="40s").connect()

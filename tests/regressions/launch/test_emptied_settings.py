@@ -2,6 +2,10 @@
 
 import shutil
 
+import pytest
+
+pytestmark = pytest.mark.tmpfs
+
 
 def test_commands_name_the_empty_settings_file(start_cluster):
     cluster = start_cluster(1, tolerated_failures=0)

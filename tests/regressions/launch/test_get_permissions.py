@@ -4,6 +4,8 @@ import stat
 
 import pytest
 
+pytestmark = pytest.mark.tmpfs
+
 
 def check_mode_is_kept(start_cluster, tmp_path, mode):
     cluster = start_cluster(3)

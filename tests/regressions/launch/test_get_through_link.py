@@ -2,7 +2,11 @@
 
 import os
 
+import pytest
+
 from harness import EXECUTABLE, run_program
+
+pytestmark = pytest.mark.tmpfs
 
 PREVIOUS_CONTENTS = b"previous model"
 

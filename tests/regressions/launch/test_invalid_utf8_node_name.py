@@ -6,6 +6,8 @@ import pytest
 
 from payloads import MIB, check_payload, put_payload
 
+pytestmark = pytest.mark.tmpfs
+
 COMMANDS = ["drain", "node-remove"]
 
 

@@ -1,5 +1,9 @@
 """A node's log stays in the space directory, whatever its name is."""
 
+import pytest
+
+pytestmark = pytest.mark.tmpfs
+
 
 def check_log_stays_in_the_space(cluster, name):
     outside_path = cluster.directory / "notes.log"

@@ -4,6 +4,8 @@ import pytest
 
 from harness import EXECUTABLE, make_environment, run_program
 
+pytestmark = pytest.mark.tmpfs
+
 
 def run_script(cluster, directory, script):
     environment = make_environment(cluster.space)

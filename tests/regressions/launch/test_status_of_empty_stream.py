@@ -1,5 +1,9 @@
 """`status` and the metrics report a declared stream without versions, with a lag of 0."""
 
+import pytest
+
+pytestmark = pytest.mark.tmpfs
+
 
 def test_lag_is_zero_after_the_last_acknowledgement(start_cluster):
     cluster = start_cluster(3)

@@ -1,6 +1,10 @@
 """The retired version of a reclaimed name still completes its step of run 0."""
 
+import pytest
+
 from run_steps import put_step
+
+pytestmark = pytest.mark.tmpfs
 
 
 def test_step_stays_complete_after_a_name_is_reclaimed(start_cluster):

@@ -1,5 +1,9 @@
 """With `complete_steps`, a step of run 0 that one name omitted arrives as "incomplete"."""
 
+import pytest
+
+pytestmark = pytest.mark.tmpfs
+
 
 def test_step_between_old_retired_steps_is_incomplete(start_cluster):
     client = start_cluster(3).connect()

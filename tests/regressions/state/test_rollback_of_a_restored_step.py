@@ -2,6 +2,8 @@
 
 import pytest
 
+pytestmark = pytest.mark.tmpfs
+
 STREAMS = [f"field{index}" for index in range(6)]  # Some names are not on their home shard.
 
 

@@ -6,6 +6,8 @@ import pytest
 
 import rostrum
 
+pytestmark = pytest.mark.tmpfs
+
 STREAMS = [f"output{index}" for index in range(60)]
 
 
