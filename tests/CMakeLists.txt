@@ -19,7 +19,10 @@ function(rostrum_add_test name directory)
   # The tests' own code compiles a third faster. The libraries under test keep their options.
   target_compile_options(${name}_test PRIVATE -O1)
   add_dependencies(test_programs ${name}_test)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
+  if(name MATCHES simulation)
+    set(properties PROPERTIES COST 100)  # CTest starts these long tests first.
+  endif()
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST ${properties})
 endfunction()
 
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
