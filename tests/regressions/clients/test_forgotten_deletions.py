@@ -40,7 +40,11 @@ def test_subscription_does_not_continue_in_the_successor(start_cluster):
         poll_after_deletions_and_failover(cluster, [subscription])
 
 
-@pytest.mark.xfail(reason="no name shows that the stream has not been deleted", strict=True)
+@pytest.mark.xfail(
+    reason="no name shows that the stream has not been deleted",
+    raises=rostrum.InvalidArgumentError,
+    strict=True,
+)
 def test_unpolled_subscription_to_an_empty_stream_changes_its_node(start_cluster):
     cluster = start_cluster(4)
     subscription = cluster.connect("n0").subscribe("field/*")

@@ -46,7 +46,10 @@ def test_kept_put_commits_and_removed_puts_do_not(start_cluster, size):
     [
         1,
         pytest.param(
-            100_000, marks=pytest.mark.xfail(reason="only a small put is queued", strict=False)
+            100_000,
+            marks=pytest.mark.xfail(
+                reason="only a small put is queued", raises=AssertionError, strict=False
+            ),
         ),
     ],
 )

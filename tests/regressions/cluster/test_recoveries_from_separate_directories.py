@@ -19,7 +19,9 @@ def recover_and_put(node):
     return version
 
 
-@pytest.mark.xfail(reason="no survivor has a record of the first recovery", strict=True)
+@pytest.mark.xfail(
+    reason="no survivor has a record of the first recovery", raises=AssertionError, strict=True
+)
 def test_second_recovery_uses_new_numbers(create_cluster):
     cluster = create_cluster(3, **RECOVERY_OPTIONS)
     cluster.run_cli("create", "--shards=2", "--failure-timeout=2s", "--failure-domain=node")

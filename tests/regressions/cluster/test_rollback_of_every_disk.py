@@ -7,7 +7,11 @@ import pytest
 import rostrum
 
 
-@pytest.mark.xfail(reason="the disks equal those of a crash at the time of the copy", strict=False)
+@pytest.mark.xfail(
+    reason="the disks equal those of a crash at the time of the copy",
+    raises=AssertionError,
+    strict=True,
+)
 def test_latest_version_is_not_stale(start_cluster):
     cluster = start_cluster(3, shards=1)
 
@@ -30,7 +34,11 @@ def test_latest_version_is_not_stale(start_cluster):
         assert cluster.connect().get("model", timeout=30).data == b"new"
 
 
-@pytest.mark.xfail(reason="every file equals that of a crash at the time of the copy", strict=False)
+@pytest.mark.xfail(
+    reason="every file equals that of a crash at the time of the copy",
+    raises=AssertionError,
+    strict=True,
+)
 def test_latest_version_is_not_stale_after_a_copy_of_running_nodes(start_cluster):
     cluster = start_cluster(3, shards=1)
     client = cluster.connect()

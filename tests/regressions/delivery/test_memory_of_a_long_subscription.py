@@ -26,7 +26,11 @@ print(-measure_heap_after_events() + measure_heap_after_events())
 """
 
 
-@pytest.mark.xfail(reason="each name keeps its position, since it can be put again", strict=True)
+@pytest.mark.xfail(
+    reason="each name keeps its position, since it can be put again",
+    raises=AssertionError,
+    strict=True,
+)
 def test_heap_does_not_grow_with_retired_names(start_cluster):
     cluster = start_cluster(1, tolerated_failures=0)
     client = cluster.connect()

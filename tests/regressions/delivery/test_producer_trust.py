@@ -50,7 +50,11 @@ def test_first_output_of_other_code_survives_an_immediate_failure(start_cluster)
     assert info.protection == "replicas"
 
 
-@pytest.mark.xfail(reason="only samples of a verified producer are recomputed", strict=False)
+@pytest.mark.xfail(
+    reason="only samples of a verified producer are recomputed",
+    raises=rostrum.LostError,
+    strict=False,
+)
 def test_rarely_differing_output_survives_a_failure(start_cluster):
     cluster = start_cluster(4, worker_timeout="5s", failure_timeout="2s")
     for node in ("n1", "n2"):

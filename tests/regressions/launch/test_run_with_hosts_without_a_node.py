@@ -36,7 +36,9 @@ with rostrum.connect() as client:
         "put",
         pytest.param(
             "connect",
-            marks=pytest.mark.xfail(reason="only a put ties a host to a run", strict=True),
+            marks=pytest.mark.xfail(
+                reason="only a put ties a host to a run", raises=AssertionError, strict=True
+            ),
         ),
     ],
 )
@@ -124,7 +126,9 @@ def test_only_the_icmp_error_of_the_host_is_an_answer(
             wait_until(lambda: client.get_run("field").id >= 2, 40, "run 2")
 
 
-@pytest.mark.xfail(reason="the probes of a closed window back off", strict=False)
+@pytest.mark.xfail(
+    reason="the probes of a closed window back off", raises=AssertionError, strict=False
+)
 def test_death_of_the_host_of_a_paused_rank_begins_a_run(create_cluster, shape_network):
     cluster = create_cluster(4, failure_timeout="2s")
     network = shape_network(cluster)

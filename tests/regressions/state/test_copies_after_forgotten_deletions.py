@@ -12,7 +12,9 @@ def delete_other_streams(client, count):
         list(pool.map(client.delete_stream, (f"other{index}" for index in range(count))))
 
 
-TAG_CHANGES = pytest.mark.xfail(reason="each forgotten deletion changes the tag", strict=False)
+TAG_CHANGES = pytest.mark.xfail(
+    reason="each forgotten deletion changes the tag", raises=AssertionError, strict=True
+)
 
 
 @pytest.mark.parametrize("later_count", [0, pytest.param(5, marks=TAG_CHANGES)])

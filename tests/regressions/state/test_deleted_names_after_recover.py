@@ -28,7 +28,9 @@ def test_deleted_names_stay_deleted(start_cluster):
     assert not names and not backlog, (names, backlog)
 
 
-@pytest.mark.xfail(reason="the object keeps the deletion tag of its allocation", strict=False)
+@pytest.mark.xfail(
+    reason="the object keeps the deletion tag of its allocation", raises=AssertionError, strict=True
+)
 def test_copy_reveals_a_name_whose_put_was_open_during_the_deletion(start_cluster):
     cluster = start_cluster(3, **RECOVERY_OPTIONS)
     client = cluster.connect("n1")

@@ -16,7 +16,9 @@ def test_undelivered_versions_are_reported(start_cluster):
     check_pending_version_is_reported(start_cluster(3).connect(), group=None)
 
 
-@pytest.mark.xfail(reason="a deletion frees the acknowledgements of a group", strict=True)
+@pytest.mark.xfail(
+    reason="a deletion frees the acknowledgements of a group", raises=AssertionError, strict=True
+)
 def test_undelivered_versions_are_reported_to_a_group(start_cluster):
     check_pending_version_is_reported(start_cluster(3).connect(), group="analysis")
 
@@ -73,7 +75,11 @@ def test_backlog_is_reported_once_through_several_rollbacks(start_cluster):
     assert versions == {name: [1, 2] for name in names}
 
 
-@pytest.mark.xfail(reason="only the leader's cursors record the deleted versions", strict=True)
+@pytest.mark.xfail(
+    reason="only the leader's cursors record the deleted versions",
+    raises=AssertionError,
+    strict=True,
+)
 def test_versions_are_reported_after_a_failover(start_cluster):
     cluster = start_cluster(3)
     client = cluster.connect()
@@ -87,7 +93,11 @@ def test_versions_are_reported_after_a_failover(start_cluster):
         assert [event.name for event in subscription] == ["field/0"]
 
 
-@pytest.mark.xfail(reason="a deletion frees the names that the scan has not reached", strict=False)
+@pytest.mark.xfail(
+    reason="a deletion frees the names that the scan has not reached",
+    raises=AssertionError,
+    strict=False,
+)
 def test_versions_of_unscanned_names_are_reported(start_cluster):
     client = start_cluster(3, shards=1).connect()
     name_count = 8000

@@ -85,7 +85,7 @@ def test_subscription_reports_a_name_that_the_log_lacks(start_cluster):
     assert not list(client.subscribe("field/1", group="analysis"))
 
 
-@pytest.mark.xfail(reason="no log entry or copy has the name", strict=True)
+@pytest.mark.xfail(reason="no log entry or copy has the name", raises=AssertionError, strict=True)
 def test_pattern_reports_a_name_without_a_surviving_copy(start_cluster):
     _, client = lose_second_name(start_cluster)
     client.close_stream("field")
