@@ -70,7 +70,7 @@ Task<> GossipService::RunHeartbeats() {
     const TimePoint wake_time =
         std::min({send_time, detector_.GetNextCheckTime(), next_publish_time_});
     co_await Sleep(loop_, loop_.GetTimeUntil(wake_time));
-    prober_.RecordDelay(loop_.GetTime() - wake_time);
+    prober_.RecordLocalDelay(loop_.GetTime() - wake_time);
     CheckLinks(wake_time);
     if (loop_.HasPassed(next_publish_time_)) PublishSnapshot();
     if (!loop_.HasPassed(send_time)) continue;
@@ -281,11 +281,13 @@ void GossipService::PublishSnapshot() {
   for (const NodeId node : view_.snapshot().suspects) {
     if (!snapshot.suspects.contains(node) &&
         map().IsLive(node, view_.map().nodes.at(node).incarnation)) {
-      prober_.RecordFalseSuspicion();
+      prober_.RecordFalseSuspicion(node);
       overload_.RecordFalseSuspicion(node, map().nodes.size(), loop_.GetTime());
     }
   }
-  snapshot.is_overloaded = overload_.IsOverloaded(loop_.GetTime());
+  prober_.SuspendUntil(overload_.end_time());
+  snapshot.is_overloaded =
+      overload_.IsOverloaded(loop_.GetTime()) && map().nodes.size() >= kMinOverloadedNodeCount;
   if (snapshot.is_overloaded)
     next_publish_time_ = std::min(next_publish_time_, overload_.end_time());
   if (snapshot == view_.snapshot()) return;

@@ -1,6 +1,7 @@
 #include "cluster/peer_prober.h"
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
 #include <cmath>
 #include <utility>
@@ -36,22 +37,58 @@ PeerProber::PeerProber(Rpc& rpc, const ClusterView& view, const FailureDetector&
   handlers_.Register(this, &PeerProber::HandleConfirmSilence);
 }
 
-void PeerProber::RecordDelay(Duration delay) {
-  if (kDelayFactor * delay <= GetTimeout()) return;
-  peak_timeout_ = std::min(kDelayFactor * delay, suspicion_timeout_);
-  peak_time_ = loop_.GetTime();
+Duration PeerProber::Backoff::GetTimeout(TimePoint now) const {
+  const double decay = std::exp2(ToSeconds(peak_time - now) / kDelayHalfLifeSeconds);
+  return std::chrono::duration_cast<Duration>(peak_timeout * decay);
 }
 
-Duration PeerProber::GetTimeout() const {
-  const double decay = std::exp2(ToSeconds(peak_time_ - loop_.GetTime()) / kDelayHalfLifeSeconds);
-  return std::max(suspicion_timeout_ / 10,
-                  std::chrono::duration_cast<Duration>(peak_timeout_ * decay));
+void PeerProber::Backoff::RaiseTimeout(Duration timeout, TimePoint now) {
+  if (timeout > GetTimeout(now)) *this = {timeout, now};
+}
+
+Duration PeerProber::ScaleDelay(Duration delay) const {
+  return std::min(kDelayFactor * delay, suspicion_timeout_);
+}
+
+void PeerProber::RecordLocalDelay(Duration delay) {
+  common_backoff_.RaiseTimeout(ScaleDelay(delay), loop_.GetTime());
+}
+
+// One late peer is slow. If two are late, this node's link or the whole space may be.
+void PeerProber::RecordReplyDelay(NodeId peer, Duration delay) {
+  const Duration timeout = ScaleDelay(delay);
+  if (timeout <= min_timeout_) return;
+  const TimePoint now = loop_.GetTime();
+  RaisePeerTimeout(peer, timeout);
+  const Duration slowest_timeout = slowest_backoff_.GetTimeout(now);
+  if (peer != slowest_peer_) common_backoff_.RaiseTimeout(std::min(timeout, slowest_timeout), now);
+  if (timeout > slowest_timeout) slowest_peer_ = peer;
+  slowest_backoff_.RaiseTimeout(timeout, now);
+}
+
+void PeerProber::RaisePeerTimeout(NodeId peer, Duration timeout) {
+  const TimePoint now = loop_.GetTime();
+  peer_backoffs_[peer].RaiseTimeout(timeout, now);
+  // At powers of two, so that the return of many nodes takes linear time.
+  if (std::has_single_bit(peer_backoffs_.size())) {
+    std::erase_if(peer_backoffs_,
+                  [&](const auto& entry) { return entry.second.GetTimeout(now) <= min_timeout_; });
+  }
+}
+
+Duration PeerProber::GetTimeout(NodeId peer) const {
+  const TimePoint now = loop_.GetTime();
+  const Duration timeout = std::max(min_timeout_, common_backoff_.GetTimeout(now));
+  const auto entry = peer_backoffs_.find(peer);
+  return entry == peer_backoffs_.end() ? timeout : std::max(timeout, entry->second.GetTimeout(now));
 }
 
 // Probes and their witnesses load the peer's control plane, which also sends its heartbeats.
 bool PeerProber::ShouldProbe(NodeId peer) const {
   // With such delays, probes are hardly faster than heartbeats, and would add to the overload.
-  if (!view_.IsResponsive(peer) || 2 * GetTimeout() > suspicion_timeout_) return false;
+  if (!view_.IsResponsive(peer) || 2 * GetTimeout(peer) > suspicion_timeout_ ||
+      !loop_.HasPassed(suspension_end_time_))
+    return false;
   // All nodes can wait for a leader at once.
   const bool is_leader = std::ranges::any_of(
       view_.snapshot().leaders, [peer](const auto& entry) { return entry.second == peer; });
@@ -83,7 +120,7 @@ Task<std::optional<Duration>> PeerProber::SendProbe(NodeId peer) {
   const TimePoint start_time = loop_.GetTime();
   const Result<Duration> delay = co_await rpc_.Call(peer, request, start_time + suspicion_timeout_);
   if (!delay.ok()) co_return std::nullopt;
-  RecordDelay(loop_.GetTime() - start_time);
+  RecordReplyDelay(peer, loop_.GetTime() - start_time);
   co_return *delay;
 }
 
@@ -99,7 +136,7 @@ Result<Duration> PeerProber::HandlePeerProbe(PeerProbeRequest /*request*/) {
 // The first answer decides, and a witness that reaches the peer answers first.
 Task<> PeerProber::AskWitnesses(NodeId peer) {
   const Incarnation incarnation = view_.map().nodes.at(peer).incarnation;
-  co_await Sleep(loop_, GetTimeout() / 8);
+  co_await Sleep(loop_, GetTimeout(peer) / 8);
   const Future<bool> verdict(loop_);
   TaskGroup requests;
   for (const auto& [neighbor, link] : detector_.links()) {
@@ -112,13 +149,13 @@ Task<> PeerProber::AskWitnesses(NodeId peer) {
 }
 
 Task<> PeerProber::AskWitness(NodeId peer, NodeId witness, Future<bool> verdict) {
-  const ConfirmSilenceRequest request{peer, GetTimeout()};
+  const ConfirmSilenceRequest request{peer, GetTimeout(peer)};
   const Result<bool> is_silent = co_await rpc_.Call(witness, request, kNoDeadline);
   if (is_silent.ok()) verdict.SetValue(*is_silent);
 }
 
 Task<Result<bool>> PeerProber::HandleConfirmSilence(ConfirmSilenceRequest request) {
-  const Duration timeout = std::max(request.timeout, GetTimeout());
+  const Duration timeout = std::max(request.timeout, GetTimeout(request.peer));
   const Future<std::optional<Duration>> reply(loop_);
   // The probe outlives the request, so that a late reply lengthens the timeout.
   tasks_.Spawn(ResolveFuture(SendProbe(request.peer), reply));

@@ -23,14 +23,28 @@ class PeerProber {
   PeerProber(Rpc& rpc, const ClusterView& view, const FailureDetector& detector,
              SilenceHandler on_silence);
 
-  // Lengthens the timeout for a while if a live node, this one included, was late by `delay`.
-  void RecordDelay(Duration delay);
-  // Raises it to its maximum, which suspends the probes until it has halved. Every node sees a
-  // refutation, so one false suspicion causes no further ones.
-  void RecordFalseSuspicion() { RecordDelay(suspicion_timeout_); }
+  // Lengthens the timeout for every peer for a while, because this node was late by `delay`.
+  void RecordLocalDelay(Duration delay);
+  // Raises the timeout for `peer` to its maximum, which suspends its probes until that has halved.
+  // Every node sees a refutation, so one false suspicion causes no further ones of that peer.
+  void RecordFalseSuspicion(NodeId peer) { RaisePeerTimeout(peer, suspicion_timeout_); }
+  // No peer is probed before `end_time`.
+  void SuspendUntil(TimePoint end_time) { suspension_end_time_ = end_time; }
 
  private:
-  Duration GetTimeout() const;
+  // A timeout that decays from its last peak.
+  struct Backoff {
+    Duration peak_timeout{};
+    TimePoint peak_time;
+
+    Duration GetTimeout(TimePoint now) const;
+    void RaiseTimeout(Duration timeout, TimePoint now);
+  };
+
+  Duration ScaleDelay(Duration delay) const;
+  void RecordReplyDelay(NodeId peer, Duration delay);
+  void RaisePeerTimeout(NodeId peer, Duration timeout);
+  Duration GetTimeout(NodeId peer) const;
   bool ShouldProbe(NodeId peer) const;
   Task<> ProbeWhileWatched(NodeId peer);
   // Returns the delay that the peer requests before the next probe, or no value without a reply.
@@ -52,8 +66,13 @@ class PeerProber {
 
   std::map<NodeId, TimePoint> watch_end_times_;
   TimePoint last_slot_time_;  // Of the probes that this node has scheduled for its own watchers.
-  Duration peak_timeout_{};
-  TimePoint peak_time_;
+  const Duration min_timeout_ = suspicion_timeout_ / 10;
+  Backoff common_backoff_;  // Applies to every peer.
+  std::map<NodeId, Backoff> peer_backoffs_;
+  // The peer with the latest of the recent replies, and the timeout that this reply requires.
+  NodeId slowest_peer_{};
+  Backoff slowest_backoff_;
+  TimePoint suspension_end_time_ = TimePoint::min();
   TaskGroup tasks_;
   RpcHandlers handlers_;
 };
