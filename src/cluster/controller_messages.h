@@ -77,15 +77,6 @@ struct ReportVoterFaultRequest {
   std::string fault;
 };
 
-// Sets NodeEntry::has_flushed. Fails with kNotFound unless `incarnation` is the node's latest.
-struct ReportFlushRequest {
-  static constexpr MessageType kType{Plane::kConsensus, "controller.ReportFlush"};
-  using Reply = MapChangeReply;
-
-  NodeId node{};
-  Incarnation incarnation{};
-};
-
 // Marks a dead node as removed. Fails with kInvalidArgument if it is live.
 struct RemoveDeadNodeRequest {
   static constexpr MessageType kType{Plane::kConsensus, "controller.RemoveDeadNode"};

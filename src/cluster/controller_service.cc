@@ -47,7 +47,6 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     handlers_.Register(this, &ControllerServiceImpl::HandleReadStream);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetNodeState);
     handlers_.Register(this, &ControllerServiceImpl::HandleReportVoterFault);
-    handlers_.Register(this, &ControllerServiceImpl::HandleReportFlush);
     handlers_.Register(this, &ControllerServiceImpl::HandleRemoveDeadNode);
     handlers_.Register(this, &ControllerServiceImpl::HandleSetStopping);
     handlers_.Register(this, &ControllerServiceImpl::HandleStatus);
@@ -123,8 +122,6 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
       }
       map.feature_level = std::max(map.feature_level, kFeatureLevel);
       if (is_cold_start) {
-        // A shutdown record is valid for one process, and the cold start can outlast it.
-        map.follows_clean_stop |= host_.HasShutdownRecord() || map.phase == SpacePhase::kStopping;
         map.phase = SpacePhase::kRestarting;
         map.phase_epoch = map.epoch;  // Also if it interrupts an earlier cold start.
         map.interrupted_restart_epoch = {};
@@ -138,7 +135,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     }
     initial_map_ = {};
     Log(LogLevel::kInfo, "leading the controller in term {}", ToInteger(term));
-    supervisor_ = std::make_unique<Supervisor>(rpc_, view_, *writer_, host_.HasShutdownRecord());
+    supervisor_ = std::make_unique<Supervisor>(rpc_, view_, *writer_);
     announce_leader_(kControllerGroup, term);
   }
 
@@ -235,16 +232,6 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
       if (map.IsLive(request.node, request.incarnation)) {
         map.nodes.at(request.node).voter_fault = request.fault;
       }
-      return Status();
-    });
-  }
-
-  ChangeTask HandleReportFlush(ReportFlushRequest request) {
-    return CommitChange([request](ClusterMap& map) {
-      const auto entry = map.nodes.find(request.node);
-      if (entry == map.nodes.end() || entry->second.incarnation != request.incarnation)
-        return Status(ErrorCode::kNotFound, "the reported incarnation is not the node's latest");
-      entry->second.has_flushed = true;
       return Status();
     });
   }

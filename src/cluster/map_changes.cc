@@ -125,9 +125,6 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request) {
   if (request.previous_incarnation != current) return {};
   const Incarnation incarnation =
       std::max(GetSuccessor(current), GetFirstIncarnation(GetRecoveryGeneration(map.epoch)));
-  // A process that was declared dead can rejoin between its flush report and its exit.
-  const bool has_flushed =
-      entry != nullptr && entry->has_flushed && entry->process == request.process;
   map.nodes[contact.GetId()] = {.contact = contact,
                                 .domain = DomainId{HashText(domain_name)},
                                 .incarnation = incarnation,
@@ -135,7 +132,6 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request) {
                                 .join_epoch = map.epoch,
                                 .directory_memory_bytes = request.directory_memory_bytes,
                                 .space_directory_id = request.space_directory_id,
-                                .has_flushed = has_flushed,
                                 .capacity = request.capacity};
   return {};
 }
@@ -174,7 +170,6 @@ Status RemoveDeadNode(ClusterMap& map, const std::string& node_name) {
 void SetPhase(ClusterMap& map, SpacePhase phase) {
   if (phase == SpacePhase::kRunning) {
     map.interrupted_restart_epoch = {};
-    map.follows_clean_stop = false;
   } else if (map.phase == SpacePhase::kRestarting && phase == SpacePhase::kStopping &&
              map.interrupted_restart_epoch == Epoch{}) {
     map.interrupted_restart_epoch = map.phase_epoch;

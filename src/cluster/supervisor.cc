@@ -103,12 +103,11 @@ void DeclareDeath(ClusterMap& map, const NodeEntry& entry) {
 
 }  // namespace
 
-Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer, bool follows_clean_stop)
+Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer)
     : rpc_(rpc),
       loop_(rpc.loop()),
       view_(view),
       writer_(writer),
-      follows_clean_stop_(follows_clean_stop),
       leaders_(rpc, view),
       failure_timeout_(view.settings().failure_timeout),
       suspicion_timeout_(view.settings().GetSuspicionTimeout()) {
@@ -199,16 +198,8 @@ Task<> Supervisor::SupervisePhase() {
     // An abandoned shutdown may have stopped some nodes, so it continues as a restart.
     auto commit = writer_.CommitChange([this, phase, phase_epoch, absent_entries](ClusterMap& map) {
       if (map.phase_epoch != phase_epoch) return Status();
-      const bool follows_clean_stop = follows_clean_stop_ || map.follows_clean_stop;
       SetPhase(map,
                phase == SpacePhase::kStopping ? SpacePhase::kRestarting : SpacePhase::kRunning);
-      // Nodes that stop together cannot report their flushes. They are assumed to have stopped as
-      // the controller's leader did.
-      for (const NodeEntry& entry : absent_entries) {
-        const NodeId node = entry.contact.GetId();
-        if (follows_clean_stop && map.IsLive(node, entry.incarnation))
-          map.nodes.at(node).has_flushed = true;
-      }
       // In a running space their replicas would count as verified, and make real ones surplus.
       for (const NodeEntry& entry : absent_entries) DeclareDeath(map, entry);
       return Status();

@@ -16,8 +16,7 @@ Task<std::vector<NodeEntry>> FindSilentNodes(Rpc& rpc, const ClusterMap& map,
 // while the space is healthy.
 class Supervisor {
  public:
-  // `follows_clean_stop` is true if this node's previous process flushed and exited.
-  Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer, bool follows_clean_stop);
+  Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer);
 
   // Keeps the space in kStopping for at least another failure_timeout.
   void RenewStoppingLease();
@@ -38,7 +37,6 @@ class Supervisor {
   EventLoop& loop_;
   ClusterView& view_;
   MapWriter& writer_;
-  bool follows_clean_stop_;
   LeaderClient leaders_;
   Duration failure_timeout_;
   Duration suspicion_timeout_;

@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "cluster/controller_service.h"
-#include "cluster/flush_report.h"
 #include "cluster/membership.h"
 #include "cluster/request_forwarder.h"
 #include "cluster/voter_fault_reporter.h"
@@ -52,9 +51,6 @@ class Node {
     environment_.consensus_rpc.loop().Post([this] { consensus_view_.BeginExit(); });
   }
   Task<Status> SyncAllReplicas() { return holder_->SyncAllReplicas(); }
-  Task<> ReportFlush() {
-    return rostrum::ReportFlush(environment_.data_rpc.loop(), data_view_, leaders_);
-  }
   NodeUsage GetUsage() const;
   const ClusterView& view() const { return data_view_; }
   ClusterView& view() { return data_view_; }

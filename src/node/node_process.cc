@@ -74,7 +74,6 @@ class NodeProcess {
   StopRequest RunShutdownStep(Plane plane, TaskGroup& tasks, Task<> (NodeProcess::*step)());
   Task<> RestoreContactAfterRejoins(NodeContact contact);
   Task<> SyncReplicas();
-  Task<> ReportFlush();
   Task<> StopConsensus();
 
   const SpaceDirectory& space_;
@@ -233,11 +232,6 @@ StopRequest NodeProcess::RunUntilStopped() {
   Log(LogLevel::kInfo, "syncing replicas to disk before exit; only SIGKILL skips this");
   StopRequest flush = RunShutdownStep(Plane::kData, data_tasks_, &NodeProcess::SyncReplicas);
   if (flush.cause == Cause::kDiscard) return flush;
-  // A failed flush is reported too, because it may have saved most replicas.
-  if (request.is_signal) {
-    StopRequest report = RunShutdownStep(Plane::kData, data_tasks_, &NodeProcess::ReportFlush);
-    if (report.cause == Cause::kDiscard) return report;
-  }
   // Another process may have this node's name, and with it the right to the shutdown record.
   if (request.cause == Cause::kFailure) return request.status.ok() ? flush : request;
   if (!flush.status.ok()) return flush;
@@ -275,11 +269,6 @@ Task<> NodeProcess::SyncReplicas() {
     status = co_await node_->SyncAllReplicas();
   }
   stop_requests_.PushRequest({Cause::kStepFinished, status});
-}
-
-Task<> NodeProcess::ReportFlush() {
-  co_await node_->ReportFlush();
-  stop_requests_.PushRequest({Cause::kStepFinished});
 }
 
 Task<> NodeProcess::StopConsensus() {

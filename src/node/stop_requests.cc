@@ -29,7 +29,7 @@ StopRequest StopRequests::WaitForRequest() {
   signalfd_siginfo signal{};
   if (read(signals_.get(), &signal, sizeof(signal)) > 0) {
     Log(LogLevel::kInfo, "received signal {} from pid {}", signal.ssi_signo, signal.ssi_pid);
-    return {.cause = StopRequest::Cause::kShutdown, .is_signal = true};
+    return {.cause = StopRequest::Cause::kShutdown};
   }
 
   eventfd_t count = 0;

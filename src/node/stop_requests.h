@@ -18,7 +18,6 @@ struct StopRequest {
 
   Cause cause = Cause::kShutdown;
   Status status;
-  bool is_signal = false;
 };
 
 // The queue on which a node's main thread waits.

@@ -43,13 +43,13 @@ struct NodeEntry {
   uint64_t directory_memory_bytes = 0;  // For all the shards that it votes in. 0 is no limit.
   Epoch death_epoch{};                  // 0 unless it was declared dead for its silence.
   uint64_t space_directory_id = 0;      // SpaceDirectory::GetDirectoryId on the node's host.
-  bool has_flushed = false;  // `process` reported its last flush, or stopped with the space.
+  bool has_flushed = false;             // Unused. Release 0.3 stored it.
   NodeCapacity capacity;
 
   bool operator==(const NodeEntry&) const = default;
 
-  // True if it has stopped with its replicas on disk, and no operator has given it up.
-  bool IsExpectedToReturn() const { return has_flushed && !was_drained && !was_abandoned; }
+  // True if the operator has given up the node's replicas.
+  bool IsRemoved() const { return was_drained || was_abandoned; }
 };
 
 // The steps by which `rostrum recover` founds a shard again.
@@ -134,8 +134,7 @@ struct ClusterMap {
   Epoch forgotten_deletion_epoch{};  // Of the latest deletion whose entry has left `streams`.
   // The `phase_epoch` of a cold start that a shutdown has interrupted. 0 in kRunning.
   Epoch interrupted_restart_epoch{};
-  // A cold start since the space last ran has followed a clean stop. False in kRunning.
-  bool follows_clean_stop = false;
+  bool follows_clean_stop = false;  // Unused. Release 0.3 stored it.
 
   bool operator==(const ClusterMap&) const = default;
 

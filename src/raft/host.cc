@@ -117,8 +117,6 @@ class RpcHost : public Host {
     co_return Encode(record);
   }
 
-  bool HasShutdownRecord() const override { return !options_.shutdown_record.empty(); }
-
  private:
   bool MatchesFinalState(const StoredGroup& stored, const FinalState& state) const {
     return state.member.node == rpc_.local_node() && stored.hard_state == state.hard_state &&

@@ -41,8 +41,6 @@ class Host {
   // Stops every member, syncs its log, and returns the next process's HostOptions::shutdown_record.
   // A member whose disk matches that record keeps its id, so a plain majority resumes the group.
   virtual Task<Bytes> Stop() = 0;
-  // True if this process has started with such a record, and so its predecessor did not crash.
-  virtual bool HasShutdownRecord() const = 0;
 };
 
 }  // namespace rostrum::raft

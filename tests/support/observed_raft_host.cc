@@ -69,7 +69,6 @@ class ObservedHost : public raft::Host {
     return host_->VisitUnappliedCommands(group, visit);
   }
   Task<Bytes> Stop() override { return host_->Stop(); }
-  bool HasShutdownRecord() const override { return host_->HasShutdownRecord(); }
 
  private:
   std::unique_ptr<raft::Host> host_;

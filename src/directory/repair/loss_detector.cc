@@ -11,13 +11,6 @@ namespace {
 
 constexpr size_t kMaxObjectsPerCheck = 4096;
 
-// A node that died after the cold start ended had already returned, so it is not merely late.
-bool IsAwaitedByColdStart(const ClusterMap& map, NodeId node) {
-  const NodeEntry* entry = map.FindNode(node);
-  return entry == nullptr ||
-         (!entry->was_abandoned && !entry->was_drained && entry->death_epoch <= map.phase_epoch);
-}
-
 }  // namespace
 
 void LossDetector::WatchVersion(VersionId id) {
@@ -132,11 +125,7 @@ Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<O
     next_probe_times_[node] = loop.MakeDeadline(timeout);
   }
   // A node that has rejoined will either answer or be declared dead again.
-  const bool may_be_starting =
-      context_.IsColdStart() && IsAwaitedByColdStart(context_.view().map(), node);
-  // The signal that stops this node may have stopped the whole space, and `node` has then flushed.
-  const bool may_have_flushed = context_.view().is_exiting();
-  if (context_.state().map().IsDead(node) && !may_be_starting && !may_have_flushed) objects.clear();
+  if (context_.state().map().IsDead(node)) objects.clear();
   co_return objects;
 }
 

@@ -48,16 +48,6 @@ TEST(JoinNodeTest, DuplicateAndDelayedRequestsHaveNoEffect) {
   EXPECT_EQ(map.nodes.at(kFirstNode).process, second.process);
 }
 
-TEST(JoinNodeTest, OnlyANewProcessClearsTheFlushReport) {
-  ClusterMap map = CreateTestMap(3, 3);
-  map.nodes.at(kFirstNode).has_flushed = true;
-  const NodeEntry entry = map.nodes.at(kFirstNode);
-  ASSERT_TRUE(JoinNode(map, {entry.contact, entry.process, Incarnation{1}}).ok());
-  EXPECT_TRUE(map.nodes.at(kFirstNode).has_flushed);
-  ASSERT_TRUE(JoinNode(map, {entry.contact, ProcessId{200}, Incarnation{2}}).ok());
-  EXPECT_FALSE(map.nodes.at(kFirstNode).has_flushed);
-}
-
 TEST(JoinNodeTest, RefusesANodeWithoutAFailureDomain) {
   ClusterMap map = CreateTestMap(3, 3);
   EXPECT_THAT(JoinNode(map, {{"new", "host"}}).message(), HasSubstr("needs --rack"));
