@@ -125,6 +125,9 @@ struct ProbeCopiesRequest {
   using Reply = std::vector<ObjectId>;
 
   std::vector<ObjectId> objects;
+  // The reply also has the objects whose copy is quarantined, or may be in a file that the node
+  // could not scan, however long ago that began. The node denies only the others (I20).
+  bool includes_unreadable_copies = false;
 };
 
 // Lets a reader verify some chunks against the record's checksum without the others (I6).

@@ -293,10 +293,11 @@ class ReplicaService final : public ReplicaHolder {
   }
 
   Result<std::vector<ObjectId>> HandleProbeCopies(ProbeCopiesRequest request) {
-    if (!verifier_.MayFindFurtherCopies()) {
-      std::erase_if(request.objects, [this](ObjectId object) {
+    const bool is_strict = request.includes_unreadable_copies;
+    if (is_strict ? verifier_.HasScannedAllFiles() : !verifier_.MayFindFurtherCopies()) {
+      std::erase_if(request.objects, [&](ObjectId object) {
         const bool has_copy = claims_.Find(object) != nullptr || FindCompleteCopy(object);
-        return !has_copy || quarantine_.IsPresumedLost(object);
+        return !has_copy || (!is_strict && quarantine_.IsPresumedLost(object));
       });
     }
     return std::move(request.objects);
