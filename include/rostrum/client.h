@@ -279,12 +279,14 @@ class ROSTRUM_EXPORT Client {
   // follows it. A step of the new run is complete when `name_count` names have it. If steps were
   // complete but none is readable, fails with kLost or kRetired, and retires nothing.
   Result<Run> BeginRun(std::string_view stream, uint64_t name_count, const CallOptions& call = {});
+  Result<Run> BeginRun(std::string_view stream, uint64_t name_count, const BeginRunOptions& options,
+                       const CallOptions& call);
   // Fails with kFenced, and has no effect, unless `previous_run` is the current run.
   Result<Run> BeginRun(std::string_view stream, uint64_t name_count, RunId previous_run,
                        const CallOptions& call);
   Result<RunStatus> GetRun(std::string_view stream, const CallOptions& call = {});
   // Returns the newest step that is readable for at least `name_count` matching names. Fails with
-  // kLost if only lost versions prevent that.
+  // kLost if only lost versions prevent that, or if the holders of a newer step may still have it.
   Result<std::optional<int64_t>> FindCompleteStep(std::string_view pattern, uint64_t name_count,
                                                   const CallOptions& call = {});
   // Retires every matching version whose step is higher than `step`.

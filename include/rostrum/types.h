@@ -23,7 +23,22 @@ using RunId = uint64_t;
 // One attempt of the stage that writes a stream.
 struct Run {
   RunId id = 0;
-  std::optional<int64_t> step;  // The step to resume from. It has no value at a first start.
+  std::optional<int64_t> step;     // The step to resume from. It has no value at a first start.
+  std::vector<std::string> names;  // Those that have `step`, in natural order: "a/2" before "a/10".
+};
+
+// What BeginRun does if the newest complete step is lost, but its holders may still have it: they
+// are silent, or cannot read their copies.
+enum class LossPolicy : uint8_t {
+  kFail,    // Fails with kLost, and names the holders.
+  kWait,    // Waits until they return or are removed. Fails with kUnavailable at the timeout.
+  kAccept,  // Skips the step, which then retires.
+};
+
+struct BeginRunOptions {
+  LossPolicy loss_policy = LossPolicy::kFail;
+  // If it is set and is not the current run, the call fails with kFenced and has no effect.
+  std::optional<RunId> previous_run;
 };
 
 // A stream's current run.

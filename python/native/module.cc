@@ -3,6 +3,7 @@
 
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
 
 #include "arguments.h"
 #include "blocking_call.h"
@@ -211,13 +212,14 @@ void Retire(ClientHandle& client, nb::handle name, nb::handle version, nb::handl
 }
 
 nb::tuple BeginRun(ClientHandle& client, nb::handle stream, nb::handle name_count,
-                   nb::handle timeout) {
+                   bool accepts_loss, nb::handle timeout) {
   const std::string_view name = ToText("stream", stream);
   const auto count = ToNumber<uint64_t>("name_count", name_count);
+  const BeginRunOptions options{accepts_loss ? LossPolicy::kAccept : LossPolicy::kFail};
   const Run run = RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) {
-    return client->BeginRun(name, count, call);
+    return client->BeginRun(name, count, options, call);
   });
-  return nb::make_tuple(run.id, run.step);
+  return nb::make_tuple(run.id, run.step, run.names);
 }
 
 nb::tuple GetRun(ClientHandle& client, nb::handle stream, nb::handle timeout) {

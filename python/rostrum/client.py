@@ -354,15 +354,21 @@ class Client:
         self._native.retire(name, version, timeout)
 
     def begin_run(
-        self, stream: str, name_count: int, timeout: float | None = DEFAULT_TIMEOUT
+        self,
+        stream: str,
+        name_count: int,
+        timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        accept_loss: bool = False,
     ) -> Run:
         """Fence the stream's earlier runs, and roll it back to its newest complete, readable step.
 
         One process calls it at each start of the stage. A step of the new run is complete when
         `name_count` names have it. If steps were complete but none is readable, it raises LostError
-        or RetiredError, and retires nothing.
+        or RetiredError, and retires nothing. It also raises LostError if a newer step is lost while
+        its holders may still have it. `accept_loss` skips and retires that step instead.
         """
-        return Run(*self._native.begin_run(stream, name_count, timeout))
+        return Run(*self._native.begin_run(stream, name_count, accept_loss, timeout))
 
     def get_run(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> RunStatus:
         """Return the stream's current run, whose id is 0 if it has had none."""
@@ -373,7 +379,8 @@ class Client:
     ) -> int | None:
         """Return the newest step that is readable for `name_count` matching names, or None.
 
-        Raises LostError instead of returning None if only lost versions prevent that.
+        Raises LostError instead of returning None if only lost versions prevent that, and if a
+        newer step is lost while its holders may still have it.
         """
         return self._native.find_complete_step(pattern, name_count, timeout)
 

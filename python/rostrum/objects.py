@@ -113,16 +113,22 @@ class Backlog:
 
 @dataclasses.dataclass(slots=True, frozen=True)
 class Run:
-    """One attempt of a stage. It resumes from `step`, which is None at a first start."""
+    """One attempt of a stage. It resumes from `step`, which is None at a first start.
+
+    `names` are those that have `step`, in natural order: "field/2" before "field/10".
+    """
 
     id: int
     step: int | None
+    names: list[str] = dataclasses.field(default_factory=list, compare=False, repr=False)
 
 
 @dataclasses.dataclass(slots=True, frozen=True)
-class RunStatus(Run):
+class RunStatus:
     """A stream's current run, and the number of rollbacks that the stream has had."""
 
+    id: int
+    step: int | None
     name_count: int
     rollback_count: int
 

@@ -1,3 +1,4 @@
+#include <charconv>
 #include <csignal>
 #include <memory>
 
@@ -15,9 +16,27 @@ struct RunArguments {
   // begin_run can wait 10 minutes for the worker of a recipe.
   ConnectionArguments connection{.call = {std::chrono::minutes(15), IsInterrupted}};
   StageOptions stage;
+  std::string name_count;
+  std::optional<uint32_t> ranks_per_host;
 };
 
-Status RunStage(const RunArguments& arguments) {
+Status ParseNameCount(RunArguments& arguments) {
+  const std::string_view text = arguments.name_count;
+  if (text == "auto") {
+    arguments.stage.ranks_per_host = arguments.ranks_per_host.value_or(1);
+    return {};
+  }
+  if (arguments.ranks_per_host)
+    return {ErrorCode::kInvalidArgument, "--ranks-per-host requires --name-count auto"};
+  uint64_t& count = arguments.stage.name_count.emplace();
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  if (error == std::errc() && end == text.end() && count > 0) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "--name-count is {:?}; it must be a positive integer or auto", text);
+}
+
+Status RunStage(RunArguments& arguments) {
+  ROSTRUM_RETURN_IF_ERROR(ParseNameCount(arguments));
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(arguments.stage.stream));
   const Result<SpaceDirectory> space = OpenSpace(arguments.connection.connect.space);
   ROSTRUM_RETURN_IF_ERROR(space);
@@ -41,8 +60,18 @@ void AddRunCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "run", "Run a stage, and restart it from its newest complete step after a failure");
   command.add_option("--stream", stage.stream, "Stream that the stage writes")->required();
-  command.add_option("--name-count", stage.name_count, "Number of names in a complete step")
+  command
+      .add_option("--name-count", arguments->name_count,
+                  "Number of names in a complete step, or auto for --ranks-per-host on each host "
+                  "of the run")
+      ->type_name("COUNT|auto")
       ->required();
+  command
+      .add_option("--ranks-per-host", arguments->ranks_per_host,
+                  "With --name-count auto (default: 1)")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--accept-loss", stage.accepts_loss,
+                   "Skip and retire a lost step instead of waiting for its holders");
   command
       .add_option("--attempts", stage.attempt_limit, "Limit on the runs that this process begins")
       ->check(CLI::PositiveNumber)

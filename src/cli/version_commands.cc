@@ -233,6 +233,7 @@ void AddBeginRunCommand(CLI::App& app) {
   struct Arguments {
     std::string stream;
     uint64_t name_count = 0;
+    bool accepts_loss = false;
     bool json = false;
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -241,12 +242,19 @@ void AddBeginRunCommand(CLI::App& app) {
   command.add_option("STREAM", arguments->stream, "Stream name")->required();
   command.add_option("--name-count", arguments->name_count, "Number of names in a complete step")
       ->required();
+  command.add_flag("--accept-loss", arguments->accepts_loss,
+                   "Skip and retire a lost step, although its holders may still have it");
   command.add_flag("--json", arguments->json, "Print JSON");
   SetClientAction(command, [arguments](Client& client, const CallOptions& call) -> Status {
-    const Result<Run> run = client.BeginRun(arguments->stream, arguments->name_count, call);
+    const BeginRunOptions options{arguments->accepts_loss ? LossPolicy::kAccept
+                                                          : LossPolicy::kFail};
+    const Result<Run> run =
+        client.BeginRun(arguments->stream, arguments->name_count, options, call);
     ROSTRUM_RETURN_IF_ERROR(run);
     if (arguments->json) {
-      PrintJson({{"id", run->id}, {"step", run->step ? Json(*run->step) : Json()}});
+      PrintJson({{"id", run->id},
+                 {"step", run->step ? Json(*run->step) : Json()},
+                 {"names", run->names}});
     } else {
       fmt::print("{}{}\n", run->id, run->step ? fmt::format(" {}", *run->step) : "");
     }
