@@ -359,14 +359,16 @@ void Catalog::IndexReturnedVersion(VersionId id, bool is_readable) {
   }
 }
 
-void Catalog::RecordSequence(VersionId id, const Sequence& sequence) {
+void Catalog::RecordSequence(VersionId id, const Sequence& sequence,
+                             std::optional<size_t> max_old_segment_count) {
   VersionRow& row = GetMutableVersion(id);
   row.sequence.GetMutableValue() = {sequence.number, sequence.source};
   if (sequence.source.id == 0) {
     GetMutableName(row.name).sequences.InsertNumber(sequence.number);
   } else {
-    UpdateEventSequences(row.name,
-                         [&](EventSequenceSet& set) { set.Insert(sequence, row.version); });
+    UpdateEventSequences(row.name, [&](EventSequenceSet& set) {
+      set.Insert(sequence, row.version, max_old_segment_count);
+    });
   }
 }
 

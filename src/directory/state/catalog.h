@@ -132,7 +132,9 @@ class Catalog {
   void RemoveVersion(VersionId id);
   void SetLost(VersionId id, bool is_lost);
   void SetAcknowledgedAsLost(VersionId id, const std::string& group, bool is_acknowledged_as_lost);
-  void RecordSequence(VersionId id, const Sequence& sequence);
+  // See EventSequenceSet::Insert for `max_old_segment_count`.
+  void RecordSequence(VersionId id, const Sequence& sequence,
+                      std::optional<size_t> max_old_segment_count);
   // Lets the version's sequence commit again. Call before a rollback retires the version.
   void ForgetSequence(VersionId id);
   void UpdateEventSequences(NameId id, const std::function<void(EventSequenceSet&)>& update);

@@ -70,6 +70,7 @@ struct NameDetails {
   // Only an acknowledgement or a retirement of the numbers that a recovery skipped has added the
   // name, so it may never have been put. Patterns omit it.
   bool is_unconfirmed = false;
+  RunId recurring_run = 0;  // The latest run in which the name has put more than one step.
 };
 
 // What a shard remembers about a name until its stream is deleted.

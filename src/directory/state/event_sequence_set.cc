@@ -1,6 +1,7 @@
 #include "directory/state/event_sequence_set.h"
 
 #include <algorithm>
+#include <iterator>
 #include <span>
 #include <utility>
 
@@ -18,9 +19,37 @@ auto* FindEntry(auto& entries, const SequenceSource& source) {
   return entry != entries.end() && entry->source.id == source.id ? &*entry : nullptr;
 }
 
+void ForgetOrigin(EventSequenceSet& set, uint64_t origin) {
+  const uint64_t issuer = GetOriginIssuer(origin);
+  uint64_t& min_origin = issuer == 0 ? set.min_new_origin : set.min_new_origins[issuer];
+  min_origin = std::max(min_origin, origin + 1);
+}
+
+void ForgetOldestSegment(EventSequenceSet& set) {
+  std::vector<OldEventSequences::Segment>& segments = set.old_sequences.segments;
+  const OldEventSequences::Segment& segment = segments.front();
+  for (const auto& [issuer, origin] : segment.max_origins) ForgetOrigin(set, origin);
+  for (size_t index = 0; index < segment.GetRecordCount(); ++index) {
+    const OldEventSequences::Record record = segment.GetRecord(index);
+    if (SequenceEntry* entry = FindEntry(set.entries, record.source))
+      entry->forgotten_floor = std::max(entry->forgotten_floor, record.numbers.last);
+  }
+  segments.erase(segments.begin());
+}
+
+void ForgetOldSequences(EventSequenceSet& set) {
+  if (!set.old_sequences.records.empty()) set.old_sequences.SealRecords();
+  while (!set.old_sequences.segments.empty()) ForgetOldestSegment(set);
+}
+
+void KeepRanges(EventSequenceSet& set, const SequenceSource& source,
+                std::span<const VersionRange> ranges) {
+  for (const VersionRange range : ranges) set.old_sequences.AddRecord({source, range});
+}
+
 // Evicts the older half of the less recently used half. Use alone would let one producer's clock
 // raise `min_new_origin` above every new name, and age alone would evict long-lived names.
-void EvictSources(EventSequenceSet& set) {
+std::vector<SequenceEntry> EvictSources(EventSequenceSet& set) {
   const auto select_lower_half = [](std::span<SequenceEntry> entries, auto get_key) {
     std::ranges::nth_element(
         entries, entries.begin() + std::ssize(entries) / 2, {},
@@ -31,18 +60,18 @@ void EvictSources(EventSequenceSet& set) {
       select_lower_half(set.entries, [](const SequenceEntry& entry) { return entry.last_output; });
   const std::span<SequenceEntry> evicted = select_lower_half(
       unused, [](const SequenceEntry& entry) { return GetOriginCounter(entry.source.origin); });
-  for (const SequenceEntry& entry : evicted) {
-    const uint64_t issuer = GetOriginIssuer(entry.source.origin);
-    uint64_t& min_origin = issuer == 0 ? set.min_new_origin : set.min_new_origins[issuer];
-    min_origin = std::max(min_origin, entry.source.origin + 1);
-  }
+  std::vector<SequenceEntry> entries(std::make_move_iterator(evicted.begin()),
+                                     std::make_move_iterator(evicted.end()));
   set.entries.erase(set.entries.begin(), set.entries.begin() + std::ssize(evicted));
   std::ranges::sort(set.entries, {}, GetSourceId);
+  std::ranges::sort(entries, {}, GetSourceId);
+  return entries;
 }
 
 }  // namespace
 
 EventSequenceSet::Membership EventSequenceSet::GetMembership(const Sequence& sequence) const {
+  if (old_sequences.Contains(sequence)) return Membership::kPresent;
   const SequenceEntry* entry = FindEntry(entries, sequence.source);
   if (entry == nullptr) {
     const uint64_t issuer = GetOriginIssuer(sequence.source.origin);
@@ -56,13 +85,21 @@ EventSequenceSet::Membership EventSequenceSet::GetMembership(const Sequence& seq
 
 bool EventSequenceSet::IsValid() const {
   return entries.size() <= kMaxSourceCount && std::ranges::is_sorted(entries, {}, GetSourceId) &&
-         std::ranges::all_of(entries, &VersionSet::IsValid, &SequenceEntry::numbers);
+         std::ranges::all_of(entries, &VersionSet::IsValid, &SequenceEntry::numbers) &&
+         old_sequences.IsValid();
 }
 
-void EventSequenceSet::Insert(const Sequence& sequence, Version output) {
+void EventSequenceSet::Insert(const Sequence& sequence, Version output,
+                              std::optional<size_t> max_old_segment_count) {
   SequenceEntry* entry = FindEntry(entries, sequence.source);
   if (entry == nullptr) {
-    if (entries.size() == kMaxSourceCount) EvictSources(*this);
+    if (entries.size() == kMaxSourceCount) {
+      for (const SequenceEntry& evicted : EvictSources(*this)) {
+        if (!max_old_segment_count || evicted.forgotten_floor != 0)
+          ForgetOrigin(*this, evicted.source.origin);
+        if (max_old_segment_count) KeepRanges(*this, evicted.source, evicted.numbers.ListRanges());
+      }
+    }
     entry = &*entries.insert(std::ranges::lower_bound(entries, sequence.source.id, {}, GetSourceId),
                              {.source = sequence.source});
   }
@@ -70,13 +107,21 @@ void EventSequenceSet::Insert(const Sequence& sequence, Version output) {
   entry->numbers.InsertRange({sequence.number, sequence.number});
   std::vector<VersionRange>& ranges = entry->numbers.ranges;
   const ptrdiff_t max_count = std::min(kMaxRangeCount, kTotalRangeCount / entries.size());
-  if (std::ssize(ranges) <= max_count) return;
-  const auto first_kept = ranges.end() - max_count;
-  entry->forgotten_floor = std::max(entry->forgotten_floor, std::prev(first_kept)->last);
-  ranges.erase(ranges.begin(), first_kept);
+  if (std::ssize(ranges) > max_count) {
+    const auto first_kept = ranges.end() - max_count;
+    if (max_old_segment_count) {
+      KeepRanges(*this, entry->source, {ranges.begin(), first_kept});
+    } else {
+      entry->forgotten_floor = std::max(entry->forgotten_floor, std::prev(first_kept)->last);
+    }
+    ranges.erase(ranges.begin(), first_kept);
+  }
+  if (max_old_segment_count && old_sequences.segments.size() > *max_old_segment_count)
+    ForgetOldestSegment(*this);
 }
 
 void EventSequenceSet::ForgetOthers(const std::map<uint64_t, VersionSet>& known_numbers) {
+  ForgetOldSequences(*this);
   const VersionSet no_numbers;
   for (SequenceEntry& entry : entries) {
     const auto found = known_numbers.find(entry.source.id);
@@ -95,8 +140,12 @@ void EventSequenceSet::ForgetOthers(const std::map<uint64_t, VersionSet>& known_
 }
 
 void EventSequenceSet::Erase(const Sequence& sequence) {
-  if (SequenceEntry* entry = FindEntry(entries, sequence.source))
+  SequenceEntry* entry = FindEntry(entries, sequence.source);
+  if (entry != nullptr && entry->numbers.Contains(sequence.number)) {
     entry->numbers.Erase(sequence.number);
+  } else if (old_sequences.Contains(sequence)) {
+    ForgetOldSequences(*this);  // They are immutable, and a repeat must not count as committed.
+  }
 }
 
 }  // namespace rostrum

@@ -3,8 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
+#include "directory/state/old_event_sequences.h"
 #include "protocol/version_set.h"
 
 namespace rostrum {
@@ -16,6 +18,8 @@ struct EventSequenceSet {
   // A source has at most kMaxRangeCount ranges, and fewer once the sources share kTotalRangeCount.
   static constexpr size_t kMaxRangeCount = 1024;
   static constexpr size_t kTotalRangeCount = 16 * kMaxSourceCount;
+
+  static constexpr size_t kMaxOldSegmentCount = 128;
 
   enum class Membership : uint8_t { kAbsent, kPresent, kForgotten };
 
@@ -30,14 +34,20 @@ struct EventSequenceSet {
   uint64_t min_new_origin = 0;  // An absent source with a lower origin may have been evicted.
   // The same, for the origins that have an issuer. Only those of one issuer are in order.
   std::map<uint64_t, uint64_t> min_new_origins;
+  OldEventSequences old_sequences;  // They have left `entries`, but are not forgotten.
 
   Membership GetMembership(const Sequence& sequence) const;
   // What the set counts against its shard's budget.
-  int64_t EstimateMemory() const { return 128 * std::ssize(entries); }
+  int64_t EstimateMemory() const {
+    return 128 * std::ssize(entries) + old_sequences.EstimateMemory();
+  }
   // Checks a set from outside the shard.
   bool IsValid() const;
-  // Requires kAbsent. `output` is the version that commits with `sequence`.
-  void Insert(const Sequence& sequence, Version output);
+  // Requires kAbsent. `output` is the version that commits with `sequence`. Forgets the oldest
+  // segment of `old_sequences` if there are more than `max_old_segment_count`. Without that value,
+  // whatever leaves `entries` is forgotten at once.
+  void Insert(const Sequence& sequence, Version output,
+              std::optional<size_t> max_old_segment_count);
   void Erase(const Sequence& sequence);
   // Makes every present sequence kForgotten, unless `known_numbers` has it for its source id.
   void ForgetOthers(const std::map<uint64_t, VersionSet>& known_numbers);

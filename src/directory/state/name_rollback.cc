@@ -68,10 +68,13 @@ void EraseIntegers(NameRow& name, uint64_t first, uint64_t last) {
 
 // `spared_ids` committed after the call of the rollback.
 void EraseTrackedSequences(Catalog& catalog, NameId name, int64_t step,
-                           std::span<const VersionId> spared_ids) {
+                           std::span<const VersionId> spared_ids, ShardRules rules) {
   NameRow& row = catalog.GetMutableName(name);
   SequenceSteps& steps = PrepareSequenceSteps(row);
-  const std::vector<SequenceSteps::Run> runs = steps.ExtractAfterStep(step);
+  std::vector<SequenceSteps::Run> runs = steps.ExtractAfterStep(step);
+  // While NameRow::sequences is full, the erasure of a forgotten integer would be undone by the
+  // next.
+  if (rules >= ShardRules::kRelease4) std::ranges::reverse(runs);
   std::set<std::pair<uint64_t, uint64_t>> spared_sequences;
   for (const VersionId id : spared_ids) {
     const VersionRow& version = catalog.GetVersion(id);
@@ -180,7 +183,7 @@ void RecordSteplessInteger(NameRow& name, const CommitRequest& request) {
   numbers.InsertNumber(*request.sequence);
 }
 
-void RecordStep(NameRow& name, const CommitRequest& request) {
+void RecordStep(NameRow& name, const CommitRequest& request, ShardRules rules) {
   if (request.sequence && request.sequence_source.id == 0 &&
       name.details->sequence_steps->min_repeatable_number) {
     PrepareSequenceSteps(name).min_repeatable_number = request.sequence < GetHighestInteger(name)
@@ -194,7 +197,8 @@ void RecordStep(NameRow& name, const CommitRequest& request) {
   if (request.sequence) {
     PrepareSequenceSteps(name).Append({request.sequence_source, *request.sequence}, *step,
                                       FindLowerInteger(name, *request.sequence));
-    PrepareSequenceSteps(name).EvictRuns(name.details->event_sequences->entries.size());
+    PrepareSequenceSteps(name).EvictRuns(name.details->event_sequences->entries.size(),
+                                         rules >= ShardRules::kRelease4);
   }
   // Most names need no details.
   if (name.details.size() == 0 && name.steps.GetRunCount() + 1 < NumberHistory::kMaxRunCount)
@@ -280,8 +284,9 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row) &&
       row.details->event_sequences->entries.empty())
     return;
+  PrepareSequenceSteps(row).RestoreOldRuns(step);
   const bool uses_steps_as_integers = TracksStepsAsIntegers(row.details->sequence_steps.GetValue());
-  EraseTrackedSequences(catalog, name, step, spared_ids);
+  EraseTrackedSequences(catalog, name, step, spared_ids, rules);
   ForgetUntrackedEventSequences(catalog, name, step);
   SequenceSteps& steps = PrepareSequenceSteps(row);
   steps.pending_rollback_step = std::min(step, steps.pending_rollback_step.value_or(step));
@@ -289,7 +294,7 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
   if (rules >= ShardRules::kRelease3Revision3 && uses_steps_as_integers && step >= 0 &&
       steps.pending_rollback_step == step && steps.max_untracked_step > step) {
     const CommitRequest first_repeat{.metadata = {.step = step + 1}, .sequence = step + 1};
-    EraseUntrackedIntegers(catalog, name, first_repeat, rules);
+    EraseUntrackedIntegers(catalog, name, first_repeat, ShardRules::kRelease3Revision3);
   }
 }
 
@@ -317,12 +322,14 @@ void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& 
   SequenceSteps& steps = PrepareSequenceSteps(row);
   steps.pending_rollback_step.reset();
   const std::optional<uint64_t> highest = GetHighestInteger(row);
-  if (steps.max_untracked_step <= step && highest) return;
+  // The put shows nothing about the step of an earlier put of its integer.
+  const bool trusts_put = rules < ShardRules::kRelease4;
+  if (steps.max_untracked_step <= step && (highest || !trusts_put)) return;
   steps.max_untracked_step = std::min(steps.max_untracked_step, step);
-  const bool has_survived = HasSurvivorFrom(catalog, name, *put.sequence);
-  if (protects_survivors && highest >= put.sequence) {
+  const bool may_have_survived = !trusts_put || HasSurvivorFrom(catalog, name, *put.sequence);
+  if (protects_survivors && highest && (!trusts_put || highest >= put.sequence)) {
     SurvivingIntegers& survivors = GetSurvivors(row);
-    if (has_survived) {
+    if (may_have_survived) {
       RaiseBound(
           survivors.retained,
           {*highest, std::min(*step, survivors.retained ? survivors.retained->step : *step)});
@@ -330,7 +337,7 @@ void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& 
       RaiseBound(survivors.erased, {*highest, *step});
     }
   }
-  if (!has_survived) EraseIntegers(row, *put.sequence, UINT64_MAX);
+  if (!may_have_survived) EraseIntegers(row, *put.sequence, UINT64_MAX);
 }
 
 }  // namespace rostrum

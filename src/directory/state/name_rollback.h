@@ -11,7 +11,7 @@
 namespace rostrum {
 
 // Call before `request` adds a version to `name`.
-void RecordStep(NameRow& name, const CommitRequest& request);
+void RecordStep(NameRow& name, const CommitRequest& request, ShardRules rules);
 // Call before RecordStep, from ShardRules::kRelease3Revision2.
 void RecordSteplessInteger(NameRow& name, const CommitRequest& request);
 // Call before a version retires.
@@ -24,8 +24,9 @@ void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterSte
 // Forgets the retired steps above `step`, and their sequences. It runs before the name's first put
 // since the rollback, so that a rollback visits no reclaimed name. Idempotent.
 void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rules);
-// Call before every put. Integers increase, so the first one above the step of a rollback shows
-// where the rolled-back ones begin that SequenceSteps does not track.
+// Call before every put. The integers that SequenceSteps does not track, and that a rollback may
+// have undone, become too old to check. Before ShardRules::kRelease4, they were forgotten from the
+// first one that was put above the step of the rollback.
 void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& put,
                             ShardRules rules);
 

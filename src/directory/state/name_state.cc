@@ -7,9 +7,11 @@
 namespace rostrum {
 namespace {
 
-// A page ends after this many names and versions, which bounds its size and its delay of commits.
+// A page ends after this many names, versions or bytes, which bounds its size and its delay of
+// commits.
 constexpr size_t kMaxPageNames = 256;
 constexpr size_t kMaxPageVersions = 65536;
+constexpr size_t kMaxPageHistoryBytes = 4 * kMiB;
 
 // The contents of NameState::history. Archives store it, so only append to it.
 struct NameHistory {
@@ -82,6 +84,7 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
                              const RecoveryTable& recovery, const ListNameStatesRequest& request) {
   NameStatePage page{.epoch = map.epoch, .stream = map.GetStream(request.pattern)};
   size_t version_count = 0;
+  size_t history_bytes = 0;
   catalog.VisitAllNames(request.pattern, request.start_after, [&](std::string_view text) {
     const NameId name = catalog.ReadName(text).value();
     NameRow row = catalog.GetName(name);
@@ -91,7 +94,9 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
     for (const VersionRange range : row.details->recovery->skipped_versions.ListRanges())
       page.last_skipped_versions[page.names.back().name].InsertRange({range.last, range.last});
     version_count += catalog.GetVersions(name).size();
-    page.has_more = page.names.size() == kMaxPageNames || version_count >= kMaxPageVersions;
+    history_bytes += page.names.back().history.size();
+    page.has_more = page.names.size() == kMaxPageNames || version_count >= kMaxPageVersions ||
+                    history_bytes >= kMaxPageHistoryBytes;
     return !page.has_more;
   });
   return page;

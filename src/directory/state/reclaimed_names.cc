@@ -8,53 +8,92 @@
 namespace rostrum {
 namespace {
 
-// A NameRow with only the fields of release 0.2.
-struct Release2NameRow {
-  struct EventSequences {
-    decltype(EventSequenceSet::entries) entries;
-    uint64_t min_new_origin = 0;
-  };
-  struct Details {
-    decltype(NameDetails::acknowledgements) acknowledgements;
-    decltype(NameDetails::lost_acknowledgements) lost_acknowledgements;
-    Epoch previous_deletion_epoch{};
-    bool is_detached = false;
-    VersionSet rolled_back_versions;
-    Revision record_revision = 0;
-    SparseField<EventSequences> event_sequences;
-    decltype(NameDetails::imported_origins) imported_origins;
-    SparseField<NameRecovery> recovery;
-  };
+// The following types have only the fields of earlier releases.
 
+struct Release2EventSequences {
+  decltype(EventSequenceSet::entries) entries;
+  uint64_t min_new_origin = 0;
+};
+
+struct Release2NameDetails {
+  decltype(NameDetails::acknowledgements) acknowledgements;
+  decltype(NameDetails::lost_acknowledgements) lost_acknowledgements;
+  Epoch previous_deletion_epoch{};
+  bool is_detached = false;
+  VersionSet rolled_back_versions;
+  Revision record_revision = 0;
+  SparseField<Release2EventSequences> event_sequences;
+  decltype(NameDetails::imported_origins) imported_origins;
+  SparseField<NameRecovery> recovery;
+};
+
+struct Release2NameRow {
   std::string text;
   Version latest_version = 0;
   uint64_t put_horizon = 0;
   NumberHistory sequences;
   NumberHistory steps;
-  SparseField<Details> details;
+  SparseField<Release2NameDetails> details;
   uint64_t origin = 0;
   uint32_t reclaim_count = 0;
 };
 
-// A NameRow with only the fields of ShardRules::kRelease3.
-struct Release3NameRow {
-  struct Details {
-    decltype(NameDetails::acknowledgements) acknowledgements;
-    decltype(NameDetails::lost_acknowledgements) lost_acknowledgements;
-    Epoch previous_deletion_epoch{};
-    bool is_detached = false;
-    VersionSet rolled_back_versions;
-    Revision record_revision = 0;
-    SparseField<EventSequenceSet> event_sequences;
-    decltype(NameDetails::imported_origins) imported_origins;
-    SparseField<NameRecovery> recovery;
-    std::vector<RetiredRange> retired_ranges;
-    SparseField<SequenceSteps> sequence_steps;
-    SparseField<NumberHistory> valid_steps;
-    SparseField<OldSteps> old_steps;
-    SparseField<OldSteps> old_valid_steps;
-  };
+struct Release3EventSequences {
+  decltype(EventSequenceSet::entries) entries;
+  uint64_t min_new_origin = 0;
+  decltype(EventSequenceSet::min_new_origins) min_new_origins;
+};
 
+struct Release3SequenceSteps {
+  decltype(SequenceSteps::runs) runs;
+  std::optional<int64_t> max_untracked_step;
+  uint64_t min_checkable_number = 0;
+  std::optional<int64_t> pending_rollback_step;
+  std::optional<uint64_t> min_repeatable_number;
+  std::optional<int64_t> max_untracked_event_step;
+  std::optional<int64_t> max_retired_event_step;
+};
+
+// Of ShardRules::kRelease3.
+struct Release3NameDetails {
+  decltype(NameDetails::acknowledgements) acknowledgements;
+  decltype(NameDetails::lost_acknowledgements) lost_acknowledgements;
+  Epoch previous_deletion_epoch{};
+  bool is_detached = false;
+  VersionSet rolled_back_versions;
+  Revision record_revision = 0;
+  SparseField<Release3EventSequences> event_sequences;
+  decltype(NameDetails::imported_origins) imported_origins;
+  SparseField<NameRecovery> recovery;
+  std::vector<RetiredRange> retired_ranges;
+  SparseField<Release3SequenceSteps> sequence_steps;
+  SparseField<NumberHistory> valid_steps;
+  SparseField<OldSteps> old_steps;
+  SparseField<OldSteps> old_valid_steps;
+};
+
+// Of ShardRules::kRelease3Revision3.
+struct FinalRelease3NameDetails {
+  decltype(NameDetails::acknowledgements) acknowledgements;
+  decltype(NameDetails::lost_acknowledgements) lost_acknowledgements;
+  Epoch previous_deletion_epoch{};
+  bool is_detached = false;
+  VersionSet rolled_back_versions;
+  Revision record_revision = 0;
+  SparseField<Release3EventSequences> event_sequences;
+  decltype(NameDetails::imported_origins) imported_origins;
+  SparseField<NameRecovery> recovery;
+  std::vector<RetiredRange> retired_ranges;
+  SparseField<Release3SequenceSteps> sequence_steps;
+  SparseField<NumberHistory> valid_steps;
+  SparseField<OldSteps> old_steps;
+  SparseField<OldSteps> old_valid_steps;
+  SparseField<SurvivingIntegers> surviving_integers;
+  bool is_unconfirmed = false;
+};
+
+template <typename Details>
+struct Release3NameRow {
   std::string text;
   Version latest_version = 0;
   uint64_t put_horizon = 0;
@@ -80,7 +119,10 @@ Bytes EncodeRow(const NameRow& row) {
   Bytes value = Encode(row);
   std::optional<Bytes> shortened;
   if (row.creation_epoch == Epoch{}) shortened = ShortenRow<Release2NameRow>(value);
-  if (!shortened && row.details.size() > 0) shortened = ShortenRow<Release3NameRow>(value);
+  if (!shortened && row.details.size() > 0)
+    shortened = ShortenRow<Release3NameRow<Release3NameDetails>>(value);
+  if (!shortened && row.details.size() > 0)
+    shortened = ShortenRow<Release3NameRow<FinalRelease3NameDetails>>(value);
   return std::move(shortened).value_or(std::move(value));
 }
 

@@ -1,6 +1,9 @@
 #include "directory/state/sequence_steps.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/codec.h"
 
 namespace rostrum {
 namespace {
@@ -15,6 +18,31 @@ bool ExtendRun(SequenceSteps::Run& run, uint64_t number, int64_t step) {
   if (number != run.GetNumber(run.count) || step != run.GetStep(run.count)) return false;
   ++run.count;
   return true;
+}
+
+// Decodes `old_runs`, and passes each one and its end offset to `visit` until that returns false.
+void VisitOldRuns(const Bytes& old_runs, const auto& visit) {
+  Decoder decoder(old_runs);
+  for (size_t offset = 0; offset < old_runs.size();) {
+    const auto run = decoder.ReadValue<SequenceSteps::Run>();
+    offset += Encode(run).size();
+    if (!visit(run, std::min(offset, old_runs.size()))) return;
+  }
+}
+
+void KeepOldRun(SequenceSteps& steps, const SequenceSteps::Run& run) {
+  if (steps.old_runs.empty()) steps.max_forgotten_step = steps.max_untracked_step;
+  Encoder(steps.old_runs).Write(run);
+  size_t erased_bytes = 0;
+  VisitOldRuns(steps.old_runs, [&](const SequenceSteps::Run& oldest, size_t end_offset) {
+    if (steps.old_runs.size() - erased_bytes <= SequenceSteps::kMaxOldRunBytes) return false;
+    steps.max_forgotten_step =
+        std::max(steps.max_forgotten_step, std::optional(oldest.GetLastStep()));
+    erased_bytes = end_offset;
+    return true;
+  });
+  steps.old_runs.erase(steps.old_runs.begin(),
+                       steps.old_runs.begin() + static_cast<ptrdiff_t>(erased_bytes));
 }
 
 }  // namespace
@@ -39,16 +67,33 @@ bool SequenceSteps::HasInteger(uint64_t number) const {
   });
 }
 
-void SequenceSteps::EvictRuns(size_t source_count) {
+void SequenceSteps::EvictRuns(size_t source_count, bool keeps_old_runs) {
   // A put adds at most one run, so two evictions also follow a limit that has fallen.
   for (int count = 0; count < 2 && runs.size() > kMaxRunCount + kRunCountPerSource * source_count;
        ++count) {
     const auto run = std::ranges::min_element(runs, {}, &Run::GetLastStep);
+    if (keeps_old_runs && run->source_id == 0) KeepOldRun(*this, *run);
     std::optional<int64_t>& max_step =
         run->source_id == 0 ? max_untracked_step : max_untracked_event_step;
     max_step = std::max(max_step, std::optional(run->GetLastStep()));
     runs.erase(run);
   }
+}
+
+void SequenceSteps::RestoreOldRuns(int64_t step) {
+  if (old_runs.empty() || max_untracked_step <= step) return;
+  max_untracked_step = std::min(max_untracked_step, max_forgotten_step);
+  std::vector<Run> restored_runs;
+  VisitOldRuns(std::exchange(old_runs, {}), [&](const Run& run, size_t /*end_offset*/) {
+    if (run.GetLastStep() > step) {
+      restored_runs.push_back(run);
+    } else {
+      Encoder(old_runs).Write(run);
+      max_untracked_step = std::max(max_untracked_step, std::optional(run.GetLastStep()));
+    }
+    return true;
+  });
+  runs.insert(runs.begin(), restored_runs.begin(), restored_runs.end());
 }
 
 std::vector<SequenceSteps::Run> SequenceSteps::ExtractAfterStep(int64_t step) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/bytes.h"
 #include "rostrum/types.h"
 
 namespace rostrum {
@@ -14,6 +15,7 @@ namespace rostrum {
 struct SequenceSteps {
   static constexpr size_t kMaxRunCount = 128;
   static constexpr size_t kRunCountPerSource = 2;  // In addition, for each source of events.
+  static constexpr size_t kMaxOldRunBytes = 16384;
 
   // Sequences of one source, whose numbers and steps are both evenly spaced and do not fall.
   struct Run {
@@ -45,13 +47,19 @@ struct SequenceSteps {
   // retired. A rollback below both may miss a sequence.
   std::optional<int64_t> max_untracked_event_step;
   std::optional<int64_t> max_retired_event_step;
+  // The runs of integers that have left `runs`, encoded one after another, oldest first.
+  Bytes old_runs;
+  // While there are any, no integer sequence that both they and `runs` lack has a higher step.
+  std::optional<int64_t> max_forgotten_step;
 
   // `previous_number` is the name's highest integer sequence below `sequence`. A run of integers
   // spans no other committed integer.
   void Append(const Sequence& sequence, int64_t step, std::optional<uint64_t> previous_number);
   bool HasInteger(uint64_t number) const;
   // Evicts the runs that end with the lowest steps, down to the limit.
-  void EvictRuns(size_t source_count);
+  void EvictRuns(size_t source_count, bool keeps_old_runs);
+  // Moves the old runs that end above `step` back to `runs`.
+  void RestoreOldRuns(int64_t step);
   // Removes and returns the sequences whose step exceeds `step`.
   std::vector<Run> ExtractAfterStep(int64_t step);
 };

@@ -173,9 +173,10 @@ enum class ShardRules : uint8_t {
   kRelease2,
   kRelease3,
   kRelease3Revision2,
-  kRelease3Revision3
+  kRelease3Revision3,
+  kRelease4
 };
-inline constexpr ShardRules kCurrentShardRules = ShardRules::kRelease3Revision3;
+inline constexpr ShardRules kCurrentShardRules = ShardRules::kRelease4;
 
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic

@@ -297,7 +297,7 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
   if (row.details->is_unconfirmed) row.details.GetMutableValue().is_unconfirmed = false;
   if (rules_ >= ShardRules::kRelease3) {
     recovery_.RecordGeneration(row);
-    RecordStep(row, request);
+    RecordStep(row, request, rules_);
   } else if (metadata.step) {
     row.steps.Append(*metadata.step);
   }
@@ -314,7 +314,15 @@ CommitReply ShardState::PublishVersion(const CommitRequest& request, NameId name
        .attributes = std::move(attributes),
        .replicas = replicas});
   if (request.sequence) {
-    catalog_.RecordSequence(id, {request.sequence_source, *request.sequence});
+    std::optional<size_t> max_old_segment_count;
+    // Old sequences never take the last quarter of the budget from the live versions.
+    if (rules_ >= ShardRules::kRelease4) {
+      max_old_segment_count = GetMemoryBytes() < memory_budget_bytes_ / 4 * 3
+                                  ? EventSequenceSet::kMaxOldSegmentCount
+                                  : 0;
+    }
+    catalog_.RecordSequence(id, {request.sequence_source, *request.sequence},
+                            max_old_segment_count);
     if (rules_ < ShardRules::kRelease2) catalog_.GetMutableVersion(id).sequence.clear();
   }
   puts_.AddPut(request.put, catalog_.GetVersion(id));
