@@ -17,6 +17,7 @@ namespace rostrum {
 struct RunHeartbeat {
   RunId run = 0;
   std::optional<int32_t> exit_code;  // Set once the stage has finished, or has used its attempts.
+  bool is_released = false;  // The process has ended the command, and exits without an exit code.
 };
 
 // A TCP client that has put in `run`, and whose host has stopped answering its node.

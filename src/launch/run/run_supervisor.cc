@@ -27,6 +27,12 @@ struct RunOutcome {
   std::string description;
 };
 
+struct PlacedRun {
+  Run run;
+  std::vector<NodeStatus> nodes;
+  StageHosts hosts;
+};
+
 class RunSupervisor {
  public:
   RunSupervisor(const SpaceDirectory& space, Client& client, const StageOptions& options,
@@ -39,6 +45,8 @@ class RunSupervisor {
       ROSTRUM_RETURN_IF_ERROR(other_exit_code);
       if (*other_exit_code) return **other_exit_code;
       Result<int> exit_code = ExecuteRuns();
+      if (!exit_code.ok() && exit_code.code() != ErrorCode::kFenced)
+        heartbeats_.SetHeartbeat(RunHeartbeat{.run = announced_run_, .is_released = true});
       heartbeats_.SetHeartbeat(std::nullopt);
       if (exit_code.code() != ErrorCode::kFenced) return exit_code;
     }
@@ -87,13 +95,8 @@ class RunSupervisor {
   // Fails with kFenced once another process has begun a run.
   Result<int> ExecuteRuns() {
     while (true) {
-      heartbeats_.SetHeartbeat(RunHeartbeat{next_run_});
-      const Result<Run> run = client_.BeginRun(options_.stream, options_.name_count, run_, call_);
+      const Result<PlacedRun> run = BeginPlacedRun();
       ROSTRUM_RETURN_IF_ERROR(run);
-      run_ = run->id;
-      // A recovery skips run ids.
-      if (run_ != next_run_) heartbeats_.SetHeartbeat(RunHeartbeat{run_});
-      next_run_ = run_ + 1;
       ++attempt_count_;
       const Result<RunOutcome> outcome = ExecuteRun(*run);
       ROSTRUM_RETURN_IF_ERROR(outcome);
@@ -108,6 +111,55 @@ class RunSupervisor {
     }
   }
 
+  // begin_run can wait for minutes, so the hosts are selected after it. If that changes the
+  // name_count, a further run begins.
+  Result<PlacedRun> BeginPlacedRun() {
+    for (std::optional<Run> run;;) {
+      PlacedRun placed;
+      if (run || !options_.name_count) {
+        Result<SpaceStatus> status = FetchStatus();
+        ROSTRUM_RETURN_IF_ERROR(status);
+        placed.nodes = std::move(status->nodes);
+        Result<StageHosts> hosts = SelectStageHosts(placed.nodes, silent_hosts_, call_);
+        ROSTRUM_RETURN_IF_ERROR(hosts);
+        placed.hosts = *std::move(hosts);
+      }
+      const uint64_t name_count =
+          options_.name_count.value_or(placed.hosts.CountUsableHosts() * options_.ranks_per_host);
+      if (name_count == 0 && !options_.name_count)
+        return Status(ErrorCode::kUnavailable, "--name-count auto has found no usable host");
+      if (std::exchange(name_count_, name_count) == name_count && run) {
+        silent_hosts_.clear();
+        placed.run = *std::move(run);
+        return placed;
+      }
+      Result<Run> next_run = BeginRun();
+      ROSTRUM_RETURN_IF_ERROR(next_run);
+      run = *std::move(next_run);
+    }
+  }
+
+  Result<Run> BeginRun() {
+    AnnounceRun(next_run_);
+    BeginRunOptions options{options_.accepts_loss ? LossPolicy::kAccept : LossPolicy::kFail, run_};
+    Result<Run> run = client_.BeginRun(options_.stream, name_count_, options, call_);
+    if (run.code() == ErrorCode::kLost && !options_.accepts_loss) {
+      Report("has no successor yet: " + run.status().message());
+      options.loss_policy = LossPolicy::kWait;  // A final loss fails at once again.
+      run = client_.BeginRun(options_.stream, name_count_, options, call_);
+    }
+    ROSTRUM_RETURN_IF_ERROR(run);
+    run_ = run->id;
+    if (run_ != next_run_) AnnounceRun(run_);  // A recovery skips run ids.
+    next_run_ = run_ + 1;
+    return run;
+  }
+
+  void AnnounceRun(RunId run) {
+    announced_run_ = run;
+    heartbeats_.SetHeartbeat(RunHeartbeat{run});
+  }
+
   // A standby that missed the code would run the stage again. One with its own copy of the space
   // directory sees only the heartbeats.
   void PublishExitCode(int exit_code) {
@@ -120,14 +172,12 @@ class RunSupervisor {
     std::this_thread::sleep_for(kFinalHeartbeatCount * GetHeartbeatInterval(settings_));
   }
 
-  Result<RunOutcome> ExecuteRun(const Run& run) {
-    const Result<SpaceStatus> status = FetchStatus();
-    ROSTRUM_RETURN_IF_ERROR(status);
-    DeathFilter deaths(status->nodes);
+  Result<RunOutcome> ExecuteRun(const PlacedRun& placed) {
+    const Run& run = placed.run;
+    DeathFilter deaths(placed.nodes);
     Report(run.step ? fmt::format("resumes from step {}", *run.step) : "starts");
-    StageProcess process(space_, options_.stream, run);
-    ROSTRUM_RETURN_IF_ERROR(
-        process.Start(options_.command, status->nodes, std::exchange(silent_hosts_, {}), call_));
+    StageProcess process(space_, options_, run, name_count_);
+    ROSTRUM_RETURN_IF_ERROR(process.Start(placed.hosts, call_));
     while (true) {
       if (const std::optional<int> exit_code = process.WaitForExit(GetHeartbeatInterval(settings_)))
         return RunOutcome{*exit_code, fmt::format("the command exited with code {}", *exit_code)};
@@ -183,10 +233,10 @@ class RunSupervisor {
     const Result<uint64_t> writer_count = admin_.Call(
         session::CountLiveWritersRequest{options_.stream, run_, settings_.failure_timeout});
     if (!writer_count.ok()) return {};
-    if (*writer_count < options_.name_count) {
+    if (*writer_count < name_count_) {
       return MakeError(ErrorCode::kUnavailable,
                        "{} died, and the other hosts write only {} of the {} names",
-                       SummarizeList(dead_names), *writer_count, options_.name_count);
+                       SummarizeList(dead_names), *writer_count, name_count_);
     }
     deaths.IgnoreDeaths(dead_names);
     return {};
@@ -206,6 +256,8 @@ class RunSupervisor {
   const ExitRecord exit_record_{space_, options_.stream};
   RunId run_ = 0;  // The newest that this process knows.
   RunId next_run_ = 1;
+  RunId announced_run_ = 0;  // Of the heartbeats.
+  uint64_t name_count_ = 0;  // Of `run_`, if this process has begun it.
   uint32_t attempt_count_ = 0;
   std::vector<std::string> silent_hosts_;  // They have ended the run, and the next one avoids them.
 };

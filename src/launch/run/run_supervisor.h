@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,7 +13,10 @@ namespace rostrum {
 
 struct StageOptions {
   std::string stream;
-  uint64_t name_count = 0;
+  // Without a value, each run has `ranks_per_host` names for each of its hosts.
+  std::optional<uint64_t> name_count;
+  uint32_t ranks_per_host = 1;
+  bool accepts_loss = false;   // Otherwise it waits while the loss of a step is not final.
   uint32_t attempt_limit = 5;  // The runs that this process begins.
   std::vector<std::string> command;
 };

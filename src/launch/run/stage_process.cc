@@ -7,8 +7,6 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <csignal>
 #include <cstdlib>
-#include <map>
-#include <set>
 #include <thread>
 #include <utility>
 
@@ -36,63 +34,12 @@ exec "$(PATH=$ROSTRUM_SRUN_PATH; command -v srun)" --job-name="$ROSTRUM_STEP_NAM
 
 // srun and mpirun pass SIGTERM on at once, and then wait for the dead host for 30 s or more.
 constexpr Duration kTerminationTimeout = std::chrono::seconds(1);
-// An outage of slurmctld must not use up the attempts.
-constexpr Duration kSlurmRetryDelay = std::chrono::seconds(5);
-
-struct HostSelection {
-  std::vector<std::string> healthy_hosts;
-  std::vector<std::string> failed_job_hosts;  // Slurm has not noticed their failure.
-  bool has_failures = false;  // $SLURM_NODELIST also keeps the hosts that the job has lost.
-};
-
-// A host of the job has the name that Slurm uses, which need not be its host name.
-HostSelection SelectHosts(const std::vector<NodeStatus>& nodes,
-                          const std::vector<std::string>& silent_hosts,
-                          const std::vector<Host>& job_hosts) {
-  std::set<std::string_view> job_names;
-  for (const Host& host : job_hosts) job_names.insert(host.name);
-  // Slurm uses short host names by default.
-  const auto find_job_name = [&](const std::string& host) {
-    const std::string short_name = host.substr(0, host.find('.'));
-    return !job_names.contains(host) && job_names.contains(short_name) ? short_name : host;
-  };
-  HostSelection selection;
-  std::map<std::string, bool> health_by_host;
-  for (const std::string& host : silent_hosts) {
-    if (const std::string name = find_job_name(host); job_names.contains(name))
-      health_by_host[name] = false;
-  }
-  for (const NodeStatus& node : nodes) {
-    const NodeContact& contact = node.entry.contact;
-    const std::string host =
-        job_names.contains(contact.name) ? contact.name : find_job_name(contact.host);
-    bool& is_healthy = health_by_host[host];
-    if (node.is_ready && !std::exchange(is_healthy, true)) selection.healthy_hosts.push_back(host);
-  }
-  for (const auto& [host, is_healthy] : health_by_host) {
-    selection.has_failures |= !is_healthy;
-    if (!is_healthy && job_names.contains(host)) selection.failed_job_hosts.push_back(host);
-  }
-  return selection;
-}
-
-// Returns no host outside a job, or in a container without Slurm's commands.
-Result<std::vector<Host>> ListJobHosts(const CallOptions& call) {
-  const TimePoint deadline = AddTimeout(Clock::now(), call.timeout);
-  while (!GetSlurmJobId().empty()) {
-    Result<std::vector<Host>> hosts = ListSlurmHosts();
-    if (hosts.code() == ErrorCode::kIoError) break;
-    if (hosts.ok() || Clock::now() >= deadline || PollUntil(call.is_interrupted, kSlurmRetryDelay))
-      return hosts;
-    PrintError("warning: retrying after: " + hosts.status().message());
-  }
-  return std::vector<Host>();
-}
 
 // Slurm takes minutes to notice a failed host. Until then it would start tasks there, and the
 // step of the previous run keeps its cores.
-Status AdaptToSlurm(ProcessOptions& options, const std::vector<Host>& job_hosts,
-                    const HostSelection& hosts, const fs::path& run_directory) {
+Status AdaptToSlurm(ProcessOptions& options, const StageHosts& hosts,
+                    const fs::path& run_directory) {
+  const std::vector<Host>& job_hosts = hosts.job_hosts;
   auto& environment = options.environment;
   // After `sbatch --export`, srun passes only the listed variables to the ranks.
   if (std::string list = GetEnvironmentValue("SLURM_EXPORT_ENV");
@@ -106,7 +53,7 @@ Status AdaptToSlurm(ProcessOptions& options, const std::vector<Host>& job_hosts,
   environment["SLURM_OVERLAP"] = "1";
   if (!job_hosts.front().job_component) {
     for (const char* name : {"SLURM_JOB_NUM_NODES", "SLURM_NNODES"})
-      environment[name] = std::to_string(job_hosts.size() - hosts.failed_job_hosts.size());
+      environment[name] = std::to_string(hosts.CountUsableHosts());
   }
 
   const fs::path wrapper_path = run_directory / "srun";
@@ -155,11 +102,13 @@ std::string MakeStagePrefix(const SpaceDirectory& space, const std::string& stre
   return fmt::format("run-{:08x}-", static_cast<uint32_t>(HashText(space.GetId() + stream)));
 }
 
-StageProcess::StageProcess(const SpaceDirectory& space, std::string stream, const Run& run)
+StageProcess::StageProcess(const SpaceDirectory& space, const StageOptions& options, const Run& run,
+                           uint64_t name_count)
     : space_path_(space.path()),
-      stream_(std::move(stream)),
+      options_(options),
       run_(run),
-      slurm_step_prefix_(MakeStagePrefix(space, stream_)),
+      name_count_(name_count),
+      slurm_step_prefix_(MakeStagePrefix(space, options.stream)),
       directory_(space.path() / kLogDirectory / (slurm_step_prefix_ + std::to_string(run.id))) {}
 
 StageProcess::~StageProcess() {
@@ -179,11 +128,7 @@ std::optional<int> StageProcess::WaitForExit(Duration timeout) {
   return process_->WaitForExit(timeout);
 }
 
-Status StageProcess::Start(std::vector<std::string> command, const std::vector<NodeStatus>& nodes,
-                           const std::vector<std::string>& silent_hosts, const CallOptions& call) {
-  const Result<std::vector<Host>> job_hosts = ListJobHosts(call);
-  ROSTRUM_RETURN_IF_ERROR(job_hosts);
-  const HostSelection hosts = SelectHosts(nodes, silent_hosts, *job_hosts);
+Status StageProcess::Start(const StageHosts& hosts, const CallOptions& call) {
   const fs::path hostfile_path = directory_ / "hostfile";
   for (const fs::path& directory : {directory_.parent_path(), directory_}) {
     ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
@@ -192,20 +137,28 @@ Status StageProcess::Start(std::vector<std::string> command, const std::vector<N
   ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(
       hostfile_path, AsBytes(fmt::format("{}\n", fmt::join(hosts.healthy_hosts, "\n")))));
 
-  ProcessOptions options{.arguments = std::move(command),
-                         .has_own_session = true,
-                         .environment = {{"ROSTRUM_RUN", fmt::format("{}:{}", stream_, run_.id)},
-                                         {"ROSTRUM_START_STEP", std::nullopt},
-                                         {"ROSTRUM_HOSTFILE", hostfile_path},
-                                         {"ROSTRUM_SPACE", space_path_},
-                                         // The ranks of srun are not descendants of the command.
-                                         {"ROSTRUM_OOM_SCORE_ADJ", "1000"}},
-                         .is_first_oom_victim = true};
+  ProcessOptions options{
+      .arguments = options_.command,
+      .has_own_session = true,
+      .environment = {{"ROSTRUM_RUN", fmt::format("{}:{}", options_.stream, run_.id)},
+                      {"ROSTRUM_NAME_COUNT", std::to_string(name_count_)},
+                      {"ROSTRUM_START_STEP", std::nullopt},
+                      {"ROSTRUM_HOSTFILE", hostfile_path},
+                      {"ROSTRUM_SPACE", space_path_},
+                      // The ranks of srun are not descendants of the command.
+                      {"ROSTRUM_OOM_SCORE_ADJ", "1000"}},
+      .is_first_oom_victim = true};
   if (run_.step) options.environment["ROSTRUM_START_STEP"] = std::to_string(*run_.step);
-  if (!job_hosts->empty()) {
+  if (!hosts.job_hosts.empty()) {
     if (const Status status = CancelEarlierSteps(slurm_step_prefix_, run_.id, call); !status.ok())
       PrintError("warning: the steps of earlier runs may continue: " + status.message());
-    ROSTRUM_RETURN_IF_ERROR(AdaptToSlurm(options, *job_hosts, hosts, directory_));
+    ROSTRUM_RETURN_IF_ERROR(AdaptToSlurm(options, hosts, directory_));
+    // The job's own counts are for the hosts that it had at its start.
+    if (!options_.name_count) {
+      for (const char* name : {"SLURM_NTASKS", "SLURM_NPROCS"})
+        options.environment[name] = std::to_string(name_count_);
+      options.environment["SLURM_NTASKS_PER_NODE"] = std::to_string(options_.ranks_per_host);
+    }
   }
   AdoptOrphans();
   Result<Process> process = Process::Spawn(options);

@@ -6,7 +6,8 @@
 #include <vector>
 
 #include "launch/process.h"
-#include "protocol/admin_messages.h"
+#include "launch/run/run_supervisor.h"
+#include "launch/run/stage_hosts.h"
 #include "protocol/space_directory.h"
 
 namespace rostrum {
@@ -17,21 +18,21 @@ std::string MakeStagePrefix(const SpaceDirectory& space, const std::string& stre
 // The command of one run. The destructor ends it and its descendants.
 class StageProcess {
  public:
-  StageProcess(const SpaceDirectory& space, std::string stream, const Run& run);
+  StageProcess(const SpaceDirectory& space, const StageOptions& options, const Run& run,
+               uint64_t name_count);
   StageProcess(const StageProcess&) = delete;
   StageProcess& operator=(const StageProcess&) = delete;
   ~StageProcess();
 
-  // Tells `command` its run, and the hosts of those `nodes` that are ready. In a Slurm job it
-  // avoids the `silent_hosts` that have no such node.
-  Status Start(std::vector<std::string> command, const std::vector<NodeStatus>& nodes,
-               const std::vector<std::string>& silent_hosts, const CallOptions& call);
+  // Tells the command its run and its hosts.
+  Status Start(const StageHosts& hosts, const CallOptions& call);
   std::optional<int> WaitForExit(Duration timeout);
 
  private:
   const std::filesystem::path space_path_;
-  const std::string stream_;
+  const StageOptions& options_;
   const Run run_;
+  const uint64_t name_count_;
   const std::string slurm_step_prefix_;    // The run id follows it.
   const std::filesystem::path directory_;  // Holds the files of this run, and has its step name.
   std::optional<Process> process_;

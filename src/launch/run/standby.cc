@@ -11,7 +11,9 @@ Standby::Action Standby::Observe(RunId current_run, const RunObservation& observ
   const bool has_heartbeat = heartbeat && heartbeat->run >= current_run;
   const bool has_finished = has_heartbeat && heartbeat->exit_code;
   if (std::exchange(is_starting_, false)) {
-    if (current_run == 0 || has_finished) return Action::kBeginRun;
+    // A standby that is already waiting may be about to get the same signal, so it takes its time.
+    if (current_run == 0 || has_finished || (has_heartbeat && heartbeat->is_released))
+      return Action::kBeginRun;
     replaceable_run_ = current_run;
   }
   if (has_finished) return Action::kExit;
