@@ -1,7 +1,9 @@
 #include "client/runs.h"
 
+#include <algorithm>
 #include <charconv>
 #include <cstdlib>
+#include <cstring>
 #include <string>
 
 #include "client/client_impl.h"
@@ -14,13 +16,16 @@ namespace {
 // The client reads the previous run itself, so a request that a frozen node sends late names a run
 // that is no longer the current one.
 Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t name_count,
-                       std::optional<RunId> previous_run, const CallOptions& call) {
+                       const BeginRunOptions& options, const CallOptions& call) {
+  const std::optional<RunId> previous_run = options.previous_run;
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
   if (name_count == 0) {
     return Status(ErrorCode::kInvalidArgument, "name_count is 0; it must be at least 1");
   }
-  BeginRunRequest request{
-      .stream = std::string(stream), .name_count = name_count, .token = client::GenerateRandomId()};
+  BeginRunRequest request{.stream = std::string(stream),
+                          .name_count = name_count,
+                          .token = client::GenerateRandomId(),
+                          .loss_policy = options.loss_policy};
   client::CallContext context(call);
   while (true) {
     const Result<RunState> state = impl.Call(session::GetRunRequest{request.stream}, context);
@@ -32,9 +37,14 @@ Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t nam
     request.previous_run = state->run.id;
     request.call_epoch = state->epoch;
     request.refusal_count = state->refusal_count;
-    const Result<std::optional<Run>> run = impl.Call(session::BeginRunRequest{request}, context);
+    Result<std::optional<Run>> run = impl.Call(session::BeginRunRequest{request}, context);
     ROSTRUM_RETURN_IF_ERROR(run);
-    if (*run) return **run;
+    if (*run) {
+      std::ranges::sort((*run)->names, [](const std::string& left, const std::string& right) {
+        return strverscmp(left.c_str(), right.c_str()) < 0;
+      });
+      return std::move(**run);
+    }
     if (context.HasExpired()) {
       return MakeError(ErrorCode::kUnavailable,
                        "another call replaced run {} of stream {:?} before the timeout",
@@ -63,12 +73,17 @@ Result<RunId> client::ResolveRun(std::string_view name, std::optional<RunId> run
 
 Result<Run> Client::BeginRun(std::string_view stream, uint64_t name_count,
                              const CallOptions& call) {
-  return ReplaceRun(*impl_, stream, name_count, std::nullopt, call);
+  return ReplaceRun(*impl_, stream, name_count, {}, call);
+}
+
+Result<Run> Client::BeginRun(std::string_view stream, uint64_t name_count,
+                             const BeginRunOptions& options, const CallOptions& call) {
+  return ReplaceRun(*impl_, stream, name_count, options, call);
 }
 
 Result<Run> Client::BeginRun(std::string_view stream, uint64_t name_count, RunId previous_run,
                              const CallOptions& call) {
-  return ReplaceRun(*impl_, stream, name_count, previous_run, call);
+  return ReplaceRun(*impl_, stream, name_count, {.previous_run = previous_run}, call);
 }
 
 Result<RunStatus> Client::GetRun(std::string_view stream, const CallOptions& call) {

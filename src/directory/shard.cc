@@ -1,7 +1,6 @@
 #include "directory/shard.h"
 
 #include "base/scope_exit.h"
-#include "directory/runs/state/run_problems.h"
 #include "directory/state/map_update.h"
 #include "directory/state/shard_snapshot.h"
 
@@ -196,7 +195,7 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
         status->divergent_voters.push_back(voter);
       }
     }
-    if (leader_) status->problems = ListRunProblems(*state_, leader_->context().GetLogTime());
+    if (leader_) status->problems = leader_->runs().ListProblems();
     status->usage = {state_->GetMemoryBytes(), snapshot_count_, is_taking_snapshot_,
                      state_->memory_budget_bytes()};
     if (leader_) status->usage.retired_input_bytes = leader_->pin_resolver().SumRetiredInputBytes();

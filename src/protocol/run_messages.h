@@ -48,6 +48,7 @@ struct BeginRunRequest {
   RunId previous_run = 0;
   Epoch call_epoch{};
   uint64_t refusal_count = 0;
+  LossPolicy loss_policy = LossPolicy::kFail;
 };
 
 struct RollBackRequest {
@@ -68,6 +69,7 @@ struct FindCompleteStepRequest {
   std::string pattern;
   uint64_t name_count = 0;
   Epoch epoch{};  // The answer reflects a map at least as new.
+  LossPolicy loss_policy = LossPolicy::kFail;
 };
 
 // Tells the home shard that the sender's pending steps have changed.
@@ -79,7 +81,7 @@ struct ReportStepsRequest {
   std::string stream;
 };
 
-// The home shard sends the following three to every shard.
+// The home shard sends the following requests to every shard.
 
 // For each step of the current run above its newest complete step, the number of names that have
 // committed it. Loss and retention never lower a count.
@@ -96,6 +98,7 @@ struct SyncRunRecordReply {
   RunId last_deleted_run = 0;  // The highest id that ended with a deletion of the stream.
   std::optional<int64_t> max_pending_step;
   std::optional<Epoch> closure_epoch;  // Set if the stream is closed in the shard's map.
+  NameCensus census;
 };
 
 // Returns once the shard has applied `record` or a newer one, and finished its rollback.
@@ -127,6 +130,7 @@ struct StepCount {
   std::map<ObjectId, std::string> inputs;
   // A recovery, possibly of an exporting space, skipped higher numbers of a version's name.
   bool precedes_skipped_versions = false;
+  std::vector<std::string> names;  // Of the assessed versions, if the request `lists_names`.
 
   uint64_t GetTotal() const {
     return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;
@@ -151,6 +155,7 @@ struct CountStepsRequest {
   bool lists_holders = false;
   // Also lists the steps of the stream's superseded versions, without counting those versions.
   bool lists_superseded_steps = false;
+  bool lists_names = false;
 };
 
 // A linearizable read of the names of the pinned inputs from which `object` can be regenerated. The
@@ -170,6 +175,8 @@ struct PublisherCounts {
   // The part of `name_counts` that no longer remembers whether it put the step.
   std::map<int64_t, uint64_t> forgotten_counts;
   std::optional<int64_t> max_forgotten_step;  // Whether or not it was requested.
+  std::vector<std::string>
+      names;  // Those that have a requested step, if the request `lists_names`.
 };
 
 // A linearizable read of the steps that one page of the matching names after `start_after` have
@@ -182,6 +189,24 @@ struct CountPublishersRequest {
   std::string pattern;
   std::vector<int64_t> steps;
   std::string start_after;
+  bool lists_names = false;
+};
+
+struct RetiredSteps {
+  Duration log_time{};
+  // The number of versions by step. It has no value if the shard no longer knows them all.
+  std::optional<std::map<int64_t, uint64_t>> counts;
+};
+
+// A linearizable read of the matching versions with a step that have retired after the shard's
+// element of `start_times`, which are log times. Without those, it only reads the log time.
+struct CountRetiredStepsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "CountRetiredSteps"};
+  using Reply = RetiredSteps;
+
+  GroupId shard{};
+  std::vector<std::string> patterns;
+  std::vector<Duration> start_times;
 };
 
 namespace session {

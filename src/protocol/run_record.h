@@ -1,6 +1,7 @@
 // The runs and rollbacks of a stream. Logs and snapshots store these, so only append to them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <limits>
@@ -35,6 +36,21 @@ struct RunDefinition {
   uint64_t token = 0;     // Of the BeginRunRequest.
   uint64_t name_count = 0;
   std::optional<int64_t> resume_step;
+  // 0 unless more than `name_count` names have put one step, or have each put several. Then it is
+  // their number, and the run takes no new step.
+  uint64_t observed_name_count = 0;
+
+  // The number of names that a complete step has.
+  uint64_t GetRequiredNameCount() const { return std::max(name_count, observed_name_count); }
+};
+
+// One shard's evidence of how many names the current run has, besides its pending steps.
+struct NameCensus {
+  uint64_t recurring_name_count = 0;  // The names that have put more than one step.
+  // By step, the number of names that had put it when it completed. It has the latest
+  // RunRecord::completed_steps, and all since the run's name_count was found to be exceeded.
+  std::map<int64_t, uint64_t> completion_counts;
+  std::map<int64_t, uint64_t> late_counts;  // By complete step, the names that put it afterwards.
 };
 
 // `keep_steps` complete steps from `step` upwards have been found readable.

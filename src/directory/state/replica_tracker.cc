@@ -98,6 +98,7 @@ void ReplicaTracker::RemoveVersion(VersionId id) {
   effects_.removed_versions.push_back({row.object, row.version, row.size, row.checksum,
                                        row.commit_time, row.kind, row.chunk_size_log2,
                                        std::string(GetStreamName(catalog_.GetNameOf(id).name()))});
+  if (!catalog_.IsDetached(id)) RecordRetiredStep(id);
   // No fence is needed: an offer finds no record, and PutHistory stops a repeated commit.
   for (const Replica& replica : catalog_.GetVersion(id).replicas) DropReplica(id, replica);
   surplus_versions_.erase(id);
@@ -107,7 +108,14 @@ void ReplicaTracker::RemoveVersion(VersionId id) {
   is_counted_as_lost_[ToInteger(id)] = false;
 }
 
+void ReplicaTracker::RecordRetiredStep(VersionId id) {
+  const VersionRow& row = catalog_.GetVersion(id);
+  if (row.step_state == StepState::kCurrent)
+    effects_.retired_steps.push_back({std::string(catalog_.GetNameOf(id).name()), row.step});
+}
+
 void ReplicaTracker::DetachVersion(VersionId id) {
+  RecordRetiredStep(id);
   counters_.SubtractVersion(id, GetCountedHealth(id));
   catalog_.DetachVersion(id);
   effects_.retired_inputs.push_back(lineage_.GetOriginalId(catalog_.GetVersion(id).object));

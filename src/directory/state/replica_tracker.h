@@ -92,6 +92,7 @@ class ReplicaTracker {
   void ChargeLineage(VersionId id, int64_t sign);
   void UpdateLineage(VersionId id);
   void UpdateHealth(VersionId id);
+  void RecordRetiredStep(VersionId id);
 
   const ClusterMap& map_;
   Catalog& catalog_;

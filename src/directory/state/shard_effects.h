@@ -20,6 +20,11 @@ struct RemovedVersion {
   std::string stream;
 };
 
+struct RetiredStep {
+  std::string name;
+  int64_t step = 0;
+};
+
 // The results of one log entry that the shard's leader must act on.
 struct ShardEffects {
   bool has_new_version = false;
@@ -29,8 +34,10 @@ struct ShardEffects {
   std::vector<ObjectId> retired_inputs;      // Pins keep their replicas.
   std::vector<std::string> returned_names;   // See ReturnedVersions.
   std::vector<std::string> lost_names;       // New, and only entries that a recovery lost had them.
+  std::vector<RetiredStep> retired_steps;    // Of the versions that counted for their step.
 
   void Clear() {
+    retired_steps.clear();
     has_new_version = false;
     drops.clear();
     lost_names.clear();

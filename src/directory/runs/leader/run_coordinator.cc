@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "directory/runs/leader/name_census.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -15,11 +16,13 @@ namespace {
 // Bounds the rate at which a busy stream's updates reach every shard.
 constexpr Duration kMinUpdateInterval = std::chrono::milliseconds(5);
 
-void AddCompleteSteps(std::vector<int64_t> steps, RunRecord& record) {
-  if (steps.empty()) return;
-  record.oldest_complete_step = record.oldest_complete_step.value_or(steps.front());
-  record.newest_complete_step = steps.back();
-  record.completed_steps = std::move(steps);
+// A run's first steps take this long to complete if its ranks start at different times.
+constexpr Duration kMaxExpectedIncompleteTime = std::chrono::seconds(2);
+
+Status MakeLockTimeoutError(const std::string& stream) {
+  return MakeError(ErrorCode::kUnavailable,
+                   "an earlier change to the runs of stream {:?} has not reached every shard",
+                   stream);
 }
 
 Status CheckNotDerived(const std::string& stream, const std::vector<SyncRunRecordReply>& replies) {
@@ -36,6 +39,12 @@ Status CheckFirstStart(const BeginRunRequest& request, const RunRecord& record,
   constexpr std::string_view kRemedy =
       "Nothing was retired. To start again, delete the stream or roll it back to before its first "
       "step";
+  if (!found.loss_error.ok()) {
+    return MakeError(ErrorCode::kLost,
+                     "{}. Nothing was retired. To skip that step instead, pass "
+                     "accept_loss=True or --accept-loss",
+                     found.loss_error.message());
+  }
   if (found.lost_step) {
     return MakeError(ErrorCode::kLost,
                      "no complete step of stream {:?} is readable: step {} has a lost version. {}",
@@ -43,6 +52,13 @@ Status CheckFirstStart(const BeginRunRequest& request, const RunRecord& record,
   }
   if (!found.recovery_error.ok()) {
     return MakeError(ErrorCode::kLost, "{}. {}", found.recovery_error.message(), kRemedy);
+  }
+  if (record.oldest_complete_step && record.run.observed_name_count != 0) {
+    return MakeError(ErrorCode::kRetired,
+                     "run {} of stream {:?} had name_count={}, but {} names, and no live step has "
+                     "them all. {}",
+                     record.run.id, request.stream, record.run.name_count,
+                     record.run.observed_name_count, kRemedy);
   }
   if (record.oldest_complete_step) {
     return MakeError(ErrorCode::kRetired,
@@ -94,6 +110,14 @@ Revision RunCoordinator::Transaction::GetNextRevision() const {
   return std::max(record.revision, GetGenerationStart<Revision>(GetRecoveryGeneration(epoch))) + 1;
 }
 
+void RunCoordinator::StepProgress::ApplyTo(RunRecord& record) const {
+  record.run.observed_name_count = observed_name_count;
+  if (complete_steps.empty()) return;
+  record.oldest_complete_step = record.oldest_complete_step.value_or(complete_steps.front());
+  record.newest_complete_step = complete_steps.back();
+  record.completed_steps = complete_steps;
+}
+
 RunCoordinator::RunCoordinator(const LeaderContext& context, LeaderClient& leaders,
                                StepSearch& search)
     : context_(context),
@@ -113,16 +137,13 @@ Task<Result<Reply>> RunCoordinator::RunTransaction(
   // Callers repeat their requests, so a queue without a timeout would grow while a shard is down.
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
   while (!locked_streams_.insert(stream).second) {
-    if (context_.loop().HasPassed(deadline)) {
-      co_return MakeError(
-          ErrorCode::kUnavailable,
-          "an earlier change to the runs of stream {:?} has not reached every shard", stream);
-    }
+    if (context_.loop().HasPassed(deadline)) co_return MakeLockTimeoutError(stream);
     co_await unlocked_.Wait(deadline);
   }
   const ScopeExit unlock([&] {
     locked_streams_.erase(stream);
     unlocked_.NotifyAll();
+    synced_.NotifyAll();
   });
   // A restarted node can lead a shard before it has the map, which has the recovery generations.
   if (context_.view().map().epoch < std::max(context_.state().map().epoch, Epoch{1})) {
@@ -165,6 +186,13 @@ Task<Status> RunCoordinator::SyncShards(Transaction& transaction, int64_t start_
     }
     transaction.replies.push_back(std::move(*reply));
   }
+  if (transaction.record.revision != 0) {
+    Observation& observation = observations_[transaction.stream];
+    observation.epoch = transaction.epoch;
+    observation.synced_revision = transaction.record.revision;
+    observation.next_run = transaction.GetNextRunId();
+    synced_.NotifyAll();
+  }
   co_return Status();
 }
 
@@ -182,17 +210,59 @@ Task<Status> RunCoordinator::CommitRecord(Transaction& transaction, RunRecord re
   co_return status;
 }
 
+// Every training rank calls this for each batch, so it usually involves no lock and no other shard.
 Task<Result<RunState>> RunCoordinator::GetRun(GetRunRequest request) {
-  return RunTransaction(request.stream, &RunCoordinator::DescribeRun, request);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  while (true) {
+    if (const std::optional<RunState> state = ReadSyncedRun(request.stream)) co_return *state;
+    if (!locked_streams_.contains(request.stream)) break;
+    if (context_.loop().HasPassed(deadline)) co_return MakeLockTimeoutError(request.stream);
+    co_await synced_.Wait(deadline);
+  }
+  auto transaction = RunTransaction(request.stream, &RunCoordinator::DescribeRun, request);
+  co_return co_await transaction;
+}
+
+// A caller may put in the returned run at once, and takes the rolled-back versions for retired.
+std::optional<RunState> RunCoordinator::ReadSyncedRun(const std::string& stream) const {
+  const ShardState& state = context_.state();
+  if (context_.view().map().epoch < std::max(state.map().epoch, Epoch{1})) return std::nullopt;
+  const Transaction current = ReadRecord(stream);
+  const RunRecord& record = current.record;
+  // A recovery has lost the end of this shard's log, and copied the record from another shard.
+  if (state.runs().GetStream(stream).record.revision > record.revision) return std::nullopt;
+  const RunId next_run =
+      std::max(current.GetNextRunId(), state.runs().GetLastDeletedRun(stream) + 1);
+  if (record.revision == 0) return MakeRunState(current, next_run);
+  const auto entry = observations_.find(stream);
+  if (entry == observations_.end() || state.map().MayBeDeletedAfter(stream, entry->second.epoch) ||
+      entry->second.synced_revision < std::max(record.run.revision, record.rollback.revision)) {
+    return std::nullopt;
+  }
+  return MakeRunState(current, std::max(next_run, entry->second.next_run));
+}
+
+RunState RunCoordinator::MakeRunState(const Transaction& transaction, RunId next_run) const {
+  const RunDefinition& run = transaction.record.run;
+  return {{run.id, run.resume_step, run.name_count, transaction.record.rollback_count, next_run},
+          transaction.epoch,
+          context_.state().runs().GetStream(transaction.stream).refusal_count};
 }
 
 Task<Result<RunState>> RunCoordinator::DescribeRun(Transaction& transaction,
                                                    GetRunRequest /*request*/) {
-  const RunDefinition& run = transaction.record.run;
-  co_return RunState{{run.id, run.resume_step, run.name_count, transaction.record.rollback_count,
-                      transaction.GetNextRunId()},
-                     transaction.epoch,
-                     context_.state().runs().GetStream(transaction.stream).refusal_count};
+  co_return MakeRunState(transaction, transaction.GetNextRunId());
+}
+
+Task<Result<std::optional<Run>>> RunCoordinator::DescribeBegunRun(const Transaction& transaction) {
+  Run run{transaction.record.run.id, transaction.record.run.resume_step};
+  if (run.step) {
+    auto names = co_await search_.ListStepNames(transaction.stream, *run.step);
+    ROSTRUM_CO_RETURN_IF_ERROR(names);
+    run.names = std::move(*names);
+  }
+  co_return std::optional(std::move(run));
 }
 
 Task<Result<std::optional<Run>>> RunCoordinator::BeginRun(BeginRunRequest request) {
@@ -205,9 +275,10 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
   if (context_.state().map().MayBeDeletedAfter(request.stream, request.call_epoch))
     co_return std::optional<Run>();
   if (current.run.id != request.previous_run) {
+    if (current.run.id != 0 && current.run.token == request.token)
+      co_return co_await DescribeBegunRun(transaction);
     for (const auto& [run, start_time] : context_.state().runs().GetStream(request.stream).runs) {
       if (run.token != request.token) continue;
-      if (run.id == current.run.id) co_return std::optional(Run{run.id, run.resume_step});
       co_return MakeError(ErrorCode::kFenced, "run {} of stream {:?} has been replaced by run {}",
                           run.id, request.stream, current.run.id);
     }
@@ -256,15 +327,14 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
   record.max_abandoned_step.reset();
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   ScheduleUpdate(request.stream);
-  co_return std::optional(Run{record.run.id, record.run.resume_step});
+  co_return co_await DescribeBegunRun(transaction);
 }
 
 Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction& transaction,
                                                               const BeginRunRequest& request) {
   RunPlan plan{CheckNotDerived(request.stream, transaction.replies)};
   if (!plan.refusal.ok()) co_return plan;
-  const auto found = co_await search_.FindResumeStep(request.stream, request.name_count,
-                                                     transaction.record.is_fenced);
+  const auto found = co_await search_.FindResumeStep(request, transaction.record.is_fenced);
   ROSTRUM_CO_RETURN_IF_ERROR(found);
   plan.resume_step = found->step;
   if (transaction.record.run.id == 0) {
@@ -299,16 +369,16 @@ Task<Status> RunCoordinator::CommitRefusal(Transaction& transaction, Status refu
 // Afterwards no put commits, no step retires for keep_steps, and the complete steps are final.
 Task<Status> RunCoordinator::FenceRun(Transaction& transaction) {
   while (true) {
-    Result<std::vector<int64_t>> steps = co_await CollectCompleteSteps(transaction);
-    ROSTRUM_CO_RETURN_IF_ERROR(steps);
+    const Result<StepProgress> progress = co_await CollectCompleteSteps(transaction);
+    ROSTRUM_CO_RETURN_IF_ERROR(progress);
     if (transaction.record.is_fenced && transaction.record.incomplete_steps.empty() &&
-        steps->empty())
+        !progress->Changes(transaction.record))
       co_return Status();
     RunRecord record = transaction.record;
     record.is_fenced = true;
     record.floor = {};
     record.incomplete_steps.clear();  // An interrupted call may have had another name_count.
-    AddCompleteSteps(std::move(*steps), record);
+    progress->ApplyTo(record);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   }
 }
@@ -390,24 +460,26 @@ Task<Status> RunCoordinator::PrepareRollback(Transaction& transaction,
 }
 
 // Each name's steps increase, so once all names have a step, the counts of lower steps are final.
-Task<Result<std::vector<int64_t>>> RunCoordinator::CollectCompleteSteps(Transaction& transaction) {
+Task<Result<RunCoordinator::StepProgress>> RunCoordinator::CollectCompleteSteps(
+    Transaction& transaction) {
   std::vector<int64_t> steps;
+  RunDefinition run = transaction.record.run;
   int64_t counted_step = kMinStep;  // Earlier pages had no complete step up to here.
   bool is_repeat = false;
   while (true) {
-    PendingSteps totals;
+    const PendingSteps totals = SumPendingSteps(transaction.replies);
     int64_t page_end = kMaxStep;  // Every shard has reported up to here.
     for (const SyncRunRecordReply& reply : transaction.replies) {
-      for (const auto& [step, count] : reply.pending_steps) totals[step] += count;
       if (reply.pending_steps.size() == SyncRunRecordReply::kMaxStepCount) {
         page_end = std::min(page_end, reply.pending_steps.rbegin()->first);
       }
     }
+    run.observed_name_count = CountExcessNames(run, transaction.replies);
     for (const auto& [step, count] : totals) {
-      if (step <= page_end && count >= transaction.record.run.name_count) steps.push_back(step);
+      if (step <= page_end && count >= run.GetRequiredNameCount()) steps.push_back(step);
     }
     if (steps.empty() ? page_end == kMaxStep : is_repeat || counted_step == kMinStep) {
-      co_return steps;
+      co_return StepProgress{std::move(steps), run.observed_name_count};
     }
     // The earlier pages were read before a step on this one was complete, so they were not final.
     is_repeat |= !steps.empty();
@@ -444,15 +516,17 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
                                                                   Duration retry_delay) {
   std::optional<Duration> delay;
   if (transaction.record.run.id == 0) co_return delay;
-  const Result<std::vector<int64_t>> steps = co_await CollectCompleteSteps(transaction);
-  ROSTRUM_CO_RETURN_IF_ERROR(steps);
+  RecordMissingNames(transaction);
+  const Result<StepProgress> progress = co_await CollectCompleteSteps(transaction);
+  ROSTRUM_CO_RETURN_IF_ERROR(progress);
   RunRecord record = transaction.record;
-  AddCompleteSteps(*steps, record);
+  progress->ApplyTo(record);
   // A delayed report can follow a reopening, and count later puts.
   const auto is_in_closure = [&](const SyncRunRecordReply& reply) {
     return reply.closure_epoch == transaction.settings.closure_epoch;
   };
-  record.is_final = transaction.settings.state == StreamState::kClosed && steps->empty() &&
+  record.is_final = transaction.settings.state == StreamState::kClosed &&
+                    progress->complete_steps.empty() &&
                     std::ranges::all_of(transaction.replies, is_in_closure);
   if (record.is_final) {
     record.closure_epoch = transaction.settings.closure_epoch;
@@ -467,23 +541,71 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
 
   const std::optional<uint64_t> keep_steps = transaction.settings.options.keep_steps;
   if (keep_steps && record.newest_complete_step && !record.is_fenced) {
-    // The shards are asked again, because a version can be lost before its step completes.
-    const auto floor =
-        co_await search_.FindFloor(transaction.stream, *record.newest_complete_step, *keep_steps);
-    ROSTRUM_CO_RETURN_IF_ERROR(floor);
-    if (floor->step && (floor->step > record.floor.step || keep_steps != record.floor.keep_steps)) {
-      record.floor = {*floor->step, *keep_steps};
-    }
-    if (floor->has_skipped_step && !delay) delay = retry_delay;
+    const Result<bool> has_skipped_step = co_await RaiseFloor(transaction, *keep_steps, record);
+    ROSTRUM_CO_RETURN_IF_ERROR(has_skipped_step);
+    if (*has_skipped_step && !delay) delay = retry_delay;
   }
-  if (!steps->empty()) delay = Duration::zero();  // They may have been only the first page.
-  if (!steps->empty() || record.is_final != transaction.record.is_final ||
+  // They may have been only the first page, and a put may have preceded the record on some shard.
+  if (progress->Changes(transaction.record)) delay = Duration::zero();
+  if (progress->Changes(transaction.record) || record.is_final != transaction.record.is_final ||
       record.floor != transaction.record.floor ||
       record.closure_epoch != transaction.record.closure_epoch ||
       record.max_abandoned_step != transaction.record.max_abandoned_step) {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   }
   co_return delay;
+}
+
+Task<Result<bool>> RunCoordinator::RaiseFloor(Transaction& transaction, uint64_t keep_steps,
+                                              RunRecord& record) {
+  // Further names may still be unknown, so no step of such a run retires another.
+  if (record.run.observed_name_count != 0) co_return false;
+  // The shards are asked again, because a version can be lost before its step completes.
+  const auto floor = co_await search_.FindFloor(transaction.stream,
+                                                record.newest_complete_step.value(), keep_steps);
+  ROSTRUM_CO_RETURN_IF_ERROR(floor);
+  if (floor->step && (floor->step > record.floor.step || keep_steps != record.floor.keep_steps)) {
+    // One shard may have answered before an excess name's put, and the others after the next step.
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await SyncShards(transaction));
+    if (CountExcessNames(record.run, transaction.replies) == 0)
+      record.floor = {*floor->step, keep_steps};
+  }
+  co_return floor->has_skipped_step;
+}
+
+void RunCoordinator::RecordMissingNames(const Transaction& transaction) {
+  const RunDefinition& run = transaction.record.run;
+  const PendingSteps totals = SumPendingSteps(transaction.replies);
+  Observation& observation = observations_[transaction.stream];
+  if (std::exchange(observation.run_revision, run.revision) != run.revision)
+    observation.incomplete_start_time.reset();
+  observation.max_name_count = 0;
+  for (const auto& [step, count] : totals)
+    observation.max_name_count = std::max(observation.max_name_count, count);
+  if (totals.size() < 2 || observation.max_name_count >= run.name_count ||
+      transaction.record.newest_complete_step != run.resume_step) {
+    observation.incomplete_start_time.reset();
+  } else if (!observation.incomplete_start_time) {
+    observation.incomplete_start_time = context_.loop().GetTime();
+  }
+}
+
+std::vector<std::string> RunCoordinator::ListMissingNames() const {
+  std::vector<std::string> problems;
+  for (const auto& [stream, observation] : observations_) {
+    const RunRecord& record = context_.state().runs().GetStream(stream).decided_record;
+    if (!observation.incomplete_start_time || record.run.revision != observation.run_revision ||
+        record.is_fenced || record.is_final ||
+        !context_.loop().HasPassed(*observation.incomplete_start_time +
+                                   kMaxExpectedIncompleteTime)) {
+      continue;
+    }
+    problems.push_back(fmt::format(
+        "run {} of stream {:?} has name_count={}, but no complete step: it has begun several, and "
+        "at most {} names have put any of them; check name_count, and that every rank has started",
+        record.run.id, stream, record.run.name_count, observation.max_name_count));
+  }
+  return problems;
 }
 
 }  // namespace rostrum

@@ -22,6 +22,10 @@ class RunCoordinator {
 
   // Brings complete steps, floors and every shard's copy up to date in the background.
   void ScheduleUpdate(const std::string& stream);
+  // Call when a stream has no record any more.
+  void ForgetStream(const std::string& stream) { observations_.erase(stream); }
+  // Describes the runs that have begun a second step while too few names have put any.
+  std::vector<std::string> ListMissingNames() const;
 
  private:
   // A sequence of changes to one stream's record. A stream has one at a time.
@@ -36,6 +40,27 @@ class RunCoordinator {
 
     RunId GetNextRunId() const;
     Revision GetNextRevision() const;
+  };
+
+  // What this leader has learned from the shards about a stream that has a record.
+  struct Observation {
+    Epoch epoch{};
+    Revision synced_revision = 0;  // Every shard has applied it.
+    RunId next_run = 0;
+    // Set while the run `run_revision` has several steps, none of which is complete.
+    std::optional<TimePoint> incomplete_start_time;
+    Revision run_revision = 0;
+    uint64_t max_name_count = 0;  // Of those steps.
+  };
+
+  struct StepProgress {
+    std::vector<int64_t> complete_steps;  // The lowest pending ones that have all names.
+    uint64_t observed_name_count = 0;     // See RunDefinition.
+
+    bool Changes(const RunRecord& record) const {
+      return !complete_steps.empty() || observed_name_count != record.run.observed_name_count;
+    }
+    void ApplyTo(RunRecord& record) const;
   };
 
   struct RunPlan {
@@ -55,6 +80,10 @@ class RunCoordinator {
   // Commits `record` as the next revision, and returns once every shard has applied it.
   Task<Status> CommitRecord(Transaction& transaction, RunRecord record, bool is_refusal = false);
 
+  // Returns no value unless every shard is known to have applied the stream's run and rollbacks.
+  std::optional<RunState> ReadSyncedRun(const std::string& stream) const;
+  RunState MakeRunState(const Transaction& transaction, RunId next_run) const;
+  Task<Result<std::optional<Run>>> DescribeBegunRun(const Transaction& transaction);
   Task<Result<RunState>> DescribeRun(Transaction& transaction, GetRunRequest request);
   Task<Result<std::optional<Run>>> DecideRun(Transaction& transaction, BeginRunRequest request);
   // Changes nothing. The result is final only if the stream is fenced.
@@ -70,8 +99,10 @@ class RunCoordinator {
   // was interrupted. The caller then reads the clocks again, unless it has timed out.
   Task<Status> PrepareRollback(Transaction& transaction, const RollBackRequest& request);
 
-  // Returns the lowest pending steps that have reached the run's name_count.
-  Task<Result<std::vector<int64_t>>> CollectCompleteSteps(Transaction& transaction);
+  Task<Result<StepProgress>> CollectCompleteSteps(Transaction& transaction);
+  void RecordMissingNames(const Transaction& transaction);
+  // Raises `record.floor` if it can, and returns whether it could rise further without a put.
+  Task<Result<bool>> RaiseFloor(Transaction& transaction, uint64_t keep_steps, RunRecord& record);
   Task<> RunUpdates(std::string stream);
   // Returns the delay of the next update, if one is needed although no shard reports.
   Task<Result<std::optional<Duration>>> UpdateSteps(Transaction& transaction, Duration retry_delay);
@@ -81,6 +112,8 @@ class RunCoordinator {
   StepSearch& search_;
   std::set<std::string> locked_streams_;
   Notifier unlocked_;
+  std::map<std::string, Observation> observations_;
+  Notifier synced_{context_.loop()};  // Also notified when a stream is unlocked.
   // Has the streams for which RunUpdates runs. The value is true if another update is requested.
   std::map<std::string, bool> requested_updates_;
   Notifier update_requested_;

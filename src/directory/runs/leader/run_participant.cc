@@ -41,7 +41,8 @@ Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest
       .log_time = context_.state().time(),
       .has_versions = context_.state().catalog().CountVersions(request.stream) > 0,
       .is_derived = runs.is_derived,
-      .last_deleted_run = table.GetLastDeletedRun(request.stream)};
+      .last_deleted_run = table.GetLastDeletedRun(request.stream),
+      .census = runs.census};
   if (runs.record.revision > request.record.revision) reply.newer_record = runs.record;
   const StreamEntry& settings = context_.state().map().GetStream(request.stream);
   if (settings.state == StreamState::kClosed) reply.closure_epoch = settings.closure_epoch;
@@ -89,9 +90,10 @@ Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
     const NameId name = state.catalog().ReadName(text).value();
     const NameRow& row = state.catalog().GetName(name);
     std::vector<int64_t> forgotten_steps;
-    for (const int64_t step :
-         state.runs().SelectPublishedSteps(name, request.steps, &forgotten_steps))
-      ++counts.name_counts[step];
+    const std::vector<int64_t> steps =
+        state.runs().SelectPublishedSteps(name, request.steps, &forgotten_steps);
+    for (const int64_t step : steps) ++counts.name_counts[step];
+    if (request.lists_names && !steps.empty()) counts.names.emplace_back(text);
     for (const int64_t step : forgotten_steps) ++counts.forgotten_counts[step];
     counts.max_forgotten_step =
         std::max(counts.max_forgotten_step, row.GetValidSteps().GetForgottenRange().highest);
@@ -104,6 +106,18 @@ Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
     return counts.last_name.empty();
   });
   co_return counts;
+}
+
+Task<Result<RetiredSteps>> RunParticipant::CountRetiredSteps(CountRetiredStepsRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
+  RetiredSteps reply{context_.state().time()};
+  if (const size_t index = ToInteger(request.shard); index < request.start_times.size())
+    reply.counts = retirements_.CountRetirementsAfter(request.start_times[index], request.patterns);
+  co_return reply;
+}
+
+void RunParticipant::RecordRetirements() {
+  retirements_.AppendEntries(context_.state().effects().retired_steps, context_.state().time());
 }
 
 void RunParticipant::ScheduleReport(std::string_view stream) {

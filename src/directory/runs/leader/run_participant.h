@@ -7,6 +7,7 @@
 
 #include "cluster/leader_client.h"
 #include "directory/leader_context.h"
+#include "directory/runs/leader/retirement_log.h"
 #include "protocol/run_messages.h"
 
 namespace rostrum {
@@ -20,6 +21,9 @@ class RunParticipant {
   Task<Result<SyncRunRecordReply>> SyncRecord(SyncRunRecordRequest request);
   Task<Result<StepCounts>> CountSteps(CountStepsRequest request);
   Task<Result<CountPublishersRequest::Reply>> CountPublishers(CountPublishersRequest request);
+  Task<Result<RetiredSteps>> CountRetiredSteps(CountRetiredStepsRequest request);
+  // Call after each log entry.
+  void RecordRetirements();
   void ScheduleReport(std::string_view stream);
 
  private:
@@ -30,6 +34,7 @@ class RunParticipant {
   LeaderClient& leaders_;
   // Has the streams for which SendReports runs. The value is true if another report is due.
   std::map<std::string, bool, std::less<>> due_reports_;
+  RetirementLog retirements_{context_.state().time()};
   TaskGroup tasks_;
 };
 

@@ -1,7 +1,10 @@
 #include "directory/runs/leader/run_service.h"
 
+#include <algorithm>
+#include <iterator>
 #include <variant>
 
+#include "directory/runs/state/run_problems.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -11,7 +14,14 @@ Task<Result<EmptyReply>> RunService::Serve(ReportStepsRequest request) {
   co_return EmptyReply{};
 }
 
+std::vector<std::string> RunService::ListProblems() const {
+  std::vector<std::string> problems = ListRunProblems(context_.state(), context_.GetLogTime());
+  std::ranges::move(coordinator_.ListMissingNames(), std::back_inserter(problems));
+  return problems;
+}
+
 void RunService::OnCommandApplied(const ShardCommand& command) {
+  participant_.RecordRetirements();
   if (const auto* commit = std::get_if<CommitRequest>(&command)) {
     // A refused commit is reported too: a shard that has lost its record receives it again.
     if (commit->metadata.run != 0) participant_.ScheduleReport(GetStreamName(commit->object.name));
@@ -22,7 +32,11 @@ void RunService::OnCommandApplied(const ShardCommand& command) {
     if (IsHomeShard(restore->stream)) coordinator_.ScheduleUpdate(restore->stream);
   } else if (const auto* update = std::get_if<UpdateMapCommand>(&command)) {
     for (const auto& [stream, entry] : update->streams) {
-      if (IsHomeShard(stream)) coordinator_.ScheduleUpdate(stream);
+      if (IsHomeShard(stream)) {
+        coordinator_.ScheduleUpdate(stream);
+      } else {
+        coordinator_.ForgetStream(stream);
+      }
     }
   }
 }

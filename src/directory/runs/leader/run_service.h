@@ -30,9 +30,13 @@ class RunService {
   auto Serve(CountPublishersRequest request) {
     return participant_.CountPublishers(std::move(request));
   }
+  auto Serve(CountRetiredStepsRequest request) {
+    return participant_.CountRetiredSteps(std::move(request));
+  }
   Task<Result<EmptyReply>> Serve(ReportStepsRequest request);
 
   void OnCommandApplied(const ShardCommand& command);
+  std::vector<std::string> ListProblems() const;
 
  private:
   bool IsHomeShard(const std::string& stream) const {

@@ -1,31 +1,20 @@
 #include "directory/runs/leader/step_search.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
 #include "base/errors.h"
 #include "cluster/broadcaster.h"
 #include "cluster/membership_messages.h"
 #include "directory/forwarded_call.h"
-#include "protocol/replica_messages.h"
 
 namespace rostrum {
 namespace {
 
 constexpr uint32_t kMinPageSize = 8;
 constexpr uint32_t kMaxPageSize = 1024;
-// A search of more steps outlasts a producer's step, so its repeats would never have equal peaks.
-constexpr uint64_t kMaxSkewedStepCount = 256;
 // Ranks are rarely further apart, so the first request usually ends the search.
 constexpr uint32_t kExpectedIncompleteStepCount = 2;
 constexpr int kMaxSearchCount = 4;
-
-void AppendObjects(const std::map<NodeId, std::vector<ObjectId>>& source,
-                   std::map<NodeId, std::vector<ObjectId>>& target) {
-  for (const auto& [node, objects] : source)
-    std::ranges::copy(objects, std::back_inserter(target[node]));
-}
 
 void AddCount(const StepCount& count, StepCount& total) {
   total.readable_count += count.readable_count;
@@ -35,33 +24,18 @@ void AddCount(const StepCount& count, StepCount& total) {
   total.unassessed_count += count.unassessed_count;
   total.run_name_count = std::max(total.run_name_count, count.run_name_count);
   total.holders.insert(count.holders.begin(), count.holders.end());
-  AppendObjects(count.lost_objects, total.lost_objects);
+  for (const auto& [node, objects] : count.lost_objects)
+    std::ranges::copy(objects, std::back_inserter(total.lost_objects[node]));
+  std::ranges::copy(count.names, std::back_inserter(total.names));
   total.inputs.insert(count.inputs.begin(), count.inputs.end());
   total.precedes_skipped_versions |= count.precedes_skipped_versions;
   total.precedes_recovery |= count.precedes_recovery;
 }
 
-// Returns the end of an error message, which is empty if no dead node is expected to return.
-std::string DescribeStoppedNodes(const ClusterMap& map) {
-  constexpr size_t kMaxNameCount = 16;
-  std::vector<std::string> names;
-  for (const auto& [node, entry] : map.nodes) {
-    if (entry.state == NodeState::kDead && entry.IsExpectedToReturn())
-      names.push_back(entry.contact.name);
-  }
-  if (names.empty()) return {};
-  std::ranges::sort(names);
-  names.resize(std::min(names.size(), kMaxNameCount));
-  return fmt::format(
-      ". Nodes have flushed their replicas and stopped, including {}; start them, or run `rostrum "
-      "node-remove` for those that will not return",
-      names);
-}
-
 }  // namespace
 
 Task<Result<std::optional<int64_t>>> StepSearch::FindCompleteStep(FindCompleteStepRequest request) {
-  const SearchKey key(request.pattern, request.name_count);
+  const SearchKey key(request.pattern, request.name_count, request.loss_policy);
   const auto [entry, is_idle] = next_results_.try_emplace(key);
   if (!entry->second) entry->second.emplace(context_.loop());
   const SharedResult result = *entry->second;
@@ -70,19 +44,23 @@ Task<Result<std::optional<int64_t>>> StepSearch::FindCompleteStep(FindCompleteSt
 }
 
 Task<> StepSearch::RunSharedSearches(SearchKey key) {
-  const Query query{
-      .patterns = {key.first}, .name_count = key.second, .uses_run_name_counts = false};
+  const Query query{.patterns = {std::get<std::string>(key)},
+                    .name_count = std::get<uint64_t>(key),
+                    .uses_run_name_counts = false,
+                    .loss_policy = std::get<LossPolicy>(key)};
   while (next_results_.at(key)) {
     const SharedResult result = *std::exchange(next_results_.at(key), std::nullopt);
     const Result<ResumeStep> found = co_await FindUsableStep(query);
     if (!found.ok()) {
       result.SetValue(found.status());
+    } else if (!found->loss_error.ok()) {
+      result.SetValue(found->loss_error);  // The caller would retire the steps above the result.
     } else if (!found->step && found->lost_step) {
       // A caller that is told of no step starts again, and retires everything (I16).
       result.SetValue(MakeError(ErrorCode::kLost,
                                 "every step that {} names of {:?} have has a lost version; the "
                                 "newest is step {}",
-                                key.second, key.first, *found->lost_step));
+                                query.name_count, query.patterns.front(), *found->lost_step));
     } else if (!found->recovery_error.ok()) {
       result.SetValue(found->recovery_error);
     } else {
@@ -92,12 +70,35 @@ Task<> StepSearch::RunSharedSearches(SearchKey key) {
   next_results_.erase(key);
 }
 
-Task<Result<StepSearch::ResumeStep>> StepSearch::FindResumeStep(std::string stream,
-                                                                uint64_t name_count,
+Task<Result<StepSearch::ResumeStep>> StepSearch::FindResumeStep(BeginRunRequest request,
                                                                 bool is_fenced) {
-  const Query query{
-      .patterns = MakeStreamPatterns(stream), .name_count = name_count, .is_fenced = is_fenced};
+  const Query query{.patterns = MakeStreamPatterns(request.stream),
+                    .name_count = request.name_count,
+                    .is_fenced = is_fenced,
+                    .loss_policy = request.loss_policy};
   co_return co_await FindUsableStep(query);
+}
+
+Task<Result<std::vector<std::string>>> StepSearch::ListStepNames(std::string stream, int64_t step) {
+  const CountStepsRequest request{.patterns = MakeStreamPatterns(stream),
+                                  .max_step = step,
+                                  .limit = 1,
+                                  .assessed_step_count = 1,
+                                  .lists_names = true};
+  std::optional<int64_t> next_max_step;
+  Result<StepCounts> counts = co_await CountSteps(request, next_max_step);
+  ROSTRUM_CO_RETURN_IF_ERROR(counts);
+  StepCount& live = (*counts)[step];
+  std::vector<std::string> names = std::move(live.names);
+  // Versions have retired since the step was chosen. Only then is every name of the stream visited.
+  if (names.empty() || names.size() < live.run_name_count) {
+    const std::vector<int64_t> steps{step};
+    Result<PublisherCounts> publishers =
+        co_await CountPublishers(stream, steps, /*lists_names=*/true);
+    ROSTRUM_CO_RETURN_IF_ERROR(publishers);
+    names = std::move(publishers->names);
+  }
+  co_return names;
 }
 
 Task<Result<StepSearch::Floor>> StepSearch::FindFloor(std::string stream,
@@ -146,7 +147,8 @@ Task<Result<std::vector<int64_t>>> StepSearch::FindIncompleteSteps(
 }
 
 Task<Result<PublisherCounts>> StepSearch::CountPublishers(std::string stream,
-                                                          std::vector<int64_t> steps) {
+                                                          std::vector<int64_t> steps,
+                                                          bool lists_names) {
   PublisherCounts total;
   std::vector<Task<Status>> tasks;
   const std::vector<std::string> patterns = MakeStreamPatterns(stream);
@@ -154,7 +156,7 @@ Task<Result<PublisherCounts>> StepSearch::CountPublishers(std::string stream,
   for (GroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
     for (const std::string& pattern : patterns) {
       if (map.CanMatch(pattern, shard))
-        tasks.push_back(AddPublishers({shard, pattern, steps}, total));
+        tasks.push_back(AddPublishers({shard, pattern, steps, {}, lists_names}, total));
     }
   }
   auto all_tasks = RunAll(context_.loop(), std::move(tasks));
@@ -170,6 +172,7 @@ Task<Status> StepSearch::AddPublishers(CountPublishersRequest request, Publisher
     ROSTRUM_CO_RETURN_IF_ERROR(page);
     for (const auto& [step, count] : page->name_counts) total.name_counts[step] += count;
     for (const auto& [step, count] : page->forgotten_counts) total.forgotten_counts[step] += count;
+    std::ranges::copy(page->names, std::back_inserter(total.names));
     total.max_forgotten_step = std::max(total.max_forgotten_step, page->max_forgotten_step);
     if (page->lowest_step)
       total.lowest_step = std::min(*page->lowest_step, total.lowest_step.value_or(kMaxStep));
@@ -179,38 +182,68 @@ Task<Status> StepSearch::AddPublishers(CountPublishersRequest request, Publisher
 }
 
 Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& query) {
-  Result<Outcome> outcome = co_await SearchVerifiedSteps(query);
-  bool has_stable_counts = false;
-  // A candidate usually retires because a higher step has completed, which the search had passed.
-  for (int count = 1; count < kMaxSearchCount && outcome.ok() && outcome->has_raced_retention;
-       ++count) {
-    const PeakCounts previous_counts = std::move(outcome->peak_counts);
-    outcome = co_await SearchVerifiedSteps(query);
-    has_stable_counts |= outcome.ok() && outcome->peak_counts == previous_counts;
-  }
+  const Result<Outcome> outcome = co_await SearchBesideRetention(query);
   ROSTRUM_CO_RETURN_IF_ERROR(outcome);
-  uint64_t peak_total = 0;
-  for (const auto& [count, step] : outcome->peak_counts) peak_total += count;
-  // The shards have enough names for a complete step, and advanced between all the searches.
-  const bool may_be_skewed = outcome->has_raced_retention && !query.is_fenced && !has_stable_counts;
-  if (!outcome->step && may_be_skewed && peak_total >= query.name_count &&
-      outcome->searched_step_count <= kMaxSkewedStepCount) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "no step of {:?} had name_count={} names in {} searches, but its producers "
-                        "advanced during each, so a complete step may have retired between the "
-                        "answers of two shards",
-                        query.patterns.front(), query.name_count, kMaxSearchCount);
+  if (const std::optional<RevocableLoss>& loss = outcome->revocable_loss) {
+    const bool is_refused =
+        loss->error.code() == ErrorCode::kLost && query.loss_policy == LossPolicy::kFail;
+    const Status error = MakeError(is_refused ? ErrorCode::kLost : ErrorCode::kUnavailable,
+                                   "step {} of {:?} has lost versions, but {}", loss->step,
+                                   query.patterns.front(), loss->error.message());
+    if (is_refused) co_return ResumeStep{.loss_error = error};
+    co_return error;
   }
   if (!outcome->is_decided) {
     // A lower step would be wrong too, because the caller retires the versions above it.
     co_return MakeError(ErrorCode::kUnavailable,
                         "step {} of {:?} has versions that are not lost, but no holder of them "
-                        "returned before the timeout{}",
-                        outcome->step.value(), query.patterns.front(),
-                        DescribeStoppedNodes(context_.view().map()));
+                        "returned before the timeout",
+                        outcome->step.value(), query.patterns.front());
   }
-  co_return ResumeStep{outcome->step, outcome->skipped_step,
-                       CheckRecoveryLostNoStep(query.patterns.front(), *outcome)};
+  co_return ResumeStep{.step = outcome->step,
+                       .lost_step = outcome->skipped_step,
+                       .recovery_error = CheckRecoveryLostNoStep(query.patterns.front(), *outcome)};
+}
+
+// A version that was live when the search began is either counted by it, or has retired since.
+Task<Result<StepSearch::Outcome>> StepSearch::SearchBesideRetention(const Query& query) {
+  // No step completes behind a fence, so one that the search has missed is no longer complete.
+  if (query.is_fenced) co_return co_await SearchVerifiedSteps(query);
+  CountRetiredStepsRequest request{.patterns = query.patterns};
+  std::optional<std::map<int64_t, uint64_t>> counts;
+  Result<std::vector<Duration>> log_times = co_await AddRetiredSteps(request, counts);
+  ROSTRUM_CO_RETURN_IF_ERROR(log_times);
+  for (int search_count = 0; search_count < kMaxSearchCount; ++search_count) {
+    Result<Outcome> outcome = co_await SearchVerifiedSteps(query);
+    if (!outcome.ok() || !outcome->is_decided || outcome->revocable_loss) co_return outcome;
+    request.start_times = std::move(*log_times);
+    counts = std::move(outcome->higher_step_counts);
+    log_times = co_await AddRetiredSteps(request, counts);
+    ROSTRUM_CO_RETURN_IF_ERROR(log_times);
+    const auto may_have_been_complete = [&](const auto& entry) {
+      return entry.first > outcome->step && entry.second >= query.name_count;
+    };
+    if (counts && std::ranges::none_of(*counts, may_have_been_complete)) co_return outcome;
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "in each of {} searches, a step of {:?} with name_count={} names may have "
+                      "retired between the answers of two shards",
+                      kMaxSearchCount, query.patterns.front(), query.name_count);
+}
+
+Task<Result<std::vector<Duration>>> StepSearch::AddRetiredSteps(
+    CountRetiredStepsRequest request, std::optional<std::map<int64_t, uint64_t>>& counts) {
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  const auto replies = co_await leaders_.CallAllShards(request, deadline);
+  std::vector<Duration> log_times;
+  for (const Result<RetiredSteps>& reply : replies) {
+    ROSTRUM_CO_RETURN_IF_ERROR(reply);
+    log_times.push_back(reply->log_time);
+    if (!reply->counts) counts.reset();
+    if (!counts) continue;
+    for (const auto& [step, count] : *reply->counts) (*counts)[step] += count;
+  }
+  co_return log_times;
 }
 
 // A stream without a step or a run from before the recovery counts as new, or no stage could start.
@@ -244,9 +277,10 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
     ROSTRUM_CO_RETURN_IF_ERROR(outcome);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AddInputHolders(query, *outcome));
     if (!outcome->is_decided) co_return outcome;
-    const std::optional<int64_t> returning_step = co_await FindReturningStep(outcome->lost_steps);
-    if (returning_step) co_return Outcome{.step = returning_step, .is_decided = false};
-    if (outcome->holders.empty()) co_return outcome;
+    StepLossJudge judge(context_);
+    outcome->revocable_loss = co_await judge.FindRevocableLoss(
+        outcome->lost_steps, query.loss_policy == LossPolicy::kAccept);
+    if (outcome->revocable_loss || outcome->holders.empty()) co_return outcome;
     std::set<NodeId> nodes = co_await FindUnresponsiveNodes(outcome->holders);
     if (nodes.empty()) co_return outcome;
     query.unresponsive_nodes.merge(nodes);
@@ -286,42 +320,6 @@ Task<Status> StepSearch::AddInputHolders(const Query& query, Outcome& outcome) {
     }
   }
   co_return Status();
-}
-
-Task<std::optional<int64_t>> StepSearch::FindReturningStep(const std::vector<LostStep>& steps) {
-  std::map<NodeId, std::vector<ObjectId>> objects_by_holder;
-  for (const LostStep& step : steps) AppendObjects(step.objects, objects_by_holder);
-  std::vector<Task<std::vector<ObjectId>>> probes;
-  probes.reserve(objects_by_holder.size());
-  for (auto& [node, objects] : objects_by_holder)
-    probes.push_back(ProbeCopies(node, std::move(objects)));
-  auto all_probes = RunAll(context_.loop(), std::move(probes));
-  const std::vector<std::vector<ObjectId>> replies = co_await all_probes;
-
-  std::set<ObjectId> copies;
-  for (const std::vector<ObjectId>& objects : replies)
-    copies.insert(objects.begin(), objects.end());
-  for (const LostStep& step : steps) {
-    uint64_t copy_count = 0;
-    for (const auto& [node, objects] : step.objects) {
-      for (const ObjectId object : objects) copy_count += copies.erase(object);
-    }
-    if (copy_count >= step.missing_count) co_return step.step;
-  }
-  co_return std::nullopt;
-}
-
-Task<std::vector<ObjectId>> StepSearch::ProbeCopies(NodeId node, std::vector<ObjectId> objects) {
-  const ProbeCopiesRequest request{std::move(objects)};
-  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
-  Result<std::vector<ObjectId>> reply = co_await ProbeNode(context_, node, request, deadline);
-  if (reply.ok()) co_return std::move(*reply);
-  // A node that is not dead will either answer or be declared dead. One that has flushed has the
-  // copies on its disk, and the caller would retire them.
-  const NodeEntry* entry = context_.view().map().FindNode(node);
-  if (entry != nullptr && (entry->state != NodeState::kDead || entry->IsExpectedToReturn()))
-    co_return request.objects;
-  co_return std::vector<ObjectId>();
 }
 
 Task<std::set<NodeId>> StepSearch::FindUnresponsiveNodes(const std::set<NodeId>& nodes) {
@@ -367,26 +365,26 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
   request.suspects.assign(query.unresponsive_nodes.begin(), query.unresponsive_nodes.end());
   Outcome outcome;
   uint64_t remaining_count = query.step_count;
-  std::optional<int64_t> candidate;  // It had enough versions, which were not assessed.
   for (std::optional<int64_t> max_step = query.max_step; max_step;) {
     request.max_step = *max_step;
     request.assessed_step_count =
         std::min<uint64_t>(remaining_count, kMaxPageSize) + kExpectedIncompleteStepCount;
     request.limit = std::max(request.limit, request.assessed_step_count);
-    const Result<StepCounts> totals = co_await CountSteps(request, max_step, &outcome.peak_counts);
+    const Result<StepCounts> totals = co_await CountSteps(request, max_step);
     ROSTRUM_CO_RETURN_IF_ERROR(totals);
     request.limit = std::min(4 * request.limit, kMaxPageSize);
-    outcome.searched_step_count += totals->size();
 
     for (const auto& [step, total] : *totals) {
       outcome.precedes_skipped_versions |= total.precedes_skipped_versions;
       outcome.precedes_recovery |= total.precedes_recovery;
       const bool has_run = query.uses_run_name_counts && total.run_name_count != 0;
       const uint64_t name_count = has_run ? total.run_name_count : query.name_count;
+      outcome.higher_step_counts[step] = total.GetTotal() - total.lost_count;
       if (total.GetTotal() < name_count) continue;
-      outcome.has_raced_retention |= std::exchange(candidate, std::nullopt).value_or(step) != step;
       if (total.unassessed_count > 0) {
-        max_step = candidate = step;
+        // The next request counts it again, unless it has retired by then.
+        outcome.higher_step_counts.erase(step);
+        max_step = step;
         break;
       }
       const uint64_t usable_count =
@@ -405,15 +403,11 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
       }
     }
   }
-  // A shard that answers late may have retired every step that an earlier answer has.
-  const bool may_be_skewed = outcome.searched_step_count > 0 && !query.is_fenced;
-  outcome.has_raced_retention |= candidate.has_value() || may_be_skewed;
   co_return outcome;
 }
 
 Task<Result<StepCounts>> StepSearch::CountSteps(CountStepsRequest request,
-                                                std::optional<int64_t>& next_max_step,
-                                                PeakCounts* peak_counts) {
+                                                std::optional<int64_t>& next_max_step) {
   const ClusterSnapshot& snapshot = context_.view().snapshot();
   request.epoch = std::max(snapshot.map->epoch, context_.state().map().epoch);
   request.suspects.insert(request.suspects.end(), snapshot.suspects.begin(),
@@ -429,13 +423,6 @@ Task<Result<StepCounts>> StepSearch::CountSteps(CountStepsRequest request,
     for (const auto& [step, count] : *page) AddCount(count, totals[step]);
     if (page->size() == request.limit) {
       min_counted_step = std::max(min_counted_step, page->rbegin()->first);
-    }
-  }
-  if (peak_counts != nullptr) {
-    peak_counts->resize(pages.size());
-    for (size_t shard = 0; auto& peak : *peak_counts) {
-      for (const auto& [step, count] : *pages[shard++])
-        peak = std::max(peak, {count.GetTotal(), step});
     }
   }
   totals.erase(totals.upper_bound(min_counted_step), totals.end());

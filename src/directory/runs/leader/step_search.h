@@ -5,12 +5,14 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/future.h"
 #include "cluster/leader_client.h"
 #include "directory/leader_context.h"
+#include "directory/runs/leader/step_loss_judge.h"
 #include "protocol/run_messages.h"
 
 namespace rostrum {
@@ -23,6 +25,9 @@ class StepSearch {
   struct ResumeStep {
     std::optional<int64_t> step;       // The newest one that can be read, or regenerated.
     std::optional<int64_t> lost_step;  // The newest higher one that is complete with lost versions.
+    // Set if the loss of a higher step is not final, and the LossPolicy is kFail. See
+    // StepLossJudge.
+    Status loss_error;
     Status recovery_error;  // kLost if there is no `step`, but a recovery may have lost one.
   };
 
@@ -37,7 +42,9 @@ class StepSearch {
   // Concurrent callers share a search that begins after all of them have called.
   Task<Result<std::optional<int64_t>>> FindCompleteStep(FindCompleteStepRequest request);
   // Judges each step by the name_count of its run, or by `name_count` if the stream has had none.
-  Task<Result<ResumeStep>> FindResumeStep(std::string stream, uint64_t name_count, bool is_fenced);
+  Task<Result<ResumeStep>> FindResumeStep(BeginRunRequest request, bool is_fenced);
+  // Returns the names that have put `step`.
+  Task<Result<std::vector<std::string>>> ListStepNames(std::string stream, int64_t step);
   // Returns the `keep_steps`th readable step from `newest_complete_step` downwards.
   Task<Result<Floor>> FindFloor(std::string stream, int64_t newest_complete_step,
                                 uint64_t keep_steps);
@@ -47,7 +54,8 @@ class StepSearch {
   Task<Result<std::vector<int64_t>>> FindIncompleteSteps(std::string stream, uint64_t name_count,
                                                          std::optional<int64_t>& max_step);
   // Sums the counts of all names of `stream`.
-  Task<Result<PublisherCounts>> CountPublishers(std::string stream, std::vector<int64_t> steps);
+  Task<Result<PublisherCounts>> CountPublishers(std::string stream, std::vector<int64_t> steps,
+                                                bool lists_names = false);
 
  private:
   struct Query {
@@ -59,55 +67,47 @@ class StepSearch {
     uint64_t step_count = 1;              // The search ends at this many usable steps.
     bool requires_readable_step = false;  // If false, a step that may become readable is usable.
     std::set<NodeId> unresponsive_nodes;  // They count as suspects.
+    LossPolicy loss_policy = LossPolicy::kFail;
   };
-
-  // A step that has enough versions, but too many lost ones.
-  struct LostStep {
-    int64_t step = 0;
-    uint64_t missing_count = 0;                       // It is usable once this many of them return.
-    std::map<NodeId, std::vector<ObjectId>> objects;  // By former holder.
-  };
-
-  // For each shard, its highest version count of any step, and the newest step with that count.
-  using PeakCounts = std::vector<std::pair<uint64_t, int64_t>>;
 
   struct Outcome {
     std::optional<int64_t> step;
     bool is_decided = true;
     std::optional<int64_t> skipped_step;  // The newest that has enough versions, but is unusable.
-    bool has_raced_retention = false;     // A step may have retired between two answers.
     std::set<NodeId> holders;             // The nodes that make `step` readable.
     std::vector<LostStep> lost_steps;     // Those above `step`, newest first.
     bool precedes_recovery = false;       // See StepCount.
     std::map<ObjectId, std::string> inputs;  // Those that `step` needs for regeneration.
     bool precedes_skipped_versions = false;  // See StepCount.
-    PeakCounts peak_counts;
-    uint64_t searched_step_count = 0;
+    // For the searched steps down to `step`, the number of versions that are not lost.
+    std::map<int64_t, uint64_t> higher_step_counts;
+    std::optional<RevocableLoss> revocable_loss;
   };
 
-  using SearchKey = std::pair<std::string, uint64_t>;  // The pattern and the name_count.
+  using SearchKey =
+      std::tuple<std::string, uint64_t, LossPolicy>;  // With the pattern and name_count.
   using SharedResult = Future<Result<std::optional<int64_t>>>;
 
   Task<> RunSharedSearches(SearchKey key);
   Task<Result<ResumeStep>> FindUsableStep(const Query& query);
+  // Returns an outcome above whose step none was complete when the search began.
+  Task<Result<Outcome>> SearchBesideRetention(const Query& query);
+  // Adds the retirements since `start_times` to `counts`, and returns the shards' log times.
+  // `counts` loses its value if a shard no longer knows them all.
+  Task<Result<std::vector<Duration>>> AddRetiredSteps(
+      CountRetiredStepsRequest request, std::optional<std::map<int64_t, uint64_t>>& counts);
   Status CheckRecoveryLostNoStep(std::string_view pattern, const Outcome& outcome) const;
   // Returns a step only if its holders answer now. A failed node is not suspect at once.
-  // Skips a lost step only if its former holders have no copies now. One that has returned does not
-  // rejoin at once.
   Task<Result<Outcome>> SearchVerifiedSteps(Query query);
   Task<std::set<NodeId>> FindUnresponsiveNodes(const std::set<NodeId>& nodes);
   // Adds a holder of each of the outcome's inputs, or of that input's own inputs if it awaits
   // regeneration too. Without one, the outcome becomes undecided.
   Task<Status> AddInputHolders(const Query& query, Outcome& outcome);
-  // Returns the newest of `steps` whose missing versions have copies on their former holders.
-  Task<std::optional<int64_t>> FindReturningStep(const std::vector<LostStep>& steps);
-  Task<std::vector<ObjectId>> ProbeCopies(NodeId node, std::vector<ObjectId> objects);
   Task<Result<Outcome>> SearchSteps(const Query& query);
   // Sums the replies, and omits the steps that some shard has not reached. Sets `next_max_step` if
-  // there may be lower steps. Raises `*peak_counts` to the replies' counts.
+  // there may be lower steps.
   Task<Result<StepCounts>> CountSteps(CountStepsRequest request,
-                                      std::optional<int64_t>& next_max_step,
-                                      PeakCounts* peak_counts = nullptr);
+                                      std::optional<int64_t>& next_max_step);
   // Adds every page of one shard to `total`.
   Task<Status> AddPublishers(CountPublishersRequest request, PublisherCounts& total);
 

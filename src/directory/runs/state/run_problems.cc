@@ -21,6 +21,11 @@ std::vector<std::string> ListRunProblems(const ShardState& state, Duration now) 
           fmt::format("stream {:?} refuses puts: run {} has ended, and no begin_run has "
                       "succeeded since; one may be waiting for a readable step",
                       stream, run.id));
+    } else if (run.observed_name_count != 0 && !runs.record.is_fenced && !runs.record.is_final) {
+      problems.push_back(fmt::format(
+          "run {} of stream {:?} refuses new steps: it has name_count={}, but at least {} names "
+          "have put in it; call begin_run with the number of all names",
+          run.id, stream, run.name_count, run.observed_name_count));
     } else if (runs.pending_steps.size() > kMaxExpectedPendingStepCount && !runs.record.is_final) {
       problems.push_back(
           fmt::format("run {} of stream {:?} has over {} incomplete steps; check that "

@@ -10,7 +10,11 @@
 namespace rostrum {
 namespace {
 
+// Constants instead of sizeof, so that every build makes the same backpressure decisions.
 constexpr uint64_t kTreeNodeBytes = 64;
+constexpr uint64_t kStreamRunsBytes = 984;
+constexpr uint64_t kStartedRunBytes = 56;
+constexpr uint64_t kRollbackBytes = 80;
 constexpr uint64_t kPendingStepBudgetDivisor = 16;
 
 uint64_t EstimateEntryMemory(std::string_view stream) {
@@ -19,12 +23,13 @@ uint64_t EstimateEntryMemory(std::string_view stream) {
 
 uint64_t EstimateMemory(const RunTable::StreamMap::value_type& entry) {
   const auto& [stream, runs] = entry;
-  const uint64_t rollback_bytes = sizeof(Rollback) + 2 * EstimateEntryMemory(stream) +
+  const uint64_t rollback_bytes = kRollbackBytes + 2 * EstimateEntryMemory(stream) +
                                   runs.record.rollback.log_times.size() * sizeof(Duration);
-  return EstimateEntryMemory(stream) + sizeof(StreamRuns) +
-         runs.runs.size() * sizeof(StreamRuns::StartedRun) +
+  return EstimateEntryMemory(stream) + kStreamRunsBytes + runs.runs.size() * kStartedRunBytes +
          runs.rollbacks.size() * rollback_bytes +
-         (runs.pending_steps.size() + runs.incomplete_steps.size()) * kTreeNodeBytes +
+         (runs.pending_steps.size() + runs.incomplete_steps.size() +
+          runs.census.completion_counts.size() + runs.census.late_counts.size()) *
+             kTreeNodeBytes +
          runs.complete_steps.size() * sizeof(int64_t);
 }
 
@@ -224,9 +229,16 @@ void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
     runs.runs.push_back({record.run, time_});
     runs.pending_steps.clear();
     runs.complete_steps.clear();
+    runs.census = {};
     std::set<int64_t>& steps = runs.incomplete_steps;
     steps.erase(steps.lower_bound(record.run.resume_step.value_or(kMinStep)), steps.end());
   }
+  if (record.run.observed_name_count != 0 && !runs.runs.empty() &&
+      runs.runs.back().definition.id == record.run.id)
+    runs.runs.back().definition = record.run;
+  if (record.run.observed_name_count == 0 &&
+      record.newest_complete_step > runs.record.newest_complete_step)
+    runs.census.completion_counts.clear();
   if (record.run.id == 0 && record.incomplete_steps.empty()) runs.incomplete_steps.clear();
   for (const int64_t step : record.incomplete_steps) {
     if (HasLiveVersion(stream, step)) runs.incomplete_steps.insert(step);
@@ -309,9 +321,11 @@ void RunTable::DecidePendingSteps(const std::string& stream, StreamRuns& runs) c
   PendingSteps& pending = runs.pending_steps;
   std::set<int64_t>& incomplete = runs.incomplete_steps;
   while (!pending.empty() && pending.begin()->first <= runs.record.newest_complete_step) {
-    const int64_t step = pending.extract(pending.begin()).key();
-    if (!std::ranges::binary_search(runs.record.completed_steps, step) &&
-        HasLiveVersion(stream, step)) {
+    const auto [step, name_count] = *pending.begin();
+    pending.erase(pending.begin());
+    if (std::ranges::binary_search(runs.record.completed_steps, step)) {
+      if (rules_ >= ShardRules::kRelease4) runs.census.completion_counts[step] = name_count;
+    } else if (HasLiveVersion(stream, step)) {
       incomplete.insert(incomplete.end(), step);
     }
   }
@@ -358,6 +372,13 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
       row->steps.GetRunCount() > 0) {
     ROSTRUM_RETURN_IF_ERROR(CheckStepExceeds(
         request, name_id, static_cast<int64_t>(row->steps.GetLastNumber()), "its last step in"));
+  }
+  // The excess names can still add their versions to the steps that have completed without them.
+  if (run.observed_name_count != 0 && metadata.step > record.newest_complete_step) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "step {} of name {:?} is refused: run {} has name_count={}, but at least {} "
+                     "names have put in it; call begin_run with the number of all names",
+                     *metadata.step, name, run.id, run.name_count, run.observed_name_count);
   }
   // A step up to the newest complete one cannot complete anyway.
   if (metadata.step <= record.newest_complete_step || metadata.step > record.max_abandoned_step)
@@ -410,9 +431,12 @@ void RunTable::CountCommit(const CommitRequest& request, VersionId id) {
   const VersionRow& row = catalog_.GetVersion(id);
   const RunRecord& record = GetStream(stream).record;
   if (record.revision == 0 || row.step_state == StepState::kAbsent) return;
-  catalog_.GetMutableName(row.name).details.GetMutableValue().record_revision = record.revision;
+  const Revision previous_revision = std::exchange(
+      catalog_.GetMutableName(row.name).details.GetMutableValue().record_revision, record.revision);
   if (record.run.id == 0) return;
   UpdateStream(stream, [&](StreamRuns& runs) {
+    if (rules_ >= ShardRules::kRelease4)
+      CountName(id, previous_revision >= record.run.revision, runs);
     if (row.step > record.newest_complete_step) {
       ++runs.pending_steps[row.step];
     } else if (!std::ranges::binary_search(runs.complete_steps, row.step)) {
@@ -420,6 +444,20 @@ void RunTable::CountCommit(const CommitRequest& request, VersionId id) {
       PruneIncompleteSteps(std::string(stream), runs.incomplete_steps);
     }
   });
+}
+
+void RunTable::CountName(VersionId id, bool has_earlier_step, StreamRuns& runs) {
+  const VersionRow& row = catalog_.GetVersion(id);
+  const RunDefinition& run = runs.record.run;
+  RunId& recurring_run = catalog_.GetMutableName(row.name).details.GetMutableValue().recurring_run;
+  if (has_earlier_step && std::exchange(recurring_run, run.id) != run.id)
+    ++runs.census.recurring_name_count;
+  // After a rollback or a recovery, the put may replace one that the step's completion has counted.
+  if (std::ranges::binary_search(runs.complete_steps, row.step) &&
+      row.step <= GetRollbackStep(catalog_.GetName(row.name).name(), run.revision) &&
+      GetRecoveryGeneration(map_.epoch) <= GetRecoveryGeneration(run.revision)) {
+    ++runs.census.late_counts[row.step];
+  }
 }
 
 void RunTable::CountRollback(VersionId id) {

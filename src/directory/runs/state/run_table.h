@@ -48,6 +48,7 @@ struct StreamRuns {
   std::optional<Duration> imported_recovery_time;
   // While an import is unfinished, the log time of its last reservation. Only on the home shard.
   std::optional<Duration> import_renewal_time;
+  NameCensus census;
 
   // `generation` is that of the stream's latest recovery in this space, or 0.
   bool HasRunBeforeRecovery(RecoveryGeneration generation) const {
@@ -136,6 +137,7 @@ class RunTable {
                               StreamRuns& runs) const;
   void AdoptRecord(const std::string& stream, const RunRecord& record, StreamRuns& runs) const;
   void RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) const;
+  void CountName(VersionId id, bool has_earlier_step, StreamRuns& runs);
   void DecidePendingSteps(const std::string& stream, StreamRuns& runs) const;
   void PruneIncompleteSteps(const std::string& stream, std::set<int64_t>& steps) const;
 

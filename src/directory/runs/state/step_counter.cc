@@ -83,7 +83,7 @@ StepCount* StepCounter::FindCount(VersionId id) {
     counts_.erase(lowest);
     if (is_lowest) return nullptr;
   }
-  if (is_new) entry->second.run_name_count = state_.runs().GetRunOf(id).name_count;
+  if (is_new) entry->second.run_name_count = state_.runs().GetRunOf(id).GetRequiredNameCount();
   entry->second.precedes_recovery |= catalog_.GetVersion(id).commit_time < state_.recovery_time();
   const VersionSet& skipped = catalog_.GetNameOf(id).details->recovery->skipped_versions;
   entry->second.precedes_skipped_versions |=
@@ -95,6 +95,7 @@ StepCount* StepCounter::FindCount(VersionId id) {
 
 void StepCounter::AssessVersion(VersionId id, StepCount& count) {
   ++visit_count_;
+  if (request_.lists_names) count.names.emplace_back(catalog_.GetNameOf(id).name());
   const auto is_readable = [this](const Replica& replica) {
     return GetPermissions(replica, state_.map()).is_readable &&
            !std::ranges::binary_search(request_.suspects, replica.node);
