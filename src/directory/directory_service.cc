@@ -71,7 +71,6 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeRunRequest<SyncRunRecordRequest>);
     AddRoute(&Shard::ServeRunRequest<CountStepsRequest>);
     AddRoute(&Shard::ServeRunRequest<CountPublishersRequest>);
-    AddRoute(&Shard::ServeRunRequest<CountRetiredStepsRequest>);
     handlers_.Register<SampleNotice>([this](const SampleNotice& notice) {
       if (shards_.contains(notice.shard)) shards_.at(notice.shard)->OfferSample(notice);
     });

@@ -131,6 +131,7 @@ struct StepCount {
   // A recovery, possibly of an exporting space, skipped higher numbers of a version's name.
   bool precedes_skipped_versions = false;
   std::vector<std::string> names;  // Of the assessed versions, if the request `lists_names`.
+  uint64_t retired_count = 0;      // The versions that have retired since the request's start time.
 
   uint64_t GetTotal() const {
     return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;
@@ -156,6 +157,9 @@ struct CountStepsRequest {
   // Also lists the steps of the stream's superseded versions, without counting those versions.
   bool lists_superseded_steps = false;
   bool lists_names = false;
+  // Log times by shard, or empty. Fails with kUnavailable if the shard no longer knows every
+  // retirement after its own.
+  std::vector<Duration> start_times;
 };
 
 // A linearizable read of the names of the pinned inputs from which `object` can be regenerated. The
@@ -190,23 +194,6 @@ struct CountPublishersRequest {
   std::vector<int64_t> steps;
   std::string start_after;
   bool lists_names = false;
-};
-
-struct RetiredSteps {
-  Duration log_time{};
-  // The number of versions by step. It has no value if the shard no longer knows them all.
-  std::optional<std::map<int64_t, uint64_t>> counts;
-};
-
-// A linearizable read of the matching versions with a step that have retired after the shard's
-// element of `start_times`, which are log times. Without those, it only reads the log time.
-struct CountRetiredStepsRequest {
-  static constexpr MessageType kType{Plane::kConsensus, "CountRetiredSteps"};
-  using Reply = RetiredSteps;
-
-  GroupId shard{};
-  std::vector<std::string> patterns;
-  std::vector<Duration> start_times;
 };
 
 namespace session {

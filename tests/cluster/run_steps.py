@@ -5,11 +5,17 @@ import itertools
 
 import rostrum
 from events import run_consumer
+from harness import EXECUTABLE, run_program
 
 
 def put_step(client, step, ranks=(0, 1), stream="field", **options):
     for rank in ranks:
         client.put(f"{stream}/{rank}", f"{rank}:{step}".encode(), step=step, **options)
+
+
+def run_stage(cluster, *arguments, **options):
+    """Run `rostrum run` to its end."""
+    return run_program([EXECUTABLE, "run", f"--space={cluster.space}", *arguments], **options)
 
 
 def check_slow_rank_catches_up(cluster, **stream_options):

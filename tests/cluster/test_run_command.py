@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import EXECUTABLE, make_environment, run_program, spawn_process, wait_until
+from run_steps import run_stage
 
 PUT_NEXT_STEP = "echo | rostrum put field/0 - --node n0 --step $((ROSTRUM_START_STEP + 1))"
 # The child of the shell records its pid, and runs until the file `finish` exists.
@@ -62,6 +63,16 @@ def test_a_failed_command_resumes_from_its_last_step_until_the_attempts_are_used
     expected_log = f"field:1 unset {host}\nfield:2 1 {host}\nfield:3 2 {host}\n"
     assert (stage.cluster.directory / "log").read_text() == expected_log
     assert (stage.cluster.directory / "score").read_text() == "1000\n"
+
+
+def test_the_successor_of_a_terminated_supervisor_is_no_standby(stage):
+    supervisor = stage.start_supervisor()
+    stage.wait_for_run(1)
+    supervisor.terminate()
+    assert supervisor.wait(60) == 130
+    result = run_stage(stage.cluster, "--stream=field", "--name-count=1", "--", "true")
+    assert result.stderr.count("\n") == 1
+    assert "run 2 " in result.stderr
 
 
 def test_only_the_death_of_a_writers_node_restarts_the_stage(stage):

@@ -284,16 +284,23 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row) &&
       row.details->event_sequences->entries.empty())
     return;
-  PrepareSequenceSteps(row).RestoreOldRuns(step);
-  const bool uses_steps_as_integers = TracksStepsAsIntegers(row.details->sequence_steps.GetValue());
+  const bool uses_steps_as_integers =
+      TracksStepsAsIntegers(row.details->sequence_steps.GetValue()) ||
+      // Releases 0.1 and 0.2 tracked none.
+      (rules >= ShardRules::kRelease4 && std::ranges::equal(row.sequences.words, row.steps.words));
   EraseTrackedSequences(catalog, name, step, spared_ids, rules);
   ForgetUntrackedEventSequences(catalog, name, step);
   SequenceSteps& steps = PrepareSequenceSteps(row);
   steps.pending_rollback_step = std::min(step, steps.pending_rollback_step.value_or(step));
-  // The rolled-back integers then begin right above `step`, whichever one the next put has.
-  if (rules >= ShardRules::kRelease3Revision3 && uses_steps_as_integers && step >= 0 &&
-      steps.pending_rollback_step == step && steps.max_untracked_step > step) {
-    const CommitRequest first_repeat{.metadata = {.step = step + 1}, .sequence = step + 1};
+  std::optional<uint64_t> first_undone = steps.RollBackOldRuns(step);
+  while (first_undone && IsKnownSurvivor(row, *first_undone)) ++*first_undone;
+  // The rolled-back integers then begin right above `step`.
+  if (!first_undone && rules >= ShardRules::kRelease3Revision3 && uses_steps_as_integers &&
+      step >= 0)
+    first_undone = step + 1;
+  if (first_undone && steps.pending_rollback_step == step && steps.max_untracked_step > step) {
+    // These rules take the put's integer for the first undone one.
+    const CommitRequest first_repeat{.metadata = {.step = step + 1}, .sequence = first_undone};
     EraseUntrackedIntegers(catalog, name, first_repeat, ShardRules::kRelease3Revision3);
   }
 }

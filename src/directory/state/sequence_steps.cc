@@ -80,20 +80,26 @@ void SequenceSteps::EvictRuns(size_t source_count, bool keeps_old_runs) {
   }
 }
 
-void SequenceSteps::RestoreOldRuns(int64_t step) {
-  if (old_runs.empty() || max_untracked_step <= step) return;
-  max_untracked_step = std::min(max_untracked_step, max_forgotten_step);
-  std::vector<Run> restored_runs;
+std::optional<uint64_t> SequenceSteps::RollBackOldRuns(int64_t step) {
+  if (old_runs.empty() || max_untracked_step <= step) return std::nullopt;
+  SequenceSteps old_steps;
   VisitOldRuns(std::exchange(old_runs, {}), [&](const Run& run, size_t /*end_offset*/) {
-    if (run.GetLastStep() > step) {
-      restored_runs.push_back(run);
-    } else {
-      Encoder(old_runs).Write(run);
-      max_untracked_step = std::max(max_untracked_step, std::optional(run.GetLastStep()));
-    }
+    old_steps.runs.push_back(run);
     return true;
   });
-  runs.insert(runs.begin(), restored_runs.begin(), restored_runs.end());
+  const std::vector<Run> undone_runs = old_steps.ExtractAfterStep(step);
+  std::optional<uint64_t> last_survivor;
+  for (const Run& run : old_steps.runs) {
+    Encoder(old_runs).Write(run);
+    last_survivor = std::max(last_survivor, std::optional(run.GetNumber(run.count - 1)));
+  }
+  if (max_forgotten_step > step || undone_runs.empty()) {
+    max_forgotten_step = std::min(max_forgotten_step, std::optional(step));
+    return std::nullopt;
+  }
+  const uint64_t first_undone = std::ranges::min(undone_runs, {}, &Run::first_number).first_number;
+  if (last_survivor >= first_undone) return std::nullopt;
+  return last_survivor ? *last_survivor + 1 : first_undone;
 }
 
 std::vector<SequenceSteps::Run> SequenceSteps::ExtractAfterStep(int64_t step) {

@@ -58,8 +58,9 @@ struct SequenceSteps {
   bool HasInteger(uint64_t number) const;
   // Evicts the runs that end with the lowest steps, down to the limit.
   void EvictRuns(size_t source_count, bool keeps_old_runs);
-  // Moves the old runs that end above `step` back to `runs`.
-  void RestoreOldRuns(int64_t step);
+  // Removes the integers above `step` from `old_runs`. Returns the number that separates those from
+  // the other untracked integers, if there is one: it is above the others, and not above those.
+  std::optional<uint64_t> RollBackOldRuns(int64_t step);
   // Removes and returns the sequences whose step exceeds `step`.
   std::vector<Run> ExtractAfterStep(int64_t step);
 };

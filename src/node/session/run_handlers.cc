@@ -26,6 +26,7 @@ Task<Result<typename Request::Reply>> RunHandlers::CallHomeShard(std::string pat
   const TimePoint deadline = loop_.MakeDeadline(timeout);
   request.shard = view_.map().GetShard(GetStreamName(pattern));
   for (Status previous_error;;) {
+    const TimePoint start_time = loop_.GetTime();
     auto reply = co_await leaders_.Call(request.shard, request, deadline);
     // An attempt that the deadline has interrupted does not say what the shard is waiting for.
     if (reply.code() == ErrorCode::kOutcomeUnknown && !previous_error.ok()) {
@@ -35,7 +36,12 @@ Task<Result<typename Request::Reply>> RunHandlers::CallHomeShard(std::string pat
     if (reply.code() != ErrorCode::kUnavailable) co_return reply;
     previous_error = reply.status();
     const Duration retry_delay = view_.settings().GetSuspicionTimeout() / 4;
-    co_await Sleep(loop_, std::min(retry_delay, loop_.GetTimeUntil(deadline)));
+    // An attempt like this one would be interrupted, which makes the outcome unknown.
+    const Duration attempt_time =
+        std::min(loop_.GetTime() - start_time, view_.settings().failure_timeout / 2);
+    const Duration remaining_time = loop_.GetTimeUntil(deadline);
+    co_await Sleep(loop_,
+                   remaining_time < retry_delay + attempt_time ? remaining_time : retry_delay);
     if (loop_.HasPassed(deadline)) co_return reply;
   }
 }

@@ -102,7 +102,7 @@ def test_begin_run_between_staggered_sigterms_keeps_a_flushed_step(start_cluster
         node.process.terminate()
     for node in early_nodes:
         node.wait_for_exit()
-    with contextlib.suppress(rostrum.UnavailableError):
+    with contextlib.suppress(rostrum.UnavailableError, rostrum.LostError):
         client.begin_run("field", name_count=1, timeout=8)
     for node in late_nodes:
         node.process.terminate()
@@ -134,14 +134,14 @@ def stop_holder_of_newest_step(start_cluster, is_paused=False):
         holder.terminate()
     with pytest.raises(rostrum.LostError):
         client.get("field/0", step=2, timeout=60)
-    with pytest.raises(rostrum.UnavailableError, match=f"{holder.name}.*node-remove"):
-        client.begin_run("field", name_count=1, timeout=3)
+    with pytest.raises(rostrum.LostError, match=f"{holder.name}.*node-remove"):
+        client.begin_run("field", name_count=1, timeout=60)
     return cluster, client, holder
 
 
 def test_run_resumes_from_a_flushed_step_when_its_holder_returns(start_cluster):
     _, client, holder = stop_holder_of_newest_step(start_cluster)
-    holder.start(wait=False)
+    holder.start()
     assert client.begin_run("field", name_count=1, timeout=60).step == 2
     assert client.get("field/0", step=2).data == b"second"
 
@@ -158,7 +158,7 @@ def test_run_skips_a_flushed_step_when_its_holder_returns_without_its_disk(start
     assert client.begin_run("field", name_count=1, timeout=60).step == 1
 
 
-def test_timeout_names_a_stopped_holder_whose_host_is_silent(create_cluster, shape_network):
+def test_error_names_a_stopped_holder_whose_host_is_silent(create_cluster, shape_network):
     cluster = create_cluster(4, ram="16MB", shards=1, failure_timeout="2s")
     network = shape_network(cluster)
     client = cluster.start().connect("n0")
@@ -169,12 +169,11 @@ def test_timeout_names_a_stopped_holder_whose_host_is_silent(create_cluster, sha
     network.isolate_nodes([holder])
     with pytest.raises(rostrum.LostError):
         client.get("field/0", step=1, timeout=60)
-    # Each search probes the holder for 0.5 s, so the timeout interrupts the last one.
-    with pytest.raises(rostrum.UnavailableError, match=f"{holder.name}.*node-remove"):
-        client.find_complete_step("field/*", name_count=1, timeout=4)
+    with pytest.raises(rostrum.LostError, match=f"{holder.name}.*node-remove"):
+        client.find_complete_step("field/*", name_count=1, timeout=60)
 
 
-def test_holder_that_rejoins_during_its_last_flush_counts_as_flushed(start_cluster):
+def test_holder_that_rejoins_during_its_last_flush_keeps_its_step(start_cluster):
     _, client, holder = stop_holder_of_newest_step(start_cluster, is_paused=True)
-    holder.start(wait=False)
+    holder.start()
     assert client.begin_run("field", name_count=1, timeout=60).step == 2

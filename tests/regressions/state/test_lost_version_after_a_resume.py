@@ -5,7 +5,6 @@ import pytest
 import rostrum
 
 
-@pytest.mark.xfail(reason="a cold start waits for every former holder", strict=False)
 def test_lost_version_reads_as_lost(start_cluster):
     cluster = start_cluster(5, rack_count=5, shards=1, failure_timeout="4s")
     client = cluster.nodes[4].connect()

@@ -32,5 +32,7 @@ def test_resume_step_is_readable(start_cluster, outputs):
     for node in input_holders:
         node.kill()
 
-    step = client.begin_run("field", name_count=1).step
+    with pytest.raises(rostrum.LostError, match="step 2"):
+        client.begin_run("field", name_count=1)
+    step = client.begin_run("field", name_count=1, accept_loss=True).step
     assert client.get("field/0", step=step).step == step

@@ -1,9 +1,11 @@
-"""After a resume, `begin_run` waits for the holder of a version that was lost before the stop."""
+"""After a resume, `rostrum run` waits for the holder of a version that was lost before the stop."""
 
 import threading
 
+from run_steps import run_stage
 
-def test_begin_run_waits_for_starting_holder(start_cluster):
+
+def test_run_waits_for_starting_holder(start_cluster):
     cluster = start_cluster(3, shards=2, failure_timeout="2s")
     first, second, holder = cluster.nodes
     client = first.connect()
@@ -23,6 +25,7 @@ def test_begin_run_waits_for_starting_holder(start_cluster):
     timer.start()
     first.start(wait=False)
     second.start()
-    step = second.connect().begin_run("state", name_count=1, timeout=60).step
+    options = ["--stream=state", "--name-count=1", "--timeout=60s", f"--node={second.name}"]
+    step = run_stage(cluster, *options, "--", "printenv", "ROSTRUM_START_STEP").stdout
     timer.join()
-    assert step == 2
+    assert step == "2\n"

@@ -20,11 +20,6 @@ def test_sequence_without_a_step_survives_a_long_rollback(start_cluster):
         client.put("output/0", b"summary", sequence=steps[-2] + 1)
 
 
-@pytest.mark.xfail(
-    reason="an output name remembers 8,192 input names",
-    raises=rostrum.StaleSequenceError,
-    strict=True,
-)
 def test_oldest_input_is_new_after_many_others(start_cluster):
     client = start_cluster(3, shards=1).connect()
     client.put("input/oldest", b"")
@@ -56,14 +51,7 @@ def test_imported_merged_rollback_spares_a_later_sequence(start_cluster, tmp_pat
         client.put("output/0", b"repeat", step=10, sequence=10)
 
 
-UNTRACKED_STEP_XFAIL = pytest.mark.xfail(
-    reason="the history no longer has the step of the sequence",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("offset", [0, pytest.param(1, marks=UNTRACKED_STEP_XFAIL)])
+@pytest.mark.parametrize("offset", [0, 1])
 def test_surviving_sequence_is_refused_with_a_higher_step(start_cluster, offset):
     client = start_cluster(3).connect()
     client.create_stream("output", keep_last=1)

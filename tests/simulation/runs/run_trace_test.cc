@@ -21,7 +21,9 @@ using testing::UnorderedElementsAre;
 
 class RunTraceTest : public testing::Test, protected RunSpace {};
 
-auto IsRun(RunId id, std::optional<int64_t> step) { return Optional(FieldsAre(id, step)); }
+auto IsRun(RunId id, std::optional<int64_t> step) {
+  return Optional(FieldsAre(id, step, testing::_));
+}
 
 std::vector<std::pair<EventKind, std::optional<int64_t>>> TakeEvents(RunSubscriber& subscriber) {
   subscriber.PollUntilIdle();

@@ -1,6 +1,4 @@
 // One shard answers every step search so late that `keep_last` has retired the other's steps.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/runs/run_fixture.h"
 
 namespace rostrum {
@@ -67,11 +65,16 @@ TEST_F(SkewedSearchTest, LongHistoryWithoutACompleteStepHasNoStepBesideProducers
   EXPECT_EQ(*step, std::nullopt);
 }
 
-// A known issue: the search of a long history has only a few attempts.
 TEST_F(SkewedSearchTest, CompleteStepBesideALongHistoryIsNotMissed) {
   AddLongHistory();
   const auto step = CallBesideProducers(session::FindCompleteStepRequest{"s/*", 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(step.ok() && !*step), "step");
+  EXPECT_FALSE(step.ok() && !*step);
+}
+
+TEST_F(SkewedSearchTest, OldCompleteStepIsNotReturnedInsteadOfANewerOne) {
+  for (const uint32_t rank : {2, 3}) ASSERT_EQ(Put(rank, -1, 0), ErrorCode::kOk);
+  const auto step = CallBesideProducers(session::FindCompleteStepRequest{"s/*", 2});
+  EXPECT_FALSE(step.ok() && *step < 1);
 }
 
 TEST_F(SkewedSearchTest, IdleNamesWithoutACommonStepHaveNoStep) {

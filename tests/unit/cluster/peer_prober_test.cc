@@ -4,6 +4,8 @@
 #include <list>
 #include <span>
 
+#include "cluster/overload_detector.h"
+#include "cluster/peer_watcher.h"
 #include "support/seeds.h"
 #include "unit/cluster/test_space.h"
 
@@ -81,6 +83,73 @@ TEST(PeerProberTest, ALateReplyLengthensTheTimeoutUntilItDecays) {
   EXPECT_THAT(pause_leader(), IsEmpty());
   test.loop().RunFor(70s);
   EXPECT_EQ(pause_leader().size(), 1);
+}
+
+// Returns how long a watcher takes to suspect a silent node, while one other node after another is
+// falsely suspected.
+Duration MeasureDetectionTime(TestSpace& test, std::span<const NodeId> nodes,
+                              size_t false_suspicion_count) {
+  const NodeId watcher = nodes[0];
+  const NodeId victim = nodes[1];
+  const auto run_until_suspect = [&](NodeId node) {
+    return test.RunUntilAll(
+        {watcher}, [&](const ClusterView& view) { return !view.IsResponsive(node); }, 5s);
+  };
+  for (const NodeId node : nodes.subspan(2, false_suspicion_count)) {
+    test.network().PauseNode(node);
+    EXPECT_TRUE(run_until_suspect(node));
+    test.network().ResumeNode(node);
+    test.loop().RunFor(100ms);
+    EXPECT_TRUE(test.GetView(watcher).IsResponsive(node));
+  }
+  test.network().PauseNode(victim);
+  const TimePoint start_time = test.loop().GetTime();
+  TaskGroup watch;
+  PeerWatcher peer_watcher(test.network().GetRpc(watcher, Plane::kData),
+                           test.GetView(watcher).settings());
+  watch.Spawn(peer_watcher.WatchPeer(victim));
+  EXPECT_TRUE(run_until_suspect(victim));
+  watch.CancelAll();
+  return test.loop().GetTime() - start_time;
+}
+
+std::vector<NodeId> ListNonVoters(TestSpace& test) {
+  const ClusterMap& map = test.GetView(MakeNodeId("n0")).map();
+  std::vector<NodeId> voters;
+  for (const GroupId group : map.ListGroups())
+    std::ranges::copy(map.GetPlacement(group).voters, std::back_inserter(voters));
+  return test.ListNodes(voters);
+}
+
+TEST(PeerProberTest, FalseSuspicionsElsewhereDoNotDelayDetectionAmongAThousandNodes) {
+  TestSpace test(1, 1000, 25);
+  const std::vector<NodeId> nodes = ListNonVoters(test);
+  const Duration undisturbed_time = MeasureDetectionTime(test, nodes, 0);
+  const Duration disturbed_time = MeasureDetectionTime(test, std::span(nodes).subspan(100), 5);
+  RecordProperty("undisturbed_microseconds", static_cast<int>(undisturbed_time / 1us));
+  RecordProperty("disturbed_microseconds", static_cast<int>(disturbed_time / 1us));
+  EXPECT_LT(undisturbed_time, 60ms);
+  EXPECT_LT(disturbed_time, undisturbed_time + 2ms);
+}
+
+TEST(PeerProberTest, FalseSuspicionsOfAFiftiethOfTheNodesSlowDetection) {
+  TestSpace test(1, 150, 10);
+  EXPECT_GT(MeasureDetectionTime(test, ListNonVoters(test), 3), 250ms);
+  EXPECT_TRUE(test.GetView(MakeNodeId("n0")).snapshot().is_overloaded);
+}
+
+TEST(OverloadDetectorTest, OneNodeOrOneBurstIsNoOverload) {
+  OverloadDetector detector{SpaceSettings()};
+  TimePoint now;
+  for (int count = 0; count < 100; ++count, now += 500ms)
+    detector.RecordFalseSuspicion(NodeId{1}, 1000, now);
+  for (uint64_t node = 100; node < 300; ++node)
+    detector.RecordFalseSuspicion(NodeId{node}, 1000, now);
+  detector.RecordFalseSuspicion(NodeId{2}, 1000, now + 1s);
+  EXPECT_FALSE(detector.IsOverloaded(now + 1s));
+  for (uint64_t node = 300; node < 310; ++node)
+    detector.RecordFalseSuspicion(NodeId{node}, 1000, now + 2s);
+  EXPECT_TRUE(detector.IsOverloaded(now + 2s));
 }
 
 // A space in which every node waits for a leader that is paused, as an overloaded one seems.

@@ -185,7 +185,7 @@ TEST_F(RepairTest, VersionIsNotLostWhileADeadHolderAnswersThatItHasACopy) {
   EXPECT_EQ(CountUnderProtected(), 0);
 }
 
-TEST_F(RepairTest, ColdStartWaitsLongerOnlyForHoldersThatHaveNotRejoined) {
+TEST_F(RepairTest, NoVersionIsLostUntilAColdStartHasEnded) {
   PutVersion("s/absent", {5, 6});
   PutVersion("s/rejoined", {6, 7});
   SetPhase(SpacePhase::kRestarting);
@@ -193,11 +193,10 @@ TEST_F(RepairTest, ColdStartWaitsLongerOnlyForHoldersThatHaveNotRejoined) {
   for (const uint64_t node : {6, 7}) StartNode(node);
   loop_.RunFor(seconds(30));
   EXPECT_TRUE(LookUp("s/rejoined").ok());
+  EXPECT_TRUE(LookUp("s/absent").ok());
   SetPhase(SpacePhase::kRunning);
   loop_.RunFor(seconds(10));
   EXPECT_EQ(LookUp("s/rejoined").code(), ErrorCode::kLost);
-  EXPECT_TRUE(LookUp("s/absent").ok());
-  loop_.RunFor(seconds(120));
   EXPECT_EQ(LookUp("s/absent").code(), ErrorCode::kLost);
 }
 

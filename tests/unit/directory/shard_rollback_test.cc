@@ -110,15 +110,51 @@ TEST_F(ShardRollbackTest, EventSequenceWithAForgottenStepIsStaleIfItsVersionHadR
   }
 }
 
-TEST_F(ShardRollbackTest, SequenceOfTheSecondReleaseCommitsAgain) {
+TEST_F(ShardRollbackTest, SequenceOfTheSecondReleaseCommitsAgainIfItIsItsStep) {
   rules = ShardRules::kRelease2;
-  for (const int64_t number : {1, 2, 3}) PutStep(100 * number, number);
-  RetireAllVersions();
+  for (const int64_t number : {1, 2, 3}) {
+    PutStep(100 * number, 100 * number, "s/steps");
+    PutStep(100 * number, number, "s/counter");
+  }
+  RetireAllVersions("s/steps");
+  RetireAllVersions("s/counter");
   rules = kCurrentShardRules;
   RollBack(100);
-  EXPECT_EQ(PutStep(100, 1), kAlreadyExists);
-  EXPECT_EQ(PutStep(100), kOk);
-  for (const int64_t number : {2, 3}) EXPECT_EQ(PutStep(100 * number, number), kOk);
+  EXPECT_EQ(PutStep(100, 100, "s/steps"), kAlreadyExists);
+  EXPECT_EQ(PutStep(100, {}, "s/steps"), kOk);
+  for (const int64_t step : {200, 300}) EXPECT_EQ(PutStep(step, step, "s/steps"), kOk);
+  EXPECT_EQ(PutStep(100, 1, "s/counter"), kAlreadyExists);
+  for (const int64_t number : {1, 2, 3})
+    EXPECT_EQ(PutStep(200, number, "s/counter"), kStaleSequence);
+}
+
+// The integers count the puts, or are uneven too. Repeats of the surviving ones have random steps.
+TEST_F(ShardRollbackTest, SurvivingIntegerIsRefusedWithAnyStepAfterARollbackOfAnyLength) {
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const std::string name = "s/" + std::to_string(seed);
+    const size_t put_count = seed % 8 < 6 ? 2000 : 8000;
+    std::vector<std::pair<int64_t, uint64_t>> puts = {{100, 1}};
+    while (puts.size() < put_count) {
+      puts.emplace_back(puts.back().first + 1 + random() % 9,
+                        puts.back().second + 1 + (seed % 2 == 0 ? 0 : random() % 9));
+    }
+    for (const auto& [step, number] : puts) ASSERT_EQ(PutStep(step, number, name), kOk);
+    RetireAllVersions(name);
+    const size_t survivor_count = 1 + random() % (put_count / 4);
+    RollBack(puts[survivor_count - 1].first, name);
+    for (int count = 0; count < 20; ++count) {
+      const size_t index = count == 0 ? survivor_count - 1 : random() % survivor_count;
+      ASSERT_NE(PutStep(puts[survivor_count + random() % 1000].first, puts[index].second, name),
+                kOk);
+    }
+    for (const auto& [step, number] : std::span(puts).subspan(survivor_count)) {
+      const ErrorCode code = PutStep(step, number, name);
+      ASSERT_TRUE(code == kOk || (put_count > 2000 && code == kStaleSequence))
+          << number << ": " << GetErrorName(code);
+    }
+  }
 }
 
 TEST_F(ShardRollbackTest, RetiredEventSequenceOfTheSecondReleaseIsStale) {

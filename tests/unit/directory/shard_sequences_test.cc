@@ -1,9 +1,9 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "directory/state/name_origin.h"
 #include "support/shard_state_driver.h"
@@ -42,7 +42,8 @@ TEST_F(ShardSequencesTest, ShuffledEventSequencesCommitExactlyOnce) {
   }
 }
 
-TEST_F(ShardSequencesTest, ForgottenNumbersAreStale) {
+TEST_F(ShardSequencesTest, EntriesOfTheThirdReleaseForgetOldNumbers) {
+  rules = ShardRules::kRelease3Revision3;
   for (Version number = 10; number <= 10 * (EventSequenceSet::kMaxRangeCount + 1); number += 10) {
     ASSERT_EQ(PutWithSequence({{1, 5}, number}), ErrorCode::kOk);
   }
@@ -53,6 +54,7 @@ TEST_F(ShardSequencesTest, ForgottenNumbersAreStale) {
 }
 
 TEST_F(ShardSequencesTest, EvictionSparesActiveAndNewSources) {
+  rules = ShardRules::kRelease3Revision3;  // It forgets a source at its eviction.
   const SequenceSource long_lived{1, 1};
   const SequenceSource with_fast_clock{2, 1'000'000'000};
   ASSERT_EQ(PutWithSequence({with_fast_clock, 1}), ErrorCode::kOk);
@@ -66,11 +68,55 @@ TEST_F(ShardSequencesTest, EvictionSparesActiveAndNewSources) {
   EXPECT_EQ(PutWithSequence({long_lived, 1}), ErrorCode::kAlreadyExists);
 }
 
-// A known issue: a bounded set cannot tell an old source that is new to it from an evicted one.
-TEST_F(ShardSequencesTest, OldestOfManySourcesCommitsLast) {
-  for (uint64_t id = 2; id <= EventSequenceSet::kMaxSourceCount + 2; ++id)
-    ASSERT_EQ(PutWithSequence({{id, id}, 1}), ErrorCode::kOk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(PutWithSequence({{1, 1}, 1}), ErrorCode::kOk), "kOk");
+TEST_F(ShardSequencesTest, ShuffledBacklogOfManySourcesCommitsExactlyOnce) {
+  std::vector<uint64_t> ids(5 * EventSequenceSet::kMaxSourceCount);
+  std::iota(ids.begin(), ids.end(), 1);
+  for (const ErrorCode expected : {ErrorCode::kOk, ErrorCode::kAlreadyExists}) {
+    std::ranges::shuffle(ids, std::mt19937(ToInteger(expected)));
+    for (const uint64_t id : ids) {
+      const SequenceSource source{MixBits(id), MakeOrigin(static_cast<GroupId>(id % 4), id)};
+      ASSERT_EQ(PutWithSequence({source, 1 + id % 300}), expected);
+    }
+  }
+}
+
+TEST_F(ShardSequencesTest, NumberBelowManyGapsCommitsExactlyOnce) {
+  for (Version number = 2; number <= 30'000; number += 2)
+    ASSERT_EQ(PutWithSequence({{1, 5}, number}), ErrorCode::kOk);
+  for (const ErrorCode expected : {ErrorCode::kOk, ErrorCode::kAlreadyExists}) {
+    for (const Version number : {1, 15'001, 29'999})
+      EXPECT_EQ(PutWithSequence({{1, 5}, number}), expected);
+  }
+  for (Version number = 2; number <= 30'000; number += 2)
+    ASSERT_EQ(PutWithSequence({{1, 5}, number}), ErrorCode::kAlreadyExists);
+}
+
+// Sources are evicted and return, and the limit changes.
+TEST(EventSequenceSetTest, ForgettingNeverTurnsACommittedSequenceIntoANewOne) {
+  std::mt19937 random(1);
+  EventSequenceSet set;
+  std::set<std::pair<uint64_t, Version>> committed;
+  size_t forgotten_count = 0;
+  for (Version output = 1; output <= 120'000; ++output) {
+    const uint64_t id = 1 + (random() % 4 == 0 ? random() % 3 : random() % (1 + output / 2));
+    const Sequence sequence{{MixBits(id), MakeOrigin(GroupId{0}, id)},
+                            1 + random() % (id <= 3 ? 100'000 : 3)};
+    const auto membership = set.GetMembership(sequence);
+    const bool has_committed = committed.contains({id, sequence.number});
+    using enum EventSequenceSet::Membership;
+    ASSERT_NE(membership, has_committed ? kAbsent : kPresent);
+    forgotten_count += membership == kForgotten ? 1 : 0;
+    if (membership == kAbsent) {
+      set.Insert(sequence, output, output / 30'000 % 2 == 0 ? 4 : 1);
+      committed.emplace(id, sequence.number);
+    } else if (has_committed && output > 110'000 && output % 100 == 0) {
+      set.Erase({{sequence.source.id}, sequence.number});
+      committed.erase({id, sequence.number});
+      ASSERT_NE(set.GetMembership(sequence), kPresent);
+    }
+  }
+  EXPECT_GT(forgotten_count, 0);
+  EXPECT_TRUE(set.IsValid());
 }
 
 TEST_F(ShardSequencesTest, FastClockMakesNoLaterSourceStale) {

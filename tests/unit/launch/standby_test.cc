@@ -32,6 +32,13 @@ TEST(StandbyTest, TakesOverAlthoughANewLeaderKnowsOnlyAnEarlierRun) {
   EXPECT_EQ(standby.Observe(2, {RunHeartbeat{1}, 4s}, kStart + 5s), kBeginRun);
 }
 
+TEST(StandbyTest, OnlyAStartingProcessReplacesAReleasedRunAtOnce) {
+  const RunObservation released{RunHeartbeat{.run = 1, .is_released = true}};
+  EXPECT_EQ(Standby(4s, /*was_superseded=*/false).Observe(1, released, kStart), kBeginRun);
+  EXPECT_EQ(Standby(4s, /*was_superseded=*/false).Observe(2, released, kStart), kWait);
+  EXPECT_EQ(Standby(4s, /*was_superseded=*/true).Observe(1, released, kStart), kWait);
+}
+
 TEST(StandbyTest, ExitsOnlyForAStageThatFinishesWhileItWaits) {
   const RunObservation finished{RunHeartbeat{.run = 1, .exit_code = 0}};
   EXPECT_EQ(Standby(4s, /*was_superseded=*/false).Observe(1, finished, kStart), kBeginRun);

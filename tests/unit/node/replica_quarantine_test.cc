@@ -32,6 +32,9 @@ TEST_F(ReplicaQuarantineTest, CopyOutlastsReadErrorsOrAHangAndGetsANewClaim) {
     EXPECT_EQ(Call(kFirst, ProbeCopiesRequest{{object_.id}})->size(), 1);
     loop_.RunFor(minutes(10));
     EXPECT_THAT(*Call(kFirst, ProbeCopiesRequest{{object_.id}}), IsEmpty());
+    EXPECT_EQ(
+        Call(kFirst, ProbeCopiesRequest{{object_.id}, /*includes_unreadable_copies=*/true})->size(),
+        1);
 
     GetDisk(kFirst).conditions = {};
     loop_.RunFor(seconds(5));
@@ -90,6 +93,8 @@ TEST_F(ReplicaQuarantineTest, FileThatIsUnreadableAtTheStartMayHoldAnyCopyForAGr
   EXPECT_TRUE(GetProcess(kThird).holder->HasUnreportedCopies());
   loop_.RunFor(std::chrono::seconds(30));
   EXPECT_TRUE(Call(kThird, probe)->empty());
+  EXPECT_EQ(*Call(kThird, ProbeCopiesRequest{probe.objects, /*includes_unreadable_copies=*/true}),
+            probe.objects);
   EXPECT_FALSE(GetProcess(kThird).holder->HasUnreportedCopies());
 }
 

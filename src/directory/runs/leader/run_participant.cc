@@ -74,9 +74,22 @@ Task<Status> RunParticipant::RetireRolledBackVersions(const Rollback& rollback) 
 
 Task<Result<StepCounts>> RunParticipant::CountSteps(CountStepsRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
-  StepCounter counter(context_.state(), std::move(request));
+  StepCounter counter(context_.state(), request);
   while (counter.CountNextSlice()) co_await Sleep(context_.loop(), Duration::zero());
-  co_return counter.counts();
+  StepCounts counts = counter.counts();
+  if (const size_t index = ToInteger(request.shard); index < request.start_times.size()) {
+    const auto retired_counts =
+        retirements_.CountRetirementsAfter(request.start_times[index], request.patterns);
+    if (!retired_counts) {
+      co_return Status(ErrorCode::kUnavailable,
+                       "too many versions retired during the search, or a shard's leader changed");
+    }
+    for (const auto& [step, count] : *retired_counts) {
+      if (step <= request.max_step) counts[step].retired_count = count;
+      if (counts.size() > request.limit) counts.erase(std::prev(counts.end()));
+    }
+  }
+  co_return counts;
 }
 
 Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
@@ -106,14 +119,6 @@ Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
     return counts.last_name.empty();
   });
   co_return counts;
-}
-
-Task<Result<RetiredSteps>> RunParticipant::CountRetiredSteps(CountRetiredStepsRequest request) {
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
-  RetiredSteps reply{context_.state().time()};
-  if (const size_t index = ToInteger(request.shard); index < request.start_times.size())
-    reply.counts = retirements_.CountRetirementsAfter(request.start_times[index], request.patterns);
-  co_return reply;
 }
 
 void RunParticipant::RecordRetirements() {

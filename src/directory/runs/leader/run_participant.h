@@ -21,7 +21,6 @@ class RunParticipant {
   Task<Result<SyncRunRecordReply>> SyncRecord(SyncRunRecordRequest request);
   Task<Result<StepCounts>> CountSteps(CountStepsRequest request);
   Task<Result<CountPublishersRequest::Reply>> CountPublishers(CountPublishersRequest request);
-  Task<Result<RetiredSteps>> CountRetiredSteps(CountRetiredStepsRequest request);
   // Call after each log entry.
   void RecordRetirements();
   void ScheduleReport(std::string_view stream);

@@ -30,9 +30,6 @@ class RunService {
   auto Serve(CountPublishersRequest request) {
     return participant_.CountPublishers(std::move(request));
   }
-  auto Serve(CountRetiredStepsRequest request) {
-    return participant_.CountRetiredSteps(std::move(request));
-  }
   Task<Result<EmptyReply>> Serve(ReportStepsRequest request);
 
   void OnCommandApplied(const ShardCommand& command);

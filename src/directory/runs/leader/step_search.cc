@@ -22,6 +22,7 @@ void AddCount(const StepCount& count, StepCount& total) {
   total.undecided_count += count.undecided_count;
   total.lost_count += count.lost_count;
   total.unassessed_count += count.unassessed_count;
+  total.retired_count += count.retired_count;
   total.run_name_count = std::max(total.run_name_count, count.run_name_count);
   total.holders.insert(count.holders.begin(), count.holders.end());
   for (const auto& [node, objects] : count.lost_objects)
@@ -206,44 +207,25 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
 }
 
 // A version that was live when the search began is either counted by it, or has retired since.
-Task<Result<StepSearch::Outcome>> StepSearch::SearchBesideRetention(const Query& query) {
+Task<Result<StepSearch::Outcome>> StepSearch::SearchBesideRetention(Query query) {
   // No step completes behind a fence, so one that the search has missed is no longer complete.
   if (query.is_fenced) co_return co_await SearchVerifiedSteps(query);
-  CountRetiredStepsRequest request{.patterns = query.patterns};
-  std::optional<std::map<int64_t, uint64_t>> counts;
-  Result<std::vector<Duration>> log_times = co_await AddRetiredSteps(request, counts);
-  ROSTRUM_CO_RETURN_IF_ERROR(log_times);
   for (int search_count = 0; search_count < kMaxSearchCount; ++search_count) {
+    ReadClockRequest request;
+    const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+    const auto clocks = co_await leaders_.CallAllShards(request, deadline);
+    query.start_times.clear();
+    for (const Result<ShardClock>& clock : clocks) {
+      ROSTRUM_CO_RETURN_IF_ERROR(clock);
+      query.start_times.push_back(clock->log_time);
+    }
     Result<Outcome> outcome = co_await SearchVerifiedSteps(query);
-    if (!outcome.ok() || !outcome->is_decided || outcome->revocable_loss) co_return outcome;
-    request.start_times = std::move(*log_times);
-    counts = std::move(outcome->higher_step_counts);
-    log_times = co_await AddRetiredSteps(request, counts);
-    ROSTRUM_CO_RETURN_IF_ERROR(log_times);
-    const auto may_have_been_complete = [&](const auto& entry) {
-      return entry.first > outcome->step && entry.second >= query.name_count;
-    };
-    if (counts && std::ranges::none_of(*counts, may_have_been_complete)) co_return outcome;
+    if (!outcome.ok() || !outcome->has_raced_retention) co_return outcome;
   }
   co_return MakeError(ErrorCode::kUnavailable,
                       "in each of {} searches, a step of {:?} with name_count={} names may have "
                       "retired between the answers of two shards",
                       kMaxSearchCount, query.patterns.front(), query.name_count);
-}
-
-Task<Result<std::vector<Duration>>> StepSearch::AddRetiredSteps(
-    CountRetiredStepsRequest request, std::optional<std::map<int64_t, uint64_t>>& counts) {
-  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
-  const auto replies = co_await leaders_.CallAllShards(request, deadline);
-  std::vector<Duration> log_times;
-  for (const Result<RetiredSteps>& reply : replies) {
-    ROSTRUM_CO_RETURN_IF_ERROR(reply);
-    log_times.push_back(reply->log_time);
-    if (!reply->counts) counts.reset();
-    if (!counts) continue;
-    for (const auto& [step, count] : *reply->counts) (*counts)[step] += count;
-  }
-  co_return log_times;
 }
 
 // A stream without a step or a run from before the recovery counts as new, or no stage could start.
@@ -361,7 +343,8 @@ Task<std::set<NodeId>> StepSearch::FindUnresponsiveNodes(const std::set<NodeId>&
 Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
   CountStepsRequest request{.patterns = query.patterns,
                             .limit = kMinPageSize,
-                            .lists_holders = !query.requires_readable_step};
+                            .lists_holders = !query.requires_readable_step,
+                            .start_times = query.start_times};
   request.suspects.assign(query.unresponsive_nodes.begin(), query.unresponsive_nodes.end());
   Outcome outcome;
   uint64_t remaining_count = query.step_count;
@@ -379,16 +362,16 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
       outcome.precedes_recovery |= total.precedes_recovery;
       const bool has_run = query.uses_run_name_counts && total.run_name_count != 0;
       const uint64_t name_count = has_run ? total.run_name_count : query.name_count;
-      outcome.higher_step_counts[step] = total.GetTotal() - total.lost_count;
+      const uint64_t intact_count = total.GetTotal() - total.lost_count;
+      outcome.has_raced_retention |=
+          intact_count < name_count && intact_count + total.retired_count >= name_count;
       if (total.GetTotal() < name_count) continue;
       if (total.unassessed_count > 0) {
-        // The next request counts it again, unless it has retired by then.
-        outcome.higher_step_counts.erase(step);
         max_step = step;
         break;
       }
       const uint64_t usable_count =
-          query.requires_readable_step ? total.readable_count : total.GetTotal() - total.lost_count;
+          query.requires_readable_step ? total.readable_count : intact_count;
       if (usable_count < name_count) {
         outcome.skipped_step = outcome.skipped_step.value_or(step);
         if (!total.lost_objects.empty()) {

@@ -68,6 +68,7 @@ class StepSearch {
     bool requires_readable_step = false;  // If false, a step that may become readable is usable.
     std::set<NodeId> unresponsive_nodes;  // They count as suspects.
     LossPolicy loss_policy = LossPolicy::kFail;
+    std::vector<Duration> start_times;  // See CountStepsRequest.
   };
 
   struct Outcome {
@@ -79,8 +80,7 @@ class StepSearch {
     bool precedes_recovery = false;       // See StepCount.
     std::map<ObjectId, std::string> inputs;  // Those that `step` needs for regeneration.
     bool precedes_skipped_versions = false;  // See StepCount.
-    // For the searched steps down to `step`, the number of versions that are not lost.
-    std::map<int64_t, uint64_t> higher_step_counts;
+    bool has_raced_retention = false;  // A higher step may have been complete at the start times.
     std::optional<RevocableLoss> revocable_loss;
   };
 
@@ -91,11 +91,7 @@ class StepSearch {
   Task<> RunSharedSearches(SearchKey key);
   Task<Result<ResumeStep>> FindUsableStep(const Query& query);
   // Returns an outcome above whose step none was complete when the search began.
-  Task<Result<Outcome>> SearchBesideRetention(const Query& query);
-  // Adds the retirements since `start_times` to `counts`, and returns the shards' log times.
-  // `counts` loses its value if a shard no longer knows them all.
-  Task<Result<std::vector<Duration>>> AddRetiredSteps(
-      CountRetiredStepsRequest request, std::optional<std::map<int64_t, uint64_t>>& counts);
+  Task<Result<Outcome>> SearchBesideRetention(Query query);
   Status CheckRecoveryLostNoStep(std::string_view pattern, const Outcome& outcome) const;
   // Returns a step only if its holders answer now. A failed node is not suspect at once.
   Task<Result<Outcome>> SearchVerifiedSteps(Query query);
