@@ -5,6 +5,7 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
+#include "acknowledgements.h"
 #include "arguments.h"
 #include "blocking_call.h"
 #include "buffers.h"
@@ -396,4 +397,5 @@ NB_MODULE(_native, module) {
   rostrum::python::BindExportedBuffer(module);
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
+  rostrum::python::BindAcknowledgements(module);
 }
