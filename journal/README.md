@@ -57,6 +57,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Runs and checkpoints (`directory/runs`, `archive`)
 
 - [Runs](runs.md)
+- [Silence never retires data](final-losses.md)
+- [A run with more names than its `name_count`](excess-names.md)
 - [Wrong answers at the edges of runs](run-corrections.md)
 - [Checkpoints: the cut, the pins and the restore](checkpoints.md)
 

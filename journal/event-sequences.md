@@ -55,3 +55,23 @@ that replays the same entries after it would diverge, so each log entry names it
 - **One client's clock** raised the deduplication horizon of a name, and after a deletion that of the shard. Comparing
   timestamps with the leader's clock fails when the leader is on the same host. An evicted put is below both its name's
   and its client's horizon, so the shard uses the lower of the two, and needs no clock.
+
+## Old sequences in segments
+
+A backlog of 12,000 input names with one output name got `StaleSequenceError` for first-time puts, and so did one version that stayed behind 1,024 gaps. What leaves the
+entries now goes to sorted, immutable segments of 8,192 records. A record has the source's id and a range, in about 10 bytes against an entry's 128, so a million fit in the
+row that 8,192 entries made 1 MB. The old watermarks rise only when a segment is dropped: beyond 128 segments, or while the shard is over three quarters full, which keeps the
+4 MiB shard above working.
+
+| Option (by reasoning) | Verdict |
+| --- | --- |
+| Carry the group's lowest unacknowledged commit time in each sequence, and forget only below it | Exact and small, but it changes `Sequence` in four languages, a subscriber without a group has no such bound, and one stuck input pins everything. |
+| Varint ranges, decoded on a hit | A long-lived source has records in every segment, so each put would decode them all. Fixed widths allow a binary search. |
+| Erase from a segment at a rollback | It rewrites 80 KB per version. A rollback that reaches the segments drops them instead, as release 0.3 had already done. |
+
+## The step of an old integer
+
+After a rollback below the 128 tracked runs, the first put above the rollback's step was trusted to have the first undone integer. A survivor that was repeated with a higher
+step then committed twice. Refusing every untracked integer would have stopped correct restarts after 256 uneven steps, so evicted runs are now kept in 16 KiB per name, and give the boundary
+exactly. Only beyond them are the integers stale. Moving those runs back into the tracked list was tried first, and failed three existing tests: an integer without a step
+survives above them, and the set of committed integers cannot reopen a range that it has forgotten.

@@ -36,3 +36,12 @@ resends for 20 s, and suspend transfers to preferred leaders. Without the resend
   backpressure, and reserving too little would block repair, so that is unchanged.
 - An overflow move that times out does not cancel its fetch. That is unchanged: from reading, a link below the assumed
   8 MB/s could otherwise finish no large move.
+
+## One false suspicion slowed every node
+
+Every node saw each refutation, and suspended all its probes for 20 s; two refutations within 8 s quadrupled every timeout. At one false suspicion per node and day, that is 37% of the time at 2,000 nodes.
+The back-off is now per peer. A node lengthens the timeout of all peers only for its own delays, or for late replies of two peers. An overload takes a fiftieth of the nodes, of which one burst
+supplies at most half, so the return of a rack is none.
+
+Simulated, 1,000 nodes, a silent node that a request waits for (`PeerProberTest.FalseSuspicionsElsewhereDoNotDelayDetectionAmongAThousandNodes`): suspect after 50.2 ms without false suspicions, and after
+50.3 ms following five of other nodes within 3 s. The earlier rules leave that case to the quadrupled heartbeat timeout of 1.6 s.

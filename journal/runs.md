@@ -78,3 +78,9 @@ of an empty stream took 12 to 22 ms.
   a shard for that call; it now also accepts a step that is complete with a version that can be lost.
 - The random simulation passed 1,000 seeds at once, which proved little. Seven mutations of the rules were then each detected. Only the random test
   detects the removal of a lagging shard's hold.
+
+## `get_run` without the lock
+
+`get_run` took the stream's lock and synchronized every shard, although each training rank calls it per batch. The home shard's record alone is not enough: a run that it has committed may not have reached the shard of
+the caller's next put, and neither may its rollback. So the leader remembers the last revision that every shard has confirmed, and answers after a read barrier if that has the current run and rollback. Otherwise
+the callers wait for one synchronization together.

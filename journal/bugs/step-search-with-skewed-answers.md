@@ -40,3 +40,11 @@ further steps alone (23 and 121 in the two runs that counted them), and `keep_la
 **A regression of that fix.** An independent tester (a model) gave two names 20,000 live steps each, none in common, and let one advance. Each search outlasted a step, so the peaks always differed,
 and the call timed out instead of returning `None` after 0.45 s. A search of over 256 steps now has only the four attempts again, so it can still miss a step that retires meanwhile.
 `SkewedSearchTest.LongHistoryWithoutACompleteStepHasNoStepBesideProducers` fails without that limit.
+
+## Counting retirements instead of peaks
+
+The peaks missed long histories and names that differ from step to step, and no variant noticed a search that returned an *old* step instead of none. Each leader now keeps its last 65,536 retirements.
+A search first reads every shard's log time, and each count includes the versions that have retired since. A version that was live at the start is then either counted or reported as retired, so
+the result stands unless some higher step reaches `name_count` with both. That costs one more round, and is exact, so a `name_count` that no step can reach still gives `None` beside a busy producer.
+
+Asking for the retirements in a round *after* the search was tried first. It counted a version twice, once live and once retired, and such a `name_count` never got its answer.

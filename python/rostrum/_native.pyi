@@ -1,3 +1,4 @@
+import builtins
 from collections.abc import Iterable
 from typing import Any, TypeAlias
 
@@ -146,7 +147,7 @@ class Client:
     def retire(self, name: str, version: int, timeout: _Timeout, /) -> None: ...
     def begin_run(
         self, stream: str, name_count: int, accept_loss: bool, timeout: _Timeout, /
-    ) -> tuple[int, int | None, list[str]]: ...
+    ) -> tuple[int, int | None, builtins.list[str]]: ...
     def get_run(self, stream: str, timeout: _Timeout, /) -> tuple[int, int | None, int, int]: ...
     def find_complete_step(
         self, pattern: str, name_count: int, timeout: _Timeout, /

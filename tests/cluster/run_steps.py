@@ -15,7 +15,7 @@ def put_step(client, step, ranks=(0, 1), stream="field", **options):
 
 def run_stage(cluster, *arguments, **options):
     """Run `rostrum run` to its end."""
-    return run_program([EXECUTABLE, "run", f"--space={cluster.space}", *arguments], **options)
+    return run_program(EXECUTABLE, "run", f"--space={cluster.space}", *arguments, **options)
 
 
 def check_slow_rank_catches_up(cluster, **stream_options):

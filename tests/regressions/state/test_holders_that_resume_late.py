@@ -149,6 +149,7 @@ def test_quarantined_copy_is_no_denial(start_cluster):
     (path,) = [path for path in list_spill_files(holder) if path.stat().st_size >= 1_000_000]
     flip_bit(path, offset=500_000)
     holder.start()
+    cluster.wait_until_ready()
     client = holder.connect()
     with pytest.raises(rostrum.LostError):
         client.get("field/0", step=2, timeout=120)

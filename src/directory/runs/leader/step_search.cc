@@ -210,7 +210,9 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
 Task<Result<StepSearch::Outcome>> StepSearch::SearchBesideRetention(Query query) {
   // No step completes behind a fence, so one that the search has missed is no longer complete.
   if (query.is_fenced) co_return co_await SearchVerifiedSteps(query);
-  for (int search_count = 0; search_count < kMaxSearchCount; ++search_count) {
+  // The caller repeats the request, and must learn the cause before its timeout.
+  const TimePoint end_time = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 8);
+  for (int count = 0; count < kMaxSearchCount && !context_.loop().HasPassed(end_time); ++count) {
     ReadClockRequest request;
     const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
     const auto clocks = co_await leaders_.CallAllShards(request, deadline);
@@ -222,10 +224,10 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchBesideRetention(Query query)
     Result<Outcome> outcome = co_await SearchVerifiedSteps(query);
     if (!outcome.ok() || !outcome->has_raced_retention) co_return outcome;
   }
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "in each of {} searches, a step of {:?} with name_count={} names may have "
-                      "retired between the answers of two shards",
-                      kMaxSearchCount, query.patterns.front(), query.name_count);
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      "a step of {:?} with name_count={} names may have retired between the answers of two shards",
+      query.patterns.front(), query.name_count);
 }
 
 // A stream without a step or a run from before the recovery counts as new, or no stage could start.
