@@ -130,14 +130,6 @@ struct ProbeCopiesRequest {
   bool includes_unreadable_copies = false;
 };
 
-// Lets a reader verify some chunks against the record's checksum without the others (I6).
-struct ListChunkChecksumsRequest {
-  static constexpr MessageType kType{Plane::kData, "ListChunkChecksums"};
-  using Reply = std::vector<uint64_t>;
-
-  ObjectId object;
-};
-
 // A reader's notice that bytes from this node failed their checksum. The node verifies its copy.
 struct VerifyCopyNotice {
   static constexpr MessageType kType{Plane::kData, "VerifyCopy"};
