@@ -41,7 +41,8 @@ Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest
       .log_time = context_.state().time(),
       .has_versions = context_.state().catalog().CountVersions(request.stream) > 0,
       .is_derived = runs.is_derived,
-      .last_deleted_run = table.GetLastDeletedRun(request.stream)};
+      .last_deleted_run = table.GetLastDeletedRun(request.stream),
+      .census = runs.census};
   if (runs.record.revision > request.record.revision) reply.newer_record = runs.record;
   const StreamEntry& settings = context_.state().map().GetStream(request.stream);
   if (settings.state == StreamState::kClosed) reply.closure_epoch = settings.closure_epoch;
@@ -73,9 +74,22 @@ Task<Status> RunParticipant::RetireRolledBackVersions(const Rollback& rollback) 
 
 Task<Result<StepCounts>> RunParticipant::CountSteps(CountStepsRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.group().AwaitReadBarrier());
-  StepCounter counter(context_.state(), std::move(request));
+  StepCounter counter(context_.state(), request);
   while (counter.CountNextSlice()) co_await Sleep(context_.loop(), Duration::zero());
-  co_return counter.counts();
+  StepCounts counts = counter.counts();
+  if (const size_t index = ToInteger(request.shard); index < request.start_times.size()) {
+    const auto retired_counts =
+        retirements_.CountRetirementsAfter(request.start_times[index], request.patterns);
+    if (!retired_counts) {
+      co_return Status(ErrorCode::kUnavailable,
+                       "too many versions retired during the search, or a shard's leader changed");
+    }
+    for (const auto& [step, count] : *retired_counts) {
+      if (step <= request.max_step) counts[step].retired_count = count;
+      if (counts.size() > request.limit) counts.erase(std::prev(counts.end()));
+    }
+  }
+  co_return counts;
 }
 
 Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
@@ -89,9 +103,10 @@ Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
     const NameId name = state.catalog().ReadName(text).value();
     const NameRow& row = state.catalog().GetName(name);
     std::vector<int64_t> forgotten_steps;
-    for (const int64_t step :
-         state.runs().SelectPublishedSteps(name, request.steps, &forgotten_steps))
-      ++counts.name_counts[step];
+    const std::vector<int64_t> steps =
+        state.runs().SelectPublishedSteps(name, request.steps, &forgotten_steps);
+    for (const int64_t step : steps) ++counts.name_counts[step];
+    if (request.lists_names && !steps.empty()) counts.names.emplace_back(text);
     for (const int64_t step : forgotten_steps) ++counts.forgotten_counts[step];
     counts.max_forgotten_step =
         std::max(counts.max_forgotten_step, row.GetValidSteps().GetForgottenRange().highest);
@@ -104,6 +119,10 @@ Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
     return counts.last_name.empty();
   });
   co_return counts;
+}
+
+void RunParticipant::RecordRetirements() {
+  retirements_.AppendEntries(context_.state().effects().retired_steps, context_.state().time());
 }
 
 void RunParticipant::ScheduleReport(std::string_view stream) {
