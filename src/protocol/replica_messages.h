@@ -125,6 +125,9 @@ struct ProbeCopiesRequest {
   using Reply = std::vector<ObjectId>;
 
   std::vector<ObjectId> objects;
+  // The reply also has the objects whose copy is quarantined, or may be in a file that the node
+  // could not scan, however long ago that began. The node denies only the others (I20).
+  bool includes_unreadable_copies = false;
 };
 
 // A reader's notice that bytes from this node failed their checksum. The node verifies its copy.
