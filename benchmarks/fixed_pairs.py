@@ -49,20 +49,31 @@ def main() -> None:
 
     with enter_empty_network(), tempfile.TemporaryDirectory(dir=TEST_DIRECTORY) as directory:
         cluster = Cluster(
-            Path(directory), node_count, rack_count=node_count, ram=str(16 * arguments.size + 32_000_000)
+            Path(directory),
+            node_count,
+            rack_count=node_count,
+            ram=str(16 * arguments.size + 32_000_000),
         )
-        with open_shaped_network(cluster, link_rate=link_rate) as network, contextlib.closing(cluster):
+        with (
+            open_shaped_network(cluster, link_rate=link_rate) as network,
+            contextlib.closing(cluster),
+        ):
             cluster.start()
             producers = cluster.nodes[-producer_count:]
             consumers = cluster.nodes[-producer_count - arguments.consumers : -producer_count]
             clients = {node: network.connect(node) for node in producers + consumers}
             clients[producers[0]].create_stream("snapshot", until_consumed=["analysis"])
             subscriptions = [
-                clients[node].subscribe(f"snapshot/{index}/*", group="analysis") for index, node in enumerate(consumers)
+                clients[node].subscribe(f"snapshot/{index}/*", group="analysis")
+                for index, node in enumerate(consumers)
             ]
             network.limit_paths(
                 *(
-                    ([producers[PRODUCERS_PER_CONSUMER * index + rank]], [node], int(link_rate / slowdown))
+                    (
+                        [producers[PRODUCERS_PER_CONSUMER * index + rank]],
+                        [node],
+                        int(link_rate / slowdown),
+                    )
                     for index, node in enumerate(consumers)
                     for rank, slowdown in enumerate(arguments.slowdowns)
                 )
@@ -93,7 +104,11 @@ def main() -> None:
             status = cluster.get_status(check=False)
 
     required_bytes = producer_count * arguments.bursts * arguments.size
-    print(f"limit {LOAD * arguments.period:.2f} s; last hand-offs:", *(f"{max(burst):.2f}" for burst in delays), end="; ")
+    print(
+        f"limit {LOAD * arguments.period:.2f} s; last hand-offs:",
+        *(f"{max(burst):.2f}" for burst in delays),
+        end="; ",
+    )
     for counter in ["sent_bytes", "relayed_bytes", "repeated_bytes"]:
         byte_count = sum(node.get(counter, 0) for node in status["nodes"])
         print(f"{counter} {byte_count / required_bytes:.3f}", end="; ")

@@ -69,7 +69,8 @@ void AddNodeMetrics(const NodeStatus& node, MetricSet& metrics) {
   add_sample("disk_failed", "1 if the disk tier reports an error", !usage.disk_error.empty());
   add_sample("sent_bytes_total", "Object bytes sent", usage.sent_bytes);
   add_sample("received_bytes_total", "Object bytes received", usage.received_bytes);
-  add_sample("relayed_bytes_total", "Bytes forwarded for other nodes' detours", usage.relayed_bytes);
+  add_sample("relayed_bytes_total", "Bytes forwarded for other nodes' detours",
+             usage.relayed_bytes);
   add_sample("repeated_bytes_total", "Bytes fetched and not stored", usage.repeated_bytes);
   add_sample("disk_written_bytes_total", "Bytes written to disk", usage.disk_written_bytes);
   add_sample("disk_read_bytes_total", "Bytes read from disk", usage.disk_read_bytes);

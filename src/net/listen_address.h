@@ -20,8 +20,8 @@ struct InterfaceAddress {
 Result<std::vector<InterfaceAddress>> ListInterfaceAddresses();
 
 // `listen` is an interface, a CIDR subnet, an address, or empty to match all of `choices`. Among
-// the matches it prefers, in this order: not loopback, a carrier, the default route, not a bridge or
-// dummy, not link-local, and IPv4. An error lists `choices`.
+// the matches it prefers, in this order: not loopback, a carrier, the default route, not a bridge
+// or dummy, not link-local, and IPv4. An error lists `choices`.
 Result<std::string> SelectListenAddress(const std::string& listen,
                                         const std::vector<InterfaceAddress>& choices);
 

@@ -56,13 +56,15 @@ Task<> BulkServer::ServeConnection(std::shared_ptr<TransferThreads::Lease> lease
     }
     if (state.detour_source) {
       lease.reset();
-      auto forwarding = ForwardDetour(resources_, connector_, connection.loop(), connection.ReleaseSocket(),
-                                      *state.detour_source, options_.silence_timeout);
+      auto forwarding =
+          ForwardDetour(resources_, connector_, connection.loop(), connection.ReleaseSocket(),
+                        *state.detour_source, options_.silence_timeout);
       co_await forwarding;
       co_return;
     }
     // Pooled connections become active in any combination, so each period of activity chooses its
-    // thread again. Otherwise the connections of one object could share a thread while others are idle.
+    // thread again. Otherwise the connections of one object could share a thread while others are
+    // idle.
     lease.reset();
     if (state.read.copy) {
       const bool has_request = co_await connection.WaitForInput(
@@ -79,7 +81,8 @@ Task<> BulkServer::ServeConnection(std::shared_ptr<TransferThreads::Lease> lease
 
 Task<Status> BulkServer::ServeUntilIdle(BulkSocket& connection, ConnectionState& state) {
   while (true) {
-    const bool has_request = co_await connection.WaitForInput(connection.loop().MakeDeadline(kIdleDelay));
+    const bool has_request =
+        co_await connection.WaitForInput(connection.loop().MakeDeadline(kIdleDelay));
     if (!has_request) co_return Status();
     const Result<BulkHeader> request = co_await connection.ReceiveHeader();
     ROSTRUM_CO_RETURN_IF_ERROR(request);
@@ -93,7 +96,8 @@ Task<Status> BulkServer::ServeUntilIdle(BulkSocket& connection, ConnectionState&
       state.read = {};
     } else if (request->type == BulkFrameType::kChunksReceived) {
       state.read.TakeFinishedGrant();
-    } else if (request->type == BulkFrameType::kOpenDetour && request->payload_size == sizeof(NodeId)) {
+    } else if (request->type == BulkFrameType::kOpenDetour &&
+               request->payload_size == sizeof(NodeId)) {
       state = {.detour_source = NodeId{}};
       const Result<uint64_t> checksum =
           co_await connection.ReceivePayload(ViewMutableBytes(*state.detour_source));
@@ -137,7 +141,8 @@ Task<Status> BulkServer::WaitForUplink(BulkSocket& connection, Read& read,
 
 Task<Status> BulkServer::SendChunks(BulkSocket& connection, const BulkHeader& request, Read& read) {
   std::shared_ptr<Copy>& copy = read.copy;
-  if (!copy || copy->GetDescriptor().id != request.object) copy = resources_.copies.FindCopy(request.object);
+  if (!copy || copy->GetDescriptor().id != request.object)
+    copy = resources_.copies.FindCopy(request.object);
   if (copy == nullptr || (request.requires_complete_copy != 0 && !copy->GetChecksum())) {
     co_return co_await connection.SendStatus(MakeNoCopyError());
   }
@@ -159,7 +164,8 @@ Task<Status> BulkServer::SendChunks(BulkSocket& connection, const BulkHeader& re
                            !resources_.copies.IsKept(request.object);
   const bool is_repair = request.traffic_class == TrafficClass::kBackground && is_from_holder;
   for (uint32_t index = request.chunk_index; index < end_index; ++index) {
-    const LinkScheduler::Request uplink_request = MakeUplinkRequest(copy->GetDescriptor(), index, request.traffic_class, is_from_holder);
+    const LinkScheduler::Request uplink_request =
+        MakeUplinkRequest(copy->GetDescriptor(), index, request.traffic_class, is_from_holder);
     // A chunk from disk occupies one of few buffers, so it is read only once it may be sent.
     const bool was_ready = copy->IsChunkReady(index);
     if (was_ready && needs_grant) {
@@ -172,22 +178,25 @@ Task<Status> BulkServer::SendChunks(BulkSocket& connection, const BulkHeader& re
     ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitWithKeepalive(connection, future));
     Result<ChunkBuffer>& chunk = future.GetValue();
     if (!chunk.ok()) co_return co_await connection.SendStatus(chunk.status());
-    if (!was_ready && needs_grant) ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForUplink(connection, read, uplink_request));
+    if (!was_ready && needs_grant)
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForUplink(connection, read, uplink_request));
     resources_.sent_bytes += uplink_request.byte_count;
     if (chunk->arena_offset) read.sent_memory = chunk->pin;
     // Without the cork, each acknowledgement and each chunk's end would send a partial packet.
-    const bool is_next_ready = request.traffic_class == TrafficClass::kForeground && chunk->arena_offset && index + 1 < end_index &&
+    const bool is_next_ready = request.traffic_class == TrafficClass::kForeground &&
+                               chunk->arena_offset && index + 1 < end_index &&
                                copy->IsChunkReady(index + 1);
     if (is_next_ready) connection.SetCorked(true);
     if (is_repair && !read.send_window && IsSendWindowEnabled()) {
-      read.send_window =
-          std::make_unique<SendWindow>(GetTcpPath(connection.socket()), connection.loop().GetTime());
+      read.send_window = std::make_unique<SendWindow>(GetTcpPath(connection.socket()),
+                                                      connection.loop().GetTime());
     }
     auto send = connection.SendChunk(request.object, index, std::move(*chunk), *read.sender,
-                                 read.send_window.get());
+                                     read.send_window.get());
     ROSTRUM_CO_RETURN_IF_ERROR(co_await send);
     connection.SetCorked(is_next_ready);
-    co_await Sleep(connection.loop(), Duration::zero());  // The thread's connections alternate by chunk.
+    co_await Sleep(connection.loop(),
+                   Duration::zero());  // The thread's connections alternate by chunk.
   }
   co_return Status();
 }
@@ -212,7 +221,8 @@ Task<Status> BulkServer::ReceiveChunk(BulkSocket& connection, const BulkHeader& 
 Task<Status> BulkServer::FinishUpload(BulkSocket& connection, Upload upload) {
   const std::shared_ptr<Copy> copy = resources_.copies.FindCopy(upload.object);
   if (upload.error.ok() && copy && upload.chunk_count == copy->GetDescriptor().GetChunkCount()) {
-    const Future<Status> completion(connection.loop());  // A copy on disk still has writes in flight.
+    const Future<Status> completion(
+        connection.loop());  // A copy on disk still has writes in flight.
     copy->NotifyOnCompletion(MakeThreadSafeSetter(connection.loop(), completion));
     ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitWithKeepalive(connection, completion));
     upload.error = completion.GetValue();

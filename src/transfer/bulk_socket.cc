@@ -27,8 +27,9 @@ bool ShouldBypassCaches(StoreMode mode) {
   return kIsEnabled && mode == StoreMode::kNonTemporal && crc::FindFastestKernel() != nullptr;
 }
 
-// The connections of a thread share one buffer, so that it stays in the core's L2 cache. None suspends
-// between filling and draining it. The kernel's copy is fastest between equally aligned addresses.
+// The connections of a thread share one buffer, so that it stays in the core's L2 cache. None
+// suspends between filling and draining it. The kernel's copy is fastest between equally aligned
+// addresses.
 MutableByteView GetSegmentBuffer() {
   struct alignas(kPageBytes) Buffer : std::array<std::byte, kReceiveSegmentBytes + kPageBytes> {};
   thread_local const auto kBuffer = std::make_unique_for_overwrite<Buffer>();
@@ -134,8 +135,9 @@ Task<Result<size_t>> BulkSocket::ReceiveBatch(MutableByteView buffer, TimePoint 
   if (buffer.size() > kMaxBulkErrorBytes) {
     Result<size_t> size = ReceiveSome(socket_.descriptor(), buffer);
     if (!size.ok() || *size > 0) co_return size;
-    co_await WaitForBytes(buffer.size(),
-                          std::min(deadline, loop().MakeDeadline(std::min(kMaxBatchDelay, silence_timeout_ / 4))));
+    co_await WaitForBytes(
+        buffer.size(),
+        std::min(deadline, loop().MakeDeadline(std::min(kMaxBatchDelay, silence_timeout_ / 4))));
   }
   co_return co_await socket_.Receive(buffer, deadline);
 }

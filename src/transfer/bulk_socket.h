@@ -13,8 +13,8 @@
 
 namespace rostrum {
 
-// A connection fails when it has made no progress for this many silence timeouts, even if the peer is
-// alive. TCP's retransmission backoff on a congested link stays well below that.
+// A connection fails when it has made no progress for this many silence timeouts, even if the peer
+// is alive. TCP's retransmission backoff on a congested link stays well below that.
 inline constexpr int kStallTimeoutFactor = 25;
 
 // Other threads read it while the connection receives.
@@ -32,7 +32,10 @@ class BulkSocket {
   // silent only if all of them are. If it is null, only the stall timeout applies.
   BulkSocket(EpollLoop& loop, FileDescriptor socket, Duration silence_timeout,
              PeerActivity* peer = nullptr, ReceiveProgress* progress = nullptr)
-      : socket_(loop, std::move(socket)), silence_timeout_(silence_timeout), peer_(peer), progress_(progress) {}
+      : socket_(loop, std::move(socket)),
+        silence_timeout_(silence_timeout),
+        peer_(peer),
+        progress_(progress) {}
 
   EpollLoop& loop() const { return socket_.loop(); }
   const FileDescriptor& socket() const { return socket_.descriptor(); }

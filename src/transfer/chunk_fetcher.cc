@@ -22,7 +22,8 @@ ChunkFetcher::ChunkFetcher(Rpc& rpc, const Store& store, Duration silence_timeou
       resources_{.copies = ServedCopies(store),
                  .uplink = std::make_shared<LinkScheduler>(rpc.loop(), tunables),
                  .downlink = std::make_shared<LinkScheduler>(rpc.loop(), tunables)},
-      routes_(std::make_unique<RouteTable>(rpc, tunables_, *resources_.uplink, *resources_.downlink)),
+      routes_(
+          std::make_unique<RouteTable>(rpc, tunables_, *resources_.uplink, *resources_.downlink)),
       services_(std::make_unique<FetchServices>(
           FetchServices{rpc, rpc.loop(), tunables_, silence_timeout, *this, resources_.writer,
                         *resources_.downlink, *routes_})) {
@@ -50,7 +51,8 @@ Task<Status> ChunkFetcher::Fetch(std::shared_ptr<Copy> copy, FetchOptions option
 
 uint64_t ChunkFetcher::GetArrivedBytes(const Copy& copy) const {
   const auto entry = shared_fetches_.find({&copy, TrafficClass::kForeground});
-  const std::shared_ptr<CopyFetch> fetch = entry == shared_fetches_.end() ? nullptr : entry->second.lock();
+  const std::shared_ptr<CopyFetch> fetch =
+      entry == shared_fetches_.end() ? nullptr : entry->second.lock();
   if (!fetch) return copy.GetReadyBytes();
   return std::max(copy.GetReadyBytes(),
                   copy.GetDescriptor().size - std::max<uint64_t>(1, fetch->CountUnreceivedBytes()));

@@ -22,7 +22,9 @@ class ChunkQueue {
   void ReturnChunk(uint32_t index);
   void MarkStored(uint32_t index);
 
-  bool IsStored(uint32_t index) const { return GetState(index).is_stored || copy_.IsChunkReady(index); }
+  bool IsStored(uint32_t index) const {
+    return GetState(index).is_stored || copy_.IsChunkReady(index);
+  }
   bool CanDuplicate(uint32_t index) const {
     return GetState(index).request_count == 1 && !IsStored(index);
   }

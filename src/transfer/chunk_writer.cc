@@ -30,7 +30,8 @@ Task<Status> ChunkWriter::StoreChunk(EventLoop& loop, Copy& copy, uint32_t index
   co_await lock.Acquire(loop);
   const Future<Result<ChunkBuffer>> future(loop);
   copy.BeginChunkWrite(index, [&loop, future](Result<ChunkBuffer> buffer) {
-    loop.Post([future, buffer = std::move(buffer)]() mutable { future.SetValue(std::move(buffer)); });
+    loop.Post(
+        [future, buffer = std::move(buffer)]() mutable { future.SetValue(std::move(buffer)); });
   });
   co_await future.Wait();
   if (copy.IsChunkReady(index)) co_return Status();

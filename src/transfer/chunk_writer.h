@@ -21,7 +21,8 @@ class ChunkWriter {
   // The exclusive right to write one chunk. Destroy it after the chunk's buffer.
   class Lock {
    public:
-    Lock(ChunkWriter& writer, const Copy& copy, uint32_t index) : writer_(writer), key_(&copy, index) {}
+    Lock(ChunkWriter& writer, const Copy& copy, uint32_t index)
+        : writer_(writer), key_(&copy, index) {}
     Lock(const Lock&) = delete;
     Lock& operator=(const Lock&) = delete;
     ~Lock();

@@ -34,7 +34,8 @@ Task<Status> ForwardChunksUntilIdle(TransferResources& resources, AsyncSocket& s
   const auto downlink_grant = resources.downlink->RequestGrant({});
   const auto uplink_grant = resources.uplink->RequestGrant({});
   while (true) {
-    const Result<size_t> size = co_await source.Receive(buffer, loop.MakeDeadline(kForwarderIdleDelay));
+    const Result<size_t> size =
+        co_await source.Receive(buffer, loop.MakeDeadline(kForwarderIdleDelay));
     if (!size.ok() || *size == 0) co_return size.status();
     ROSTRUM_CO_RETURN_IF_ERROR(
         co_await reader.SendAll(buffer.first(*size), loop.MakeDeadline(stall_timeout)));
@@ -50,7 +51,8 @@ Task<Status> ForwardChunksUntilIdle(TransferResources& resources, AsyncSocket& s
 Task<Status> ForwardChunks(TransferResources& resources, AsyncSocket& source, AsyncSocket& reader,
                            Duration stall_timeout) {
   while (true) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await ForwardChunksUntilIdle(resources, source, reader, stall_timeout));
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        co_await ForwardChunksUntilIdle(resources, source, reader, stall_timeout));
     const bool is_readable =
         co_await source.WaitUntilReadable(source.loop().MakeDeadline(kMaxForwarderIdleTime));
     if (!is_readable) co_return Status();
@@ -62,16 +64,16 @@ Task<Status> ForwardChunks(TransferResources& resources, AsyncSocket& source, As
 Task<> ForwardDetour(TransferResources& resources, const Connector& connector, EpollLoop& loop,
                      FileDescriptor reader, NodeId source, Duration silence_timeout) {
   const Duration stall_timeout = kStallTimeoutFactor * silence_timeout;
-  Result<FileDescriptor> upstream =
-      co_await connector.ConnectToNode(loop, source, Plane::kBulk, loop.MakeDeadline(silence_timeout));
+  Result<FileDescriptor> upstream = co_await connector.ConnectToNode(
+      loop, source, Plane::kBulk, loop.MakeDeadline(silence_timeout));
   if (!upstream.ok()) co_return;
   AsyncSocket reader_socket(loop, std::move(reader));
   AsyncSocket source_socket(loop, std::move(*upstream));
   const Future<Status> outcome(loop);
   TaskGroup tasks;
   tasks.Spawn(ResolveFuture(ForwardRequests(reader_socket, source_socket, stall_timeout), outcome));
-  tasks.Spawn(
-      ResolveFuture(ForwardChunks(resources, source_socket, reader_socket, stall_timeout), outcome));
+  tasks.Spawn(ResolveFuture(ForwardChunks(resources, source_socket, reader_socket, stall_timeout),
+                            outcome));
   co_await outcome.Wait();
 }
 

@@ -17,7 +17,8 @@ DetourSet::~DetourSet() {
   for (Detour& detour : detours_) {
     const std::optional<double> speedup = GetSpeedup(detour);
     if (detour.stage == Stage::kDropped || !speedup) continue;
-    if (*speedup >= services_.tunables.min_detour_speedup && detour.path.completed_chunk_count() > 0) {
+    if (*speedup >= services_.tunables.min_detour_speedup &&
+        detour.path.completed_chunk_count() > 0) {
       RememberDetour(detour);
     } else if (detour.stage != Stage::kProven || *speedup < 1) {
       DropDetour(detour);
@@ -54,12 +55,14 @@ void DetourSet::TryDetours(Duration remaining_time) {
     targets.resize(1);
     const ReadTarget& target = targets.front();
     if (!FindDirectPath(target.route.source)->HasAnswered() && detours_.empty()) return;
-    reason = services_.routes.BeginTrial(target.route.source, remaining_time,
-                                         uint64_t{kTrialChunkCount} * target.copy->GetDescriptor().chunk_size);
+    reason = services_.routes.BeginTrial(
+        target.route.source, remaining_time,
+        uint64_t{kTrialChunkCount} * target.copy->GetDescriptor().chunk_size);
   }
   if (!reason) return;
   const size_t relay_count = reason == TrialReason::kProbe ? 1 : kTrialRelayCount;
-  search_.Spawn(StartTrials(std::move(targets), std::min(relay_count, max_count - detours_.size()), *reason));
+  search_.Spawn(
+      StartTrials(std::move(targets), std::min(relay_count, max_count - detours_.size()), *reason));
 }
 
 bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
@@ -83,7 +86,8 @@ void DetourSet::ReviewDetours() {
 }
 
 void DetourSet::RemoveSource(NodeId source) {
-  detours_.remove_if([source](const Detour& detour) { return detour.path.route().source == source; });
+  detours_.remove_if(
+      [source](const Detour& detour) { return detour.path.route().source == source; });
 }
 
 void DetourSet::AppendPaths(std::vector<FetchPath*>& paths) {
@@ -99,7 +103,8 @@ const FetchPath* DetourSet::FindDirectPath(NodeId source) const {
 double DetourSet::GetTotalRate() const {
   double rate = 0;
   for (const FetchPath& path : direct_paths_) rate += path.GetRate();
-  for (const Detour& detour : detours_) rate += detour.stage == Stage::kDropped ? 0 : detour.path.GetRate();
+  for (const Detour& detour : detours_)
+    rate += detour.stage == Stage::kDropped ? 0 : detour.path.GetRate();
   return rate;
 }
 
@@ -163,7 +168,8 @@ void DetourSet::ReviewDetour(Detour& detour) {
   // The lower threshold keeps a detour that now shares the link with other detours.
   if (*speedup < (1 + tunables.min_detour_speedup) / 2) return DropDetour(detour);
   if (detour.stage == Stage::kProven) return;
-  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second) return DropDetour(detour);
+  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second)
+    return DropDetour(detour);
   detour.stage = Stage::kProven;
   RememberDetour(detour);
 }
@@ -185,8 +191,10 @@ void DetourSet::RememberDetour(const Detour& detour) {
   services_.routes.RecordWinningDetour(
       route.relay.value_or(NodeId{}),
       {.source = route.source,
-       .direct_bytes_per_second = static_cast<uint64_t>(direct_path ? direct_path->GetConnectionRate().value_or(0) : 0),
-       .detour_bytes_per_second = static_cast<uint64_t>(detour.path.GetConnectionRate().value_or(0))});
+       .direct_bytes_per_second =
+           static_cast<uint64_t>(direct_path ? direct_path->GetConnectionRate().value_or(0) : 0),
+       .detour_bytes_per_second =
+           static_cast<uint64_t>(detour.path.GetConnectionRate().value_or(0))});
 }
 
 }  // namespace rostrum

@@ -23,7 +23,8 @@ class DetourSet {
   void AddRememberedDetours(const ReadTarget& direct_target);
   // Starts a trial if the direct paths may be what limits the fetch.
   void TryDetours(Duration remaining_time);
-  // Call it when no direct path is left. Returns false once the detours to `targets` have failed too.
+  // Call it when no direct path is left. Returns false once the detours to `targets` have failed
+  // too.
   bool BypassCutPaths(const std::vector<ReadTarget>& targets);
   void BeginNextRound() { has_searched_for_bypass_ = false; }
   // Ends the trials that have a result, and drops the detours that add nothing.

@@ -42,7 +42,8 @@ bool FetchPath::RequestBatch(double max_seconds) {
   if (connection == nullptr) return false;
   size_t chunk_count = ChooseBatchSize();
   const uint64_t backlog_bytes = connection->GetBacklogBytes();
-  while (chunk_count > 0 && EstimateSeconds(backlog_bytes + chunk_count * GetChunkSize()) > max_seconds)
+  while (chunk_count > 0 &&
+         EstimateSeconds(backlog_bytes + chunk_count * GetChunkSize()) > max_seconds)
     chunk_count /= 2;
   // Every fetch measures its path again, which may have recovered.
   if (chunk_count == 0 && (busy_time_ > Duration::zero() || IsBusy())) return false;
@@ -122,7 +123,8 @@ void FetchPath::UpdateProgress() {
   }
   if (busy_count == 0) {
     // The reads that wait for a silent holder would otherwise time out one after another.
-    if (error_.ok() && !route().relay && !HasAnswered() && history_.last_failure_time > start_time_) {
+    if (error_.ok() && !route().relay && !HasAnswered() &&
+        history_.last_failure_time > start_time_) {
       error_ = Status(ErrorCode::kUnavailable, "the peer has not answered earlier reads");
       CloseConnections();
     }
@@ -164,19 +166,21 @@ std::optional<double> FetchPath::GetConnectionRate() const {
 size_t FetchPath::ChooseConnectionCount() const {
   if (route().relay || target_.traffic_class == TrafficClass::kBackground) return 1;
   const uint64_t total_bytes = queue_.missing_bytes() + queue_.stored_bytes();
-  return std::max<uint64_t>(1, std::min({history_.connection_count, total_bytes / kMinBytesPerConnection,
-                                         services_.tunables.max_connection_count}));
+  return std::max<uint64_t>(
+      1, std::min({history_.connection_count, total_bytes / kMinBytesPerConnection,
+                   services_.tunables.max_connection_count}));
 }
 
 size_t FetchPath::ChooseBatchSize() const {
   const std::optional<double> rate = GetConnectionRate();
   if (chunk_limit_ || (!rate && !IsForeground())) return 1;
   const TransferTunables& tunables = services_.tunables;
-  const Duration batch_time = (IsForeground() ? tunables.batch_time : tunables.background_batch_time) +
-                              2 * history_.min_round_trip_time;
-  const uint64_t byte_count = std::min(
-      rate ? static_cast<uint64_t>(*rate * ToSeconds(batch_time)) : kFirstBatchBytes,
-      tunables.max_batch_bytes);
+  const Duration batch_time =
+      (IsForeground() ? tunables.batch_time : tunables.background_batch_time) +
+      2 * history_.min_round_trip_time;
+  const uint64_t byte_count =
+      std::min(rate ? static_cast<uint64_t>(*rate * ToSeconds(batch_time)) : kFirstBatchBytes,
+               tunables.max_batch_bytes);
   // The batches shrink towards the end, so that all connections finish together.
   const size_t connection_count = ChooseConnectionCount();
   const size_t share_count = DivideRoundingUp(queue_.GetUnrequestedCount(),
@@ -234,9 +238,10 @@ void FetchPath::StartBatch(Connection& connection, ChunkBatch batch) {
     requested_bytes_ += length;
   }
   connection.batches.push_back(batch);
-  connection.transport->ReadBatch(std::move(batch), [this, &connection](Result<VerifiedChunk> result) {
-    FinishBatch(connection, std::move(result));
-  });
+  connection.transport->ReadBatch(std::move(batch),
+                                  [this, &connection](Result<VerifiedChunk> result) {
+                                    FinishBatch(connection, std::move(result));
+                                  });
 }
 
 void FetchPath::FinishBatch(Connection& connection, Result<VerifiedChunk> result) {
@@ -271,7 +276,8 @@ void FetchPath::FinishBatch(Connection& connection, Result<VerifiedChunk> result
   if (!IsForeground()) {
     // The next request competes for the link that this grant frees.
     const std::unique_ptr<LinkScheduler::Grant> finished_grant = std::move(connection.grant);
-    if (queue_.GetUnrequestedCount() > 0) AcquireGrant(connection, ChooseBatchSize() * GetChunkSize());
+    if (queue_.GetUnrequestedCount() > 0)
+      AcquireGrant(connection, ChooseBatchSize() * GetChunkSize());
   }
   listener_.HandleBatchEnd();
 }

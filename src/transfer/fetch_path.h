@@ -48,7 +48,8 @@ class FetchPath {
     double seconds = 0;  // Until it is expected.
   };
 
-  FetchPath(const FetchServices& services, ReadTarget target, ChunkQueue& queue, Listener& listener);
+  FetchPath(const FetchServices& services, ReadTarget target, ChunkQueue& queue,
+            Listener& listener);
   FetchPath(const FetchPath&) = delete;
   FetchPath& operator=(const FetchPath&) = delete;
   ~FetchPath();
@@ -67,7 +68,8 @@ class FetchPath {
   bool RequestDuplicate(const OutstandingChunk& chunk);
   // Returns the chunk that is expected last, of those that have only this request.
   std::optional<OutstandingChunk> FindLastChunk() const;
-  // Closes the connection that would still write chunk `index`, and returns its chunks to the queue.
+  // Closes the connection that would still write chunk `index`, and returns its chunks to the
+  // queue.
   void AbandonChunk(uint32_t index);
   void ReleaseUnusedGrants();
 

@@ -7,9 +7,9 @@
 
 namespace rostrum {
 
-// Decides when a source is silent, for all the connections that expect frames from it. On a congested
-// link each single connection pauses for several retransmission timeouts, and replacing it would add to
-// the congestion. Thread-safe.
+// Decides when a source is silent, for all the connections that expect frames from it. On a
+// congested link each single connection pauses for several retransmission timeouts, and replacing
+// it would add to the congestion. Thread-safe.
 class PeerActivity {
  public:
   explicit PeerActivity(Duration min_timeout) : min_timeout_(min_timeout) {}

@@ -53,7 +53,8 @@ std::vector<SlowPath> RouteTable::ListSlowPaths() const {
   for (const auto& [source, history] : histories_) {
     // One win may be due to a pause of the source, or to a lost packet.
     if (history.slow_path && history.win_count > 1 &&
-        history.slow_path->detour_bytes_per_second >= kMinReportedSpeedup * history.slow_path->direct_bytes_per_second &&
+        history.slow_path->detour_bytes_per_second >=
+            kMinReportedSpeedup * history.slow_path->direct_bytes_per_second &&
         !loop_.HasPassed(history.last_win_time + tunables_.route_lifetime / 4)) {
       paths.push_back(*history.slow_path);
     }
@@ -84,11 +85,13 @@ std::optional<RouteTable::TrialReason> RouteTable::BeginTrial(NodeId source,
 
 void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason) {
   const auto back_off = [&](Duration& backoff, Duration min_backoff) {
-    backoff = std::min(std::max(kBackoffGrowthFactor * backoff, min_backoff), tunables_.route_lifetime);
+    backoff =
+        std::min(std::max(kBackoffGrowthFactor * backoff, min_backoff), tunables_.route_lifetime);
     return loop_.MakeDeadline(backoff);
   };
   if (reason == TrialReason::kProbe) {
-    next_probe_time_ = back_off(probe_backoff_, kMinProbeBackoffFactor * tunables_.observation_time);
+    next_probe_time_ =
+        back_off(probe_backoff_, kMinProbeBackoffFactor * tunables_.observation_time);
   } else {
     SourceHistory& history = GetHistory(source);
     history.next_trial_time = back_off(history.trial_backoff, tunables_.observation_time);
@@ -97,7 +100,8 @@ void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason) {
 
 void RouteTable::RecordWastedBytes(uint64_t byte_count) {
   RefillTrialBudget();
-  trial_budget_bytes_ = std::max(trial_budget_bytes_ - static_cast<double>(byte_count), -kMaxTrialBudgetBytes);
+  trial_budget_bytes_ =
+      std::max(trial_budget_bytes_ - static_cast<double>(byte_count), -kMaxTrialBudgetBytes);
 }
 
 void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
@@ -107,7 +111,8 @@ void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
     next_probe_time_ = {};  // The paths of the other transfers may be slow too.
     probe_backoff_ = {};
   }
-  if (history.relays.size() > tunables_.max_detour_count) history.relays.erase(history.relays.begin());
+  if (history.relays.size() > tunables_.max_detour_count)
+    history.relays.erase(history.relays.begin());
   history.slow_path = evidence;
   history.last_win_time = loop_.GetTime();
   ++history.win_count;
@@ -160,7 +165,8 @@ Task<> RouteTable::AskForLoad(NodeId node, RelaySearch& search) {
 
 void RouteTable::RefillTrialBudget() {
   const uint64_t total_bytes = downlink_.GetLoad().total_bytes;
-  const auto new_bytes = static_cast<double>(total_bytes - std::exchange(budgeted_bytes_, total_bytes));
+  const auto new_bytes =
+      static_cast<double>(total_bytes - std::exchange(budgeted_bytes_, total_bytes));
   trial_budget_bytes_ =
       std::min(trial_budget_bytes_ + tunables_.trial_byte_share * new_bytes, kMaxTrialBudgetBytes);
 }

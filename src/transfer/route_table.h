@@ -17,8 +17,8 @@ struct SourceHistory {
   uint64_t connection_count = 2;  // The second covers the retransmission timeouts of the first.
   std::optional<double> connection_bytes_per_second;
   Duration min_round_trip_time{};
-  TimePoint last_failure_time;  // Of a direct connection that went silent or was refused.
-  std::vector<NodeId> relays;   // Those whose detours won.
+  TimePoint last_failure_time;        // Of a direct connection that went silent or was refused.
+  std::vector<NodeId> relays;         // Those whose detours won.
   std::optional<SlowPath> slow_path;  // The evidence of the latest win.
   TimePoint last_win_time;
   uint32_t win_count = 0;

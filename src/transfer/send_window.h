@@ -7,8 +7,8 @@
 
 namespace rostrum {
 
-// Limits the unacknowledged bytes of one connection to what its path delivers in two round trips and
-// kQueueDelay. TCP alone queues a whole chunk at the slowest link, where every commit and every
+// Limits the unacknowledged bytes of one connection to what its path delivers in two round trips
+// and kQueueDelay. TCP alone queues a whole chunk at the slowest link, where every commit and every
 // reply of both nodes then waits behind it.
 class SendWindow {
  public:

@@ -12,7 +12,8 @@
 namespace rostrum {
 namespace {
 
-// Requests are too small and few to fill a socket's buffer. If they do, the receiver sees the error.
+// Requests are too small and few to fill a socket's buffer. If they do, the receiver sees the
+// error.
 bool SendAtOnce(const FileDescriptor& socket, ByteView header, ByteView payload = {}) {
   SendBuffers buffers{header, payload};
   if (SendSome(socket, buffers).ok() && buffers.IsEmpty()) return true;
@@ -35,7 +36,7 @@ struct ReceiverReferences {
 class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
  public:
   TcpReadState(const TcpConnectionServices& services, const ReadTarget& target,
-                  std::shared_ptr<PeerActivity> peer)
+               std::shared_ptr<PeerActivity> peer)
       : services_(services),
         route_(target.route),
         first_request_{.type = BulkFrameType::kReadChunks,
@@ -46,7 +47,8 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
         peer_(std::move(peer)),
         idle_socket_(services.pool.TakeConnection(route_)) {}
 
-  void ReadBatch(const std::shared_ptr<Copy>& copy, ChunkBatch batch, ChunkConnection::Callback on_done);
+  void ReadBatch(const std::shared_ptr<Copy>& copy, ChunkBatch batch,
+                 ChunkConnection::Callback on_done);
   ConnectionProgress GetProgress() const {
     return {.received_bytes = progress_.payload_bytes,
             .is_source_waiting = progress_.is_peer_waiting,
@@ -89,7 +91,7 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
 };
 
 void TcpReadState::ReadBatch(const std::shared_ptr<Copy>& copy, ChunkBatch batch,
-                                ChunkConnection::Callback on_done) {
+                             ChunkConnection::Callback on_done) {
   callbacks_.push_back(std::move(on_done));
   const std::lock_guard lock(mutex_);
   if (busy_socket_ != nullptr) SendRequests(*busy_socket_, batch);
@@ -114,7 +116,8 @@ void TcpReadState::SendRequests(const FileDescriptor& socket, const ChunkBatch& 
   std::vector<BulkHeader> requests;
   for (const uint32_t index : batch.indexes) {
     const uint32_t source_index = first_request_.chunk_index + index;
-    if (requests.empty() || requests.back().chunk_index + requests.back().chunk_count != source_index)
+    if (requests.empty() ||
+        requests.back().chunk_index + requests.back().chunk_count != source_index)
       requests.emplace_back(first_request_).chunk_index = source_index;
     ++requests.back().chunk_count;
   }
@@ -138,8 +141,8 @@ void TcpReadState::DeliverOutcome(Result<VerifiedChunk> outcome) {
     SendEmptyFrame(idle_socket_, BulkFrameType::kChunksReceived);
 }
 
-Task<> TcpReadState::RunReceiver(std::shared_ptr<TcpReadState> state,
-                                    ReceiverReferences references, FileDescriptor socket) {
+Task<> TcpReadState::RunReceiver(std::shared_ptr<TcpReadState> state, ReceiverReferences references,
+                                 FileDescriptor socket) {
   auto receive = state->ReceiveOnAnySocket(references, std::move(socket));
   const Status status = co_await receive;
   references = {};
@@ -147,7 +150,7 @@ Task<> TcpReadState::RunReceiver(std::shared_ptr<TcpReadState> state,
 }
 
 Task<Status> TcpReadState::ReceiveOnAnySocket(ReceiverReferences& references,
-                                                 FileDescriptor socket) {
+                                              FileDescriptor socket) {
   EpollLoop& loop = references.lease->loop();
   while (true) {
     const bool is_reused = socket.IsOpen();
@@ -169,10 +172,10 @@ Task<Result<FileDescriptor>> TcpReadState::OpenSocket(EpollLoop& loop) const {
   const TimePoint start_time = loop.GetTime();
   const Future<Result<FileDescriptor>> socket(loop);
   TaskGroup task;
-  task.Spawn(ResolveFuture(
-      services_.connector.ConnectToNode(loop, route_.relay.value_or(route_.source), Plane::kBulk,
-                                        start_time + kStallTimeoutFactor * services_.silence_timeout),
-      socket));
+  task.Spawn(ResolveFuture(services_.connector.ConnectToNode(
+                               loop, route_.relay.value_or(route_.source), Plane::kBulk,
+                               start_time + kStallTimeoutFactor * services_.silence_timeout),
+                           socket));
   while (!socket.IsReady() && !loop.HasPassed(peer_->GetSilenceDeadline(start_time)))
     co_await socket.Wait(peer_->GetSilenceDeadline(start_time));
   if (!socket.IsReady()) {
@@ -188,8 +191,7 @@ Task<Result<FileDescriptor>> TcpReadState::OpenSocket(EpollLoop& loop) const {
   co_return std::move(socket.GetValue());
 }
 
-Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection,
-                                             ReceiverReferences& references) {
+Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverReferences& references) {
   const ScopeExit detach_socket([&] {
     const std::lock_guard lock(mutex_);
     if (busy_socket_ == &connection.socket()) busy_socket_ = nullptr;
@@ -206,8 +208,8 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection,
   while (true) {
     VerifiedChunk duplicate;
     for (const uint32_t index : batch->indexes) {
-      auto receive =
-          ReceiveChunk(connection, *references.copy, index, batch->is_duplicate ? &duplicate : nullptr);
+      auto receive = ReceiveChunk(connection, *references.copy, index,
+                                  batch->is_duplicate ? &duplicate : nullptr);
       ROSTRUM_CO_RETURN_IF_ERROR(co_await receive);
     }
     const std::lock_guard lock(mutex_);
@@ -228,7 +230,7 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection,
 }
 
 Task<Status> TcpReadState::ReceiveChunk(BulkSocket& connection, Copy& copy, uint32_t index,
-                                           VerifiedChunk* duplicate) {
+                                        VerifiedChunk* duplicate) {
   EpollLoop& loop = connection.loop();
   co_await Sleep(loop, Duration::zero());  // The thread's connections alternate by chunk.
   Result<BulkHeader> header = co_await connection.ReceiveHeader();

@@ -14,9 +14,14 @@ class ThreadedTcpTransfer : public TcpTransfer {
       : TcpTransfer(network.GetRpc(Plane::kData), store, options.silence_timeout, options.tunables),
         pool_(network.GetRpc(Plane::kData).loop()),
         threads_(options.max_thread_count),
-        connection_services_{network.GetRpc(Plane::kData).loop(), network.GetConnector(), resources(),
-                  threads_, pool_, options.silence_timeout},
-        server_(resources(), threads_, network.GetConnector(), options, store.GetArenaDescriptor()) {}
+        connection_services_{network.GetRpc(Plane::kData).loop(),
+                             network.GetConnector(),
+                             resources(),
+                             threads_,
+                             pool_,
+                             options.silence_timeout},
+        server_(resources(), threads_, network.GetConnector(), options,
+                store.GetArenaDescriptor()) {}
   ~ThreadedTcpTransfer() override { threads_.Stop(); }
 
   void AcceptConnection(FileDescriptor socket) override {
@@ -26,7 +31,8 @@ class ThreadedTcpTransfer : public TcpTransfer {
  private:
   std::unique_ptr<ChunkConnection> OpenConnection(ReadTarget target) override {
     std::shared_ptr<PeerActivity> detour_peer;
-    std::shared_ptr<PeerActivity>& peer = target.route.relay ? detour_peer : peers_[target.route.source];
+    std::shared_ptr<PeerActivity>& peer =
+        target.route.relay ? detour_peer : peers_[target.route.source];
     if (!peer) peer = std::make_shared<PeerActivity>(connection_services_.silence_timeout);
     return OpenTcpChunkConnection(connection_services_, std::move(target), peer);
   }

@@ -26,8 +26,8 @@ std::function<void(T)> MakeThreadSafeSetter(EpollLoop& loop, const Future<T>& fu
   };
 }
 
-// The threads that move chunks. Another one starts only when all running ones have active connections.
-// If it cannot, the running ones take its work (I12). Thread-safe.
+// The threads that move chunks. Another one starts only when all running ones have active
+// connections. If it cannot, the running ones take its work (I12). Thread-safe.
 class TransferThreads {
   struct Worker;
 

@@ -41,8 +41,8 @@ class SimulatedTransfer::Connection : public ChunkConnection {
       progress_.min_round_trip_time += plane_.network.GetLinkDelay(hops_[i - 1], hops_[i]) +
                                        plane_.network.GetLinkDelay(hops_[i], hops_[i - 1]);
     }
-    requests_.push_back({std::move(batch), std::move(on_done),
-                         loop_.MakeDeadline(progress_.min_round_trip_time)});
+    requests_.push_back(
+        {std::move(batch), std::move(on_done), loop_.MakeDeadline(progress_.min_round_trip_time)});
     if (requests_.size() == 1) task_.Spawn(ReadBatches());
   }
   ConnectionProgress GetProgress() const override { return progress_; }
@@ -114,7 +114,8 @@ Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadChunks(const Requ
     if (ComputeChecksum(chunk->data) != chunk->checksum)
       co_return MakeError(ErrorCode::kCorruption, "chunk {} failed its checksum", index);
     if (request.batch.is_duplicate) co_return chunk;
-    auto store = reader_.resources().writer.StoreChunk(loop_, *target_.copy, index, std::move(*chunk));
+    auto store =
+        reader_.resources().writer.StoreChunk(loop_, *target_.copy, index, std::move(*chunk));
     ROSTRUM_CO_RETURN_IF_ERROR(co_await store);
   }
   co_return VerifiedChunk();
@@ -149,10 +150,10 @@ Task<Status> SimulatedTransfer::Connection::WaitForUplink(uint32_t source_index)
     if (std::exchange(has_requested, true)) {
       uplink.CheckForStall();
     } else {
-      uplink_grant_ = uplink.RequestGrant(
-          MakeUplinkRequest(source_object_, source_index, target_.traffic_class,
-                            target_.requires_complete_copy),
-          [is_active] { is_active.SetValue(true); });
+      uplink_grant_ =
+          uplink.RequestGrant(MakeUplinkRequest(source_object_, source_index, target_.traffic_class,
+                                                target_.requires_complete_copy),
+                              [is_active] { is_active.SetValue(true); });
     }
     if (!uplink_grant_->IsActive()) co_await WaitWithKeepalive(is_active);
   }
@@ -172,8 +173,8 @@ Task<Status> SimulatedTransfer::Connection::Transmit(uint64_t size) {
     for (size_t i = 1; i < hops_.size(); ++i) {
       plane_.transfers.at(hops_[i - 1])->resources().sent_bytes += segment_size;
       plane_.transfers.at(hops_[i])->resources().received_bytes += segment_size;
-      arrival_time = std::max(arrival_time,
-                              plane_.network.ReserveTransmission(hops_[i - 1], hops_[i], segment_size));
+      arrival_time = std::max(
+          arrival_time, plane_.network.ReserveTransmission(hops_[i - 1], hops_[i], segment_size));
     }
     std::unique_ptr<LinkScheduler::Grant> relay_grant;
     if (target_.route.relay) {
@@ -204,7 +205,8 @@ Task<Result<SimulatedTransfer*>> SimulatedTransfer::Connection::WaitForSource() 
   const SimulatedNetwork& network = plane_.network;
   for (int i = 0; i < kChecksPerSilenceTimeout; ++i) {
     if (IsRouteOpen()) {
-      if (std::ranges::any_of(hops_, [&](NodeId node) { return network.IsRefusingConnections(node); }))
+      if (std::ranges::any_of(hops_,
+                              [&](NodeId node) { return network.IsRefusingConnections(node); }))
         break;
       const bool is_running = std::ranges::all_of(hops_, [&](NodeId node) {
         return network.IsRunning(node) && plane_.transfers.contains(node);

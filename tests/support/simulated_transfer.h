@@ -26,8 +26,8 @@ struct SimulatedBulkPlane {
 TransferTunables DrawTransferTunables(EventLoop& loop);
 
 // The real ChunkFetcher and LinkSchedulers of one node, above a transport that copies and verifies
-// real bytes between Stores, and obeys the network's rates, delays, partitions, pauses and removals.
-// Destroy it with the node's other services.
+// real bytes between Stores, and obeys the network's rates, delays, partitions, pauses and
+// removals. Destroy it with the node's other services.
 class SimulatedTransfer : public ChunkFetcher {
  public:
   // `rpc` belongs to the node's data plane.

@@ -18,8 +18,10 @@ void AddPathProblems(SpaceStatus& status) {
     for (const SlowPath& path : node.usage.slow_paths) paths.emplace_back(&path, &node);
   }
   std::erase_if(paths, [&](const auto& entry) { return !names.contains(entry.first->source); });
-  std::ranges::stable_sort(paths, {}, [](const auto& entry) { return entry.first->direct_bytes_per_second; });
-  for (const auto& [path, node] : std::span(paths).first(std::min(paths.size(), kMaxListedPathCount))) {
+  std::ranges::stable_sort(paths, {},
+                           [](const auto& entry) { return entry.first->direct_bytes_per_second; });
+  for (const auto& [path, node] :
+       std::span(paths).first(std::min(paths.size(), kMaxListedPathCount))) {
     status.problems.push_back(fmt::format(
         "the path from node {:?} to node {:?} is {}: a direct connection carries {} per second, "
         "and one through a relay {}",

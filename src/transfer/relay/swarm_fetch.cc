@@ -58,8 +58,8 @@ void SwarmFetch::AddReader(NodeId reader) {
 
 Task<Status> SwarmFetch::FetchFromHolders() {
   TaskGroup tasks;
-  tasks.Spawn(ResolveFuture(transfer_.Fetch(copy_, {.holders = sources_.holders}),
-                            holder_phase_outcome_));
+  tasks.Spawn(
+      ResolveFuture(transfer_.Fetch(copy_, {.holders = sources_.holders}), holder_phase_outcome_));
   co_await holder_phase_outcome_.Wait();
   co_return holder_phase_outcome_.GetValue();
 }

@@ -1,6 +1,7 @@
 """A node without --listen advertises an address that other hosts can reach."""
 
 import pytest
+
 from harness import run_program
 from shaped_network import enter_empty_network
 from virtual_hosts import can_create_hosts

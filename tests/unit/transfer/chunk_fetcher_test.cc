@@ -52,12 +52,14 @@ class ChunkFetcherTest : public testing::TestWithParam<int> {
     for (uint32_t i = 0; i < kFetcherCount; ++i) nodes_.emplace_back(plane_, NodeId{i});
   }
 
-  ObjectDescriptor StoreObject(const std::vector<uint32_t>& holders, uint64_t size = kFetchedBytes) {
+  ObjectDescriptor StoreObject(const std::vector<uint32_t>& holders,
+                               uint64_t size = kFetchedBytes) {
     ObjectDescriptor object = MakeTestObject(++object_count_, size);
     object.chunk_size = kMinChunkBytes;
     for (const uint32_t holder : holders) {
       EXPECT_TRUE(
-          loop_.RunTask(StoreTestObject(loop_, *nodes_[holder].store, object, CopyPurpose::kPut)).ok());
+          loop_.RunTask(StoreTestObject(loop_, *nodes_[holder].store, object, CopyPurpose::kPut))
+              .ok());
     }
     return object;
   }
@@ -77,7 +79,8 @@ class ChunkFetcherTest : public testing::TestWithParam<int> {
     co_return Outcome{status, seconds};
   }
 
-  Future<Outcome> StartFetch(uint32_t reader, const ObjectDescriptor& object, FetchOptions options) {
+  Future<Outcome> StartFetch(uint32_t reader, const ObjectDescriptor& object,
+                             FetchOptions options) {
     const Future<Outcome> outcome(loop_);
     tasks_.Spawn(ResolveFuture(FetchObject(reader, object, std::move(options)), outcome));
     return outcome;
@@ -98,9 +101,11 @@ class ChunkFetcherTest : public testing::TestWithParam<int> {
     std::vector<Future<Outcome>> outcomes;
     outcomes.reserve(pairs.size());
     for (size_t i = 0; i < pairs.size(); ++i)
-      outcomes.push_back(StartFetch(pairs[i].second, objects[i], {.sources = {NodeId{pairs[i].first}}}));
+      outcomes.push_back(
+          StartFetch(pairs[i].second, objects[i], {.sources = {NodeId{pairs[i].first}}}));
     double seconds = 0;
-    for (const Future<Outcome>& outcome : outcomes) seconds = std::max(seconds, WaitForSuccess(outcome));
+    for (const Future<Outcome>& outcome : outcomes)
+      seconds = std::max(seconds, WaitForSuccess(outcome));
     for (const ObjectDescriptor& object : objects) {
       for (const FetcherNode& node : nodes_) node.store->RemoveCopy(object.id);
     }
@@ -263,7 +268,8 @@ TEST_P(RandomChunkFetcherTest, EveryFetchEndsAndTheSuccessfulOnesAreIntact) {
     const uint32_t reader = DrawIndex();
     const uint32_t first = (reader + 1 + DrawIndex(5)) % kFetcherCount;
     const uint32_t second = (first + 1 + DrawIndex(5)) % kFetcherCount;
-    const ObjectDescriptor object = StoreObject({first, second}, kMinChunkBytes + DrawIndex(kFetchedBytes));
+    const ObjectDescriptor object =
+        StoreObject({first, second}, kMinChunkBytes + DrawIndex(kFetchedBytes));
     network_.SetPathRate(NodeId{first}, NodeId{reader}, kFullRate >> DrawIndex(8));
     network_.SetPathRate(NodeId{second}, NodeId{reader}, kFullRate >> DrawIndex(8));
     if (DrawIndex(4) == 0) network_.BlockLink(NodeId{second}, NodeId{reader});
@@ -275,8 +281,8 @@ TEST_P(RandomChunkFetcherTest, EveryFetchEndsAndTheSuccessfulOnesAreIntact) {
     network_.PauseNode(paused_node);
     {
       TaskGroup cancelled_fetch;
-      cancelled_fetch.Spawn(ResolveFuture(FetchObject(reader, object, {.holders = {NodeId{second}}}),
-                                          Future<Outcome>(loop_)));
+      cancelled_fetch.Spawn(ResolveFuture(
+          FetchObject(reader, object, {.holders = {NodeId{second}}}), Future<Outcome>(loop_)));
       loop_.RunFor(DrawIndex(600) * 1ms);
     }
     network_.ResumeNode(paused_node);

@@ -16,7 +16,8 @@ class LinkSchedulerTest : public testing::Test {
   using GrantPointer = std::unique_ptr<LinkScheduler::Grant>;
 
   GrantPointer RequestRead(uint64_t holder, uint64_t remaining_bytes) {
-    return scheduler_->RequestGrant({.remaining_bytes = remaining_bytes, .holder = NodeId{holder}}, [] {});
+    return scheduler_->RequestGrant({.remaining_bytes = remaining_bytes, .holder = NodeId{holder}},
+                                    [] {});
   }
   GrantPointer RequestChunk(TrafficClass traffic_class, uint64_t remaining_bytes = kMiB) {
     return scheduler_->RequestGrant({traffic_class, kMiB, remaining_bytes}, [] {});
@@ -41,7 +42,8 @@ class LinkSchedulerTest : public testing::Test {
 
   SimulatedLoop loop_;
   const TransferTunables tunables_;
-  const std::shared_ptr<LinkScheduler> scheduler_ = std::make_shared<LinkScheduler>(loop_, tunables_);
+  const std::shared_ptr<LinkScheduler> scheduler_ =
+      std::make_shared<LinkScheduler>(loop_, tunables_);
   std::deque<GrantPointer> grants_;
 };
 

@@ -186,7 +186,8 @@ TEST_F(TcpTransferTest, HolderKeepsARemovedCopyForAReadThatHasBegun) {
   const LoopbackNode never_started("silent");
   target_.AddPeer(never_started);
   target_.AddPeer(source_);
-  auto fetch = target_.StartFetch(object_, {}, {.holders = {never_started.GetId(), source_.GetId()}});
+  auto fetch =
+      target_.StartFetch(object_, {}, {.holders = {never_started.GetId(), source_.GetId()}});
   while (target_.GetCounters().received_bytes == 0) std::this_thread::yield();
   source_.RemoveCopy(object_);
   EXPECT_TRUE(fetch.get().ok());
@@ -297,10 +298,9 @@ TEST_F(TcpTransferTest, EverySendMethodDeliversConcurrentObjects) {
   uint64_t object_number = 100;
   for (const SendMethod method :
        {SendMethod::kCopy, SendMethod::kSendfile, SendMethod::kZeroCopy}) {
-    TransferNode sender("sender", 64 * kMiB,
-                        {.max_thread_count = 4,
-                         .silence_timeout = kSilenceTimeout,
-                         .send_method = method});
+    TransferNode sender(
+        "sender", 64 * kMiB,
+        {.max_thread_count = 4, .silence_timeout = kSilenceTimeout, .send_method = method});
     TransferNode receiver("receiver");
     const std::array objects = {MakeTestObject(++object_number, 9 * kMiB + 1),
                                 MakeTestObject(++object_number, 9 * kMiB)};
