@@ -71,6 +71,7 @@ LinkScheduler::LinkScheduler(const EventLoop& clock, const TransferTunables& tun
       tunables_(tunables),
       idle_background_limit_(kMinIdleBackgroundLimit),
       foreground_connection_rate_(kForegroundAveragingTime),
+      recent_foreground_connection_rate_(kForegroundAveragingTime / 8),
       link_rate_(tunables.observation_time) {}
 
 std::unique_ptr<LinkScheduler::Grant> LinkScheduler::RequestGrant(const Request& request,
@@ -120,7 +121,10 @@ bool LinkScheduler::HasRecentForeground() const {
 TimePoint LinkScheduler::AdvanceTime() {
   const TimePoint now = clock_.GetTime();
   const Duration elapsed = now - std::exchange(update_time_, now);
-  if (foreground_count_ > 0) foreground_connection_rate_.RecordSample(0, elapsed);
+  if (foreground_count_ > 0) {
+    foreground_connection_rate_.RecordSample(0, elapsed);
+    recent_foreground_connection_rate_.RecordSample(0, elapsed);
+  }
   if (link_rate_.IsBusy()) {
     busy_time_ += elapsed;
     peak_bytes_per_second_ *= std::exp(-ToSeconds(elapsed) / ToSeconds(kPeakDecayTime));
@@ -141,9 +145,14 @@ void LinkScheduler::RecordProgress(Entry& entry, uint64_t byte_count) {
   last_foreground_time_ = now;
   recent_foreground_bytes_ += byte_count;
   foreground_connection_rate_.RecordSample(amount / foreground_count_, {});
+  recent_foreground_connection_rate_.RecordSample(amount / foreground_count_, {});
   overdue_credit_bytes_ = std::min(overdue_credit_bytes_ + amount, kMaxOverdueCreditBytes);
   background_credit_bytes_ =
       std::min(background_credit_bytes_ + amount * tunables_.min_background_share, kMaxCreditBytes);
+  // Credit that is saved while no background wants it would slow a later foreground transfer.
+  if (background_count_ == 0 && waiters_.empty() &&
+      now >= last_background_time_ + kLinkStallTimeout)
+    background_credit_bytes_ = std::min(background_credit_bytes_, 0.0);
 }
 
 void LinkScheduler::RemoveEntry(std::list<Entry>::iterator entry) {
@@ -171,8 +180,10 @@ void LinkScheduler::AdjustBackgroundLimit(const Entry& entry, TimePoint now) {
         kMinIdleBackgroundLimit, kMaxBackgroundLimit);
     return;
   }
-  const double foreground_bytes =
-      foreground_connection_rate_.GetRate(now).value_or(0) * ToSeconds(grant_time);
+  const double foreground_bytes = std::max(foreground_connection_rate_.GetRate(now),
+                                           recent_foreground_connection_rate_.GetRate(now))
+                                      .value_or(0) *
+                                  ToSeconds(grant_time);
   if (static_cast<double>(entry.moved_bytes) > kMinSpareSpeedup * foreground_bytes) {
     spare_background_limit_ = std::min(spare_background_limit_ + 1, kMaxSpareBackgroundLimit);
   } else {

@@ -115,7 +115,9 @@ class LinkScheduler : public std::enable_shared_from_this<LinkScheduler> {
   TimePoint last_foreground_time_;
   TimePoint last_background_time_;
   uint64_t recent_foreground_bytes_ = 0;
+  // The higher one counts: the first spans slow chunks, and the second follows a faster transfer.
   RateEstimator foreground_connection_rate_;
+  RateEstimator recent_foreground_connection_rate_;
   RateEstimator link_rate_;
   Duration busy_time_{};
   double peak_bytes_per_second_ = 0;

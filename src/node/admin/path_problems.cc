@@ -23,10 +23,11 @@ void AddPathProblems(SpaceStatus& status) {
   for (const auto& [path, node] :
        std::span(paths).first(std::min(paths.size(), kMaxListedPathCount))) {
     status.problems.push_back(fmt::format(
-        "the path from node {:?} to node {:?} is {}: a direct connection carries {} per second, "
+        "the path from node {:?} to node {:?} is slow or cut: a direct connection carries {} per "
+        "second, "
         "and one through a relay {}",
         names.at(path->source), node->entry.contact.name,
-        path->direct_bytes_per_second == 0 ? "cut" : "slow",
+
         FormatSize(path->direct_bytes_per_second), FormatSize(path->detour_bytes_per_second)));
   }
   if (paths.size() > kMaxListedPathCount) {

@@ -88,7 +88,7 @@ class StripedRelay : public Relay {
                                                  Future<ReaderList> stable_list) {
     const Future<Status> outcome(loop_);
     TaskGroup fetch;
-    fetch.Spawn(ResolveFuture(transfer_.Fetch(copy, {.holders = std::move(holders)}), outcome));
+    fetch.Spawn(ResolveFuture(transfer_.Fetch(copy, {.holders = holders}), outcome));
     while (!stable_list.IsReady() || stable_list.GetValue().reader_count <= holders.size()) {
       const bool has_ended = co_await outcome.Wait(
           stable_list.IsReady() ? kNoDeadline : loop_.MakeDeadline(settling_time_ / 8));

@@ -7,9 +7,9 @@ import pytest
 OBJECT_BYTES = 10_000_000
 
 
-@pytest.mark.parametrize(("path_rate", "state"), [(500_000, "slow"), (0, "cut")])
+@pytest.mark.parametrize("path_rate", [500_000, 0], ids=["slow", "cut"])
 def test_read_from_holders_behind_a_bad_path_takes_a_detour(
-    create_cluster, shape_network, path_rate, state
+    create_cluster, shape_network, path_rate
 ):
     cluster = create_cluster(8, rack_count=8, ram="128MB")
     network = shape_network(cluster, link_rate="50MB")
@@ -28,5 +28,5 @@ def test_read_from_holders_behind_a_bad_path_takes_a_detour(
 
     status = cluster.get_status(node="n1")
     assert sum(node["relayed_bytes"] for node in status["nodes"]) > 2 * OBJECT_BYTES
-    expected_text = f'the path from node "n0" to node "n7" is {state}'
+    expected_text = 'the path from node "n0" to node "n7" is slow or cut'
     assert any(expected_text in problem for problem in status["problems"]), status["problems"]
