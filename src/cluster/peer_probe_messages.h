@@ -15,6 +15,13 @@ struct WatchPeerNotice {
   Duration duration{};
 };
 
+// From another plane of the same node, which has just received a message from `peer`.
+struct PeerMessageNotice {
+  static constexpr MessageType kType{Plane::kControl, "PeerMessage"};
+
+  NodeId peer{};
+};
+
 // Returns the delay before the sender's next probe.
 struct PeerProbeRequest {
   static constexpr MessageType kType{Plane::kControl, "PeerProbe"};

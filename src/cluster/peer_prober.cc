@@ -32,6 +32,9 @@ PeerProber::PeerProber(Rpc& rpc, const ClusterView& view, const FailureDetector&
       suspicion_timeout_(view.settings().GetSuspicionTimeout()),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &PeerProber::HandleWatchPeer);
+  handlers_.Register<PeerMessageNotice>([this](const PeerMessageNotice& notice) {
+    if (watch_end_times_.contains(notice.peer)) heard_peers_.insert(notice.peer);
+  });
   handlers_.Register(this, &PeerProber::HandlePeerProbe);
   handlers_.Register(this, &PeerProber::HandleConfirmSilence);
 }
@@ -68,6 +71,7 @@ void PeerProber::HandleWatchPeer(const WatchPeerNotice& notice) {
 
 Task<> PeerProber::ProbeWhileWatched(NodeId peer) {
   while (!loop_.HasPassed(watch_end_times_.at(peer)) && ShouldProbe(peer)) {
+    heard_peers_.erase(peer);
     TaskGroup confirmation;
     confirmation.Spawn(AskWitnesses(peer));
     const std::optional<Duration> delay = co_await SendProbe(peer);
@@ -76,6 +80,7 @@ Task<> PeerProber::ProbeWhileWatched(NodeId peer) {
     co_await Sleep(loop_, delay.value_or(suspicion_timeout_));
   }
   watch_end_times_.erase(peer);
+  heard_peers_.erase(peer);
 }
 
 Task<std::optional<Duration>> PeerProber::SendProbe(NodeId peer) {
@@ -108,6 +113,7 @@ Task<> PeerProber::AskWitnesses(NodeId peer) {
     }
   }
   const bool is_silent = co_await AwaitValue(verdict);
+  if (is_silent && heard_peers_.erase(peer) > 0) co_return co_await AskWitnesses(peer);
   if (is_silent && view_.map().IsLive(peer, incarnation)) on_silence_(peer);
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/future.h"
@@ -50,6 +51,7 @@ class PeerProber {
   const Duration suspicion_timeout_;
   const Duration probe_interval_ = suspicion_timeout_ / 40;
 
+  std::set<NodeId> heard_peers_;  // The watched peers that have sent a message since their probe.
   std::map<NodeId, TimePoint> watch_end_times_;
   TimePoint last_slot_time_;  // Of the probes that this node has scheduled for its own watchers.
   Duration peak_timeout_{};

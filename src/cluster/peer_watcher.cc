@@ -19,4 +19,8 @@ Task<> PeerWatcher::WatchPeer(NodeId peer) {
   }
 }
 
+void PeerWatcher::RecordPeerMessage(NodeId peer) {
+  rpc_.Send(rpc_.local_node(), PeerMessageNotice{peer});
+}
+
 }  // namespace rostrum

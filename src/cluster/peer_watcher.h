@@ -17,6 +17,8 @@ class PeerWatcher {
   // causes no probe. After a longer one, the probes continue for about its duration, at most 400
   // ms, which covers the delivery that follows a put.
   Task<> WatchPeer(NodeId peer);
+  // A peer that sends messages is not silent, although its full inbound link may drop the probes.
+  void RecordPeerMessage(NodeId peer);
 
  private:
   Rpc& rpc_;

@@ -19,8 +19,15 @@ struct LoadReport {
   uint64_t incoming_bytes = 0;  // Reserved and not received yet.
 };
 
-struct StoreReplicaReply {
+struct ReplicaProgress {
   uint64_t received_bytes = 0;
+  // These show whether the node's link is full or slow.
+  uint64_t link_bytes = 0;      // Received for any purpose, since the process started.
+  uint32_t transfer_count = 0;  // The copies of puts that it is receiving.
+};
+
+struct StoreReplicaReply {
+  ReplicaProgress progress;
   std::optional<ReplicaClaim> claim;  // Set once the copy is complete and as durable as requested.
   uint64_t checksum = 0;              // Of the complete copy.
   LoadReport load;
@@ -45,6 +52,7 @@ struct StoreReplicaRequest {
   // Fails with kNotFound if the lease has ended. A new copy would lack the uploaded chunks.
   bool is_renewal = false;
   AdmissionClass admission;
+  std::optional<uint32_t> chunk_limit;  // If set, the node fetches only the chunks below this index.
 };
 
 // Divides a version's replicas, so that a flush of all nodes writes one of each version first.
@@ -60,7 +68,7 @@ struct PutEndedNotice {
 
   ObjectId object;
   std::optional<ReplicaId> committed_replica;
-  Version version = 0;
+  Version version = 0;  // Set if the put has committed, with or without this holder.
   FlushRole flush_role;
 };
 

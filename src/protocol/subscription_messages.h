@@ -196,6 +196,8 @@ struct FindConsumersRequest {
   std::string name;
   uint64_t size = 0;
   NodeId producer{};
+  ObjectId object{};   // Identifies the put. Zero asks only for the name's present consumers.
+  Duration timeout{};  // The producer's node waits this long for the reply.
 };
 
 }  // namespace rostrum

@@ -109,6 +109,17 @@ void CopyTable::PromoteToReplica(StoredCopy& copy) {
   UpdateResidency(copy);
 }
 
+void CopyTable::DemoteToCache(StoredCopy& copy) {
+  if (!copy.is_in_store || copy.is_cache) return;
+  RemoveFromBacklog(copy);
+  SubtractFromStream(copy.GetDescriptor());
+  copy.is_cache = true;
+  copy.access_time = loop_.GetTime();
+  cache_copies_.push_back(copy);
+  UpdateResidency(copy);
+  if (cache_expiry_.GetTaskCount() == 0) cache_expiry_.Spawn(ExpireCacheCopies());
+}
+
 void CopyTable::AppendToBacklog(StoredCopy& copy) {
   if (!copy.is_in_store || copy.is_linked() || copy.read_count > 0) return;
   copy.backlog = &backlogs_[HashText(copy.GetDescriptor().name)];

@@ -45,6 +45,7 @@ class CopyTable {
   // Resolves and clears `copy.disk_operation`.
   void FinishDiskOperation(StoredCopy& copy, const Status& status);
   void PromoteToReplica(StoredCopy& copy);
+  void DemoteToCache(StoredCopy& copy);
   void AppendToBacklog(StoredCopy& copy);
   void RecordRead(StoredCopy& copy);
   void RecordPrefetch(StoredCopy& copy);

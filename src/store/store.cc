@@ -190,6 +190,8 @@ class TieredStore final : public Store {
     return {};
   }
 
+  void DemoteCopy(Copy& copy) override { table_.DemoteToCache(static_cast<StoredCopy&>(copy)); }
+
   void MarkUnconsumed(Copy& copy) override {
     table_.AppendToBacklog(static_cast<StoredCopy&>(copy));
   }

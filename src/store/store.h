@@ -161,6 +161,8 @@ class Store {
   // Makes a complete copy a replica, if it is a cache copy. Fails with kBackpressure if `purpose`
   // is not admitted, and with kNotFound if the copy has been removed.
   virtual Status RetainCopy(Copy& copy, CopyPurpose purpose) = 0;
+  // Makes an incomplete, unclaimed replica in RAM a cache copy.
+  virtual void DemoteCopy(Copy& copy) = 0;
   // Records that a consumer will read this replica after the earlier ones of its name.
   virtual void MarkUnconsumed(Copy& copy) = 0;
   // Records that a consumer on another node has read this replica.

@@ -5,7 +5,7 @@
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/scope_exit.h"
-#include "store/copy_completion.h"
+#include "protocol/put_progress_messages.h"
 
 namespace rostrum {
 
@@ -73,14 +73,14 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
                                                          TimePoint admission_deadline,
                                                          TimePoint overdue_time) {
   const ObjectDescriptor& object = record.object;
-  if (const std::shared_ptr<Copy> hedged_copy = store_.FindCopy(object.id)) {
+  if (store_.FindCopy(object.id)) {
     // This node was a target of the put, which committed without it. The coordinator may have
     // failed before it could say so.
-    rpc_.Send(view_.local_node(), PutEndedNotice{.object = object.id});
-    const TimePoint deadline = loop_.MakeDeadline(hedge_.GetTimeout());
-    const Status status = co_await AwaitCompletion(loop_, hedged_copy, deadline);
-    if (status.ok() && hedged_copy->GetChecksum() == record.checksum) co_return hedged_copy;
+    const ReleasePutCopyRequest request{object.id};
+    std::ignore = co_await rpc_.Call(view_.local_node(), request, kNoDeadline);
   }
+  CopyResult copy = store_.FindCopy(object.id);
+  if (*copy && (*copy)->GetChecksum() == record.checksum) co_return copy;
   if (object.IsInline()) {
     Result<Bytes> data = co_await ReadRemoteInline(record);
     ROSTRUM_CO_RETURN_IF_ERROR(data);
@@ -88,7 +88,9 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
                                                admission_deadline);
   }
 
-  const CopyResult copy = co_await store_.CreateCopy(object, purpose, admission_deadline);
+  // The fetch continues the put's partial copy.
+  if (!*copy || (*copy)->GetChecksum())
+    copy = co_await store_.CreateCopy(object, purpose, admission_deadline);
   ROSTRUM_CO_RETURN_IF_ERROR(copy);
   const ScopeExit remove_unverified_copy([&] {
     if ((*copy)->GetChecksum() != record.checksum && store_.FindCopy(object.id) == *copy) {
@@ -96,7 +98,7 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
     }
   });
   const Status status = co_await FetchChunks(*copy, record, purpose, overdue_time);
-  if ((*copy)->GetChecksum() == record.checksum) co_return copy;
+  if ((*copy)->GetChecksum() == record.checksum) co_return *copy;
   co_return MakeError(ErrorCode::kUnavailable, "no holder sent version {} of {:?}: {}",
                       record.version, object.name,
                       status.ok() ? "the checksum differs from the record" : status.message());

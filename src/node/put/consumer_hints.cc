@@ -6,6 +6,7 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kMaxHintCount = 65536;
+constexpr uint64_t kMinLongWaitBytes = 256 * kKiB;
 // From this size, a round trip is under 2% of the transfer.
 constexpr uint64_t kMinRefreshBytes = 64 * kMiB;
 // The same for a smaller object on a slow or busy link.
@@ -13,36 +14,42 @@ constexpr Duration kMinRefreshPutTime = std::chrono::milliseconds(100);
 
 }  // namespace
 
-Task<std::vector<NodeId>> ConsumerHints::FindConsumers(const ObjectDescriptor& object) {
-  if (object.IsInline()) return RefreshConsumers(object, Duration::zero());
-  // The transfer should overlap an election, so it does not wait for a silent leader.
-  const Duration timeout = view_.settings().GetSuspicionTimeout() / 8;
+std::optional<Duration> ConsumerHints::BeginPut(const ObjectDescriptor& object) {
+  if (object.IsInline()) return std::nullopt;
+  const Duration max_wait_time = view_.settings().GetSuspicionTimeout();
+  const Duration min_wait_time = max_wait_time / 8;
   const auto entry = hints_by_name_hash_.find(HashText(object.name));
-  if (entry == hints_by_name_hash_.end()) return RefreshConsumers(object, timeout);
+  // In the first burst, every producer connects to the leaders at once.
+  if (entry == hints_by_name_hash_.end())
+    return object.size >= kMinLongWaitBytes ? max_wait_time : min_wait_time;
   Hint& hint = entry->second;
   const Duration last_put_time =
       hint.update_time - std::exchange(hint.put_start_time, loop_.GetTime());
-  if (last_put_time >= kMinRefreshPutTime) {  // The request may queue on the same links.
-    return RefreshConsumers(object, std::clamp(last_put_time / 3, timeout, 4 * timeout));
-  }
-  return RefreshConsumers(object, object.size >= kMinRefreshBytes ? timeout : Duration::zero());
+  if (last_put_time >= kMinRefreshPutTime)  // The request may queue on the same links.
+    return std::clamp(last_put_time / 3, min_wait_time, max_wait_time / 2);
+  return object.size >= kMinRefreshBytes ? std::optional(min_wait_time) : std::nullopt;
 }
 
-Task<std::vector<NodeId>> ConsumerHints::RefreshConsumers(const ObjectDescriptor& object,
-                                                          Duration timeout) {
-  if (timeout > Duration::zero()) {
-    FindConsumersRequest request{
-        .name = object.name, .size = object.size, .producer = view_.local_node()};
-    Result<std::vector<NodeId>> nodes =
-        co_await leaders_.CallShard(request, loop_.MakeDeadline(timeout));
-    if (nodes.ok()) RecordConsumers(object.name, std::move(*nodes));
-  }
+std::vector<NodeId> ConsumerHints::GetConsumers(const ObjectDescriptor& object) const {
   const auto entry = hints_by_name_hash_.find(HashText(object.name));
   if (entry == hints_by_name_hash_.end() ||
       (object.IsInline() && !loop_.HasPassed(entry->second.inline_resume_time))) {
-    co_return std::vector<NodeId>();
+    return {};
   }
-  co_return entry->second.nodes;
+  return entry->second.nodes;
+}
+
+Task<Result<std::vector<NodeId>>> ConsumerHints::QueryConsumers(const ObjectDescriptor& object,
+                                                                Duration wait_time) {
+  FindConsumersRequest request{.name = object.name,
+                               .size = object.size,
+                               .producer = view_.local_node(),
+                               .object = object.id,
+                               .timeout = wait_time};
+  const TimePoint deadline = loop_.MakeDeadline(2 * view_.settings().GetSuspicionTimeout());
+  const Result<std::vector<NodeId>> nodes = co_await leaders_.CallShard(request, deadline);
+  if (nodes.ok()) RecordConsumers(object.name, *nodes);
+  co_return nodes;
 }
 
 void ConsumerHints::RecordConsumers(std::string_view name, std::vector<NodeId> nodes) {

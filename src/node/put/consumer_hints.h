@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -17,10 +18,15 @@ class ConsumerHints {
   ConsumerHints(EventLoop& loop, const ClusterView& view, LeaderClient& leaders)
       : loop_(loop), view_(view), leaders_(leaders) {}
 
-  // Asks the shard when a round trip is cheap beside a misplaced transfer of `object`.
-  Task<std::vector<NodeId>> FindConsumers(const ObjectDescriptor& object);
-  // Asks the shard. Returns the remembered nodes if it does not answer within `timeout`.
-  Task<std::vector<NodeId>> RefreshConsumers(const ObjectDescriptor& object, Duration timeout);
+  // Returns how long the put of `object` should wait for QueryConsumers, or no value if a round trip
+  // costs more than a misplaced transfer.
+  std::optional<Duration> BeginPut(const ObjectDescriptor& object);
+  // Returns the remembered nodes.
+  std::vector<NodeId> GetConsumers(const ObjectDescriptor& object) const;
+  // Asks the shard, which tries to answer within `wait_time`. A later answer is as useful, because
+  // the shard then delivers `object` to the nodes that it has named.
+  Task<Result<std::vector<NodeId>>> QueryConsumers(const ObjectDescriptor& object,
+                                                   Duration wait_time);
   void RecordConsumers(std::string_view name, std::vector<NodeId> nodes);
   // A consumer's node has declined an inline object of `name`. Such a request carries the bytes and
   // delays the put by a round trip, so the name's inline objects have no consumers for a while.

@@ -1,6 +1,7 @@
 #include "node/put/put_copies.h"
 
 #include <algorithm>
+#include <functional>
 #include <boost/container/small_vector.hpp>
 
 #include "base/errors.h"
@@ -35,15 +36,20 @@ PutCopies::PutCopies(PutServices& services, ObjectDescriptor object, ByteView in
       targets_updated_(services.loop) {}
 
 PutCopies::~PutCopies() {
-  if (state_.is_racing) EndRace();
   for (const PutTarget& target : targets_)
     services_.rpc.Send(target.node(), MakeEndNotice(target.node()));
   if (progress_.local_copy) services_.holder.EndPut(MakeEndNotice(services_.view.local_node()));
 }
 
 Task<> PutCopies::Start(bool may_forward) {
+  services_.rates.RecordPut(object_.size);
   if (!services_.use_idle_peer_placement) {
-    consumer_nodes_ = co_await services_.hints.FindConsumers(object_);
+    consumer_nodes_ = services_.hints.GetConsumers(object_);
+    state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
+    if (const std::optional<Duration> wait_time = services_.hints.BeginPut(object_)) {
+      state_.consumer_wait_end_time = services_.loop.MakeDeadline(*wait_time);
+      maintenance_.Spawn(QueryConsumers(*wait_time));
+    }
   }
   co_await UpdateAdmissionClass(services_, object_, admission_);
   const bool is_forwarded = may_forward && services_.store.ShouldForward(object_) &&
@@ -64,11 +70,6 @@ Task<> PutCopies::Start(bool may_forward) {
       RecordRefusal(services_.view.local_node(), copy.status());
     }
   }
-  if (!object_.IsInline()) {
-    ApplyAction({PutAction::Kind::kStartInterval});
-    if (!services_.use_idle_peer_placement)
-      state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
-  }
   maintenance_.Spawn(MaintainTargets());
   maintenance_.Spawn(ForwardViewChanges());
 }
@@ -86,6 +87,7 @@ Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
 Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum,
                                                                TimePoint deadline) {
   progress_.is_written = true;
+  state_.deadline = deadline;
   std::optional<ReplicaClaim> local_claim;
   if (local_domain_) {
     const Result<ReplicaClaim> claim = co_await ClaimLocalCopy(checksum, deadline);
@@ -94,14 +96,14 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
     } else if (progress_.local_copy->GetChecksum() == checksum) {
       // The copy is still a source, for one more remote replica.
       local_domain_.reset();
-      progress_.target_changed.NotifyAll();
+      progress_.changed.NotifyAll();
     } else {
       entry_failure_ = claim.status();
     }
   }
   while (entry_failure_.ok()) {
     for (PutTarget& target : targets_) {
-      if (target.state().claim && target.state().checksum != checksum) {
+      if (target.claim() && target.checksum() != checksum) {
         target.MarkFailed(Status(ErrorCode::kCorruption, "the copy has another checksum"));
       }
       target.RequireDurability(GetProtection().durability);
@@ -123,7 +125,7 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
         services_.loop.GetTimeUntil(deadline) > kMinRetryTime) {
       co_return Status(ErrorCode::kUnavailable, DescribeFailure().message());
     }
-    if (GetProtection().replica_count != state_.replica_count) progress_.target_changed.NotifyAll();
+    if (GetProtection().replica_count != state_.replica_count) progress_.changed.NotifyAll();
     co_await targets_updated_.Wait(deadline);
   }
   co_return DescribeFailure();
@@ -131,13 +133,13 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
 
 void PutCopies::DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas) {
   for (PutTarget& target : targets_) {
-    if (target.is_submitted() && !Contains(valid_replicas, target.state().claim->id)) {
+    if (target.is_submitted() && !Contains(valid_replicas, target.claim()->id)) {
       target.MarkFailed(Status(ErrorCode::kUnavailable, "the shard refused the replica"));
     }
   }
   const NodeEntry* local_entry = services_.view.map().FindNode(services_.view.local_node());
   if (local_entry == nullptr || local_entry->state == NodeState::kDraining) local_domain_.reset();
-  progress_.target_changed.NotifyAll();  // The stream's protection may have changed.
+  progress_.changed.NotifyAll();  // The stream's protection may have changed.
 }
 
 void PutCopies::MarkCommitted(Version version, std::vector<ReplicaId> replicas) {
@@ -146,9 +148,9 @@ void PutCopies::MarkCommitted(Version version, std::vector<ReplicaId> replicas) 
   committed_replicas_ = std::move(replicas);
 }
 
-bool PutCopies::IsDomainCovered(DomainId domain) const {
+bool PutCopies::IsDomainCovered(DomainId domain, std::optional<NodeId> ignored_node) const {
   return domain == local_domain_ || std::ranges::any_of(targets_, [&](const PutTarget& target) {
-           return target.domain() == domain && target.IsActive();
+           return target.domain() == domain && target.IsActive() && target.node() != ignored_node;
          });
 }
 
@@ -197,7 +199,7 @@ Task<> PutCopies::MaintainTargets() {
     if (plan.is_covered) retry_time_ = kNoDeadline;
     progress_.has_enough_claims = CoversEnoughDomains(&PutTarget::IsClaimed);
     targets_updated_.NotifyAll();
-    co_await progress_.target_changed.Wait(std::min(retry_time_, plan.expiry_time));
+    co_await progress_.changed.Wait(std::min(retry_time_, plan.expiry_time));
   }
 }
 
@@ -208,7 +210,7 @@ Task<> PutCopies::ForwardViewChanges() {
     consumer_query_delay_ = GetMaxConsumerQueryDelay() / 64;
     if (state_.consumer_query_time != kNoDeadline)
       state_.consumer_query_time = services_.loop.GetTime();
-    progress_.target_changed.NotifyAll();
+    progress_.changed.NotifyAll();
   }
 }
 
@@ -217,68 +219,88 @@ void PutCopies::UpdateState() {
   state_.chunk_size = object_.chunk_size;
   state_.is_inline = object_.IsInline();
   state_.replica_count = GetProtection().replica_count;
-  state_.has_local_copy = progress_.local_copy != nullptr;
   state_.local_domain = local_domain_;
   state_.entry_node = progress_.entry_node;
   state_.may_add_target &= entry_failure_.ok();
   state_.targets.clear();
-  for (const PutTarget& target : targets_) state_.targets.push_back(target.DescribeState());
+  for (PutTarget& target : targets_) {
+    state_.targets.push_back(target.UpdateState());
+    state_.targets.back().is_for_consumer = Contains(consumer_nodes_, target.node());
+  }
+  if (services_.loop.HasPassed(state_.consumer_wait_end_time)) return;
+  // The transfer should overlap an election.
+  const ClusterView& view = services_.view;
+  const std::optional<NodeId> leader = view.FindLeader(view.map().GetShard(object_.name));
+  if (!leader || !view.IsResponsive(*leader)) state_.consumer_wait_end_time = TimePoint::min();
 }
 
 void PutCopies::ApplyAction(const PutAction& action) {
   using enum PutAction::Kind;
   const auto target = std::ranges::find(targets_, action.node, &PutTarget::node);
   switch (action.kind) {
-    case kRemoveFailedTarget:
+    case kRemoveTarget:
+      if (target->failure().ok())
+        target->MarkFailed(Status(ErrorCode::kUnavailable, "the node is suspect"));
       RecordFailure(*target);
       return RemoveTarget(target);
-    case kFailSuspectTarget:
-      return target->MarkFailed(Status(ErrorCode::kUnavailable, "the node is suspect"));
-    case kCancelTarget:
-      return RemoveTarget(target);
-    case kAddTarget:
-      if (AddConsumerTarget() || AddStandbyTarget()) return;
+    case kAddTarget: {
+      const PutTarget::Role role{
+          .is_hedge = std::ranges::any_of(targets_, std::not_fn(&PutTarget::IsActive))};
+      if (const auto node = ChooseConsumerNode()) return AddTarget(*node, true, role);
+      if (const auto node = ChooseStandbyNode({})) return AddTarget(*node, false, role);
       state_.may_add_target = false;
       retry_time_ =
           std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
       return;
+    }
     case kAddConsumerTarget:
       state_.has_new_consumers = false;
-      AddConsumerTarget();
+      if (const auto node = ChooseConsumerNode()) AddTarget(*node, true, {});
       return;
     case kQueryConsumers:
-      state_.consumer_query_time = kNoDeadline;
-      return maintenance_.Spawn(QueryConsumers());
-    case kRaceTarget:
-      state_.is_racing = true;
-      services_.rates.next_race_time = kNoDeadline;
-      return target->set_is_slow(true);
-    case kEndRace:
-      return EndRace();
-    case kStartInterval:
-      state_.could_receive =
-          progress_.is_written && std::ranges::all_of(targets_, &PutTarget::has_reservation);
-      state_.interval_end_time = services_.loop.MakeDeadline(services_.rates.measurement_interval);
-      for (PutTarget& measured_target : targets_) measured_target.StartInterval();
-      return;
+      return maintenance_.Spawn(QueryConsumers(GetMaxConsumerQueryDelay()));
+    case kStartTrial:
+      if (const auto node = ChooseStandbyNode(action.node))
+        return AddTarget(*node, false, {.is_hedge = true, .slow_node = action.node});
+      return DelayNextTrial(*target);
+    case kAcceptHedge:
+    case kRejectHedge:
+      return DecideHedge(target, action);
+    case kPauseTarget:
+      return target->SetMode(TargetMode::kPaused);
+    case kResumeTarget:
+      target->ClearSlowNode();
+      return target->SetMode(TargetMode::kRunning);
+    case kFetchFromEntry:
+      return target->SetSource(progress_.entry_node.value());
   }
 }
 
-void PutCopies::EndRace() {
-  constexpr int kMinBackoffIntervals = 5;
-  constexpr int kMaxBackoffIntervals = 20;
-  PutRates& rates = services_.rates;
-  rates.race_backoff =
-      progress_.has_enough_claims
-          ? Duration::zero()
-          : std::clamp(2 * rates.race_backoff, kMinBackoffIntervals * rates.measurement_interval,
-                       kMaxBackoffIntervals * rates.measurement_interval);
-  rates.next_race_time = services_.loop.MakeDeadline(rates.race_backoff);
-  state_.is_racing = false;
-  for (PutTarget& target : targets_) target.set_is_slow(false);
+void PutCopies::DecideHedge(TargetList::iterator hedge, const PutAction& action) {
+  PutTarget& slow_target = *std::ranges::find(targets_, hedge->slow_node(), &PutTarget::node);
+  if (action.reference_rate)
+    services_.rates.ConfirmRate(*action.reference_rate, services_.loop.GetTime());
+  const bool is_accepted = action.kind == PutAction::Kind::kAcceptHedge;
+  slow_target.set_is_slow(is_accepted);
+  if (is_accepted) return hedge->SetMode(TargetMode::kRunning);
+
+  services_.rates.unpaid_trial_bytes += std::max<uint64_t>(hedge->received_bytes(), object_.chunk_size);
+  DelayNextTrial(slow_target);
+  hedge->ClearSlowNode();
+  // A paused trial would reserve the whole object for the sake of a few chunks.
+  if (hedge->UpdateState().mode != TargetMode::kTrial) return;
+  if (hedge->received_bytes() < object_.size) return RemoveTarget(hedge);
+  hedge->SetMode(TargetMode::kRunning);
 }
 
-void PutCopies::RemoveTarget(std::list<PutTarget>::iterator target) {
+// The delay doubles the put's age, so its number of trials is logarithmic.
+void PutCopies::DelayNextTrial(PutTarget& slow_target) {
+  state_.next_trial_time =
+      services_.loop.MakeDeadline(std::max(slow_target.UpdateState().estimate.elapsed_time,
+                                           services_.rates.tunables.min_measurement_time));
+}
+
+void PutCopies::RemoveTarget(TargetList::iterator target) {
   services_.rpc.Send(target->node(), MakeEndNotice(target->node()));
   targets_.erase(target);
 }
@@ -312,44 +334,57 @@ Task<> PutCopies::CheckLocalCopy() {
   targets_updated_.NotifyAll();
 }
 
-bool PutCopies::IsCandidate(NodeId node, DomainId domain) const {
-  return !IsDomainCovered(domain) && !Contains(failed_nodes_, node) &&
+Task<> PutCopies::QueryConsumers(Duration wait_time) {
+  state_.consumer_query_time = kNoDeadline;
+  Result<std::vector<NodeId>> nodes = co_await services_.hints.QueryConsumers(object_, wait_time);
+  // The shard omits a suspect node, whose copy stays the best delivery if it recovers.
+  if (nodes.ok() && (!nodes->empty() || targets_.empty())) consumer_nodes_ = std::move(*nodes);
+  state_.consumer_wait_end_time = TimePoint::min();
+  state_.has_new_consumers = true;
+  state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
+  consumer_query_delay_ = std::min(consumer_query_delay_ * 5 / 4, GetMaxConsumerQueryDelay());
+  progress_.changed.NotifyAll();
+}
+
+bool PutCopies::IsCandidate(std::optional<NodeId> slow_node, NodeId node, DomainId domain) const {
+  return !IsDomainCovered(domain, slow_node) && !Contains(failed_nodes_, node) &&
          std::ranges::find(targets_, node, &PutTarget::node) == targets_.end();
 }
 
-RackSpread::NodeList PutCopies::ListHolders() const {
+RackSpread::NodeList PutCopies::ListHolders(std::optional<NodeId> slow_node) const {
   RackSpread::NodeList holders;
   if (local_domain_) holders.push_back(services_.view.local_node());
   for (const PutTarget& target : targets_) {
-    if (target.IsActive()) holders.push_back(target.node());
+    if (target.IsActive() && target.node() != slow_node) holders.push_back(target.node());
   }
   return holders;
 }
 
-bool PutCopies::AddConsumerTarget() {
+std::optional<NodeId> PutCopies::ChooseConsumerNode() {
+  const auto is_allowed = [this](NodeId node, DomainId domain) {
+    return IsCandidate({}, node, domain);
+  };
   const auto consumer = std::ranges::find_if(consumer_nodes_, [&](NodeId node) {
     return !Contains(tried_consumer_nodes_, node) &&
-           services_.placer.IsInPreferredRack(node, ListHolders()) &&
-           services_.placer.IsEligible(node, std::bind_front(&PutCopies::IsCandidate, this));
+           services_.placer.IsInPreferredRack(node, ListHolders({})) &&
+           services_.placer.IsEligible(node, is_allowed);
   });
-  if (consumer == consumer_nodes_.end()) return false;
+  if (consumer == consumer_nodes_.end()) return std::nullopt;
   tried_consumer_nodes_.push_back(*consumer);
-  AddTarget(*consumer, /*is_for_consumer=*/true);
-  return true;
+  return *consumer;
 }
 
-bool PutCopies::AddStandbyTarget() {
-  if (failed_nodes_.size() >= kMaxFailedNodeCount) return false;
+std::optional<NodeId> PutCopies::ChooseStandbyNode(std::optional<NodeId> slow_node) {
+  if (failed_nodes_.size() >= kMaxFailedNodeCount) return std::nullopt;
   // A restore begins with the largest objects, which leave the disks unevenly filled.
   const bool balances_disks =
       admission_.is_restored && GetProtection().durability == Durability::kDisk;
-  const std::optional<NodeId> node = services_.placer.ChooseTarget(
-      object_.size, std::bind_front(&PutCopies::IsCandidate, this), ListHolders(), balances_disks);
-  if (node) AddTarget(*node, /*is_for_consumer=*/false);
-  return node.has_value();
+  return services_.placer.ChooseTarget(object_.size,
+                                       std::bind_front(&PutCopies::IsCandidate, this, slow_node),
+                                       ListHolders(slow_node), balances_disks);
 }
 
-void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
+void PutCopies::AddTarget(NodeId node, bool is_for_consumer, PutTarget::Role role) {
   StoreReplicaRequest request{.object = object_,
                               .durability = GetProtection().durability,
                               .coordinator = services_.view.local_node(),
@@ -358,21 +393,14 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer) {
                               .sources = ListSources(),
                               .is_for_consumer = is_for_consumer,
                               .admission = admission_};
-  targets_.emplace_back(services_, progress_, node, std::move(request));
+  targets_.emplace_back(services_, progress_, node, std::move(request), role);
 }
 
-Task<> PutCopies::QueryConsumers() {
-  const Duration max_delay = GetMaxConsumerQueryDelay();
-  consumer_nodes_ = co_await services_.hints.RefreshConsumers(object_, 4 * max_delay);
-  state_.has_new_consumers = true;
-  state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
-  consumer_query_delay_ = std::min(consumer_query_delay_ * 5 / 4, max_delay);
-  progress_.target_changed.NotifyAll();
-}
-
+// A target that completes the protection continues the pipeline. Any other competes with it.
 std::vector<NodeId> PutCopies::ListSources() const {
   if (object_.IsInline() || !progress_.entry_node) return {};
   std::vector<NodeId> sources = {*progress_.entry_node};
+  if (CoversEnoughDomains(&PutTarget::IsActive)) return sources;
   for (const PutTarget& target : targets_) {
     if (target.node() != progress_.entry_node && target.IsReserved()) {
       sources.insert(sources.begin(), target.node());
@@ -412,9 +440,9 @@ Task<Result<ReplicaClaim>> PutCopies::HedgeLocalSync() {
   const std::optional<DomainId> domain = std::exchange(local_domain_, std::nullopt);
   const ScopeExit restore_domain([&] {
     local_domain_ = domain;
-    progress_.target_changed.NotifyAll();
+    progress_.changed.NotifyAll();
   });
-  progress_.target_changed.NotifyAll();
+  progress_.changed.NotifyAll();
   while (entry_failure_.ok() && !CoversEnoughDomains(&PutTarget::IsClaimed))
     co_await targets_updated_.Wait();
   co_return Status(ErrorCode::kUnavailable, "the local disk did not sync the copy in time");
@@ -431,7 +459,7 @@ std::vector<ReplicaClaim> PutCopies::SubmitTargetClaims() {
                             !Contains(domains, target.domain()));
     if (!target.is_submitted()) continue;
     domains.push_back(target.domain());
-    claims.push_back(*target.state().claim);
+    claims.push_back(*target.claim());
   }
   return claims;
 }
@@ -454,7 +482,7 @@ Status PutCopies::DescribeFailure() const {
     const NodeEntry* entry = services_.view.map().FindNode(target.node());
     if (entry == nullptr) continue;
     details += fmt::format("; node {:?} has {} of {} bytes", entry->contact.name,
-                           target.state().received_bytes, object_.size);
+                           target.received_bytes(), object_.size);
   }
   if (!last_failure_.ok()) details += "; the last failure: " + last_failure_.message();
   return MakeError(ErrorCode::kUnavailable,
@@ -464,7 +492,7 @@ Status PutCopies::DescribeFailure() const {
 
 PutEndedNotice PutCopies::MakeEndNotice(NodeId holder) const {
   const auto replica = std::ranges::find(committed_replicas_, holder, &ReplicaId::node);
-  if (replica == committed_replicas_.end()) return {.object = object_.id};
+  if (replica == committed_replicas_.end()) return {.object = object_.id, .version = committed_version_};
   return {.object = object_.id,
           .committed_replica = *replica,
           .version = committed_version_,

@@ -14,8 +14,8 @@
 namespace rostrum {
 
 // The copies of one uncommitted object: a first copy, on this node if it has capacity, and remote
-// replicas in other failure domains. In the background it replaces a target that fails and hedges
-// one that stalls. Its destructor tells every holder how the put ended.
+// replicas in other failure domains. In the background it applies the actions of PlanTargets.
+// Its destructor tells every holder how the put ended.
 class PutCopies {
  public:
   // `inline_data` is the object if that is inline, and must outlive this instance.
@@ -45,10 +45,11 @@ class PutCopies {
   // While it is true, one copy suffices.
   void SetReliesOnLineage(bool relies_on_lineage) {
     relies_on_lineage_ = relies_on_lineage;
-    progress_.target_changed.NotifyAll();
+    progress_.changed.NotifyAll();
   }
   bool relies_on_lineage() const { return relies_on_lineage_; }
-  bool IsDomainCovered(DomainId domain) const;
+  // A target on `ignored_node` does not count.
+  bool IsDomainCovered(DomainId domain, std::optional<NodeId> ignored_node = {}) const;
   const AdmissionClass& admission() const { return admission_; }
   // Call it before Start.
   void set_admission(const AdmissionClass& admission) { admission_ = admission; }
@@ -57,6 +58,7 @@ class PutCopies {
 
  private:
   using TargetFilter = bool (PutTarget::*)() const;
+  using TargetList = std::list<PutTarget>;
 
   Protection GetProtection() const {
     Protection protection = services_.view.map().GetProtection(object_.name);
@@ -79,16 +81,19 @@ class PutCopies {
   Task<> ForwardViewChanges();
   void UpdateState();
   void ApplyAction(const PutAction& action);
-  void RemoveTarget(std::list<PutTarget>::iterator target);
+  void DecideHedge(TargetList::iterator hedge, const PutAction& action);
+  void DelayNextTrial(PutTarget& slow_target);
+  void RemoveTarget(TargetList::iterator target);
   void RecordFailure(const PutTarget& target);
   Task<> CheckLocalCopy();
-  void EndRace();
-  bool IsCandidate(NodeId node, DomainId domain) const;
-  RackSpread::NodeList ListHolders() const;
-  bool AddConsumerTarget();
-  bool AddStandbyTarget();
-  void AddTarget(NodeId node, bool is_for_consumer);
-  Task<> QueryConsumers();
+  Task<> QueryConsumers(Duration wait_time);
+
+  // A trial may share the domain and the rack of the target on `slow_node`.
+  bool IsCandidate(std::optional<NodeId> slow_node, NodeId node, DomainId domain) const;
+  RackSpread::NodeList ListHolders(std::optional<NodeId> slow_node) const;
+  std::optional<NodeId> ChooseConsumerNode();
+  std::optional<NodeId> ChooseStandbyNode(std::optional<NodeId> slow_node);
+  void AddTarget(NodeId node, bool is_for_consumer, PutTarget::Role role);
   std::vector<NodeId> ListSources() const;
 
   Task<Result<ReplicaClaim>> ClaimLocalCopy(uint64_t checksum, TimePoint deadline);
@@ -120,7 +125,7 @@ class PutCopies {
   Version committed_version_ = 0;
   std::vector<ReplicaId> committed_replicas_;
   Notifier targets_updated_;
-  std::list<PutTarget> targets_;
+  TargetList targets_;
   TaskGroup maintenance_;
   TaskGroup local_copy_check_;
 };

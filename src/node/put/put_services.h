@@ -5,8 +5,9 @@
 #include "node/put/consumer_hints.h"
 #include "node/put/hedge_timeout.h"
 #include "node/put/local_writers.h"
+#include "node/put/progress_router.h"
 #include "node/put/put_admission.h"
-#include "node/put/put_plan.h"
+#include "node/put/put_rates.h"
 #include "node/put/retention_admission.h"
 #include "node/replica/replica_holder.h"
 #include "store/store.h"
@@ -26,16 +27,16 @@ struct PutServices {
   // twice. Turn it on if many consumers share one node and producer blocking matters more than
   // hand-off time. See journal/replica-placement.md.
   bool use_idle_peer_placement = false;
+  PutRates rates{};
   ReplicaPlacer placer{loop, view, &holder.GetDomainBalance()};
   ConsumerHints hints{loop, view, leaders};
   PutAdmission admission{loop, view, leaders};
   RetentionAdmission retention{loop, view, leaders, store};
   LocalWriters local_writers{rpc, view};
   HedgeTimeout hedge{view.settings()};
-  PutRates rates{.measurement_interval = 2 * view.settings().GetSuspicionTimeout()};
+  ProgressRouter progress_router{rpc, leaders.watcher()};
   // In the future while nodes have recently refused standby replicas.
   TimePoint capacity_shortage_end{};
-  uint32_t transfer_count = 0;  // The targets that are receiving chunks.
   ObjectId last_object_id{.origin = loop.GenerateRandom()};
   TaskGroup quota_releases{};
 

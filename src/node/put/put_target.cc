@@ -1,6 +1,7 @@
 #include "node/put/put_target.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/scope_exit.h"
 
@@ -9,125 +10,200 @@ namespace {
 
 // A target reports no progress while it syncs. It is hedged if its disk is slower than this.
 constexpr uint64_t kMinSyncBytesPerSecond = 100 * kMiB;
-// From this size, sending an object twice costs more than waiting for its consumer's node.
-constexpr uint64_t kMinGraceBytes = 16 * kMiB;
 
 }  // namespace
 
 PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
-                     StoreReplicaRequest request)
+                     StoreReplicaRequest request, Role role)
     : services_(services),
       put_(put),
-      node_(node),
-      domain_(services.view.map().FindNode(node)->domain),
+      is_hedge_(role.is_hedge),
+      start_time_(services.loop.GetTime()),
       request_(std::move(request)),
-      progress_deadline_(services.loop.MakeDeadline(GetProgressTimeout())) {
+      state_{.node = node,
+             .domain = services.view.map().FindNode(node)->domain,
+             .slow_node = role.slow_node},
+      meter_(request_.object.chunk_size),
+      progress_time_(start_time_) {
+  const ObjectDescriptor& object = request_.object;
+  if (!request_.sources.empty()) state_.source = request_.sources.front();
+  if (role.slow_node) {
+    state_.mode = TargetMode::kTrial;
+    request_.chunk_limit =
+        GetTrialChunkCount(object.size, object.chunk_size, services_.rates.tunables);
+    ++services_.rates.trial_count;
+  }
+  if (object.IsInline()) {
+    request_.wait_time = GetPollInterval();  // Otherwise the first reply confirms the reservation.
+  } else {
+    progress_registration_ = services_.progress_router.AddListener(
+        object.id, node, std::bind_front(&PutTarget::RecordProgress, this));
+  }
+  state_.due_time = start_time_ + request_.wait_time + GetSilenceTimeout();
   polling_.Spawn(PollUntilClaimed());
   peer_watch_.Spawn(services.leaders.watcher().WatchPeer(node));
 }
 
-TargetState PutTarget::DescribeState() const {
-  TargetPhase phase = has_reservation() ? TargetPhase::kReceiving : TargetPhase::kReserving;
-  if (state_.claim) phase = TargetPhase::kClaimed;
-  if (!failure_.ok()) phase = TargetPhase::kFailed;
-  return {.node = node_,
-          .domain = domain_,
-          .is_for_consumer = is_for_consumer(),
-          .phase = phase,
-          .is_suspect = !services_.view.IsResponsive(node_),
-          .is_slow = is_slow_,
-          .received_bytes = state_.received_bytes,
-          .interval_bytes = SubtractSaturating(state_.received_bytes, interval_start_bytes_),
-          .stall_time = stall_time_};
+PutTarget::~PutTarget() {
+  if (state_.mode == TargetMode::kTrial) --services_.rates.trial_count;
+}
+
+const TargetState& PutTarget::UpdateState() {
+  const TimePoint now = services_.loop.GetTime();
+  if (services_.view.IsResponsive(node())) {
+    state_.suspicion_end_time = kNoDeadline;
+  } else if (!state_.IsSuspect()) {
+    state_.suspicion_end_time = now + 2 * services_.view.settings().GetSuspicionTimeout();
+  }
+  state_.estimate = meter_.GetEstimate(services_.rates.tunables, now);
+  return state_;
+}
+
+void PutTarget::SetMode(TargetMode mode) {
+  if (state_.mode == TargetMode::kTrial) --services_.rates.trial_count;
+  state_.mode = mode;
+  request_.chunk_limit = mode == TargetMode::kPaused ? std::optional(0U) : std::nullopt;
+  RestartPolling();
+}
+
+void PutTarget::SetSource(NodeId source) {
+  state_.source = source;
+  request_.sources = {source};
+  RestartPolling();
 }
 
 void PutTarget::MarkFailed(Status failure) {
+  state_.phase = TargetPhase::kFailed;
   failure_ = std::move(failure);
-  put_.target_changed.NotifyAll();
+  put_.changed.NotifyAll();
 }
 
 void PutTarget::RequireDurability(Durability durability) {
-  if (!state_.claim || state_.claim->durability >= durability || !failure_.ok()) return;
+  if (!claim_ || claim_->durability >= durability || !failure_.ok()) return;
   request_.durability = durability;
-  state_.claim.reset();
-  state_.received_bytes = 0;  // The next reply then counts as progress, and allows for the sync.
+  claim_.reset();
   is_submitted_ = false;
-  progress_deadline_ = services_.loop.MakeDeadline(GetProgressTimeout());
+  state_.phase = TargetPhase::kReceiving;  // The next reply then allows for the sync.
+  state_.due_time = services_.loop.MakeDeadline(GetPollInterval() + GetSilenceTimeout());
+  RestartPolling();
+  put_.changed.NotifyAll();
+}
+
+// A repeated first request could create a second lease, so the request after it has the change.
+void PutTarget::RestartPolling() {
+  meter_.Stop();
+  progress_time_ = services_.loop.GetTime();
+  if (state_.phase != TargetPhase::kReceiving) return;
   polling_.CancelAll();
   polling_.Spawn(PollUntilClaimed());
-  put_.target_changed.NotifyAll();
 }
 
 Task<> PutTarget::PollUntilClaimed() {
   EventLoop& loop = services_.loop;
   const bool is_inline = request_.object.IsInline();
-  // For other objects, the first reply only confirms the reservation.
-  if (is_inline) request_.wait_time = GetPollInterval();
-  while (!state_.claim) {
-    if (!is_inline) ++services_.transfer_count;
+  while (!claim_ && failure_.ok()) {
+    if (!is_inline) ++services_.rates.transfer_count;
     const ScopeExit end_poll([&] {
-      if (!is_inline) --services_.transfer_count;
+      if (!is_inline) --services_.rates.transfer_count;
     });
     const TimePoint reply_due_time = loop.MakeDeadline(request_.wait_time);
-    SetStallTime(reply_due_time);
     const TimePoint deadline = loop.MakeDeadline(services_.view.settings().failure_timeout);
-    const Result<StoreReplicaReply> reply = co_await services_.rpc.Call(node_, request_, deadline);
+    const Result<StoreReplicaReply> reply = co_await services_.rpc.Call(node(), request_, deadline);
+    if (!failure_.ok()) co_return;
     if (!reply.ok()) co_return MarkFailed(reply.status());
-
     services_.hedge.RecordReplyTime(GetRemainingTime(reply_due_time, loop.GetTime()));
-    services_.placer.RecordLoad(node_, reply->load);
-    const Status progress = RecordProgress(reply->received_bytes);
-    if (!progress.ok()) co_return MarkFailed(progress);
-    if (!is_inline && !put_.entry_node) put_.entry_node = node_;
-    if (!is_inline && request_.sources.empty() && node_ != put_.entry_node) {
-      co_return MarkFailed(Status(ErrorCode::kUnavailable, "a hedge took the upload"));
-    }
-    state_ = *reply;
-    request_.wait_time = GetPollInterval();
-    request_.is_renewal = true;
-    put_.target_changed.NotifyAll();
+    if (Status status = RecordReply(*reply); !status.ok()) co_return MarkFailed(std::move(status));
   }
-  if (!is_inline) co_await RenewClaim();
+  if (!is_inline && failure_.ok()) co_await RenewClaim();
 }
 
-// Transfers that share this node's link are all slow, and hedging them would double its load. A
-// target that has failed is replaced at its suspicion.
-uint32_t PutTarget::GetCongestionFactor() const {
-  constexpr uint32_t kTransfersPerStep = 4;
-  constexpr uint32_t kMaxFactor = 16;
-  if (request_.object.IsInline()) return 1;
-  return std::clamp(services_.transfer_count / kTransfersPerStep, 1U, kMaxFactor);
-}
-
-void PutTarget::SetStallTime(TimePoint reply_due_time) {
-  // A late reply usually means that the node was descheduled, or that the request queued behind
-  // chunks. A hedge would then repeat a transfer, or make the consumer fetch the object after the
-  // commit. See journal/replica-placement.md.
-  const bool is_costly_to_hedge = (has_reservation() && !request_.object.IsInline()) ||
-                                  (is_for_consumer() && request_.object.size >= kMinGraceBytes);
-  const Duration timeout =
-      is_costly_to_hedge ? GetCongestionFactor() * services_.view.settings().GetSuspicionTimeout()
-                         : services_.hedge.GetTimeout();
-  stall_time_ = std::min(reply_due_time + timeout, progress_deadline_);
-}
-
-Status PutTarget::RecordProgress(uint64_t received_bytes) {
-  const uint64_t size = request_.object.size;
-  const bool awaits_client =
-      put_.local_copy ? put_.local_copy->GetReadyBytes() < size : !put_.is_written;
+Status PutTarget::RecordReply(const StoreReplicaReply& reply) {
+  services_.placer.RecordLoad(node(), reply.load);
+  if (!request_.object.IsInline()) {
+    if (!put_.entry_node) put_.entry_node = node();
+    if (request_.sources.empty() && node() != put_.entry_node)
+      return {ErrorCode::kUnavailable, "a hedge took the upload"};
+  }
+  request_.wait_time = GetPollInterval();
+  request_.is_renewal = true;
+  if (state_.phase == TargetPhase::kReserving) state_.phase = TargetPhase::kReceiving;
+  RecordProgress(reply.progress);
+  if (reply.claim) {
+    claim_ = reply.claim;
+    checksum_ = reply.checksum;
+    state_.phase = TargetPhase::kClaimed;
+  }
   // The other targets stall with the first copy, which must not extend its timeout.
   const Duration max_stall_time =
-      node_ == put_.entry_node ? services_.view.settings().failure_timeout : put_.max_stall_time;
-  if (awaits_client || received_bytes > state_.received_bytes) {
-    const bool is_syncing = request_.durability == Durability::kDisk && received_bytes == size;
-    const std::chrono::seconds sync_time(is_syncing ? size / kMinSyncBytesPerSecond : 0);
-    progress_deadline_ = services_.loop.MakeDeadline(GetProgressTimeout() + sync_time);
-  } else if (received_bytes < size &&
-             services_.loop.HasPassed(progress_deadline_ + max_stall_time)) {
-    put_.max_stall_time *= 2;  // A put must also finish on a link that is slower than this.
-    return {ErrorCode::kUnavailable, "the copy has received nothing for seconds"};
+      node() == put_.entry_node ? services_.view.settings().failure_timeout : put_.max_stall_time;
+  if (state_.phase != TargetPhase::kReceiving ||
+      !services_.loop.HasPassed(progress_time_ + 2 * GetSilenceTimeout() + max_stall_time)) {
+    return {};
   }
-  return {};
+  put_.max_stall_time *= 2;  // A put must also finish on a link that is slower than this.
+  return {ErrorCode::kUnavailable, "the copy has received nothing for seconds"};
+}
+
+void PutTarget::RecordProgress(const ReplicaProgress& progress) {
+  if (state_.phase != TargetPhase::kReceiving && state_.phase != TargetPhase::kSyncing) return;
+  put_.changed.NotifyAll();
+  if (state_.phase == TargetPhase::kSyncing) return;
+  PutRates& rates = services_.rates;
+  const TimePoint now = services_.loop.GetTime();
+  const uint64_t size = request_.object.size;
+  const uint64_t new_bytes = SubtractSaturating(progress.received_bytes, state_.received_bytes);
+  state_.received_bytes += new_bytes;
+  if (is_hedge_) rates.hedged_bytes += new_bytes;
+  if (state_.source == services_.view.local_node()) {
+    rates.sent_bytes += new_bytes;
+    put_.sent_bytes += new_bytes;
+  }
+
+  const TransferMeter::Sample sample{
+      .time = now,
+      .copy_bytes = state_.received_bytes,
+      .receiver_bytes = progress.link_bytes,
+      .sender_bytes = rates.sent_bytes - put_.sent_bytes,
+      .receiver_transfer_count = progress.transfer_count,
+      .sender_transfer_count = std::max(rates.transfer_count, 1U) - 1};
+  // A copy that follows its source is as fast as it can be.
+  const bool may_advance = IsSourceComplete() && state_.mode != TargetMode::kPaused;
+  if (may_advance) rates.RecordRate(meter_.RecordSample(sample, rates));
+  const uint64_t link_bytes = sample.receiver_bytes + sample.sender_bytes;
+  const bool has_queue_advanced =
+      std::exchange(link_bytes_, link_bytes) < link_bytes && node() != put_.entry_node;
+  if (!may_advance || new_bytes > 0 || has_queue_advanced) progress_time_ = now;
+
+  state_.due_time = now + GetPollInterval() + GetSilenceTimeout();
+  if (state_.received_bytes < size) return;
+  state_.phase = TargetPhase::kSyncing;
+  const bool is_durable = request_.durability == Durability::kDisk;
+  const std::chrono::seconds sync_time(is_durable ? size / kMinSyncBytesPerSecond : 0);
+  state_.due_time = now + 2 * GetSilenceTimeout() + sync_time;
+  if (request_.object.IsInline()) return;
+  put_.complete_nodes.push_back(node());
+  if (now > start_time_) rates.RecordRate(static_cast<double>(size) / ToSeconds(now - start_time_));
+}
+
+bool PutTarget::IsSourceComplete() const {
+  if (state_.source && state_.source != put_.entry_node)
+    return std::ranges::count(put_.complete_nodes, state_.source) > 0;
+  if (put_.local_copy) return put_.local_copy->GetReadyBytes() == request_.object.size;
+  return put_.is_written;
+}
+
+// A late message usually means that the node was descheduled, or that the message queued behind
+// chunks. A hedge would then repeat a transfer, or make the consumer fetch the object after the
+// commit. A node that has failed is suspect much sooner. See journal/replica-placement.md.
+Duration PutTarget::GetSilenceTimeout() const {
+  constexpr uint32_t kTransfersPerStep = 4;
+  constexpr uint32_t kMaxCongestionFactor = 16;
+  const Duration suspicion_timeout = services_.view.settings().GetSuspicionTimeout();
+  if (request_.object.IsInline())
+    return state_.phase == TargetPhase::kSyncing ? suspicion_timeout : services_.hedge.GetTimeout();
+  if (!has_reservation() && !is_for_consumer()) return services_.hedge.GetTimeout();
+  return suspicion_timeout *
+         std::clamp(services_.rates.transfer_count / kTransfersPerStep, 1U, kMaxCongestionFactor);
 }
 
 // While other copies are incomplete, a claimed one must keep its lease. It may also be their only
@@ -138,9 +214,9 @@ Task<> PutTarget::RenewClaim() {
   while (true) {
     co_await Sleep(loop, GetPollInterval());
     if (put_.has_enough_claims) continue;
-    if (!services_.view.IsResponsive(node_)) break;
+    if (!services_.view.IsResponsive(node())) break;
     const Result<StoreReplicaReply> reply =
-        co_await services_.rpc.Call(node_, request_, loop.MakeDeadline(GetPollInterval()));
+        co_await services_.rpc.Call(node(), request_, loop.MakeDeadline(GetPollInterval()));
     const bool is_unanswered =
         reply.code() == ErrorCode::kUnavailable || reply.code() == ErrorCode::kOutcomeUnknown;
     if (!is_unanswered && !(reply.ok() && reply->claim)) break;

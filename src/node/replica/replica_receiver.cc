@@ -1,6 +1,9 @@
 #include "node/replica/replica_receiver.h"
 
+#include <numeric>
+
 #include "base/errors.h"
+#include "base/scope_exit.h"
 #include "node/replica/put_purpose.h"
 #include "protocol/arrival_messages.h"
 #include "store/copy_completion.h"
@@ -17,7 +20,9 @@ struct ReplicaReceiver::Lease {
   NodeId coordinator{};
   Incarnation coordinator_incarnation{};
   TimePoint expiry_time = kNoDeadline;
+  bool is_for_consumer = false;
   std::vector<NodeId> sources;
+  std::optional<uint32_t> chunk_limit;
   Status failure;  // Not reported to the coordinator yet.
   Notifier changed;
   TaskGroup filling;
@@ -28,6 +33,7 @@ ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, Bulk
                                  RepairAdmission& admission, ForcedCopyEvictor& forced_copies,
                                  TransferCounters& inline_counters)
     : loop_(rpc.loop()),
+      rpc_(rpc),
       view_(view),
       store_(store),
       transfer_(transfer),
@@ -39,6 +45,7 @@ ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, Bulk
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReplicaReceiver::HandleStoreReplica);
   handlers_.Register(this, &ReplicaReceiver::HandlePutEnded);
+  handlers_.Register(this, &ReplicaReceiver::HandleReleasePutCopy);
 }
 
 ReplicaReceiver::~ReplicaReceiver() = default;
@@ -107,17 +114,21 @@ Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplica
   // The coordinator does not renew the lease while it commits, which can take an election.
   lease->expiry_time = loop_.MakeDeadline(4 * failure_timeout);
 
-  const bool is_filling = lease->filling.GetTaskCount() > 0 && lease->sources == request.sources;
-  if (!is_filling && lease->failure.ok() && !FindClaim(object, request.durability)) {
+  const bool has_new_fetch =
+      !lease->copy->GetChecksum() &&
+      (lease->sources != request.sources || lease->chunk_limit != request.chunk_limit);
+  if ((has_new_fetch || lease->filling.GetTaskCount() == 0) && lease->failure.ok() &&
+      !FindClaim(object, request.durability)) {
     lease->filling.CancelAll();
     lease->sources = std::move(request.sources);
+    lease->chunk_limit = request.chunk_limit;
     lease->filling.Spawn(FillAndClaim(*lease, request.durability));
   }
   if (lease->filling.GetTaskCount() > 0 && request.wait_time > Duration::zero()) {
     co_await lease->changed.Wait(loop_.MakeDeadline(std::min(request.wait_time, failure_timeout)));
   }
   if (!lease->failure.ok()) co_return std::exchange(lease->failure, Status());
-  co_return StoreReplicaReply{.received_bytes = lease->copy->GetReadyBytes(),
+  co_return StoreReplicaReply{.progress = GetProgress(*lease),
                               .claim = FindClaim(object, request.durability),
                               .checksum = lease->copy->GetChecksum().value_or(0),
                               .load = store_.GetLoad()};
@@ -125,11 +136,26 @@ Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplica
 
 void ReplicaReceiver::HandlePutEnded(const PutEndedNotice& notice) {
   const auto entry = leases_.find(notice.object);
+  if (entry != leases_.end()) EndLease(notice, notice.version != 0 && entry->second->is_for_consumer);
+}
+
+Result<EmptyReply> ReplicaReceiver::HandleReleasePutCopy(
+    ReleasePutCopyRequest request) {
+  EndLease({.object = request.object}, /*keeps_chunks=*/true);
+  return EmptyReply();
+}
+
+void ReplicaReceiver::EndLease(const PutEndedNotice& notice, bool keeps_chunks) {
+  const auto entry = leases_.find(notice.object);
   if (entry == leases_.end()) return;
   const std::shared_ptr<Lease> lease = std::move(entry->second);
   leases_.erase(entry);
   lease->filling.CancelAll();
   lease->changed.NotifyAll();
+  if (keeps_chunks && claims_.Find(notice.object) == nullptr && !lease->copy->GetChecksum() &&
+      lease->copy->PinMemory()) {
+    return store_.DemoteCopy(*lease->copy);
+  }
   EndPut(notice);
   // The notice may confirm the copy of an earlier lease, which a delayed request has replaced.
   if (claims_.Find(notice.object) == nullptr && store_.FindCopy(notice.object) == lease->copy) {
@@ -150,6 +176,7 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
       co_await CreateCopy(std::move(request.object), std::move(request.inline_data), purpose);
   ROSTRUM_CO_RETURN_IF_ERROR(copy);
   auto lease = std::make_shared<Lease>(loop_, *copy);
+  lease->is_for_consumer = request.is_for_consumer;
   leases_.emplace((*copy)->GetDescriptor().id, lease);
   if (!request.is_for_consumer && !(*copy)->GetDescriptor().IsInline()) {
     domain_balance_.RecordSharedObject(request.coordinator, (*copy)->GetDescriptor().size);
@@ -161,16 +188,62 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
 
 Task<> ReplicaReceiver::FillAndClaim(Lease& lease, Durability durability) {
   if (!lease.copy->GetChecksum()) {
-    const FetchOptions options{.sources = lease.sources};
     auto filling = lease.sources.empty() ? AwaitCompletion(loop_, lease.copy, kNoDeadline)
-                                         : transfer_.Fetch(lease.copy, options);
+                                         : FetchChunks(lease);
     lease.failure = co_await filling;
+  }
+  if (lease.failure.ok() && !lease.copy->GetChecksum()) {
+    SendProgress(lease);
+    co_await std::suspend_always();  // Until a request changes the chunk limit.
   }
   if (lease.failure.ok()) {
     const Result<ReplicaClaim> claim = co_await ClaimCopy(lease.copy, durability);
     lease.failure = claim.status();
   }
   lease.changed.NotifyAll();
+}
+
+Task<Status> ReplicaReceiver::FetchChunks(Lease& lease) {
+  if (lease.chunk_limit == 0) co_return Status();
+  FetchOptions options{.sources = lease.sources};
+  if (lease.chunk_limit && lease.chunk_limit < lease.copy->GetDescriptor().GetChunkCount()) {
+    options.chunk_indexes.resize(*lease.chunk_limit);
+    std::iota(options.chunk_indexes.begin(), options.chunk_indexes.end(), 0);
+  }
+  const auto entry = fetching_leases_.insert(fetching_leases_.end(), &lease);
+  const ScopeExit erase_entry([&] { fetching_leases_.erase(entry); });
+  if (reporting_.GetTaskCount() == 0) reporting_.Spawn(ReportProgress());
+  while (true) {
+    const Status status = co_await transfer_.Fetch(lease.copy, options);
+    // A connection can time out in the congestion of this node's own link. No other node could
+    // replace this copy as the delivery, and the coordinator hedges it if it stays behind.
+    if (status.code() != ErrorCode::kUnavailable || !lease.is_for_consumer) co_return status;
+    co_await Sleep(loop_, view_.settings().GetSuspicionTimeout() / 8);
+  }
+}
+
+ReplicaProgress ReplicaReceiver::GetProgress(const Lease& lease) const {
+  return {.received_bytes = lease.copy->GetReadyBytes(),
+          .link_bytes = transfer_.GetCounters().received_bytes,
+          .transfer_count = static_cast<uint32_t>(fetching_leases_.size())};
+}
+
+void ReplicaReceiver::SendProgress(const Lease& lease) {
+  rpc_.Send(lease.coordinator, ReplicaProgressNotice{lease.copy->GetDescriptor().id,
+                                                     view_.local_node(), GetProgress(lease)});
+}
+
+// The interval is half of the PeerProber's shortest timeout, so that a full inbound link, which
+// delays the probes, causes no suspicion.
+Task<> ReplicaReceiver::ReportProgress() {
+  constexpr size_t kMaxNoticesPerInterval = 20;
+  const Duration interval = view_.settings().GetSuspicionTimeout() / 20;
+  while (!fetching_leases_.empty()) {
+    const auto interval_count =
+        static_cast<int64_t>(DivideRoundingUp(fetching_leases_.size(), kMaxNoticesPerInterval));
+    co_await Sleep(loop_, interval_count * interval);
+    for (const Lease* lease : fetching_leases_) SendProgress(*lease);
+  }
 }
 
 std::optional<ReplicaClaim> ReplicaReceiver::FindClaim(ObjectId object, Durability durability) {

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
 #include <memory>
 
 #include "cluster/domain_balance.h"
 #include "node/replica/forced_copy_evictor.h"
 #include "node/replica/repair_admission.h"
 #include "node/replica/replica_verifier.h"
-#include "protocol/replica_messages.h"
+#include "protocol/put_progress_messages.h"
 #include "transfer/bulk_transfer.h"
 
 namespace rostrum {
@@ -34,14 +35,22 @@ class ReplicaReceiver {
 
   Task<Result<StoreReplicaReply>> HandleStoreReplica(StoreReplicaRequest request);
   void HandlePutEnded(const PutEndedNotice& notice);
+  Result<EmptyReply> HandleReleasePutCopy(ReleasePutCopyRequest request);
+  // With `keeps_chunks`, an incomplete copy in RAM becomes a cache copy, which a read completes.
+  void EndLease(const PutEndedNotice& notice, bool keeps_chunks);
 
   Task<Result<std::shared_ptr<Lease>>> CreateLease(StoreReplicaRequest& request);
   Task<> FillAndClaim(Lease& lease, Durability durability);
+  Task<Status> FetchChunks(Lease& lease);
+  ReplicaProgress GetProgress(const Lease& lease) const;
+  void SendProgress(const Lease& lease);
+  Task<> ReportProgress();
   std::optional<ReplicaClaim> FindClaim(ObjectId object, Durability durability);
   bool HasExpired(const Lease& lease) const;
   Task<> ExpireLeases();
 
   EventLoop& loop_;
+  Rpc& rpc_;
   ClusterView& view_;
   Store& store_;
   BulkTransfer& transfer_;
@@ -50,10 +59,12 @@ class ReplicaReceiver {
   RepairAdmission& admission_;
   ForcedCopyEvictor& forced_copies_;
   TransferCounters& inline_counters_;
+  std::list<const Lease*> fetching_leases_;
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
   Notifier arrival_notifier_{loop_};
   DomainBalance domain_balance_{view_};
   TaskGroup expiry_;
+  TaskGroup reporting_;
   RpcHandlers handlers_;
 };
 

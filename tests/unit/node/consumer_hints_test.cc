@@ -16,10 +16,10 @@ TEST_F(ConsumerHintsTest, DeclinedDeliverySuspendsTheHintOfInlineObjectsForASeco
   hints.RecordConsumers("stream/0", {kSecond});
   hints.SuspendInlineDeliveries("stream/0");
   hints.RecordConsumers("stream/0", {kSecond});
-  EXPECT_THAT(loop_.RunTask(hints.FindConsumers(inline_object)), testing::IsEmpty());
-  EXPECT_THAT(loop_.RunTask(hints.FindConsumers(large_object)), ElementsAre(kSecond));
+  EXPECT_THAT(hints.GetConsumers(inline_object), testing::IsEmpty());
+  EXPECT_THAT(hints.GetConsumers(large_object), ElementsAre(kSecond));
   loop_.RunFor(std::chrono::seconds(1));
-  EXPECT_THAT(loop_.RunTask(hints.FindConsumers(inline_object)), ElementsAre(kSecond));
+  EXPECT_THAT(hints.GetConsumers(inline_object), ElementsAre(kSecond));
 }
 
 TEST_F(ConsumerHintsTest, AsksTheShardOnlyAfterASlowPut) {
@@ -35,7 +35,10 @@ TEST_F(ConsumerHintsTest, AsksTheShardOnlyAfterASlowPut) {
     loop_.RunFor(std::chrono::milliseconds(put_milliseconds));
     hints.RecordConsumers("stream/0", {kSecond});
     loop_.RunFor(std::chrono::seconds(5));
-    EXPECT_THAT(loop_.RunTask(hints.FindConsumers(object)), ElementsAre(expected_node));
+    if (const std::optional<Duration> wait_time = hints.BeginPut(object)) {
+      EXPECT_TRUE(loop_.RunTask(hints.QueryConsumers(object, *wait_time)).ok());
+    }
+    EXPECT_THAT(hints.GetConsumers(object), ElementsAre(expected_node));
   }
 }
 

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "node/put/put_tunables.h"
+
+namespace rostrum {
+
+// What the puts of one node have measured together. Rates are in bytes per second.
+struct PutRates {
+  PutTunables tunables;
+  // What a transfer to an idle, healthy node is expected to reach: the highest rate that this node
+  // or one of its targets has sustained. One slow target cannot show that, so trials confirm it.
+  double reference_rate = 0;
+  TimePoint confirmation_end_time = TimePoint::min();
+  uint32_t trial_count = 0;         // Running now.
+  uint64_t unpaid_trial_bytes = 0;  // Of rejected trials, beyond `max_rejected_share`.
+  uint32_t transfer_count = 0;      // The targets that have not claimed their copy yet.
+  uint64_t sent_bytes = 0;          // To all targets, since the process started.
+  uint64_t hedged_bytes = 0;        // Received by hedges, likewise.
+
+  double GetFullLinkRate() const { return tunables.full_link_share * reference_rate; }
+  bool IsConfirmed(TimePoint now) const { return now < confirmation_end_time; }
+
+  void RecordRate(double rate) { reference_rate = std::max(reference_rate, rate); }
+  // `rate` is the reference rate that a trial has shown.
+  void ConfirmRate(double rate, TimePoint now) {
+    reference_rate = rate;
+    confirmation_end_time = now + tunables.confirmation_lifetime;
+  }
+  void RecordPut(uint64_t size) {
+    const double allowance = tunables.max_rejected_share * static_cast<double>(size);
+    unpaid_trial_bytes = SubtractSaturating(unpaid_trial_bytes, static_cast<uint64_t>(allowance));
+  }
+};
+
+}  // namespace rostrum
