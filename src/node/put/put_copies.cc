@@ -284,7 +284,9 @@ void PutCopies::DecideHedge(TargetList::iterator hedge, const PutAction& action)
   slow_target.set_is_slow(is_accepted);
   if (is_accepted) return hedge->SetMode(TargetMode::kRunning);
 
-  services_.rates.unpaid_trial_bytes += std::max<uint64_t>(hedge->received_bytes(), object_.chunk_size);
+  if (hedge->has_reservation()) {
+    services_.rates.unpaid_trial_bytes += std::max<uint64_t>(hedge->received_bytes(), object_.chunk_size);
+  }
   DelayNextTrial(slow_target);
   hedge->ClearSlowNode();
   // A paused trial would reserve the whole object for the sake of a few chunks.
