@@ -3,9 +3,11 @@
 
 #include "client/binding_support.h"
 #include "client/client_impl.h"
+#include "client/get/batch_get.h"
 #include "client/get/object_loader.h"
 #include "client/name_states.h"
 #include "client/pattern_check.h"
+#include "client/version_scans.h"
 #include "protocol/names.h"
 #include "protocol/stream_messages.h"
 
@@ -228,6 +230,17 @@ Result<Object> Client::Get(std::string_view name, const GetOptions& options,
   return ValidateAndGet(*impl_, name, options, context);
 }
 
+Result<std::vector<Result<Object>>> Client::GetMany(std::span<const VersionKey> keys,
+                                                    const GetManyOptions& options,
+                                                    const CallOptions& call) {
+  client::CallContext context(call);
+  for (const VersionKey& key : keys) {
+    ROSTRUM_RETURN_IF_ERROR(ValidateName(key.name));
+    ROSTRUM_RETURN_IF_ERROR(ValidateSelector(key.selector));
+  }
+  return client::GetObjects(*impl_->GetSession(), keys, options, context);
+}
+
 Result<Object> client::GetSample(Client& client, std::string_view name, const GetOptions& options,
                                  const CallOptions& call) {
   CallContext context(call);
@@ -263,21 +276,24 @@ Status Client::AckInEpoch(std::string_view name, Version version, std::string_vi
   return impl_->Call(*request, call).status();
 }
 
-Status client::AckSample(Client& client, std::string_view name, Version version,
-                         std::string_view group, uint64_t epoch, bool is_lost,
-                         const CallOptions& call) {
-  Result<session::AckRequest> request = MakeAckRequest(name, version, group);
-  ROSTRUM_RETURN_IF_ERROR(request);
-  request->call_epoch = Epoch{epoch};
-  request->is_lost_event = is_lost;
-  request->is_data_event = !is_lost;
-  return NameStateAccess::GetImpl(client).Call(*request, call).status();
-}
-
 Status Client::Retire(std::string_view name, Version version, const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
   ROSTRUM_RETURN_IF_ERROR(ValidateVersion(version));
   return impl_->CallInCurrentEpoch(session::RetireRequest{std::string(name), version}, call);
+}
+
+Result<uint64_t> Client::RetireAll(std::string_view pattern, const CallOptions& call) {
+  client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*impl_, pattern, context));
+  const auto is_removed = [&](std::string_view name, std::optional<int64_t> /*step*/) {
+    return MatchesPattern(pattern, name);
+  };
+  Result<uint64_t> retired_count = 0;
+  ROSTRUM_RETURN_IF_ERROR(RemoveAfterEarlierPuts(*impl_, is_removed, context, [&] {
+    retired_count = client::RetireMatchingVersions(*impl_, pattern, context);
+    return retired_count.status();
+  }));
+  return retired_count;
 }
 
 Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern,

@@ -7,7 +7,7 @@ program fortran_client_test
   type(rostrum_arrays) :: arrays
   type(rostrum_future) :: future
   type(rostrum_info) :: info
-  type(rostrum_object) :: object
+  type(rostrum_object) :: object, events(3)
   type(rostrum_subscription) :: subscription
   real(real64), target :: field(3, 5, 7), padded(0:6, -1:3, 7)
   integer(int8), target :: empty(0, 2)
@@ -47,6 +47,15 @@ program fortran_client_test
   call object%read(wrong_rank, status, "field")
   call expect_status("read with another rank", rostrum_invalid_argument)
 
+  call client%get("from_numpy", padded(1:2, 1:3, 1:1), status, array="field", &
+    selection=rostrum_box([2, 5, 4], [3, 1, 4], [1, -2, 1]))
+  call expect_true("get of a box", all(nint(padded(1:2, 1:3, 1:1) - field(2:3, 5:1:-2, 4:4)) == 0))
+  call client%get(padded_name, object, status, selection=rostrum_box([2_int64], [3_int64]))
+  call object%read(copy, status)
+  call expect_true("box of an object", all(nint(copy - field(2:3, :, :)) == 0))
+  call client%get(padded_name, object, status, selection=rostrum_box([0], [3]))
+  call expect_status("box outside the array", rostrum_invalid_argument)
+
   call client%find_complete_step("fortran/*", 1, step, status)
   call expect_true("find_complete_step", step == 5)
   call client%retire_after_step("fortran/*", step, status)
@@ -55,6 +64,22 @@ program fortran_client_test
   call expect_status("retire", rostrum_not_found)
   call client%ack(padded_name, 1_int64, "bcd", status)
   call expect_status("ack")
+
+  call client%create_stream("fortran_acks", status, until_consumed=["a"])
+  call client%subscribe("fortran_acks", subscription, status, group="a")
+  do i = 1, 3
+    call client%put("fortran_acks", field, status)
+    call subscription%poll(events(i), status)
+  end do
+  call client%ack_many(events(:2), status)
+  call expect_status("ack_many")
+  call subscription%ack_async(events(3), status)
+  call client%flush(status)
+  call expect_status("ack_async")
+  do i = 1, 3
+    call client%get("fortran_acks", object, status, version=events(i)%version)
+    call expect_status("get of a consumed version", rostrum_retired)
+  end do
 
   call client%close_stream("fortran", status)
   call client%subscribe(padded_name, subscription, status, group="a")
