@@ -212,6 +212,7 @@ Task<Status> ReplicaReceiver::FetchChunks(Lease& lease) {
   }
   const auto entry = fetching_leases_.insert(fetching_leases_.end(), &lease);
   const ScopeExit erase_entry([&] { fetching_leases_.erase(entry); });
+  SendProgress(lease);  // It opens the connection before the chunks fill the link.
   if (reporting_.GetTaskCount() == 0) reporting_.Spawn(ReportProgress());
   while (true) {
     const Status status = co_await transfer_.Fetch(lease.copy, options);
