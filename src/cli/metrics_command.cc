@@ -67,6 +67,7 @@ void AddNodeMetrics(const NodeStatus& node, MetricSet& metrics) {
   add_sample("disk_used_bytes", "Disk tier in use", usage.disk_used_bytes);
   add_sample("disk_capacity_bytes", "Disk tier size", usage.disk_capacity_bytes);
   add_sample("disk_failed", "1 if the disk tier reports an error", !usage.disk_error.empty());
+  add_sample("hedged_bytes_total", "Object bytes that puts sent to hedges", usage.hedged_bytes);
   add_sample("sent_bytes_total", "Object bytes sent", usage.sent_bytes);
   add_sample("received_bytes_total", "Object bytes received", usage.received_bytes);
   add_sample("disk_written_bytes_total", "Bytes written to disk", usage.disk_written_bytes);

@@ -22,6 +22,7 @@ Json ConvertNode(const NodeStatus& node) {
           {"disk_used_bytes", usage.disk_used_bytes},
           {"disk_capacity_bytes", usage.disk_capacity_bytes},
           {"sent_bytes", usage.sent_bytes},
+          {"hedged_bytes", usage.hedged_bytes},
           {"received_bytes", usage.received_bytes},
           {"disk_written_bytes", usage.disk_written_bytes},
           {"disk_read_bytes", usage.disk_read_bytes},

@@ -36,7 +36,8 @@ Node::Node(NodeEnvironment environment)
                     .leaders = leaders_,
                     .store = environment_.store,
                     .holder = *holder_,
-                    .use_idle_peer_placement = environment_.use_idle_peer_placement},
+                    .use_idle_peer_placement = environment_.use_idle_peer_placement,
+                    .rates = PutRates(environment_.put_tunables)},
       admin_(AdminService::Create(environment_.data_rpc, data_view_, leaders_,
                                   {.get_usage = [this] { return GetUsage(); },
                                    .stop_claiming = [this] { StopClaiming(); },
@@ -70,6 +71,7 @@ void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {
 NodeUsage Node::GetUsage() const {
   NodeUsage usage = environment_.store.GetUsage();
   const TransferCounters bulk_counters = environment_.transfer.GetCounters();
+  usage.hedged_bytes = put_services_.rates.hedged_bytes;
   usage.sent_bytes = bulk_counters.sent_bytes + inline_counters_.sent_bytes;
   usage.received_bytes = bulk_counters.received_bytes + inline_counters_.received_bytes;
   if (usage.disk_error.empty()) usage.disk_error = holder_->DescribeReadErrors();

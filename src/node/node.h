@@ -34,6 +34,7 @@ struct NodeEnvironment {
   bool use_idle_peer_placement = false;  // See PutServices.
   uint64_t directory_memory_bytes = 0;   // See NodeEntry.
   uint64_t space_directory_id = 0;       // See NodeEntry.
+  PutTunables put_tunables;
 };
 
 // The services of one node, connected to one another. Construct and destroy it while no loop runs.

@@ -21,6 +21,7 @@ struct NodeUsage {
   // Object bytes since the process started.
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  uint64_t hedged_bytes = 0;  // Sent to further targets of the puts that the node coordinates.
   uint64_t disk_written_bytes = 0;
   uint64_t disk_read_bytes = 0;
   Duration cpu_time{};

@@ -52,7 +52,8 @@ struct StoreReplicaRequest {
   // Fails with kNotFound if the lease has ended. A new copy would lack the uploaded chunks.
   bool is_renewal = false;
   AdmissionClass admission;
-  std::optional<uint32_t> chunk_limit;  // If set, the node fetches only the chunks below this index.
+  std::optional<uint32_t>
+      chunk_limit;  // If set, the node fetches only the chunks below this index.
 };
 
 // Divides a version's replicas, so that a flush of all nodes writes one of each version first.

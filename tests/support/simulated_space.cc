@@ -73,7 +73,8 @@ void SimulatedSpace::StartNode(SimulatedHost& host) {
                       .transfer = *process.transfer,
                       .get_cpu_time = [] { return Duration(); },
                       .on_shutdown = on_shutdown,
-                      .on_failure = on_failure});
+                      .on_failure = on_failure,
+                      .put_tunables = options_.put_tunables});
 }
 
 void SimulatedSpace::CrashNode(SimulatedHost& host, SimulatedNetwork::FailureMode mode) {

@@ -23,6 +23,7 @@ struct SimulatedSpaceOptions {
   std::optional<StoreOptions> secondary_store;  // For every node but the first of its rack.
   uint64_t min_compaction_bytes = raft::HostOptions().min_compaction_bytes;
   bool changes_ports = true;  // Each process listens on a new port, as without `--port`.
+  PutTunables put_tunables;
   ApplyObserver on_apply = [](const AppliedCommand&) {};
 };
 

@@ -18,8 +18,8 @@ class ConsumerHints {
   ConsumerHints(EventLoop& loop, const ClusterView& view, LeaderClient& leaders)
       : loop_(loop), view_(view), leaders_(leaders) {}
 
-  // Returns how long the put of `object` should wait for QueryConsumers, or no value if a round trip
-  // costs more than a misplaced transfer.
+  // Returns how long the put of `object` should wait for QueryConsumers, or no value if a round
+  // trip costs more than a misplaced transfer.
   std::optional<Duration> BeginPut(const ObjectDescriptor& object);
   // Returns the remembered nodes.
   std::vector<NodeId> GetConsumers(const ObjectDescriptor& object) const;

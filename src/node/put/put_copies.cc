@@ -1,8 +1,8 @@
 #include "node/put/put_copies.h"
 
 #include <algorithm>
-#include <functional>
 #include <boost/container/small_vector.hpp>
+#include <functional>
 
 #include "base/errors.h"
 #include "base/future.h"
@@ -285,7 +285,8 @@ void PutCopies::DecideHedge(TargetList::iterator hedge, const PutAction& action)
   if (is_accepted) return hedge->SetMode(TargetMode::kRunning);
 
   if (hedge->has_reservation()) {
-    services_.rates.unpaid_trial_bytes += std::max<uint64_t>(hedge->received_bytes(), object_.chunk_size);
+    services_.rates.unpaid_trial_bytes +=
+        std::max<uint64_t>(hedge->received_bytes(), object_.chunk_size);
   }
   DelayNextTrial(slow_target);
   hedge->ClearSlowNode();
@@ -494,7 +495,8 @@ Status PutCopies::DescribeFailure() const {
 
 PutEndedNotice PutCopies::MakeEndNotice(NodeId holder) const {
   const auto replica = std::ranges::find(committed_replicas_, holder, &ReplicaId::node);
-  if (replica == committed_replicas_.end()) return {.object = object_.id, .version = committed_version_};
+  if (replica == committed_replicas_.end())
+    return {.object = object_.id, .version = committed_version_};
   return {.object = object_.id,
           .committed_replica = *replica,
           .version = committed_version_,

@@ -75,11 +75,10 @@ class PutPlanner {
   }
 
   bool MayAddTarget() const {
-    const size_t copy_count =
-        (state_.local_domain ? 1 : 0) +
-        std::ranges::count_if(state_.targets, [](const TargetState& target) {
-          return !target.IsSuspect() && target.mode != TargetMode::kPaused;
-        });
+    const size_t copy_count = (state_.local_domain ? 1 : 0) +
+                              std::ranges::count_if(state_.targets, [](const TargetState& target) {
+                                return !target.IsSuspect() && target.mode != TargetMode::kPaused;
+                              });
     return state_.may_add_target && copy_count < state_.replica_count + kMaxHedgeCount;
   }
 
@@ -136,9 +135,8 @@ class PutPlanner {
       if (target.phase == TargetPhase::kClaimed) continue;
       ExpireAt(target.due_time);
       // Most suspicions of a busy node are refuted, so it keeps its chunks for a while.
-      const bool is_worth_keeping =
-          !state_.is_inline && target.node != state_.entry_node &&
-          (target.is_for_consumer || target.received_bytes > 0);
+      const bool is_worth_keeping = !state_.is_inline && target.node != state_.entry_node &&
+                                    (target.is_for_consumer || target.received_bytes > 0);
       if (target.phase == TargetPhase::kFailed ||
           (target.IsSuspect() && !(is_worth_keeping && ExpireAt(target.suspicion_end_time)))) {
         AddAction(Kind::kRemoveTarget, target.node);
@@ -216,7 +214,8 @@ class PutPlanner {
       // A complete copy uses no link, and its sync may be the first to finish.
       if (target.phase != TargetPhase::kReceiving || target.is_for_consumer ||
           target.node == state_.entry_node ||
-          (redundant_target != nullptr && redundant_target->received_bytes < target.received_bytes)) {
+          (redundant_target != nullptr &&
+           redundant_target->received_bytes < target.received_bytes)) {
         continue;
       }
       const auto is_other = [&](const TargetState& other) {

@@ -37,7 +37,8 @@ struct TargetState {
   std::optional<NodeId> slow_node;  // The slow target that this one hedges.
   bool is_slow = false;             // Its hedge has passed the trial.
   uint64_t received_bytes = 0;
-  TimePoint due_time = kNoDeadline;  // It is silent without a reservation, message or claim by then.
+  TimePoint due_time =
+      kNoDeadline;  // It is silent without a reservation, message or claim by then.
   TimePoint suspicion_end_time = kNoDeadline;  // Set while its node is suspect. It fails then.
   TransferEstimate estimate;
 

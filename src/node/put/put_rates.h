@@ -5,12 +5,17 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "base/errors.h"
 #include "node/put/put_tunables.h"
 
 namespace rostrum {
 
 // What the puts of one node have measured together. Rates are in bytes per second.
 struct PutRates {
+  explicit PutRates(const PutTunables& tunables = {}) : tunables(tunables) {
+    ROSTRUM_CHECK(tunables.IsValid());
+  }
+
   PutTunables tunables;
   // What a transfer to an idle, healthy node is expected to reach: the highest rate that this node
   // or one of its targets has sustained. One slow target cannot show that, so trials confirm it.

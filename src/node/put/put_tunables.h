@@ -33,9 +33,9 @@ struct PutTunables {
     const auto is_share = [](double value) { return value > 0 && value < 1; };
     return min_measurement_time > Duration::zero() && min_speedup > 1 &&
            min_gain >= Duration::zero() && is_share(full_link_share) &&
-           max_queue_factor * full_link_share >= 1 && min_queue_time >= Duration::zero() && max_unconfirmed_time >= Duration::zero() &&
-           confirmation_lifetime > Duration::zero() && is_share(trial_share) &&
-           is_share(max_rejected_share);
+           max_queue_factor * full_link_share >= 1 && min_queue_time >= Duration::zero() &&
+           max_unconfirmed_time >= Duration::zero() && confirmation_lifetime > Duration::zero() &&
+           is_share(trial_share) && is_share(max_rejected_share);
   }
 };
 

@@ -46,8 +46,9 @@ TransferEstimate TransferMeter::GetEstimate(const PutTunables& tunables, TimePoi
   };
   estimate.elapsed_time = now - first_.time;
   if (last_.time > first_.time) {
-    estimate.mean_rate = static_cast<double>(SubtractSaturating(last_.copy_bytes, first_.copy_bytes)) /
-                         ToSeconds(last_.time - first_.time);
+    estimate.mean_rate =
+        static_cast<double>(SubtractSaturating(last_.copy_bytes, first_.copy_bytes)) /
+        ToSeconds(last_.time - first_.time);
   }
   estimate.max_rate = std::min(get_max_rate(first_, &Sample::copy_bytes, 1),
                                get_max_rate(window_start_, &Sample::copy_bytes, 1));

@@ -19,12 +19,13 @@ struct TransferEstimate {
   double max_rate = kUnknownRate;
   double max_receiver_rate = kUnknownRate;  // Of all the transfers to the receiver.
   double max_sender_rate = kUnknownRate;    // Of the other puts of this node.
-  uint32_t max_queue_length = 1;  // The most transfers that have shared either link.
+  uint32_t max_queue_length = 1;            // The most transfers that have shared either link.
   bool is_receiver_shared = false;
 };
 
 // Measures one transfer from cumulative counters. The recent rates cover the time since a link was
-// last seen to be full, so their window is short on a fast link, and many chunks long on a slow one.
+// last seen to be full, so their window is short on a fast link, and many chunks long on a slow
+// one.
 class TransferMeter {
  public:
   struct Sample {

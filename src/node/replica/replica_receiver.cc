@@ -136,11 +136,11 @@ Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplica
 
 void ReplicaReceiver::HandlePutEnded(const PutEndedNotice& notice) {
   const auto entry = leases_.find(notice.object);
-  if (entry != leases_.end()) EndLease(notice, notice.version != 0 && entry->second->is_for_consumer);
+  if (entry != leases_.end())
+    EndLease(notice, notice.version != 0 && entry->second->is_for_consumer);
 }
 
-Result<EmptyReply> ReplicaReceiver::HandleReleasePutCopy(
-    ReleasePutCopyRequest request) {
+Result<EmptyReply> ReplicaReceiver::HandleReleasePutCopy(ReleasePutCopyRequest request) {
   EndLease({.object = request.object}, /*keeps_chunks=*/true);
   return EmptyReply();
 }

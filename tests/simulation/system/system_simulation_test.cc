@@ -60,6 +60,12 @@ class SystemSimulator {
       options.secondary_store = {.ram_bytes = 256 * kKiB, .disk_bytes = DrawBelow(2) * 256 * kKiB};
     }
     options.min_compaction_bytes = std::array{2 * kKiB, 16 * kKiB, kMiB}[DrawBelow(3)];
+    // With the smaller times, the workload's short transfers are hedged too.
+    const Duration hedge_time = std::array<Duration, 3>{50us, 5ms, 200ms}[DrawBelow(3)];
+    options.put_tunables = {.min_measurement_time = hedge_time,
+                            .min_gain = hedge_time,
+                            .min_queue_time = 5 * hedge_time,
+                            .max_unconfirmed_time = 2 * hedge_time};
     options.on_apply = [this](const AppliedCommand& applied) {
       if (applied.group == kControllerGroup)
         controller_index_ = std::max(controller_index_, applied.index);

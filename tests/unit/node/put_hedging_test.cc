@@ -44,7 +44,9 @@ class PutHedgingTest : public testing::TestWithParam<uint64_t> {
   }
 
   NodeId GetNode(size_t index) { return space_.hosts()[index].id; }
-  void SetLinkRate(size_t index, uint64_t rate) { space_.network().SetLinkRate(GetNode(index), rate); }
+  void SetLinkRate(size_t index, uint64_t rate) {
+    space_.network().SetLinkRate(GetNode(index), rate);
+  }
   uint64_t GetReceivedBytes(size_t index) {
     return space_.hosts()[index].process->transfer->GetCounters().received_bytes;
   }
@@ -71,7 +73,6 @@ class PutHedgingTest : public testing::TestWithParam<uint64_t> {
     burst.sent_ratio = static_cast<double>(CountSentBytes() - start_bytes) /
                        static_cast<double>(flows_.size() * kObjectBytes);
     EXPECT_EQ(burst.failure_count, 0U);
-    fmt::print("put {:.3f} deliver {:.3f} onconsumer {}/{} ratio {:.3f}\n", ToSeconds(burst.max_put_time), ToSeconds(burst.max_delivery_time), burst.consumer_replica_count, flows_.size(), burst.sent_ratio);
     return burst;
   }
 

@@ -229,6 +229,8 @@ TEST_F(PutPlanTest, FollowsTheConsumersUntilHalfOfTheObjectIsSent) {
 
 class TransferMeterTest : public testing::Test {
  protected:
+  TransferMeterTest() { rates_.RecordRate(100 * kMiB); }
+
   // Adds a sample after 100 ms in which the receiver got `chunk_count` chunks, half for this copy.
   double Advance(uint64_t chunk_count) {
     sample_.time += 100ms;
@@ -238,7 +240,7 @@ class TransferMeterTest : public testing::Test {
   }
   TransferEstimate GetEstimate() const { return meter_.GetEstimate(rates_.tunables, sample_.time); }
 
-  const PutRates rates_{.reference_rate = 100 * kMiB};
+  PutRates rates_;
   TransferMeter::Sample sample_{.receiver_transfer_count = 2};
   TransferMeter meter_{kMiB};
 };

@@ -1,0 +1,43 @@
+# Why the first burst took two transfers
+
+At [full size](full-size.md), 349 of 600 consumers' nodes got no replica in the first burst and fetched the object after its
+commit, against 41 in the fifth. On even, rate-limited links, only 3 to 18 of 24 replicas reached them.
+
+## The trace
+
+I logged every query for consumers, every target that a put added or lost, every commit and every later fetch, and classified
+each second transfer. The runs are `rostrum bench repair --fault none --retained 0` with release 0.3's policy.
+
+| Second transfers in the first burst | 24 puts of 2.5 MB, 12.5 MB/s links | 60 puts of 6 MB, 4 MB/s links |
+| --- | --- | --- |
+| The consumer's node became suspect | 3, 9, 9 | 39, 27 |
+| The name moved between the shard's answer and the commit | 10, 7, 4 | 4, 27 |
+| The consumer's fetch timed out | 1, 0, 0 | 0, 0 |
+| The query for consumers timed out | 0 | 0 |
+| *In the second burst:* a hedge of a slow or stalled target | 0 | 13, 12 |
+| *In the second burst:* the consumer's fetch timed out | 0, 1, 0 | 1, 3 |
+
+My first guess was the query's 50 ms timeout, and it explained none of them. The main cause is the failure detector:
+
+1. A put probes its target, with a 40 ms timeout that was learned on the idle network.
+2. The burst fills the consumer's inbound queue. The probes of the producer and of both witnesses need new connections, three round
+   trips through that queue, and all miss the timeout.
+3. Every put drops that target with its chunks and never tries it again, and the shards move the member's names. Some of the moves
+   in the table are those.
+4. The refutation suspends probing on every node for 20 s. **That is why later bursts looked healthy.**
+
+The full-size run saw about 150 false suspicions, but I could not repeat it, so the shares of the causes there are unknown.
+
+## Changes
+
+| Change | Effect by itself |
+| --- | --- |
+| A receiver reports its progress every 20 ms, without a request. Its outbound link is idle, and the prober discards a verdict on a peer that has been heard from. | **Not enough**: false suspicions in all three traced runs. The reports need a connection of their own, whose handshake waited in the same queue. |
+| The first report is sent before the first chunk is requested. | No hedge in four runs of 144 puts, and one in a run with 24 producers per consumer. |
+| A suspect target keeps its chunks for 0.8 s, and its hedge pauses if it recovers. | A 150 ms pause of a consumer costs no chunk (`PutHedgingTest`). |
+| A consumer's node repeats a fetch that timed out. | 15 or 16 such timeouts in 192 puts to one consumer, and no second transfer. |
+| A name's first put waits 400 ms for the shard while the client writes, and uses a later answer too. | None here. It matters once the answer takes over 50 ms. |
+| The query carries the object's id, so that the shard can keep its answer until the commit. | See [group assignment](group-assignment.md). |
+
+A producer that starts after the queue has filled can still suspect the consumer falsely, because no report can reach it in time.
+A longer first timeout would cost every real failure the same delay, so I made that case cheap instead.
