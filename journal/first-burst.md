@@ -1,6 +1,6 @@
 # Why the first burst took two transfers
 
-At [full size](full-size.md), 349 of 600 consumers' nodes got no replica in the first burst and fetched the object after its
+At [full size](time-at-full-size-0.3.md), 349 of 600 consumers' nodes got no replica in the first burst and fetched the object after its
 commit, against 41 in the fifth. On even, rate-limited links, only 3 to 18 of 24 replicas reached them.
 
 ## The trace
