@@ -22,6 +22,7 @@ Json ConvertNode(const NodeStatus& node) {
           {"disk_used_bytes", usage.disk_used_bytes},
           {"disk_capacity_bytes", usage.disk_capacity_bytes},
           {"sent_bytes", usage.sent_bytes},
+          {"hedged_bytes", usage.hedged_bytes},
           {"received_bytes", usage.received_bytes},
           {"relayed_bytes", usage.relayed_bytes},
           {"repeated_bytes", usage.repeated_bytes},
