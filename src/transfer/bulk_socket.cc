@@ -59,6 +59,7 @@ Task<Result<BulkHeader>> BulkSocket::ReceiveHeader() {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceiveBytes(ViewMutableBytes(header)));
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateBulkHeader(header));
     if (progress_ != nullptr) {
+      progress_->has_frame = true;
       progress_->is_peer_waiting = header.type == BulkFrameType::kKeepalive;
       if (header.type == BulkFrameType::kKeepalive) ++progress_->keepalive_count;
     }

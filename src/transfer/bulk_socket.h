@@ -19,6 +19,7 @@ inline constexpr int kStallTimeoutFactor = 25;
 
 // Other threads read it while the connection receives.
 struct ReceiveProgress {
+  std::atomic<bool> has_frame = false;
   std::atomic<uint64_t> payload_bytes = 0;
   std::atomic<uint64_t> keepalive_count = 0;
   std::atomic<bool> is_peer_waiting = false;  // The last frame was a keepalive.

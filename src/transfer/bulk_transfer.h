@@ -62,11 +62,6 @@ class BulkTransfer {
   // running one.
   virtual Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) = 0;
 
-  // Like Copy::GetReadyBytes, but it includes the chunks that a foreground fetch has partly
-  // received. Several connections on a slow link complete no chunk for seconds. It is below the
-  // size of an incomplete copy.
-  virtual uint64_t GetArrivedBytes(const Copy& copy) const = 0;
-
   // Serves `copy`, also after its removal from the Store, until the result is destroyed.
   virtual std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) = 0;
   // KeepServing for one reader. It does not lower the priority of the copy's direct reads.

@@ -49,15 +49,6 @@ Task<Status> ChunkFetcher::Fetch(std::shared_ptr<Copy> copy, FetchOptions option
   co_return co_await AwaitCompletion(services_->loop, copy, kNoDeadline);
 }
 
-uint64_t ChunkFetcher::GetArrivedBytes(const Copy& copy) const {
-  const auto entry = shared_fetches_.find({&copy, TrafficClass::kForeground});
-  const std::shared_ptr<CopyFetch> fetch =
-      entry == shared_fetches_.end() ? nullptr : entry->second.lock();
-  if (!fetch) return copy.GetReadyBytes();
-  return std::max(copy.GetReadyBytes(),
-                  copy.GetDescriptor().size - std::max<uint64_t>(1, fetch->CountUnreceivedBytes()));
-}
-
 void ChunkFetcher::SetRelayLister(RelayLister list_relays) {
   routes_->SetRelayLister(std::move(list_relays));
 }

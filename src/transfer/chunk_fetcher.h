@@ -44,7 +44,6 @@ class ChunkFetcher : public BulkTransfer, private ChunkTransport {
   ~ChunkFetcher() override;
 
   Task<Status> Fetch(std::shared_ptr<Copy> copy, FetchOptions options) final;
-  uint64_t GetArrivedBytes(const Copy& copy) const final;
   std::shared_ptr<void> KeepServing(const std::shared_ptr<Copy>& copy) final {
     return resources_.copies.KeepCopy(copy);
   }

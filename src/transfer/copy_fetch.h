@@ -19,8 +19,6 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch>, private FetchP
 
   // Returns once every chunk is stored, or every source of `options` has failed.
   Task<Status> FetchFromSources(FetchOptions options);
-  // As of the latest review.
-  uint64_t CountUnreceivedBytes();
 
  private:
   void HandleBatchEnd() override { ReviewPaths(); }
@@ -31,6 +29,7 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch>, private FetchP
   Task<> ReviewPeriodically();
   void ReviewPaths();
   const std::vector<FetchPath*>& ListPaths();
+  uint64_t CountUnreceivedBytes();
   double EstimateRemainingSeconds();
   void RequestBatches();
   void RequestDuplicates();

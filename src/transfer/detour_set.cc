@@ -6,8 +6,6 @@ namespace rostrum {
 namespace {
 
 constexpr uint32_t kTrialChunkCount = 2;
-// One relay may have a slow path itself.
-constexpr size_t kTrialRelayCount = 2;
 constexpr double kMinTotalRateGain = 1.2;
 
 }  // namespace
@@ -17,11 +15,10 @@ DetourSet::~DetourSet() {
   for (Detour& detour : detours_) {
     const std::optional<double> speedup = GetSpeedup(detour);
     if (detour.stage == Stage::kDropped || !speedup) continue;
-    if (*speedup >= services_.tunables.min_detour_speedup &&
-        detour.path.completed_chunk_count() > 0) {
-      RememberDetour(detour);
-    } else if (detour.stage != Stage::kProven || *speedup < 1) {
+    if (*speedup < GetRequiredSpeedup(detour)) {
       DropDetour(detour);
+    } else if (detour.path.completed_chunk_count() > 0) {
+      RememberDetour(detour);
     }
   }
 }
@@ -40,7 +37,7 @@ void DetourSet::TryDetours(Duration remaining_time) {
   const bool is_trial_running = std::ranges::any_of(
       detours_, [](const Detour& detour) { return detour.stage != Stage::kProven; });
   const uint64_t max_count = services_.tunables.max_detour_count;
-  if (IsSearching() || is_trial_running || has_no_relay_ || detours_.size() >= max_count) return;
+  if (IsSearching() || is_trial_running || detours_.size() >= max_count) return;
   std::vector<ReadTarget> targets;
   bool is_silent = detours_.empty();
   for (const FetchPath& path : direct_paths_) {
@@ -50,19 +47,23 @@ void DetourSet::TryDetours(Duration remaining_time) {
   if (targets.empty()) return;
   std::swap(targets.front(), targets[services_.loop.GenerateRandom() % targets.size()]);
 
-  std::optional<TrialReason> reason = TrialReason::kSilence;
-  if (!is_silent || std::exchange(has_searched_for_bypass_, true)) {
-    targets.resize(1);
-    const ReadTarget& target = targets.front();
-    if (!FindDirectPath(target.route.source)->HasAnswered() && detours_.empty()) return;
-    reason = services_.routes.BeginTrial(
-        target.route.source, remaining_time,
-        uint64_t{kTrialChunkCount} * target.copy->GetDescriptor().chunk_size);
-  }
+  if (is_silent && !std::exchange(has_searched_for_bypass_, true))
+    return search_.Spawn(StartTrials(std::move(targets), {}));
+  targets.resize(1);
+  const NodeId source = targets.front().route.source;
+  const FetchPath& direct_path = *FindDirectPath(source);
+  if (!direct_path.HasAnswered() && detours_.empty()) return;
+  RouteTable::Trial trial{
+      .source = source,
+      .connection_bytes_per_second = GetDirectRate(source),
+      .connection_count = direct_path.ChooseConnectionCount(),
+      .remaining_time = remaining_time,
+      .has_detour = !detours_.empty(),
+      .byte_count = uint64_t{kTrialChunkCount} * targets.front().copy->GetDescriptor().chunk_size};
+  const std::optional<TrialReason> reason = services_.routes.FindTrialReason(trial);
   if (!reason) return;
-  const size_t relay_count = reason == TrialReason::kProbe ? 1 : kTrialRelayCount;
-  search_.Spawn(
-      StartTrials(std::move(targets), std::min(relay_count, max_count - detours_.size()), *reason));
+  trial.reason = *reason;
+  search_.Spawn(StartTrials(std::move(targets), trial));
 }
 
 bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
@@ -74,7 +75,7 @@ bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
   }
   if (!detours_.empty() || IsSearching()) return true;
   if (targets.empty() || std::exchange(has_searched_for_bypass_, true)) return false;
-  search_.Spawn(StartTrials(targets, kTrialRelayCount, TrialReason::kSilence));
+  search_.Spawn(StartTrials(targets, {}));
   return IsSearching();
 }
 
@@ -100,6 +101,22 @@ const FetchPath* DetourSet::FindDirectPath(NodeId source) const {
   return path == direct_paths_.end() ? nullptr : &*path;
 }
 
+double DetourSet::GetDirectRate(NodeId source) const {
+  const FetchPath* path = FindDirectPath(source);
+  return path == nullptr ? 0 : path->GetConnectionRate().value_or(0);
+}
+
+// A detour that has won stays while it shares the link with other transfers and detours, unless the
+// direct path has become faster.
+double DetourSet::GetRequiredSpeedup(const Detour& detour) const {
+  const double speedup = services_.tunables.min_detour_speedup;
+  const NodeId source = detour.path.route().source;
+  if (detour.stage == Stage::kTrial) return speedup;
+  const bool is_still_slow = detour.stage == Stage::kProven &&
+                             services_.routes.IsKnownSlowPath(source, GetDirectRate(source));
+  return 1 + (speedup - 1) / (is_still_slow ? 8 : 2);
+}
+
 double DetourSet::GetTotalRate() const {
   double rate = 0;
   for (const FetchPath& path : direct_paths_) rate += path.GetRate();
@@ -116,14 +133,14 @@ std::optional<double> DetourSet::GetSpeedup(const Detour& detour) const {
   return *rate / std::max(*direct_rate, 1.0);
 }
 
-Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, size_t relay_count,
-                              TrialReason reason) {
+Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial) {
+  const std::shared_ptr<void> registration =
+      trial.reason == TrialReason::kSilence ? nullptr : services_.routes.RegisterTrial();
   std::vector<NodeId> excluded_nodes = used_relays_;
   for (const ReadTarget& target : targets) excluded_nodes.push_back(target.route.source);
-  auto search = services_.routes.ChooseRelays(relay_count, std::move(excluded_nodes),
+  auto search = services_.routes.ChooseRelays(trial, services_.tunables.max_detour_count - detours_.size(), std::move(excluded_nodes),
                                               services_.silence_timeout / 2);
   const std::vector<NodeId> relays = co_await search;
-  has_no_relay_ = relays.empty();
   const double previous_rate = GetTotalRate();
   // Any of several silent sources may be the one that is alive.
   for (size_t i = 0; !relays.empty() && i < std::max(relays.size(), targets.size()); ++i) {
@@ -131,7 +148,8 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, size_t relay_coun
     target.route.relay = relays[i % relays.size()];
     used_relays_.push_back(relays[i % relays.size()]);
     Detour& detour = detours_.emplace_back(*this, std::move(target));
-    detour.reason = reason;
+    detour.reason = trial.reason;
+    detour.trial_registration = registration;
     detour.previous_bytes_per_second = previous_rate;
     detour.path.LimitChunkCount(kTrialChunkCount);
   }
@@ -141,6 +159,7 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, size_t relay_coun
 void DetourSet::ReviewDetour(Detour& detour) {
   FetchPath& path = detour.path;
   if (detour.stage == Stage::kDropped) return;
+  if (detour.stage == Stage::kProven) detour.trial_registration.reset();
   if (!path.error().ok()) return DropDetour(detour);
   const TransferTunables& tunables = services_.tunables;
   const std::optional<double> speedup = GetSpeedup(detour);
@@ -154,19 +173,20 @@ void DetourSet::ReviewDetour(Detour& detour) {
   }
   if (!speedup) return;
   if (detour.stage == Stage::kTrial) {
-    if (path.completed_chunk_count() < kTrialChunkCount) {
-      if (*speedup < 1 && path.busy_time() >= 2 * tunables.observation_time) DropDetour(detour);
-      return;
-    }
-    if (*speedup < tunables.min_detour_speedup) return DropDetour(detour);
+    // The handshakes and slow start dominate the time of a quick first chunk.
+    const bool is_measured = path.completed_chunk_count() == kTrialChunkCount ||
+                             (path.completed_chunk_count() > 0 && path.busy_time() >= 2 * tunables.observation_time);
+
+    if (!is_measured) return;
+    if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
     path.LimitChunkCount(std::nullopt);
     detour.stage = Stage::kProbation;
+    detour.trial_registration.reset();
     detour.probation_end_time = path.busy_time() + tunables.observation_time;
     return;
   }
   if (path.busy_time() < std::max(detour.probation_end_time, tunables.observation_time)) return;
-  // The lower threshold keeps a detour that now shares the link with other detours.
-  if (*speedup < (1 + tunables.min_detour_speedup) / 2) return DropDetour(detour);
+  if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
   if (detour.stage == Stage::kProven) return;
   if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second)
     return DropDetour(detour);
@@ -176,25 +196,21 @@ void DetourSet::ReviewDetour(Detour& detour) {
 
 void DetourSet::DropDetour(Detour& detour) {
   const Route& route = detour.path.route();
-  if (detour.stage != Stage::kProven) {
-    services_.routes.RecordWastedBytes(detour.path.requested_bytes());
-    services_.routes.RecordFailedTrial(route.source, detour.reason);
-  }
-  services_.routes.ForgetDetour(route);
+  if (detour.stage != Stage::kProven)
+    services_.routes.RecordFailedTrial(route.source, detour.reason, detour.path.requested_bytes());
+  detour.trial_registration.reset();
+  services_.routes.ForgetDetour(route, GetDirectRate(route.source));
   detour.stage = Stage::kDropped;
   detour.path.LimitChunkCount(0);
 }
 
 void DetourSet::RememberDetour(const Detour& detour) {
   const Route& route = detour.path.route();
-  const FetchPath* direct_path = FindDirectPath(route.source);
   services_.routes.RecordWinningDetour(
       route.relay.value_or(NodeId{}),
       {.source = route.source,
-       .direct_bytes_per_second =
-           static_cast<uint64_t>(direct_path ? direct_path->GetConnectionRate().value_or(0) : 0),
-       .detour_bytes_per_second =
-           static_cast<uint64_t>(detour.path.GetConnectionRate().value_or(0))});
+       .direct_bytes_per_second = static_cast<uint64_t>(GetDirectRate(route.source)),
+       .detour_bytes_per_second = static_cast<uint64_t>(detour.path.GetConnectionRate().value_or(0))});
 }
 
 }  // namespace rostrum

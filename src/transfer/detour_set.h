@@ -36,7 +36,7 @@ class DetourSet {
   using TrialReason = RouteTable::TrialReason;
 
   enum class Stage : uint8_t {
-    kTrial,      // It carries two chunks.
+    kTrial,      // It carries one or two chunks.
     kProbation,  // It was faster, and has yet to raise the rate of the fetch.
     kProven,
     kDropped,  // It finishes the chunks that it has.
@@ -49,16 +49,19 @@ class DetourSet {
     FetchPath path;
     Stage stage = Stage::kTrial;
     TrialReason reason = TrialReason::kSilence;
+    std::shared_ptr<void> trial_registration;
     double previous_bytes_per_second = 0;  // Of the fetch, before the trial.
     Duration probation_end_time{};         // In the path's busy time.
   };
 
   const FetchPath* FindDirectPath(NodeId source) const;
+  double GetDirectRate(NodeId source) const;  // Of one connection.
+  double GetRequiredSpeedup(const Detour& detour) const;
   double GetTotalRate() const;
   // Returns the detour's rate over that of a direct connection, once both are known.
   std::optional<double> GetSpeedup(const Detour& detour) const;
   bool IsSearching() const { return search_.GetTaskCount() > 0; }
-  Task<> StartTrials(std::vector<ReadTarget> targets, size_t relay_count, TrialReason reason);
+  Task<> StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial);
   void ReviewDetour(Detour& detour);
   void DropDetour(Detour& detour);
   void RememberDetour(const Detour& detour);
@@ -70,7 +73,6 @@ class DetourSet {
   std::list<Detour> detours_;
   std::vector<NodeId> used_relays_;
   bool has_searched_for_bypass_ = false;
-  bool has_no_relay_ = false;
   TaskGroup search_;
 };
 

@@ -114,6 +114,7 @@ void FetchPath::UpdateProgress() {
     ++busy_count;
     const ConnectionProgress progress = connection.transport->GetProgress();
     const ConnectionProgress previous = std::exchange(connection.progress, progress);
+    has_answered_ |= progress.has_answered;
     if (progress.is_source_waiting || progress.source_wait_count > previous.source_wait_count)
       last_wait_time_ = now;
     if (const uint64_t byte_count = progress.received_bytes - previous.received_bytes) {
@@ -133,9 +134,19 @@ void FetchPath::UpdateProgress() {
   busy_time_ += elapsed;
   received_bytes_ += new_bytes;
   listener_.RecordReceivedBytes(new_bytes);
-  total_rate_.RecordSample(static_cast<double>(new_bytes), elapsed);
-  connection_rate_.RecordSample(static_cast<double>(new_bytes) / busy_count, elapsed);
+  // Bytes arrive in large packets, so the rates are averaged over at least a chunk per connection.
+  bytes_per_connection_ += static_cast<double>(new_bytes) / busy_count;
+  const double observed_bytes = (bytes_per_connection_ + GetUnreportedBytes()) *
+                                ToSeconds(services_.tunables.observation_time) /
+                                std::max(ToSeconds(busy_time_), 1e-9);
+  const double weight = std::min(1.0, observed_bytes / static_cast<double>(GetChunkSize()));
+  const Duration weighted_time = FromSeconds(weight * ToSeconds(elapsed));
+  total_rate_.RecordSample(weight * static_cast<double>(new_bytes), weighted_time);
+  connection_rate_.RecordSample(weight * static_cast<double>(new_bytes) / busy_count, weighted_time);
 }
+
+// What a connection has on average in a packet that is in transit.
+double FetchPath::GetUnreportedBytes() const { return static_cast<double>(GetChunkSize()) / 8; }
 
 bool FetchPath::IsBusy() const {
   return std::ranges::any_of(
@@ -155,8 +166,10 @@ bool FetchPath::IsLimitedBySource() const {
 std::optional<double> FetchPath::GetConnectionRate() const {
   if (chunk_limit_ && completed_chunk_count_ == 1) return GetRate();
   // Until then, the first bytes may be a round trip away, or below the socket's low watermark.
-  if (completed_chunk_count_ > 0 || busy_time_ >= services_.tunables.observation_time)
-    return connection_rate_.GetRate(update_time_);
+  if (completed_chunk_count_ > 0 || busy_time_ >= services_.tunables.observation_time) {
+    return connection_rate_.GetRate(update_time_).value_or(0) +
+           GetUnreportedBytes() / ToSeconds(std::max(busy_time_, services_.tunables.observation_time));
+  }
   if (!IsForeground()) return std::nullopt;
   if (!route().relay) return history_.connection_bytes_per_second;
   if (chunk_limit_ || !history_.slow_path) return std::nullopt;

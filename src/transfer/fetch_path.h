@@ -73,11 +73,13 @@ class FetchPath {
   void AbandonChunk(uint32_t index);
   void ReleaseUnusedGrants();
 
+  size_t ChooseConnectionCount() const;
+
   // Polls the connections. The functions below report the state as of that call.
   void UpdateProgress();
   bool IsBusy() const;
   uint64_t GetBacklogBytes() const;
-  bool HasAnswered() const { return received_bytes_ > 0 || last_wait_time_.has_value(); }
+  bool HasAnswered() const { return has_answered_; }
   // True if the source has lately had nothing to send, so the rate is not that of the path.
   bool IsLimitedBySource() const;
   // In bytes per second. An idle path keeps its last rates.
@@ -102,7 +104,7 @@ class FetchPath {
 
   bool IsForeground() const { return target_.traffic_class == TrafficClass::kForeground; }
   uint64_t GetChunkSize() const { return target_.copy->GetDescriptor().chunk_size; }
-  size_t ChooseConnectionCount() const;
+  double GetUnreportedBytes() const;
   size_t ChooseBatchSize() const;
   // Returns the connection with the least backlog, among those that may take a batch.
   Connection* FindConnectionWithRoom();
@@ -128,6 +130,8 @@ class FetchPath {
   RateEstimator connection_rate_;
   Duration busy_time_{};
   std::optional<TimePoint> last_wait_time_;
+  bool has_answered_ = false;
+  double bytes_per_connection_ = 0;
   uint64_t requested_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t completed_chunk_count_ = 0;

@@ -25,6 +25,9 @@ constexpr double kMaxCreditBytes = 2 * kMaxChunkBytes;
 // The connections of a foreground transfer complete their batches at about the same time.
 constexpr double kMaxOverdueCreditBytes = 16 * kMaxChunkBytes;
 constexpr Duration kForegroundAveragingTime = 400ms;
+// Bytes arrive in large packets, so a slow link is averaged over up to ten observation times.
+constexpr uint64_t kMinAveragedBytes = 512 * kKiB;
+constexpr double kMinLinkWeight = 0.1;
 constexpr Duration kPeakDecayTime = 60s;  // Of busy time.
 // Spans the pause between two bursts of a campaign.
 constexpr Duration kRecentDuration = 10s;
@@ -125,7 +128,8 @@ TimePoint LinkScheduler::AdvanceTime() {
     foreground_connection_rate_.RecordSample(0, elapsed);
     recent_foreground_connection_rate_.RecordSample(0, elapsed);
   }
-  if (link_rate_.IsBusy()) {
+  if (!active_entries_.empty()) {
+    link_rate_.RecordSample(0, FromSeconds(link_weight_ * ToSeconds(elapsed)));
     busy_time_ += elapsed;
     peak_bytes_per_second_ *= std::exp(-ToSeconds(elapsed) / ToSeconds(kPeakDecayTime));
   }
@@ -137,9 +141,12 @@ void LinkScheduler::RecordProgress(Entry& entry, uint64_t byte_count) {
   const auto amount = static_cast<double>(byte_count);
   entry.moved_bytes += byte_count;
   total_bytes_ += byte_count;
-  link_rate_.RecordProgress(amount, now);
-  if (busy_time_ >= tunables_.observation_time)
-    peak_bytes_per_second_ = std::max(peak_bytes_per_second_, link_rate_.GetRate(now).value_or(0));
+  link_rate_.RecordSample(link_weight_ * amount, {});
+  if (busy_time_ >= tunables_.observation_time && total_bytes_ >= kMinAveragedBytes) {
+    const double rate = link_rate_.GetRate(now).value_or(0);
+    peak_bytes_per_second_ = std::max(peak_bytes_per_second_, rate);
+    link_weight_ = std::clamp(rate * ToSeconds(tunables_.observation_time) / kMinAveragedBytes, kMinLinkWeight, 1.0);
+  }
   if (!IsForeground(entry.request)) return;
   if (now >= last_foreground_time_ + kRecentDuration) recent_foreground_bytes_ = 0;
   last_foreground_time_ = now;
@@ -162,7 +169,6 @@ void LinkScheduler::RemoveEntry(std::list<Entry>::iterator entry) {
     waiting_entries_.erase(entry);
     return;
   }
-  link_rate_.EndOperation(now);
   if (IsForeground(entry->request)) {
     --foreground_count_;
   } else {
@@ -227,7 +233,6 @@ bool LinkScheduler::CanStartBackground(const Request& request, TimePoint now) co
 void LinkScheduler::ActivateEntry(std::list<Entry>::iterator entry, TimePoint now) {
   active_entries_.splice(active_entries_.end(), waiting_entries_, entry);
   entry->start_time = now;
-  link_rate_.BeginOperation(now);
   if (IsForeground(entry->request)) {
     if (foreground_count_++ == 0 && now >= last_foreground_time_ + kLinkStallTimeout) {
       // The stall timeout counts from the start of the transfer.

@@ -119,6 +119,7 @@ class LinkScheduler : public std::enable_shared_from_this<LinkScheduler> {
   RateEstimator foreground_connection_rate_;
   RateEstimator recent_foreground_connection_rate_;
   RateEstimator link_rate_;
+  double link_weight_ = 1;  // Of the samples of `link_rate_`.
   Duration busy_time_{};
   double peak_bytes_per_second_ = 0;
   uint64_t total_bytes_ = 0;

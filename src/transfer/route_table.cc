@@ -3,42 +3,35 @@
 #include <algorithm>
 #include <random>
 
-#include "base/notifier.h"
-#include "protocol/detour_messages.h"
+#include "transfer/link_survey.h"
 
 namespace rostrum {
 namespace {
 
-// The link has headroom while it carries less than this share of its peak rate.
-constexpr double kMaxHeadroomUtilization = 0.6;
+constexpr double kInitialTrialBudgetBytes = 4 * kMiB;
 constexpr double kMaxTrialBudgetBytes = 16 * kMiB;
 // In units of the observation time.
 constexpr int kMinProbeRemainingFactor = 3;
-constexpr int kMinProbeBackoffFactor = 10;
+constexpr int kLongTransferFactor = 10;
+constexpr int kSurveyIntervalFactor = 3;
 constexpr int kBackoffGrowthFactor = 3;
-constexpr size_t kCandidatesPerRelay = 3;
+constexpr double kMinBytesPerTrialByte = 32;
+constexpr size_t kSurveyedPeerCount = 8;
 constexpr uint64_t kMinReportedSpeedup = 3;
 
 }  // namespace
-
-struct RouteTable::RelaySearch {
-  Notifier answered;
-  size_t finished_count = 0;
-  size_t idle_count = 0;
-  std::vector<std::pair<uint32_t, NodeId>> loads;  // In order of arrival.
-};
 
 RouteTable::RouteTable(Rpc& rpc, const TransferTunables& tunables, const LinkScheduler& uplink,
                        const LinkScheduler& downlink)
     : rpc_(rpc),
       loop_(rpc.loop()),
       tunables_(tunables),
+      uplink_(uplink),
       downlink_(downlink),
-      trial_budget_bytes_(kMaxTrialBudgetBytes / 2),
+      trial_budget_bytes_(kInitialTrialBudgetBytes),
       handlers_(rpc.dispatcher()) {
-  handlers_.Register<LinkLoadRequest>([&uplink, &downlink](LinkLoadRequest /*request*/) {
-    return LinkLoadReply{uplink.GetLoad().connection_count + downlink.GetLoad().connection_count};
-  });
+  handlers_.Register<LinkLoadRequest>(
+      [this](LinkLoadRequest /*request*/) { return DescribeLinks(uplink_, downlink_); });
 }
 
 SourceHistory& RouteTable::GetHistory(NodeId source) {
@@ -62,105 +55,133 @@ std::vector<SlowPath> RouteTable::ListSlowPaths() const {
   return paths;
 }
 
-std::optional<RouteTable::TrialReason> RouteTable::BeginTrial(NodeId source,
-                                                              Duration remaining_time,
-                                                              uint64_t trial_bytes) {
-  RefillTrialBudget();
-  if (remaining_time < tunables_.observation_time || trial_budget_bytes_ <= 0 ||
-      !loop_.HasPassed(GetHistory(source).next_trial_time)) {
-    return std::nullopt;
-  }
+bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_second) {
+  constexpr double kMaxRateFactor = 1.5;
+  const SourceHistory& history = GetHistory(source);
+  return history.slow_path && !loop_.HasPassed(history.last_win_time + tunables_.route_lifetime) &&
+         connection_bytes_per_second <=
+             kMaxRateFactor * static_cast<double>(history.slow_path->direct_bytes_per_second);
+}
+
+std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& trial) {
+  const NodeId source = trial.source;
   const LinkScheduler::Load load = downlink_.GetLoad();
-  if (load.bytes_per_second < kMaxHeadroomUtilization * load.peak_bytes_per_second)
-    return TrialReason::kHeadroom;
-  // A probe leaves enough of the budget for a trial with a better reason.
-  if (remaining_time < kMinProbeRemainingFactor * tunables_.observation_time ||
-      !loop_.HasPassed(next_probe_time_) ||
-      trial_budget_bytes_ < static_cast<double>(3 * trial_bytes)) {
+  const bool has_headroom = load.bytes_per_second < kMaxHeadroomUtilization * load.peak_bytes_per_second;
+  if (has_headroom && !trial.has_detour && IsKnownSlowPath(source, trial.connection_bytes_per_second) &&
+      loop_.HasPassed(GetHistory(source).known_path_backoff.end_time)) {
+    return TrialReason::kKnownSlowPath;
+  }
+  RefillTrialBudget();
+  // If this node's link is the cause, one failed trial shows that for all of its transfers.
+  const bool is_other_trial_running = trial_registration_.use_count() > 1 && !HasRecentWin();
+  if (is_other_trial_running || trial_budget_bytes_ <= 0 ||
+      !loop_.HasPassed(GetHistory(source).backoff.end_time)) {
     return std::nullopt;
   }
-  next_probe_time_ = loop_.MakeDeadline(kMinProbeBackoffFactor * tunables_.observation_time);
+  if (has_headroom) {
+    if (!loop_.HasPassed(headroom_backoff_.end_time)) return std::nullopt;
+    return TrialReason::kHeadroom;
+  }
+  if (trial.remaining_time < kMinProbeRemainingFactor * tunables_.observation_time ||
+      !loop_.HasPassed(probe_backoff_.end_time)) {
+    return std::nullopt;
+  }
   return TrialReason::kProbe;
 }
 
-void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason) {
-  const auto back_off = [&](Duration& backoff, Duration min_backoff) {
-    backoff =
-        std::min(std::max(kBackoffGrowthFactor * backoff, min_backoff), tunables_.route_lifetime);
-    return loop_.MakeDeadline(backoff);
-  };
-  if (reason == TrialReason::kProbe) {
-    next_probe_time_ =
-        back_off(probe_backoff_, kMinProbeBackoffFactor * tunables_.observation_time);
-  } else {
-    SourceHistory& history = GetHistory(source);
-    history.next_trial_time = back_off(history.trial_backoff, tunables_.observation_time);
+Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count,
+                                                   std::vector<NodeId> excluded_nodes,
+                                                   Duration timeout) {
+  std::vector<NodeId> candidates = list_relays_();
+  std::erase_if(candidates,
+                [&](NodeId node) { return std::ranges::count(excluded_nodes, node) > 0; });
+  std::ranges::shuffle(candidates, std::minstd_rand(loop_.GenerateRandom()));
+  candidates.resize(std::min(candidates.size(), kSurveyedPeerCount));
+  const bool is_silent = trial.reason == TrialReason::kSilence;
+  auto surveying = SurveyLinks(rpc_, is_silent ? std::nullopt : std::optional(trial.source),
+                               std::move(candidates), timeout, tunables_.check_interval);
+  LinkSurvey survey = co_await surveying;
+  survey.reader = DescribeLinks(uplink_, downlink_);
+
+  // Without evidence from any node, a probe must be cheap for the time that it may save.
+  const bool is_worth_trying =
+      survey.HasReaderHeadroom() || (HasRecentWin() && !trial.has_detour) ||
+      trial.remaining_time >= kLongTransferFactor * tunables_.observation_time ||
+      trial_budget_bytes_ >= kInitialTrialBudgetBytes + static_cast<double>(2 * trial.byte_count);
+  if (!is_silent && (!is_worth_trying || survey.ExplainsRate(trial.connection_bytes_per_second, trial.connection_count))) {
+    const TimePoint survey_time = loop_.MakeDeadline(kSurveyIntervalFactor * tunables_.observation_time);
+    SourceHistory& history = GetHistory(trial.source);
+    TimePoint& end_time = (trial.reason == TrialReason::kProbe ? probe_backoff_ : history.backoff).end_time;
+    end_time = std::max(end_time, survey_time);
+    if (trial.reason == TrialReason::kKnownSlowPath) history.known_path_backoff.end_time = survey_time;
+    co_return std::vector<NodeId>();
   }
+  // One relay may have a slow path itself. A second is tried at once if detours are likely to win.
+  const size_t count = is_silent || (HasRecentWin() && !trial.has_detour && trial.reason == TrialReason::kHeadroom) ? 2 : 1;
+  std::vector<NodeId> relays;
+  for (const auto& [node, load] : survey.peers) {
+    if (relays.size() < std::min(count, max_count)) relays.push_back(node);
+  }
+  co_return relays;
 }
 
-void RouteTable::RecordWastedBytes(uint64_t byte_count) {
+void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason, uint64_t relayed_bytes) {
   RefillTrialBudget();
   trial_budget_bytes_ =
-      std::max(trial_budget_bytes_ - static_cast<double>(byte_count), -kMaxTrialBudgetBytes);
+      std::max(trial_budget_bytes_ - static_cast<double>(relayed_bytes), -kInitialTrialBudgetBytes);
+  if (reason == TrialReason::kKnownSlowPath)
+    return ExtendBackoff(GetHistory(source).known_path_backoff, tunables_.check_interval);
+  // The first failure may be due to its relay. After the next, the pause lasts until the link has
+  // carried many times the bytes of the trial.
+  const double rate = std::max(downlink_.GetLoad().bytes_per_second, 1.0);
+  const Duration cost_time = FromSeconds(kMinBytesPerTrialByte * static_cast<double>(relayed_bytes) / rate);
+  if (reason == TrialReason::kProbe)
+    return ExtendBackoff(probe_backoff_, std::max(cost_time, kLongTransferFactor * tunables_.observation_time));
+  const bool is_repeated = GetHistory(source).backoff.duration > Duration::zero() ||
+                           !loop_.HasPassed(headroom_backoff_.end_time + kLongTransferFactor * tunables_.observation_time);
+  const Duration min_duration = is_repeated && !HasRecentWin() ? cost_time : Duration::zero();
+  ExtendBackoff(GetHistory(source).backoff, std::max(min_duration, tunables_.check_interval));
+  if (reason == TrialReason::kHeadroom && !HasRecentWin())
+    ExtendBackoff(headroom_backoff_, std::max(min_duration, tunables_.check_interval));
 }
 
 void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
   SourceHistory& history = GetHistory(evidence.source);
   if (std::ranges::count(history.relays, relay) == 0) {
     history.relays.push_back(relay);
-    next_probe_time_ = {};  // The paths of the other transfers may be slow too.
-    probe_backoff_ = {};
+    // The paths of the other transfers may be slow too.
+    history.backoff = history.known_path_backoff = headroom_backoff_ = probe_backoff_ = {};
+    last_win_time_ = loop_.GetTime();
   }
   if (history.relays.size() > tunables_.max_detour_count)
     history.relays.erase(history.relays.begin());
+  // A detour that shares the link with other transfers shows less than it could.
+  const uint64_t best_rate = IsKnownSlowPath(evidence.source, static_cast<double>(evidence.direct_bytes_per_second))
+                                 ? history.slow_path.value_or(evidence).detour_bytes_per_second : 0;
   history.slow_path = evidence;
+  history.slow_path->detour_bytes_per_second = std::max(best_rate, evidence.detour_bytes_per_second);
   history.last_win_time = loop_.GetTime();
   ++history.win_count;
-  history.trial_backoff = {};
-  history.next_trial_time = {};
 }
 
-void RouteTable::ForgetDetour(const Route& route) {
+void RouteTable::ForgetDetour(const Route& route, double direct_bytes_per_second) {
   SourceHistory& history = GetHistory(route.source);
   std::erase(history.relays, route.relay);
-  if (!history.relays.empty()) return;
+  if (!history.relays.empty() || IsKnownSlowPath(route.source, direct_bytes_per_second)) return;
   history.slow_path.reset();
   history.win_count = 0;
 }
 
-Task<std::vector<NodeId>> RouteTable::ChooseRelays(size_t count, std::vector<NodeId> excluded_nodes,
-                                                   Duration timeout) {
-  std::vector<NodeId> candidates = list_relays_();
-  std::erase_if(candidates,
-                [&](NodeId node) { return std::ranges::count(excluded_nodes, node) > 0; });
-  std::ranges::shuffle(candidates, std::minstd_rand(loop_.GenerateRandom()));
-  candidates.resize(std::min(candidates.size(), kCandidatesPerRelay * (count + 1)));
-
-  RelaySearch search{Notifier(loop_)};
-  TaskGroup calls;
-  for (const NodeId node : candidates) calls.Spawn(AskForLoad(node, search));
-  TimePoint deadline = loop_.MakeDeadline(timeout);
-  while (search.finished_count < candidates.size() && search.idle_count < count &&
-         !loop_.HasPassed(deadline)) {
-    co_await search.answered.Wait(deadline);
-    if (!search.loads.empty())
-      deadline = std::min(deadline, loop_.MakeDeadline(tunables_.check_interval));
-  }
-  std::ranges::stable_sort(search.loads, {}, &std::pair<uint32_t, NodeId>::first);
-  std::vector<NodeId> relays;
-  for (const auto& [load, node] : search.loads) {
-    if (relays.size() < count) relays.push_back(node);
-  }
-  co_return relays;
+bool RouteTable::HasRecentWin() const {
+  return last_win_time_ &&
+         !loop_.HasPassed(*last_win_time_ + kLongTransferFactor * tunables_.observation_time);
 }
 
-Task<> RouteTable::AskForLoad(NodeId node, RelaySearch& search) {
-  const LinkLoadRequest request;
-  const Result<LinkLoadReply> reply = co_await rpc_.Call(node, request, kNoDeadline);
-  ++search.finished_count;
-  if (reply.ok()) search.loads.emplace_back(reply->connection_count, node);
-  if (reply.ok() && reply->connection_count == 0) ++search.idle_count;
-  search.answered.NotifyAll();
+void RouteTable::ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const {
+  if (loop_.HasPassed(backoff.end_time + tunables_.route_lifetime)) backoff = {};
+  backoff.duration =
+      std::min(std::max(kBackoffGrowthFactor * backoff.duration, min_duration), tunables_.route_lifetime);
+  backoff.end_time = loop_.MakeDeadline(backoff.duration);
 }
 
 void RouteTable::RefillTrialBudget() {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -12,19 +12,25 @@
 
 namespace rostrum {
 
+// The pause between two trials, which grows with each failure.
+struct TrialBackoff {
+  Duration duration{};
+  TimePoint end_time;
+};
+
 // What a node has learned about the paths from one source.
 struct SourceHistory {
   uint64_t connection_count = 2;  // The second covers the retransmission timeouts of the first.
   std::optional<double> connection_bytes_per_second;
   Duration min_round_trip_time{};
-  TimePoint last_failure_time;        // Of a direct connection that went silent or was refused.
+  TimePoint last_failure_time;        // Of a direct connection that was silent or refused.
   std::vector<NodeId> relays;         // Those whose detours won.
-  std::optional<SlowPath> slow_path;  // The evidence of the latest win.
+  std::optional<SlowPath> slow_path;  // The evidence of the wins. It outlasts the relays.
   TimePoint last_win_time;
   uint32_t win_count = 0;
+  TrialBackoff backoff;
+  TrialBackoff known_path_backoff;
   TimePoint expiry_time;
-  Duration trial_backoff{};
-  TimePoint next_trial_time;
 };
 
 // Remembers routes from one transfer to the next, and decides when a transfer may try a detour.
@@ -34,7 +40,18 @@ class RouteTable {
   enum class TrialReason : uint8_t {
     kSilence,   // The source has not answered, so the direct path may be cut.
     kHeadroom,  // This node's link has carried much more than it does now.
+    kKnownSlowPath,  // It is as slow as when a detour last won, and has none now.
     kProbe,     // Either the link is full, or every path that it has used was slow.
+  };
+
+  struct Trial {
+    TrialReason reason = TrialReason::kSilence;
+    NodeId source{};
+    double connection_bytes_per_second = 0;  // These two describe the direct path.
+    uint64_t connection_count = 0;
+    Duration remaining_time{};
+    bool has_detour = false;
+    uint64_t byte_count = 0;  // What the trial carries through each relay.
   };
 
   RouteTable(Rpc& rpc, const TransferTunables& tunables, const LinkScheduler& uplink,
@@ -49,33 +66,38 @@ class RouteTable {
   SourceHistory& GetHistory(NodeId source);
   std::vector<SlowPath> ListSlowPaths() const;
 
-  // Returns a reason if a transfer from `source` that needs `remaining_time` should try a detour
-  // now, at a cost of about `trial_bytes` per relay.
-  std::optional<TrialReason> BeginTrial(NodeId source, Duration remaining_time,
-                                        uint64_t trial_bytes);
-  void RecordFailedTrial(NodeId source, TrialReason reason);
-  void RecordWastedBytes(uint64_t byte_count);
-  void RecordWinningDetour(NodeId relay, const SlowPath& evidence);
-  void ForgetDetour(const Route& route);
+  // True if a detour from `source` has lately won against about this rate of a direct connection.
+  bool IsKnownSlowPath(NodeId source, double connection_bytes_per_second);
 
-  // Returns up to `count` nodes that answer, the least busy first.
-  Task<std::vector<NodeId>> ChooseRelays(size_t count, std::vector<NodeId> excluded_nodes,
-                                         Duration timeout);
+  // Returns a reason if `trial` may start now. It ignores `trial.reason`.
+  std::optional<TrialReason> FindTrialReason(const Trial& trial);
+  // The trial runs until the result is destroyed.
+  std::shared_ptr<void> RegisterTrial() const { return trial_registration_; }
+  // Returns up to `max_count` relays that answer, the least busy first. Returns none if their
+  // answers show that a detour would not help.
+  Task<std::vector<NodeId>> ChooseRelays(Trial trial, size_t max_count,
+                                         std::vector<NodeId> excluded_nodes, Duration timeout);
+
+  void RecordFailedTrial(NodeId source, TrialReason reason, uint64_t relayed_bytes);
+  void RecordWinningDetour(NodeId relay, const SlowPath& evidence);
+  void ForgetDetour(const Route& route, double direct_bytes_per_second);
 
  private:
-  struct RelaySearch;
-
-  Task<> AskForLoad(NodeId node, RelaySearch& search);
+  bool HasRecentWin() const;
+  void ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const;
   void RefillTrialBudget();
 
   Rpc& rpc_;
   EventLoop& loop_;
   const TransferTunables& tunables_;
+  const LinkScheduler& uplink_;
   const LinkScheduler& downlink_;
   BulkTransfer::RelayLister list_relays_;
   std::map<NodeId, SourceHistory> histories_;  // At most one entry per node of the map.
-  Duration probe_backoff_{};
-  TimePoint next_probe_time_;
+  const std::shared_ptr<void> trial_registration_ = std::make_shared<bool>();
+  TrialBackoff headroom_backoff_;  // This node's link may have become slower.
+  TrialBackoff probe_backoff_;
+  std::optional<TimePoint> last_win_time_;
   double trial_budget_bytes_;
   uint64_t budgeted_bytes_ = 0;  // The received bytes that the budget accounts for.
   RpcHandlers handlers_;

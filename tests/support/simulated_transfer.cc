@@ -126,6 +126,7 @@ Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadAtSource(uint32_t
   for (std::weak_ptr<Copy> awaited_copy; !sent.IsReady();) {
     const Result<SimulatedTransfer*> source = co_await WaitForSource();
     ROSTRUM_CO_RETURN_IF_ERROR(source);
+    progress_.has_answered = true;
     if (awaited_copy.expired()) {
       const std::shared_ptr<Copy> copy =
           (*source)->resources().copies.FindCopy(target_.source_offset.object);
