@@ -144,6 +144,15 @@ struct Lineage {
   std::string parameters;  // A JSON object, or empty.
 };
 
+// The consecutive phases of a put's last attempt, as its node has measured them.
+struct PutTimings {
+  Duration reserve{};    // Waiting for capacity, quota and the replicas' nodes.
+  Duration write{};      // The client's copying. The replication runs meanwhile.
+  Duration order{};      // Waiting for the client's earlier puts of the name.
+  Duration replicate{};  // The rest of the transfers, and their syncs.
+  Duration commit{};     // The shard's decision.
+};
+
 struct VersionInfo {
   std::string name;
   Version version = 0;
@@ -158,6 +167,7 @@ struct VersionInfo {
   // Distinguishes the name from its uses before a deletion of its stream, and survives an import.
   // The result of a put does not have it.
   uint64_t origin = 0;
+  std::optional<PutTimings> timings;  // Only the result of a put has them.
 };
 
 enum class StartPosition : uint8_t {

@@ -37,6 +37,14 @@ std::optional<Sequence> ToSequence(nb::handle value) {
                   ToNumber<uint64_t>("sequence.number", value[2]));
 }
 
+nb::object ExportTimings(const std::optional<PutTimings>& timings) {
+  if (!timings) return nb::none();
+  const auto to_seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
+  return nb::make_tuple(to_seconds(timings->reserve), to_seconds(timings->write),
+                        to_seconds(timings->order), to_seconds(timings->replicate),
+                        to_seconds(timings->commit));
+}
+
 }  // namespace
 
 nb::tuple ExportInfo(const VersionInfo& info) {
@@ -45,7 +53,7 @@ nb::tuple ExportInfo(const VersionInfo& info) {
     replicas.append(nb::make_tuple(replica.node, replica.rack));
   return nb::make_tuple(info.name, info.version, info.step, info.size, info.checksum,
                         info.attributes, replicas, ExportLineage(info.lineage),
-                        info.relies_on_lineage, info.run);
+                        info.relies_on_lineage, info.run, ExportTimings(info.timings));
 }
 
 nb::tuple ExportObject(const Object& object) {

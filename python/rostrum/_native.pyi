@@ -14,9 +14,20 @@ _Sequence: TypeAlias = tuple[int, int, int]
 PutOptions: TypeAlias = tuple[int | None, str, int | _Sequence | None, Lineage | None, int | None]
 # (version, step, newer_than)
 _Selector: TypeAlias = tuple[int | None, int | None, int | None]
-# (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage, run)
+# (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage, run,
+# timings)
 Info: TypeAlias = tuple[
-    str, int, int | None, int, int, str, list[tuple[str, str]], Lineage | None, bool, int
+    str,
+    int,
+    int | None,
+    int,
+    int,
+    str,
+    list[tuple[str, str]],
+    Lineage | None,
+    bool,
+    int,
+    tuple[float, ...] | None,
 ]
 # (name, dtype, shape, is_column_major, buffer)
 Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias
 if TYPE_CHECKING:
     from rostrum import _native
 
+_PUT_PHASES = ("reserve", "write", "order", "replicate", "commit")
 DEFAULT_TIMEOUT = 60.0
 
 Protection: TypeAlias = Literal["replicas", "lineage"]
@@ -65,7 +66,8 @@ class Lineage:
 class VersionInfo:
     """A committed version. `size` and `checksum` (CRC-64/XZ) describe its stored bytes.
 
-    `run` is 0 for a version that was put without one.
+    `run` is 0 for a version that was put without one. In the result of a put, `timings` has the
+    seconds of its phases: "reserve", "write", "order", "replicate" and "commit".
     """
 
     name: str
@@ -78,6 +80,9 @@ class VersionInfo:
     lineage: Lineage | None
     protection: Protection
     run: int
+    timings: dict[str, float] | None = dataclasses.field(
+        default=None, compare=False, repr=False, kw_only=True
+    )
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -139,7 +144,7 @@ def decode_info_fields(
     str, int, int | None, int, int, dict[str, Any], list[Replica], Lineage | None, Protection, int
 ]:
     """Return the fields of a VersionInfo."""
-    name, version, step, size, checksum, attributes, replicas, lineage, uses_lineage, run = info
+    name, version, step, size, checksum, attributes, replicas, lineage, uses_lineage, run, _ = info
     return (
         name,
         version,
@@ -155,4 +160,5 @@ def decode_info_fields(
 
 
 def decode_info(info: _native.Info) -> VersionInfo:
-    return VersionInfo(*decode_info_fields(info))
+    timings = None if info[-1] is None else dict(zip(_PUT_PHASES, info[-1], strict=True))
+    return VersionInfo(*decode_info_fields(info), timings=timings)
