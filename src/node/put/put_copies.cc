@@ -88,6 +88,7 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
                                                                TimePoint deadline) {
   progress_.is_written = true;
   state_.deadline = deadline;
+  if (!claim_wait_start_time_) claim_wait_start_time_ = services_.loop.GetTime();
   std::optional<ReplicaClaim> local_claim;
   if (local_domain_) {
     const Result<ReplicaClaim> claim = co_await ClaimLocalCopy(checksum, deadline);
@@ -111,6 +112,7 @@ Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum
     if (CoversEnoughDomains(&PutTarget::IsClaimed)) {
       std::vector<ReplicaClaim> claims = SubmitTargetClaims();
       if (local_claim) claims.insert(claims.begin(), *local_claim);
+      claim_time_ = services_.loop.GetTime();
       co_return claims;
     }
     if (services_.loop.HasPassed(deadline)) break;

@@ -39,6 +39,10 @@ class PutCopies {
   // Returns claims on complete copies with `checksum` in enough domains.
   Task<Result<std::vector<ReplicaClaim>>> AwaitClaims(uint64_t checksum, TimePoint deadline);
 
+  // When AwaitClaims was first called, and when it last returned claims.
+  TimePoint claim_wait_start_time() const { return claim_wait_start_time_.value(); }
+  TimePoint claim_time() const { return claim_time_; }
+
   // Replaces the copies whose claims the shard did not find valid.
   void DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas);
 
@@ -118,6 +122,8 @@ class PutCopies {
   std::vector<NodeId> failed_nodes_;      // Not tried again before `retry_time_`.
   TimePoint retry_time_ = kNoDeadline;    // Set while no candidate is left.
   bool has_reserved_ = false;             // AwaitReservations has succeeded.
+  std::optional<TimePoint> claim_wait_start_time_;
+  TimePoint claim_time_;
   Status last_refusal_;
   TimePoint refusal_expiry_time_;  // An older refusal no longer explains a timeout.
   Status last_failure_;

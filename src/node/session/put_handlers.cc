@@ -42,7 +42,29 @@ Task<Result<session::PutReply>> PutHandlers::PutInline(session::PutInlineRequest
   const auto running = running_operations_.emplace(id, &put.operation);
   const ScopeExit erase_running([&] { running_operations_.erase(running); });
   ROSTRUM_CO_RETURN_IF_ERROR(co_await put.operation.Reserve(deadline));
-  co_return co_await put.operation.Commit(request.checksum, deadline);
+  put.reservation_time = context_.loop.GetTime();
+  co_return co_await CommitOperation(put, request.checksum, deadline);
+}
+
+Task<Result<session::PutReply>> PutHandlers::CommitOperation(OpenPut& put, uint64_t checksum,
+                                                             TimePoint deadline) {
+  const TimePoint write_end_time = context_.loop.GetTime();
+  Result<session::PutReply> reply = co_await put.operation.Commit(checksum, deadline);
+  if (!reply.ok() || !reply->info) co_return reply;
+  // A put that the shard had decided earlier has no copies.
+  TimePoint order_end_time = write_end_time;
+  TimePoint claim_time = write_end_time;
+  if (!put.operation.is_decided()) {
+    const PutCopies& copies = put.operation.copies();
+    order_end_time = std::max(order_end_time, copies.claim_wait_start_time());
+    claim_time = copies.claim_time();
+  }
+  reply->info->timings = {.reserve = put.reservation_time - put.start_time,
+                          .write = write_end_time - put.reservation_time,
+                          .order = order_end_time - write_end_time,
+                          .replicate = claim_time - order_end_time,
+                          .commit = context_.loop.GetTime() - claim_time};
+  co_return reply;
 }
 
 Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequest request) {
@@ -56,6 +78,7 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
   auto put =
       std::make_unique<OpenPut>(*this, std::move(request.header), Bytes(), request.is_allocation);
   ROSTRUM_CO_RETURN_IF_ERROR(co_await ReserveUnlessAborted(id, put->operation, deadline));
+  put->reservation_time = context_.loop.GetTime();
 
   if (put->operation.is_decided()) {
     if (request.is_allocation) co_return put->operation.GetRefusal();
@@ -115,7 +138,7 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   const ScopeExit erase_running([&] { running_operations_.erase(running); });
   const auto committing = committing_puts_.emplace(request.put, entry.mapped().get());
   const ScopeExit erase_committing([&] { committing_puts_.erase(committing); });
-  Result<session::PutReply> reply = co_await operation.Commit(request.checksum, deadline);
+  Result<session::PutReply> reply = co_await CommitOperation(*entry.mapped(), request.checksum, deadline);
   // The client pins the first copy, so a new attempt would need capacity for a second one. It
   // sends CommitPut again, or AbortPut.
   if (reply.ok() && reply->is_epoch_stale && !entry.mapped()->is_aborted)

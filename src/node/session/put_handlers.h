@@ -21,11 +21,14 @@ class PutHandlers {
   struct OpenPut {
     OpenPut(PutHandlers& handlers, session::PutHeader header, Bytes inline_data,
             bool is_allocation = false)
-        : operation(handlers.services_, std::move(header), std::move(inline_data)) {
+        : operation(handlers.services_, std::move(header), std::move(inline_data)),
+start_time(handlers.context_.loop.GetTime()) {
       if (!is_allocation) operation.EnterOrder(handlers.order_);
     }
 
     PutOperation operation;
+    const TimePoint start_time;
+    TimePoint reservation_time;
     bool is_in_shared_memory = false;
     bool is_aborted = false;  // AbortPut has arrived during CommitPut.
   };
@@ -37,6 +40,9 @@ class PutHandlers {
 
   // Fails with kCancelled if the client aborts the put meanwhile.
   Task<Status> ReserveUnlessAborted(PutId id, PutOperation& operation, TimePoint deadline);
+  // Commits `put`, and adds its timings to the reply.
+  Task<Result<session::PutReply>> CommitOperation(OpenPut& put, uint64_t checksum,
+                                                  TimePoint deadline);
   Task<Result<session::PutReply>> PutInline(session::PutInlineRequest request);
   Task<Result<session::BeginPutReply>> BeginPut(session::BeginPutRequest request);
   void MarkChunksWritten(const session::ChunksWrittenNotice& notice);

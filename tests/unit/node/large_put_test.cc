@@ -109,6 +109,19 @@ TEST_F(LargePutTest, ReplicaGoesToTheConsumer) {
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
 }
 
+TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {
+  const TimePoint start_time = loop_.GetTime();
+  WriteObject();
+  loop_.RunFor(1s);
+  const PutTimings timings = CommitPut()->info.value().timings.value();
+  // The transfer takes 4 s, and begins during the write.
+  EXPECT_NEAR(ToSeconds(timings.write), 1, 0.01);
+  EXPECT_NEAR(ToSeconds(timings.replicate), 3, 0.01);
+  EXPECT_GT(timings.commit, 0s);
+  EXPECT_EQ(timings.reserve + timings.write + timings.order + timings.replicate + timings.commit,
+            loop_.GetTime() - start_time);
+}
+
 class StaleEpochTest : public LargePutTest {
  protected:
   void SetUp() override {
