@@ -32,9 +32,9 @@ Result<ReplicaBytes> GetCapacity(Client::Impl& client, const ArchiveOptions& opt
   ROSTRUM_RETURN_IF_ERROR(status);
   ReplicaBytes capacity;
   for (const NodeStatus& node : status->nodes) {
-    capacity.AddReplicas(node.usage.ram_capacity_bytes, Durability::kMemory);
-    capacity.AddReplicas(node.usage.disk_capacity_bytes, Durability::kDisk);
-    capacity.replica_count += node.usage.max_copy_count;
+    capacity.total += node.usage.capacity.limit_bytes;
+    capacity.durable += node.usage.capacity.durable_limit_bytes;
+    capacity.replica_count += node.usage.capacity.limit_copy_count;
   }
   return capacity;
 }

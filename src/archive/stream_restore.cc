@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "archive/restore_capacity.h"
 #include "archive/run_history.h"
 #include "base/errors.h"
 #include "base/parallel.h"
@@ -175,7 +176,8 @@ class StreamRestorer {
     ROSTRUM_RETURN_IF_ERROR(status);
     map_.tolerated_failures = status->tolerated_failures;
     max_regular_bytes_ = ComputeMaxRegularBytes(streams, *status);
-    return RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty);
+    ROSTRUM_RETURN_IF_ERROR(RunForEachStream(streams, &StreamRestorer::CheckStreamIsEmpty));
+    return CheckRestoreCapacity(streams, *status);
   }
 
   Status DeclareStreams(std::span<const ArchiveManifest> streams) {

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "net/listen_address.h"
+#include "protocol/usable_capacity.h"
 
 namespace rostrum {
 namespace {
@@ -122,7 +123,19 @@ std::string FormatSection(TableRow header, std::vector<TableRow> rows, size_t ro
          (omitted_count > 0 ? fmt::format("... and {} more\n", omitted_count) : "");
 }
 
+UsableCapacity SumUsableCapacity(const SpaceStatus& status) {
+  UsableCapacity total;
+  for (const NodeStatus& node : status.nodes) {
+    total.used_bytes += node.usage.capacity.used_bytes;
+    if (node.entry.state == NodeState::kUp)
+      total.usable_bytes += GetStreamLimit(node.usage.capacity.limit_bytes);
+  }
+  const uint32_t replica_count = status.tolerated_failures + 1;
+  return {total.used_bytes / replica_count, total.usable_bytes / replica_count};
+}
+
 std::string FormatSummary(const SpaceStatus& status) {
+  const UsableCapacity capacity = SumUsableCapacity(status);
   const StreamStatus versions = SumStreams(status);
   return FormatTable({
       {"Space", DescribeProtection(status)},
@@ -133,6 +146,7 @@ std::string FormatSummary(const SpaceStatus& status) {
                         SumUsage(status, &NodeUsage::ram_capacity_bytes))},
       {"Disk", FormatUse(SumUsage(status, &NodeUsage::disk_used_bytes),
                          SumUsage(status, &NodeUsage::disk_capacity_bytes))},
+      {"Usable", FormatUse(capacity.used_bytes, capacity.usable_bytes)},
       {"Versions", fmt::format("{} live ({}), {} awaiting repair, {} lost",
                                versions.live.version_count, FormatSize(versions.live.byte_count),
                                versions.under_protected_count, versions.lost_count)},

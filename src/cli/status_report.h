@@ -32,6 +32,14 @@ std::string FormatNodes(const SpaceStatus& status, size_t row_limit);
 std::string FormatSection(TableRow header, std::vector<TableRow> rows, size_t row_limit);
 
 uint64_t SumUsage(const SpaceStatus& status, uint64_t NodeUsage::*field);
+
+// In bytes of versions with the space's protection.
+struct UsableCapacity {
+  uint64_t used_bytes = 0;
+  uint64_t usable_bytes = 0;  // At which the largest streams get backpressure.
+};
+UsableCapacity SumUsableCapacity(const SpaceStatus& status);
+
 // Adds up the counts of all streams, except `unacknowledged`.
 StreamStatus SumStreams(const SpaceStatus& status);
 

@@ -54,10 +54,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeCutRequest<RenewCutRequest>);
     AddRoute(&Shard::RetireLostVersions);
     AddRoute(&Shard::ResolvePins);
-    AddRoute(&Shard::ServeEvictionRequest<EvictOutputsRequest>);
-    AddRoute(&Shard::ServeEvictionRequest<CheckRegenerableRequest>);
-    AddRoute(&Shard::ServeEvictionRequest<EvictCopyRequest>);
-    AddRoute(&Shard::ListDependents);
+    AddRoute(&Shard::CountMissingReplicas);
     AddRoute(&Shard::ServeRecipeRequest<AssessRecipeRequest>);
     AddRoute(&Shard::ServeRecipeRequest<ReportDependentsRequest>);
     AddRoute(&Shard::ServeRecipeRequest<RecipeStatusRequest>);

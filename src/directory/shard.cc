@@ -110,7 +110,6 @@ Task<Result<VersionRecord>> Shard::LookUpVersion(const LookupRequest& request) {
     }
   }
   if (record.ok() && record->relies_on_lineage && leader_ && !request.is_background) {
-    leader_->output_evictor().RecordLookup(record->object, request.pinned_input.has_value());
     leader_->regenerator().PrioritizeObject(record->object.id);
   }
   co_return record;
@@ -146,16 +145,19 @@ Task<Result<ResolvePinsRequest::Reply>> Shard::ResolvePins(ResolvePinsRequest re
   co_return co_await proposal;
 }
 
-Task<Result<ListDependentsRequest::Reply>> Shard::ListDependents(ListDependentsRequest request) {
-  const ReadClockRequest barrier{id_};
-  const Result<ShardClock> clock = co_await ReadState(barrier);
-  ROSTRUM_CO_RETURN_IF_ERROR(clock);
-  std::erase_if(request.objects, [this](ObjectId object) {
-    const OutputRow* output = state_->lineage().FindRegenerableOutput(object);
-    // A regenerated copy has taken the reserved capacity.
-    return output == nullptr || !output->failure.empty() || output->object != object;
-  });
-  co_return std::move(request.objects);
+Task<Result<CountMissingReplicasRequest::Reply>> Shard::CountMissingReplicas(
+    CountMissingReplicasRequest request) {
+  if (!leader_) co_return MakeNotLeaderError(id_);
+  CountMissingReplicasRequest::Reply counts;
+  for (const ObjectId object : request.objects) {
+    if (state_->lineage().FindRegenerableOutput(object) == nullptr) continue;
+    if (const std::optional<VersionId> id = state_->catalog().FindObject(object)) {
+      counts[object] =
+          SubtractSaturating(state_->replicas().GetPromisedProtection(*id).replica_count,
+                             state_->catalog().GetVersion(*id).replicas.size());
+    }
+  }
+  co_return counts;
 }
 
 Task<Result<RetireLostVersionsRequest::Reply>> Shard::RetireLostVersions(

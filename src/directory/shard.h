@@ -9,6 +9,7 @@
 #include "cluster/leader_announcer.h"
 #include "directory/shard_leader.h"
 #include "directory/shard_opener.h"
+#include "protocol/admission_messages.h"
 #include "raft/host.h"
 
 namespace rostrum {
@@ -81,13 +82,6 @@ class Shard : public raft::StateMachine {
     co_return co_await AwaitValue(reply);
   }
 
-  template <typename Request>
-  Task<Result<typename Request::Reply>> ServeEvictionRequest(Request request) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitWritableState(GetRequiredEpoch(request)));
-    const auto reply = leader_->RunDuringTerm(leader_->output_evictor().Serve(request));
-    co_return co_await AwaitValue(reply);
-  }
-
   void OfferSample(const SampleNotice& notice) {
     if (leader_) leader_->recipes().OfferSample(notice);
   }
@@ -104,7 +98,8 @@ class Shard : public raft::StateMachine {
   Task<Result<ReadChecksumRequest::Reply>> ReadChecksum(ReadChecksumRequest request);
   Task<Result<EmptyReply>> AckVersions(AckRequest request);
   Task<Result<ResolvePinsRequest::Reply>> ResolvePins(ResolvePinsRequest request);
-  Task<Result<ListDependentsRequest::Reply>> ListDependents(ListDependentsRequest request);
+  Task<Result<CountMissingReplicasRequest::Reply>> CountMissingReplicas(
+      CountMissingReplicasRequest request);
   Task<Result<RetireLostVersionsRequest::Reply>> RetireLostVersions(
       RetireLostVersionsRequest request);
   Task<Result<ShardStatus>> GetStatus(const ShardStatusRequest& request);

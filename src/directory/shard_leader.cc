@@ -75,7 +75,6 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     SendFlushRoles(context_, *offers);
   } else if (std::holds_alternative<UpdateMapCommand>(command)) {
     subscriptions_->OnMapApplied();
-    reservation_restorer_.OnMapApplied();
   } else if (const auto* applied = std::get_if<ApplyRunRecordCommand>(&command)) {
     subscriptions_->OnRunRecordApplied(applied->stream);
   } else if (const auto* retirement = std::get_if<RetireAfterStepRequest>(&command)) {

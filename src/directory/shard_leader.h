@@ -6,12 +6,10 @@
 #include "base/scope_exit.h"
 #include "directory/cut/cut_table.h"
 #include "directory/drop_sender.h"
-#include "directory/lineage/leader/output_evictor.h"
 #include "directory/lineage/leader/pin_resolver.h"
 #include "directory/lineage/leader/recipe_monitor.h"
 #include "directory/lineage/leader/recipe_registry.h"
 #include "directory/lineage/leader/regenerator.h"
-#include "directory/lineage/leader/reservation_restorer.h"
 #include "directory/quota_ledger.h"
 #include "directory/repair/loss_detector.h"
 #include "directory/repair/repair_scheduler.h"
@@ -34,7 +32,6 @@ class ShardLeader {
   const ChecksumMonitor& checksums() const { return checksums_; }
   LossDetector& loss_detector() { return loss_detector_; }
   Regenerator& regenerator() { return regenerator_; }
-  OutputEvictor& output_evictor() { return output_evictor_; }
   const PinResolver& pin_resolver() const { return pin_resolver_; }
   CutTable& cuts() { return cuts_; }
   QuotaLedger& quotas() { return quotas_; }
@@ -77,8 +74,6 @@ class ShardLeader {
   PinResolver pin_resolver_{context_, leaders_};
   RecipeMonitor recipe_monitor_{context_, leaders_};
   Regenerator regenerator_{context_, leaders_};
-  OutputEvictor output_evictor_{context_, leaders_};
-  ReservationRestorer reservation_restorer_{context_};
   RecipeRegistry recipes_{context_, regenerator_};
   QuotaLedger quotas_{context_, leaders_};
   ChecksumMonitor checksums_{context_};

@@ -13,6 +13,15 @@
 
 namespace rostrum {
 
+// A node's replicas, including those that its versions with lineage lack, and the limits of puts.
+struct CapacityUsage {
+  uint64_t used_bytes = 0;
+  uint64_t limit_bytes = 0;
+  uint64_t durable_limit_bytes = 0;
+  uint64_t used_copy_count = 0;
+  uint64_t limit_copy_count = 0;
+};
+
 struct NodeUsage {
   uint64_t ram_capacity_bytes = 0;
   uint64_t ram_used_bytes = 0;
@@ -35,6 +44,7 @@ struct NodeUsage {
   uint64_t flush_free_bytes = 0;      // What a flush can write to the filesystem.
   uint64_t filesystem_id = 0;         // Equal on the nodes that share a filesystem. 0 is unknown.
   uint64_t max_copy_count = 0;
+  CapacityUsage capacity;
 };
 
 struct NodeStatus {

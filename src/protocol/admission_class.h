@@ -12,9 +12,13 @@ namespace rostrum {
 struct AdmissionClass {
   bool is_lagging = false;  // See IsNameLaggingRequest.
   std::optional<RegenerationOptions> regeneration;
-  bool is_restored = false;        // From an archive or a checkpoint.
-  bool is_replacement = false;     // Its commit retires an earlier version of the name.
-  uint64_t run_reserve_count = 0;  // See Store::AdmitLeadingPut.
+  bool is_restored = false;  // From an archive or a checkpoint.
+  // A restored put has been refused. The restore as a whole fits, so it may exceed a node's limit.
+  bool may_exceed_limit = false;
+  // See CopyOptions.
+  uint32_t missing_replica_count = 0;
+  std::optional<uint64_t> replaced_bytes;
+  uint64_t run_reserve_count = 0;
 };
 
 }  // namespace rostrum

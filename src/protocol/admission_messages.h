@@ -2,11 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "protocol/message.h"
+#include "protocol/records.h"
 
 namespace rostrum {
 
@@ -41,13 +44,30 @@ struct SkipOmittedStepsRequest {
   int64_t min_step = 0;
 };
 
-// A shard's periodic notice to a node that has returned, while versions that it held await repair.
-struct ReserveForRepairNotice {
-  static constexpr MessageType kType{Plane::kData, "ReserveForRepair"};
+// Fails with kBackpressure unless the node would admit a replica of a put now. It reserves nothing.
+struct CheckCapacityRequest {
+  static constexpr MessageType kType{Plane::kData, "CheckCapacity"};
+  using Reply = EmptyReply;
+
+  ObjectDescriptor object;
+};
+
+// Lowers the number of missing replicas that the holder of a version with lineage counts against
+// its limit. If it is lost, the holder counts too many until the version retires.
+struct MissingReplicasNotice {
+  static constexpr MessageType kType{Plane::kData, "MissingReplicas"};
+
+  ObjectId object;
+  uint32_t missing_replica_count = 0;
+};
+
+// Returns those of `objects` that rely on their lineage, and how many replicas each of them lacks.
+struct CountMissingReplicasRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "CountMissingReplicas"};
+  using Reply = std::map<ObjectId, uint32_t>;
 
   GroupId shard{};
-  uint64_t byte_count = 0;
-  uint64_t copy_count = 0;
+  std::vector<ObjectId> objects;
 };
 
 }  // namespace rostrum

@@ -134,31 +134,6 @@ struct RegenerateRequest {
   std::optional<uint64_t> attempt_id;
 };
 
-// Deletes about `byte_count` bytes of regenerated replicas, and returns their size. A repetition
-// deletes more, which costs only their regeneration.
-struct EvictOutputsRequest {
-  static constexpr MessageType kType{Plane::kConsensus, "EvictOutputs"};
-  using Reply = uint64_t;
-
-  GroupId shard{};
-  std::string recipe;  // These two are those of the awaited version.
-  std::string stream;
-  uint64_t byte_count = 0;
-  std::vector<ObjectId> retained_inputs;
-  bool includes_awaited_inputs =
-      false;  // The inputs of other awaited regenerations may be deleted.
-};
-
-// Returns whether the version of `object` has a worker, and inputs that are readable or pass this
-// check themselves.
-struct CheckRegenerableRequest {
-  static constexpr MessageType kType{Plane::kConsensus, "CheckRegenerable"};
-  using Reply = bool;
-
-  GroupId shard{};
-  ObjectId object;
-};
-
 // Offers an output as a sample, which a worker on another node may recompute.
 struct SampleNotice {
   static constexpr MessageType kType{Plane::kConsensus, "Sample"};

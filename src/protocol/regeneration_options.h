@@ -12,8 +12,7 @@ struct RegenerationOptions {
   // and repair adds the others.
   uint32_t pinned_replica_count = 0;
   Durability min_durability = Durability::kMemory;
-  bool is_awaited = false;       // A reader waits, so the copy has priority over repairs.
-  bool ignores_reserve = false;  // No eviction can make it fit, so it leaves no reserve on a node.
+  bool is_awaited = false;  // A reader waits, so the job precedes others.
 };
 
 }  // namespace rostrum

@@ -100,14 +100,9 @@ struct ReplicateVersionRequest {
   std::optional<ReplicaId> replaces;
   bool is_overflow = false;                    // The node declines unless its own spill keeps up.
   std::optional<Duration> time_until_overdue;  // The transfer then becomes TrafficClass::kOverdue.
-  uint64_t reserved_bytes = 0;  // What puts have to leave free for the shard's further repairs.
-  bool may_compact =
-      false;  // Other nodes have refused, so this one may move smaller replicas away.
-  bool yields_to_puts = false;       // Lineage still protects the version in part (I19).
-  uint64_t reserved_copy_count = 0;  // The number of repairs in `reserved_bytes`.
-  // The nodes whose replicas of the version are not live or, in a drain, are draining.
-  std::vector<NodeId> former_holders;
-  bool is_regenerated = false;  // Its first copy has then taken the version's reservation.
+  // Other nodes have refused, so this one may move replicas away.
+  bool may_compact = false;
+  bool is_conversion = false;  // Lineage still protects the version in part.
 };
 
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.

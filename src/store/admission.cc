@@ -1,72 +1,68 @@
 #include "store/admission.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace rostrum {
 namespace {
 
-// Returns what a repair leaves to the smaller stream `other`.
-uint64_t GetMinRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
-                             const StreamShare& other) {
-  using enum CopyPurpose;
-  if (purpose == kForcedRegeneration) return 0;
-  if (purpose == kRestoration)
-    return GetRequiredReserve(purpose, size, SubtractSaturating(other.byte_count, size));
-  const uint64_t output_size = std::max(size, other.object_size);
-  const uint64_t output_reserve =
-      GetRequiredReserve(kPut, output_size, other.byte_count) + output_size;
-  if (purpose == kAwaitedRegeneration) return output_reserve;
-  return std::max(output_reserve + size, GetRequiredReserve(kRegeneration, size, stream_bytes));
+bool IsPutAdmitted(const ResourceRequest& request, const ResourceState& state) {
+  const uint64_t used_by_puts = state.used - state.excess;
+  if (request.replaced_size) {
+    // The space does not grow, but the replaced version may be on other nodes. Those are then at
+    // most one version above their limits, and take the next one.
+    const uint64_t tolerance = 2 * std::min(request.size, *request.replaced_size);
+    return request.size <= state.free && used_by_puts + request.size <= state.limit + tolerance;
+  }
+  const bool is_lagging = request.purpose == CopyPurpose::kLaggingPut;
+  uint64_t reserve = GetPutReserve(request.granularity, state.stream_used, state.peer_used);
+  if (is_lagging) {
+    // Even a stream of new names, all of which count as lagging, leaves some for the next stage.
+    reserve =
+        std::max(std::min(state.peer_used, used_by_puts) / 16,
+                 std::min(2 * request.granularity, std::min(state.stream_used, used_by_puts) / 4));
+  }
+  const bool may_drain_space = request.purpose != CopyPurpose::kOverflow &&
+                               (is_lagging || state.peer_used <= state.used / 2);
+  const uint64_t required = request.size + reserve + request.extra_reserve;
+  return required <= state.free &&
+         (may_drain_space ? used_by_puts : state.used) + required <= state.limit;
+}
+
+// The limit of puts keeps this free after any tolerated failure. After more, the space still
+// drains, and the first copy of a version precedes the further ones of others.
+uint64_t GetRepairReserve(const ResourceRequest& request, const ResourceState& state) {
+  if (request.purpose == CopyPurpose::kRegeneration) return state.peer_used / 32;
+  return std::max({state.peer_used / (request.purpose == CopyPurpose::kConversion ? 8 : 16),
+                   std::min(request.granularity, state.peer_used / 8),
+                   std::min(request.extra_reserve, state.peer_used / 5)});
 }
 
 }  // namespace
 
-uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes) {
-  // A single stream stops at 8/9 of the capacity. On a node that holds few objects the remainder,
-  // which is split between two tiers, would fit none, so the stream leaves up to three of its own
-  // size, but at most a quarter of the capacity.
-  const uint64_t reserve = std::max(stream_bytes / 8, std::min(3 * size, stream_bytes / 3));
-  // Even a stream of new names, all of which count as lagging, leaves capacity for the next stage.
-  const uint64_t min_reserve = std::max(stream_bytes / 16, std::min(2 * size, stream_bytes / 4));
-  const uint64_t repair_reserve = std::midpoint(min_reserve, reserve);
-  const uint64_t next_stage_reserve = min_reserve / 2;
-  switch (purpose) {
-    case CopyPurpose::kForcedRegeneration:
-      return 0;
-    case CopyPurpose::kAwaitedRegeneration:
-      // The next stage's earlier outputs may have taken part of its reserve.
-      return std::max(stream_bytes / 64, std::min(size, stream_bytes / 8));
-    case CopyPurpose::kReplacingPut:
-      // Its stream does not grow, so it needs less than what a much smaller stream leaves free.
-      return stream_bytes / 128;
-    case CopyPurpose::kRestoration:
-      return next_stage_reserve / 2;
-    case CopyPurpose::kRegeneration:
-      return std::min(next_stage_reserve + std::max(size, min_reserve / 8), repair_reserve);
-    case CopyPurpose::kConversion:
-      return 2 * reserve;
-    case CopyPurpose::kLaggingPut:
-      return min_reserve;
-    case CopyPurpose::kRepair:
-      return repair_reserve;
-    case CopyPurpose::kLaggingRepair:
-      return min_reserve - min_reserve / 4;
-    default:
-      return reserve;
-  }
+// A single stream stops at 8/9 of the limit. On a node that holds few objects the remainder would
+// fit none, so the stream leaves up to three of its own size, but at most a quarter of the limit.
+uint64_t GetPutReserve(uint64_t granularity, uint64_t stream_used, uint64_t peer_used) {
+  return std::max(peer_used / 8, std::min(3 * granularity, stream_used / 3));
 }
 
-uint64_t GetRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
-                          std::vector<StreamShare> all_streams) {
-  std::ranges::stable_sort(all_streams, std::greater(), &StreamShare::byte_count);
-  uint64_t reserve = GetRequiredReserve(purpose, size, stream_bytes);
-  for (const StreamShare& other : all_streams) {
-    if (other.byte_count >= stream_bytes) continue;
-    reserve = std::max(SubtractSaturating(reserve, other.byte_count),
-                       GetMinRepairReserve(purpose, size, stream_bytes, other));
+bool IsAdmitted(const ResourceRequest& request, const ResourceState& state) {
+  if (request.purpose == CopyPurpose::kRestore) {
+    return request.size <= state.free && state.used + request.size <= state.limit;
   }
-  return reserve;
+  if (!IsRepairPurpose(request.purpose)) return IsPutAdmitted(request, state);
+  return request.size + GetRepairReserve(request, state) <= state.free;
+}
+
+uint64_t ExcessTracker::UpdateExcess(uint64_t limit, uint64_t used, uint64_t non_put_total,
+                                     uint64_t full_reserve) {
+  // The first call finds no limit to compare with.
+  const uint64_t old_limit = limit_ == 0 ? limit : limit_;
+  excess_ =
+      std::min(SubtractSaturating(excess_ + (non_put_total - non_put_total_) + old_limit, limit),
+               SubtractSaturating(used, limit - std::min(full_reserve, limit / 4)));
+  limit_ = limit;
+  non_put_total_ = non_put_total;
+  return excess_;
 }
 
 }  // namespace rostrum

@@ -1,11 +1,13 @@
-// Dynamic thresholds, as in the shared buffer of a switch: the more a stream holds on a node, the
-// more capacity it has to leave free there. A stage can therefore always put its output before it
-// acknowledges its input, and a full space drains (P4, I19). The same thresholds order the purposes
-// for every resource: bytes, bytes on disk, and copies, each of which has the size 1.
+// The rule that admits a replica. It is the same for each resource of a node: bytes, bytes on disk,
+// and copies.
+//
+// Puts stop at a fixed limit, above which only repair goes. Below it the thresholds are dynamic, as
+// in the shared buffer of a switch: the more a stream holds, the more it has to leave free. A stage
+// can therefore put its output before it acknowledges its input, and a full space drains (P4, I19).
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <optional>
 
 #include "store/store.h"
 
@@ -13,31 +15,53 @@ namespace rostrum {
 
 constexpr bool IsPutPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
-         purpose == CopyPurpose::kLaggingPut || purpose == CopyPurpose::kReplacingPut;
+         purpose == CopyPurpose::kLaggingPut;
 }
 
-// True if the copy restores protection, and may therefore use the RepairReserve.
+// True if the copy restores protection, and may therefore exceed the limit of puts.
 constexpr bool IsRepairPurpose(CopyPurpose purpose) {
-  return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kLaggingRepair ||
-         purpose == CopyPurpose::kRestoration || purpose == CopyPurpose::kRegeneration ||
-         purpose == CopyPurpose::kAwaitedRegeneration ||
-         purpose == CopyPurpose::kForcedRegeneration;
+  return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kRegeneration ||
+         purpose == CopyPurpose::kConversion;
 }
 
-// Returns the capacity that must remain free after a replica of `size` bytes is admitted for a
-// stream that already has `stream_bytes` on the node.
-uint64_t GetRequiredReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes);
-
-// What one stream holds of a resource on a node.
-struct StreamShare {
-  uint64_t byte_count = 0;
-  uint64_t object_size = 0;  // The mean.
+// One resource of a node, as a replica of one stream finds it.
+struct ResourceState {
+  uint64_t limit = 0;   // Of puts. See protocol/usable_capacity.h.
+  uint64_t used = 0;    // Includes the replicas that versions with lineage lack.
+  uint64_t excess = 0;  // The part of `used` that does not count against the next stage.
+  uint64_t free = 0;    // What the node can still store, regardless of `limit`.
+  uint64_t stream_used = 0;
+  // The sum over all streams, each up to `stream_used`. Streams of similar size would otherwise all
+  // count the same free part as their reserve.
+  uint64_t peer_used = 0;
 };
 
-// GetRequiredReserve for a repair, less what the puts of the node's smaller streams could have
-// taken from it. kRestoration can thus restore a full node in any order. On the other nodes, repair
-// leaves enough for those streams to put again (I19).
-uint64_t GetRepairReserve(CopyPurpose purpose, uint64_t size, uint64_t stream_bytes,
-                          std::vector<StreamShare> all_streams);
+struct ResourceRequest {
+  CopyPurpose purpose = CopyPurpose::kPut;
+  uint64_t size = 0;
+  uint64_t granularity = 0;  // A smaller free part fits no further object of the stream.
+  std::optional<uint64_t> replaced_size;  // See CopyOptions.
+  uint64_t extra_reserve = 0;             // What other names or streams are known to need.
+};
+
+// Returns what a put has to leave free.
+uint64_t GetPutReserve(uint64_t granularity, uint64_t stream_used, uint64_t peer_used);
+
+bool IsAdmitted(const ResourceRequest& request, const ResourceState& state);
+
+// Tracks ResourceState::excess: how far a node exceeds the level at which a large stream stops,
+// because of repair, a restart or a lower limit. The puts that drain the space ignore that part.
+class ExcessTracker {
+ public:
+  // `non_put_total` is the sum of all that the node has ever stored other than for puts.
+  // `full_reserve` is what a stream that fills the node leaves of `limit`.
+  uint64_t UpdateExcess(uint64_t limit, uint64_t used, uint64_t non_put_total,
+                        uint64_t full_reserve);
+
+ private:
+  uint64_t excess_ = 0;
+  uint64_t limit_ = 0;
+  uint64_t non_put_total_ = 0;
+};
 
 }  // namespace rostrum

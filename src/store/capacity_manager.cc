@@ -5,19 +5,28 @@
 #include "store/admission.h"
 
 namespace rostrum {
+namespace {
 
-Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object, CopyPurpose purpose) {
-  if (!IsCachePurpose(purpose)) ROSTRUM_RETURN_IF_ERROR(admission_.AdmitReplica(object, purpose));
+bool IsRepairOrRestore(CopyPurpose purpose) {
+  return IsRepairPurpose(purpose) || purpose == CopyPurpose::kRestore;
+}
+
+}  // namespace
+
+Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object,
+                                             const CopyOptions& options) {
+  const CopyPurpose purpose = options.purpose;
+  if (!IsCachePurpose(purpose)) ROSTRUM_RETURN_IF_ERROR(admission_.AdmitReplica(object, options));
   ROSTRUM_RETURN_IF_ERROR(LimitCopyCount());
   if (auto memory = AllocateMemory(object, purpose)) {
     // Longer than a source takes to give up on its stalled disk.
     constexpr Duration kMaxFillTime = std::chrono::seconds(5);
-    if (purpose == CopyPurpose::kRestoration) fill_deadline_ = loop_.MakeDeadline(kMaxFillTime);
+    if (IsRepairOrRestore(purpose)) fill_deadline_ = loop_.MakeDeadline(kMaxFillTime);
     return Reservation{.memory = std::move(memory)};
   }
 
-  const bool may_use_disk = (IsPutPurpose(purpose) && purpose != CopyPurpose::kDelivery) ||
-                            purpose == CopyPurpose::kConversion || IsRepairPurpose(purpose);
+  const bool may_use_disk =
+      (IsPutPurpose(purpose) && purpose != CopyPurpose::kDelivery) || IsRepairOrRestore(purpose);
   if (may_use_disk) {
     space_.RefreshFreeSpace();
     // The allocation alone would exceed the disk limit during a flush.
@@ -67,12 +76,12 @@ bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
 }
 
 bool CapacityManager::ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose) {
-  if (purpose != CopyPurpose::kRestoration || !PackBatch::IsPackable(object)) return false;
+  if (!IsRepairOrRestore(purpose) || !PackBatch::IsPackable(object)) return false;
   // Below this watermark, views of retired versions hold the RAM, and spill is paced or idle.
   // A move to another node frees no RAM until it succeeds, and spill continues meanwhile.
   const uint64_t moving_bytes = table_.GetResidentBytes(Residency::kMoving);
   if (spiller_.GetExcessBytes(Watermark::kOverflow, moving_bytes) == 0) return false;
-  // Concurrent restorations can fill a small arena before any of them is complete. Other incomplete
+  // Concurrent repairs can fill a small arena before any of them is complete. Other incomplete
   // copies, such as a rank's open allocation, may stay so for a long time.
   const bool will_spill = !loop_.HasPassed(fill_deadline_) &&
                           table_.GetResidentBytes(Residency::kFilling) > 0 &&
@@ -107,9 +116,12 @@ bool CapacityManager::MayGainMemory(const ObjectDescriptor& object) const {
 }
 
 LoadReport CapacityManager::GetLoad() const {
-  return {.available_ram_bytes = std::min(GetAvailableMemory(), admission_.GetFreeCapacity()),
-          .available_disk_bytes = space_.GetAvailableBytes(),
-          .incoming_bytes = table_.incoming_bytes()};
+  const CapacityUsage usage = admission_.GetCapacityUsage();
+  return {
+      .available_ram_bytes = std::min({GetAvailableMemory(), admission_.GetFreeBytes(),
+                                       SubtractSaturating(usage.limit_bytes, usage.used_bytes)}),
+      .available_disk_bytes = space_.GetAvailableBytes(),
+      .incoming_bytes = table_.incoming_bytes()};
 }
 
 }  // namespace rostrum

@@ -30,7 +30,7 @@ class CapacityManager {
         admission_(admission) {}
 
   // Fails with kBackpressure.
-  Result<Reservation> Reserve(const ObjectDescriptor& object, CopyPurpose purpose);
+  Result<Reservation> Reserve(const ObjectDescriptor& object, const CopyOptions& options);
 
   // Evicts clean and cache copies as necessary. Returns null if that does not free enough.
   std::shared_ptr<ArenaBuffer> AllocateMemory(const ObjectDescriptor& object, CopyPurpose purpose);
@@ -38,8 +38,8 @@ class CapacityManager {
   // although GetAvailableMemory suffices.
   bool ReclaimMemoryFor(const ObjectDescriptor& object);
 
-  // True if a restoration should wait for the RAM that spill is about to free. Reserve would give
-  // it a file of its own, which takes more disk space than the replaced node's pack block did.
+  // True if a repair or restore should wait for the RAM that spill is about to free. Reserve would
+  // give it a file of its own, which takes more disk space than the limit of puts allows for.
   bool ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose);
 
   // Free, or reclaimable without a disk write.
@@ -59,7 +59,7 @@ class CapacityManager {
   DiskTier& disk_;
   const Spiller& spiller_;
   ReplicaAdmission& admission_;
-  TimePoint fill_deadline_;  // The last restoration that got RAM should be complete by then.
+  TimePoint fill_deadline_;  // The last such copy that got RAM should be complete by then.
 };
 
 }  // namespace rostrum

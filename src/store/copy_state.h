@@ -32,9 +32,11 @@ struct CopyState : boost::intrusive::list_base_hook<> {
   std::optional<Future<Status>> disk_operation;  // The write or load in progress.
   uint32_t set_index = 0;                        // Its index among the copies of its residency.
   uint32_t read_count = 0;                       // By this node's clients, since the last prefetch.
+  uint8_t missing_replica_count = 0;             // See CopyOptions.
   Residency residency = Residency::kNone;
   bool is_in_store = false;
   bool is_cache = false;
+  bool is_put = false;      // It was admitted within the limit of puts.
   bool is_standby = false;  // No reader on this node is expected.
   bool is_moving = false;
   bool is_durable = false;  // It has to stay synced to disk.

@@ -18,6 +18,11 @@ Residency ComputeResidency(const StoredCopy& copy, bool is_complete) {
   return copy.is_moving ? Residency::kMoving : Residency::kDirty;
 }
 
+StreamHolding GetCharge(const StoredCopy& copy) {
+  const uint64_t replica_count = 1 + copy.missing_replica_count;
+  return {replica_count * Arena::GetFootprint(copy.GetDescriptor()), replica_count};
+}
+
 Status MakeEarlyRemovalError() {
   return {ErrorCode::kNotFound, "the copy was removed before it was complete"};
 }
@@ -45,7 +50,7 @@ void CopyTable::Insert(const std::shared_ptr<StoredCopy>& copy) {
   copy->is_in_store = true;
   copy->arrival_time = copy->access_time = loop_.GetTime();
   UpdateResidency(*copy);
-  if (!copy->is_cache) return AddToStream(copy->GetDescriptor());
+  if (!copy->is_cache) return AddReplica(*copy);
   cache_copies_.push_back(*copy);
   if (cache_expiry_.GetTaskCount() == 0) cache_expiry_.Spawn(ExpireCacheCopies());
 }
@@ -61,7 +66,7 @@ void CopyTable::Remove(ObjectId object) {
     cache_copies_.erase(cache_copies_.iterator_to(*copy));
   } else {
     RemoveFromBacklog(*copy);
-    SubtractFromStream(copy->GetDescriptor());
+    SubtractFromStream(*copy);
   }
   const bool was_incoming = copy->is_incoming;
   copy->is_in_store = false;
@@ -105,7 +110,7 @@ void CopyTable::FinishDiskOperation(StoredCopy& copy, const Status& status) {
 void CopyTable::PromoteToReplica(StoredCopy& copy) {
   cache_copies_.erase(cache_copies_.iterator_to(copy));
   copy.is_cache = false;
-  AddToStream(copy.GetDescriptor());
+  AddReplica(copy);
   UpdateResidency(copy);
 }
 
@@ -202,20 +207,40 @@ size_t CopyTable::GetBacklogLength(std::string_view name) const {
   return entry == backlogs_.end() ? 0 : entry->second.copies.size();
 }
 
-void CopyTable::AddToStream(const ObjectDescriptor& object) {
-  const std::string_view stream = GetStreamName(object.name);
-  auto entry = stream_holdings_.find(stream);
-  if (entry == stream_holdings_.end()) entry = stream_holdings_.emplace(stream, 0).first;
-  entry->second.byte_count += Arena::GetFootprint(object);
-  replica_bytes_ += Arena::GetFootprint(object);
-  ++entry->second.copy_count;
+void CopyTable::SetMissingReplicaCount(StoredCopy& copy, uint32_t count) {
+  SubtractFromStream(copy);
+  copy.missing_replica_count = count;
+  AddToStream(copy);
 }
 
-void CopyTable::SubtractFromStream(const ObjectDescriptor& object) {
-  const auto entry = stream_holdings_.find(GetStreamName(object.name));
-  entry->second.byte_count -= Arena::GetFootprint(object);
-  replica_bytes_ -= Arena::GetFootprint(object);
-  if (--entry->second.copy_count == 0) stream_holdings_.erase(entry);
+void CopyTable::AddReplica(const StoredCopy& copy) {
+  AddToStream(copy);
+  if (copy.is_put) return;
+  non_put_total_.byte_count += GetCharge(copy).byte_count;
+  non_put_total_.copy_count += GetCharge(copy).copy_count;
+}
+
+void CopyTable::AddToStream(const StoredCopy& copy) {
+  const std::string_view stream = GetStreamName(copy.GetDescriptor().name);
+  auto entry = stream_holdings_.find(stream);
+  if (entry == stream_holdings_.end()) entry = stream_holdings_.emplace(stream, 0).first;
+  const StreamHolding charge = GetCharge(copy);
+  for (StreamHolding* total : {&entry->second, &charged_}) {
+    total->byte_count += charge.byte_count;
+    total->copy_count += charge.copy_count;
+  }
+  missing_bytes_ += charge.byte_count - Arena::GetFootprint(copy.GetDescriptor());
+}
+
+void CopyTable::SubtractFromStream(const StoredCopy& copy) {
+  const auto entry = stream_holdings_.find(GetStreamName(copy.GetDescriptor().name));
+  const StreamHolding charge = GetCharge(copy);
+  for (StreamHolding* total : {&entry->second, &charged_}) {
+    total->byte_count -= charge.byte_count;
+    total->copy_count -= charge.copy_count;
+  }
+  missing_bytes_ -= charge.byte_count - Arena::GetFootprint(copy.GetDescriptor());
+  if (entry->second.copy_count == 0) stream_holdings_.erase(entry);
 }
 
 }  // namespace rostrum

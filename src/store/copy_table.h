@@ -18,7 +18,7 @@ namespace rostrum {
 
 using CopyList = std::vector<std::shared_ptr<StoredCopy>>;
 
-// A stream's replicas on one node, in both tiers, and its ReplicaReservations.
+// A stream's replicas on one node, in both tiers, and those that its versions with lineage lack.
 struct StreamHolding {
   uint64_t byte_count = 0;
   uint64_t copy_count = 0;
@@ -48,9 +48,7 @@ class CopyTable {
   void AppendToBacklog(StoredCopy& copy);
   void RecordRead(StoredCopy& copy);
   void RecordPrefetch(StoredCopy& copy);
-  // These change only `replica_bytes` and the stream's holding. A reservation has no copy.
-  void AddToStream(const ObjectDescriptor& object);
-  void SubtractFromStream(const ObjectDescriptor& object);
+  void SetMissingReplicaCount(StoredCopy& copy, uint32_t count);
 
   // Returns the best quarter, in order, of a sample of the copies with `residencies` that pass
   // `filter`. Sampling needs no priority queue, whose keys would change with every step of a
@@ -66,7 +64,12 @@ class CopyTable {
   size_t GetCopyCount() const { return copies_.size(); }
   uint64_t GetResidentBytes(Residency residency) const;
   size_t replica_count() const { return copies_.size() - cache_copies_.size(); }
-  uint64_t replica_bytes() const { return replica_bytes_; }  // In both tiers.
+  const StreamHolding& charged() const { return charged_; }  // The sum of `stream_holdings()`.
+  uint64_t missing_bytes() const {
+    return missing_bytes_;
+  }  // The part of that which is not stored.
+  // Of all replicas that have ever been inserted without `is_put`.
+  const StreamHolding& non_put_total() const { return non_put_total_; }
   StreamHolding GetStreamHolding(std::string_view stream) const;
   const auto& stream_holdings() const { return stream_holdings_; }
   size_t GetBacklogLength(std::string_view name) const;
@@ -80,6 +83,9 @@ class CopyTable {
     std::array<std::vector<StoredCopy*>, 2> copies;
   };
 
+  void AddReplica(const StoredCopy& copy);
+  void AddToStream(const StoredCopy& copy);
+  void SubtractFromStream(const StoredCopy& copy);
   void RemoveFromBacklog(StoredCopy& copy);
   void UpdateAccessTime(StoredCopy& copy);
   Task<> ExpireCacheCopies();
@@ -93,7 +99,9 @@ class CopyTable {
   // By the hash of the name. A collision only changes the eviction order.
   std::unordered_map<uint64_t, NameBacklog> backlogs_;
   boost::intrusive::list<CopyState> cache_copies_;  // By access time.
-  uint64_t replica_bytes_ = 0;
+  StreamHolding charged_;
+  StreamHolding non_put_total_;
+  uint64_t missing_bytes_ = 0;
   uint64_t incoming_bytes_ = 0;
   std::minstd_rand random_;
   TaskGroup cache_expiry_;

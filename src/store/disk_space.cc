@@ -387,6 +387,10 @@ uint64_t DiskSpace::GetAvailableBytes() const {
                    GetFlushableBytes()});
 }
 
+uint64_t DiskSpace::GetEffectiveCapacity() const {
+  return std::min(capacity_, used_bytes_ + std::min(free_space_.byte_count, GetFlushableBytes()));
+}
+
 uint64_t DiskSpace::GetAllocatableBytes() const {
   if (is_capacity_enforced_ || !write_error_.ok()) return GetAvailableBytes();
   return SubtractSaturating(GetFlushableBytes(), compaction_reserve_bytes_);

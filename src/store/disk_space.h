@@ -98,6 +98,8 @@ class DiskSpace {
   uint64_t GetAvailablePackBytes() const;
   // The size of the largest file that an allocation may create.
   uint64_t GetAllocatableBytes() const;
+  // `capacity()`, or less if the filesystem is smaller. A failure of the disk does not change it.
+  uint64_t GetEffectiveCapacity() const;
   uint64_t capacity() const { return capacity_; }
   uint64_t used_bytes() const { return used_bytes_; }
   // Returns why part of the capacity is unusable, or an empty string.

@@ -63,23 +63,23 @@ class TieredStore final : public Store {
     recovery_.StartScan(std::move(files));
   }
 
-  Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, CopyPurpose purpose,
+  Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, CopyOptions options,
                                                  TimePoint deadline) override {
-    const auto copy = co_await AddCopy(std::move(object), purpose, deadline);
+    const auto copy = co_await AddCopy(std::move(object), options, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
     WatchCompletion(*copy);
     co_return std::shared_ptr<Copy>(*copy);
   }
 
   Task<Result<std::shared_ptr<Copy>>> CreateInlineCopy(ObjectDescriptor object, Bytes data,
-                                                       CopyPurpose purpose,
+                                                       CopyOptions options,
                                                        TimePoint deadline) override {
     if (!object.IsInline() || data.size() != object.size) {
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "{} bytes of inline data for an object of size {}", data.size(),
                           object.size);
     }
-    const auto added_copy = co_await AddCopy(std::move(object), purpose, deadline);
+    const auto added_copy = co_await AddCopy(std::move(object), options, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(added_copy);
     const std::shared_ptr<StoredCopy>& copy = *added_copy;
     if (const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory()) {
@@ -98,29 +98,28 @@ class TieredStore final : public Store {
     co_return std::shared_ptr<Copy>(copy);
   }
 
-  Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) override {
-    return admission_.AdmitReplica(object, purpose);
+  Status AdmitReplica(const ObjectDescriptor& object, const CopyOptions& options) override {
+    return admission_.AdmitReplica(object, options);
   }
 
-  Status AdmitLeadingPut(const ObjectDescriptor& object, uint64_t reserved_count) override {
-    if (reserved_count == 0) return {};
-    return admission_.AdmitReplica(object, CopyPurpose::kPut, reserved_count);
+  bool HasCapacityFor(const ObjectDescriptor& object, const CopyOptions& options) const override {
+    return admission_.FindExceededLimit(object, options).empty();
   }
 
-  bool HasCapacityFor(const ObjectDescriptor& object, uint64_t reserved_count) const override {
-    return admission_.HasCapacityFor(object, reserved_count);
+  CapacityUsage GetCapacityUsage() const override { return admission_.GetCapacityUsage(); }
+
+  void SetUsableShares(const UsableShares& shares) override {
+    admission_.set_usable_shares(shares);
   }
 
-  uint64_t GetFreeCapacity() const override { return admission_.GetFreeCapacity(); }
-
-  uint64_t GetFreeCopyCount() const override {
-    return SubtractSaturating(admission_.max_copy_count(), table_.replica_count());
+  void SetMissingReplicaCount(ObjectId object, uint32_t count) override {
+    const std::shared_ptr<StoredCopy> copy = table_.Find(object);
+    if (copy && !copy->is_cache) table_.SetMissingReplicaCount(*copy, count);
   }
 
-  void SetRepairReserve(const RepairReserve& reserve) override {
-    admission_.set_repair_reserve(reserve);
-    spiller_.set_reserved_disk_bytes(reserve.disk_bytes);
-    space_.SetReusableBytes(reserve.disk_bytes);
+  void SetReservedDiskBytes(uint64_t byte_count) override {
+    spiller_.set_reserved_disk_bytes(byte_count);
+    space_.SetReusableBytes(byte_count);
     OnCapacityChanged();
   }
 
@@ -130,12 +129,6 @@ class TieredStore final : public Store {
 
   void SetRetainedCounts(RetainedCounts counts) override {
     admission_.set_retained_counts(std::move(counts));
-  }
-
-  ReplicaReservations& GetReservations() override { return admission_.reservations(); }
-
-  void SetRefusalHandler(RefusalHandler handler) override {
-    admission_.set_refusal_handler(std::move(handler));
   }
 
   std::shared_ptr<Copy> FindCopy(ObjectId object) const override { return table_.Find(object); }
@@ -337,7 +330,8 @@ class TieredStore final : public Store {
             .flush_required_bytes = flush_space.required_bytes,
             .flush_free_bytes = flush_space.free_bytes,
             .filesystem_id = filesystem_id_,
-            .max_copy_count = admission_.max_copy_count()};
+            .max_copy_count = admission_.max_copy_count(),
+            .capacity = admission_.GetCapacityUsage()};
   }
 
  private:
@@ -386,8 +380,9 @@ class TieredStore final : public Store {
     co_return Status();
   }
 
-  Task<Result<std::shared_ptr<StoredCopy>>> AddCopy(ObjectDescriptor object, CopyPurpose purpose,
+  Task<Result<std::shared_ptr<StoredCopy>>> AddCopy(ObjectDescriptor object, CopyOptions options,
                                                     TimePoint deadline) {
+    const CopyPurpose purpose = options.purpose;
     // A new copy of a committed object would hide one that recovery has not reached yet.
     if (!IsPutPurpose(purpose)) {
       const bool has_recovered = co_await recovery_.AwaitScan(deadline);
@@ -404,9 +399,9 @@ class TieredStore final : public Store {
         if (is_disk_hung) space_.RecordWriteError(status);
         continue;
       }
-      Result<Reservation> reservation = capacity_.Reserve(object, purpose);
+      Result<Reservation> reservation = capacity_.Reserve(object, options);
       if (reservation.ok())
-        co_return InsertCopy(std::move(object), purpose, std::move(*reservation));
+        co_return InsertCopy(std::move(object), options, std::move(*reservation));
       const bool may_fit_later = !IsCachePurpose(purpose) || capacity_.MayGainMemory(object);
       if (!may_fit_later || loop_.HasPassed(deadline)) co_return reservation.status();
       co_await WaitForCapacity(deadline);
@@ -415,12 +410,15 @@ class TieredStore final : public Store {
                         object.name);
   }
 
-  std::shared_ptr<StoredCopy> InsertCopy(ObjectDescriptor object, CopyPurpose purpose,
+  std::shared_ptr<StoredCopy> InsertCopy(ObjectDescriptor object, const CopyOptions& options,
                                          Reservation reservation) {
+    const CopyPurpose purpose = options.purpose;
     auto copy = std::make_shared<StoredCopy>(std::move(object), std::move(reservation.memory),
                                              std::move(reservation.location), disk_.stager());
     copy->is_cache = IsCachePurpose(purpose);
     copy->is_standby = !copy->is_cache && purpose != CopyPurpose::kDelivery;
+    copy->is_put = IsPutPurpose(purpose) || purpose == CopyPurpose::kOverflow;
+    copy->missing_replica_count = options.missing_replica_count;
     table_.Insert(copy);
     if (IsPutPurpose(purpose)) spiller_.RecordCommitActivity(copy->arrival_time);
     spiller_.StartSpills();

@@ -4,12 +4,14 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/event_loop.h"
 #include "base/task.h"
 #include "protocol/admin_messages.h"
 #include "protocol/replica_messages.h"
+#include "protocol/usable_capacity.h"
 #include "store/copy.h"
 #include "store/disk.h"
 
@@ -22,26 +24,26 @@ enum class CopyPurpose : uint8_t {
   // kPut for a name whose consumers have acknowledged every version. They may need this one before
   // they can release any other.
   kLaggingPut,
-  kReplacingPut,  // kPut whose commit retires an earlier version of its name.
+  kRestore,  // A replica of a put from an archive or a checkpoint.
   kRepair,
-  kLaggingRepair,        // kRepair of a version that kLaggingPut may have admitted.
-  kRegeneration,         // The recomputed copy of a version that has no replica.
-  kAwaitedRegeneration,  // kRegeneration of a version that a reader waits for.
-  kForcedRegeneration,   // kAwaitedRegeneration that fits only if it leaves no reserve.
-  kConversion,           // A further replica of a version that its lineage still protects.
-  kRestoration,          // kRepair on a node that has just joined, and may replace a full one.
-  kOverflow,             // A replica that another node has no RAM for.
-  kRead,                 // Cache for a waiting reader.
-  kPrefetch,             // Cache for a reader that has not asked yet.
+  kRegeneration,  // The recomputed copy of a version that has no replica.
+  kConversion,    // A further replica of a version that its lineage still protects.
+  kOverflow,      // A replica that another node has no RAM for.
+  kRead,          // Cache for a waiting reader.
+  kPrefetch,      // Cache for a reader that has not asked yet.
 };
 
-struct RepairReserve {
-  uint64_t capacity_bytes = 0;  // Puts and overflow leave this free, besides their own reserve.
-  uint64_t disk_bytes = 0;      // Spill leaves this free.
-  uint64_t copy_count = 0;      // Like `capacity_bytes`, for the limit on copies.
-  uint64_t durable_bytes = 0;   // Like `capacity_bytes`, for the disk space of durable puts.
-  // One node held all the replicas that this one has, or has been asked for, since it joined.
-  bool replaces_one_node = false;
+struct CopyOptions {
+  CopyOptions(CopyPurpose purpose) : purpose(purpose) {}  // NOLINT(google-explicit-constructor)
+
+  CopyPurpose purpose;
+  // The replicas that the version's lineage stands for. They count against this node's limit.
+  uint32_t missing_replica_count = 0;
+  // The size of the earlier version of the name that the put's commit retires.
+  std::optional<uint64_t> replaced_bytes;
+  // The name is ahead in its run, so the put leaves this many objects of its size to the slower
+  // names, but no more than its stream holds.
+  uint64_t run_reserve_count = 0;
 };
 
 struct VerificationScope {
@@ -63,7 +65,6 @@ enum class ScanState : uint8_t { kUnfinished, kAtCopyLimit, kFinished };
 
 class DiskMonitor;
 class LogReserve;
-class ReplicaReservations;
 
 struct StoreOptions {
   uint64_t ram_bytes = 0;
@@ -100,8 +101,6 @@ class Store {
  public:
   using CopyFilter = std::function<bool(const Copy&)>;
   using StreamFilter = std::function<bool(std::string_view stream)>;
-  // `may_use_reserve` is true for a put for which the larger streams have to leave capacity (I19).
-  using RefusalHandler = std::function<void(const ObjectDescriptor&, bool may_use_reserve)>;
   // The open streams with `keep_last` or `keep_steps`, and that value.
   using RetainedCounts = std::vector<std::pair<std::string, uint64_t>>;
 
@@ -116,32 +115,27 @@ class Store {
   // are in RAM only. Fails with kBackpressure if there is none by `deadline`, which may be in the
   // past, and with kAlreadyExists if the store has a copy of the object.
   virtual Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object,
-                                                         CopyPurpose purpose,
+                                                         CopyOptions options,
                                                          TimePoint deadline) = 0;
   // CreateCopy for an inline object. Returns a complete copy.
   virtual Task<Result<std::shared_ptr<Copy>>> CreateInlineCopy(ObjectDescriptor object, Bytes data,
-                                                               CopyPurpose purpose,
+                                                               CopyOptions options,
                                                                TimePoint deadline) = 0;
 
-  // Fails with kBackpressure if the free capacity does not allow another replica for `purpose`.
-  virtual Status AdmitReplica(const ObjectDescriptor& object, CopyPurpose purpose) = 0;
-  // AdmitReplica for the put of a name that is ahead in its run. It also leaves `reserved_count`
-  // objects of its size to the slower names, but no more than its stream holds. With a count of 0
-  // it checks nothing.
-  virtual Status AdmitLeadingPut(const ObjectDescriptor& object, uint64_t reserved_count) = 0;
-  // True if a put can leave that reserve. The result does not appear in the node's limits.
-  virtual bool HasCapacityFor(const ObjectDescriptor& object, uint64_t reserved_count) const = 0;
-  // The capacity of both tiers that is left for replicas, including the RepairReserve.
-  virtual uint64_t GetFreeCapacity() const = 0;
-  virtual uint64_t GetFreeCopyCount() const = 0;
-  virtual void SetRepairReserve(const RepairReserve& reserve) = 0;
+  // Fails with kBackpressure if the capacity does not allow another replica with `options`.
+  virtual Status AdmitReplica(const ObjectDescriptor& object, const CopyOptions& options) = 0;
+  // True if AdmitReplica would find the capacity. The result does not appear in the node's limits.
+  virtual bool HasCapacityFor(const ObjectDescriptor& object, const CopyOptions& options) const = 0;
+  virtual CapacityUsage GetCapacityUsage() const = 0;
+  virtual void SetUsableShares(const UsableShares& shares) = 0;
+  // See CopyOptions. It ignores an object of which the store has no replica.
+  virtual void SetMissingReplicaCount(ObjectId object, uint32_t count) = 0;
+  // Spill leaves `byte_count` bytes of the disk free.
+  virtual void SetReservedDiskBytes(uint64_t byte_count) = 0;
   // The replicas of streams that pass `is_durable`, which may be null, need capacity on the disk.
   virtual void SetDurableStreamFilter(StreamFilter is_durable) = 0;
   // Other streams leave these enough of `max_copy_count` to reach their first retirement (I19).
   virtual void SetRetainedCounts(RetainedCounts counts) = 0;
-  virtual ReplicaReservations& GetReservations() = 0;
-  // `handler`, which may be null, runs when a replica is refused for lack of capacity.
-  virtual void SetRefusalHandler(RefusalHandler handler) = 0;
 
   // Returns a complete or incomplete copy, or null. Thread-safe.
   virtual std::shared_ptr<Copy> FindCopy(ObjectId object) const = 0;

@@ -8,7 +8,6 @@
 #include "base/future.h"
 #include "base/scope_exit.h"
 #include "directory/forwarded_call.h"
-#include "protocol/admission_messages.h"
 
 namespace rostrum {
 namespace {
@@ -37,19 +36,12 @@ RepairScheduler::RepairScheduler(const LeaderContext& context,
 
 void RepairScheduler::EnqueueVersion(VersionId id) {
   if (!NeedsRepair(id)) {
-    ReassessRepair(id);  // Ends a deferred repair, for which nodes reserve capacity.
+    ReassessRepair(id);  // Ends a deferred repair.
     return;
   }
   // Until it is overdue, a repair only uses spare bandwidth and the background's minimum share.
   const TimePoint overdue_time = context_.loop().MakeDeadline(3 * context_.GetFailureTimeout() / 2);
-  const VersionRow& row = state_.catalog().GetVersion(id);
-  RepairBacklog::NodeList former_holders;
-  for (const Replica& replica : row.replicas) {
-    if (!replica.IsLive(state_.map())) former_holders.push_back(replica.node);
-  }
-  const uint64_t reserved_bytes = state_.lineage().YieldsToPuts(row.object) ? 0 : row.size;
-  backlog_.AddRepair(id, reserved_bytes, std::move(former_holders), overdue_time);
-  if (reservation_task_.GetTaskCount() == 0) reservation_task_.Spawn(ReserveOnFormerHolders());
+  backlog_.AddRepair(id, overdue_time);
   unassigned_versions_.push_back(id);
   work_added_.NotifyAll();
 }
@@ -243,25 +235,13 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
   }
   std::iter_swap(holders.begin(), std::ranges::find(holders, transfer.source, &ReplicaId::node));
   const RepairBacklog::Repair& repair = *backlog_.FindRepair(transfer.version);
-  request.former_holders.assign(repair.former_holders.begin(), repair.former_holders.end());
   request.may_compact = repair.refusal_count >= kRefusalCountBeforeCompaction;
-  request.yields_to_puts = state_.lineage().YieldsToPuts(request.record.object.id);
-  // The replacement of a dependent version's only replica, as in a drain, is no conversion.
-  const OutputRow* output = state_.lineage().FindRegenerableOutput(request.record.object.id);
-  request.record.relies_on_lineage = output != nullptr && output->state != OutputState::kDependent;
-  request.is_regenerated = output != nullptr && output->object != output->original_object;
-  request.reserved_bytes =
-      backlog_.GetBytesPerTarget(state_.map(), ListProtectingDomains(transfer.version));
-  request.reserved_copy_count = backlog_.EstimateRepairCount(request.reserved_bytes);
+  const ObjectId object = request.record.object.id;
+  request.is_conversion = state_.lineage().YieldsToRepairs(object);
+  request.record.relies_on_lineage = state_.lineage().FindRegenerableOutput(object) != nullptr;
   // A drain lowers no version's protection, so it is never overdue.
   if (state_.replicas().GetHealth(transfer.version) == Health::kUnderProtected) {
     request.time_until_overdue = context_.loop().GetTimeUntil(repair.overdue_time);
-  } else {
-    request.former_holders.clear();
-    for (const Replica& replica : state_.catalog().GetVersion(transfer.version).replicas) {
-      if (ClassifyReplica(replica, state_.map()) == ReplicaState::kDraining)
-        request.former_holders.push_back(replica.node);
-    }
   }
   return request;
 }
@@ -315,9 +295,8 @@ Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersion
   }
   const Status status = first_reply->GetValue().status();
   // kAlreadyExists means that the target may still find the copy on its disk.
-  if (status.ok()) {
-    backlog_.RecordTargetResult(state_.map(), transfer.target, /*has_succeeded=*/true);
-  } else if (status.code() != ErrorCode::kAlreadyExists && status.code() != ErrorCode::kCancelled) {
+  if (!status.ok() && status.code() != ErrorCode::kAlreadyExists &&
+      status.code() != ErrorCode::kCancelled) {
     RecordTargetFailure(transfer, status.code());
   }
   co_return status;
@@ -369,7 +348,6 @@ void RepairScheduler::RecordTargetFailure(const Transfer& transfer, ErrorCode co
   Target& target = targets_[transfer.target];
   target.demoted_until = context_.loop().MakeDeadline(4 * context_.GetFailureTimeout());
   target.excluded_until = context_.loop().MakeDeadline(4 * context_.GetRetryDelay());
-  backlog_.RecordTargetResult(state_.map(), transfer.target, /*has_succeeded=*/false);
   if (code == ErrorCode::kBackpressure) backlog_.RecordRefusal(transfer.version);
 }
 
@@ -395,19 +373,6 @@ Task<> RepairScheduler::RetryDeferredVersions() {
   co_await Sleep(context_.loop(), context_.GetRetryDelay());
   co_await Sleep(context_.loop(), std::ssize(deferred_versions_) * kDelayPerVersion);
   for (const VersionId id : std::exchange(deferred_versions_, {})) EnqueueVersion(id);
-}
-
-// In a full space, only a returned node has capacity for what it held. An equal share of the
-// backlog would leave most of that to puts, until every other node has refused a repair.
-Task<> RepairScheduler::ReserveOnFormerHolders() {
-  while (!backlog_.IsEmpty()) {
-    co_await Sleep(context_.loop(), context_.view().settings().GetSuspicionTimeout() / 2);
-    for (const auto& [node, byte_count] : backlog_.bytes_by_former_holder()) {
-      if (byte_count == 0 || !backlog_.IsAcceptingTarget(state_.map(), node)) continue;
-      context_.rpc().Send(node, ReserveForRepairNotice{context_.shard(), byte_count,
-                                                       backlog_.EstimateRepairCount(byte_count)});
-    }
-  }
 }
 
 Task<> RepairScheduler::CancelTransfersToFailedTargets() {

@@ -89,7 +89,6 @@ class RepairScheduler {
 
   void DeferVersion(VersionId id);
   Task<> RetryDeferredVersions();
-  Task<> ReserveOnFormerHolders();
   Task<> CancelTransfersToFailedTargets();
 
   const LeaderContext& context_;
@@ -108,7 +107,6 @@ class RepairScheduler {
   std::set<NodeId> ready_sources_;  // These may be able to start a transfer.
   Notifier work_added_;
   std::map<NodeId, Target> targets_;
-  TaskGroup reservation_task_;
   TaskGroup tasks_;
 };
 

@@ -8,7 +8,7 @@ Task<> UpdateAdmissionClass(PutServices& services, const ObjectDescriptor& objec
                             AdmissionClass& admission) {
   if (!services.loop.HasPassed(services.capacity_shortage_end)) {
     admission.is_lagging = co_await services.admission.IsNameLagging(object.name);
-    admission.is_replacement = co_await services.retention.ReplacesVersion(object.name);
+    admission.replaced_bytes = co_await services.retention.FindReplacedBytes(object.name);
   }
   admission.run_reserve_count = 0;
   if (admission.is_lagging || admission.regeneration || admission.is_restored) co_return;
@@ -17,14 +17,15 @@ Task<> UpdateAdmissionClass(PutServices& services, const ObjectDescriptor& objec
 
 Status AdmitPut(PutServices& services, const ObjectDescriptor& object,
                 const AdmissionClass& admission) {
-  return services.store.AdmitLeadingPut(object, admission.run_reserve_count);
+  if (admission.run_reserve_count == 0) return {};
+  return services.store.AdmitReplica(object, GetCopyOptions(admission));
 }
 
 Task<Result<std::shared_ptr<Copy>>> CreateLocalCopy(PutServices& services,
                                                     const ObjectDescriptor& object,
                                                     ByteView inline_data,
                                                     const AdmissionClass& admission) {
-  return services.holder.CreateCopy(object, CopyBytes(inline_data), GetPutPurpose(admission));
+  return services.holder.CreateCopy(object, CopyBytes(inline_data), GetCopyOptions(admission));
 }
 
 }  // namespace rostrum

@@ -141,7 +141,6 @@ void PutCopies::DiscardClaimsExcept(std::span<const ReplicaId> valid_replicas) {
 }
 
 void PutCopies::MarkCommitted(Version version, std::vector<ReplicaId> replicas) {
-  if (admission_.is_restored) services_.holder.RecordRestoredObject(object_.id);
   committed_version_ = version;
   committed_replicas_ = std::move(replicas);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/admission_messages.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -30,6 +31,39 @@ Task<RecipeAssessment> AssessRecipe(PutServices& services, const std::string& na
   const Result<RecipeAssessment> assessment =
       co_await services.leaders.Call(request.shard, request, MakeFallbackDeadline(services));
   co_return assessment.ok() ? *assessment : RecipeAssessment::kInsufficient;
+}
+
+Task<bool> HasCapacityForLineage(PutServices& services, const ObjectDescriptor& object) {
+  constexpr size_t kMaxFailureCount = 3;
+  const ClusterView& view = services.view;
+  const uint32_t replica_count = view.map().GetProtection(object.name).replica_count;
+  const NodeEntry* local_entry = view.map().FindNode(view.local_node());
+  CopyOptions options(CopyPurpose::kPut);
+  options.missing_replica_count = replica_count - 1;
+  if (local_entry == nullptr || !services.store.HasCapacityFor(object, options)) co_return false;
+
+  std::vector<DomainId> domains{local_entry->domain};
+  std::vector<NodeId> failed_nodes;
+  const ReplicaPlacer::NodeFilter is_candidate = [&](NodeId node, DomainId domain) {
+    return std::ranges::count(domains, domain) == 0 && std::ranges::count(failed_nodes, node) == 0;
+  };
+  const CheckCapacityRequest request{object};
+  while (domains.size() < replica_count && failed_nodes.size() < kMaxFailureCount) {
+    // No bytes are sent, so the size must not enter the placer's estimates of the links' load.
+    const std::optional<NodeId> node =
+        services.placer.ChooseTarget(/*object_size=*/0, is_candidate, /*holders=*/{});
+    if (!node) break;
+    const DomainId domain = view.map().FindNode(*node)->domain;
+    const Result<EmptyReply> reply =
+        co_await services.rpc.Call(*node, request, MakeFallbackDeadline(services));
+    if (reply.ok()) {
+      domains.push_back(domain);
+    } else {
+      services.placer.RecordFailure(*node);
+      failed_nodes.push_back(*node);
+    }
+  }
+  co_return domains.size() == replica_count;
 }
 
 Task<bool> VerifyProducer(PutServices& services, SampleNotice sample, TimePoint deadline) {

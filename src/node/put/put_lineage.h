@@ -15,6 +15,11 @@ namespace rostrum {
 Task<RecipeAssessment> AssessRecipe(PutServices& services, const std::string& name,
                                     const std::string& recipe, ClientId producer);
 
+// True if this node has capacity for all replicas of `object`, which it counts until they exist,
+// and nodes in enough other domains have capacity for one each. So a space takes no more versions
+// with lineage than it would with replicas.
+Task<bool> HasCapacityForLineage(PutServices& services, const ObjectDescriptor& object);
+
 // Has a worker recompute the output of an unverified producer. Returns true if the put can then
 // rely on the recipe. Leaves half of the time until `deadline` for the replicas.
 Task<bool> VerifyProducer(PutServices& services, SampleNotice sample, TimePoint deadline);

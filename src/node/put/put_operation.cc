@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "node/get/version_info.h"
 #include "node/put/put_lineage.h"
+#include "protocol/admission_messages.h"
 #include "protocol/attribute_text.h"
 #include "protocol/deletion_tag.h"
 #include "protocol/names.h"
@@ -104,10 +105,17 @@ Task<Status> PutOperation::AttemptReservation(TimePoint deadline) {
 
 Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
   object_.id = AddDeletionTag(services_.GenerateObjectId(), object_.name, services_.view.map());
-  copies_.emplace(services_, object_, inline_data_);
-  copies_->SetReliesOnLineage(relies_on_lineage_);
   AdmissionClass admission{.is_restored = header_.restored_version.has_value()};
+  admission.may_exceed_limit = admission.is_restored && was_refused_;
   if (header_.regenerated_object) admission.regeneration = header_.regeneration;
+  bool relies_on_lineage = relies_on_lineage_;
+  if (relies_on_lineage && !header_.regenerated_object)
+    relies_on_lineage = co_await HasCapacityForLineage(services_, object_);
+  missing_replica_count_ =
+      relies_on_lineage ? services_.view.map().GetProtection(object_.name).replica_count - 1 : 0;
+  admission.missing_replica_count = missing_replica_count_;
+  copies_.emplace(services_, object_, inline_data_);
+  copies_->SetReliesOnLineage(relies_on_lineage);
   copies_->set_admission(admission);
   co_await copies_->Start(std::exchange(may_forward_, false));
   // While the space has capacity, the client writes without waiting for the remote reservations. An
@@ -117,27 +125,17 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
                              services_.loop.HasPassed(services_.capacity_shortage_end);
   Status status;
   if (!is_optimistic) status = co_await copies_->AwaitReservations(deadline);
-  if (status.ok() && relies_on_lineage_ && !header_.regenerated_object)
-    status = co_await ReserveMissingReplicas(deadline);
   // Puts that each kept a part of their reservations could wait for one another forever.
-  if (!status.ok()) ReleaseCopies();
-  if (header_.restored_version && status.code() == ErrorCode::kBackpressure)
-    services_.holder.HandleRefusedRestore(object_);
+  if (!status.ok()) copies_.reset();
+  was_refused_ |= status.code() == ErrorCode::kBackpressure;
   co_return status;
 }
 
-Task<Status> PutOperation::ReserveMissingReplicas(TimePoint deadline) {
-  reservations_.emplace(services_, ReserveReplicaRequest{copies_->object(), copies_->admission()});
-  const Status status = co_await reservations_->ReserveReplicas(*copies_, deadline);
-  if (status.code() != ErrorCode::kUnavailable) co_return status;
-  reservations_.reset();
+void PutOperation::TakeReplicas() {
+  AdmissionClass admission = copies_->admission();
+  admission.missing_replica_count = 0;
+  copies_->set_admission(admission);
   copies_->SetReliesOnLineage(false);
-  co_return co_await copies_->AwaitReservations(deadline);
-}
-
-void PutOperation::ReleaseCopies() {
-  copies_.reset();
-  reservations_.reset();
 }
 
 Task<Status> PutOperation::AttemptQuotaCharge(TimePoint deadline) {
@@ -196,7 +194,7 @@ Task<Status> PutOperation::AwaitPredecessors(TimePoint deadline) {
                           "an earlier put of {:?} by this client waits: {}", header_.name,
                           ticket.last_refusal().message());
     }
-    ReleaseCopies();
+    copies_.reset();
     ticket.MarkReleased();
     ROSTRUM_CO_RETURN_IF_ERROR(co_await Reserve(deadline));
   }
@@ -209,7 +207,7 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
     auto verification =
         VerifyProducer(services_, MakeSample(services_, header_, object_, checksum), deadline);
     const bool is_verified = co_await verification;
-    copies_->SetReliesOnLineage(is_verified);
+    if (!is_verified) TakeReplicas();
   }
   Result<CommitReply> reply = co_await CommitClaims(checksum, deadline);
   if (quota_charge_) {
@@ -239,6 +237,10 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
   }
   services_.hints.RecordConsumers(header_.name, std::move(reply->consumer_nodes));
   if (copies_) copies_->MarkCommitted(reply->version, reply->replicas);
+  if (missing_replica_count_ > 0 && reply->replicas.size() > 1) {
+    for (const ReplicaId& replica : reply->replicas)
+      services_.rpc.Send(replica.node, MissingReplicasNotice{object_.id});
+  }
   const VersionRecord record{.object = object_,
                              .version = reply->version,
                              .checksum = checksum,
@@ -280,7 +282,6 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       deadline - std::min(services_.loop.GetTimeUntil(deadline) / 2, kMinCommitRetryTimeout);
   Duration delay = kMinRetryDelay;
   while (true) {
-    if (!copies_->relies_on_lineage()) reservations_.reset();  // The replicas need their capacity.
     Result<std::vector<ReplicaClaim>> claims = co_await copies_->AwaitClaims(checksum, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(claims);
     if (view.map().GetStream(header_.name).options.max_bytes) {
@@ -299,13 +300,15 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       // The workers may have left since the reservation.
       const RecipeAssessment assessment = co_await AssessRecipe(
           services_, header_.name, header_.lineage.value().recipe, header_.id.client);
-      copies_->SetReliesOnLineage(assessment == RecipeAssessment::kSufficient);
-      if (!copies_->relies_on_lineage()) continue;
-      pinning_claim = claims->front().id;
-      request.pins =
-          co_await PinInputs(services_, request, claims->front().id, header_.input_checksums);
-      copies_->SetReliesOnLineage(request.pins.has_value());
-      if (!request.pins) continue;
+      if (assessment == RecipeAssessment::kSufficient) {
+        pinning_claim = claims->front().id;
+        request.pins =
+            co_await PinInputs(services_, request, claims->front().id, header_.input_checksums);
+      }
+      if (!request.pins) {
+        TakeReplicas();
+        continue;
+      }
     }
     request.epoch = view.map().epoch;
     request.claims = std::move(*claims);
@@ -315,12 +318,9 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
       quota_charge_->SetCommitPending(true);
     }
     ticket_.value().MarkCommitSent();
-    if (reservations_) reservations_->set_may_have_committed(true);
     Result<CommitReply> reply =
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
     if (quota_charge_) quota_charge_->SetCommitPending(has_unanswered_commit_);
-    if (reservations_ && reply.ok())
-      reservations_->set_may_have_committed(reply->relies_on_lineage);
     is_refused_ = IsFinalRefusal(reply.code());
     // A full shard gains room as versions retire and their names are reclaimed (P4).
     if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object &&
@@ -339,7 +339,7 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
     if (pinning_claim && std::ranges::count(reply->replicas, *pinning_claim) == 0) {
       co_return Status(ErrorCode::kUnavailable, "the release of a pin has fenced the first copy");
     }
-    copies_->SetReliesOnLineage(false);
+    TakeReplicas();
 
     // The shard may have applied a map that has not reached this node yet.
     if (view.map().epoch == request.epoch) {

@@ -5,7 +5,6 @@
 #include "node/put/commit_order.h"
 #include "node/put/put_copies.h"
 #include "node/put/quota_charge.h"
-#include "node/put/reservation_leases.h"
 #include "protocol/directory_messages.h"
 #include "protocol/session_messages.h"
 
@@ -56,9 +55,7 @@ class PutOperation {
                                  TimePoint deadline);
   Task<Status> AttemptReservation(TimePoint deadline);
   Task<Status> AttemptCopyReservation(TimePoint deadline);
-  // The put takes its replicas instead if the nodes do not answer.
-  Task<Status> ReserveMissingReplicas(TimePoint deadline);
-  void ReleaseCopies();
+  void TakeReplicas();
   Task<Status> AttemptQuotaCharge(TimePoint deadline);
   Task<> QueryDecision();
   // Waits until the put may send its commit.
@@ -79,11 +76,12 @@ class PutOperation {
   bool awaits_sample_ = false;  // The producer was unverified at the reservation.
   bool relies_on_lineage_ = false;
   bool may_forward_ = true;
+  bool was_refused_ = false;            // An attempt has lacked capacity.
+  uint32_t missing_replica_count_ = 0;  // With which the first copy was admitted.
   bool may_wait_for_capacity_ = true;
   std::optional<CommitOrder::Ticket> ticket_;
   std::optional<QuotaCharge> quota_charge_;
   std::optional<PutCopies> copies_;
-  std::optional<ReservationLeases> reservations_;  // Only while the put relies on lineage.
   std::optional<Result<CommitReply>> decision_;
   bool has_unanswered_commit_ = false;
   bool is_refused_ = false;  // The shard has decided that no attempt of the put commits.

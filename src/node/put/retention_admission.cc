@@ -15,22 +15,24 @@ constexpr uint64_t kMaxReservedCount = UINT32_MAX;
 
 }  // namespace
 
-Task<bool> RetentionAdmission::ReplacesVersion(const std::string& name) {
+Task<std::optional<uint64_t>> RetentionAdmission::FindReplacedBytes(const std::string& name) {
   const StreamOptions options = view_.map().GetStream(name).options;
   if (!options.keep_last || options.keep_steps || options.min_age ||
       !options.until_consumed.empty()) {
-    co_return false;
+    co_return std::nullopt;
   }
   LookupRequest lookup{.name = name};
   const Result<VersionRecord> latest = co_await leaders_.CallShard(lookup, MakeDeadline());
-  if (!latest.ok()) co_return false;
-  co_return co_await MayHaveLiveVersions(leaders_, *latest, *options.keep_last, MakeDeadline());
+  if (!latest.ok()) co_return std::nullopt;
+  const bool is_window_full =
+      co_await MayHaveLiveVersions(leaders_, *latest, *options.keep_last, MakeDeadline());
+  co_return is_window_full ? std::optional(latest->object.size) : std::nullopt;
 }
 
 Task<uint64_t> RetentionAdmission::GetRunReserve(const ObjectDescriptor& object) {
   const StreamOptions& options = view_.map().GetStream(object.name).options;
   if ((options.until_consumed.empty() && !options.keep_steps) ||
-      store_.HasCapacityFor(object, kMaxReservedCount)) {
+      HasCapacityFor(object, kMaxReservedCount)) {
     co_return 0;
   }
   const uint64_t required_count = GetRequiredVersionCount(options);
@@ -41,7 +43,7 @@ Task<uint64_t> RetentionAdmission::GetRunReserve(const ObjectDescriptor& object)
                                     view_.map().GetProtection(object.name).replica_count;
   const auto reserved_count = static_cast<uint64_t>(
       std::min<__uint128_t>(replica_count / run.node_count, kMaxReservedCount));
-  if (reserved_count == 0 || store_.HasCapacityFor(object, reserved_count)) co_return 0;
+  if (reserved_count == 0 || HasCapacityFor(object, reserved_count)) co_return 0;
 
   IsNameLaggingRequest request{.name = object.name};
   const Result<NameLag> lag = co_await leaders_.CallShard(request, MakeDeadline());
@@ -78,6 +80,13 @@ Task<RetentionAdmission::RunSummary> RetentionAdmission::FetchRunSummary(std::st
   }
   summaries_[stream] = summary;
   co_return summary;
+}
+
+bool RetentionAdmission::HasCapacityFor(const ObjectDescriptor& object,
+                                        uint64_t reserved_count) const {
+  CopyOptions options(CopyPurpose::kPut);
+  options.run_reserve_count = reserved_count;
+  return store_.HasCapacityFor(object, options);
 }
 
 TimePoint RetentionAdmission::MakeDeadline() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "cluster/leader_client.h"
@@ -15,8 +16,9 @@ class RetentionAdmission {
   RetentionAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store)
       : loop_(loop), view_(view), leaders_(leaders), store_(store) {}
 
-  // True if `keep_last` retires a version of `name` as soon as its next one commits.
-  Task<bool> ReplacesVersion(const std::string& name);
+  // If `keep_last` retires a version of `name` as soon as its next one commits, returns the size of
+  // the latest one.
+  Task<std::optional<uint64_t>> FindReplacedBytes(const std::string& name);
 
   // If the name of `object` is ahead in its run, returns how many objects of that size each node
   // keeps for the slower names. Otherwise returns 0.
@@ -31,6 +33,7 @@ class RetentionAdmission {
   };
 
   Task<RunSummary> FetchRunSummary(std::string stream);
+  bool HasCapacityFor(const ObjectDescriptor& object, uint64_t reserved_count) const;
   TimePoint MakeDeadline() const;
 
   EventLoop& loop_;

@@ -5,16 +5,16 @@
 
 namespace rostrum {
 
-// Returns the purpose with which a node admits a put's first copy or standby replica.
-inline CopyPurpose GetPutPurpose(const AdmissionClass& admission) {
-  const auto& regeneration = admission.regeneration;
-  // The copy of a full space must fit in an equal one, although its streams arrive in another
-  // order.
-  if (admission.is_restored) return CopyPurpose::kRestoration;
-  if (!regeneration && admission.is_replacement) return CopyPurpose::kReplacingPut;
-  if (!regeneration) return admission.is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut;
-  if (regeneration->ignores_reserve) return CopyPurpose::kForcedRegeneration;
-  return regeneration->is_awaited ? CopyPurpose::kAwaitedRegeneration : CopyPurpose::kRegeneration;
+// Returns how a node admits a put's first copy or standby replica.
+inline CopyOptions GetCopyOptions(const AdmissionClass& admission) {
+  CopyOptions options(admission.is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut);
+  if (admission.is_restored)
+    options.purpose = admission.may_exceed_limit ? CopyPurpose::kRepair : CopyPurpose::kRestore;
+  if (admission.regeneration) options.purpose = CopyPurpose::kRegeneration;
+  options.missing_replica_count = admission.missing_replica_count;
+  options.replaced_bytes = admission.replaced_bytes;
+  options.run_reserve_count = admission.run_reserve_count;
+  return options;
 }
 
 }  // namespace rostrum

@@ -5,13 +5,12 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
-#include "node/replica/repair_admission.h"
+#include "node/replica/capacity_accountant.h"
 #include "node/replica/replica_dropper.h"
 #include "node/replica/replica_flusher.h"
 #include "node/replica/replica_overflow.h"
 #include "node/replica/replica_receiver.h"
 #include "node/replica/replica_scrubber.h"
-#include "node/replica/reservation_holder.h"
 #include "protocol/read_ahead_messages.h"
 #include "protocol/repair_messages.h"
 #include "store/disk_monitor.h"
@@ -29,25 +28,15 @@ class ReplicaService final : public ReplicaHolder {
         fetcher_(fetcher),
         inline_counters_(inline_counters),
         claims_(view, store),
-        offerer_(loop_, view, leaders, claims_),
+        offerer_(loop_, view, leaders, store, claims_),
         verifier_(loop_, view, leaders, store, claims_, offerer_, quarantine_),
         overflow_(rpc, view, leaders, store, claims_),
-        repair_admission_(rpc, view, leaders, store, claims_, overflow_),
-        forced_copies_(loop_, view, leaders, store),
-        reservations_(rpc, view, leaders, store, claims_),
-        receiver_(rpc, view, store, transfer, claims_, verifier_, repair_admission_, forced_copies_,
-                  inline_counters),
+        relocator_(loop_, view, store, claims_, overflow_),
+        accountant_(rpc, view, store, claims_),
+        receiver_(rpc, view, store, transfer, claims_, verifier_, relocator_, inline_counters),
         flusher_(rpc, view, store, claims_),
         dropper_(rpc, view, claims_, offerer_),
         handlers_(rpc.dispatcher()) {
-    store_.SetDurableStreamFilter([this](std::string_view stream) {
-      return view_.map().GetProtection(stream).durability == Durability::kDisk;
-    });
-    store_.SetRefusalHandler([this](const ObjectDescriptor& object, bool may_use_reserve) {
-      reservations_.RequestCheck();
-      if (may_use_reserve) forced_copies_.RequestEviction(object.size);
-    });
-    retention_follower_.Spawn(FollowRetentions());
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleGetRepairProgress);
     handlers_.Register(this, &ReplicaService::HandleCancelRepair);
@@ -56,14 +45,8 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleCopyRead);
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
     handlers_.Register(this, &ReplicaService::HandleListChunkChecksums);
-    handlers_.Register(&repair_admission_, &RepairAdmission::HandleReserveNotice);
     handlers_.Register<VerifyCopyNotice>(
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
-  }
-
-  ~ReplicaService() override {
-    store_.SetDurableStreamFilter(nullptr);
-    store_.SetRefusalHandler(nullptr);
   }
 
   Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability) override {
@@ -71,14 +54,8 @@ class ReplicaService final : public ReplicaHolder {
   }
 
   Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, Bytes inline_data,
-                                                 CopyPurpose purpose) override {
-    return receiver_.CreateCopy(std::move(object), std::move(inline_data), purpose);
-  }
-
-  void RecordRestoredObject(ObjectId object) override { overflow_.RecordRestoredObject(object); }
-
-  void HandleRefusedRestore(const ObjectDescriptor& object) override {
-    overflow_.HandleRefusedRestore(object);
+                                                 CopyOptions options) override {
+    return receiver_.CreateCopy(std::move(object), std::move(inline_data), options);
   }
 
   void EndPut(const PutEndedNotice& notice) override { receiver_.EndPut(notice); }
@@ -145,20 +122,6 @@ class ReplicaService final : public ReplicaHolder {
     });
   }
 
-  Task<> FollowRetentions() {
-    for (Epoch epoch{};;) {
-      while (view_.map().epoch == epoch) co_await view_.WaitForChange();
-      epoch = view_.map().epoch;
-      Store::RetainedCounts counts;
-      for (const auto& [name, stream] : view_.map().streams) {
-        const uint64_t count =
-            std::max(stream.options.keep_last.value_or(0), stream.options.keep_steps.value_or(0));
-        if (count > 0 && stream.state == StreamState::kOpen) counts.emplace_back(name, count);
-      }
-      store_.SetRetainedCounts(std::move(counts));
-    }
-  }
-
   Task<Result<LoadReport>> HandleReplicateVersion(ReplicateVersionRequest request) {
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.record.object));
     // The shard can learn of this node's incarnation first. After a refusal it would not ask again
@@ -173,21 +136,15 @@ class ReplicaService final : public ReplicaHolder {
       ROSTRUM_CO_RETURN_IF_ERROR(store_.GetDiskMonitor().failure());
     }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
-    const RepairAdmission::Attempt attempt = [&] { return CopyAndOfferVersion(request); };
-    std::shared_ptr<void> conversion;
-    if (request.record.relies_on_lineage && !request.replaces)
-      conversion =
-          reservations_.RegisterConversion(request.record.object.id, request.is_regenerated);
-    auto replication =
-        IsMoveForRestore(request) ? attempt() : repair_admission_.RunRepair(request, attempt);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await replication);
-    if (conversion) reservations_.ReleaseReservation(request.record.object.id);
+    const ReplicaRelocator::Attempt attempt = [&] { return CopyAndOfferVersion(request); };
+    const CopyOptions options = accountant_.GetCopyOptions(request);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await relocator_.RunRepair(request, options, attempt));
+    accountant_.RecordReplica(request);
     co_return store_.GetLoad();
   }
 
   CopyPurpose GetPurpose(const ReplicateVersionRequest& request) const {
-    return IsMoveForRestore(request) ? CopyPurpose::kRestoration
-                                     : repair_admission_.GetPurpose(request);
+    return accountant_.GetCopyOptions(request).purpose;
   }
 
   Task<Status> CopyAndOfferVersion(const ReplicateVersionRequest& request) {
@@ -319,13 +276,11 @@ class ReplicaService final : public ReplicaHolder {
   ReplicaVerifier verifier_;
   ReplicaScrubber scrubber_{loop_, store_, claims_, verifier_, quarantine_};
   ReplicaOverflow overflow_;
-  RepairAdmission repair_admission_;
-  ForcedCopyEvictor forced_copies_;
-  ReservationHolder reservations_;
+  ReplicaRelocator relocator_;
+  CapacityAccountant accountant_;
   ReplicaReceiver receiver_;
   ReplicaFlusher flusher_;
   ReplicaDropper dropper_;
-  TaskGroup retention_follower_;
   TaskGroup cleanups_;
   RpcHandlers handlers_;
 };

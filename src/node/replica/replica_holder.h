@@ -30,11 +30,7 @@ class ReplicaHolder {
   // Creates a put's copy without waiting for capacity. `inline_data` is the object if that is
   // inline.
   virtual Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, Bytes inline_data,
-                                                         CopyPurpose purpose) = 0;
-
-  // See ReplicaOverflow.
-  virtual void RecordRestoredObject(ObjectId object) = 0;
-  virtual void HandleRefusedRestore(const ObjectDescriptor& object) = 0;
+                                                         CopyOptions options) = 0;
 
   // Handles `notice` for the first copy, claimed or not, of a put that this node coordinates.
   virtual void EndPut(const PutEndedNotice& notice) = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/admission_messages.h"
+
 namespace rostrum {
 
 Future<bool> ReplicaOfferer::Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces) {
@@ -32,6 +34,7 @@ Task<> ReplicaOfferer::SendOffers(GroupId shard) {
       for (size_t index = 0; index < batch.size(); ++index) {
         ApplyDecision(batch[index], (*decisions)[index]);
       }
+      tasks_.Spawn(ChargeMissingReplicas(shard, batch));
     } else {
       failure_times_.try_emplace(shard, loop_.GetTime());
       if (decisions.code() == ErrorCode::kLost) failure_times_[shard].reset();
@@ -41,6 +44,21 @@ Task<> ReplicaOfferer::SendOffers(GroupId shard) {
   }
   failure_times_.erase(shard);
   queues_.erase(shard);
+}
+
+// The disk does not record which versions rely on their lineage.
+Task<> ReplicaOfferer::ChargeMissingReplicas(GroupId shard, std::vector<QueuedOffer> batch) {
+  CountMissingReplicasRequest request{.shard = shard};
+  for (const QueuedOffer& queued_offer : batch) {
+    const HeldReplica* replica = claims_.Find(queued_offer.offer.object);
+    if (replica != nullptr && replica->is_renewed)
+      request.objects.push_back(queued_offer.offer.object);
+  }
+  if (request.objects.empty()) co_return;
+  const auto counts = co_await leaders_.Call(
+      shard, request, loop_.MakeDeadline(8 * view_.settings().failure_timeout));
+  if (!counts.ok()) co_return;
+  for (const auto& [object, count] : *counts) store_.SetMissingReplicaCount(object, count);
 }
 
 bool ReplicaOfferer::HasAnswerableOffers(Duration timeout) const {

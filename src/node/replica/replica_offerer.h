@@ -15,8 +15,9 @@ namespace rostrum {
 // Asks the shards for their decisions on this node's claims, in batches, and applies them.
 class ReplicaOfferer {
  public:
-  ReplicaOfferer(EventLoop& loop, ClusterView& view, LeaderClient& leaders, ReplicaClaims& claims)
-      : loop_(loop), view_(view), leaders_(leaders), claims_(claims) {}
+  ReplicaOfferer(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store,
+                 ReplicaClaims& claims)
+      : loop_(loop), view_(view), leaders_(leaders), store_(store), claims_(claims) {}
 
   // Repeats the offer until there is a decision or the claim's incarnation ends. The result says
   // whether the shard lists the replica.
@@ -36,6 +37,7 @@ class ReplicaOfferer {
   };
 
   Task<> SendOffers(GroupId shard);
+  Task<> ChargeMissingReplicas(GroupId shard, std::vector<QueuedOffer> batch);
   std::vector<QueuedOffer> TakeBatch(std::deque<QueuedOffer>& queue);
   void ApplyDecision(const QueuedOffer& queued_offer, std::optional<Version> version);
   bool KeepsUnknownCopy(const HeldReplica& replica) const;
@@ -44,6 +46,7 @@ class ReplicaOfferer {
   EventLoop& loop_;
   ClusterView& view_;
   LeaderClient& leaders_;
+  Store& store_;
   ReplicaClaims& claims_;
   std::map<GroupId, std::deque<QueuedOffer>> queues_;  // Each has one SendOffers task.
   // Since when each shard has failed every request. Empty if it is lost.

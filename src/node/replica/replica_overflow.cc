@@ -5,7 +5,6 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
-#include "store/pack_batch.h"
 
 namespace rostrum {
 namespace {
@@ -63,7 +62,7 @@ Task<> ReplicaOverflow::RunMove(std::shared_ptr<Copy> copy) {
   move_finished_.NotifyAll();
 }
 
-Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow, bool is_for_restore) {
+Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow) {
   const ObjectDescriptor& object = copy.GetDescriptor();
   const ReplicaId replica = claims_.Find(object.id)->claim.id;
   // The id also finds a retired version that lineage pins.
@@ -95,7 +94,6 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow, bo
   };
   ReplicateVersionRequest request{*record, view_.map().GetProtection(object.name).durability,
                                   replica, is_overflow};
-  if (is_for_restore) request.time_until_overdue = Duration::zero();
   const Duration timeout = failure_timeout * (1 + object.size / (32 * kMiB));
   for (size_t attempt = 0; attempt < kMaxTargetCount; ++attempt) {
     const std::optional<NodeId> target =
@@ -112,47 +110,6 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow, bo
     excluded_until_[*target] = loop_.MakeDeadline(GetExclusionTime());
   }
   co_return Status(ErrorCode::kBackpressure, "no node took the replica");
-}
-
-void ReplicaOverflow::RecordRestoredObject(ObjectId object) {
-  constexpr Duration kMaxIdleTime = 1min;
-  if (claims_.Find(object) != nullptr) restored_objects_.push_back(object);
-  restore_expiry_time_ = loop_.MakeDeadline(kMaxIdleTime);
-  if (restore_expiry_.GetTaskCount() == 0) restore_expiry_.Spawn(ExpireRestoredObjects());
-}
-
-Task<> ReplicaOverflow::ExpireRestoredObjects() {
-  while (!loop_.HasPassed(restore_expiry_time_))
-    co_await Sleep(loop_, loop_.GetTimeUntil(restore_expiry_time_));
-  restored_objects_.clear();
-}
-
-void ReplicaOverflow::HandleRefusedRestore(const ObjectDescriptor& object) {
-  if (restore_moves_.GetTaskCount() == 0) restore_moves_.Spawn(FreeCapacityFor(object));
-}
-
-Task<> ReplicaOverflow::FreeCapacityFor(ObjectDescriptor object) {
-  constexpr size_t kMaxCandidateCount = 1024;  // I13.
-  constexpr int kMaxFailureCount = 8;
-  int failure_count = 0;
-  for (size_t count = std::min(restored_objects_.size(), kMaxCandidateCount);
-       count > 0 && failure_count < kMaxFailureCount && !restored_objects_.empty(); --count) {
-    if (store_.AdmitReplica(object, CopyPurpose::kRestoration).ok()) break;
-    const ObjectId candidate = restored_objects_.back();
-    restored_objects_.pop_back();
-    const HeldReplica* replica = claims_.Find(candidate);
-    if (replica == nullptr) continue;
-    restored_objects_.push_front(candidate);
-    const std::shared_ptr<Copy> copy = replica->copy;
-    // A replica that shares a block on the disk would free no bytes.
-    if (!IsMovable(*copy) || (PackBatch::IsPackable(copy->GetDescriptor()) && !copy->PinMemory()))
-      continue;
-    const Status status =
-        co_await MoveReplica(*copy, /*is_overflow=*/false, /*is_for_restore=*/true);
-    if (status.ok()) continue;
-    ++failure_count;
-    co_await Sleep(loop_, GetExclusionTime());
-  }
 }
 
 // Until the shard's drop arrives, the copy must be neither spilled nor moved again.

@@ -25,16 +25,14 @@ struct ReplicaReceiver::Lease {
 
 ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                                  ReplicaClaims& claims, ReplicaVerifier& verifier,
-                                 RepairAdmission& admission, ForcedCopyEvictor& forced_copies,
-                                 TransferCounters& inline_counters)
+                                 ReplicaRelocator& relocator, TransferCounters& inline_counters)
     : loop_(rpc.loop()),
       view_(view),
       store_(store),
       transfer_(transfer),
       claims_(claims),
       verifier_(verifier),
-      admission_(admission),
-      forced_copies_(forced_copies),
+      relocator_(relocator),
       inline_counters_(inline_counters),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReplicaReceiver::HandleStoreReplica);
@@ -48,23 +46,20 @@ Task<Result<ReplicaClaim>> ReplicaReceiver::ClaimCopy(std::shared_ptr<Copy> copy
   claims_.SetPutActive(copy->GetDescriptor().id, true);
   std::shared_ptr<void> reservation;
   if (durability == Durability::kDisk && copy->PinMemory() && !store_.IsOnDisk(*copy))
-    reservation = co_await admission_.ProvideDiskSpace(copy->GetDescriptor());
+    reservation = co_await relocator_.ProvideDiskSpace(copy->GetDescriptor());
   co_return co_await verifier_.ClaimCopy(std::move(copy), durability);
 }
 
 Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor object,
                                                                 Bytes inline_data,
-                                                                CopyPurpose purpose) {
+                                                                CopyOptions options) {
   // The coordinator has other candidates, so a full node declines without waiting.
   const TimePoint now = loop_.GetTime();
   auto creation = object.IsInline()
-                      ? store_.CreateInlineCopy(object, std::move(inline_data), purpose, now)
-                      : store_.CreateCopy(object, purpose, now);
+                      ? store_.CreateInlineCopy(object, std::move(inline_data), options, now)
+                      : store_.CreateCopy(object, options, now);
   Result<std::shared_ptr<Copy>> copy = co_await creation;
-  if (copy.code() == ErrorCode::kBackpressure) admission_.HandleRefusedPut(object, purpose);
-  if (copy.ok()) admission_.RecordAdmittedPut();
-  if (copy.ok() && purpose == CopyPurpose::kForcedRegeneration)
-    forced_copies_.RecordCopy(object.id);
+  if (copy.code() == ErrorCode::kBackpressure) relocator_.HandleRefusedPut(object, options);
   co_return copy;
 }
 
@@ -141,13 +136,11 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
     StoreReplicaRequest& request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
   ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
-  ROSTRUM_CO_RETURN_IF_ERROR(
-      store_.AdmitLeadingPut(request.object, request.admission.run_reserve_count));
-  CopyPurpose purpose = GetPutPurpose(request.admission);
-  if (request.is_for_consumer) purpose = CopyPurpose::kDelivery;
+  CopyOptions options = GetCopyOptions(request.admission);
+  if (request.is_for_consumer) options.purpose = CopyPurpose::kDelivery;
   inline_counters_.received_bytes += request.inline_data.size();
   const Result<std::shared_ptr<Copy>> copy =
-      co_await CreateCopy(std::move(request.object), std::move(request.inline_data), purpose);
+      co_await CreateCopy(std::move(request.object), std::move(request.inline_data), options);
   ROSTRUM_CO_RETURN_IF_ERROR(copy);
   auto lease = std::make_shared<Lease>(loop_, *copy);
   leases_.emplace((*copy)->GetDescriptor().id, lease);

@@ -4,8 +4,7 @@
 #include <memory>
 
 #include "cluster/domain_balance.h"
-#include "node/replica/forced_copy_evictor.h"
-#include "node/replica/repair_admission.h"
+#include "node/replica/replica_relocator.h"
 #include "node/replica/replica_verifier.h"
 #include "protocol/replica_messages.h"
 #include "transfer/bulk_transfer.h"
@@ -16,14 +15,14 @@ namespace rostrum {
 class ReplicaReceiver {
  public:
   ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
-                  ReplicaClaims& claims, ReplicaVerifier& verifier, RepairAdmission& admission,
-                  ForcedCopyEvictor& forced_copies, TransferCounters& inline_counters);
+                  ReplicaClaims& claims, ReplicaVerifier& verifier, ReplicaRelocator& relocator,
+                  TransferCounters& inline_counters);
   ~ReplicaReceiver();
 
   // See ReplicaHolder.
   Task<Result<ReplicaClaim>> ClaimCopy(std::shared_ptr<Copy> copy, Durability durability);
   Task<Result<std::shared_ptr<Copy>>> CreateCopy(ObjectDescriptor object, Bytes inline_data,
-                                                 CopyPurpose purpose);
+                                                 CopyOptions options);
   void EndPut(const PutEndedNotice& notice);
   std::vector<std::shared_ptr<Copy>> ListArrivingCopies() const;
   Notifier& arrival_notifier() { return arrival_notifier_; }
@@ -47,8 +46,7 @@ class ReplicaReceiver {
   BulkTransfer& transfer_;
   ReplicaClaims& claims_;
   ReplicaVerifier& verifier_;
-  RepairAdmission& admission_;
-  ForcedCopyEvictor& forced_copies_;
+  ReplicaRelocator& relocator_;
   TransferCounters& inline_counters_;
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
   Notifier arrival_notifier_{loop_};

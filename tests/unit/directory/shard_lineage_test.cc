@@ -130,9 +130,9 @@ TEST_F(ShardLineageTest, RegenerationWithOneCopyKeepsItsPinsUntilItHasReplicas) 
   EXPECT_EQ(Apply(regeneration)->outcome, CommitOutcome::kUnprotected);
   regeneration.pins = InputPins();
   EXPECT_EQ(Apply(regeneration)->version, 1);
-  EXPECT_TRUE(state.lineage().YieldsToPuts(regeneration.object.id));
+  EXPECT_TRUE(state.lineage().YieldsToRepairs(regeneration.object.id));
   EXPECT_FALSE(ResolvePin(true));
-  EXPECT_FALSE(state.lineage().YieldsToPuts(regeneration.object.id));
+  EXPECT_FALSE(state.lineage().YieldsToRepairs(regeneration.object.id));
   EXPECT_EQ(OfferReplica(regeneration, MakeClaim(5)), 1);
   EXPECT_TRUE(ResolvePin(false));
 }

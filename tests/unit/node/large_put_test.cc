@@ -50,7 +50,7 @@ class LargePutTest : public testing::Test {
   // node when it has claimed its copy, and the second copy is incomplete.
   SimulatedHost& UploadObject(Duration upload_time = {}) {
     Store& local_store = *producer_->host().process->store;
-    local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
+    local_store.SetUsableShares({.bytes = 0});
     const session::BeginPutRequest request{{put_, "snapshot/0", kLargeObjectBytes},
                                            kLargePutTimeout};
     const auto reply = loop_.RunTask(producer_->Call(request, kLargePutTimeout));
@@ -193,7 +193,7 @@ TEST_F(LargePutTest, AttemptEndsIfTheLeaseExpiresDuringTheUpload) {
 
 TEST_F(LargePutTest, AttemptEndsIfTheFirstCopyStaysIncomplete) {
   Store& local_store = *producer_->host().process->store;
-  local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
+  local_store.SetUsableShares({.bytes = 0});
   const session::BeginPutRequest request{{put_, "snapshot/0", kLargeObjectBytes}, kLargePutTimeout};
   ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kLargePutTimeout)).ok());
   const TimePoint start_time = loop_.GetTime();
@@ -204,7 +204,7 @@ TEST_F(LargePutTest, AttemptEndsIfTheFirstCopyStaysIncomplete) {
 TEST_F(LargePutTest, AttemptEndsIfOnlyTheLocalNodeCouldReplaceATarget) {
   for (size_t index = 3; index < space_.hosts().size(); ++index) {
     Store& store = *space_.hosts()[index].process->store;
-    store.SetRepairReserve({.capacity_bytes = store.GetFreeCapacity()});
+    store.SetUsableShares({.bytes = 0});
   }
   JoinGroup(1);
   ASSERT_EQ(UploadObject().contact.name, "n1");

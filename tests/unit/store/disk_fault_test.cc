@@ -102,7 +102,7 @@ TEST_F(DiskFaultTest, SyncReusesFreedBytesWhileTheLogsUseTheirReserve) {
   disk_.conditions.filesystem_bytes = disk_.GetAllocatedBytes() + 2 * kMiB;
   loop_.RunTask(store_->MeasureFlushSpace());
   const ObjectDescriptor output = *PutObject(kMiB / 2, "output/0");
-  store_->SetRepairReserve({.disk_bytes = kMiB});
+  store_->SetReservedDiskBytes(kMiB);
   const auto spilled_object = std::ranges::find_if(
       objects, [&](const auto& object) { return store_->IsOnDisk(*FindCopy(object)); });
   store_->RemoveCopy(spilled_object->id);
@@ -467,13 +467,13 @@ TEST_F(DiskFaultTest, FullNodeAcceptsTheNextStageAfterARestartWithALowerDiskLimi
   EXPECT_TRUE(PutObject(2 * kMiB, "output/0").ok());
 }
 
-TEST_F(DiskFaultTest, PutsLeaveTheCopiesAndTheDiskSpaceThatRepairHasReserved) {
+TEST_F(DiskFaultTest, OnlyRepairExceedsTheUsableShareOfEachResource) {
   options_.max_copy_count = 100;
   RestartAndRecover();
   store_->SetDurableStreamFilter([](std::string_view /*stream*/) { return true; });
-  for (const RepairReserve& reserve :
-       {RepairReserve{.copy_count = 100}, RepairReserve{.durable_bytes = options_.disk_bytes}}) {
-    store_->SetRepairReserve(reserve);
+  for (const UsableShares& shares : {UsableShares{.bytes = 0}, UsableShares{.durable_bytes = 0},
+                                     UsableShares{.copy_count = 0}}) {
+    store_->SetUsableShares(shares);
     EXPECT_EQ(PutObject(kKiB).code(), ErrorCode::kBackpressure);
     EXPECT_TRUE(PutObject(kKiB, "stream/0", CopyPurpose::kRepair).ok());
   }
@@ -512,7 +512,7 @@ TEST_F(DiskFaultTest, CopyLimitHasSpaceForRepairedAndNewOutputs) {
   options_.max_copy_count = 48;
   RestartStore();
   store_->SetRetainedCounts({{"output", 4}});
-  for (const auto purpose : {CopyPurpose::kPut, CopyPurpose::kRepair, CopyPurpose::kRestoration}) {
+  for (const auto purpose : {CopyPurpose::kPut, CopyPurpose::kRepair}) {
     while (PutObject(kKiB, "input/0", purpose).ok()) {
     }
   }
@@ -527,9 +527,9 @@ TEST_F(DiskFaultTest, RestorationFitsAlthoughRetainingStreamsWereAdded) {
   store_->SetRetainedCounts({{"output0", 16}, {"output1", 16}});
   // Without retaining streams, puts can add 355 copies of one stream and then 35 of another.
   for (int index = 0; index < 35; ++index)
-    ASSERT_TRUE(PutObject(kKiB, "log/0", CopyPurpose::kRestoration).ok());
+    ASSERT_TRUE(PutObject(kKiB, "log/0", CopyPurpose::kRepair).ok());
   for (int index = 0; index < 355; ++index)
-    ASSERT_TRUE(PutObject(kKiB, "input/0", CopyPurpose::kRestoration).ok()) << index;
+    ASSERT_TRUE(PutObject(kKiB, "input/0", CopyPurpose::kRepair).ok()) << index;
 }
 
 TEST_F(DiskFaultTest, RestorationFitsAlthoughItIsFasterThanSpill) {
@@ -546,7 +546,7 @@ TEST_F(DiskFaultTest, RestorationFitsAlthoughItIsFasterThanSpill) {
     RestartStore();
     std::vector<Task<Result<std::shared_ptr<Copy>>>> restorations;
     for (const ObjectDescriptor& object : objects)
-      restorations.push_back(StoreTestObject(loop_, *store_, object, CopyPurpose::kRestoration));
+      restorations.push_back(StoreTestObject(loop_, *store_, object, CopyPurpose::kRepair));
     for (const auto& copy : loop_.RunTask(RunAll(loop_, std::move(restorations))))
       ASSERT_TRUE(copy.ok()) << size << ": " << copy.status().message();
     ExpectIntact(objects);
@@ -569,19 +569,11 @@ TEST_F(DiskFaultTest, RestorationDoesNotWaitForAnOpenAllocationBesideRetiredView
     const Future<Result<std::shared_ptr<Copy>>> restoration(loop_);
     TaskGroup tasks;
     const ObjectDescriptor object = MakeTestObject(++object_count_, 100 * kKiB, "c/0");
-    tasks.Spawn(ResolveFuture(StoreTestObject(loop_, *store_, object, CopyPurpose::kRestoration),
-                              restoration));
+    tasks.Spawn(
+        ResolveFuture(StoreTestObject(loop_, *store_, object, CopyPurpose::kRepair), restoration));
     loop_.RunFor(std::chrono::milliseconds(100));
     EXPECT_TRUE(restoration.IsReady() && restoration.GetValue().ok()) << allocation_size;
   }
-}
-
-TEST_F(DiskFaultTest, ForcedRegenerationIgnoresTheRetentionReserve) {
-  options_.max_copy_count = 48;
-  RestartStore();
-  store_->SetRetainedCounts({{"output", 4}});
-  for (int index = 0; index < 48; ++index)
-    ASSERT_TRUE(PutObject(kKiB, "input/0", CopyPurpose::kForcedRegeneration).ok()) << index;
 }
 
 TEST_F(DiskFaultTest, RetrySucceedsOnADiskThatIsOnlySlow) {

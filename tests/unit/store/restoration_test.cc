@@ -26,7 +26,7 @@ class RestorationTest : public StoreFixture {
   }
 
   Task<CopyResult> CreateEmptyCopy(ObjectDescriptor object) {
-    return store_->CreateCopy(std::move(object), CopyPurpose::kRestoration, loop_.GetTime());
+    return store_->CreateCopy(std::move(object), CopyPurpose::kRepair, loop_.GetTime());
   }
 
   std::vector<Future<CopyResult>> results_;
@@ -41,7 +41,7 @@ TEST_F(RestorationTest, StalledSourcesCauseNoFilePerObject) {
 
 TEST_F(RestorationTest, HungDiskCausesNoFilePerObject) {
   StartRestorations([&](ObjectDescriptor object) {
-    return StoreTestObject(loop_, *store_, std::move(object), CopyPurpose::kRestoration);
+    return StoreTestObject(loop_, *store_, std::move(object), CopyPurpose::kRepair);
   });
   ASSERT_TRUE(loop_.RunUntil([&] { return disk_.write_count > 0; }, 1s));
   disk_.conditions.is_hung = true;
@@ -50,15 +50,14 @@ TEST_F(RestorationTest, HungDiskCausesNoFilePerObject) {
 
   disk_.conditions.is_hung = false;
   loop_.RunFor(3s);
-  EXPECT_TRUE(PutObject(kRestoredObjectBytes, "stream/0", CopyPurpose::kRestoration).ok());
+  EXPECT_TRUE(PutObject(kRestoredObjectBytes, "stream/0", CopyPurpose::kRepair).ok());
 }
 
 TEST_F(RestorationTest, PendingMovesCauseNoFilePerObject) {
   disk_.conditions.min_delay = disk_.conditions.max_delay = 900ms;
   for (uint64_t index = 0; index < options_.ram_bytes / kRestoredObjectBytes; ++index) {
     ASSERT_TRUE(
-        loop_.RunTask(StoreTestObject(loop_, *store_, MakeObject(), CopyPurpose::kRestoration))
-            .ok());
+        loop_.RunTask(StoreTestObject(loop_, *store_, MakeObject(), CopyPurpose::kRepair)).ok());
   }
   loop_.RunFor(1200ms);  // Only idle replicas move.
   size_t move_count = 0;

@@ -141,7 +141,7 @@ TEST_F(SpillTest, DurablePutsOnAFullDiskDoNotFragmentThePackBlocks) {
   for (int round = 0; round < 40; ++round) {
     const Result<ObjectDescriptor> output = PutObject(2 * kKiB, "output/0");
     ASSERT_TRUE(output.ok()) << "round " << round << ": " << output.status().message();
-    store_->SetRepairReserve({.disk_bytes = 8 * kKiB});
+    store_->SetReservedDiskBytes(8 * kKiB);
     for (int attempt = 0; attempt < 64 && store_->GetLoad().available_disk_bytes < 8 * kKiB;
          ++attempt) {
       const ObjectDescriptor& object = objects[loop_.GenerateRandom() % objects.size()];
@@ -150,7 +150,7 @@ TEST_F(SpillTest, DurablePutsOnAFullDiskDoNotFragmentThePackBlocks) {
       loop_.RunFor(std::chrono::seconds(1));
     }
     ASSERT_TRUE(SyncObject(*output).ok());
-    store_->SetRepairReserve({});
+    store_->SetReservedDiskBytes(0);
     loop_.RunFor(std::chrono::seconds(1));
     outputs.push_back(*output);
     if (outputs.size() == 2) RemoveObjects(std::exchange(outputs, {}));

@@ -116,11 +116,11 @@ TEST_F(StoreTest, RepairAtTheCopyLimitLeavesCopiesForSeveralRetainedOutputs) {
   using enum CopyPurpose;
   options_.max_copy_count = 128;
   RestartStore();
-  for (const CopyPurpose purpose : {kRepair, kLaggingRepair, kRegeneration}) {
+  for (const CopyPurpose purpose : {kConversion, kRepair}) {
     while (PutObject(100, "input/0", purpose).ok()) {
     }
   }
-  EXPECT_TRUE(PutObject(100, "input/0", kAwaitedRegeneration).ok());
+  EXPECT_TRUE(PutObject(100, "input/0", kRegeneration).ok());
   EXPECT_GE(PutObjects(100, SIZE_MAX, "output/0").size(), 8);
   EXPECT_TRUE(PutObject(100, "model").ok());
 }

@@ -6,7 +6,6 @@
 #include "cluster/holder_liveness.h"
 #include "directory/forwarded_call.h"
 #include "directory/lineage/leader/input_lookup.h"
-#include "directory/lineage/leader/output_evictor.h"
 #include "directory/lineage/leader/worker_table.h"
 
 namespace rostrum {
@@ -87,7 +86,6 @@ Task<> Regenerator::ProcessQueue(BacklogKey key, bool is_awaited) {
       queue.objects.emplace(loop.MakeDeadline(delay), object);
     } else if (is_tracked && is_awaited) {
       output->second.is_in_awaited_queue = false;
-      output->second.ignores_reserve = false;
     } else if (is_tracked) {
       backlog.outputs.erase(output);
     }
@@ -116,7 +114,6 @@ Task<Duration> Regenerator::AttemptRegeneration(Backlog& backlog, ObjectId objec
                               .mismatched_workers = output.mismatched_workers,
                               .attempt_id = output.attempt_id};
     request.shard = state.map().GetShard(request.job.lineage.recipe);
-    request.job.regeneration.ignores_reserve = is_awaited && output.ignores_reserve;
 
     // A worker that waited for an input could be the only one able to regenerate that input.
     const Status input_status = co_await CheckInputs(request.job);
@@ -129,11 +126,8 @@ Task<Duration> Regenerator::AttemptRegeneration(Backlog& backlog, ObjectId objec
         request.shard, request, context_.loop().MakeDeadline(context_.GetFailureTimeout()));
     if (!result.ok()) break;
     if (result->outcome != JobOutcome::kPending) {
-      const bool needs_eviction = is_awaited && result->outcome == JobOutcome::kNoCapacity;
       auto handling = HandleResult(backlog, object, std::move(*result));
-      const Duration delay = co_await handling;
-      if (needs_eviction) co_await FreeCapacity(backlog, request.job);
-      co_return delay;
+      co_return co_await handling;
     }
   }
   co_return context_.GetRetryDelay();
@@ -214,35 +208,6 @@ Task<Duration> Regenerator::HandleResult(Backlog& backlog, ObjectId object, JobR
     co_await Sleep(loop, GetReportInterval(context_));
   }
   co_return GetReportInterval(context_);
-}
-
-// No last copy is evicted while the output would fit in the nodes' reserves.
-//
-// The inputs of many awaited versions can take all the capacity, so that none of these fits. After
-// a random delay, one of them evicts an input of another.
-Task<> Regenerator::FreeCapacity(Backlog& backlog, const RecipeJob& job) {
-  EventLoop& loop = context_.loop();
-  auto output = backlog.outputs.find(job.output.id);
-  if (output == backlog.outputs.end() || !NeedsRegeneration(job.output.id)) co_return;
-  output->second.ignores_reserve = true;
-  if (!job.regeneration.ignores_reserve) co_return;
-  EvictOutputsRequest request{.recipe = job.lineage.recipe,
-                              .stream = job.GetStream(),
-                              .byte_count = std::max<uint64_t>(job.output.size, 1)};
-  const InputPins& pins = job.pins.value();
-  request.retained_inputs = pins.inputs;
-  request.includes_awaited_inputs =
-      pins.depth > 1 && loop.HasPassed(output->second.input_eviction_time);
-  auto eviction = RequestEviction(context_, leaders_, std::move(request));
-  const bool has_freed = co_await eviction;
-  output = backlog.outputs.find(job.output.id);
-  if (output == backlog.outputs.end()) co_return;
-  const Duration jitter(loop.GenerateRandom() % GetReportLifetime(context_).count());
-  TimePoint& eviction_time = output->second.input_eviction_time;
-  eviction_time =
-      has_freed
-          ? kNoDeadline
-          : std::min(eviction_time, loop.MakeDeadline(context_.GetFailureTimeout() / 4 + jitter));
 }
 
 Task<> Regenerator::RecordFailure(ObjectId object, std::string reason) {

@@ -32,9 +32,6 @@ class Regenerator {
     bool is_in_awaited_queue = false;  // Or in an attempt of that queue.
     std::set<WorkerId> mismatched_workers;
     std::optional<uint64_t> attempt_id;  // Both queues can poll one job.
-    // Set while it is awaited and refused, and no replica can be evicted.
-    TimePoint input_eviction_time = kNoDeadline;
-    bool ignores_reserve = false;  // Set once it is awaited and refused.
   };
 
   struct AttemptQueue {
@@ -68,8 +65,6 @@ class Regenerator {
   Task<Status> CheckInputs(const RecipeJob& job);
   // Returns the delay before the next attempt.
   Task<Duration> HandleResult(Backlog& backlog, ObjectId object, JobResult result);
-  // Has replicas evicted for the output of `job`, which did not fit.
-  Task<> FreeCapacity(Backlog& backlog, const RecipeJob& job);
   // Allows the version to become lost. It is still regenerated if its inputs or workers return.
   Task<> RecordFailure(ObjectId object, std::string reason);
 

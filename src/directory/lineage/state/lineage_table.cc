@@ -66,7 +66,7 @@ bool LineageTable::ProvidesProtection(ObjectId object, Protection protection) co
          CanSubstitute(row->pins, protection);
 }
 
-bool LineageTable::YieldsToPuts(ObjectId object) const {
+bool LineageTable::YieldsToRepairs(ObjectId object) const {
   const OutputRow* row = FindOutput(object);
   return row != nullptr && row->state == OutputState::kConvertingAtLowPriority;
 }
@@ -91,7 +91,6 @@ void LineageTable::EraseOutput(ObjectId object) {
   for (const ObjectId former_object : row.former_objects) output_ids_.erase(former_object);
   memory_bytes_ -= EstimateMemory(row);
   if (!ReliesOnWorkers(row)) return;
-  regenerated_outputs_.erase({row.commit_time, row.object});
   OutputGroups& groups = dependents_[row.lineage.recipe];
   const auto group = groups.find({row.stream, row.pins.replica_count, row.state});
   group->second.erase({row.commit_time, row.object});
@@ -133,8 +132,6 @@ void LineageTable::IndexOutput(RowId id) {
   if (ReliesOnWorkers(row)) {
     dependents_[row.lineage.recipe][{row.stream, row.pins.replica_count, row.state}].insert(
         {row.commit_time, row.object});
-    if (row.object != row.original_object)
-      regenerated_outputs_.insert({row.commit_time, row.object});
   }
 }
 

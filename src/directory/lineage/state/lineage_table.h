@@ -22,7 +22,7 @@ enum class OutputState : uint8_t {
   kIndependent,  // It has no pins, so its lineage is only descriptive.
   kDependent,    // It needs one replica.
   kConverting,   // It needs all replicas, and keeps its pins until it has them.
-  // kConverting while its inputs are live and a worker remains. Its replicas yield to puts (I19).
+  // kConverting while its inputs are live and a worker remains. Its replicas yield to repairs.
   kConvertingAtLowPriority,
 };
 
@@ -115,8 +115,6 @@ class LineageTable {
   const std::map<PinKey, RowId>& pin_index() const { return pin_index_; }
   // By recipe. Omits independent outputs, and those whose regeneration has failed.
   const std::map<std::string, OutputGroups>& dependents() const { return dependents_; }
-  // The dependents whose current object a worker has computed.
-  const std::set<Dependent>& regenerated_outputs() const { return regenerated_outputs_; }
   const OutputGroups& GetDependents(const std::string& recipe) const;
   const RecipeMap& recipes() const { return recipes_; }
   RecipeMap& recipes() { return recipes_; }
@@ -131,8 +129,8 @@ class LineageTable {
   uint32_t GetPinnedReplicaCount(ObjectId object) const;
   // True if the lineage of `object` is a substitute for `protection`.
   bool ProvidesProtection(ObjectId object, Protection protection) const;
-  // True if the further replicas of `object` have a lower priority than puts.
-  bool YieldsToPuts(ObjectId object) const;
+  // True if the further replicas of `object` have a lower priority than repairs.
+  bool YieldsToRepairs(ObjectId object) const;
 
   void AddOutput(OutputRow row);
   // These three ignore a version without lineage.
@@ -163,7 +161,6 @@ class LineageTable {
   boost::unordered_flat_map<ObjectId, RowId> output_ids_;
   std::map<PinKey, RowId> pin_index_;
   std::map<std::string, OutputGroups> dependents_;
-  std::set<Dependent> regenerated_outputs_;
   uint64_t memory_bytes_ = 0;
 };
 

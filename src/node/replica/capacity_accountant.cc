@@ -1,0 +1,85 @@
+#include "node/replica/capacity_accountant.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace rostrum {
+namespace {
+
+// False for a move or a drain, which is never overdue.
+bool AddsReplica(const ReplicateVersionRequest& request) {
+  return request.time_until_overdue.has_value();
+}
+
+}  // namespace
+
+CapacityAccountant::CapacityAccountant(Rpc& rpc, ClusterView& view, Store& store,
+                                       const ReplicaClaims& claims)
+    : rpc_(rpc), view_(view), store_(store), claims_(claims), handlers_(rpc.dispatcher()) {
+  store_.SetDurableStreamFilter([this](std::string_view stream) {
+    return view_.map().GetProtection(stream).durability == Durability::kDisk;
+  });
+  map_follower_.Spawn(FollowMap());
+  handlers_.Register(this, &CapacityAccountant::HandleCheckCapacity);
+  handlers_.Register<MissingReplicasNotice>([this](const MissingReplicasNotice& notice) {
+    store_.SetMissingReplicaCount(notice.object, notice.missing_replica_count);
+  });
+}
+
+CopyOptions CapacityAccountant::GetCopyOptions(const ReplicateVersionRequest& request) const {
+  CopyOptions options(request.is_conversion ? CopyPurpose::kConversion : CopyPurpose::kRepair);
+  if (request.is_overflow) options.purpose = CopyPurpose::kOverflow;
+  if (request.record.relies_on_lineage && !AddsReplica(request)) {
+    options.missing_replica_count =
+        SubtractSaturating(view_.map().GetProtection(request.record.object.name).replica_count,
+                           request.record.replicas.size());
+  }
+  return options;
+}
+
+void CapacityAccountant::RecordReplica(const ReplicateVersionRequest& request) {
+  const VersionRecord& record = request.record;
+  if (!record.relies_on_lineage) return;
+  if (!AddsReplica(request)) {
+    store_.SetMissingReplicaCount(record.object.id, GetCopyOptions(request).missing_replica_count);
+    return;
+  }
+  // Otherwise puts would take the holder's capacity while the replica takes that of repair here.
+  const CapacityUsage usage = store_.GetCapacityUsage();
+  if (usage.used_bytes > usage.limit_bytes || usage.used_copy_count > usage.limit_copy_count)
+    return;
+  const auto first_holder = std::ranges::find_if(
+      record.replicas, [&](const ReplicaId& id) { return id.node != view_.local_node(); });
+  const auto missing_count = static_cast<uint32_t>(SubtractSaturating(
+      view_.map().GetProtection(record.object.name).replica_count, record.replicas.size() + 1));
+  // One holder suffices to count what is still missing.
+  for (const ReplicaId& replica : record.replicas) {
+    const bool is_first = first_holder != record.replicas.end() && replica == *first_holder;
+    rpc_.Send(replica.node, MissingReplicasNotice{record.object.id, is_first ? missing_count : 0});
+  }
+}
+
+Task<> CapacityAccountant::FollowMap() {
+  for (Epoch epoch{};;) {
+    while (view_.map().epoch == epoch) co_await view_.WaitForChange();
+    epoch = view_.map().epoch;
+    store_.SetUsableShares(GetUsableShares(view_.map(), view_.local_node()));
+    Store::RetainedCounts counts;
+    for (const auto& [name, stream] : view_.map().streams) {
+      const uint64_t count =
+          std::max(stream.options.keep_last.value_or(0), stream.options.keep_steps.value_or(0));
+      if (count > 0 && stream.state == StreamState::kOpen) counts.emplace_back(name, count);
+    }
+    store_.SetRetainedCounts(std::move(counts));
+  }
+}
+
+Result<EmptyReply> CapacityAccountant::HandleCheckCapacity(const CheckCapacityRequest& request) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(request.object));
+  ROSTRUM_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
+  ROSTRUM_RETURN_IF_ERROR(store_.AdmitReplica(request.object, CopyPurpose::kPut));
+  return EmptyReply{};
+}
+
+}  // namespace rostrum

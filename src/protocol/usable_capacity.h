@@ -1,0 +1,42 @@
+// The part of each node's capacity that puts may fill. The rest stays free, so that the survivors
+// of any f failure domains can hold every replica. See docs/memory-and-disk.md.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace rostrum {
+
+struct ClusterMap;
+
+// Once the disk is full, the last eighth of the arena is all that readers have.
+constexpr uint64_t GetReplicaMemoryBytes(uint64_t ram_bytes) { return ram_bytes - ram_bytes / 8; }
+
+// The tiers do not add up, so a node can flush wherever its disk can hold its RAM.
+constexpr uint64_t GetNodeCapacityBytes(uint64_t ram_bytes, uint64_t disk_bytes) {
+  return std::max(disk_bytes, GetReplicaMemoryBytes(ram_bytes));
+}
+
+// What the largest streams can fill of the `limit` of puts. The rest lets a full space drain.
+constexpr uint64_t GetStreamLimit(uint64_t limit) { return limit - limit / 9; }
+
+// Returns the fraction of a resource that puts may fill in a failure domain that has
+// `own_capacity`, which is one of `domain_capacities`. Repair then succeeds in any order, whichever
+// `tolerated_failures` domains fail and wherever the replicas are, and leaves a sixteenth free.
+double ComputeUsableShare(std::vector<uint64_t> domain_capacities, uint64_t own_capacity,
+                          uint32_t tolerated_failures);
+
+// ComputeUsableShare for each resource of a node.
+struct UsableShares {
+  double bytes = 1;
+  double durable_bytes = 1;  // Of the disk alone.
+  double copy_count = 1;
+};
+
+// A failure never raises the result, because puts would then take what its repair needs.
+UsableShares GetUsableShares(const ClusterMap& map, NodeId node);
+
+}  // namespace rostrum
