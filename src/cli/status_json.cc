@@ -76,6 +76,7 @@ Json ConvertToJson(const SpaceStatus& status) {
                                      {"regenerating_versions", stream.regenerating_count}};
     }
     recipes[name] = {{"trust", GetTrustName(recipe.trust)},
+                     {"matched_samples", recipe.matched_sample_count},
                      {"workers", recipe.worker_count},
                      {"worker_domains", recipe.worker_domain_count},
                      {"dependent_versions", recipe.dependent_count},

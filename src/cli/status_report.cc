@@ -186,12 +186,16 @@ std::string FormatGroups(const SpaceStatus& status, size_t row_limit) {
 std::string FormatRecipes(const SpaceStatus& status, size_t row_limit) {
   std::vector<TableRow> rows;
   for (const auto& [name, recipe] : status.recipes) {
-    rows.push_back({name, std::string(GetTrustName(recipe.trust)),
+    // Samples cannot show that a recipe is deterministic.
+    const bool is_sampled = recipe.trust == RecipeTrust::kVerified;
+    rows.push_back({name, is_sampled ? "sampled" : GetTrustName(recipe.trust),
+                    std::to_string(recipe.matched_sample_count),
                     std::to_string(recipe.worker_count), std::to_string(recipe.dependent_count),
                     std::to_string(recipe.regeneration_count)});
   }
-  return FormatSection({"RECIPE", "TRUST", "WORKERS", "DEPENDENT VERSIONS", "REGENERATIONS"},
-                       std::move(rows), row_limit);
+  return FormatSection(
+      {"RECIPE", "TRUST", "MATCHED SAMPLES", "WORKERS", "DEPENDENT VERSIONS", "REGENERATIONS"},
+      std::move(rows), row_limit);
 }
 
 std::string FormatNodes(const SpaceStatus& status, size_t row_limit) {

@@ -24,7 +24,7 @@ Result<fs::path> PrepareDataDirectory(const fs::path& path) {
   return directory;
 }
 
-uint64_t GetDefaultRamBytes() { return FindMemoryLimit().byte_count / 4; }
+uint64_t GetDefaultRamBytes() { return FindMemoryLimit().GetUnthrottledBytes() / 4; }
 
 uint64_t GetDefaultDiskBytes(const fs::path& directory) {
   std::error_code error;

@@ -9,7 +9,7 @@ void RecipeStatus::MergeShard(const RecipeStatus& other) {
   worker_count += other.worker_count;
   worker_domain_count += other.worker_domain_count;
   is_discovering_workers |= other.is_discovering_workers;
-  has_mismatched |= other.has_mismatched;
+  matched_sample_count += other.matched_sample_count;
   has_regenerations |= other.has_regenerations;
   dependent_count += other.dependent_count;
   regeneration_count += other.regeneration_count;

@@ -48,7 +48,8 @@ struct RecipeStatus {
   uint64_t dependent_count = 0;
   uint64_t regeneration_count = 0;
   std::map<std::string, RecipeStreamStatus> streams;
-  bool has_mismatched = false;  // From the recipe's shard. Its streams may need different workers.
+  // From the recipe's shard: the checks and samples that have matched under its present leader.
+  uint64_t matched_sample_count = 0;
 
   void MergeShard(const RecipeStatus& other);
 };

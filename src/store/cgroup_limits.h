@@ -2,6 +2,7 @@
 // sys directories.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -13,7 +14,11 @@ namespace rostrum {
 
 struct MemoryLimit {
   uint64_t byte_count = 0;
-  std::string source;  // A cgroup's file, or "physical memory".
+  std::string source;                     // A cgroup's file, or "physical memory".
+  uint64_t throttled_bytes = UINT64_MAX;  // `memory.high`, above which processes are slowed down.
+
+  // What defaults are derived from.
+  uint64_t GetUnthrottledBytes() const { return std::min(byte_count, throttled_bytes); }
 };
 
 // Returns the lowest of the host's memory, `ulimit -v` and the limits of the cgroup and its

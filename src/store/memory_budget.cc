@@ -34,8 +34,10 @@ Result<MemoryBudget> ComputeMemoryBudget(const MemoryLimit& limit, uint64_t ram_
         limit.source);
   }
   // The copies and the shards get a quarter each. The rest is for buffers and the application.
+  const bool accepts_throttling = ram_bytes + kMinOverheadBytes > limit.throttled_bytes;
+  const uint64_t total_bytes = accepts_throttling ? limit.byte_count : limit.GetUnthrottledBytes();
   const uint64_t quarter_bytes =
-      SubtractSaturating(limit.byte_count - kMinOverheadBytes, node_count * ram_bytes) / 4;
+      SubtractSaturating(total_bytes - kMinOverheadBytes, node_count * ram_bytes) / 4;
   const uint64_t copy_bytes = std::max(quarter_bytes / node_count, kMiB);
   const uint64_t shard_bytes = std::max(quarter_bytes / std::min(node_count, kMaxVoterCount), kMiB);
   if (max_copy_count == 0) {

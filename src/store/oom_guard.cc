@@ -34,7 +34,7 @@ std::jthread StartOomGuard(MutableByteView shared_memory) {
   // A working set this small makes the node no victim, and needs no page faults.
   const uint64_t tolerated_bytes = FindMemoryLimit().byte_count / 256;
   // What the application's page faults can take.
-  const uint64_t bytes_per_millisecond = 2 * kMiB * std::min(GetUsableCoreCount(), 16U);
+  const uint64_t bytes_per_millisecond = 2 * kMiB * std::min(GetAffinityCoreCount(), 16U);
   return StartPollingThread("oom-guard", [=] {
     const uint64_t headroom = ReadMemoryHeadroom();
     if (headroom < shared_memory.size() &&

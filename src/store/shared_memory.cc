@@ -61,6 +61,7 @@ Result<FileDescriptor> MapSharedMemory(MutableByteView address_range, bool use_h
            MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED) {
     return MakeSystemError("create the shared memory for --ram");
   }
+  madvise(address_range.data(), address_range.size(), MADV_DONTDUMP);
   ROSTRUM_RETURN_IF_ERROR(PopulateMemory(file, address_range, use_huge_pages));
   return file;
 }

@@ -101,13 +101,16 @@ def test_stat_and_status_show_lineage_workers_and_regenerations(space):
     assert ["recipe", RECIPE] in rows
     assert ["protection", "lineage"] in rows
     assert any(source.name in row for row in rows)
-    assert [RECIPE, "verified", "2", "1", "0"] in read_rows("status")
+    [row] = [row for row in read_rows("status") if row[:2] == [RECIPE, "sampled"]]
+    assert 0 < int(row[2]) <= space.get_recipe_status()["matched_samples"]
+    assert row[3:] == ["2", "1", "0"]
 
     space.fail_holder("kill")
     space.wait_for_replicas(output)
     space.run.wait_for_repair()
     assert ["protection", "replicas"] in read_rows("stat", output.name)
-    assert [RECIPE, "verified", "2", "0", "1"] in read_rows("status")
+    [row] = [row for row in read_rows("status") if row[:2] == [RECIPE, "sampled"]]
+    assert row[3:] == ["2", "0", "1"]
     space.finish_and_check()
 
 

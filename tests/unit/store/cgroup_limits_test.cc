@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "base/cgroup.h"
+#include "store/memory_budget.h"
 #include "support/temporary_directory.h"
 
 namespace rostrum {
@@ -33,6 +35,37 @@ TEST_F(CgroupLimitsTest, FindsTheLimitOfAContainerThatMountsItsCgroupV1AsTheRoot
   WriteFile("proc/self/cgroup", "5:cpu:/other\n4:memory:/containers/1\n");
   WriteFile("sys/fs/cgroup/memory/memory.limit_in_bytes", "2000\n");
   EXPECT_EQ(FindMemoryLimit(root_.path()).byte_count, 2000);
+}
+
+TEST_F(CgroupLimitsTest, MemoryHighLowersTheDefaultsButRefusesNoArena) {
+  WriteFile("proc/self/cgroup", "0::/job/step\n");
+  WriteFile("sys/fs/cgroup/job/step/memory.high", "max\n");
+  WriteFile("sys/fs/cgroup/job/memory.max", "800000000\n");
+  const uint64_t ram_bytes = 100'000'000;
+  const MemoryBudget budget = *ComputeMemoryBudget(FindMemoryLimit(root_.path()), ram_bytes, 0);
+  WriteFile("sys/fs/cgroup/job/memory.high", "400000000\n");
+  const MemoryLimit limit = FindMemoryLimit(root_.path());
+  EXPECT_EQ(limit.GetUnthrottledBytes(), 400'000'000);
+  EXPECT_LT(ComputeMemoryBudget(limit, ram_bytes, 0)->max_copy_count, budget.max_copy_count / 2);
+  EXPECT_TRUE(ComputeMemoryBudget(limit, 5 * ram_bytes, 0).ok());
+}
+
+TEST_F(CgroupLimitsTest, FindsTheLowestCpuQuotaInCgroupV2) {
+  WriteFile("proc/self/cgroup", "0::/job/step\n");
+  WriteFile("sys/fs/cgroup/job/step/cpu.max", "max 100000\n");
+  EXPECT_EQ(FindCpuQuota(root_.path()), std::nullopt);
+  WriteFile("sys/fs/cgroup/cpu.max", "800000 100000\n");
+  WriteFile("sys/fs/cgroup/job/cpu.max", "125000 50000\n");
+  EXPECT_EQ(FindCpuQuota(root_.path()), 3);
+}
+
+TEST_F(CgroupLimitsTest, FindsTheCpuQuotaInACombinedCgroupV1Hierarchy) {
+  WriteFile("proc/self/cgroup", "4:cpuset:/other\n3:cpu,cpuacct:/job\n");
+  WriteFile("sys/fs/cgroup/cpu,cpuacct/job/cpu.cfs_period_us", "100000\n");
+  WriteFile("sys/fs/cgroup/cpu,cpuacct/job/cpu.cfs_quota_us", "-1\n");
+  EXPECT_EQ(FindCpuQuota(root_.path()), std::nullopt);
+  WriteFile("sys/fs/cgroup/cpu,cpuacct/job/cpu.cfs_quota_us", "50000\n");
+  EXPECT_EQ(FindCpuQuota(root_.path()), 1);
 }
 
 TEST_F(CgroupLimitsTest, HeadroomIncludesThePageCacheButNotSharedMemory) {

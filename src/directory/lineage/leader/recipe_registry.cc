@@ -91,7 +91,6 @@ RecipeStatus RecipeRegistry::DescribeRecipe(const std::string& recipe) const {
   RecipeStatus status;
   if (const auto row = table.recipes().find(recipe); row != table.recipes().end()) {
     status.trust = row->second.trust;
-    status.has_mismatched = row->second.trust == RecipeTrust::kMismatched;
     status.regeneration_count = row->second.regeneration_count;
     for (const std::string& stream : row->second.mismatched_streams) {
       status.streams[stream].trust = RecipeTrust::kMismatched;

@@ -59,6 +59,7 @@ void WorkerVerifier::DescribeWorkers(RecipeStatus& status) const {
     }
   }
   status.worker_domain_count = domains.size();
+  status.matched_sample_count = matched_sample_count_;
   for (const auto& stream : streams_) {
     const std::string& name = stream.first;
     RecipeStreamStatus& stream_status = status.streams[name];
@@ -167,6 +168,7 @@ std::optional<RecordTrustCommand> WorkerVerifier::AssessReport(const WorkerRepor
 
 void WorkerVerifier::RecordOutcome(WorkerId worker, const JobAssignment& assignment,
                                    JobOutcome outcome) {
+  if (assignment.is_sample && outcome == JobOutcome::kReproduced) ++matched_sample_count_;
   const auto entry = streams_.find(assignment.stream);
   if (entry == streams_.end()) return;
   Stream& stream = entry->second;

@@ -98,6 +98,7 @@ class WorkerVerifier {
   const WorkerTable& workers_;
   const bool is_inherited_;  // Versions may have come to rely on the recipe before this object.
   std::map<std::string, Stream> streams_;
+  uint64_t matched_sample_count_ = 0;
   TimePoint sampling_end_time_;  // The estimate for the samples of all waiting producers.
 };
 
